@@ -1,0 +1,41 @@
+// The structure that placement derives from a job's graph at submit. It depends on no name and no file order.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "job/job_graph.h"
+
+namespace handoff {
+
+struct JobPlan {
+  // A topological order that keeps few bytes stored at a time, and its inverse. As far as dependencies allow, the
+  // tasks of a group are adjacent and groups appear by index.
+  std::vector<TaskIndex> task_order;
+  std::vector<uint32_t> task_ranks;
+
+  // Tasks that exchange data belong to one group. Hot objects, uploads and global barriers connect nothing.
+  // Groups with long critical paths come first.
+  std::vector<uint32_t> task_groups;
+  std::vector<uint32_t> group_offsets;   // Into grouped_tasks, with a final entry.
+  std::vector<TaskIndex> grouped_tasks;  // By group, then by rank.
+
+  // Tasks of one class are expected to have similar run times and output sizes: same array, settings and position
+  // in the graph. Class indexes are dense.
+  std::vector<uint32_t> task_classes;
+  uint32_t class_count = 0;
+
+  // Read by so many tasks that a copy on every worker costs little per task.
+  std::vector<bool> is_hot_object;
+
+  uint32_t get_group_count() const { return group_offsets.size() - 1; }
+  std::span<const TaskIndex> get_group_tasks(uint32_t group) const {
+    return std::span(grouped_tasks).subspan(group_offsets[group], group_offsets[group + 1] - group_offsets[group]);
+  }
+};
+
+// Deterministic, and near linear in the size of `graph`.
+JobPlan build_job_plan(const JobGraph& graph);
+
+}  // namespace handoff

@@ -1,0 +1,39 @@
+// Splits one group of tasks into parts, one per worker, so that few bytes cross between parts.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "job/job_graph.h"
+#include "plan/job_plan.h"
+
+namespace handoff {
+
+struct ClassEstimate {
+  double cpu_seconds = 1;       // Per task: run time multiplied by cpus.
+  double object_bytes = 1;      // Per output.
+};
+
+struct PartitionRequest {
+  std::vector<TaskIndex> tasks;          // The unfinished tasks of one group, by rank.
+  std::vector<ClassEstimate> estimates;  // By class.
+  uint32_t min_part_count = 1;           // Needed to keep the workers busy.
+  uint32_t max_part_count = 1;           // The number of workers.
+  uint64_t max_part_bytes = 0;           // Disk budget of one part. 0: no limit.
+};
+
+struct Partition {
+  std::vector<uint32_t> task_parts;       // One per PartitionRequest::tasks.
+  std::vector<uint64_t> part_peak_bytes;  // One per part; no part is empty.
+};
+
+// Returns the fewest parts, within the requested range and at most one per task, whose estimated peaks fit
+// max_part_bytes. Minimizes the bytes that are copied (an object once per further part that reads it; hot objects are
+// free) while each stage of the group is balanced across the parts. Deterministic and near linear.
+Partition partition_group(const JobGraph& graph, const JobPlan& plan, const PartitionRequest& request);
+
+// Returns the bytes stored at the peak when one worker runs `tasks` in the given order. Linear in their edges.
+uint64_t estimate_peak_bytes(const JobGraph& graph, const JobPlan& plan, std::span<const TaskIndex> tasks,
+                             std::span<const ClassEstimate> estimates);
+
+}  // namespace handoff

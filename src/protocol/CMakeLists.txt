@@ -1,0 +1,1 @@
+add_handoff_library(protocol handoff_base)

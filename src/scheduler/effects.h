@@ -1,0 +1,40 @@
+// What the scheduler's state machine asks its host to do.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+namespace handoff {
+
+// Chosen by the host: non-zero and never reused.
+using ConnectionId = uint64_t;
+
+struct OutgoingFrame {
+  ConnectionId connection = 0;
+  std::string payload;  // A SchedulerFrame or a ClientReply. Empty: nothing to send.
+  bool close = false;   // Close the connection afterwards; the scheduler has already forgotten it.
+};
+
+// A computation that is too long for the event loop. `run` may be called on any thread and touches no scheduler
+// state. Afterwards `complete`, if set, is called like an event handler.
+struct BackgroundWork {
+  std::function<void()> run;
+  std::function<void()> complete;
+};
+
+struct Effects {
+  // If not empty: one atomic journal record, whose position is `journal_position`. Positions are 1, 2, ...
+  std::string journal_batch;
+  // `frames` and `released_graphs` take effect in order, once this position is durable.
+  uint64_t journal_position = 0;
+  std::vector<OutgoingFrame> frames;
+  std::vector<std::string> released_graphs;  // Submit tokens whose stored graphs are no longer needed.
+
+  std::vector<BackgroundWork> background_work;
+  std::vector<std::string> log_lines;  // For the operator.
+  std::string fatal_error;             // If not empty: apply nothing else, print it and exit with a failure.
+};
+
+}  // namespace handoff

@@ -1,0 +1,31 @@
+// Settings of the scheduler's state machine.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/ids.h"
+
+namespace handoff {
+
+enum class ReplicationPolicy : uint8_t { kCostAware, kNone, kAll };
+enum class BroadcastShape : uint8_t { kAutomatic, kChain, kTree, kNoRelay };
+
+struct SchedulerOptions {
+  // Heartbeats are sent ten times per lease. A silent worker is declared lost after 1.2 leases.
+  TimeUs lease_us = 10 * kSecond;
+  // How long a consumer waits for the holder of an input that cannot be remade to return.
+  TimeUs missing_input_timeout_us = 20 * kSecond;
+  // A task fails after this many workers were lost while it was assigned to them.
+  uint32_t max_worker_losses = 5;
+  TimeUs digest_interval_us = 60 * kSecond;
+  // A snapshot is due once the journal since the last one exceeds both this and that snapshot's size.
+  uint64_t snapshot_interval_bytes = 16 << 20;
+
+  // The alternatives below exist for comparison; journal/ has the measurements.
+  bool use_partitioning = true;
+  bool use_early_transfers = true;
+  ReplicationPolicy replication = ReplicationPolicy::kCostAware;
+  BroadcastShape broadcast = BroadcastShape::kAutomatic;
+};
+
+}  // namespace handoff
