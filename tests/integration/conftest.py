@@ -1,0 +1,46 @@
+"""Fixtures for tests on real processes. Each test has its own directories and ports, so tests can run in parallel."""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from harness import Argument, Cluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """Returns a function that starts a cluster with active workers. The teardown checks that every jobs/ is empty."""
+    clusters: list[Cluster] = []
+    with ExitStack() as teardown:
+
+        def start(
+            worker_count: int = 2,
+            cpus: int = 2,
+            scheduler_arguments: Sequence[Argument] = (),
+            worker_arguments: Sequence[Argument] = (),
+        ) -> Cluster:
+            cluster = Cluster(tmp_path / f"cluster-{len(clusters)}")
+            clusters.append(cluster)
+            teardown.callback(cluster.close)
+            cluster.start_scheduler(*scheduler_arguments)
+            for _ in range(worker_count):
+                cluster.start_worker(*worker_arguments, cpus=cpus, wait=False)
+            cluster.wait_for_workers(cluster.workers)
+            return cluster
+
+        yield start
+        for cluster in clusters:
+            cluster.check_cleanup()
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    """A scheduler and two workers with two CPUs each."""
+    return start_cluster()
+
+
+@pytest.fixture
+def results(tmp_path: Path) -> Path:
+    """A path for --results that does not exist yet."""
+    return tmp_path / "results"

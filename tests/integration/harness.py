@@ -1,0 +1,197 @@
+"""Runs real scheduler and worker processes on loopback. The fixtures are in conftest.py."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("HANDOFF_BINARY", REPOSITORY / "build" / "handoff")).resolve()
+TIMEOUT_SECONDS = 90.0
+
+Argument = str | int | Path
+Value = TypeVar("Value")
+
+
+def wait_until(condition: Callable[[], Value], description: str = "", timeout: float = TIMEOUT_SECONDS) -> Value:
+    """Returns the first true value of `condition`."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"timeout after {timeout} s: {description or condition}"
+        time.sleep(0.02)
+    return value
+
+
+def run_handoff(
+    *arguments: Argument, exit_code: int | None = 0, timeout: float = TIMEOUT_SECONDS, **options: Any
+) -> subprocess.CompletedProcess[str]:
+    """Runs the binary and asserts its exit code, unless `exit_code` is None. `options` go to subprocess.run."""
+    command = [str(BINARY), *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace", timeout=timeout, **options)
+    assert exit_code in (None, result.returncode), (
+        f"{command} exited with {result.returncode}, expected {exit_code}\n{result.stdout}\n{result.stderr}"
+    )
+    return result
+
+
+def read_tree(directory: Path) -> dict[str, str]:
+    """Returns the text of each file below `directory` by relative path, without hidden top-level entries."""
+    paths = (path.relative_to(directory) for path in directory.rglob("*") if path.is_file())
+    return {str(path): (directory / path).read_text() for path in paths if not path.parts[0].startswith(".")}
+
+
+def make_wait_command(path: Path) -> str:
+    """Returns shell text that blocks a task until the test creates `path`."""
+    return f"until [ -e '{path}' ]; do sleep 0.02; done"
+
+
+@dataclass
+class Worker:
+    name: str
+    directory: Path
+    process: subprocess.Popen[bytes]
+
+    def list_job_entries(self) -> list[Path]:
+        """Returns every file and directory below jobs/. Tolerates concurrent deletes."""
+        return [
+            Path(parent, name)
+            for parent, directories, files in os.walk(self.directory / "jobs")
+            for name in directories + files
+        ]
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+
+class Cluster:
+    """One access file, at most one scheduler and any number of workers. Logs are in `directory`/NAME.log."""
+
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self.directory = directory
+        self.access_file = directory / "access"
+        self.state_directory = directory / "scheduler"
+        self.environment = {**os.environ, "HANDOFF_ACCESS": str(self.access_file)}
+        self.scheduler: subprocess.Popen[bytes] | None = None
+        self.workers: dict[str, Worker] = {}
+        self._processes: list[subprocess.Popen[bytes]] = []
+        self._scheduler_arguments: tuple[Argument, ...] = ()
+        self._job_file_count = 0
+        # A bound socket that never listens reserves the port, also while the scheduler is down.
+        self._port_reservation = socket.socket()
+        self._port_reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._port_reservation.bind(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self._port_reservation.getsockname()[1]}"
+        run_handoff("access", "create", "--scheduler", self.address, "--output", self.access_file)
+
+    def spawn(self, log_name: str, *arguments: Argument) -> subprocess.Popen[bytes]:
+        """Starts a command in the background. close() ends it."""
+        with (self.directory / f"{log_name}.log").open("ab") as log:
+            process = subprocess.Popen(
+                [str(BINARY), *map(str, arguments)],
+                env=self.environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+            )
+        self._processes.append(process)
+        return process
+
+    def read_log(self, log_name: str) -> str:
+        return (self.directory / f"{log_name}.log").read_text(errors="replace")
+
+    def run(self, *arguments: Argument, **options: Any) -> subprocess.CompletedProcess[str]:
+        """run_handoff with this cluster's access file."""
+        return run_handoff(*arguments, env=self.environment, **options)
+
+    def get_json(self, *arguments: Argument) -> Any:
+        return json.loads(self.run(*arguments, "--json").stdout)
+
+    def start_scheduler(self, *arguments: Argument) -> None:
+        """Returns once the scheduler answers. Without arguments, it repeats those of the previous start."""
+        self._scheduler_arguments = arguments or self._scheduler_arguments
+        scheduler = self.scheduler = self.spawn(
+            "scheduler", "scheduler", "--state-directory", self.state_directory, *self._scheduler_arguments
+        )
+
+        def is_serving() -> bool:
+            assert scheduler.poll() is None, self.read_log("scheduler")
+            return self.run("jobs", exit_code=None).returncode == 0
+
+        wait_until(is_serving, "the scheduler answers")
+
+    def kill_scheduler(self) -> None:
+        assert self.scheduler is not None
+        self.scheduler.kill()
+        self.scheduler.wait()
+        self.scheduler = None
+
+    def start_worker(self, *arguments: Argument, name: str = "", cpus: int = 2, wait: bool = True) -> Worker:
+        """A `name` that was used before restarts that worker on its directory."""
+        name = name or f"worker-{len(self.workers)}"
+        directory = self.directory / name
+        options: list[Argument] = ["--directory", directory, "--name", name, "--cpus", cpus, "--listen", "127.0.0.1:0"]
+        worker = self.workers[name] = Worker(name, directory, self.spawn(name, "worker", *options, *arguments))
+        if wait:
+            self.wait_for_workers([name])
+        return worker
+
+    def wait_for_workers(self, names: Iterable[str], state: str = "active") -> None:
+        expected = set(names)
+        wait_until(
+            lambda: expected <= {row["name"] for row in self.get_json("workers") if row["state"] == state},
+            f"workers {sorted(expected)} have state={state}",
+        )
+
+    def write_job(self, job: str | list[dict[str, Any]]) -> Path:
+        """Writes TOML text, or a list of tasks as JSON Lines, to a new file in `directory`."""
+        self._job_file_count += 1
+        path = self.directory / f"job-{self._job_file_count}.{'toml' if isinstance(job, str) else 'jsonl'}"
+        path.write_text(job if isinstance(job, str) else "".join(json.dumps(task) + "\n" for task in job))
+        return path
+
+    def submit(self, job: str | list[dict[str, Any]], *arguments: Argument) -> int:
+        return int(self.run("submit", self.write_job(job), *arguments).stdout)
+
+    def get_status(self, job_id: int) -> Any:
+        return self.get_json("status", job_id)
+
+    def get_tasks(self, job_id: int) -> dict[str, Any]:
+        return {task["name"]: task for task in self.get_json("tasks", job_id)}
+
+    def wait_for_task(self, job_id: int, name: str, state: str) -> None:
+        wait_until(lambda: self.get_tasks(job_id)[name]["state"] == state, f"task {name} has state={state}")
+
+    def check_cleanup(self) -> None:
+        """Cancels the jobs that have not ended, then asserts that jobs/ of every live worker becomes empty."""
+        if self.scheduler is None:
+            return
+        assert self.scheduler.poll() is None, self.read_log("scheduler")
+        for job in self.get_json("jobs"):
+            if job["state"] in ("running", "collecting"):
+                self.run("cancel", job["id"])
+        for worker in self.workers.values():
+            wait_until(
+                lambda worker=worker: worker.process.poll() is not None or not worker.list_job_entries(),
+                f"{worker.directory}/jobs is empty",
+                timeout=30,
+            )
+
+    def close(self) -> None:
+        """Kills every process that this object started, and asserts that none has logged a sanitizer report."""
+        for process in self._processes:
+            process.send_signal(signal.SIGKILL)
+        for process in self._processes:
+            process.wait()
+        self._port_reservation.close()
+        for path in sorted(self.directory.glob("*.log")):
+            text = path.read_text(errors="replace")
+            print(f"---- {path}\n{text[-4000:]}")
+            assert "Sanitizer" not in text and "runtime error:" not in text, text
