@@ -1,0 +1,40 @@
+// The entry points of the worker process and of the commands that belong to it. Each prints its own errors and returns
+// the exit code of the process.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "protocol/ids.h"
+
+namespace handoff {
+
+struct WorkerOptions {
+  std::filesystem::path access_path;
+  std::filesystem::path directory;
+  std::string name;               // Empty: the host name.
+  uint32_t cpus = 0;              // 0: the CPUs that the process may use.
+  uint64_t memory_bytes = 0;      // 0: the machine's memory.
+  uint64_t disk_limit_bytes = 0;  // 0: 90% of the space that the file system has for the directory.
+  std::string listen_address;     // HOST:PORT of the data port. Empty: every interface, an ephemeral port.
+  std::string advertise_address;  // Empty: the local address of the scheduler connection, with the data port.
+  TimeUs idle_timeout_us = 0;     // 0: none.
+  TimeUs time_limit_us = 0;       // 0: none.
+  TimeUs drain_timeout_us = 60 * kSecond;
+  bool reset = false;  // --reset: delete the directory's replicas and forget its cluster before starting.
+  // --no-sync saves the disk writes of short-lived objects. It is off because a power loss then costs reruns and can
+  // lose what cannot be remade; use it for scratch clusters. See journal/output-syncing.md.
+  bool skip_sync = false;
+  // --plaintext-data sends objects with sendfile, which saves the CPU time of encryption. It is off because genomes are
+  // personal data; use it on a trusted network whose links outrun AES-GCM. See journal/output-syncing.md.
+  bool plaintext_data = false;
+};
+
+// `handoff worker`. Must be called before the process starts any thread, because it forks the supervisor.
+int run_worker(const WorkerOptions& options);
+
+// `handoff put NAME FILE`, inside a task. `file` is a file, a directory, or "-" for stdin. Needs no access file.
+int run_put(const std::string& name, const std::string& file);
+
+}  // namespace handoff

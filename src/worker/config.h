@@ -1,0 +1,36 @@
+// The settings and the initial state of the worker's state machine.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "worker/effects.h"
+
+namespace handoff::worker {
+
+struct Config {
+  std::string name;
+  uint64_t incarnation = 0;  // Random, per process.
+  uint32_t cpus = 1;
+  uint64_t memory_bytes = 0;
+  uint64_t disk_limit_bytes = 0;
+  // A drain kills the attempts that still run after half of this time, and exits at its end even if it is incomplete.
+  TimeUs drain_timeout_us = 60 * kSecond;
+  TimeUs idle_timeout_us = 0;  // Drain after this long without an attempt. 0: never.
+  TimeUs time_limit_us = 0;    // Drain in time to exit this long after the start. 0: never.
+};
+
+struct StoredReplica {
+  ObjectId id;
+  ObjectContent content;
+};
+
+// What the worker directory holds at the start, once the host has removed sandboxes and partial replicas.
+struct DirectoryState {
+  Identity identity;
+  std::vector<StoredReplica> replicas;
+  std::vector<JobId> jobs;  // The directories under jobs/.
+};
+
+}  // namespace handoff::worker

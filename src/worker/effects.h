@@ -1,0 +1,129 @@
+// What the worker's state machine asks its host to do. The host begins the effects in order. Their answers may take
+// any time and arrive in any order: the state machine never overlaps two operations that conflict.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "worker/events.h"
+
+namespace handoff::worker {
+
+// The durable state of a worker directory, apart from its replicas.
+struct Identity {
+  uint64_t worker_id = 0;
+  uint64_t cluster_id = 0;  // 0 until the directory has joined a cluster.
+  uint64_t journal_position = 0;
+};
+
+// Opens a connection to the scheduler. Answer: Connected or Disconnected.
+struct Connect {};
+
+// Closes the connection or aborts Connect. The host delivers no further event of that connection.
+struct Disconnect {};
+
+struct SendFrame {
+  std::string payload;  // A serialized WorkerFrame.
+};
+
+// Writes the identity atomically and durably. Answer: IdentitySaved.
+struct SaveIdentity {
+  Identity identity;
+};
+
+// Tasks may run and the data port may serve while now < deadline_us, which is initially 0. From the deadline on, the
+// host keeps the tasks frozen, even if the state machine receives no further call.
+struct SetLease {
+  TimeUs deadline_us = 0;
+};
+
+// Builds the sandbox and verifies the inputs. Answer: AttemptPrepared, or AttemptExited. For a bad input the answer is
+// ReplicaCorrupt and then AttemptExited with OUTCOME_NOT_STARTED.
+struct PrepareAttempt {
+  SandboxId sandbox = 0;
+  std::shared_ptr<const pb::Assign> assign;
+  std::vector<ObjectId> inputs;  // The local replica for each of spec.input_paths.
+};
+
+// Spawns the command of a prepared attempt. Answer: any number of PutStored, then AttemptExited.
+struct StartAttempt {
+  SandboxId sandbox = 0;
+};
+
+// Kills the processes of a started attempt, frozen or not, which hastens its AttemptExited. That event may already be
+// on its way.
+struct KillAttempt {
+  SandboxId sandbox = 0;
+};
+
+// Lets the `handoff put` return.
+struct AcknowledgePut {
+  SandboxId sandbox = 0;
+  uint32_t output_index = 0;
+};
+
+// Stores and syncs each output i that was not put as the replica {job, first_output_object + i, attempt}.
+// Answer: OutputsStored or OutputsFailed.
+struct CollectOutputs {
+  SandboxId sandbox = 0;
+};
+
+// The last effect for every sandbox that had a PrepareAttempt. Answer: SandboxRemoved.
+struct RemoveSandbox {
+  SandboxId sandbox = 0;
+};
+
+// Starts a download, resumes a failed one, or moves a running one to another source at its present offset. No effect
+// if DownloadVerified is already on its way. Answer: DownloadVerified or DownloadFailed.
+struct StartDownload {
+  ObjectId id;
+  uint64_t token = 0;
+  ObjectContent content;
+  std::string source_address;  // Empty: a client will push the bytes.
+  uint64_t source_worker_id = 0;
+};
+
+// Makes a verified download durable. Answer: ReplicaSynced.
+struct SyncReplica {
+  ObjectId id;
+};
+
+// Rehashes a complete replica. Answer: ReplicaCorrupt, or nothing if it is intact.
+struct VerifyReplica {
+  ObjectId id;
+};
+
+// Cancels the downloads of these replicas and deletes their files, if any; the host retries until it succeeds.
+// Answer: ReplicasDeleted, in one event or several. No event about a replica follows that, except ReplicaCorrupt.
+struct DeleteReplicas {
+  std::vector<ObjectId> ids;
+};
+
+// Removes jobs/JOB, which holds no known replica or sandbox, with whatever it contains. The host creates that
+// directory on demand. Answer: JobDirectoryRemoved.
+struct RemoveJobDirectory {
+  JobId job = 0;
+};
+
+// Lists the replicas on disk. Answer: DiskScanned.
+struct ScanDisk {};
+
+// For the operator.
+struct Log {
+  std::string line;
+};
+
+// The last effect: the host kills any remaining task and ends the process.
+struct Exit {
+  int exit_code = 0;
+  std::string message;
+};
+
+using Effect = std::variant<Connect, Disconnect, SendFrame, SaveIdentity, SetLease, PrepareAttempt, StartAttempt,
+                            KillAttempt, AcknowledgePut, CollectOutputs, RemoveSandbox, StartDownload, SyncReplica,
+                            VerifyReplica, DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit>;
+
+}  // namespace handoff::worker

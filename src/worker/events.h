@@ -1,0 +1,132 @@
+// What the host tells the worker's state machine. effects.h says which effect each event answers.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "protocol/ids.h"
+#include "protocol/worker.pb.h"
+
+namespace handoff::worker {
+
+// Names one assignment within one worker process: 1, 2, ... Unlike an AttemptId, it is never reused.
+using SandboxId = uint64_t;
+
+struct Connected {
+  std::string data_address;  // HOST:PORT of the data port, as peers reach it.
+};
+
+// Connect failed, or the connection broke.
+struct Disconnected {};
+
+struct FrameReceived {
+  pb::SchedulerFrame frame;
+};
+
+struct IdentitySaved {};
+
+struct AttemptPrepared {
+  SandboxId sandbox = 0;
+};
+
+// The attempt has no process: its preparation failed, it could not be spawned, or its processes are gone.
+// OUTCOME_SUCCEEDED means exit code 0. After KillAttempt the outcome is replaced by the reason for the kill.
+struct AttemptExited {
+  SandboxId sandbox = 0;
+  pb::AttemptExit exit;
+};
+
+// A `handoff put` is stored and synced. At most once per output, and only before AttemptExited.
+struct PutStored {
+  SandboxId sandbox = 0;
+  uint32_t output_index = 0;
+  ObjectContent content;
+};
+
+struct OutputsStored {
+  SandboxId sandbox = 0;
+  std::vector<ObjectContent> outputs;  // Every output in declared order, including the puts. Synced.
+};
+
+// The host has left no replica of the attempt other than its puts.
+struct OutputsFailed {
+  SandboxId sandbox = 0;
+  pb::Outcome outcome = pb::OUTCOME_MISSING_OUTPUT;  // Or DISK_FULL, or WORKER_ERROR.
+  std::string message;
+};
+
+// Optional and periodic, while the attempt runs.
+struct UsageMeasured {
+  SandboxId sandbox = 0;
+  uint64_t disk_bytes = 0;  // Without puts and linked inputs.
+  uint64_t memory_bytes = 0;
+};
+
+// Optional. A process opened an input for writing that this attempt shares with another one.
+struct SharedInputWritten {
+  SandboxId sandbox = 0;
+};
+
+struct SandboxRemoved {
+  SandboxId sandbox = 0;
+};
+
+// Optional, at any rate.
+struct DownloadProgressed {
+  ObjectId id;
+  uint64_t received_bytes = 0;
+};
+
+// Every byte has arrived and the checksum matches. The replica is not synced yet.
+struct DownloadVerified {
+  ObjectId id;
+};
+
+// The partial replica stays; after CAUSE_CORRUPT it is empty.
+struct DownloadFailed {
+  ObjectId id;
+  uint64_t token = 0;  // From StartDownload. A failure with an outdated token is ignored.
+  pb::FetchFailed::Cause cause = pb::FetchFailed::CAUSE_UNREACHABLE;
+};
+
+struct ReplicaSynced {
+  ObjectId id;
+  bool succeeded = true;
+};
+
+// A complete replica is missing, unreadable, or fails its checksum. The state machine deletes and reports it.
+struct ReplicaCorrupt {
+  ObjectId id;
+};
+
+struct ReplicasDeleted {
+  std::vector<ObjectId> ids;
+};
+
+struct JobDirectoryRemoved {
+  JobId job = 0;
+};
+
+struct DiskScanned {
+  std::vector<ObjectId> replicas;  // Complete and partial, as found at some time since ScanDisk.
+  uint64_t stray_file_count = 0;   // Other files that the scan found and removed.
+};
+
+// Optional. The values go into the next heartbeat.
+struct StatisticsUpdated {
+  uint64_t bytes_sent = 0;
+  uint64_t bytes_received = 0;
+  uint64_t file_system_free_bytes = UINT64_MAX;
+};
+
+// SIGTERM.
+struct DrainRequested {};
+
+using Event = std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited,
+                           PutStored, OutputsStored, OutputsFailed, UsageMeasured, SharedInputWritten, SandboxRemoved,
+                           DownloadProgressed, DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaCorrupt,
+                           ReplicasDeleted, JobDirectoryRemoved, DiskScanned, StatisticsUpdated, DrainRequested>;
+
+}  // namespace handoff::worker
