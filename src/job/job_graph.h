@@ -9,7 +9,9 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "job/graph_data.h"
 #include "protocol/ids.h"
 
 namespace handoff {
@@ -41,35 +43,40 @@ class JobGraph {
   static absl::StatusOr<std::shared_ptr<const JobGraph>> parse(std::string_view bytes);
   std::string serialize() const;
 
-  const std::string& get_name() const;
-  int32_t get_priority() const;
+  const std::string& get_name() const { return name_; }
+  int32_t get_priority() const { return data_.job.priority; }
   // The job fails as soon as this many tasks have failed by their own commands. 0: no limit.
-  uint32_t get_max_failed_tasks() const;
+  uint32_t get_max_failed_tasks() const { return data_.job.max_failed_tasks; }
 
-  uint32_t get_task_count() const;
-  uint32_t get_object_count() const;
-  uint32_t get_array_count() const;
-  const TaskArray& get_array(uint32_t array) const;
+  uint32_t get_task_count() const { return data_.tasks.size(); }
+  uint32_t get_object_count() const { return producers_.size(); }
+  uint32_t get_array_count() const { return arrays_.size(); }
+  const TaskArray& get_array(uint32_t array) const { return arrays_[array]; }
 
-  const TaskSettings& get_settings(TaskIndex task) const;
+  const TaskSettings& get_settings(TaskIndex task) const { return settings_[settings_indexes_[task]]; }
   // Distinct objects.
-  std::span<const ObjectIndex> get_inputs(TaskIndex task) const;
-  ObjectIndex get_first_output(TaskIndex task) const;
-  uint32_t get_output_count(TaskIndex task) const;
+  std::span<const ObjectIndex> get_inputs(TaskIndex task) const {
+    return distinct_input_offsets_.empty() ? get_row(data_.input_offsets, data_.input_objects, task)
+                                           : get_row(distinct_input_offsets_, distinct_inputs_, task);
+  }
+  ObjectIndex get_first_output(TaskIndex task) const { return first_outputs_[task]; }
+  uint32_t get_output_count(TaskIndex task) const { return first_outputs_[task + 1] - first_outputs_[task]; }
   // Covers the command, the environment, the input paths, the content of uploads and the producers' fingerprints.
-  uint64_t get_fingerprint(TaskIndex task) const;
+  uint64_t get_fingerprint(TaskIndex task) const { return data_.tasks[task].fingerprint; }
 
-  TaskIndex get_producer(ObjectIndex object) const;
-  // Distinct tasks.
-  std::span<const TaskIndex> get_consumers(ObjectIndex object) const;
-  bool is_result(ObjectIndex object) const;
-  // Requires that the producer is an upload and that `object` has consumers.
+  TaskIndex get_producer(ObjectIndex object) const { return producers_[object]; }
+  // Distinct tasks, in ascending order.
+  std::span<const TaskIndex> get_consumers(ObjectIndex object) const {
+    return get_row(consumer_offsets_, consumers_, object);
+  }
+  bool is_result(ObjectIndex object) const { return is_result_[object]; }
+  // Requires that the producer is an upload and that `object` has consumers. Takes logarithmic time.
   ObjectContent get_upload_content(ObjectIndex object) const;
   // Every task after all of its producers.
-  std::span<const TaskIndex> get_topological_order() const;
+  std::span<const TaskIndex> get_topological_order() const { return topological_order_; }
 
   std::string get_task_name(TaskIndex task) const;
-  // Returns TASK/OUTPUT.
+  // Returns TASK/OUTPUT, or only TASK for a [files] entry, whose task is named files/[AXIS VALUES/]NAME.
   std::string get_object_name(ObjectIndex object) const;
   // Takes at most a few milliseconds for 200,000 tasks.
   std::optional<TaskIndex> find_task(std::string_view name) const;
@@ -77,6 +84,42 @@ class JobGraph {
   // Fills `spec`, and appends the object of each of its input_paths to `input_objects`.
   void build_task_spec(TaskIndex task, pb::TaskSpec* spec,
                        google::protobuf::RepeatedField<uint32_t>* input_objects) const;
+
+  const GraphData& get_data() const { return data_; }
+
+ private:
+  friend class GraphBuilder;
+
+  // Requires that every index in `data`, except those of objects, is in range.
+  static absl::StatusOr<std::shared_ptr<const JobGraph>> create(GraphData data);
+  // Fills every member but the fingerprints and `topological_order_`.
+  absl::Status build_indexes();
+  void index_settings();
+  void index_outputs();
+  absl::Status index_edges();
+  // Returns the tasks of a cycle, each an input of the one before it, or nothing if there is no cycle.
+  std::vector<TaskIndex> sort_topologically();
+  void compute_fingerprints();
+
+  const OutputRecord& get_output(ObjectIndex object) const;
+  const UploadRecord* find_upload(ObjectIndex object) const;
+  void append_task_path(TaskIndex task, AxisMask mask, std::string* path) const;
+  void append_object_path(ObjectIndex object, AxisMask mask, std::string* path) const;
+
+  GraphData data_;
+  std::string name_;
+  std::vector<TaskArray> arrays_;
+  std::vector<TaskSettings> settings_;
+  std::vector<uint32_t> settings_indexes_;
+  std::vector<ObjectIndex> first_outputs_;
+  std::vector<TaskIndex> producers_;
+  std::vector<bool> is_result_;
+  // Empty unless a task reads one object under two paths.
+  std::vector<uint32_t> distinct_input_offsets_;
+  std::vector<ObjectIndex> distinct_inputs_;
+  std::vector<uint32_t> consumer_offsets_;
+  std::vector<TaskIndex> consumers_;
+  std::vector<TaskIndex> topological_order_;
 };
 
 }  // namespace handoff

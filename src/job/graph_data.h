@@ -1,0 +1,120 @@
+// The flat arrays that a JobGraph is stored as. Only src/job reads them directly.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/ids.h"
+
+namespace handoff {
+
+using StringId = uint32_t;
+inline constexpr StringId kEmptyString = 0;
+inline constexpr StringId kNoValue = UINT32_MAX;
+
+enum class TemplateKind : uint8_t {
+  kCommand,
+  kFile,     // A [files] entry.
+  kSkipped,  // A task that --resume replaces with an upload.
+};
+
+// What the tasks of one TOML array share. A JSON Lines task has a template of its own.
+// The three lists are strings in which every element ends with a NUL byte.
+struct TaskTemplate {
+  uint64_t memory_bytes = 0;
+  uint64_t disk_hint_bytes = 0;
+  uint64_t timeout_ms = 0;
+  StringId name = kEmptyString;
+  StringId arguments = kEmptyString;       // A list.
+  StringId environment = kEmptyString;     // A list of KEY=VALUE.
+  StringId variable_names = kEmptyString;  // A list with one name per value of a task.
+  uint32_t array = 0;
+  uint32_t cpus = 1;
+  uint32_t retries = 2;
+  uint8_t axis_count = 0;  // The first values of a task are those of its axes.
+  uint8_t rerun = 0;       // A RerunMode.
+  uint8_t keep_logs = 0;
+  TemplateKind kind = TemplateKind::kCommand;
+};
+
+struct TaskRecord {
+  uint64_t fingerprint = 0;
+  uint32_t template_index = 0;
+  uint32_t index_in_array = 0;  // HANDOFF_TASK_INDEX.
+  uint32_t first_value = 0;     // In GraphData::values.
+  uint32_t output_list = 0;
+};
+
+struct OutputRecord {
+  StringId name = kEmptyString;
+  StringId label = kEmptyString;  // The tab-separated values of the axes that were expanded.
+  uint32_t is_result = 0;
+};
+
+struct ArrayRecord {
+  StringId name = kEmptyString;
+  uint32_t max_concurrent = 0;
+};
+
+struct UploadRecord {
+  uint64_t size_bytes = 0;
+  Checksum checksum;
+  ObjectIndex object = 0;
+  uint32_t is_directory = 0;
+};
+
+struct JobRecord {
+  StringId name = kEmptyString;
+  int32_t priority = 0;
+  uint32_t max_failed_tasks = 0;
+};
+
+// Bit i is set if the value of the producer's axis i is a directory in the path of an input.
+using AxisMask = uint8_t;
+
+// Row `index` of a table that is stored as `elements` and one more offset than it has rows.
+template <typename Element>
+std::span<const Element> get_row(const std::vector<uint32_t>& offsets, const std::vector<Element>& elements,
+                                 uint32_t index) {
+  return {elements.data() + offsets[index], elements.data() + offsets[index + 1]};
+}
+
+struct GraphData {
+  JobRecord job;
+  std::vector<uint64_t> string_offsets = {0, 0};
+  std::string string_bytes;
+  std::vector<ArrayRecord> arrays;
+  std::vector<TaskTemplate> templates;
+  std::vector<TaskRecord> tasks;
+  std::vector<StringId> values;  // kNoValue: the task's rows do not determine that column.
+  // Tasks with equal outputs share an output list. Objects are numbered by task, then by position in the list.
+  std::vector<uint32_t> output_offsets = {0};
+  std::vector<OutputRecord> outputs;
+  // One row per task, with one element per input path.
+  std::vector<uint32_t> input_offsets = {0};
+  std::vector<ObjectIndex> input_objects;
+  std::vector<AxisMask> input_masks;
+  std::vector<UploadRecord> uploads;  // Sorted by object.
+
+  std::string_view get_string(StringId id) const {
+    return {string_bytes.data() + string_offsets[id], string_bytes.data() + string_offsets[id + 1]};
+  }
+  std::span<const OutputRecord> get_outputs(TaskIndex task) const {
+    return get_row(output_offsets, outputs, tasks[task].output_list);
+  }
+  const TaskTemplate& get_template(TaskIndex task) const { return templates[tasks[task].template_index]; }
+  std::span<const StringId> get_axis_values(TaskIndex task) const {
+    return {values.data() + tasks[task].first_value, get_template(task).axis_count};
+  }
+};
+
+std::string encode_graph(const GraphData& data);
+// Checks the framing, every index and every name. JobGraph checks the edges.
+absl::StatusOr<GraphData> decode_graph(std::string_view bytes);
+
+}  // namespace handoff

@@ -1,0 +1,50 @@
+// Compiles job files into task graphs. docs/job-files.md describes the formats.
+//
+// Every error is InvalidArgument, with a message of the form "FILE:LINE: cause".
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "job/job_graph.h"
+
+namespace handoff {
+
+struct CompiledJob {
+  std::shared_ptr<const JobGraph> graph;
+  // The local file or directory of each [files] object that has consumers.
+  std::map<ObjectIndex, std::string> upload_paths;
+};
+
+struct CompileOptions {
+  // If false, [files] entries are checked but not read, so their contents and all fingerprints are meaningless.
+  bool hash_files = true;
+  // Contents by path as the job spells it. These paths are not looked up on disk.
+  std::map<std::string, ObjectContent> known_contents;
+};
+
+// Reads JSON Lines if `path` ends with .jsonl, .ndjson or .json, and TOML otherwise. Paths in the job are relative to
+// the directory of `path`.
+absl::StatusOr<CompiledJob> load_job_file(const std::string& path, const CompileOptions& options = {});
+
+// Compiles `text` as if it were the file `path`. One line without `command` may hold the job's own keys:
+//
+//   {"name":"job","priority":1,"max_failed_tasks":3,"files":{"ref":"data/ref.fa"}}
+//   {"name":"align","command":"true","inputs":["files/ref"],"outputs":["bam"],"results":["bam"]}
+//
+// Tasks are numbered in the order of their lines, followed by the files.
+absl::StatusOr<CompiledJob> compile_json_lines(std::string text, const CompileOptions& options = {},
+                                               const std::string& path = "job.jsonl");
+absl::StatusOr<CompiledJob> compile_toml(std::string_view text, const CompileOptions& options = {},
+                                         const std::string& path = "job.toml");
+
+// One task array/INDEX per index of `ranges`, such as "1-1000" or "0-90:10,95", with HANDOFF_TASK_INDEX set to INDEX.
+// `command` is executed directly.
+absl::StatusOr<CompiledJob> compile_plain_array(std::string_view ranges, const std::vector<std::string>& command);
+
+}  // namespace handoff
