@@ -1,1 +1,5 @@
-add_handoff_library(base)
+find_library(LIBARCHIVE_ARCHIVE libarchive.a REQUIRED)
+add_handoff_library(base ${LIBARCHIVE_ARCHIVE})
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  set_source_files_properties(checksum_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
+endif()

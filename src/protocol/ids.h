@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <utility>
 
+#include "base/checksum.h"
+#include "base/clock.h"
 #include "protocol/common.pb.h"
 
 namespace handoff {
@@ -14,18 +16,6 @@ inline constexpr uint32_t kProtocolVersion = 1;
 using JobId = uint32_t;        // 1, 2, ... within one cluster id.
 using TaskIndex = uint32_t;    // Dense within a job.
 using ObjectIndex = uint32_t;  // Dense within a job; the outputs of one task are consecutive.
-using TimeUs = int64_t;        // Microseconds on a monotonic clock that counts suspended time.
-
-inline constexpr TimeUs kMillisecond = 1000;
-inline constexpr TimeUs kSecond = 1000 * kMillisecond;
-
-// XXH3-128 of an object's bytes.
-struct Checksum {
-  uint64_t low = 0;
-  uint64_t high = 0;
-
-  auto operator<=>(const Checksum&) const = default;
-};
 
 // What a put records about an object's bytes.
 struct ObjectContent {

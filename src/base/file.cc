@@ -1,0 +1,143 @@
+#include "base/file.h"
+
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace handoff {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Calls `transfer(done_bytes)` until `size_bytes` are transferred or it returns 0.
+template <typename Transfer>
+absl::StatusOr<size_t> transfer_all(size_t size_bytes, const char* operation, Transfer transfer) {
+  size_t done_bytes = 0;
+  while (done_bytes < size_bytes) {
+    const ssize_t count = TEMP_FAILURE_RETRY(transfer(done_bytes));
+    if (count < 0) return make_errno_status(errno, operation);
+    if (count == 0) break;
+    done_bytes += count;
+  }
+  return done_bytes;
+}
+
+template <typename Transfer>
+absl::Status write_with(size_t size_bytes, Transfer transfer) {
+  HANDOFF_ASSIGN_OR_RETURN(const size_t written_bytes, transfer_all(size_bytes, "write", transfer));
+  return written_bytes == size_bytes ? absl::OkStatus() : make_errno_status(EIO, "write");
+}
+
+absl::Status write_and_rename(const fs::path& temporary_path, const fs::path& path, std::string_view contents,
+                              mode_t mode) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
+  HANDOFF_RETURN_IF_ERROR(write_all(file.get(), contents));
+  HANDOFF_RETURN_IF_ERROR(sync_file(file.get()));
+  if (::rename(temporary_path.c_str(), path.c_str()) != 0) return make_errno_status(errno, "rename");
+  return sync_directory(path.parent_path());
+}
+
+}  // namespace
+
+absl::StatusOr<FileDescriptor> open_file(const fs::path& path, int flags, mode_t mode) {
+  FileDescriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, mode)));
+  if (file.is_open()) return file;
+  const int error_number = errno;
+  return make_errno_status(error_number, "open " + path.string());
+}
+
+absl::Status write_all(int descriptor, std::string_view bytes) {
+  return write_with(bytes.size(),
+                    [&](size_t done) { return ::write(descriptor, bytes.data() + done, bytes.size() - done); });
+}
+
+absl::Status write_all_at(int descriptor, std::string_view bytes, uint64_t offset) {
+  return write_with(bytes.size(), [&](size_t done) {
+    return ::pwrite(descriptor, bytes.data() + done, bytes.size() - done, offset + done);
+  });
+}
+
+absl::StatusOr<size_t> read_all(int descriptor, std::span<char> buffer) {
+  return transfer_all(buffer.size(), "read",
+                      [&](size_t done) { return ::read(descriptor, buffer.data() + done, buffer.size() - done); });
+}
+
+absl::StatusOr<size_t> read_all_at(int descriptor, std::span<char> buffer, uint64_t offset) {
+  return transfer_all(buffer.size(), "read", [&](size_t done) {
+    return ::pread(descriptor, buffer.data() + done, buffer.size() - done, offset + done);
+  });
+}
+
+absl::StatusOr<uint64_t> get_file_size(int descriptor) {
+  struct stat attributes;
+  if (::fstat(descriptor, &attributes) != 0) return make_errno_status(errno, "fstat");
+  return attributes.st_size;
+}
+
+absl::StatusOr<std::string> read_file(const fs::path& path) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t expected_bytes, get_file_size(file.get()));
+  std::string contents(std::max<uint64_t>(expected_bytes + 1, 4096), '\0');
+  for (size_t size_bytes = 0;; contents.resize(2 * contents.size())) {
+    const absl::StatusOr<size_t> count = read_all(file.get(), std::span(contents).subspan(size_bytes));
+    if (!count.ok()) return add_context(count.status(), path.native());
+    size_bytes += *count;
+    if (size_bytes < contents.size()) {
+      contents.resize(size_bytes);
+      return contents;
+    }
+  }
+}
+
+absl::Status write_file(const fs::path& path, std::string_view contents, mode_t mode) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_TRUNC, mode));
+  return add_context(write_all(file.get(), contents), path.native());
+}
+
+absl::Status replace_file_durably(const fs::path& path, std::string_view contents, mode_t mode) {
+  const fs::path temporary_path = path.parent_path() / fmt::format(".handoff-{}.tmp", generate_random_hex(8));
+  const absl::Status status = write_and_rename(temporary_path, path, contents, mode);
+  if (!status.ok()) ::unlink(temporary_path.c_str());
+  return add_context(status, "replace " + path.string());
+}
+
+absl::Status sync_file(int descriptor) {
+  return ::fdatasync(descriptor) == 0 ? absl::OkStatus() : make_errno_status(errno, "fdatasync");
+}
+
+absl::Status sync_directory(const fs::path& directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file,
+                           open_file(directory.empty() ? "." : directory, O_RDONLY | O_DIRECTORY));
+  if (::fsync(file.get()) == 0) return absl::OkStatus();
+  return add_context(make_errno_status(errno, "fsync"), directory.native());
+}
+
+absl::Status make_directories(const fs::path& directory) {
+  std::error_code error;
+  fs::create_directories(directory, error);
+  return error ? make_errno_status(error.value(), "create directory " + directory.string()) : absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<std::string>> list_directory(const fs::path& directory) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; !error && entry != end; entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return make_errno_status(error.value(), "list directory " + directory.string());
+  std::ranges::sort(names);
+  return names;
+}
+
+absl::StatusOr<FileDescriptor> lock_directory(const fs::path& directory) {
+  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor file, open_file(directory / "lock", O_RDWR | O_CREAT));
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) == 0) return file;
+  if (errno != EWOULDBLOCK) return add_context(make_errno_status(errno, "flock"), directory.native());
+  return absl::FailedPreconditionError(fmt::format("directory {} is in use by another process", directory.native()));
+}
+
+}  // namespace handoff

@@ -1,0 +1,58 @@
+// Blocking file operations. Functions that take a path name it in their errors. All are thread-safe.
+#pragma once
+
+#include <fcntl.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/status.h"
+
+namespace handoff {
+
+// open(2) with O_CLOEXEC added to `flags`.
+absl::StatusOr<FileDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode = 0644);
+
+// These retry short transfers and EINTR. The reads return less than buffer.size() only at the end of the file.
+absl::Status write_all(int descriptor, std::string_view bytes);
+absl::Status write_all_at(int descriptor, std::string_view bytes, uint64_t offset);
+absl::StatusOr<size_t> read_all(int descriptor, std::span<char> buffer);
+absl::StatusOr<size_t> read_all_at(int descriptor, std::span<char> buffer, uint64_t offset);
+
+absl::StatusOr<uint64_t> get_file_size(int descriptor);
+
+// Reads to the end of the file. Also works on pipes and on files under /proc.
+absl::StatusOr<std::string> read_file(const std::filesystem::path& path);
+
+// Creates or truncates `path`, without a sync.
+absl::Status write_file(const std::filesystem::path& path, std::string_view contents, mode_t mode = 0644);
+
+// Writes a temporary file beside `path`, syncs it, renames it to `path` and syncs the directory.
+absl::Status replace_file_durably(const std::filesystem::path& path, std::string_view contents, mode_t mode = 0644);
+
+// fdatasync(2).
+absl::Status sync_file(int descriptor);
+
+// Makes the entries of `directory` durable. An empty path is the working directory.
+absl::Status sync_directory(const std::filesystem::path& directory);
+
+// Creates `directory` and its missing ancestors, without a sync.
+absl::Status make_directories(const std::filesystem::path& directory);
+
+// Returns the sorted names in `directory`, without "." and "..".
+absl::StatusOr<std::vector<std::string>> list_directory(const std::filesystem::path& directory);
+
+// Takes an exclusive flock(2) on DIRECTORY/lock, held until the result and all its duplicates are closed.
+// Returns kFailedPrecondition at once if the lock is held.
+absl::StatusOr<FileDescriptor> lock_directory(const std::filesystem::path& directory);
+
+// Removes a file or a tree of any depth, including directories without read or write permission. Follows no symbolic
+// link in the tree. A missing `path` is not an error.
+absl::Status remove_recursively(const std::filesystem::path& path);
+
+}  // namespace handoff

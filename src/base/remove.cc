@@ -1,0 +1,97 @@
+// Implements remove_recursively of file.h with a constant number of descriptors and no limit on path length.
+#include <dirent.h>
+#include <sys/stat.h>
+
+#include "base/file.h"
+
+namespace handoff {
+namespace {
+
+// A directory on the path from the root of the removal to the current directory.
+struct Level {
+  std::string name;
+  ino_t inode = 0;
+  std::vector<std::string> subdirectories;
+};
+
+// Opens the directory `name` and grants its owner full access.
+absl::StatusOr<FileDescriptor> open_for_removal(int parent, const char* name, ino_t* inode) {
+  constexpr int kFlags = O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+  FileDescriptor directory(::openat(parent, name, kFlags));
+  if (!directory.is_open() && errno == EACCES && ::fchmodat(parent, name, S_IRWXU, AT_SYMLINK_NOFOLLOW) == 0) {
+    directory.reset(::openat(parent, name, kFlags));
+  }
+  struct stat attributes;
+  if (!directory.is_open() || ::fstat(directory.get(), &attributes) != 0) return make_errno_status(errno, name);
+  if ((attributes.st_mode & S_IRWXU) != S_IRWXU) ::fchmod(directory.get(), S_IRWXU);
+  *inode = attributes.st_ino;
+  return directory;
+}
+
+// Unlinks the entries of `directory` except its subdirectories, whose names it returns.
+absl::StatusOr<std::vector<std::string>> unlink_files(int directory) {
+  std::vector<std::string> subdirectories;
+  alignas(dirent64) char buffer[16384];
+  while (const ssize_t size_bytes = ::getdents64(directory, buffer, sizeof(buffer))) {
+    if (size_bytes < 0)
+      return errno == ENOENT ? absl::StatusOr<std::vector<std::string>>(subdirectories)
+                             : make_errno_status(errno, "getdents64");
+    for (ssize_t offset = 0; offset < size_bytes;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer + offset);
+      offset += entry->d_reclen;
+      const std::string_view name = entry->d_name;
+      if (name == "." || name == "..") continue;
+      if (entry->d_type != DT_DIR) {
+        if (::unlinkat(directory, entry->d_name, 0) == 0 || errno == ENOENT) continue;
+        if (errno != EISDIR) return make_errno_status(errno, name);
+      }
+      subdirectories.emplace_back(name);
+    }
+  }
+  return subdirectories;
+}
+
+absl::Status remove_tree(const std::filesystem::path& root) {
+  std::vector<Level> levels;
+  FileDescriptor current;
+  const auto descend = [&](std::string name) -> absl::Status {
+    Level level{.name = std::move(name)};
+    auto directory = open_for_removal(levels.empty() ? AT_FDCWD : current.get(), level.name.c_str(), &level.inode);
+    if (!directory.ok()) return absl::IsNotFound(directory.status()) ? absl::OkStatus() : directory.status();
+    current = *std::move(directory);
+    HANDOFF_ASSIGN_OR_RETURN(level.subdirectories, unlink_files(current.get()));
+    levels.push_back(std::move(level));
+    return absl::OkStatus();
+  };
+  HANDOFF_RETURN_IF_ERROR(descend(root));
+  while (!levels.empty()) {
+    if (std::vector<std::string>& pending = levels.back().subdirectories; !pending.empty()) {
+      std::string name = std::move(pending.back());
+      pending.pop_back();
+      HANDOFF_RETURN_IF_ERROR(descend(std::move(name)));
+      continue;
+    }
+    const std::string name = std::move(levels.back().name);
+    levels.pop_back();
+    if (!levels.empty()) {
+      current.reset(::openat(current.get(), "..", O_PATH | O_DIRECTORY | O_CLOEXEC));
+      struct stat attributes;
+      if (!current.is_open() || ::fstat(current.get(), &attributes) != 0) return make_errno_status(errno, name);
+      if (attributes.st_ino != levels.back().inode) return absl::AbortedError(name + " was moved during its removal");
+    }
+    if (::unlinkat(levels.empty() ? AT_FDCWD : current.get(), name.c_str(), AT_REMOVEDIR) != 0 && errno != ENOENT) {
+      return make_errno_status(errno, name);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status remove_recursively(const std::filesystem::path& path) {
+  if (::unlink(path.c_str()) == 0 || errno == ENOENT) return absl::OkStatus();
+  const absl::Status status = errno == EISDIR ? remove_tree(path) : make_errno_status(errno, "unlink");
+  return add_context(status, "remove " + path.string());
+}
+
+}  // namespace handoff
