@@ -21,7 +21,6 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 
 import psutil
-
 from common import ClusterOptions
 
 MODULE_DIRECTORY = Path(__file__).resolve().parent

@@ -7,13 +7,13 @@ import os
 import shlex
 import subprocess
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Iterator
+from typing import Any
 
 import ndcctools.taskvine as vine
-
 from common import (
     DEFAULT_RETRIES,
     LOOPBACK_ADDRESS,
@@ -24,18 +24,21 @@ from common import (
     sort_depth_first,
 )
 
+TASK_MEMORY_MB = 100
 # Keys with a hyphen are passed to Manager.tune.
-DEFAULT_TUNING = {
+DEFAULT_TUNING: dict[str, Any] = {
     "depth_first": True,
     "debug_log": False,
+    "task_disk_mb": 0,
+    "scheduler": "files",
     "max_transfer_procs": 10,
     "transient-error-interval": 1,
 }
 
 
-def run_job(manager: vine.Manager, depth_first: bool, tasks: list[Task], results_directory: Path) -> None:
+def run_job(manager: vine.Manager, tuning: dict[str, Any], tasks: list[Task], results_directory: Path) -> None:
     """Submits each task once its producers have finished, so the manager scans only runnable tasks."""
-    tasks = sort_depth_first(tasks) if depth_first else tasks
+    tasks = sort_depth_first(tasks) if tuning["depth_first"] else tasks
     reference_counts = Counter(path for task in tasks for path in task["inputs"])
     pending_producer_counts = [len(get_producer_names(task)) for task in tasks]
     consumer_indexes: dict[str, list[int]] = defaultdict(list)
@@ -49,7 +52,10 @@ def run_job(manager: vine.Manager, depth_first: bool, tasks: list[Task], results
         task = tasks[index]
         # synthetic_task creates out/ itself, which saves a mkdir process per task.
         vine_task = vine.Task("exec " + shlex.join(task["command"]))
-        vine_task.set_cores(1)
+        vine_task.set_cores(task.get("cpus", 1))
+        if tuning["task_disk_mb"]:
+            vine_task.set_disk(tuning["task_disk_mb"])
+            vine_task.set_memory(TASK_MEMORY_MB)
         vine_task.set_priority(-index)
         vine_task.set_env_var("HANDOFF_ATTEMPT", str(attempt))
         for path in task["inputs"]:
@@ -98,6 +104,7 @@ def start_cluster(options: ClusterOptions) -> Iterator[Cluster]:
     # A manager without a name sends no catalog updates, and a worker given an address sends no queries.
     with vine.Manager(options.port, name=None, run_info_path=str(options.work_directory / "manager")) as manager:
         manager.enable_peer_transfers()
+        manager.set_scheduler(tuning["scheduler"])
         if not tuning["debug_log"]:
             # The Python binding has no option for the debug log, which is on by default.
             ctypes.CDLL(vine.cvine._cvine.__file__).cctools_debug_flags_clear()
@@ -111,4 +118,4 @@ def start_cluster(options: ClusterOptions) -> Iterator[Cluster]:
         worker_count = len(options.worker_directories) + options.external_worker_count
         while manager.stats.workers_idle < worker_count:
             manager.wait(1)
-        yield Cluster(partial(run_job, manager, tuning["depth_first"]), [])
+        yield Cluster(partial(run_job, manager, tuning), [])
