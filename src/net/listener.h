@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "net/connection.h"
+
+namespace handoff {
+
+struct ListenerOptions {
+  ConnectionOptions connection;
+  // Beyond this many connections in their handshake, or a quarter of RLIMIT_NOFILE, the oldest is closed.
+  size_t max_unauthenticated_count = 1024;
+};
+
+// Accepts TCP connections and passes on those that authenticate. Destruction stops listening, and must happen before
+// that of the io_context. Not thread-safe.
+class Listener {
+ public:
+  // Checks get_role(), calls set_callbacks() and keeps the connection, or drops it. No frame is delivered earlier.
+  using AcceptCallback = std::function<void(std::shared_ptr<Connection>)>;
+
+  // Binds with SO_REUSEADDR. Blocks while it resolves a host name.
+  static absl::StatusOr<std::shared_ptr<Listener>> listen(asio::io_context& io_context, const TlsContext& tls,
+                                                          const Address& address, AcceptCallback on_accept,
+                                                          const ListenerOptions& options = {});
+
+  virtual ~Listener() = default;
+
+  // The numeric bound address, with the actual port.
+  virtual const Address& get_address() const = 0;
+};
+
+}  // namespace handoff

@@ -1,0 +1,93 @@
+// A worker's data port: it serves and downloads replicas, accepts pushes and serves logs.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "net/address.h"
+#include "net/tls_context.h"
+#include "protocol/ids.h"
+#include "protocol/worker.pb.h"
+
+namespace handoff {
+
+struct DataPortOptions {
+  Address listen_address = {"0.0.0.0", 0};
+  TimeUs silence_timeout_us = 5 * kSecond;  // A peer that sends nothing, not even a keep-alive, is unreachable.
+  TimeUs replica_wait_us = 3 * kSecond;     // How long a request waits for a replica that cannot be served.
+  TimeUs progress_interval_us = 200 * kMillisecond;
+  size_t max_idle_connection_count = 256;  // Outgoing connections that are kept for reuse.
+  // Sends replicas unencrypted, with sendfile(2), between workers that both set it; requests stay in TLS. It saves
+  // the CPU time of the cipher. It is off because objects can be personal data. Turn it on only on a trusted network
+  // whose links are faster than one core encrypts. See journal/tls-against-sendfile.md.
+  bool allow_plaintext = false;
+};
+
+struct Download {
+  ObjectId id;
+  uint64_t fetch_id = 0;  // Only echoed in the callbacks, as is source_worker_id.
+  ObjectContent content;
+  std::string source_address;  // Empty: a client will push the bytes.
+  uint64_t source_worker_id = 0;
+  std::filesystem::path path;  // Created with its missing ancestors, replacing any file. Ignored on a resume.
+};
+
+// All run on the data port's thread and must not block. One may still arrive for a replica whose removal is pending.
+struct DataPortCallbacks {
+  // The file is complete and verified, and not synced. The port serves it from an open descriptor, so the caller may
+  // rename it. The caller must follow with add_replica or a removal, which closes that descriptor.
+  std::function<void(const ObjectId& id, uint64_t fetch_id)> on_download_finished;
+  // The partial file stays until the next start_download or a removal.
+  std::function<void(const pb::FetchFailed& failure)> on_download_failed;
+  std::function<void(const ObjectId& id, uint64_t fetch_id, uint64_t received_bytes)> on_download_progress;
+  // The file of a complete replica is missing, truncated or unreadable. The caller verifies or drops it.
+  std::function<void(const ObjectId& id)> on_replica_unreadable;
+};
+
+// Cumulative, in object bytes, as in pb::Heartbeat.
+struct TransferCounters {
+  uint64_t bytes_sent = 0;
+  uint64_t bytes_received = 0;
+  uint64_t receive_busy_us = 0;
+};
+
+// Runs on its own thread, which the destructor joins. Every method is thread-safe and returns without blocking;
+// calls take effect in order. The port never syncs or deletes a replica.
+class DataPort {
+ public:
+  static absl::StatusOr<std::unique_ptr<DataPort>> start(const TlsContext& tls, const DataPortOptions& options,
+                                                         DataPortCallbacks callbacks);
+  virtual ~DataPort() = default;
+
+  // The numeric bound address, with the actual port.
+  virtual const Address& get_address() const = 0;
+  virtual TransferCounters get_counters() const = 0;
+
+  // Replicas are served only while get_time_us() < deadline_us. The initial value is 0. Takes effect at once.
+  virtual void set_serving_deadline(TimeUs deadline_us) = 0;
+
+  // Offers a complete replica, or gives it a new path. The file is open only while it is being sent.
+  virtual void add_replica(const ObjectId& id, const ObjectContent& content, std::filesystem::path path) = 0;
+
+  // Starts a download, or moves it to another source at its present offset. Its bytes are relayed as they arrive.
+  // No effect if the replica is complete.
+  virtual void start_download(Download download) = 0;
+
+  // Stops the transfers of these replicas, complete or partial, without a callback, and forgets them. Unknown ids are
+  // ignored. `on_removed` runs on the port's thread once the port has closed their files and will not create them:
+  // unlink a partial replica only after it.
+  virtual void remove_replicas(std::vector<ObjectId> ids, std::function<void()> on_removed = {}) = 0;
+  // Likewise for all replicas and logs of a job.
+  virtual void remove_job(JobId job, std::function<void()> on_removed = {}) = 0;
+
+  // Offers the log files of a running attempt to `handoff logs`.
+  virtual void add_logs(const AttemptId& id, std::filesystem::path stdout_path, std::filesystem::path stderr_path) = 0;
+  // Followers receive what the files hold now, and then the end. The files may be unlinked at once.
+  virtual void remove_logs(const AttemptId& id) = 0;
+};
+
+}  // namespace handoff
