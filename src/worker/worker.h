@@ -1,11 +1,15 @@
 // The worker's state machine.
 #pragma once
 
+#include <string>
 #include <vector>
 
+#include "worker/attempt_table.h"
 #include "worker/config.h"
+#include "worker/context.h"
 #include "worker/effects.h"
 #include "worker/events.h"
+#include "worker/replica_table.h"
 
 namespace handoff::worker {
 
@@ -14,6 +18,8 @@ namespace handoff::worker {
 class Worker {
  public:
   Worker(Config config, const DirectoryState& directory, TimeUs now_us);
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
 
   void handle_event(TimeUs now_us, Event event);
 
@@ -26,6 +32,78 @@ class Worker {
 
   // The part of the disk limit that replicas, downloads and sandboxes do not occupy.
   uint64_t get_free_disk_bytes() const;
+
+ private:
+  enum class SessionState : uint8_t { kDisconnected, kConnecting, kAwaitingWelcome, kWelcomed, kReady };
+  enum class RunState : uint8_t { kRunning, kDraining, kShuttingDown, kExited };
+
+  // worker.cc
+  void advance_time(TimeUs now_us);
+  void dispatch_event(FrameReceived event);
+  void dispatch_event(IdentitySaved event);
+  void dispatch_event(const ReplicaCorrupt& event);
+  void dispatch_event(JobDirectoryRemoved event);
+  void dispatch_event(const DiskScanned& event);
+  void dispatch_event(DrainRequested event);
+  void handle_message(pb::SchedulerMessage& message);
+  void use_job(JobId job);
+  void drop_job(JobId job);
+  void remove_job_directories();
+  void save_identity();
+  bool is_cleanup_complete() const;
+  TimeUs get_drain_start() const;
+  void start_drain(TimeUs timeout_us, const std::string& reason);
+  void advance_drain();
+  void report_drain();
+  void start_shutdown();
+  void exit_process(int exit_code, std::string message);
+
+  // session.cc
+  void dispatch_event(const Connected& event);
+  void dispatch_event(Disconnected event);
+  void dispatch_event(const StatisticsUpdated& event);
+  void handle_welcome(const pb::Welcome& welcome, uint64_t session_epoch);
+  void handle_refusal(const pb::Refusal& refusal);
+  void close_session(const std::string& reason);
+  void advance_session();
+  void send_frame();
+  uint64_t get_usable_disk_bytes() const;
+
+  Context context_;
+  ReplicaTable replicas_{context_};
+  AttemptTable attempts_{context_, replicas_};
+
+  Identity identity_;
+  Identity saved_identity_;  // As last passed to SaveIdentity.
+  bool is_saving_identity_ = false;
+  bool is_cluster_id_durable_ = false;
+  TimeUs next_identity_save_us_ = 0;
+
+  SessionState session_state_ = SessionState::kDisconnected;
+  TimeUs session_deadline_us_ = 0;  // When to connect, or when to give up the connection.
+  TimeUs backoff_us_ = 0;
+  uint64_t connect_count_ = 0;
+  std::string last_close_reason_;
+  uint64_t session_epoch_ = 0;
+  TimeUs hello_sent_at_us_ = 0;
+  TimeUs lease_us_ = 0;
+  TimeUs heartbeat_interval_us_ = 0;
+  TimeUs next_heartbeat_us_ = 0;
+  TimeUs lease_deadline_us_ = 0;    // As the scheduler granted it.
+  TimeUs applied_deadline_us_ = 0;  // As last passed to SetLease.
+  bool is_cleaning_ = false;        // The cleanup of the last Welcome is incomplete.
+
+  StatisticsUpdated statistics_;
+  uint64_t file_system_capacity_bytes_ = UINT64_MAX;
+  uint64_t receive_busy_us_ = 0;
+  uint64_t orphan_count_ = 0;
+
+  RunState run_state_ = RunState::kRunning;
+  TimeUs started_at_us_ = 0;
+  TimeUs last_busy_us_ = 0;
+  TimeUs drain_kill_us_ = kNever;
+  TimeUs drain_exit_us_ = kNever;
+  bool was_drain_signaled_ = false;
 };
 
 }  // namespace handoff::worker

@@ -1,0 +1,124 @@
+// The part of AttemptTable that hands out CPUs, memory and disk, and enforces the limits of running attempts.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "worker/attempt_table.h"
+
+namespace handoff::worker {
+
+std::optional<ObjectId> AttemptTable::find_input(const Attempt& attempt, int index) const {
+  const pb::Assign& assign = *attempt.assign;
+  return replicas_.find_input(attempt.id.job, assign.input_objects(index), from_proto(assign.input_contents(index)));
+}
+
+bool AttemptTable::has_local_inputs(Attempt& attempt) const {
+  // The search is cyclic, because an input that was local at an earlier call may have been removed since.
+  const int input_count = attempt.assign->input_objects_size();
+  for (int step = 0; step < input_count; ++step) {
+    if (!find_input(attempt, attempt.missing_input_index)) return false;
+    attempt.missing_input_index = (attempt.missing_input_index + 1) % input_count;
+  }
+  return true;
+}
+
+void AttemptTable::start_attempts() {
+  const Config& config = context_.config;
+  uint32_t free_cpus = config.cpus - used_cpus_;
+  uint64_t free_memory_bytes = config.memory_bytes - used_memory_bytes_;
+  int64_t cpus_to_prepare = int64_t{free_cpus} + (was_last_attempt_short_ ? config.cpus : 0);
+  bool is_blocked = false;
+  for (auto entry = queue_.begin(); entry != queue_.end() && cpus_to_prepare > 0;) {
+    Attempt& attempt = *(entry++)->second;
+    if (attempt.phase == Phase::kQueued) {
+      if (context_.is_removing_directory(attempt.id.job) || !has_local_inputs(attempt)) continue;
+      if (context_.must_wait_for_deletes(attempt.assign->reserved_disk_bytes())) return;
+      prepare_attempt(attempt);
+    }
+    cpus_to_prepare -= attempt.cpus;
+    is_blocked = is_blocked || attempt.cpus > free_cpus || attempt.memory_bytes > free_memory_bytes;
+    // An attempt that any free slot can run does not starve, so it holds no slot while it is being prepared.
+    const bool fits_any_slot = attempt.cpus == 1 && attempt.memory_bytes == 0;
+    if (is_blocked || (attempt.phase == Phase::kPreparing && fits_any_slot)) continue;
+    free_cpus -= attempt.cpus;
+    free_memory_bytes -= attempt.memory_bytes;
+    if (attempt.phase == Phase::kPrepared) start_attempt(attempt);
+  }
+}
+
+TimeUs AttemptTable::get_remaining_time(const Attempt& attempt) const {
+  constexpr uint64_t kMaxTimeoutMs = kNever / 2 / kMillisecond;
+  const uint64_t timeout_ms = attempt.assign->spec().timeout_ms();
+  if (timeout_ms == 0 || timeout_ms > kMaxTimeoutMs || attempt.kill_outcome != pb::OUTCOME_UNSPECIFIED) return kNever;
+  return static_cast<TimeUs>(timeout_ms) * kMillisecond - (context_.leased_time_us - attempt.started_at_us);
+}
+
+void AttemptTable::enforce_timeouts() {
+  for (const auto& [sandbox, attempt] : running_) {
+    if (get_remaining_time(*attempt) > 0) continue;
+    kill_attempt(*attempt, pb::OUTCOME_TIMEOUT,
+                 fmt::format("the attempt exceeded timeout={} ms", attempt->assign->spec().timeout_ms()));
+  }
+}
+
+TimeUs AttemptTable::get_next_deadline() const {
+  TimeUs remaining_us = kNever;
+  for (const auto& [sandbox, attempt] : running_) remaining_us = std::min(remaining_us, get_remaining_time(*attempt));
+  return remaining_us == kNever ? kNever : context_.now_us + remaining_us;
+}
+
+void AttemptTable::update_disk_usage(Attempt& attempt) {
+  const uint64_t written_bytes = attempt.sandbox_bytes + attempt.output_bytes;
+  if (attempt.phase != Phase::kFinished) {
+    attempt.report.set_peak_disk_bytes(std::max(attempt.report.peak_disk_bytes(), written_bytes));
+  }
+  const bool is_ending = attempt.phase == Phase::kFinished || attempt.kill_outcome != pb::OUTCOME_UNSPECIFIED;
+  const DiskUsage usage{
+      .stored_bytes = attempt.sandbox_bytes,
+      .releasing_bytes = is_ending ? attempt.sandbox_bytes : 0,
+      .reserved_bytes = is_ending ? 0 : subtract_saturating(attempt.assign->reserved_disk_bytes(), written_bytes)};
+  const DiskUsage previous_usage = std::exchange(attempt.charged_usage, usage);
+  context_.disk.stored_bytes += usage.stored_bytes - previous_usage.stored_bytes;
+  context_.disk.releasing_bytes += usage.releasing_bytes - previous_usage.releasing_bytes;
+  context_.disk.reserved_bytes += usage.reserved_bytes - previous_usage.reserved_bytes;
+}
+
+void AttemptTable::handle_event(const UsageMeasured& event) {
+  Attempt* attempt = find_attempt(event.sandbox);
+  if (attempt == nullptr || attempt->phase != Phase::kRunning) return;
+  const uint64_t growth_bytes = subtract_saturating(event.disk_bytes, attempt->sandbox_bytes);
+  attempt->sandbox_bytes = event.disk_bytes;
+  update_disk_usage(*attempt);
+  const uint64_t memory_limit_bytes = attempt->assign->spec().memory_bytes();
+  if (memory_limit_bytes > 0 && event.memory_bytes > memory_limit_bytes) {
+    kill_attempt(*attempt, pb::OUTCOME_OUT_OF_MEMORY,
+                 fmt::format("the attempt used {} bytes with memory={}", event.memory_bytes, memory_limit_bytes));
+  }
+  if (growth_bytes > 0) enforce_disk_limit(*attempt, growth_bytes);
+}
+
+void AttemptTable::enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_bytes) {
+  const uint64_t limit_bytes = context_.config.disk_limit_bytes;
+  const uint64_t retained_bytes = context_.disk.stored_bytes - context_.disk.releasing_bytes;
+  // The margin covers the growth until the next measurement and the kill.
+  if (retained_bytes + std::min(2 * growth_bytes, limit_bytes / 8) <= limit_bytes) return;
+  Attempt* victim = retained_bytes > limit_bytes ? &grown_attempt : nullptr;
+  uint64_t largest_excess_bytes = 0;
+  for (const auto& [sandbox, attempt] : running_) {
+    const uint64_t excess_bytes =
+        subtract_saturating(attempt->sandbox_bytes + attempt->output_bytes, attempt->assign->reserved_disk_bytes());
+    if (attempt->kill_outcome != pb::OUTCOME_UNSPECIFIED || excess_bytes <= largest_excess_bytes) continue;
+    largest_excess_bytes = excess_bytes;
+    victim = attempt;
+  }
+  if (victim != nullptr) kill_attempt(*victim, pb::OUTCOME_DISK_FULL, describe_full_disk(*victim));
+}
+
+std::string AttemptTable::describe_full_disk(const Attempt& attempt) const {
+  return fmt::format("the attempt wrote {} bytes on a worker that stores {} bytes with disk_limit={}",
+                     attempt.sandbox_bytes + attempt.output_bytes, context_.disk.stored_bytes,
+                     context_.config.disk_limit_bytes);
+}
+
+}  // namespace handoff::worker

@@ -1,0 +1,122 @@
+// The worker's attempts, from their assignment until the scheduler's acknowledgement.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "worker/context.h"
+#include "worker/replica_table.h"
+
+namespace handoff::worker {
+
+// A forgotten attempt is one that the scheduler no longer tracks. It stays in the table, without reports, until its
+// sandbox is removed.
+class AttemptTable {
+ public:
+  AttemptTable(Context& context, ReplicaTable& replicas) : context_(context), replicas_(replicas) {}
+
+  void add_attempt(pb::Assign assign);
+  void handle_kill(const pb::KillAttempt& kill);
+  void handle_put_ack(const pb::PutAck& ack);
+  void handle_attempt_ack(const pb::AttemptAck& ack);
+  // Forgets every attempt that is not in `resumed_ids`, and repeats the unacknowledged reports of the others.
+  void keep_only(const std::set<AttemptId>& resumed_ids);
+  void forget_job(JobId job);
+  // Ends the attempts that have not started, and the running ones too if `includes_running`.
+  void end_attempts(bool includes_running);
+  // Notes a lost output of an unacknowledged attempt, to be reported once the scheduler has committed it.
+  void record_lost_output(SandboxId owner, const ObjectId& id);
+
+  void handle_event(const AttemptPrepared& event);
+  void handle_event(AttemptExited event);
+  void handle_event(const PutStored& event);
+  void handle_event(const OutputsStored& event);
+  void handle_event(const OutputsFailed& event);
+  void handle_event(const UsageMeasured& event);
+  void handle_event(const SharedInputWritten& event);
+  void handle_event(const SandboxRemoved& event);
+
+  // Prepares and starts queued attempts. Requires a lease.
+  void start_attempts();
+  void enforce_timeouts();
+  // The earliest timeout, assuming that the lease holds.
+  TimeUs get_next_deadline() const;
+
+  void list_attempts(pb::Hello* hello) const;
+  // Removes the outputs that the host may be storing from `ids`.
+  void exclude_unfinished_outputs(std::set<ObjectId>& ids) const;
+  bool is_empty() const { return attempts_.empty(); }
+  bool has_forgotten_attempts() const { return attempts_.size() > sandbox_ids_.size(); }
+  bool has_attempts(JobId job) const { return job_attempt_counts_.contains(job); }
+
+ private:
+  enum class Phase : uint8_t { kQueued, kPreparing, kPrepared, kRunning, kCollecting, kFinished };
+
+  struct StoredPut {
+    ObjectContent content;
+    bool is_acknowledged = false;
+  };
+
+  struct Attempt {
+    ObjectId get_output_id(uint32_t index) const { return {id.job, assign->first_output_object() + index, id.attempt}; }
+
+    SandboxId sandbox = 0;
+    AttemptId id;
+    std::shared_ptr<const pb::Assign> assign;
+    uint32_t cpus = 0;  // Clamped to the worker's capacity, as is memory_bytes.
+    uint64_t memory_bytes = 0;
+    Phase phase = Phase::kQueued;
+    bool has_sandbox = false;
+    bool is_forgotten = false;
+    int missing_input_index = 0;  // Where the search for a missing input resumes.
+    std::vector<ObjectId> pinned_inputs;
+    pb::Outcome kill_outcome = pb::OUTCOME_UNSPECIFIED;
+    std::string kill_message;
+    TimeUs started_at_us = 0;  // On Context::leased_time_us.
+    std::map<uint32_t, StoredPut> puts;
+    std::vector<ObjectId> stored_outputs;
+    std::vector<ObjectId> lost_outputs;
+    uint64_t sandbox_bytes = 0;
+    uint64_t output_bytes = 0;  // In stored_outputs.
+    DiskUsage charged_usage;    // This attempt's part of Context::disk.
+    pb::AttemptFinished report;
+  };
+
+  Attempt* find_attempt(SandboxId sandbox);
+  Attempt* find_attempt(const pb::AttemptId& id);
+  bool has_local_inputs(Attempt& attempt) const;
+  std::optional<ObjectId> find_input(const Attempt& attempt, int index) const;
+  void prepare_attempt(Attempt& attempt);
+  void start_attempt(Attempt& attempt);
+  void unpin_inputs(Attempt& attempt);
+  // Ends the attempt with `outcome`, or with NOT_STARTED if its command has not run. The first call decides.
+  void kill_attempt(Attempt& attempt, pb::Outcome outcome, std::string message);
+  void finish_attempt(Attempt& attempt, pb::Outcome outcome, std::string message);
+  // Stored outputs remain as ordinary replicas if `keeps_outputs`. May erase the attempt.
+  void forget_attempt(Attempt& attempt, bool keeps_outputs);
+  void erase_if_complete(Attempt& attempt);
+  void store_output(Attempt& attempt, uint32_t index, const ObjectContent& content);
+  void report_put(const Attempt& attempt, uint32_t index, const ObjectContent& content);
+  void update_disk_usage(Attempt& attempt);
+  void enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_bytes);
+  std::string describe_full_disk(const Attempt& attempt) const;
+  TimeUs get_remaining_time(const Attempt& attempt) const;
+
+  Context& context_;
+  ReplicaTable& replicas_;
+  std::map<SandboxId, Attempt> attempts_;
+  std::map<AttemptId, SandboxId> sandbox_ids_;  // The attempts that are not forgotten.
+  std::map<JobId, uint32_t> job_attempt_counts_;
+  std::map<SandboxId, Attempt*> queue_;    // Not started, in the order of assignment.
+  std::map<SandboxId, Attempt*> running_;  // These occupy the CPUs and the memory.
+  uint32_t used_cpus_ = 0;
+  uint64_t used_memory_bytes_ = 0;
+  bool was_last_attempt_short_ = false;
+  SandboxId last_sandbox_ = 0;
+};
+
+}  // namespace handoff::worker

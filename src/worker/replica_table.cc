@@ -1,0 +1,292 @@
+#include "worker/replica_table.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace handoff::worker {
+namespace {
+
+constexpr TimeUs kProgressIntervalUs = 200 * kMillisecond;
+
+template <typename Map>
+auto* find_value(Map& map, const ObjectId& id) {
+  const auto entry = map.find(id);
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+template <typename Map>
+bool contains_job(const Map& map, JobId job) {
+  const auto entry = map.lower_bound({job, 0, 0});
+  return entry != map.end() && entry->first.job == job;
+}
+
+}  // namespace
+
+void ReplicaTable::add_replica(const ObjectId& id, const ObjectContent& content, SandboxId owner) {
+  const Replica replica{.content = content, .state = State::kComplete, .has_file = true, .owner = owner};
+  if (replicas_.emplace(id, replica).second) context_.disk.stored_bytes += content.size_bytes;
+}
+
+bool ReplicaTable::clear_owner(const ObjectId& id) {
+  Replica* replica = find_value(replicas_, id);
+  if (replica != nullptr) replica->owner = 0;
+  return replica != nullptr;
+}
+
+std::optional<ObjectId> ReplicaTable::find_input(JobId job, ObjectIndex object, const ObjectContent& content) const {
+  for (auto entry = replicas_.lower_bound({job, object, 0});
+       entry != replicas_.end() && entry->first.job == job && entry->first.object == object; ++entry) {
+    const auto& [id, replica] = *entry;
+    if (replica.state >= State::kSyncing && replica.content.checksum == content.checksum) return id;
+  }
+  return std::nullopt;
+}
+
+void ReplicaTable::unpin_replica(const ObjectId& id) {
+  const auto entry = pin_counts_.find(id);
+  if (entry == pin_counts_.end() || --entry->second > 0) return;
+  pin_counts_.erase(entry);
+  if (deletions_.contains(id)) unissued_deletes_.push_back(id);
+}
+
+void ReplicaTable::delete_file(const ObjectId& id, uint64_t size_bytes) {
+  context_.disk.releasing_bytes += size_bytes;
+  const auto [entry, is_new] = deletions_.emplace(id, 0);
+  entry->second += size_bytes;
+  if (is_new && !pin_counts_.contains(id)) unissued_deletes_.push_back(id);
+}
+
+void ReplicaTable::release_file(const ObjectId& id, Replica& replica) {
+  if (std::exchange(replica.has_file, false)) delete_file(id, replica.content.size_bytes);
+  replica.received_bytes = 0;
+}
+
+void ReplicaTable::remove_replica(const ObjectId& id) {
+  const auto entry = replicas_.find(id);
+  if (entry == replicas_.end()) return;
+  release_file(id, entry->second);
+  downloading_ids_.erase(id);
+  replicas_.erase(entry);
+}
+
+template <typename Predicate>
+void ReplicaTable::remove_matching(Predicate predicate) {
+  std::vector<ObjectId> ids;
+  for (const auto& [id, replica] : replicas_) {
+    if (predicate(id, replica)) ids.push_back(id);
+  }
+  for (const ObjectId& id : ids) remove_replica(id);
+}
+
+void ReplicaTable::remove_job(JobId job) {
+  while (contains_job(replicas_, job)) remove_replica(ObjectId(replicas_.lower_bound({job, 0, 0})->first));
+}
+
+void ReplicaTable::keep_only(const std::set<ObjectId>& kept_ids) {
+  remove_matching(
+      [&](const ObjectId& id, const Replica& replica) { return replica.owner == 0 && !kept_ids.contains(id); });
+  for (const ObjectId& id : kept_ids) {
+    if (!replicas_.contains(id)) report_loss(id);
+  }
+}
+
+void ReplicaTable::abandon_downloads() {
+  remove_matching([](const ObjectId&, const Replica& replica) { return replica.state < State::kSyncing; });
+}
+
+void ReplicaTable::report_loss(const ObjectId& id) {
+  to_proto(id, context_.add_report()->mutable_replica_lost()->mutable_id());
+}
+
+void ReplicaTable::set_state(const ObjectId& id, Replica& replica, State state) {
+  if (state != State::kDownloading) {
+    downloading_ids_.erase(id);
+  } else if (replica.state != State::kDownloading) {
+    if (downloading_ids_.empty()) next_progress_us_ = context_.now_us + kProgressIntervalUs;
+    downloading_ids_.insert(id);
+    replica.started_at_us = context_.now_us;
+  }
+  replica.state = state;
+}
+
+void ReplicaTable::handle_fetch(const pb::Fetch& fetch) {
+  const ObjectId id = from_proto(fetch.id());
+  const auto [entry, is_new] = replicas_.try_emplace(id, Replica{.content = from_proto(fetch.content())});
+  Replica& replica = entry->second;
+  const bool is_repeat = std::exchange(replica.fetch_id, fetch.fetch_id()) == fetch.fetch_id();
+  if (replica.state == State::kComplete && !is_repeat) report_completion(id, replica);
+  if (replica.state >= State::kSyncing) return;
+  replica.source_address = fetch.source_address();
+  replica.source_worker_id = fetch.source_worker_id();
+  if (replica.has_file) {
+    start_download(id, replica);
+  } else if (is_new || replica.state == State::kFailed) {
+    set_state(id, replica, State::kWaiting);
+    waiting_ids_.push_back(id);
+  }
+}
+
+void ReplicaTable::start_download(const ObjectId& id, Replica& replica) {
+  if (!std::exchange(replica.has_file, true)) context_.disk.stored_bytes += replica.content.size_bytes;
+  set_state(id, replica, State::kDownloading);
+  replica.token = ++last_token_;
+  context_.effects.emplace_back(
+      StartDownload{id, replica.token, replica.content, replica.source_address, replica.source_worker_id});
+}
+
+void ReplicaTable::admit_downloads() {
+  std::erase_if(waiting_ids_, [&](const ObjectId& id) {
+    Replica* replica = find_value(replicas_, id);
+    if (replica == nullptr || replica->state != State::kWaiting) return true;
+    const uint64_t size_bytes = replica->content.size_bytes;
+    if (deletions_.contains(id) || context_.is_removing_directory(id.job) ||
+        context_.must_wait_for_deletes(size_bytes)) {
+      return false;
+    }
+    if (context_.disk.stored_bytes + size_bytes > context_.config.disk_limit_bytes) {
+      fail_download(id, *replica, pb::FetchFailed::CAUSE_LOCAL_DISK);
+    } else {
+      start_download(id, *replica);
+    }
+    return true;
+  });
+}
+
+void ReplicaTable::fail_download(const ObjectId& id, Replica& replica, pb::FetchFailed::Cause cause) {
+  set_state(id, replica, State::kFailed);
+  if (cause == pb::FetchFailed::CAUSE_CORRUPT) replica.received_bytes = 0;
+  pb::FetchFailed* report = context_.add_report()->mutable_fetch_failed();
+  to_proto(id, report->mutable_id());
+  report->set_fetch_id(replica.fetch_id);
+  report->set_cause(cause);
+  report->set_source_worker_id(replica.source_worker_id);
+}
+
+void ReplicaTable::report_completion(const ObjectId& id, const Replica& replica) {
+  pb::FetchFinished* report = context_.add_report()->mutable_fetch_finished();
+  to_proto(id, report->mutable_id());
+  report->set_fetch_id(replica.fetch_id);
+}
+
+void ReplicaTable::report_progress() {
+  if (context_.now_us < get_next_deadline()) return;
+  next_progress_us_ = context_.now_us + kProgressIntervalUs;
+  for (const ObjectId& id : downloading_ids_) {
+    const Replica& replica = replicas_.at(id);
+    if (context_.now_us - replica.started_at_us < kProgressIntervalUs) continue;
+    pb::FetchProgress* report = context_.add_report()->mutable_fetch_progress();
+    to_proto(id, report->mutable_id());
+    report->set_fetch_id(replica.fetch_id);
+    report->set_received_bytes(replica.received_bytes);
+  }
+}
+
+void ReplicaTable::handle_event(const DownloadProgressed& event) {
+  Replica* replica = find_value(replicas_, event.id);
+  if (replica != nullptr && replica->state == State::kDownloading) replica->received_bytes = event.received_bytes;
+}
+
+void ReplicaTable::handle_event(const DownloadVerified& event) {
+  Replica* replica = find_value(replicas_, event.id);
+  if (replica == nullptr || !replica->has_file || replica->state >= State::kSyncing) return;
+  set_state(event.id, *replica, State::kSyncing);
+  pin_replica(event.id);
+  context_.effects.emplace_back(SyncReplica{event.id});
+}
+
+void ReplicaTable::handle_event(const DownloadFailed& event) {
+  Replica* replica = find_value(replicas_, event.id);
+  if (replica == nullptr || replica->state != State::kDownloading || replica->token != event.token) return;
+  fail_download(event.id, *replica, event.cause);
+}
+
+void ReplicaTable::handle_event(const ReplicaSynced& event) {
+  unpin_replica(event.id);
+  Replica* replica = find_value(replicas_, event.id);
+  if (replica == nullptr || replica->state != State::kSyncing) return;
+  if (event.succeeded) {
+    set_state(event.id, *replica, State::kComplete);
+    report_completion(event.id, *replica);
+  } else {
+    release_file(event.id, *replica);
+    fail_download(event.id, *replica, pb::FetchFailed::CAUSE_LOCAL_DISK);
+  }
+}
+
+void ReplicaTable::handle_event(const ReplicasDeleted& event) {
+  for (const ObjectId& id : event.ids) {
+    const auto entry = deletions_.find(id);
+    if (entry == deletions_.end()) continue;
+    context_.disk.stored_bytes -= entry->second;
+    context_.disk.releasing_bytes -= entry->second;
+    deletions_.erase(entry);
+    if (is_scanning_) deleted_during_scan_.insert(id);
+  }
+}
+
+void ReplicaTable::verify_replica(const ObjectId& id) {
+  const Replica* replica = find_value(replicas_, id);
+  if (replica != nullptr && replica->state >= State::kSyncing) context_.effects.emplace_back(VerifyReplica{id});
+}
+
+SandboxId ReplicaTable::drop_corrupt_replica(const ObjectId& id) {
+  Replica* replica = find_value(replicas_, id);
+  if (replica == nullptr || replica->state < State::kSyncing) return 0;
+  if (replica->state == State::kSyncing) {
+    release_file(id, *replica);
+    fail_download(id, *replica, pb::FetchFailed::CAUSE_LOCAL_DISK);
+    return 0;
+  }
+  const SandboxId owner = replica->owner;
+  remove_replica(id);
+  if (owner == 0) report_loss(id);
+  return owner;
+}
+
+void ReplicaTable::start_scan() {
+  if (std::exchange(is_scanning_, true)) return;
+  for (auto& [id, replica] : replicas_) replica.predates_scan = replica.state == State::kComplete;
+  context_.effects.emplace_back(ScanDisk{});
+}
+
+uint64_t ReplicaTable::finish_scan(const std::set<ObjectId>& found_ids) {
+  uint64_t orphan_count = 0;
+  for (const ObjectId& id : found_ids) {
+    if (replicas_.contains(id) || deletions_.contains(id) || deleted_during_scan_.contains(id)) continue;
+    delete_file(id, 0);
+    ++orphan_count;
+  }
+  for (const auto& [id, replica] : replicas_) {
+    if (replica.predates_scan && replica.owner == 0 && !found_ids.contains(id)) verify_replica(id);
+  }
+  is_scanning_ = false;
+  deleted_during_scan_.clear();
+  return orphan_count;
+}
+
+void ReplicaTable::issue_effects() {
+  if (!unissued_deletes_.empty()) context_.effects.emplace_back(DeleteReplicas{std::exchange(unissued_deletes_, {})});
+  admit_downloads();
+  report_progress();
+}
+
+void ReplicaTable::list_inventory(pb::Hello* hello) const {
+  for (const auto& [id, replica] : replicas_) {
+    if (replica.state != State::kComplete) continue;
+    pb::InventoryEntry* entry = hello->add_replicas();
+    to_proto(id, entry->mutable_id());
+    to_proto(replica.content, entry->mutable_content());
+  }
+}
+
+uint64_t ReplicaTable::compute_digest() const {
+  uint64_t digest = 0;
+  for (const auto& [id, replica] : replicas_) {
+    if (replica.owner == 0) digest += get_digest_term(id);
+  }
+  return digest;
+}
+
+bool ReplicaTable::has_files(JobId job) const { return contains_job(replicas_, job) || contains_job(deletions_, job); }
+
+}  // namespace handoff::worker

@@ -1,0 +1,105 @@
+// The worker's index of replicas, with their downloads and deletes.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "worker/context.h"
+
+namespace handoff::worker {
+
+// A removed replica leaves the index at once. Its file is deleted when no operation pins it, and a new download of the
+// same id waits for that.
+class ReplicaTable {
+ public:
+  explicit ReplicaTable(Context& context) : context_(context) {}
+
+  // Registers a synced replica. `owner` is the unacknowledged attempt that wrote it, or 0.
+  void add_replica(const ObjectId& id, const ObjectContent& content, SandboxId owner);
+  // Returns false if the replica is absent.
+  bool clear_owner(const ObjectId& id);
+  // Returns a verified replica of the object with these bytes, from any attempt.
+  std::optional<ObjectId> find_input(JobId job, ObjectIndex object, const ObjectContent& content) const;
+  void pin_replica(const ObjectId& id) { ++pin_counts_[id]; }
+  void unpin_replica(const ObjectId& id);
+
+  // Unknown ids are ignored.
+  void remove_replica(const ObjectId& id);
+  void remove_job(JobId job);
+  // Removes the replicas that have no owner and are not in `kept_ids`, and reports the kept ones that are absent.
+  void keep_only(const std::set<ObjectId>& kept_ids);
+  void abandon_downloads();
+  void report_loss(const ObjectId& id);
+
+  void handle_fetch(const pb::Fetch& fetch);
+  void verify_replica(const ObjectId& id);
+  void handle_event(const DownloadProgressed& event);
+  void handle_event(const DownloadVerified& event);
+  void handle_event(const DownloadFailed& event);
+  void handle_event(const ReplicaSynced& event);
+  void handle_event(const ReplicasDeleted& event);
+  // Returns the owner that has to report the loss, or 0.
+  SandboxId drop_corrupt_replica(const ObjectId& id);
+
+  // Emits ScanDisk unless a scan is running.
+  void start_scan();
+  // Deletes the files that the index does not list and verifies the replicas that the scan missed. `found_ids` excludes
+  // outputs that are being stored. Returns the number of orphans.
+  uint64_t finish_scan(const std::set<ObjectId>& found_ids);
+
+  // Emits the deletes, the downloads that may start, and the progress reports that are due.
+  void issue_effects();
+  TimeUs get_next_deadline() const { return downloading_ids_.empty() ? kNever : next_progress_us_; }
+
+  void list_inventory(pb::Hello* hello) const;
+  uint64_t compute_digest() const;
+  bool is_empty() const { return replicas_.empty(); }
+  bool is_downloading() const { return !downloading_ids_.empty(); }
+  bool has_pending_deletes() const { return !deletions_.empty(); }
+  bool has_files(JobId job) const;
+
+ private:
+  enum class State : uint8_t { kWaiting, kDownloading, kFailed, kSyncing, kComplete };
+
+  struct Replica {
+    ObjectContent content;
+    State state = State::kWaiting;
+    bool has_file = false;       // Counted in DiskUsage.
+    bool predates_scan = false;  // Complete when the running scan began.
+    SandboxId owner = 0;
+    uint64_t fetch_id = 0;
+    uint64_t token = 0;
+    uint64_t source_worker_id = 0;
+    std::string source_address;
+    uint64_t received_bytes = 0;
+    TimeUs started_at_us = 0;
+  };
+
+  void set_state(const ObjectId& id, Replica& replica, State state);
+  void start_download(const ObjectId& id, Replica& replica);
+  void fail_download(const ObjectId& id, Replica& replica, pb::FetchFailed::Cause cause);
+  void report_completion(const ObjectId& id, const Replica& replica);
+  void release_file(const ObjectId& id, Replica& replica);
+  void delete_file(const ObjectId& id, uint64_t size_bytes);
+  void admit_downloads();
+  void report_progress();
+  template <typename Predicate>
+  void remove_matching(Predicate predicate);
+
+  Context& context_;
+  std::map<ObjectId, Replica> replicas_;
+  std::vector<ObjectId> waiting_ids_;  // In the order of their Fetch. May hold ids that no longer wait.
+  std::set<ObjectId> downloading_ids_;
+  std::map<ObjectId, uint32_t> pin_counts_;
+  std::map<ObjectId, uint64_t> deletions_;  // The size of each file whose delete is not confirmed.
+  std::vector<ObjectId> unissued_deletes_;
+  bool is_scanning_ = false;
+  std::set<ObjectId> deleted_during_scan_;
+  uint64_t last_token_ = 0;
+  TimeUs next_progress_us_ = 0;
+};
+
+}  // namespace handoff::worker

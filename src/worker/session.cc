@@ -1,0 +1,160 @@
+// The part of Worker that connects to the scheduler, shakes hands and keeps the lease.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "worker/worker.h"
+
+namespace handoff::worker {
+namespace {
+
+constexpr TimeUs kMinBackoffUs = 20 * kMillisecond;
+constexpr TimeUs kMaxBackoffUs = kSecond;
+constexpr TimeUs kConnectTimeoutUs = 5 * kSecond;
+constexpr TimeUs kWelcomeTimeoutUs = 10 * kSecond;
+
+template <typename Id, typename Messages>
+std::set<Id> collect_ids(const Messages& messages) {
+  std::set<Id> ids;
+  for (const auto& message : messages) ids.insert(from_proto(message));
+  return ids;
+}
+
+}  // namespace
+
+void Worker::dispatch_event(const Connected& event) {
+  if (session_state_ != SessionState::kConnecting) return;
+  session_state_ = SessionState::kAwaitingWelcome;
+  session_deadline_us_ = context_.now_us + kWelcomeTimeoutUs;
+  hello_sent_at_us_ = context_.now_us;
+
+  pb::WorkerFrame frame;
+  pb::Hello* hello = frame.add_messages()->mutable_hello();
+  hello->set_protocol_version(kProtocolVersion);
+  hello->set_cluster_id(identity_.cluster_id);
+  hello->set_journal_position(identity_.journal_position);
+  hello->set_worker_id(identity_.worker_id);
+  hello->set_incarnation(context_.config.incarnation);
+  hello->set_name(context_.config.name);
+  hello->set_data_address(event.data_address);
+  hello->set_cpus(context_.config.cpus);
+  hello->set_memory_bytes(context_.config.memory_bytes);
+  hello->set_disk_limit_bytes(get_usable_disk_bytes());
+  hello->set_sent_at_us(hello_sent_at_us_);
+  replicas_.list_inventory(hello);
+  attempts_.list_attempts(hello);
+  for (const auto& [job, state] : context_.jobs) hello->add_jobs(job);
+  context_.effects.emplace_back(SendFrame{frame.SerializeAsString()});
+}
+
+void Worker::dispatch_event(Disconnected /*event*/) {
+  if (session_state_ == SessionState::kDisconnected) return;
+  close_session(session_state_ == SessionState::kConnecting ? "the scheduler is unreachable"
+                                                            : "the scheduler connection was closed");
+}
+
+void Worker::close_session(const std::string& reason) {
+  session_state_ = SessionState::kDisconnected;
+  replicas_.abandon_downloads();
+  backoff_us_ = std::clamp(2 * backoff_us_, kMinBackoffUs, kMaxBackoffUs);
+  const auto jitter_us =
+      static_cast<TimeUs>(mix_bits(context_.config.incarnation + connect_count_) % (backoff_us_ / 2));
+  session_deadline_us_ = context_.now_us + backoff_us_ - jitter_us;
+  if (std::exchange(last_close_reason_, reason) != reason) context_.effects.emplace_back(Log{reason + "; retrying"});
+}
+
+void Worker::handle_welcome(const pb::Welcome& welcome, uint64_t session_epoch) {
+  if (identity_.cluster_id != 0 && identity_.cluster_id != welcome.cluster_id()) {
+    return exit_process(1, fmt::format("the worker directory has cluster_id={:016x} and the scheduler has "
+                                       "cluster_id={:016x}; pass --reset to delete the directory's data",
+                                       identity_.cluster_id, welcome.cluster_id()));
+  }
+  identity_.cluster_id = welcome.cluster_id();
+  session_state_ = SessionState::kWelcomed;
+  session_epoch_ = session_epoch;
+  backoff_us_ = 0;
+  last_close_reason_.clear();
+  lease_us_ = static_cast<TimeUs>(welcome.lease_us());
+  lease_deadline_us_ = hello_sent_at_us_ + lease_us_;
+  session_deadline_us_ = lease_deadline_us_;
+  heartbeat_interval_us_ = std::max(static_cast<TimeUs>(welcome.heartbeat_interval_us()), kMillisecond);
+  next_heartbeat_us_ = hello_sent_at_us_ + heartbeat_interval_us_;
+  context_.effects.emplace_back(Log{"connected to the scheduler"});
+
+  is_cleaning_ = true;
+  context_.reports.Clear();
+  if (run_state_ == RunState::kDraining) report_drain();
+  const std::set<JobId> live_jobs(welcome.live_jobs().begin(), welcome.live_jobs().end());
+  for (const auto& [job, state] : context_.jobs) {
+    if (!live_jobs.contains(job)) drop_job(job);
+  }
+  attempts_.keep_only(collect_ids<AttemptId>(welcome.resumed_attempts()));
+  replicas_.keep_only(collect_ids<ObjectId>(welcome.kept_replicas()));
+}
+
+void Worker::handle_refusal(const pb::Refusal& refusal) {
+  const std::string message = "the scheduler refused this worker: " + refusal.message();
+  if (refusal.is_permanent()) return exit_process(1, message);
+  context_.effects.emplace_back(Disconnect{});
+  backoff_us_ = kMaxBackoffUs;
+  close_session(message);
+}
+
+void Worker::advance_session() {
+  if (session_state_ == SessionState::kDisconnected && context_.now_us >= session_deadline_us_) {
+    session_state_ = SessionState::kConnecting;
+    session_deadline_us_ = context_.now_us + kConnectTimeoutUs;
+    ++connect_count_;
+    context_.effects.emplace_back(Connect{});
+  }
+  if (is_cleaning_ && is_cluster_id_durable_ && is_cleanup_complete()) is_cleaning_ = false;
+  const TimeUs deadline_us = is_cleaning_ ? 0 : lease_deadline_us_;
+  if (std::exchange(applied_deadline_us_, deadline_us) != deadline_us) {
+    context_.effects.emplace_back(SetLease{deadline_us});
+  }
+}
+
+void Worker::send_frame() {
+  if (session_state_ < SessionState::kWelcomed) {
+    context_.reports.Clear();
+    return;
+  }
+  pb::WorkerFrame frame;
+  frame.set_session_epoch(session_epoch_);
+  if (session_state_ == SessionState::kWelcomed && !is_cleaning_) {
+    session_state_ = SessionState::kReady;
+    frame.add_messages()->mutable_ready();
+  }
+  if (context_.now_us >= next_heartbeat_us_) {
+    next_heartbeat_us_ = context_.now_us + heartbeat_interval_us_;
+    pb::Heartbeat* heartbeat = frame.add_messages()->mutable_heartbeat();
+    heartbeat->set_sent_at_us(context_.now_us);
+    heartbeat->set_bytes_stored(context_.disk.stored_bytes);
+    heartbeat->set_bytes_sent(statistics_.bytes_sent);
+    heartbeat->set_bytes_received(statistics_.bytes_received);
+    heartbeat->set_receive_busy_us(receive_busy_us_);
+    heartbeat->set_orphan_count(orphan_count_);
+    heartbeat->set_disk_limit_bytes(get_usable_disk_bytes());
+  }
+  const bool has_reports = session_state_ == SessionState::kReady && context_.reports.messages_size() > 0;
+  if (frame.messages_size() == 0 && !has_reports) return;
+  std::string payload = frame.SerializeAsString();
+  if (has_reports) {
+    // The concatenation of two serialized frames parses as one frame with the messages of both.
+    context_.reports.AppendToString(&payload);
+    context_.reports.Clear();
+  }
+  context_.effects.emplace_back(SendFrame{std::move(payload)});
+}
+
+void Worker::dispatch_event(const StatisticsUpdated& event) {
+  statistics_ = event;
+  file_system_capacity_bytes_ = std::min(event.file_system_free_bytes, UINT64_MAX / 2) + context_.disk.stored_bytes;
+}
+
+uint64_t Worker::get_usable_disk_bytes() const {
+  return std::min(context_.config.disk_limit_bytes, file_system_capacity_bytes_);
+}
+
+}  // namespace handoff::worker

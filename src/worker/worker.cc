@@ -1,0 +1,269 @@
+// Event dispatch, job directories, the identity file and the drain. session.cc has the scheduler connection.
+#include "worker/worker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace handoff::worker {
+namespace {
+
+constexpr TimeUs kIdentitySaveIntervalUs = kSecond;
+
+}  // namespace
+
+Worker::Worker(Config config, const DirectoryState& directory, TimeUs now_us)
+    : context_{.config = std::move(config), .now_us = now_us},
+      identity_(directory.identity),
+      saved_identity_(directory.identity),
+      is_cluster_id_durable_(directory.identity.cluster_id != 0),
+      started_at_us_(now_us),
+      last_busy_us_(now_us) {
+  for (JobId job : directory.jobs) use_job(job);
+  for (const auto& [id, content] : directory.replicas) {
+    use_job(id.job);
+    replicas_.add_replica(id, content, 0);
+  }
+}
+
+void Worker::advance_time(TimeUs now_us) {
+  const TimeUs previous_us = std::exchange(context_.now_us, now_us);
+  context_.leased_time_us += std::max<TimeUs>(0, std::min(now_us, applied_deadline_us_) - previous_us);
+  if (replicas_.is_downloading()) receive_busy_us_ += now_us - previous_us;
+  if (!attempts_.is_empty()) last_busy_us_ = now_us;
+  if (session_state_ == SessionState::kDisconnected || now_us < session_deadline_us_) return;
+  context_.effects.emplace_back(Disconnect{});
+  close_session(session_state_ >= SessionState::kWelcomed ? "the lease has lapsed" : "the scheduler does not answer");
+}
+
+void Worker::handle_event(TimeUs now_us, Event event) {
+  if (run_state_ == RunState::kExited) return;
+  advance_time(now_us);
+  std::visit(
+      [this](auto& value) {
+        if constexpr (requires { attempts_.handle_event(std::move(value)); }) {
+          attempts_.handle_event(std::move(value));
+        } else if constexpr (requires { replicas_.handle_event(value); }) {
+          replicas_.handle_event(value);
+        } else {
+          dispatch_event(std::move(value));
+        }
+      },
+      event);
+}
+
+std::vector<Effect> Worker::take_effects(TimeUs now_us) {
+  if (run_state_ != RunState::kExited) {
+    advance_time(now_us);
+    advance_drain();
+  }
+  if (run_state_ != RunState::kExited) {
+    save_identity();
+    advance_session();
+    attempts_.enforce_timeouts();
+    if (now_us < applied_deadline_us_) attempts_.start_attempts();
+    replicas_.issue_effects();
+    remove_job_directories();
+    send_frame();
+  }
+  return std::exchange(context_.effects, {});
+}
+
+TimeUs Worker::get_next_deadline() const {
+  if (run_state_ == RunState::kExited) return kNever;
+  TimeUs deadline_us = std::min({session_deadline_us_, replicas_.get_next_deadline(), drain_exit_us_});
+  if (session_state_ >= SessionState::kWelcomed) deadline_us = std::min(deadline_us, next_heartbeat_us_);
+  if (context_.now_us < applied_deadline_us_) deadline_us = std::min(deadline_us, attempts_.get_next_deadline());
+  if (context_.now_us < drain_kill_us_) deadline_us = std::min(deadline_us, drain_kill_us_);
+  if (run_state_ == RunState::kRunning) deadline_us = std::min(deadline_us, get_drain_start());
+  return deadline_us;
+}
+
+uint64_t Worker::get_free_disk_bytes() const {
+  return subtract_saturating(context_.config.disk_limit_bytes, context_.disk.stored_bytes);
+}
+
+void Worker::dispatch_event(FrameReceived event) {
+  for (pb::SchedulerMessage& message : *event.frame.mutable_messages()) {
+    if (session_state_ == SessionState::kAwaitingWelcome && message.has_welcome()) {
+      handle_welcome(message.welcome(), event.frame.session_epoch());
+    } else if (session_state_ >= SessionState::kAwaitingWelcome && message.has_refusal()) {
+      handle_refusal(message.refusal());
+    } else if (session_state_ >= SessionState::kWelcomed && event.frame.session_epoch() == session_epoch_) {
+      handle_message(message);
+    }
+    if (run_state_ >= RunState::kShuttingDown) return;
+  }
+  if (session_state_ >= SessionState::kWelcomed && event.frame.session_epoch() == session_epoch_) {
+    identity_.journal_position = std::max(identity_.journal_position, event.frame.journal_position());
+  }
+}
+
+void Worker::handle_message(pb::SchedulerMessage& message) {
+  switch (message.kind_case()) {
+    case pb::SchedulerMessage::kHeartbeatAck:
+      lease_deadline_us_ = std::max(lease_deadline_us_, message.heartbeat_ack().sent_at_us() + lease_us_);
+      session_deadline_us_ = lease_deadline_us_;
+      return;
+    case pb::SchedulerMessage::kAssign:
+      use_job(message.assign().id().job());
+      return attempts_.add_attempt(std::move(*message.mutable_assign()));
+    case pb::SchedulerMessage::kKillAttempt:
+      return attempts_.handle_kill(message.kill_attempt());
+    case pb::SchedulerMessage::kPutAck:
+      return attempts_.handle_put_ack(message.put_ack());
+    case pb::SchedulerMessage::kAttemptAck:
+      return attempts_.handle_attempt_ack(message.attempt_ack());
+    case pb::SchedulerMessage::kFetch:
+      use_job(message.fetch().id().job());
+      return replicas_.handle_fetch(message.fetch());
+    case pb::SchedulerMessage::kDeleteReplicas: {
+      const pb::DeleteReplicas& request = message.delete_replicas();
+      for (int index = 0; index < std::min(request.objects_size(), request.attempts_size()); ++index) {
+        replicas_.remove_replica({request.job(), request.objects(index), request.attempts(index)});
+      }
+      return;
+    }
+    case pb::SchedulerMessage::kDropJob:
+      return drop_job(message.drop_job().job());
+    case pb::SchedulerMessage::kVerifyReplica:
+      return replicas_.verify_replica(from_proto(message.verify_replica().id()));
+    case pb::SchedulerMessage::kCheckDigest:
+      context_.add_report()->mutable_digest_result()->set_matches(replicas_.compute_digest() ==
+                                                                  message.check_digest().digest());
+      return replicas_.start_scan();
+    case pb::SchedulerMessage::kShutdown:
+      return start_shutdown();
+    default:
+      return;
+  }
+}
+
+void Worker::dispatch_event(const ReplicaCorrupt& event) {
+  const SandboxId owner = replicas_.drop_corrupt_replica(event.id);
+  if (owner != 0) attempts_.record_lost_output(owner, event.id);
+}
+
+void Worker::dispatch_event(const DiskScanned& event) {
+  std::set<ObjectId> found_ids(event.replicas.begin(), event.replicas.end());
+  attempts_.exclude_unfinished_outputs(found_ids);
+  const uint64_t orphan_count = replicas_.finish_scan(found_ids) + event.stray_file_count;
+  orphan_count_ += orphan_count;
+  if (orphan_count > 0) context_.effects.emplace_back(Log{fmt::format("the disk scan found {} orphans", orphan_count)});
+  for (const ObjectId& id : found_ids) {
+    if (replicas_.has_files(id.job)) context_.jobs.emplace(id.job, JobDirectoryState::kDropped);
+  }
+}
+
+void Worker::use_job(JobId job) {
+  const bool is_removing = context_.is_removing_directory(job);
+  context_.jobs[job] = is_removing ? JobDirectoryState::kRemovingThenInUse : JobDirectoryState::kInUse;
+}
+
+void Worker::drop_job(JobId job) {
+  if (!context_.jobs.contains(job)) return;
+  attempts_.forget_job(job);
+  replicas_.remove_job(job);
+  context_.jobs[job] = context_.is_removing_directory(job) ? JobDirectoryState::kRemoving : JobDirectoryState::kDropped;
+}
+
+void Worker::remove_job_directories() {
+  for (auto& [job, state] : context_.jobs) {
+    if (state != JobDirectoryState::kDropped || replicas_.has_files(job) || attempts_.has_attempts(job)) continue;
+    state = JobDirectoryState::kRemoving;
+    context_.effects.emplace_back(RemoveJobDirectory{job});
+  }
+}
+
+void Worker::dispatch_event(JobDirectoryRemoved event) {
+  if (context_.jobs.at(event.job) == JobDirectoryState::kRemoving) {
+    context_.jobs.erase(event.job);
+  } else {
+    context_.jobs[event.job] = JobDirectoryState::kInUse;
+  }
+}
+
+void Worker::save_identity() {
+  const bool is_position_due =
+      identity_.journal_position != saved_identity_.journal_position && context_.now_us >= next_identity_save_us_;
+  if (is_saving_identity_ || (identity_.cluster_id == saved_identity_.cluster_id && !is_position_due)) return;
+  is_saving_identity_ = true;
+  saved_identity_ = identity_;
+  next_identity_save_us_ = context_.now_us + kIdentitySaveIntervalUs;
+  context_.effects.emplace_back(SaveIdentity{identity_});
+}
+
+void Worker::dispatch_event(IdentitySaved /*event*/) {
+  is_saving_identity_ = false;
+  is_cluster_id_durable_ = saved_identity_.cluster_id != 0;
+}
+
+bool Worker::is_cleanup_complete() const {
+  return !attempts_.has_forgotten_attempts() && !replicas_.has_pending_deletes() &&
+         std::ranges::all_of(context_.jobs, [](const auto& job) { return job.second == JobDirectoryState::kInUse; });
+}
+
+TimeUs Worker::get_drain_start() const {
+  const Config& config = context_.config;
+  TimeUs start_us = kNever;
+  if (config.idle_timeout_us > 0 && attempts_.is_empty()) start_us = last_busy_us_ + config.idle_timeout_us;
+  if (config.time_limit_us > 0) {
+    const TimeUs duration_us = std::min(config.drain_timeout_us, config.time_limit_us / 2);
+    start_us = std::min(start_us, started_at_us_ + config.time_limit_us - duration_us);
+  }
+  return start_us;
+}
+
+void Worker::dispatch_event(DrainRequested /*event*/) {
+  if (std::exchange(was_drain_signaled_, true)) return exit_process(1, "a second signal ended the drain");
+  start_drain(context_.config.drain_timeout_us, "a signal");
+}
+
+void Worker::start_drain(TimeUs timeout_us, const std::string& reason) {
+  if (run_state_ != RunState::kRunning) return;
+  if (context_.config.time_limit_us > 0) {
+    timeout_us = std::min(timeout_us, started_at_us_ + context_.config.time_limit_us - context_.now_us);
+  }
+  run_state_ = RunState::kDraining;
+  drain_kill_us_ = context_.now_us + timeout_us / 2;
+  drain_exit_us_ = context_.now_us + timeout_us;
+  context_.effects.emplace_back(Log{fmt::format("draining after {}, for at most {} s", reason, timeout_us / kSecond)});
+  report_drain();
+}
+
+void Worker::report_drain() {
+  const TimeUs remaining_us = std::max<TimeUs>(0, drain_kill_us_ - context_.now_us);
+  context_.add_report()->mutable_drain_request()->set_kill_after_ms(remaining_us / kMillisecond);
+}
+
+void Worker::advance_drain() {
+  if (context_.now_us >= get_drain_start()) start_drain(context_.config.drain_timeout_us, "its idle or time limit");
+  if (run_state_ == RunState::kDraining) {
+    attempts_.end_attempts(context_.now_us >= drain_kill_us_);
+    const bool holds_nothing = attempts_.is_empty() && replicas_.is_empty();
+    if (holds_nothing && session_state_ == SessionState::kDisconnected) start_shutdown();
+  }
+  if (run_state_ == RunState::kShuttingDown && is_cleanup_complete()) {
+    exit_process(0, "the drain is complete");
+  } else if (context_.now_us >= drain_exit_us_) {
+    exit_process(1, "the drain reached its deadline; the remaining replicas stay in the worker directory");
+  }
+}
+
+void Worker::start_shutdown() {
+  run_state_ = RunState::kShuttingDown;
+  drain_exit_us_ = std::min(drain_exit_us_, context_.now_us + context_.config.drain_timeout_us);
+  if (std::exchange(session_state_, SessionState::kDisconnected) != SessionState::kDisconnected) {
+    context_.effects.emplace_back(Disconnect{});
+  }
+  session_deadline_us_ = kNever;
+  for (const auto& [job, state] : context_.jobs) drop_job(job);
+}
+
+void Worker::exit_process(int exit_code, std::string message) {
+  run_state_ = RunState::kExited;
+  context_.effects.emplace_back(Exit{exit_code, std::move(message)});
+}
+
+}  // namespace handoff::worker
