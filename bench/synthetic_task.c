@@ -8,6 +8,9 @@
 // results without moving the bytes. Attempts 1..N of --fail-attempts write poisoned outputs and
 // exit 1; the attempt number comes from HANDOFF_ATTEMPT. A bad input exits 99.
 //
+// --log-directory DIR is --log DIR/$HANDOFF_WORKER. SYNTHETIC_TASK_SLOWDOWN=F in the environment
+// emulates a slow machine: the task sleeps until it has taken F times as long.
+//
 // Build: cc -O3 -static -o synthetic_task synthetic_task.c
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -107,6 +110,23 @@ static void write_output(const char* name, uint64_t size, int poisoned) {
   close(fd);
 }
 
+static double get_monotonic_seconds(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec + now.tv_nsec / 1e9;
+}
+
+static void sleep_for(double seconds) {
+  struct timespec delay = {(time_t)seconds, (long)((seconds - (time_t)seconds) * 1e9)};
+  if (seconds > 0) nanosleep(&delay, NULL);
+}
+
+static const char* get_worker_log_path(const char* directory) {
+  static char path[4096];
+  snprintf(path, sizeof path, "%s/%s", directory, getenv("HANDOFF_WORKER") ? getenv("HANDOFF_WORKER") : "unnamed");
+  return path;
+}
+
 int main(int argc, char** argv) {
   if (argc < 2) {
     fprintf(stderr, "usage: synthetic_task NAME [OPTION VALUE]... OUTPUT:BYTES...\n");
@@ -125,16 +145,18 @@ int main(int argc, char** argv) {
       fail_attempts = atol(value);
     else if (!strcmp(option, "--log"))
       log_path = value;
+    else if (!strcmp(option, "--log-directory"))
+      log_path = get_worker_log_path(value);
     else
       return fprintf(stderr, "unknown option %s\n", option), 2;
   }
   if (getenv("HANDOFF_ATTEMPT")) attempt = atol(getenv("HANDOFF_ATTEMPT"));
   log_event("start");
+  double start_seconds = get_monotonic_seconds();
 
   nftw("in", verify_input, 16, 0);
   if (input_count != expected_input_count) reject_input("in", "wrong input count");
-  struct timespec delay = {sleep_ms / 1000, sleep_ms % 1000 * 1000000};
-  if (sleep_ms) nanosleep(&delay, NULL);
+  sleep_for(sleep_ms / 1e3);
 
   int failing = attempt <= fail_attempts;
   mkdir("out", 0755);
@@ -144,6 +166,8 @@ int main(int argc, char** argv) {
     *separator = 0;
     write_output(argv[index], strtoull(separator + 1, NULL, 10), failing);
   }
+  const char* slowdown = getenv("SYNTHETIC_TASK_SLOWDOWN");
+  if (slowdown) sleep_for((atof(slowdown) - 1) * (get_monotonic_seconds() - start_seconds));
   log_event(failing ? "fail" : "finish");
   return failing;
 }

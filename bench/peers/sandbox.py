@@ -12,7 +12,9 @@ from pathlib import Path
 from typing import Any
 
 import numpy
-from common import DEFAULT_RETRIES, Task
+
+from common import DEFAULT_RETRIES
+from workload import Task
 
 Payload = Any  # bytes or numpy.ndarray
 

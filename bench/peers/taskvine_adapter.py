@@ -14,15 +14,9 @@ from pathlib import Path
 from typing import Any
 
 import ndcctools.taskvine as vine
-from common import (
-    DEFAULT_RETRIES,
-    LOOPBACK_ADDRESS,
-    Cluster,
-    ClusterOptions,
-    Task,
-    get_producer_names,
-    sort_depth_first,
-)
+
+from common import DEFAULT_RETRIES, LOOPBACK_ADDRESS, Cluster, ClusterOptions, sort_depth_first
+from workload import Task, get_producer_names
 
 TASK_MEMORY_MB = 100
 # Keys with a hyphen are passed to Manager.tune.
