@@ -51,6 +51,9 @@ absl::StatusOr<std::vector<std::string>> list_directory(const std::filesystem::p
 // Returns kFailedPrecondition at once if the lock is held.
 absl::StatusOr<FileDescriptor> lock_directory(const std::filesystem::path& directory);
 
+// Raises the soft RLIMIT_NOFILE to the hard limit. Child processes inherit it.
+void raise_descriptor_limit();
+
 // Removes a file or a tree of any depth, including directories without read or write permission. Follows no symbolic
 // link in the tree. A missing `path` is not an error.
 absl::Status remove_recursively(const std::filesystem::path& path);

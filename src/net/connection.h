@@ -47,7 +47,7 @@ class Connection {
 
   virtual ~Connection() = default;
 
-  // Replaces the callbacks. Not to be called from on_frame.
+  // Replaces the callbacks.
   virtual void set_callbacks(ConnectionCallbacks callbacks) = 0;
 
   // Queues a frame of `size_bytes` and returns its bytes, for the caller to fill before its next call. No I/O.

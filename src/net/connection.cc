@@ -1,0 +1,332 @@
+#include "net/connection.h"
+
+#include <fmt/format.h>
+#include <sys/sendfile.h>
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "base/file.h"
+#include "base/units.h"
+#include "net/framing.h"
+#include "net/socket.h"
+#include "net/tls_session.h"
+
+namespace handoff {
+namespace {
+
+// The most that one system call receives or sends.
+constexpr size_t kBatchBytes = 256 * 1024;
+constexpr TimeUs kLingerTimeoutUs = 5 * kSecond;
+
+using Socket = asio::posix::stream_descriptor;
+
+// Pending handlers own this object. The pointer that users hold only closes it.
+class TlsConnection final : public Connection, public std::enable_shared_from_this<TlsConnection> {
+ public:
+  TlsConnection(asio::io_context& io_context, const TlsContext& tls, std::optional<PeerRole> role,
+                ConnectionCallbacks callbacks, const ConnectionOptions& options)
+      : io_context_(io_context),
+        options_(options),
+        socket_(io_context),
+        timer_(io_context),
+        session_(tls, role, options.allow_plaintext_replies, &ciphertext_),
+        callbacks_(std::make_shared<ConnectionCallbacks>(std::move(callbacks))) {}
+
+  std::shared_ptr<Connection> make_handle() {
+    return {this, [self = shared_from_this()](Connection*) {
+              if (self->state_ != State::kLingering) self->close();
+            }};
+  }
+
+  void start_connecting(const Address& address) {
+    start_timer(options_.handshake_timeout_us);
+    resolve_address_async(io_context_, address, [self = shared_from_this()](Endpoints endpoints) {
+      if (!endpoints.ok()) return self->fail(endpoints.status());
+      self->endpoints_ = *std::move(endpoints);
+      self->connect_to_endpoint(0, absl::UnavailableError("the host has no address"));
+    });
+  }
+
+  void start_accepting(FileDescriptor socket) {
+    start_timer(options_.handshake_timeout_us);
+    if (adopt_socket(std::move(socket))) start_handshake();
+  }
+
+  void set_callbacks(ConnectionCallbacks callbacks) override {
+    if (callbacks_) callbacks_ = std::make_shared<ConnectionCallbacks>(std::move(callbacks));
+  }
+
+  std::span<char> allocate_frame(size_t size_bytes) override {
+    if (state_ == State::kClosed) outgoing_.consume_bytes(outgoing_.size());
+    return append_frame(outgoing_, size_bytes);
+  }
+
+  absl::Status queue_file_frame(std::string_view prefix, int descriptor, uint64_t offset, size_t size_bytes) override {
+    std::ranges::copy(prefix, allocate_frame(prefix.size() + size_bytes).begin());
+    outgoing_.discard_last_bytes(size_bytes);
+    const size_t header_bytes = kFrameHeaderBytes + prefix.size();
+    size_t sent_bytes = 0;
+    if (session_.sends_plaintext() && is_open() && !is_waiting_to_write_ && send_queue(outgoing_, MSG_MORE)) {
+      off_t file_offset = offset;
+      sent_bytes = std::max<ssize_t>(0, ::sendfile(socket_.native_handle(), descriptor, &file_offset, size_bytes));
+    }
+    // Copying what sendfile left means that the connection never holds the descriptor.
+    const std::span<char> remainder(outgoing_.reserve_bytes(size_bytes - sent_bytes), size_bytes - sent_bytes);
+    const absl::StatusOr<size_t> count = read_all_at(descriptor, remainder, offset + sent_bytes);
+    if (count.ok() && *count == remainder.size()) {
+      outgoing_.commit_bytes(remainder.size());
+      return absl::OkStatus();
+    }
+    const absl::Status error =
+        count.ok() ? absl::DataLossError(fmt::format("file ends before offset {}", offset + size_bytes)) : count.status();
+    if (outgoing_.size() >= header_bytes) {
+      outgoing_.discard_last_bytes(header_bytes);
+    } else {
+      fail(error);
+    }
+    return error;
+  }
+
+  void flush() override {
+    if (state_ != State::kClosed && !is_waiting_to_write_) write_socket();
+  }
+
+  void close() override {
+    const auto self = shared_from_this();
+    close_socket();
+    callbacks_.reset();
+  }
+
+  void close_after_flush() override {
+    if (state_ == State::kLingering) return;
+    if (state_ == State::kClosed) return close();
+    const auto self = shared_from_this();
+    state_ = State::kLingering;
+    start_timer(kLingerTimeoutUs);
+    flush();
+    callbacks_.reset();
+  }
+
+  bool is_open() const override { return state_ == State::kOpen; }
+  size_t get_queued_bytes() const override { return outgoing_.size() + ciphertext_.size(); }
+  uint64_t get_received_bytes() const override { return received_bytes_; }
+  PeerRole get_role() const override { return session_.get_role(); }
+  const Address& get_local_address() const override { return local_address_; }
+  const Address& get_peer_address() const override { return peer_address_; }
+
+ private:
+  // A lingering connection sends its remaining frames and discards input until the peer closes. Closing a socket with
+  // unread input would reset the connection and could lose those frames.
+  enum class State { kOpen, kLingering, kClosed };
+
+  void start_timer(TimeUs timeout_us) {
+    timer_.expires_after(std::chrono::microseconds(timeout_us));
+    timer_.async_wait([this, self = shared_from_this(), timeout_us](const asio::error_code& error) {
+      if (error || (session_.is_established() && is_open())) return;
+      fail(absl::DeadlineExceededError(fmt::format("no handshake within {}", format_duration(timeout_us))));
+    });
+  }
+
+  template <typename Handler>
+  void wait_for_socket(Socket::wait_type event, Handler handler) {
+    socket_.async_wait(event, [this, self = shared_from_this(), handler](const asio::error_code& error) {
+      if (error) return fail(absl::UnavailableError(error.message()));
+      if (state_ != State::kClosed) handler();
+    });
+  }
+
+  bool adopt_socket(FileDescriptor socket) {
+    set_connection_options(socket.get());
+    asio::error_code error;
+    if (socket_.assign(socket.get(), error)) {
+      fail(make_errno_status(error.value(), "epoll_ctl"));
+      return false;
+    }
+    socket.release();
+    return true;
+  }
+
+  void connect_to_endpoint(size_t index, const absl::Status& previous_error) {
+    if (state_ == State::kClosed) return;
+    if (index == endpoints_.size()) return fail(absl::UnavailableError(previous_error.message()));
+    absl::StatusOr<FileDescriptor> socket = open_connecting_socket(endpoints_[index]);
+    if (!socket.ok()) return connect_to_endpoint(index + 1, socket.status());
+    if (!adopt_socket(*std::move(socket))) return;
+    wait_for_socket(Socket::wait_write, [this, index] {
+      const absl::Status status = get_connect_status(socket_.native_handle());
+      if (status.ok()) return start_handshake();
+      asio::error_code ignored;
+      socket_.close(ignored);
+      connect_to_endpoint(index + 1, status);
+    });
+  }
+
+  void start_handshake() {
+    local_address_ = get_socket_address(socket_.native_handle());
+    peer_address_ = get_socket_peer_address(socket_.native_handle());
+    if (const absl::Status status = session_.process_input({}, incoming_); !status.ok()) return fail(status);
+    flush();
+    wait_for_input();
+  }
+
+  void wait_for_input() {
+    if (state_ != State::kClosed) wait_for_socket(Socket::wait_read, [this] { read_socket(); });
+  }
+
+  void read_socket() {
+    thread_local const auto buffer = std::make_unique_for_overwrite<char[]>(kBatchBytes);
+    const bool is_plaintext = session_.receives_plaintext();
+    char* const destination = is_plaintext ? incoming_.reserve_bytes(kBatchBytes) : buffer.get();
+    const ssize_t count = ::recv(socket_.native_handle(), destination, kBatchBytes, 0);
+    if (count < 0 && (errno == EAGAIN || errno == EINTR)) return wait_for_input();
+    if (count < 0) return fail(absl::UnavailableError(make_errno_status(errno, "receive").message()));
+    if (count == 0) return fail(absl::UnavailableError("connection closed by the peer"));
+    received_bytes_ += count;
+    if (is_plaintext) {
+      incoming_.commit_bytes(count);
+    } else {
+      decrypt_input({destination, static_cast<size_t>(count)});
+    }
+    deliver_frames();
+    wait_for_input();
+  }
+
+  void decrypt_input(std::string_view input) {
+    const bool was_established = session_.is_established();
+    if (const absl::Status status = session_.process_input(input, incoming_); !status.ok()) {
+      send_queue(ciphertext_);  // The alert tells the peer the cause.
+      return fail(status);
+    }
+    if (!was_established || !ciphertext_.empty()) flush();
+    if (was_established || !session_.is_established() || !is_open()) return;
+    timer_.cancel();
+    run_callback(&ConnectionCallbacks::on_connected);
+  }
+
+  void deliver_frames() {
+    while (is_open()) {
+      const auto frame = take_frame(incoming_, options_.max_frame_bytes);
+      if (!frame.ok()) return fail(frame.status());
+      if (!*frame) break;
+      run_callback(&ConnectionCallbacks::on_frame, **frame);
+    }
+    if (!is_open()) incoming_.consume_bytes(incoming_.size());
+    incoming_.release_if_empty();
+  }
+
+  // Returns whether the queue is now empty. After an error the read side reports the failure, once it has delivered
+  // the frames that the peer sent before it closed.
+  bool send_queue(ByteQueue& queue, int flags = 0) {
+    if (queue.empty()) return true;
+    const ssize_t count = ::send(socket_.native_handle(), queue.get_bytes().data(), queue.size(), flags | MSG_NOSIGNAL);
+    if (count >= 0) {
+      queue.consume_bytes(count);
+    } else if (errno != EAGAIN && errno != EINTR) {
+      ::shutdown(socket_.native_handle(), SHUT_RDWR);
+      has_send_failed_ = true;
+    }
+    return queue.empty();
+  }
+
+  // Returns whether the kernel has taken everything that can be sent now.
+  bool send_output() {
+    if (session_.sends_plaintext()) return send_queue(ciphertext_) && send_queue(outgoing_);
+    do {
+      if (session_.is_established() && !outgoing_.empty() && ciphertext_.size() < kBatchBytes) {
+        // The margin keeps the headers of a batch of data from needing a system call of their own.
+        const std::string_view batch = outgoing_.get_bytes().substr(0, kBatchBytes + 1024);
+        if (const absl::Status status = session_.encrypt_bytes(batch); !status.ok()) {
+          fail(status);
+          return false;
+        }
+        outgoing_.consume_bytes(batch.size());
+      }
+      if (!send_queue(ciphertext_)) return false;
+    } while (session_.is_established() && !outgoing_.empty());
+    return true;
+  }
+
+  void write_socket() {
+    const bool is_complete = !has_send_failed_ && send_output();
+    outgoing_.release_if_empty();
+    ciphertext_.release_if_empty();
+    if (state_ == State::kClosed || has_send_failed_) return;
+    if (!is_complete) {
+      is_waiting_to_write_ = true;
+      wait_for_socket(Socket::wait_write, [this] {
+        is_waiting_to_write_ = false;
+        write_socket();
+        if (is_open() && get_queued_bytes() == 0) run_callback(&ConnectionCallbacks::on_drained);
+      });
+    } else if (state_ == State::kLingering && session_.is_established()) {
+      ::shutdown(socket_.native_handle(), SHUT_WR);
+    }
+  }
+
+  template <typename Callback, typename... Arguments>
+  void run_callback(Callback ConnectionCallbacks::*member, const Arguments&... arguments) {
+    const std::shared_ptr<ConnectionCallbacks> callbacks = callbacks_;  // The callback may replace callbacks_.
+    if (callbacks && (*callbacks).*member) ((*callbacks).*member)(arguments...);
+  }
+
+  void close_socket() {
+    state_ = State::kClosed;
+    asio::error_code ignored;
+    socket_.close(ignored);
+    timer_.cancel();
+  }
+
+  void fail(const absl::Status& cause) {
+    if (state_ == State::kClosed) return;
+    close_socket();
+    asio::post(io_context_, [self = shared_from_this(), cause] {
+      self->run_callback(&ConnectionCallbacks::on_closed, cause);
+      self->callbacks_.reset();
+    });
+  }
+
+  asio::io_context& io_context_;
+  const ConnectionOptions options_;
+  Socket socket_;
+  asio::steady_timer timer_;
+  ByteQueue incoming_;    // Decrypted bytes of frames that are not delivered yet.
+  ByteQueue outgoing_;    // Frames that are not encrypted yet.
+  ByteQueue ciphertext_;  // TLS records that the kernel has not taken yet.
+  TlsSession session_;
+  std::shared_ptr<ConnectionCallbacks> callbacks_;
+  std::vector<Endpoint> endpoints_;
+  Address local_address_;
+  Address peer_address_;
+  uint64_t received_bytes_ = 0;
+  State state_ = State::kOpen;
+  bool is_waiting_to_write_ = false;
+  bool has_send_failed_ = false;
+};
+
+}  // namespace
+
+std::shared_ptr<Connection> Connection::connect(asio::io_context& io_context, const TlsContext& tls,
+                                                const Address& address, PeerRole role, ConnectionCallbacks callbacks,
+                                                const ConnectionOptions& options) {
+  const auto connection = std::make_shared<TlsConnection>(io_context, tls, role, std::move(callbacks), options);
+  connection->start_connecting(address);
+  return connection->make_handle();
+}
+
+std::shared_ptr<Connection> Connection::accept(asio::io_context& io_context, const TlsContext& tls,
+                                               FileDescriptor socket, ConnectionCallbacks callbacks,
+                                               const ConnectionOptions& options) {
+  const auto connection = std::make_shared<TlsConnection>(io_context, tls, std::nullopt, std::move(callbacks), options);
+  connection->start_accepting(std::move(socket));
+  return connection->make_handle();
+}
+
+void Connection::queue_frame(std::string_view frame) { std::ranges::copy(frame, allocate_frame(frame.size()).begin()); }
+
+void Connection::queue_message(const google::protobuf::MessageLite& message) {
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(allocate_frame(message.ByteSizeLong()).data()));
+}
+
+}  // namespace handoff

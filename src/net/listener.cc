@@ -1,0 +1,136 @@
+#include "net/listener.h"
+
+#include <sys/resource.h>
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/steady_timer.hpp>
+#include <map>
+
+#include "base/log.h"
+#include "net/socket.h"
+
+namespace handoff {
+namespace {
+
+// Established connections get a turn between batches.
+constexpr int kAcceptBatchCount = 16;
+// A younger handshake is not evicted, so that a burst of real peers waits in the kernel's backlog instead.
+constexpr TimeUs kMinEvictionAgeUs = 500 * kMillisecond;
+constexpr auto kAcceptPause = std::chrono::milliseconds(20);
+constexpr TimeUs kWarningIntervalUs = 10 * kSecond;
+
+class TcpListener final : public Listener, public std::enable_shared_from_this<TcpListener> {
+ public:
+  TcpListener(asio::io_context& io_context, const TlsContext& tls, FileDescriptor socket, AcceptCallback on_accept,
+              const ListenerOptions& options)
+      : io_context_(io_context),
+        tls_(tls),
+        options_(options),
+        address_(get_socket_address(socket.get())),
+        socket_(io_context, socket.release()),
+        timer_(io_context),
+        on_accept_(std::move(on_accept)) {
+    if (rlimit limit; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+      options_.max_unauthenticated_count = std::min<size_t>(options.max_unauthenticated_count, limit.rlim_cur / 4);
+    }
+  }
+
+  const Address& get_address() const override { return address_; }
+
+  void wait_for_connection() { socket_.async_wait(asio::posix::stream_descriptor::wait_read, make_accept_handler()); }
+
+ private:
+  struct Handshake {
+    std::shared_ptr<Connection> connection;
+    TimeUs accepted_at_us = 0;
+  };
+
+  std::function<void(const asio::error_code&)> make_accept_handler() {
+    return [weak_self = weak_from_this()](const asio::error_code&) {
+      if (const auto self = weak_self.lock()) self->accept_connections();
+    };
+  }
+
+  void pause_accepting() {
+    timer_.expires_after(kAcceptPause);
+    timer_.async_wait(make_accept_handler());
+  }
+
+  bool can_evict() const {
+    return !handshakes_.empty() && get_time_us() - handshakes_.begin()->second.accepted_at_us >= kMinEvictionAgeUs;
+  }
+
+  void accept_connections() {
+    for (int count = 0; count < kAcceptBatchCount; ++count) {
+      const bool is_full = handshakes_.size() >= options_.max_unauthenticated_count;
+      if (is_full && !can_evict()) return pause_accepting();
+      FileDescriptor socket(::accept4(socket_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (!socket.is_open()) {
+        const int error_number = errno;
+        if (error_number == EAGAIN) break;
+        if (error_number == ECONNABORTED || error_number == EINTR) continue;
+        warn_occasionally(make_errno_status(error_number, "accept"));
+        if (!can_evict()) return pause_accepting();
+      }
+      if (is_full || !socket.is_open()) handshakes_.erase(handshakes_.begin());
+      if (socket.is_open()) start_handshake(std::move(socket));
+    }
+    wait_for_connection();
+  }
+
+  void start_handshake(FileDescriptor socket) {
+    const uint64_t id = next_handshake_id_++;
+    ConnectionCallbacks callbacks;
+    callbacks.on_connected = [this, id] {
+      const auto self = shared_from_this();  // on_accept_ may drop the listener.
+      std::shared_ptr<Connection> connection = std::move(handshakes_.extract(id).mapped().connection);
+      connection->set_callbacks({});
+      on_accept_(std::move(connection));
+    };
+    callbacks.on_closed = [this, id](const absl::Status& cause) {
+      const auto node = handshakes_.extract(id);
+      if (absl::IsUnauthenticated(cause)) {
+        warn_occasionally(add_context(cause, "peer " + format_address(node.mapped().connection->get_peer_address())));
+      }
+    };
+    handshakes_[id] = {Connection::accept(io_context_, tls_, std::move(socket), std::move(callbacks), options_.connection),
+                       get_time_us()};
+  }
+
+  // Rate-limited, so that an unauthenticated peer cannot fill the log.
+  void warn_occasionally(const absl::Status& error) {
+    if (get_time_us() < next_warning_at_us_) return;
+    next_warning_at_us_ = get_time_us() + kWarningIntervalUs;
+    log_warning("listener {}: {}", format_address(address_), get_message(error));
+  }
+
+  asio::io_context& io_context_;
+  const TlsContext tls_;
+  ListenerOptions options_;
+  const Address address_;
+  asio::posix::stream_descriptor socket_;
+  asio::steady_timer timer_;
+  const AcceptCallback on_accept_;
+  std::map<uint64_t, Handshake> handshakes_;  // Oldest first.
+  uint64_t next_handshake_id_ = 0;
+  TimeUs next_warning_at_us_ = 0;
+};
+
+absl::StatusOr<FileDescriptor> bind_address(asio::io_context& io_context, const Address& address) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, resolve_address(io_context, address));
+  return open_listening_socket(endpoints.at(0));
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<Listener>> Listener::listen(asio::io_context& io_context, const TlsContext& tls,
+                                                           const Address& address, AcceptCallback on_accept,
+                                                           const ListenerOptions& options) {
+  absl::StatusOr<FileDescriptor> socket = bind_address(io_context, address);
+  HANDOFF_RETURN_IF_ERROR(add_context(socket.status(), "cannot listen on " + format_address(address)));
+  auto listener = std::make_shared<TcpListener>(io_context, tls, *std::move(socket), std::move(on_accept), options);
+  listener->wait_for_connection();
+  return listener;
+}
+
+}  // namespace handoff

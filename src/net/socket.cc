@@ -1,0 +1,107 @@
+#include "net/socket.h"
+
+#include <fmt/format.h>
+#include <netinet/tcp.h>
+#include <nss.h>
+
+#include <algorithm>
+#include <asio/post.hpp>
+#include <mutex>
+
+namespace handoff {
+namespace {
+
+using Resolver = asio::ip::tcp::resolver;
+
+// A static program cannot load the machine's other NSS modules. These two are built into glibc.
+void restrict_name_services() {
+  static std::once_flag once;
+  std::call_once(once, [] { __nss_configure_lookup("hosts", "files dns"); });
+}
+
+Endpoints make_endpoints(const std::string& host, const asio::error_code& error, const Resolver::results_type& results) {
+  if (error) return absl::UnavailableError(fmt::format("cannot resolve host {}: {}", host, error.message()));
+  std::vector<Endpoint> endpoints(results.begin(), results.end());
+  std::ranges::stable_partition(endpoints, [](const Endpoint& endpoint) { return endpoint.address().is_v4(); });
+  return endpoints;
+}
+
+absl::StatusOr<FileDescriptor> open_socket(const Endpoint& endpoint) {
+  FileDescriptor socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_open()) return make_errno_status(errno, "socket");
+  return socket;
+}
+
+void set_option(int socket, int level, int name, int value) { ::setsockopt(socket, level, name, &value, sizeof(value)); }
+
+Address query_address(int socket, decltype(&::getsockname) query) {
+  Endpoint endpoint;
+  socklen_t size = endpoint.capacity();
+  query(socket, endpoint.data(), &size);
+  asio::ip::address host = endpoint.address();
+  if (host.is_v6() && host.to_v6().is_v4_mapped()) host = asio::ip::make_address_v4(asio::ip::v4_mapped, host.to_v6());
+  return {host.to_string(), endpoint.port()};
+}
+
+}  // namespace
+
+Endpoints resolve_address(asio::io_context& io_context, const Address& address) {
+  restrict_name_services();
+  asio::error_code error;
+  const auto results = Resolver(io_context).resolve(address.host, std::to_string(address.port), Resolver::numeric_service, error);
+  return make_endpoints(address.host, error, results);
+}
+
+void resolve_address_async(asio::io_context& io_context, const Address& address,
+                           std::function<void(Endpoints)> on_resolved) {
+  asio::error_code parse_error;
+  const Endpoint endpoint(asio::ip::make_address(address.host, parse_error), address.port);
+  if (!parse_error) {
+    asio::post(io_context, [endpoint, on_resolved = std::move(on_resolved)] { on_resolved(std::vector{endpoint}); });
+    return;
+  }
+  restrict_name_services();
+  const auto resolver = std::make_shared<Resolver>(io_context);
+  resolver->async_resolve(address.host, std::to_string(address.port), Resolver::numeric_service,
+                          [resolver, host = address.host, on_resolved = std::move(on_resolved)](
+                              const asio::error_code& error, const Resolver::results_type& results) {
+                            on_resolved(make_endpoints(host, error, results));
+                          });
+}
+
+absl::StatusOr<FileDescriptor> open_connecting_socket(const Endpoint& endpoint) {
+  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor socket, open_socket(endpoint));
+  if (::connect(socket.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
+    return make_errno_status(errno, "connect");
+  }
+  return socket;
+}
+
+absl::StatusOr<FileDescriptor> open_listening_socket(const Endpoint& endpoint) {
+  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor socket, open_socket(endpoint));
+  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (::bind(socket.get(), endpoint.data(), endpoint.size()) != 0) return make_errno_status(errno, "bind");
+  if (::listen(socket.get(), SOMAXCONN) != 0) return make_errno_status(errno, "listen");
+  return socket;
+}
+
+absl::Status get_connect_status(int socket) {
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  if (::getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &size) != 0) error_number = errno;
+  return error_number == 0 ? absl::OkStatus() : make_errno_status(error_number, "connect");
+}
+
+void set_connection_options(int socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
+}
+
+Address get_socket_address(int socket) { return query_address(socket, ::getsockname); }
+
+Address get_socket_peer_address(int socket) { return query_address(socket, ::getpeername); }
+
+}  // namespace handoff

@@ -1,0 +1,35 @@
+// Socket plumbing of Connection and Listener. Asio's own sockets are not used, because they lack close-on-exec.
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <functional>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "net/address.h"
+
+namespace handoff {
+
+using Endpoint = asio::ip::tcp::endpoint;
+using Endpoints = absl::StatusOr<std::vector<Endpoint>>;
+
+// Both list IPv4 endpoints first. The second resolves on Asio's resolver thread, unless the host is numeric, and
+// calls `on_resolved` from the io_context.
+Endpoints resolve_address(asio::io_context& io_context, const Address& address);
+void resolve_address_async(asio::io_context& io_context, const Address& address,
+                           std::function<void(Endpoints)> on_resolved);
+
+// These return non-blocking sockets. The connection is in progress until the socket is writable.
+absl::StatusOr<FileDescriptor> open_connecting_socket(const Endpoint& endpoint);
+absl::StatusOr<FileDescriptor> open_listening_socket(const Endpoint& endpoint);
+
+// Returns the result of a connection attempt whose socket has become writable.
+absl::Status get_connect_status(int socket);
+
+// Sets TCP_NODELAY, and keep-alive probes that end a connection to a dead machine after about a minute.
+void set_connection_options(int socket);
+
+Address get_socket_address(int socket);
+Address get_socket_peer_address(int socket);
+
+}  // namespace handoff
