@@ -26,7 +26,8 @@ absl::StatusOr<Access> parse_access(std::string_view text) {
     return absl::InvalidArgumentError(fmt::format("line {} is not valid TOML", error.source().begin.line));
   }
   const std::optional<int64_t> version = table["version"].value_exact<int64_t>();
-  if (!version) return absl::InvalidArgumentError("key \"version\" is missing; create the file with `handoff access create`");
+  if (!version)
+    return absl::InvalidArgumentError("key \"version\" is missing; create the file with `handoff access create`");
   if (*version != kAccessFileVersion) {
     return absl::InvalidArgumentError(
         fmt::format("version={} is not supported; this program reads version={}", *version, kAccessFileVersion));
@@ -47,8 +48,9 @@ absl::StatusOr<Access> check_and_parse_access(const std::filesystem::path& path)
     return absl::InvalidArgumentError(fmt::format("expected a file of at most {} bytes", kMaxFileBytes));
   }
   if ((attributes.st_mode & 0066) != 0) {
-    return absl::PermissionDeniedError(fmt::format("mode {:04o} exposes the cluster secret to other users; run chmod 600 {}",
-                                                   attributes.st_mode & 07777, path.native()));
+    return absl::PermissionDeniedError(
+        fmt::format("mode {:04o} exposes the cluster secret to other users; run chmod 600 {}",
+                    attributes.st_mode & 07777, path.native()));
   }
   HANDOFF_ASSIGN_OR_RETURN(const std::string text, read_file(path));
   return parse_access(text);

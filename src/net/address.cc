@@ -18,7 +18,8 @@ absl::StatusOr<Address> parse_address(std::string_view text) {
   const bool has_brackets = host.starts_with('[') && host.ends_with(']');
   if (has_brackets) host = host.substr(1, host.size() - 2);
   const auto is_host_character = [&](char character) {
-    return absl::ascii_isalnum(character) || std::string_view(has_brackets ? ":.%-_" : ".-_").find(character) != std::string_view::npos;
+    return absl::ascii_isalnum(character) ||
+           std::string_view(has_brackets ? ":.%-_" : ".-_").find(character) != std::string_view::npos;
   };
   if (host.empty() || !std::ranges::all_of(host, is_host_character)) return make_error("HOST:PORT or [IPV6]:PORT");
   Address address{.host = std::string(host)};

@@ -13,7 +13,9 @@ struct BlockingConnection::State {
   // Runs the connection until `is_done` holds.
   template <typename Predicate>
   absl::Status wait_until(Predicate is_done, TimeUs timeout_us) {
-    const auto get_progress = [&] { return std::pair(connection->get_received_bytes(), connection->get_queued_bytes()); };
+    const auto get_progress = [&] {
+      return std::pair(connection->get_received_bytes(), connection->get_queued_bytes());
+    };
     TimeUs deadline_us = get_time_us() + timeout_us;
     while (!is_done()) {
       if (!error.ok()) return error;
@@ -24,7 +26,8 @@ struct BlockingConnection::State {
                            io_context.poll_one() > 0;
       if (get_progress() != progress) deadline_us = get_time_us() + timeout_us;
       if (!has_run) {
-        return absl::DeadlineExceededError(fmt::format("{}: no response within {}", peer_name, format_duration(timeout_us)));
+        return absl::DeadlineExceededError(
+            fmt::format("{}: no response within {}", peer_name, format_duration(timeout_us)));
       }
     }
     return absl::OkStatus();

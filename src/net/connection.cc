@@ -79,8 +79,9 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
       outgoing_.commit_bytes(remainder.size());
       return absl::OkStatus();
     }
-    const absl::Status error =
-        count.ok() ? absl::DataLossError(fmt::format("file ends before offset {}", offset + size_bytes)) : count.status();
+    const absl::Status error = count.ok()
+                                   ? absl::DataLossError(fmt::format("file ends before offset {}", offset + size_bytes))
+                                   : count.status();
     if (outgoing_.size() >= header_bytes) {
       outgoing_.discard_last_bytes(header_bytes);
     } else {
@@ -140,7 +141,8 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   bool adopt_socket(FileDescriptor socket) {
     set_connection_options(socket.get());
     asio::error_code error;
-    if (socket_.assign(socket.get(), error)) {
+    socket_.assign(socket.get(), error);
+    if (error) {
       fail(make_errno_status(error.value(), "epoll_ctl"));
       return false;
     }

@@ -93,8 +93,9 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
         warn_occasionally(add_context(cause, "peer " + format_address(node.mapped().connection->get_peer_address())));
       }
     };
-    handshakes_[id] = {Connection::accept(io_context_, tls_, std::move(socket), std::move(callbacks), options_.connection),
-                       get_time_us()};
+    handshakes_[id] = {
+        Connection::accept(io_context_, tls_, std::move(socket), std::move(callbacks), options_.connection),
+        get_time_us()};
   }
 
   // Rate-limited, so that an unauthenticated peer cannot fill the log.

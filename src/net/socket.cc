@@ -19,7 +19,8 @@ void restrict_name_services() {
   std::call_once(once, [] { __nss_configure_lookup("hosts", "files dns"); });
 }
 
-Endpoints make_endpoints(const std::string& host, const asio::error_code& error, const Resolver::results_type& results) {
+Endpoints make_endpoints(const std::string& host, const asio::error_code& error,
+                         const Resolver::results_type& results) {
   if (error) return absl::UnavailableError(fmt::format("cannot resolve host {}: {}", host, error.message()));
   std::vector<Endpoint> endpoints(results.begin(), results.end());
   std::ranges::stable_partition(endpoints, [](const Endpoint& endpoint) { return endpoint.address().is_v4(); });
@@ -32,7 +33,9 @@ absl::StatusOr<FileDescriptor> open_socket(const Endpoint& endpoint) {
   return socket;
 }
 
-void set_option(int socket, int level, int name, int value) { ::setsockopt(socket, level, name, &value, sizeof(value)); }
+void set_option(int socket, int level, int name, int value) {
+  ::setsockopt(socket, level, name, &value, sizeof(value));
+}
 
 Address query_address(int socket, decltype(&::getsockname) query) {
   Endpoint endpoint;
@@ -48,7 +51,8 @@ Address query_address(int socket, decltype(&::getsockname) query) {
 Endpoints resolve_address(asio::io_context& io_context, const Address& address) {
   restrict_name_services();
   asio::error_code error;
-  const auto results = Resolver(io_context).resolve(address.host, std::to_string(address.port), Resolver::numeric_service, error);
+  const auto results =
+      Resolver(io_context).resolve(address.host, std::to_string(address.port), Resolver::numeric_service, error);
   return make_endpoints(address.host, error, results);
 }
 

@@ -20,9 +20,13 @@ constexpr unsigned char kAes128GcmSha256[] = {0x13, 0x01};
 // A valid handshake takes about 400 bytes in each direction.
 constexpr size_t kMaxHandshakeBytes = 4096;
 
-const unsigned char* as_unsigned(std::string_view bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
+const unsigned char* as_unsigned(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
 
-std::string_view as_view(const unsigned char* bytes, size_t size) { return {reinterpret_cast<const char*>(bytes), size}; }
+std::string_view as_view(const unsigned char* bytes, size_t size) {
+  return {reinterpret_cast<const char*>(bytes), size};
+}
 
 // Also empties the thread's error queue, as SSL_get_error requires of later calls.
 absl::Status take_openssl_error() {
@@ -34,7 +38,8 @@ absl::Status take_openssl_error() {
     return absl::UnauthenticatedError("authentication failed: the two access files have different secrets");
   }
   const char* const description = ERR_reason_error_string(error);
-  return absl::UnavailableError(fmt::format("TLS error: {}", description == nullptr ? "closed by the peer" : description));
+  return absl::UnavailableError(
+      fmt::format("TLS error: {}", description == nullptr ? "closed by the peer" : description));
 }
 
 }  // namespace
@@ -122,8 +127,6 @@ TlsContext::TlsContext(std::string_view secret) {
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
-  // No certificate authority is trusted, so a peer that offers a certificate instead of the key fails.
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_psk_use_session_callback(context, TlsSession::OpenSslCallbacks::offer_psk);
   SSL_CTX_set_psk_find_session_callback(context, TlsSession::OpenSslCallbacks::find_psk);
   SSL_CTX_set_alpn_select_cb(context, TlsSession::OpenSslCallbacks::select_protocol, nullptr);
@@ -147,7 +150,10 @@ TlsSession::TlsSession(const TlsContext& tls, std::optional<PeerRole> role, bool
     SSL_set_accept_state(ssl_);
   } else {
     SSL_set_connect_state(ssl_);
-    if (allow_plaintext_replies) SSL_set_alpn_protos(ssl_, as_unsigned(kPlaintextProtocols), kPlaintextProtocols.size());
+    // No certificate authority is trusted, so a peer that offers a certificate instead of the key fails.
+    SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);
+    if (allow_plaintext_replies)
+      SSL_set_alpn_protos(ssl_, as_unsigned(kPlaintextProtocols), kPlaintextProtocols.size());
   }
 }
 

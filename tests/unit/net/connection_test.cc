@@ -1,0 +1,75 @@
+#include "net/connection.h"
+
+#include <gmock/gmock.h>
+
+#include "echo_server.h"
+
+namespace handoff {
+namespace {
+
+TEST(ConnectionTest, EchoesFramesAcrossRecordAndBatchBoundaries) {
+  const EchoServer server;
+  const auto connection = server.connect();
+  for (const size_t size_bytes : {0, 1, 16379, 16380, 16381, 262144, 263168, 20'000'000}) {
+    const std::string frame = generate_bytes(size_bytes, size_bytes);
+    EXPECT_TRUE(exchange_frame(*connection, frame) == frame) << "size_bytes=" << size_bytes;
+  }
+}
+
+TEST(ConnectionTest, ListenerLearnsTheRole) {
+  const EchoServer server;
+  for (const PeerRole role : {PeerRole::kWorker, PeerRole::kClient, PeerRole::kData}) {
+    EXPECT_EQ(exchange_frame(*server.connect(role), "role"), std::to_string(static_cast<int>(role)));
+  }
+}
+
+TEST(ConnectionTest, ResolvesHostNames) {
+  const EchoServer server;
+  const auto connection = get_value(BlockingConnection::connect(
+      server.get_tls(), {"localhost", server.get_address().port}, PeerRole::kClient, kTestTimeoutUs));
+  EXPECT_EQ(exchange_frame(*connection, "hello"), "hello");
+}
+
+TEST(ConnectionTest, ReportsRefusedConnectionWithItsAddress) {
+  const Address address = EchoServer().get_address();
+  const absl::Status status =
+      BlockingConnection::connect(TlsContext("secret"), address, PeerRole::kClient, kTestTimeoutUs).status();
+  EXPECT_EQ(status, absl::UnavailableError(format_address(address) + ": connect: Connection refused"));
+}
+
+TEST(ConnectionTest, StaysUsableAfterReceiveTimeout) {
+  const EchoServer server;
+  const auto connection = server.connect();
+  EXPECT_TRUE(absl::IsDeadlineExceeded(connection->receive_frame(10 * kMillisecond).status()));
+  EXPECT_EQ(exchange_frame(*connection, "hello"), "hello");
+}
+
+TEST(ConnectionTest, CloseAfterFlushDeliversQueuedFramesDespiteUnreadInput) {
+  const EchoServer server;
+  const auto connection = server.connect();
+  const std::string frame = "last" + generate_bytes(8'000'000, 1);
+  ASSERT_OK(connection->send_frame(frame, kTestTimeoutUs));
+  EXPECT_TRUE(exchange_frame(*connection, "ignored") == frame);
+  EXPECT_TRUE(absl::IsUnavailable(connection->receive_frame(kTestTimeoutUs).status()));
+}
+
+TEST(ConnectionTest, DeliversNothingAfterCallbackDropsTheConnection) {
+  const EchoServer server;
+  asio::io_context io_context;
+  std::vector<std::string> events;
+  std::shared_ptr<Connection> connection;
+  const auto on_frame = [&](std::string_view frame) {
+    if (frame == "second") connection.reset();
+    events.emplace_back(frame);
+  };
+  connection = Connection::connect(io_context, server.get_tls(), server.get_address(), PeerRole::kWorker,
+                                   {.on_connected = [&] { events.push_back("connected"); },
+                                    .on_frame = on_frame,
+                                    .on_closed = [&](const absl::Status&) { events.push_back("closed"); }});
+  for (const char* frame : {"first", "second", "third"}) connection->send_frame(frame);
+  io_context.run();
+  EXPECT_THAT(events, testing::ElementsAre("connected", "first", "second"));
+}
+
+}  // namespace
+}  // namespace handoff
