@@ -1,0 +1,55 @@
+#include "journal/graph_store.h"
+
+#include <fmt/format.h>
+
+#include "base/file.h"
+#include "journal/encoding.h"
+#include "journal/journal_directory.h"
+
+namespace handoff {
+namespace {
+
+constexpr FileMagic kGraphMagic = {'H', 'O', 'F', 'F', 'G', 'R', 'P', 'H'};
+constexpr size_t kTokenLength = 32;
+
+}  // namespace
+
+absl::Status GraphStore::remove_garbage(const std::set<std::string>& live_tokens) {
+  HANDOFF_RETURN_IF_ERROR(make_directory_durably(directory_));
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory_));
+  for (const std::string& name : names) {
+    if (!live_tokens.contains(name)) HANDOFF_RETURN_IF_ERROR(remove_recursively(directory_ / name));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status GraphStore::store_graph(const std::string& token, std::string_view bytes) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::filesystem::path path, get_path(token));
+  std::lock_guard lock(mutex_);
+  const absl::StatusOr<std::string> stored = read_checksummed_file(path, kGraphMagic);
+  if (absl::IsNotFound(stored.status())) return write_checksummed_file(path, kGraphMagic, bytes);
+  HANDOFF_RETURN_IF_ERROR(stored.status());
+  if (*stored != bytes) return absl::AlreadyExistsError(fmt::format("submit token={} belongs to another graph", token));
+  return sync_directory(directory_);  // The earlier call may have failed after its rename.
+}
+
+absl::StatusOr<std::string> GraphStore::load_graph(const std::string& token) const {
+  HANDOFF_ASSIGN_OR_RETURN(const std::filesystem::path path, get_path(token));
+  return read_checksummed_file(path, kGraphMagic);
+}
+
+absl::Status GraphStore::remove_graph(const std::string& token) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::filesystem::path path, get_path(token));
+  std::lock_guard lock(mutex_);
+  return remove_recursively(path);
+}
+
+absl::StatusOr<std::filesystem::path> GraphStore::get_path(const std::string& token) const {
+  if (token.size() != kTokenLength || token.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    return absl::InvalidArgumentError(
+        fmt::format("a submit token must be {} lowercase hexadecimal digits", kTokenLength));
+  }
+  return directory_ / token;
+}
+
+}  // namespace handoff

@@ -1,0 +1,37 @@
+// The serialized graphs of live jobs, one file per submit token.
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace handoff {
+
+// Thread-safe; every call blocks on the disk. A token that is not 32 lowercase hexadecimal digits is kInvalidArgument.
+class GraphStore {
+ public:
+  explicit GraphStore(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  // Creates the directory and removes everything in it except the graphs of `live_tokens`. Precedes store_graph.
+  absl::Status remove_garbage(const std::set<std::string>& live_tokens);
+
+  // On success the graph is durable. A stored graph is never replaced: other bytes for its token are kAlreadyExists.
+  absl::Status store_graph(const std::string& token, std::string_view bytes);
+
+  absl::StatusOr<std::string> load_graph(const std::string& token) const;
+
+  // A missing graph is not an error.
+  absl::Status remove_graph(const std::string& token);
+
+ private:
+  absl::StatusOr<std::filesystem::path> get_path(const std::string& token) const;
+
+  const std::filesystem::path directory_;
+  std::mutex mutex_;  // Serializes store_graph and remove_graph.
+};
+
+}  // namespace handoff

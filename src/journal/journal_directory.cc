@@ -1,0 +1,123 @@
+#include "journal/journal_directory.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/file.h"
+#include "journal/encoding.h"
+
+namespace handoff {
+namespace {
+
+constexpr FileMagic kSnapshotMagic = {'H', 'O', 'F', 'F', 'S', 'N', 'A', 'P'};
+constexpr std::string_view kSegmentPrefix = "segment-";
+constexpr std::string_view kSnapshotPrefix = "snapshot-";
+
+// The fixed width makes the order of the names the order of the positions.
+std::string format_file_name(std::string_view prefix, uint64_t position) {
+  return fmt::format("{}{:020}", prefix, position);
+}
+
+std::vector<uint64_t> parse_positions(const std::vector<std::string>& names, std::string_view prefix) {
+  std::vector<uint64_t> positions;
+  for (const std::string& name : names) {
+    uint64_t position = 0;
+    if (name.starts_with(prefix) && absl::SimpleAtoi(name.substr(prefix.size()), &position) &&
+        name == format_file_name(prefix, position)) {
+      positions.push_back(position);
+    }
+  }
+  return positions;
+}
+
+absl::Status remove_obsolete_files(const std::filesystem::path& directory, uint64_t snapshot_position) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory));
+  for (const auto& [prefix, first_kept] :
+       {std::pair(kSegmentPrefix, snapshot_position + 1), std::pair(kSnapshotPrefix, snapshot_position)}) {
+    for (uint64_t position : parse_positions(names, prefix)) {
+      if (position >= first_kept) break;
+      HANDOFF_RETURN_IF_ERROR(remove_recursively(directory / format_file_name(prefix, position)));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status restore_snapshot(const std::filesystem::path& directory, uint64_t position,
+                              const RecoveryHandlers& handlers) {
+  const std::filesystem::path path = directory / format_file_name(kSnapshotPrefix, position);
+  HANDOFF_ASSIGN_OR_RETURN(const std::string snapshot, read_checksummed_file(path, kSnapshotMagic));
+  return add_context(handlers.restore_snapshot(snapshot, position), "cannot restore " + path.string());
+}
+
+// Returns the last segment.
+absl::StatusOr<Segment> replay_segments(const std::filesystem::path& directory, uint64_t snapshot_position,
+                                        std::vector<uint64_t> first_positions, const RecordHandler& replay_record) {
+  std::erase_if(first_positions, [&](uint64_t position) { return position <= snapshot_position; });
+  if (first_positions.empty() || first_positions.front() != snapshot_position + 1) {
+    const std::filesystem::path path = directory / format_file_name(kSegmentPrefix, snapshot_position + 1);
+    return absl::DataLossError(fmt::format("journal segment {} is missing", path.string()));
+  }
+  std::optional<Segment> segment;
+  for (uint64_t position : first_positions) {
+    if (segment && segment->get_next_position() != position) {
+      return make_corruption_error(segment->get_path(), segment->get_end_offset(),
+                                   fmt::format("the records end before position={}, and the next segment starts at "
+                                               "position={}",
+                                               segment->get_next_position(), position));
+    }
+    const std::filesystem::path path = directory / format_file_name(kSegmentPrefix, position);
+    HANDOFF_ASSIGN_OR_RETURN(segment, Segment::read(path, position, replay_record));
+  }
+  return *std::move(segment);
+}
+
+}  // namespace
+
+absl::StatusOr<Segment> recover_journal(const std::filesystem::path& directory, const RecoveryHandlers& handlers) {
+  HANDOFF_RETURN_IF_ERROR(make_directory_durably(directory));
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory));
+  const std::vector<uint64_t> snapshots = parse_positions(names, kSnapshotPrefix);
+  const std::vector<uint64_t> segments = parse_positions(names, kSegmentPrefix);
+  if (snapshots.empty() && segments.empty()) return create_segment(directory, 1);
+
+  const uint64_t snapshot_position = snapshots.empty() ? 0 : snapshots.back();
+  if (!snapshots.empty()) HANDOFF_RETURN_IF_ERROR(restore_snapshot(directory, snapshot_position, handlers));
+  HANDOFF_ASSIGN_OR_RETURN(Segment segment,
+                           replay_segments(directory, snapshot_position, segments, handlers.replay_record));
+
+  HANDOFF_RETURN_IF_ERROR(segment.truncate_tail());
+  HANDOFF_RETURN_IF_ERROR(remove_obsolete_files(directory, snapshot_position));
+  for (const std::string& name : names) {
+    // Left by an interrupted replace_file_durably.
+    if (name.find(".tmp") != std::string::npos) HANDOFF_RETURN_IF_ERROR(remove_recursively(directory / name));
+  }
+  return segment;
+}
+
+absl::StatusOr<Segment> create_segment(const std::filesystem::path& directory, uint64_t first_position) {
+  return Segment::create(directory / format_file_name(kSegmentPrefix, first_position), first_position);
+}
+
+absl::Status store_snapshot(const std::filesystem::path& directory, uint64_t position, std::string_view snapshot) {
+  HANDOFF_RETURN_IF_ERROR(
+      write_checksummed_file(directory / format_file_name(kSnapshotPrefix, position), kSnapshotMagic, snapshot));
+  return remove_obsolete_files(directory, position);
+}
+
+absl::Status make_directory_durably(const std::filesystem::path& directory) {
+  std::error_code error;
+  const std::filesystem::path parent = directory.parent_path();
+  if (parent.has_relative_path() && !std::filesystem::exists(parent, error)) {
+    HANDOFF_RETURN_IF_ERROR(make_directory_durably(parent));
+  }
+  HANDOFF_RETURN_IF_ERROR(make_directories(directory));
+  HANDOFF_RETURN_IF_ERROR(sync_directory(directory));
+  // A parent that another user created may be unreadable, and then its entries are not ours to sync.
+  const absl::Status status = sync_directory(directory / "..");
+  return get_errno(status) == EACCES ? absl::OkStatus() : status;
+}
+
+}  // namespace handoff

@@ -1,0 +1,30 @@
+// The files of a journal: the latest snapshot, and the segments that follow it.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string_view>
+
+#include "journal/segment.h"
+
+namespace handoff {
+
+struct RecoveryHandlers {
+  std::function<absl::Status(std::string_view snapshot, uint64_t position)> restore_snapshot;
+  RecordHandler replay_record;
+};
+
+// Passes the latest snapshot and every later record to `handlers`, and returns the segment to append to. An empty or
+// missing `directory` becomes a new journal. Modifies nothing if the journal is corrupt.
+absl::StatusOr<Segment> recover_journal(const std::filesystem::path& directory, const RecoveryHandlers& handlers);
+
+absl::StatusOr<Segment> create_segment(const std::filesystem::path& directory, uint64_t first_position);
+
+// Stores the state after the record at `position` and removes the files that this makes obsolete. Requires a segment
+// that starts at position + 1.
+absl::Status store_snapshot(const std::filesystem::path& directory, uint64_t position, std::string_view snapshot);
+
+// Creates `directory` if it is missing, and syncs it and its entry in its parent.
+absl::Status make_directory_durably(const std::filesystem::path& directory);
+
+}  // namespace handoff
