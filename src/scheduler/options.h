@@ -18,7 +18,7 @@ struct SchedulerOptions {
   // A task fails after this many workers were lost while it was assigned to them.
   uint32_t max_worker_losses = 5;
   TimeUs digest_interval_us = 60 * kSecond;
-  // A snapshot is due once the journal since the last one exceeds both this and that snapshot's size.
+  // A snapshot is due once the journal since the last one exceeds both this and about half a snapshot.
   uint64_t snapshot_interval_bytes = 16 << 20;
 
   // The alternatives below exist for comparison; journal/ has the measurements.

@@ -18,6 +18,7 @@
 namespace handoff {
 
 struct Job;
+struct State;
 
 // Plans `graph` and allocates the job's tables. Slow for a large graph; callable on any thread.
 std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph);
@@ -79,8 +80,7 @@ class Scheduler {
   absl::Status check_invariants() const;
 
  private:
-  struct Components;
-  std::unique_ptr<Components> components_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace handoff

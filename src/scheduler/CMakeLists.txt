@@ -1,0 +1,1 @@
+add_handoff_library(scheduler handoff_protocol handoff_job handoff_plan)

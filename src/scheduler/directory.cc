@@ -1,0 +1,172 @@
+#include "scheduler/directory.h"
+
+#include "scheduler/attempts.h"
+#include "scheduler/tasks.h"
+#include "scheduler/transfers.h"
+
+namespace handoff {
+namespace {
+
+Replica& insert_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt) {
+  const uint64_t size_bytes = job.get_size(object);
+  const auto [entry, is_new] = worker.replicas.insert({make_key(job.get_id(), object), {size_bytes, attempt}});
+  HANDOFF_CHECK(is_new, "worker={} already has object={}", worker.get_name(), object);
+  job.objects[object].holders.push_back(worker.index);
+  worker.used_bytes += size_bytes;
+  ++state.metrics.location_update_count;
+  return entry->second;
+}
+
+void mark_present(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, Replica& replica) {
+  replica.is_present = true;
+  ++job.objects[object].present_count;
+  job.bytes_stored += replica.size_bytes;
+  if (job.bytes_stored > job.ledger.totals.peak_bytes_stored()) {
+    job.ledger.totals.set_peak_bytes_stored(job.bytes_stored);
+    job.are_totals_dirty = true;
+  }
+  count_present_input(state, worker, make_key(job.get_id(), object), true);
+  update_availability(state, job, object);
+}
+
+void erase_download(State& state, WorkerEntry& worker, Key key, uint64_t size_bytes) {
+  detach_download(state, worker, key);
+  worker.transfers.downloads.erase(key);
+  worker.transfers.incoming_bytes -= size_bytes;
+}
+
+// Whether the worker knows about the replica, which is what its digest covers.
+bool is_announced(const WorkerEntry& worker, Key key, const Replica& replica) {
+  return replica.is_present || worker.transfers.downloads.at(key).fetch_id != 0;
+}
+
+}  // namespace
+
+void add_present_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt) {
+  worker.digest += get_digest_term({job.get_id(), object, attempt});
+  mark_present(state, job, object, worker, insert_replica(state, job, object, worker, attempt));
+}
+
+Download& add_incoming_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker) {
+  insert_replica(state, job, object, worker, job.ledger.objects[object].attempt);
+  worker.transfers.incoming_bytes += job.get_size(object);
+  return worker.transfers.downloads[make_key(job.get_id(), object)];
+}
+
+void complete_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker) {
+  const Key key = make_key(job.get_id(), object);
+  erase_download(state, worker, key, job.get_size(object));
+  mark_present(state, job, object, worker, worker.replicas.at(key));
+}
+
+void forget_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker) {
+  const Key key = make_key(job.get_id(), object);
+  const auto position = worker.replicas.find(key);
+  HANDOFF_CHECK(position != worker.replicas.end(), "worker={} has no object={}", worker.get_name(), object);
+  const Replica replica = position->second;
+  Object& entry = job.objects[object];
+  if (replica.upload_count > 0) reroute_children(state, job, object, worker);
+  if (is_announced(worker, key, replica)) worker.digest -= get_digest_term({job.get_id(), object, replica.attempt});
+  if (!replica.is_present) erase_download(state, worker, key, replica.size_bytes);
+  worker.replicas.erase(position);
+  worker.used_bytes -= replica.size_bytes;
+  // Deleting every replica starts at the back, so it takes linear time.
+  entry.holders.erase(std::find(entry.holders.rbegin(), entry.holders.rend(), worker.index).base() - 1);
+  ++state.metrics.location_update_count;
+  if (replica.is_present) {
+    --entry.present_count;
+    job.bytes_stored -= replica.size_bytes;
+    count_present_input(state, worker, key, false);
+    update_availability(state, job, object);
+  }
+  retract_input_users(state, worker, key);
+  if (entry.is_needed() || !entry.holders.empty()) {
+    (entry.present_count == 0 ? state.worklists.lost_objects : state.worklists.under_replicated).push_back(key);
+  }
+  state.request_dispatch(worker);
+  state.request_transfers(worker);
+}
+
+void delete_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker) {
+  const Key key = make_key(job.get_id(), object);
+  const Replica& replica = worker.replicas.at(key);
+  if (is_announced(worker, key, replica)) state.outbox.add_delete(worker, {job.get_id(), object, replica.attempt});
+  forget_replica(state, job, object, worker);
+}
+
+void delete_all_replicas(State& state, Job& job, ObjectIndex object) {
+  const auto& holders = job.objects[object].holders;
+  while (!holders.empty()) delete_replica(state, job, object, state.get_worker(holders.back()));
+}
+
+void delete_incomplete_replicas(State& state, Job& job, ObjectIndex object) {
+  const auto& holders = job.objects[object].holders;
+  for (size_t index = holders.size(); index-- > 0;) {
+    WorkerEntry& worker = state.get_worker(holders[index]);
+    if (!worker.has_present_replica(make_key(job.get_id(), object))) delete_replica(state, job, object, worker);
+  }
+}
+
+void forget_job_replicas(State& state, const Job& job) {
+  const JobId id = job.get_id();
+  for (const WorkerIndex index : state.live_workers) {
+    WorkerEntry& worker = state.get_worker(index);
+    const auto& downloads = worker.transfers.downloads;
+    for (auto entry = downloads.lower_bound(make_key(id, 0));
+         entry != downloads.end() && get_job_id(entry->first) == id; ++entry) {
+      detach_download(state, worker, entry->first);
+    }
+  }
+  for (const WorkerIndex index : state.live_workers) {
+    WorkerEntry& worker = state.get_worker(index);
+    absl::erase_if(worker.replicas, [&](const auto& entry) {
+      const auto& [key, replica] = entry;
+      if (get_job_id(key) != id) return false;
+      if (is_announced(worker, key, replica)) worker.digest -= get_digest_term({id, get_index(key), replica.attempt});
+      if (!replica.is_present) erase_download(state, worker, key, replica.size_bytes);
+      worker.used_bytes -= replica.size_bytes;
+      return true;
+    });
+    state.request_dispatch(worker);
+  }
+}
+
+void collect_garbage(State& state, Job& job, ObjectIndex object) {
+  const Object& entry = job.objects[object];
+  if (entry.reference_count > 0) return;
+  if (entry.hold_count == 0) return delete_all_replicas(state, job, object);
+  constexpr uint32_t kHeldCopyCount = 2;
+  uint32_t safe_count = 0;
+  std::vector<WorkerIndex> spare_holders;
+  for (const WorkerIndex holder : entry.holders) {
+    const WorkerEntry& worker = state.get_worker(holder);
+    const bool is_safe = worker.keeps_replicas() && state.is_responsive(worker) &&
+                         worker.has_present_replica(make_key(job.get_id(), object));
+    if (is_safe && safe_count < kHeldCopyCount) {
+      ++safe_count;
+    } else {
+      spare_holders.push_back(holder);
+    }
+  }
+  if (safe_count < kHeldCopyCount) return;
+  for (const WorkerIndex holder : std::views::reverse(spare_holders)) {
+    delete_replica(state, job, object, state.get_worker(holder));
+  }
+}
+
+uint32_t count_safe_copies(const State& state, const Job& job, ObjectIndex object) {
+  return std::ranges::count_if(job.objects[object].holders, [&](WorkerIndex holder) {
+    const WorkerEntry& worker = state.get_worker(holder);
+    return worker.keeps_replicas() && worker.has_present_replica(make_key(job.get_id(), object));
+  });
+}
+
+uint64_t count_absent_input_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  uint64_t absent_bytes = 0;
+  for (const ObjectIndex input : job.graph->get_inputs(task)) {
+    if (!worker.replicas.contains(make_key(job.get_id(), input))) absent_bytes += job.get_size(input);
+  }
+  return absent_bytes;
+}
+
+}  // namespace handoff

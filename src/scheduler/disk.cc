@@ -1,0 +1,121 @@
+#include "scheduler/disk.h"
+
+#include "scheduler/attempts.h"
+#include "scheduler/directory.h"
+#include "scheduler/queues.h"
+#include "scheduler/replication.h"
+
+namespace handoff {
+namespace {
+
+// Spare replicas in the order of eviction.
+enum class Spare : uint8_t { kUnplanned, kPlannedHere, kInsurance, kHeld, kNo };
+
+uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task) {
+  uint64_t bytes = 0;
+  for (const ObjectIndex input : job.graph->get_inputs(task)) {
+    if (job.tasks[task].needs_input_copies || job.ledger.objects[input].is_directory) bytes += job.get_size(input);
+  }
+  return bytes;
+}
+
+Spare classify_replica(const State& state, const WorkerEntry& worker, Key key, const Replica& replica) {
+  if (replica.upload_count > 0 || worker.input_users.contains(key)) return Spare::kNo;
+  const Job& job = state.get_job(key);
+  const ObjectIndex object = get_index(key);
+  const Object& entry = job.objects[object];
+  if (!entry.is_needed()) return Spare::kUnplanned;
+  if (entry.reference_count == 0 && job.can_remake(object)) return Spare::kHeld;
+  const uint32_t min_count = get_min_copy_count(job, object);
+  if (entry.holders.size() <= min_count) return Spare::kNo;
+  uint32_t other_count = 0;
+  for (const WorkerIndex index : entry.holders) {
+    const WorkerEntry& other = state.get_worker(index);
+    const bool is_safe = other.keeps_replicas() && other.can_serve() && state.is_responsive(other);
+    if (&other != &worker && is_safe && other.has_present_replica(key) && ++other_count == 2) break;
+  }
+  if (other_count < min_count) return Spare::kNo;
+  if (job.is_hot(object) || (entry.is_insured && other_count < 2)) return Spare::kInsurance;
+  const bool is_planned_here = std::ranges::any_of(job.graph->get_consumers(object), [&](TaskIndex consumer) {
+    return job.ledger.tasks[consumer].state == TaskState::kPending && get_home(job, consumer) == worker.index;
+  });
+  return is_planned_here ? Spare::kPlannedHere : Spare::kUnplanned;
+}
+
+}  // namespace
+
+uint64_t get_input_disk_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  return count_absent_input_bytes(job, task, worker) + get_sandbox_input_bytes(job, task);
+}
+
+uint64_t get_output_disk_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  const uint64_t min_bytes = 2 * job.tasks[task].min_disk_bytes;
+  if (const std::optional<uint64_t> estimate = estimate_disk_bytes(job, task)) return std::max(*estimate, min_bytes);
+  // Without a sample, the tasks that can run at once share half of the disk, or less if little is free.
+  const uint64_t free_bytes = std::max(worker.get_free_bytes(), worker.capacity_bytes / 4);
+  return std::max(free_bytes / 2 / worker.cpus * job.graph->get_settings(task).cpus, min_bytes);
+}
+
+void assign_with_reservation(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t output_bytes) {
+  assign_task(state, job, task, worker, output_bytes + get_sandbox_input_bytes(job, task));
+}
+
+bool try_assign_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
+  const uint64_t output_bytes = get_output_disk_bytes(job, task, worker);
+  const uint64_t needed_bytes = get_input_disk_bytes(job, task, worker) + output_bytes;
+  uint64_t limit_bytes = worker.capacity_bytes;
+  if (!job.tasks[task].is_queued_as_root) {
+    if (estimate_disk_bytes(job, task)) {
+      job.estimates.max_consumer_bytes = std::max(job.estimates.max_consumer_bytes, needed_bytes);
+    }
+  } else if (worker.used_bytes > worker.get_capacity_share(0.1)) {
+    limit_bytes -=
+        std::clamp(job.estimates.max_consumer_bytes, worker.get_capacity_share(0.08), worker.get_capacity_share(0.25));
+  }
+  if (worker.used_bytes + needed_bytes > limit_bytes) {
+    // Eviction scans the worker's replicas, so a failed one is not repeated at once.
+    constexpr TimeUs kEvictionPauseUs = 40 * kMillisecond;
+    if (state.now < worker.next_eviction_at) return false;
+    if (!make_room(state, worker, needed_bytes, limit_bytes, list_input_keys(job, task))) {
+      worker.next_eviction_at = state.now + kEvictionPauseUs;
+      return false;
+    }
+  }
+  assign_with_reservation(state, job, task, worker, output_bytes);
+  return true;
+}
+
+bool make_room(State& state, WorkerEntry& worker, uint64_t needed_bytes, uint64_t limit_bytes,
+               std::span<const Key> kept_keys) {
+  const auto has_room = [&](uint64_t slack_bytes) {
+    return worker.used_bytes + needed_bytes + slack_bytes <= limit_bytes;
+  };
+  if (has_room(0)) return true;
+  if (state.is_in_grace_period() || needed_bytes > limit_bytes) return false;
+  std::vector<std::pair<Spare, Key>> spares;
+  uint64_t spare_bytes = 0;
+  for (const auto& [key, replica] : worker.replicas) {
+    const Spare spare = classify_replica(state, worker, key, replica);
+    if (spare == Spare::kNo || std::ranges::binary_search(kept_keys, key)) continue;
+    spares.emplace_back(spare, key);
+    spare_bytes += replica.size_bytes;
+  }
+  if (worker.used_bytes - spare_bytes + needed_bytes > limit_bytes) return false;
+  std::ranges::sort(spares);
+  for (const auto& [spare, key] : spares) {
+    // Replicas that nothing here will read go in larger batches, which saves scans.
+    if (has_room(spare == Spare::kUnplanned ? worker.get_capacity_share(0.03) : 0)) break;
+    delete_replica(state, state.get_job(key), get_index(key), worker);
+    ++state.metrics.eviction_count;
+  }
+  return true;
+}
+
+std::vector<Key> list_input_keys(const Job& job, TaskIndex task) {
+  std::vector<Key> keys;
+  for (const ObjectIndex input : job.graph->get_inputs(task)) keys.push_back(make_key(job.get_id(), input));
+  std::ranges::sort(keys);
+  return keys;
+}
+
+}  // namespace handoff

@@ -1,0 +1,155 @@
+#include "scheduler/dispatch.h"
+
+#include "scheduler/disk.h"
+#include "scheduler/groups.h"
+#include "scheduler/queues.h"
+
+namespace handoff {
+namespace {
+
+// Keeps a turn short when a large job starts on a large cluster. The rest follows in the next turns.
+constexpr int kMaxStepsPerTurn = 4096;
+// Attempts beyond the CPUs that may wait for their inputs.
+constexpr uint32_t kExtraFetchingCount = 3;
+
+enum class Step : uint8_t { kProgress, kNoTask, kBlocked };
+
+// Queued attempts hide the time from an exit to the next assignment: a sync, a journal commit and a round trip.
+uint32_t get_lookahead_slots(const WorkerEntry& worker) {
+  constexpr double kHiddenSeconds = 0.04;
+  constexpr double kLongTaskSeconds = 2;
+  constexpr double kMaxTasksPerSlot = 12;
+  if (!worker.mean_run_seconds || *worker.mean_run_seconds > kLongTaskSeconds) return 0;
+  const double tasks_per_slot = std::min(kHiddenSeconds / std::max(*worker.mean_run_seconds, 1e-6), kMaxTasksPerSlot);
+  return static_cast<uint32_t>(worker.cpus * tasks_per_slot) + 1;
+}
+
+bool has_all_inputs(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  return std::ranges::all_of(job.graph->get_inputs(task), [&](ObjectIndex input) {
+    return worker.has_present_replica(make_key(job.get_id(), input));
+  });
+}
+
+bool can_fetch_more(const WorkerEntry& worker) {
+  return worker.fetching_slots < worker.cpus + get_lookahead_slots(worker) / 2 ||
+         worker.fetching_count <= kExtraFetchingCount;
+}
+
+// Returns a task near the head of `queue` that the worker's window has room for, or kNone.
+TaskIndex pick_task(const Job& job, const RankQueue& queue, const WorkerEntry& worker) {
+  constexpr int kMaxCandidateCount = 4;
+  int candidate_count = 0;
+  for (const uint32_t rank : queue) {
+    const TaskIndex task = job.plan->task_order[rank];
+    if (can_fetch_more(worker) || has_all_inputs(job, task, worker)) return task;
+    if (++candidate_count == kMaxCandidateCount) break;
+  }
+  return kNone;
+}
+
+// Assigns `task`, or moves it to a queue where it belongs.
+Step place_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
+  const uint32_t array = job.graph->get_settings(task).array;
+  const uint32_t max_concurrent = job.graph->get_array(array).max_concurrent;
+  if (max_concurrent != 0 && job.arrays[array].running_count >= max_concurrent) {
+    move_task(state, job, task, kThrottledQueue);
+  } else if (!is_eligible(state, job, task, worker)) {
+    move_to_eligible_worker(state, job, task);
+  } else if (!try_assign_task(state, job, task, worker)) {
+    return Step::kBlocked;
+  }
+  return Step::kProgress;
+}
+
+uint32_t get_head_group(const Job& job, const RankQueue& queue) {
+  return queue.empty() ? kNone : job.plan->task_groups[job.plan->task_order[*queue.begin()]];
+}
+
+// Consumers go first because they free disk space. Then comes the oldest of the worker's roots, the unclaimed parts
+// and the shared tasks.
+Step step_job(State& state, Job& job, WorkerEntry& worker) {
+  const ReadyQueue& queue = get_ready_queue(job, worker.index);
+  if (const TaskIndex task = pick_task(job, queue.consumers, worker); task != kNone) {
+    return place_task(state, job, task, worker);
+  }
+  // A worker that is merely looking ahead leaves shared work to the starving ones.
+  const bool may_share = queue.consumers.empty() && can_fetch_more(worker) &&
+                         (worker.runnable_slots < worker.cpus || state.starving_workers.empty());
+  const RankQueue& shared = job.placement.shared_queue;
+  const bool prefers_shared =
+      may_share && !shared.empty() && (queue.roots.empty() || *shared.begin() < *queue.roots.begin());
+  if (may_share) {
+    const uint32_t group_limit = get_head_group(job, prefers_shared ? shared : queue.roots);
+    if (group_limit == kNone || prefers_shared) open_groups(state, job);
+    if (claim_next_part(state, job, worker, group_limit)) return Step::kProgress;
+  }
+  const TaskIndex task = pick_task(job, prefers_shared ? shared : queue.roots, worker);
+  return task == kNone ? Step::kNoTask : place_task(state, job, task, worker);
+}
+
+// Higher priority goes first, and then the job that has fewer CPUs, so a small job never waits behind a large one.
+void sort_jobs(State& state) {
+  const auto get_order = [](const Job* job) {
+    return std::tuple(-int64_t{job->graph->get_priority()}, job->assigned_cpus, job->get_id());
+  };
+  if (!std::ranges::is_sorted(state.live_jobs, {}, get_order)) std::ranges::sort(state.live_jobs, {}, get_order);
+}
+
+// Takes one step for `worker`, and requests another dispatch if it made progress.
+void step_worker(State& state, WorkerEntry& worker) {
+  Step result = Step::kNoTask;
+  const bool is_usable = worker.accepts_work() && state.is_responsive(worker);
+  if (is_usable && worker.runnable_slots < worker.cpus + get_lookahead_slots(worker)) {
+    sort_jobs(state);
+    for (Job* job : state.live_jobs) {
+      const Step step = job->ready_task_count == 0 && job->placement.unclaimed_parts.empty()
+                            ? Step::kNoTask
+                            : step_job(state, *job, worker);
+      if (step != Step::kNoTask) result = step;
+      if (step == Step::kProgress) break;
+    }
+  }
+  if (result == Step::kProgress) state.request_dispatch(worker);
+  if (result != Step::kBlocked) worker.disk_blocked_at = 0;
+  if (result == Step::kBlocked && worker.disk_blocked_at == 0) worker.disk_blocked_at = state.now;
+  if (is_usable && result == Step::kNoTask && worker.runnable_slots < worker.cpus && can_fetch_more(worker)) {
+    state.starving_workers.insert(worker.index);
+  } else {
+    state.starving_workers.erase(worker.index);
+  }
+}
+
+bool has_shared_work(const State& state) {
+  return std::ranges::any_of(state.live_jobs, [](const Job* job) {
+    const JobPlacement& placement = job->placement;
+    return !placement.shared_queue.empty() || !placement.unclaimed_parts.empty() || !placement.queued_groups.empty();
+  });
+}
+
+}  // namespace
+
+void dispatch_tasks(State& state) {
+  // After a restart, placement waits briefly for the workers that are about to reconnect.
+  if (state.is_in_grace_period() && state.now - state.started_at < state.options.lease_us / 5) return;
+  auto& list = state.worklists.dispatch_workers;
+  for (int step_count = 0; step_count < kMaxStepsPerTurn;) {
+    if (std::exchange(state.has_new_shared_work, false)) {
+      auto next = state.starving_workers.begin();
+      for (; next != state.starving_workers.end() && has_shared_work(state); ++step_count) {
+        const WorkerIndex index = *next;
+        step_worker(state, state.get_worker(index));
+        next = state.starving_workers.upper_bound(index);
+      }
+    }
+    if (list.empty()) break;
+    // One step per worker and round spreads scarce tasks evenly.
+    for (size_t count = list.size(); count > 0 && step_count < kMaxStepsPerTurn; --count, ++step_count) {
+      WorkerEntry& worker = state.get_worker(list.front());
+      list.pop_front();
+      worker.is_dirty = false;
+      step_worker(state, worker);
+    }
+  }
+}
+
+}  // namespace handoff

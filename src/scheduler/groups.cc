@@ -1,0 +1,278 @@
+#include "scheduler/groups.h"
+
+#include <cmath>
+
+#include "scheduler/queues.h"
+
+namespace handoff {
+namespace {
+
+// Share of a worker's disk that one part may need at its peak.
+constexpr double kPartDiskShare = 0.8;
+// A worker whose disk is fuller than this claims only a part whose whole peak fits.
+constexpr double kClaimDiskShare = 0.6;
+// Other workers get this long to claim a part before a worker takes a second one of the same group.
+constexpr TimeUs kSecondClaimDelayUs = 100 * kMillisecond;
+
+struct ClusterSize {
+  uint32_t worker_count = 0;
+  uint64_t part_budget_bytes = 0;
+};
+
+ClusterSize measure_cluster(const State& state) {
+  ClusterSize size;
+  for (const WorkerIndex index : state.live_workers) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (!worker.accepts_work()) continue;
+    ++size.worker_count;
+    size.part_budget_bytes += worker.get_capacity_share(kPartDiskShare);
+  }
+  size.part_budget_bytes /= std::max(size.worker_count, 1U);
+  return size;
+}
+
+double estimate_output_bytes(const Job& job, std::span<const TaskIndex> tasks) {
+  double bytes = 0;
+  for (const TaskIndex task : tasks) bytes += estimate_object_bytes(job, task) * job.graph->get_output_count(task);
+  return bytes;
+}
+
+// Returns the most tasks at one depth, which bounds how many workers the tasks can keep busy.
+uint32_t measure_width(const JobGraph& graph, std::span<const TaskIndex> tasks_by_rank) {
+  absl::flat_hash_map<TaskIndex, uint32_t> depths;
+  depths.reserve(tasks_by_rank.size());
+  std::vector<uint32_t> widths;
+  for (const TaskIndex task : tasks_by_rank) {
+    uint32_t depth = 0;
+    for (const ObjectIndex input : graph.get_inputs(task)) {
+      const auto producer = depths.find(graph.get_producer(input));
+      if (producer != depths.end()) depth = std::max(depth, producer->second + 1);
+    }
+    depths[task] = depth;
+    if (depth == widths.size()) widths.push_back(0);
+    ++widths[depth];
+  }
+  return std::ranges::max(widths);
+}
+
+bool has_part_in_group(Job& job, const WorkerEntry& worker, uint32_t group) {
+  constexpr int kRecentPartCount = 8;
+  return std::ranges::any_of(
+      job.placement.worker_parts[worker.index] | std::views::reverse | std::views::take(kRecentPartCount),
+      [&](uint32_t part) { return job.placement.parts[part].group == group; });
+}
+
+// A part whose inputs already lie on one worker, as after a restart, goes to that worker.
+void offer_part(State& state, Job& job, uint32_t index) {
+  Part& part = job.placement.parts[index];
+  const InputLocality best = find_best_locality(state, job, part.tasks);
+  if (best.worker != kNone) {
+    for (const TaskIndex task : part.tasks) job.tasks[task].is_displaced = true;
+    WorkerEntry& worker = state.get_worker(best.worker);
+    const bool is_mostly_stored = 4 * static_cast<double>(best.local_bytes) > estimate_output_bytes(job, part.tasks);
+    const bool is_idle = worker.attempts.empty() && get_ready_queue(job, worker.index).size() == 0;
+    const bool is_started = std::ranges::any_of(job.plan->get_group_tasks(part.group), [&](TaskIndex task) {
+      return job.ledger.tasks[task].has_committed() && !job.is_upload(task);
+    });
+    if (((is_started && is_mostly_stored) || is_idle) && !has_part_in_group(job, worker, part.group)) {
+      return claim_part(state, job, index, worker);
+    }
+  }
+  part.has_ready_task = std::ranges::any_of(part.tasks, [&](TaskIndex task) { return job.tasks[task].is_ready; });
+  job.placement.unclaimed_parts.emplace(part.group, index);
+  state.has_new_shared_work = true;
+}
+
+void install_partition(State& state, Job& job, uint32_t group, std::span<const TaskIndex> tasks,
+                       const Partition& partition) {
+  JobPlacement& placement = job.placement;
+  const uint32_t first_part = placement.parts.size();
+  for (const uint64_t peak_bytes : partition.part_peak_bytes) {
+    placement.parts.push_back({.group = group, .peak_bytes = peak_bytes, .created_at = state.now});
+  }
+  for (size_t index = 0; index < tasks.size(); ++index) {
+    job.tasks[tasks[index]].part = first_part + partition.task_parts[index];
+    placement.parts[job.tasks[tasks[index]].part].tasks.push_back(tasks[index]);
+  }
+  placement.group_states[group] = GroupState::kOpen;
+  for (uint32_t part = first_part; part < placement.parts.size(); ++part) offer_part(state, job, part);
+  // Tasks that were reopened during the planning have no part.
+  for (const TaskIndex task : job.plan->get_group_tasks(group)) {
+    const Task& entry = job.tasks[task];
+    if (entry.is_ready && entry.part == kNone && entry.queue == kNone) queue_task(state, job, task);
+  }
+}
+
+void start_partitioning(State& state, Job& job, uint32_t group, PartitionRequest request) {
+  struct Work {
+    PartitionRequest request;
+    Partition partition;
+  };
+  JobPlacement& placement = job.placement;
+  const uint32_t expected_count = std::max(request.min_part_count, placement.last_part_count);
+  placement.planning_part_count += expected_count;
+  placement.group_states[group] = GroupState::kPlanning;
+  auto work = std::make_shared<Work>(Work{std::move(request)});
+  const auto run = [work, graph = job.graph, plan = job.plan] {
+    PartitionRequest& request = work->request;
+    request.min_part_count = std::min(request.min_part_count, measure_width(*graph, request.tasks));
+    work->partition = partition_group(*graph, *plan, request);
+  };
+  const auto complete = [&state, work, group, expected_count, id = job.get_id(), generation = placement.generation] {
+    Job* job = state.find_live_job(id);
+    if (job == nullptr || job->placement.generation != generation) return;
+    job->placement.planning_part_count -= expected_count;
+    job->placement.last_part_count = work->partition.part_peak_bytes.size();
+    install_partition(state, *job, group, work->request.tasks, work->partition);
+  };
+  state.outbox.get_effects().background_work.push_back({run, complete});
+}
+
+void open_group(State& state, Job& job, uint32_t group, const ClusterSize& cluster) {
+  JobPlacement& placement = job.placement;
+  PartitionRequest request = {.max_part_count = cluster.worker_count, .max_part_bytes = cluster.part_budget_bytes};
+  std::ranges::copy_if(job.plan->get_group_tasks(group), std::back_inserter(request.tasks),
+                       [&](TaskIndex task) { return job.ledger.tasks[task].state <= TaskState::kAssigned; });
+  if (request.tasks.empty()) {
+    placement.group_states[group] = GroupState::kClosed;
+    return;
+  }
+  if (placement.planned_worker_count == 0) {
+    placement.planned_worker_count = cluster.worker_count;
+    placement.planned_task_count = job.counts.open_task_count;
+    placement.planned_object_bytes = job.estimates.overall.get_object_bytes();
+  }
+  // Each group gets its share of the workers, with the rounding carried over so that the shares add up.
+  placement.part_credit +=
+      static_cast<double>(request.tasks.size()) * cluster.worker_count / placement.planned_task_count;
+  request.min_part_count =
+      std::clamp<uint32_t>(std::lround(std::max(placement.part_credit, 1.0)), 1, cluster.worker_count);
+  placement.part_credit = std::clamp(placement.part_credit - request.min_part_count, -0.49, 0.49);
+
+  const auto output_bytes = static_cast<uint64_t>(estimate_output_bytes(job, request.tasks));
+  if (cluster.worker_count == 1 || (request.min_part_count == 1 && output_bytes <= cluster.part_budget_bytes)) {
+    install_partition(state, job, group, request.tasks, {std::vector<uint32_t>(request.tasks.size()), {output_bytes}});
+  } else {
+    request.estimates = get_class_estimates(job);
+    start_partitioning(state, job, group, std::move(request));
+  }
+}
+
+bool may_claim(const State& state, Job& job, const Part& part, const WorkerEntry& worker) {
+  if (!part.has_ready_task && worker.has_idle_claim) return false;
+  if (worker.used_bytes > worker.get_capacity_share(kClaimDiskShare) && part.peak_bytes > worker.get_free_bytes()) {
+    return false;
+  }
+  return (part.has_ready_task && state.now - part.created_at >= kSecondClaimDelayUs) ||
+         !has_part_in_group(job, worker, part.group);
+}
+
+bool is_plan_outdated(const State& state, Job& job) {
+  JobPlacement& placement = job.placement;
+  if (placement.planned_worker_count == 0) return false;
+  const double object_bytes = job.estimates.overall.get_object_bytes();
+  const bool have_objects_grown = object_bytes > 2 * placement.planned_object_bytes;
+  const bool has_cluster_grown = 2 * state.live_workers.size() >= 3 * placement.planned_worker_count &&
+                                 !state.starving_workers.empty() && placement.queued_groups.empty();
+  if (!have_objects_grown && !has_cluster_grown) return false;
+  const ClusterSize cluster = measure_cluster(state);
+  if (has_cluster_grown && 2 * cluster.worker_count >= 3 * placement.planned_worker_count) return true;
+  if (!have_objects_grown || cluster.worker_count <= 1) return false;
+  placement.planned_object_bytes = object_bytes;
+  const auto budget_bytes = static_cast<double>(cluster.part_budget_bytes);
+  return std::ranges::any_of(placement.parts, [&](const Part& part) {
+    return !part.tasks.empty() && is_open(job.ledger.tasks[part.tasks.back()].state) &&
+           estimate_output_bytes(job, part.tasks) > budget_bytes;
+  });
+}
+
+}  // namespace
+
+bool open_groups(State& state, Job& job) {
+  constexpr int kMaxGroupsPerCall = 256;
+  JobPlacement& placement = job.placement;
+  const auto needs_parts = [&] {
+    return !placement.queued_groups.empty() && placement.unclaimed_parts.size() + placement.planning_part_count <
+                                                   std::max<size_t>(1, state.starving_workers.size());
+  };
+  if (!needs_parts()) return false;
+  const ClusterSize cluster = measure_cluster(state);
+  if (cluster.worker_count == 0) return false;
+  for (int count = 0; count < kMaxGroupsPerCall && needs_parts(); ++count) {
+    open_group(state, job, placement.queued_groups.extract(placement.queued_groups.begin()).value(), cluster);
+  }
+  return true;
+}
+
+bool claim_next_part(State& state, Job& job, WorkerEntry& worker, uint32_t group_limit) {
+  constexpr int kMaxCandidateCount = 64;
+  uint32_t best = kNone;
+  int candidate_count = 0;
+  for (const auto& [group, index] : job.placement.unclaimed_parts) {
+    const Part& part = job.placement.parts[index];
+    if (group >= group_limit || ++candidate_count > kMaxCandidateCount) break;
+    if (!may_claim(state, job, part, worker)) continue;
+    if (best == kNone || part.has_ready_task) best = index;
+    if (part.has_ready_task) break;
+  }
+  if (best == kNone) return false;
+  worker.has_idle_claim = !job.placement.parts[best].has_ready_task;
+  claim_part(state, job, best, worker);
+  return true;
+}
+
+void claim_part(State& state, Job& job, uint32_t index, WorkerEntry& worker) {
+  Part& part = job.placement.parts[index];
+  job.placement.unclaimed_parts.erase({part.group, index});
+  job.placement.worker_parts[worker.index].push_back(index);
+  part.worker = worker.index;
+  for (const TaskIndex task : part.tasks) {
+    const Task& entry = job.tasks[task];
+    if (entry.is_ready && entry.queue == kNone) queue_task(state, job, task);
+    if (entry.missing_input_count == job.graph->get_inputs(task).size()) continue;
+    for (const ObjectIndex input : job.graph->get_inputs(task)) {
+      if (job.objects[input].is_available) queue_early_transfer(state, job, input, task);
+    }
+  }
+}
+
+void replan_if_outdated(State& state, Job& job) {
+  if (!is_plan_outdated(state, job)) return;
+  job.placement = {.group_states = std::vector<GroupState>(job.plan->get_group_count()),
+                   .generation = job.placement.generation + 1};
+  for (const TaskIndex task : job.plan->task_order) {
+    Task& entry = job.tasks[task];
+    entry.part = entry.preferred_worker = kNone;
+    if (!entry.is_ready || entry.queue == kThrottledQueue) continue;
+    entry.queue = kNone;
+    queue_task(state, job, task);
+  }
+}
+
+void admit_worker(State& state, WorkerEntry& worker) {
+  state.request_dispatch(worker);
+  state.request_transfers(worker);
+  for (Job* job : state.live_jobs) requeue_tasks(state, *job, job->placement.unfit_queue);
+}
+
+void evacuate_worker(State& state, WorkerEntry& worker) {
+  state.starving_workers.erase(worker.index);
+  worker.disk_blocked_at = 0;
+  for (Job* job : state.live_jobs) {
+    JobPlacement& placement = job->placement;
+    for (const uint32_t index : std::exchange(placement.worker_parts[worker.index], {})) {
+      Part& part = placement.parts[index];
+      part.worker = kNone;
+      part.has_ready_task = false;
+      for (const TaskIndex task : part.tasks) {
+        job->tasks[task].is_displaced = true;
+        if (is_open(job->ledger.tasks[task].state)) placement.unclaimed_parts.emplace(part.group, index);
+      }
+    }
+    requeue_tasks(state, *job, get_ready_queue(*job, worker.index).consumers);
+    requeue_tasks(state, *job, get_ready_queue(*job, worker.index).roots);
+  }
+  state.has_new_shared_work = true;
+}
+
+}  // namespace handoff

@@ -1,0 +1,21 @@
+// Opens groups of tasks, splits them into parts, and lets workers claim the parts.
+#pragma once
+
+#include "scheduler/state.h"
+
+namespace handoff {
+
+// Opens queued groups until there is a part for each starving worker, and at least one. Returns whether it opened any.
+bool open_groups(State& state, Job& job);
+// Gives `worker` the oldest part that it may take from a group before `group_limit`. Returns whether there was one.
+bool claim_next_part(State& state, Job& job, WorkerEntry& worker, uint32_t group_limit);
+void claim_part(State& state, Job& job, uint32_t part, WorkerEntry& worker);
+
+// Discards the job's parts if they were made for far smaller objects or far fewer workers than there are now.
+void replan_if_outdated(State& state, Job& job);
+
+// Call when `worker` starts or stops accepting work.
+void admit_worker(State& state, WorkerEntry& worker);
+void evacuate_worker(State& state, WorkerEntry& worker);
+
+}  // namespace handoff

@@ -1,0 +1,90 @@
+#include "scheduler/invariants.h"
+
+#include "base/status.h"
+
+#define HANDOFF_REQUIRE(condition, ...) \
+  if (!(condition)) return absl::InternalError(std::string(#condition ": ") + fmt::format(__VA_ARGS__))
+
+namespace handoff {
+namespace {
+
+absl::Status check_objects(const State& state, const Job& job, const Job& expected) {
+  for (ObjectIndex object = 0; object < job.objects.size(); ++object) {
+    const Object& entry = job.objects[object];
+    const TaskIndex producer = job.graph->get_producer(object);
+    uint32_t present_count = 0;
+    for (const WorkerIndex holder : entry.holders) {
+      const WorkerEntry& worker = state.get_worker(holder);
+      HANDOFF_REQUIRE(worker.replicas.contains(make_key(job.get_id(), object)), "object={} worker={}", object, holder);
+      present_count += worker.has_present_replica(make_key(job.get_id(), object)) ? 1 : 0;
+    }
+    HANDOFF_REQUIRE(entry.present_count == present_count, "object={}", object);
+    HANDOFF_REQUIRE(entry.reference_count == expected.objects[object].reference_count, "object={}", object);
+    // Holds are released from a worklist, so they may lag.
+    HANDOFF_REQUIRE(entry.hold_count >= expected.objects[object].hold_count, "object={}", object);
+    HANDOFF_REQUIRE(entry.is_available ==
+                        (present_count > 0 && job.ledger.tasks[producer].has_committed() && job.is_current(producer)),
+                    "object={}", object);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_job(const State& state, const Job& job) {
+  Job expected = {
+      .ledger = {.tasks = job.ledger.tasks, .objects = job.ledger.objects}, .graph = job.graph, .plan = job.plan};
+  derive_job_tables(expected);
+  HANDOFF_REQUIRE(job.counts == expected.counts, "open_task_count={}", job.counts.open_task_count);
+  HANDOFF_RETURN_IF_ERROR(check_objects(state, job, expected));
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    const Task& entry = job.tasks[task];
+    const TaskRow& row = job.ledger.tasks[task];
+    const uint32_t missing_count = std::ranges::count_if(
+        job.graph->get_inputs(task), [&](ObjectIndex input) { return !job.objects[input].is_available; });
+    HANDOFF_REQUIRE(entry.missing_input_count == missing_count, "task={}", task);
+    HANDOFF_REQUIRE(entry.is_ready == (missing_count == 0 && row.state == TaskState::kPending), "task={}", task);
+    HANDOFF_REQUIRE(entry.is_ready || entry.queue == kNone, "task={}", task);
+    HANDOFF_REQUIRE(entry.is_suspect == expected.tasks[task].is_suspect, "task={}", task);
+    HANDOFF_REQUIRE(row.state != TaskState::kAssigned ||
+                        state.get_worker(row.worker).attempts.contains(make_key(job.get_id(), task)),
+                    "task={}", task);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_worker(const State& state, const WorkerEntry& worker) {
+  HANDOFF_REQUIRE(worker.is_live() || (worker.replicas.empty() && worker.attempts.empty()), "worker={}", worker.index);
+  uint64_t used_bytes = 0;
+  for (const auto& [key, replica] : worker.replicas) {
+    const Job* job = state.find_live_job(get_job_id(key));
+    HANDOFF_REQUIRE(job != nullptr, "worker={} job={}", worker.index, get_job_id(key));
+    HANDOFF_REQUIRE(std::ranges::count(job->objects[get_index(key)].holders, worker.index) == 1, "worker={}",
+                    worker.index);
+    HANDOFF_REQUIRE(replica.is_present != worker.transfers.downloads.contains(key), "worker={}", worker.index);
+    used_bytes += replica.size_bytes;
+  }
+  uint32_t slot_count = 0;
+  for (const auto& [key, attempt] : worker.attempts) {
+    const Job& job = state.get_job(key);
+    const uint32_t absent_count = std::ranges::count_if(job.graph->get_inputs(get_index(key)), [&](ObjectIndex input) {
+      return !worker.has_present_replica(make_key(job.get_id(), input));
+    });
+    HANDOFF_REQUIRE(attempt.absent_input_count == absent_count, "worker={} task={}", worker.index, get_index(key));
+    used_bytes += attempt.reserved_bytes;
+    slot_count += attempt.slot_count;
+  }
+  HANDOFF_REQUIRE(worker.used_bytes == used_bytes, "worker={}", worker.index);
+  HANDOFF_REQUIRE(worker.runnable_slots + worker.fetching_slots == slot_count, "worker={}", worker.index);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status check_invariants(const State& state) {
+  for (const Job* job : state.live_jobs) {
+    HANDOFF_RETURN_IF_ERROR(add_context(check_job(state, *job), fmt::format("job {}", job->get_id())));
+  }
+  for (const auto& worker : state.workers) HANDOFF_RETURN_IF_ERROR(check_worker(state, *worker));
+  return absl::OkStatus();
+}
+
+}  // namespace handoff

@@ -1,0 +1,188 @@
+// One job in the scheduler: its ledger and what is derived from it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <memory>
+#include <ranges>
+#include <vector>
+
+#include "job/job_graph.h"
+#include "plan/job_plan.h"
+#include "scheduler/effects.h"
+#include "scheduler/estimates.h"
+#include "scheduler/ledger.h"
+
+namespace handoff {
+
+// Values of Task::queue besides a worker index and kNone.
+inline constexpr uint32_t kSharedQueue = kNone - 1;
+inline constexpr uint32_t kThrottledQueue = kNone - 2;
+inline constexpr uint32_t kUnfitQueue = kNone - 3;
+
+struct Task {
+  uint64_t min_disk_bytes = 0;       // An attempt ran out of disk with less than this.
+  uint32_t missing_input_count = 0;  // Inputs that are not available.
+  uint32_t component = 0;
+  uint32_t part = kNone;
+  uint32_t queue = kNone;                // Where the ready task waits.
+  WorkerIndex preferred_worker = kNone;  // Overrides the worker of the part.
+  WorkerIndex failed_worker = kNone;     // Where the last failed attempt ran.
+  float recompute_seconds = 0;           // Run time of the task and of the ancestors that a rerun would need.
+  uint8_t worker_error_count = 0;
+  bool is_ready = false;    // Pending, and every input is available.
+  bool is_suspect = false;  // Committed, and an ancestor is stale.
+  bool is_root = false;     // Running it frees no disk space, so it is admitted last.
+  bool is_queued_as_root = false;
+  bool is_preempted = false;  // Its outputs were dropped to make room for older tasks.
+  bool is_displaced = false;  // Some input is not where the plan expects it.
+  bool needs_input_copies = false;
+};
+
+struct Object {
+  absl::InlinedVector<WorkerIndex, 4> holders;  // Workers with a replica in any state.
+  uint32_t reference_count = 0;                 // Open consumers, plus one for an undelivered result.
+  uint32_t hold_count = 0;                      // Consumers that may rerun, if the object is hot or cannot be remade.
+  uint32_t present_count = 0;                   // Complete replicas.
+  bool is_available = false;                    // Consumers may be assigned.
+  bool is_insured = false;                      // The replication policy asks for a second copy.
+
+  bool is_needed() const { return reference_count + hold_count > 0; }
+};
+
+// Tasks that are connected through objects that can be remade. None of them reruns once `open_count` is zero.
+struct Component {
+  uint32_t open_count = 0;  // Open tasks and undelivered results.
+  bool has_holds = false;
+  TaskIndex first_task = kNone;  // The others follow in Job::next_component_task.
+};
+
+enum class GroupState : uint8_t { kClosed, kQueued, kPlanning, kOpen };
+
+// The tasks of one group that are planned for one worker.
+struct Part {
+  std::vector<TaskIndex> tasks;
+  uint32_t group = 0;
+  WorkerIndex worker = kNone;
+  uint64_t peak_bytes = 0;
+  TimeUs created_at = 0;
+  bool has_ready_task = false;  // Meaningful while the part has no worker.
+};
+
+// Ranks of ready tasks.
+using RankQueue = absl::btree_set<uint32_t>;
+
+struct ReadyQueue {
+  RankQueue consumers;
+  RankQueue roots;
+
+  size_t size() const { return consumers.size() + roots.size(); }
+};
+
+struct ArrayProgress {
+  uint32_t task_count = 0;
+  uint32_t finished_count = 0;
+  uint32_t failed_count = 0;
+  uint32_t running_count = 0;
+  uint64_t run_time_ms = 0;  // Of the finished tasks.
+  RankQueue throttled;       // Ready, but the array is at max_concurrent.
+};
+
+// Counts that follow from the task rows and the object rows.
+struct JobCounts {
+  uint32_t tasks_by_state[5] = {};  // Without uploads.
+  uint32_t open_task_count = 0;     // With uploads.
+  uint32_t result_count = 0;
+  uint32_t pending_result_count = 0;
+  uint32_t delivered_result_count = 0;
+  uint32_t stale_task_count = 0;
+  uint64_t attempt_count = 0;
+  uint64_t rerun_count = 0;
+
+  bool operator==(const JobCounts&) const = default;
+};
+
+struct JobPlacement {
+  std::vector<GroupState> group_states;
+  absl::btree_set<uint32_t> queued_groups;  // Closed groups with a ready task.
+  std::vector<Part> parts;
+  absl::btree_set<std::pair<uint32_t, uint32_t>> unclaimed_parts;  // Group and part.
+  absl::btree_map<WorkerIndex, std::vector<uint32_t>> worker_parts;
+  std::vector<ReadyQueue> worker_queues;  // By worker index; grown on demand.
+  RankQueue shared_queue;                 // Ready tasks that any worker may take.
+  RankQueue unfit_queue;                  // Ready tasks that fit no usable worker.
+  uint64_t generation = 0;                // Of the plan; results for an older one are dropped.
+  uint32_t planning_part_count = 0;       // Expected from the partitions in progress.
+  uint32_t last_part_count = 1;
+  uint32_t planned_task_count = 0;    // Open tasks when the plan was started.
+  uint32_t planned_worker_count = 0;  // 0 until a group is opened.
+  double planned_object_bytes = 0;
+  double part_credit = 0;  // Rounding remainder of the groups' shares of the workers.
+};
+
+struct JobUploads {
+  std::deque<ObjectIndex> unplaced;
+  absl::btree_map<ObjectIndex, ConnectionId> in_flight;  // With the connection that was told the target.
+  uint32_t open_task_count = 0;
+  TimeUs last_activity_at = 0;
+  bool lacks_room = false;  // No worker had room for the next file.
+};
+
+struct Job {
+  Ledger ledger;
+  std::shared_ptr<const JobGraph> graph;  // Null once released.
+
+  // The rest exists only while the job is live.
+  std::shared_ptr<const JobPlan> plan;
+  std::vector<Task> tasks;
+  std::vector<Object> objects;
+  std::vector<Component> components;
+  std::vector<TaskIndex> next_component_task;
+  std::vector<ArrayProgress> arrays;
+  JobCounts counts;
+  Estimates estimates;
+  JobPlacement placement;
+  JobUploads uploads;
+  absl::btree_set<TaskIndex> saving_tasks;
+  absl::btree_set<ObjectIndex> collectable_results;  // Available and not delivered.
+  uint32_t ready_task_count = 0;
+  uint32_t exhausted_task_count = 0;  // Failed by their own commands.
+  uint32_t stall_count = 0;           // Disk stalls resolved since the last first-time commit.
+  uint64_t assigned_cpus = 0;
+  uint64_t bytes_stored = 0;
+  TimeUs last_collect_at = 0;
+  bool are_totals_dirty = false;
+
+  JobId get_id() const { return ledger.id; }
+  bool is_live() const { return !ledger.final_status.has_value(); }
+  auto get_outputs(TaskIndex task) const {
+    const ObjectIndex first = graph->get_first_output(task);
+    return std::views::iota(first, first + graph->get_output_count(task));
+  }
+  uint64_t get_size(ObjectIndex object) const { return ledger.objects[object].size_bytes; }
+  bool can_rerun(TaskIndex task) const { return graph->get_settings(task).rerun != RerunMode::kNever; }
+  bool can_remake(ObjectIndex object) const { return can_rerun(graph->get_producer(object)); }
+  bool is_upload(TaskIndex task) const { return graph->get_settings(task).is_upload; }
+  bool is_hot(ObjectIndex object) const { return plan->is_hot_object[object]; }
+  // Whether consumers that may rerun keep `object` stored after they commit.
+  bool is_held_for_reruns(ObjectIndex object) const { return is_hot(object) || !can_remake(object); }
+  bool is_pending_result(ObjectIndex object) const {
+    return graph->is_result(object) && ledger.objects[object].delivery == Delivery::kPending;
+  }
+  // Whether the task's outputs, if committed, descend from current bytes only.
+  bool is_current(TaskIndex task) const { return !ledger.tasks[task].is_stale && !tasks[task].is_suspect; }
+};
+
+// Adds the row of `task` to the job's counts (sign = 1) or removes it (sign = -1).
+void count_task(Job& job, TaskIndex task, int sign);
+
+// Computes the derived tables from `job.ledger`, `job.graph` and `job.plan`, with no replica known.
+void derive_job_tables(Job& job);
+
+// Builds a job from its journaled state. Slow for a large graph; callable on any thread.
+std::shared_ptr<Job> restore_job(std::shared_ptr<const JobGraph> graph, Ledger ledger);
+
+}  // namespace handoff

@@ -1,0 +1,154 @@
+#include "scheduler/replication.h"
+
+#include "scheduler/directory.h"
+#include "scheduler/disk.h"
+#include "scheduler/queues.h"
+#include "scheduler/transfers.h"
+
+namespace handoff {
+namespace {
+
+// The assumed loss rate of a worker before any loss is observed: 2% per hour.
+constexpr double kPriorHazardPerSecond = 0.02 / 3600;
+// A result that no collector has taken after this long gets a second copy.
+constexpr TimeUs kResultWaitUs = 3 * kSecond;
+// Optional copies fill a disk only up to this share.
+constexpr double kOptionalCopyDiskShare = 0.8;
+
+uint32_t get_target_copy_count(const State& state, const Job& job, ObjectIndex object) {
+  const bool is_protected = state.options.replication != ReplicationPolicy::kNone && job.is_hot(object);
+  return is_protected || !job.can_remake(object) || job.objects[object].is_insured ? 2 : 1;
+}
+
+void insure_object(State& state, Key key) {
+  Job* job = state.find_live_job(get_job_id(key));
+  if (job == nullptr || job->objects[get_index(key)].reference_count == 0) return;
+  job->objects[get_index(key)].is_insured = true;
+  state.worklists.under_replicated.push_back(key);
+}
+
+// Most objects are deleted long before their copy is due.
+void prune_insurance_queue(State& state) {
+  ReplicationState& replication = state.replication;
+  if (replication.insurance_queue.size() < 2 * replication.insurance_prune_size + 4096) return;
+  std::vector<std::pair<double, Key>>& entries = replication.insurance_queue;
+  std::erase_if(entries, [&](const auto& entry) {
+    const Job* job = state.find_live_job(get_job_id(entry.second));
+    return job == nullptr || job->objects[get_index(entry.second)].reference_count == 0;
+  });
+  std::ranges::make_heap(entries, std::greater());
+  replication.insurance_prune_size = entries.size();
+}
+
+void replicate_object(State& state, Job& job, ObjectIndex object) {
+  const Object& entry = job.objects[object];
+  if (!entry.is_needed() || entry.present_count == 0) return;
+  const uint32_t target_count = get_target_copy_count(state, job, object);
+  uint32_t copy_count = 0;
+  for (const WorkerIndex holder : entry.holders) {
+    if (state.get_worker(holder).keeps_replicas() && ++copy_count == target_count) return;
+  }
+  const Key key = make_key(job.get_id(), object);
+  WorkerEntry* target = choose_copy_target(state, job, object, copy_count < get_min_copy_count(job, object));
+  if (target == nullptr) return state.worklists.replication_retries.push_back(key);
+  request_download(state, job, object, *target, false);
+  if (copy_count + 1 < target_count) state.worklists.under_replicated.push_back(key);
+}
+
+}  // namespace
+
+void plan_replication(State& state, Job& job, ObjectIndex object, const WorkerEntry& holder) {
+  const Key key = make_key(job.get_id(), object);
+  ReplicationState& replication = state.replication;
+  if (state.options.replication == ReplicationPolicy::kAll) return insure_object(state, key);
+  if (job.is_pending_result(object)) replication.waiting_results.emplace_back(state.now + kResultWaitUs, key);
+  if (get_target_copy_count(state, job, object) > 1 || !holder.keeps_replicas()) {
+    state.worklists.under_replicated.push_back(key);
+  }
+  if (state.options.replication != ReplicationPolicy::kCostAware) return;
+  // As in ski rental: copy once the expected cost of the risk borne so far equals the cost of the copy.
+  constexpr double kCopyOverheadSeconds = 1e-3;
+  constexpr double kMaxHazard = 0.25;
+  const double copy_seconds =
+      static_cast<double>(job.get_size(object)) / state.link_bytes_per_second + kCopyOverheadSeconds;
+  const double recompute_seconds = job.tasks[job.graph->get_producer(object)].recompute_seconds;
+  if (copy_seconds > kMaxHazard * recompute_seconds) return;
+  replication.insurance_queue.emplace_back(replication.cumulative_hazard + copy_seconds / recompute_seconds, key);
+  std::ranges::push_heap(replication.insurance_queue, std::greater());
+}
+
+void start_replication(State& state) {
+  constexpr int kMaxObjectsPerTurn = 8192;
+  auto& list = state.worklists.under_replicated;
+  for (int count = 0; count < kMaxObjectsPerTurn && !list.empty() && !state.is_in_grace_period(); ++count) {
+    const Key key = list.front();
+    list.pop_front();
+    if (Job* job = state.find_live_job(get_job_id(key))) replicate_object(state, *job, get_index(key));
+  }
+}
+
+void advance_replication(State& state, TimeUs elapsed_us) {
+  ReplicationState& replication = state.replication;
+  replication.cumulative_hazard += kPriorHazardPerSecond * to_seconds(elapsed_us);
+  for (auto& queue = replication.insurance_queue;
+       !queue.empty() && queue.front().first <= replication.cumulative_hazard; queue.pop_back()) {
+    insure_object(state, queue.front().second);
+    std::ranges::pop_heap(queue, std::greater());
+  }
+  for (auto& queue = replication.waiting_results; !queue.empty() && queue.front().first <= state.now;
+       queue.pop_front()) {
+    insure_object(state, queue.front().second);
+  }
+  prune_insurance_queue(state);
+  if (state.now < replication.next_retry_at) return;
+  replication.next_retry_at = state.now + state.options.lease_us / 20;
+  std::vector<Key> retries = std::exchange(state.worklists.replication_retries, {});
+  std::ranges::sort(retries);
+  std::ranges::unique_copy(retries, std::back_inserter(state.worklists.under_replicated));
+}
+
+void note_worker_loss(State& state) {
+  state.replication.cumulative_hazard += 1.0 / static_cast<double>(state.live_workers.size());
+}
+
+uint32_t get_min_copy_count(const Job& job, ObjectIndex object) { return job.can_remake(object) ? 1 : 2; }
+
+bool has_enough_copies(const State& state, const Job& job, ObjectIndex object) {
+  const uint32_t safe_count = count_safe_copies(state, job, object);
+  if (safe_count != 1) return safe_count > 1;
+  return std::ranges::none_of(state.live_workers, [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.get_worker(index);
+    return worker.keeps_replicas() && !worker.has_present_replica(make_key(job.get_id(), object)) &&
+           (worker.session == SessionState::kAwaited || worker.configured_capacity_bytes >= job.get_size(object));
+  });
+}
+
+WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object, bool may_evict) {
+  constexpr size_t kSampleCount = 8;
+  const Key key = make_key(job.get_id(), object);
+  const uint64_t size_bytes = job.get_size(object);
+  const auto is_candidate = [&](const WorkerEntry& worker) {
+    return worker.accepts_work() && state.is_responsive(worker) && !worker.replicas.contains(key);
+  };
+  const auto has_room = [&](const WorkerEntry& worker) {
+    return worker.used_bytes + size_bytes <= worker.get_capacity_share(kOptionalCopyDiskShare);
+  };
+  // A copy on a consumer's worker costs no extra transfer.
+  for (const TaskIndex consumer : job.graph->get_consumers(object) | std::views::take(kSampleCount)) {
+    const WorkerIndex home = get_home(job, consumer);
+    if (home == kNone || job.ledger.tasks[consumer].state != TaskState::kPending) continue;
+    if (WorkerEntry& worker = state.get_worker(home); is_candidate(worker) && has_room(worker)) return &worker;
+  }
+  WorkerEntry* best = nullptr;
+  const size_t worker_count = state.live_workers.size();
+  const size_t start = mix_bits(++state.replication.target_choice_count);
+  for (size_t step = 0; step < worker_count; ++step) {
+    WorkerEntry& worker = state.get_worker(state.live_workers[(start % worker_count + step) % worker_count]);
+    if (is_candidate(worker) && (best == nullptr || worker.get_free_bytes() > best->get_free_bytes())) best = &worker;
+    if (step >= kSampleCount && (!may_evict || (best != nullptr && has_room(*best)))) break;
+  }
+  if (best == nullptr) return nullptr;
+  return has_room(*best) || (may_evict && make_room(state, *best, size_bytes, best->capacity_bytes)) ? best : nullptr;
+}
+
+}  // namespace handoff

@@ -1,0 +1,297 @@
+#include "scheduler/sessions.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/units.h"
+#include "scheduler/attempts.h"
+#include "scheduler/directory.h"
+#include "scheduler/groups.h"
+#include "scheduler/health.h"
+#include "scheduler/persistence.h"
+#include "scheduler/recovery.h"
+#include "scheduler/replication.h"
+
+namespace handoff {
+namespace {
+
+// The margin covers clock drift and the time that a worker needs to freeze its tasks.
+TimeUs get_loss_timeout(TimeUs lease_us) { return lease_us + lease_us / 5; }
+
+void set_session(State& state, WorkerEntry& worker, SessionState session) {
+  const SessionState previous = std::exchange(worker.session, session);
+  if (previous == SessionState::kLost && worker.is_live()) state.live_workers.push_back(worker.index);
+  if (previous != SessionState::kLost && !worker.is_live()) std::erase(state.live_workers, worker.index);
+  if (session == SessionState::kAwaited) ++state.awaited_worker_count;
+  if (previous == SessionState::kAwaited && --state.awaited_worker_count == 0) review_all_objects(state);
+  if (session != SessionState::kActive) state.starving_workers.erase(worker.index);
+}
+
+// Returns whether `hello` may start a session, and refuses it otherwise.
+bool check_hello(State& state, ConnectionId connection, const pb::Hello& hello) {
+  const auto refuse = [&](const std::string& message, bool is_permanent) {
+    if (is_permanent) state.log_line(message);
+    state.outbox.add_refusal(connection, message, is_permanent);
+    return false;
+  };
+  if (hello.protocol_version() != kProtocolVersion) {
+    return refuse(fmt::format("worker {} has protocol_version={}, and the scheduler has {}", hello.name(),
+                              hello.protocol_version(), kProtocolVersion),
+                  true);
+  }
+  if (hello.cluster_id() != 0 && hello.cluster_id() != state.cluster.cluster_id()) {
+    return refuse(fmt::format("worker {} belongs to cluster_id={:016x}, and this scheduler's journal has "
+                              "cluster_id={:016x}. The worker's data is untouched. Start the scheduler with the "
+                              "original --state-directory, or discard the worker's data with `handoff worker --reset`",
+                              hello.name(), hello.cluster_id(), state.cluster.cluster_id()),
+                  false);
+  }
+  if (hello.cluster_id() != 0 && hello.journal_position() > state.outbox.get_position()) {
+    state.outbox.get_effects().fatal_error = fmt::format(
+        "worker {} has seen journal_position={}, and this journal ends at {}, so --state-directory is an outdated "
+        "copy. Nothing was deleted. Start the scheduler with the current state directory, or start it with an empty "
+        "one and each worker with --reset",
+        hello.name(), hello.journal_position(), state.outbox.get_position());
+    return false;
+  }
+  const auto known = state.workers_by_id.find(hello.worker_id());
+  if (known == state.workers_by_id.end()) return true;
+  // A delayed Hello must not replace a newer session.
+  const WorkerEntry& worker = state.get_worker(known->second);
+  const bool is_outdated = worker.record.incarnation() == hello.incarnation()
+                               ? hello.sent_at_us() < worker.last_heartbeat.sent_at_us()
+                               : worker.connection != 0 && state.is_responsive(worker);
+  return !is_outdated ||
+         refuse(fmt::format("worker {} has another session for the same directory", hello.name()), false);
+}
+
+WorkerEntry& find_or_add_worker(State& state, uint64_t worker_id) {
+  const auto [entry, is_new] = state.workers_by_id.try_emplace(worker_id, state.workers.size());
+  if (!is_new) return state.get_worker(entry->second);
+  WorkerEntry& worker = *state.workers.emplace_back(std::make_unique<WorkerEntry>());
+  worker.index = entry->second;
+  worker.record.set_index(worker.index);
+  worker.record.set_worker_id(worker_id);
+  return worker;
+}
+
+// Ends the attempts that the worker does not have. The remaining ones are resumed.
+void reconcile_attempts(State& state, WorkerEntry& worker, const pb::Hello& hello, bool is_restarted,
+                        pb::Welcome* welcome) {
+  absl::flat_hash_set<AttemptId> reported_ids;
+  for (const pb::AttemptId& id : hello.attempts()) reported_ids.insert(from_proto(id));
+  for (const Key key : worker.list_attempts()) {
+    const AttemptId id = {get_job_id(key), get_index(key),
+                          state.get_job(key).ledger.tasks[get_index(key)].attempt_count};
+    if (is_restarted) {
+      lose_attempt(state, worker, key, true);
+    } else if (reported_ids.contains(id)) {
+      to_proto(id, welcome->add_resumed_attempts());
+    } else {
+      withdraw_attempt(state, worker, key);
+    }
+  }
+}
+
+// Adopts the reported replicas that are valid, and forgets the listed ones that were not reported.
+void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hello, pb::Welcome* welcome) {
+  absl::flat_hash_set<ObjectId> reported_ids;
+  for (const pb::InventoryEntry& entry : hello.replicas()) reported_ids.insert(from_proto(entry.id()));
+  for (const Key key : worker.list_replicas()) {
+    if (reported_ids.contains({get_job_id(key), get_index(key), worker.replicas.at(key).attempt})) continue;
+    forget_replica(state, state.get_job(key), get_index(key), worker);
+  }
+  for (const pb::InventoryEntry& entry : hello.replicas()) {
+    const ObjectId id = from_proto(entry.id());
+    Job* job = state.find_live_job(id.job);
+    if (job == nullptr || id.object >= job->objects.size()) continue;
+    const Key key = make_key(id.job, id.object);
+    const TaskIndex producer = job->graph->get_producer(id.object);
+    const ObjectRow& row = job->ledger.objects[id.object];
+    const ObjectContent content = from_proto(entry.content());
+    bool is_kept =
+        worker.attempts.contains(make_key(id.job, producer)) && job->ledger.tasks[producer].attempt_count == id.attempt;
+    if (const Replica* listed = worker.find_replica(key)) {
+      is_kept |= listed->attempt == id.attempt;
+    } else if (!is_kept && row.attempt != 0 && row.size_bytes == content.size_bytes &&
+               row.checksum == content.checksum &&
+               (job->objects[id.object].is_needed() || state.is_in_grace_period())) {
+      is_kept = true;
+      add_present_replica(state, *job, id.object, worker, id.attempt);
+      close_if_unneeded(state, *job, producer);
+      if (job->objects[id.object].reference_count == 0) state.worklists.unreferenced_objects.push_back(key);
+      plan_replication(state, *job, id.object, worker);
+    }
+    if (is_kept) *welcome->add_kept_replicas() = entry.id();
+  }
+}
+
+// When the scheduler stalled, or most workers are silent at once, the scheduler's side is the likely cause.
+void extend_loss_deadline(State& state) {
+  const TimeUs lease_us = state.options.lease_us;
+  const size_t silent_count = std::ranges::count_if(state.live_workers, [&](WorkerIndex index) {
+    return state.now - state.get_worker(index).last_heard_at > lease_us / 2;
+  });
+  const bool was_mass_silence = std::exchange(state.is_mass_silence, 2 * silent_count > state.live_workers.size());
+  if (state.now - state.last_tick_at > lease_us / 5 || silent_count == state.live_workers.size() ||
+      (state.is_mass_silence && !was_mass_silence)) {
+    state.no_loss_before = std::max(state.no_loss_before, state.now + get_loss_timeout(lease_us));
+  }
+}
+
+}  // namespace
+
+void restore_sessions(State& state) {
+  for (const auto& worker : state.workers) {
+    state.workers_by_id[worker->record.worker_id()] = worker->index;
+    worker->last_heard_at = state.now;
+    if (worker->record.is_live()) set_session(state, *worker, SessionState::kAwaited);
+  }
+  state.no_loss_before = state.now + get_loss_timeout(static_cast<TimeUs>(state.cluster.lease_us()));
+  for (Job* job : state.live_jobs) {
+    for (TaskIndex task = 0; task < job->tasks.size(); ++task) {
+      const TaskRow& row = job->ledger.tasks[task];
+      if (row.state != TaskState::kAssigned) continue;
+      register_attempt(state, *job, task, state.get_worker(row.worker), estimate_disk_bytes(*job, task).value_or(0));
+    }
+  }
+  if (!state.is_in_grace_period()) review_all_objects(state);
+}
+
+void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello) {
+  if (!check_hello(state, connection, hello)) return;
+  WorkerEntry& worker = find_or_add_worker(state, hello.worker_id());
+  disconnect_worker(state, worker);
+  const bool is_restarted = worker.record.incarnation() != hello.incarnation();
+  if (is_restarted) {
+    worker.record.set_is_draining(false);
+    worker.drain_deadline = 0;
+    worker.last_heartbeat = worker.rate_sample = {};
+  }
+  worker.record.set_incarnation(hello.incarnation());
+  worker.record.set_name(hello.name());
+  worker.record.set_session_epoch(worker.record.session_epoch() + 1);
+  worker.record.set_is_live(true);
+  record_worker(state, worker);
+  worker.data_address = hello.data_address();
+  worker.cpus = hello.cpus();
+  worker.memory_bytes = hello.memory_bytes();
+  worker.configured_capacity_bytes = worker.capacity_bytes = hello.disk_limit_bytes();
+  worker.last_heard_at = state.now;
+  worker.last_heartbeat.set_sent_at_us(hello.sent_at_us());
+  worker.unreachable_until = 0;
+
+  pb::Welcome welcome;
+  welcome.set_cluster_id(state.cluster.cluster_id());
+  welcome.set_lease_us(state.options.lease_us);
+  welcome.set_heartbeat_interval_us(state.options.lease_us / 10);
+  for (const Job* job : state.live_jobs) welcome.add_live_jobs(job->get_id());
+  reconcile_attempts(state, worker, hello, is_restarted, &welcome);
+  reconcile_replicas(state, worker, hello, &welcome);
+  set_session(state, worker, SessionState::kConnecting);
+  worker.connection = connection;
+  state.workers_by_connection[connection] = worker.index;
+  *state.outbox.add_message(worker)->mutable_welcome() = std::move(welcome);
+}
+
+void handle_ready(State& state, WorkerEntry& worker) {
+  if (worker.session != SessionState::kConnecting) return;
+  set_session(state, worker, SessionState::kActive);
+  worker.digest_due_at = state.now + state.options.digest_interval_us;
+  state.log_line(fmt::format("worker {} is active: address={} cpus={} disk_limit={} replica_count={}",
+                             worker.get_name(), worker.data_address, worker.cpus, format_size(worker.capacity_bytes),
+                             worker.replicas.size()));
+  for (const Key key : worker.list_attempts()) resume_attempt(state, state.get_job(key), get_index(key), worker);
+  admit_worker(state, worker);
+}
+
+void handle_heartbeat(State& state, WorkerEntry& worker, const pb::Heartbeat& heartbeat) {
+  state.outbox.add_message(worker)->mutable_heartbeat_ack()->set_sent_at_us(heartbeat.sent_at_us());
+  learn_link_rate(state, worker, heartbeat);
+  worker.last_heartbeat = heartbeat;
+  worker.peak_bytes_stored = std::max(worker.peak_bytes_stored, heartbeat.bytes_stored());
+  if (std::exchange(worker.capacity_bytes, heartbeat.disk_limit_bytes()) < heartbeat.disk_limit_bytes()) {
+    worker.configured_capacity_bytes = std::max(worker.configured_capacity_bytes, worker.capacity_bytes);
+    state.request_dispatch(worker);
+  }
+}
+
+void handle_digest_result(State& state, WorkerEntry& worker, const pb::DigestResult& result) {
+  if (!std::exchange(worker.is_digest_comparable, false) || result.matches()) return;
+  ++state.metrics.digest_mismatch_count;
+  state.log_line(
+      fmt::format("the replicas of worker {} differ from the directory; repeating the handshake", worker.get_name()));
+  disconnect_worker(state, worker);
+}
+
+void handle_replica_lost(State& state, WorkerEntry& worker, const pb::ReplicaLost& message) {
+  const ObjectId id = from_proto(message.id());
+  const Replica* replica = worker.find_replica(make_key(id.job, id.object));
+  worker.is_digest_comparable = false;
+  if (replica == nullptr || !replica->is_present || replica->attempt != id.attempt) return;
+  Job& job = *state.find_live_job(id.job);
+  state.log_line(fmt::format("worker {} dropped its corrupt or missing replica of {} (job {})", worker.get_name(),
+                             job.graph->get_object_name(id.object), id.job));
+  forget_replica(state, job, id.object, worker);
+}
+
+void disconnect_worker(State& state, WorkerEntry& worker) {
+  if (worker.connection == 0) return;
+  state.workers_by_connection.erase(worker.connection);
+  state.outbox.close_connection(worker);
+  set_session(state, worker, SessionState::kDisconnected);
+  worker.is_digest_comparable = false;
+  while (!worker.transfers.downloads.empty()) {
+    const Key key = worker.transfers.downloads.begin()->first;
+    forget_replica(state, state.get_job(key), get_index(key), worker);
+  }
+}
+
+void remove_worker(State& state, WorkerEntry& worker, bool may_blame_tasks) {
+  disconnect_worker(state, worker);
+  set_session(state, worker, SessionState::kLost);
+  worker.record.set_is_live(false);
+  record_worker(state, worker);
+  evacuate_worker(state, worker);
+  for (const Key key : worker.list_attempts()) lose_attempt(state, worker, key, may_blame_tasks);
+  for (const Key key : worker.list_replicas()) forget_replica(state, state.get_job(key), get_index(key), worker);
+  worker.replicas.rehash(0);
+  worker.transfers.early_queue = {};
+  worker.last_heartbeat.set_bytes_stored(0);
+  worker.suspended_until = worker.unreachable_until = 0;
+}
+
+void check_sessions(State& state) {
+  extend_loss_deadline(state);
+  // Losing a worker takes time in proportion to its replicas, so a mass loss is spread over several ticks.
+  size_t replica_budget = 20000;
+  for (const WorkerIndex index : std::vector(state.live_workers)) {
+    WorkerEntry& worker = state.get_worker(index);
+    const TimeUs silence_us = state.now - worker.last_heard_at;
+    if (silence_us > get_loss_timeout(state.options.lease_us) && state.now > state.no_loss_before) {
+      if (replica_budget == 0) continue;
+      replica_budget -= std::min(replica_budget, worker.replicas.size());
+      state.log_line(fmt::format("worker {} is lost: silent for {}", worker.get_name(), format_duration(silence_us)));
+      ++state.metrics.lost_worker_count;
+      note_worker_loss(state);
+      worker.record.set_loss_count(worker.record.loss_count() + 1);
+      remove_worker(state, worker, worker.session != SessionState::kAwaited);
+    } else if (worker.unreachable_until != 0) {
+      if (state.now >= worker.unreachable_until) disconnect_worker(state, worker);  // The handshake readmits it.
+    } else if (worker.suspended_until != 0 && state.now >= worker.suspended_until) {
+      worker.suspended_until = 0;
+      admit_worker(state, worker);
+    } else if (worker.session == SessionState::kActive && state.now >= worker.digest_due_at) {
+      worker.digest_due_at = state.now + state.options.digest_interval_us;
+      if (std::exchange(worker.is_digest_comparable, true)) continue;  // The previous one is unanswered.
+      state.outbox.add_message(worker)->mutable_check_digest()->set_digest(worker.digest);
+    }
+  }
+  // Once the leases of the previous process have expired, the configured lease is the longest.
+  const auto lease_us = static_cast<uint64_t>(state.options.lease_us);
+  if (state.cluster.lease_us() != lease_us && state.now > state.no_loss_before) {
+    state.cluster.set_lease_us(lease_us);
+    record_cluster(state);
+  }
+}
+
+}  // namespace handoff

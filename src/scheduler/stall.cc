@@ -1,0 +1,261 @@
+#include "scheduler/stall.h"
+
+#include "base/units.h"
+#include "scheduler/directory.h"
+#include "scheduler/disk.h"
+#include "scheduler/groups.h"
+#include "scheduler/jobs.h"
+#include "scheduler/persistence.h"
+#include "scheduler/queues.h"
+#include "scheduler/replication.h"
+#include "scheduler/transfers.h"
+
+namespace handoff {
+namespace {
+
+// Moves and drops that may happen without any task committing for the first time.
+constexpr uint32_t kMaxStallCount = 64;
+constexpr size_t kMaxCandidateCount = 32;
+
+bool is_cluster_idle(const State& state) {
+  const Worklists& lists = state.worklists;
+  if (state.is_in_grace_period() || !lists.lost_objects.empty() || !lists.unreferenced_objects.empty()) return false;
+  if (std::ranges::any_of(state.live_jobs, [](const Job* job) { return job->placement.planning_part_count > 0; })) {
+    return false;
+  }
+  return std::ranges::all_of(state.live_workers, [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.get_worker(index);
+    return worker.attempts.empty() && worker.transfers.downloads.empty();
+  });
+}
+
+// Returns the heads of the job's queues: consumers before roots, and then by rank.
+std::vector<TaskIndex> list_blocked_tasks(const Job& job) {
+  std::vector<std::pair<bool, uint32_t>> heads;
+  for (const ReadyQueue& queue : job.placement.worker_queues) {
+    if (!queue.consumers.empty()) heads.emplace_back(false, *queue.consumers.begin());
+    if (!queue.roots.empty()) heads.emplace_back(true, *queue.roots.begin());
+  }
+  if (const RankQueue& shared = job.placement.shared_queue; !shared.empty()) {
+    heads.emplace_back(job.tasks[job.plan->task_order[*shared.begin()]].is_queued_as_root, *shared.begin());
+  }
+  std::ranges::sort(heads);
+  std::vector<TaskIndex> tasks;
+  for (const auto& [is_root, rank] : heads | std::views::take(kMaxCandidateCount)) {
+    tasks.push_back(job.plan->task_order[rank]);
+  }
+  return tasks;
+}
+
+uint64_t count_input_bytes(const Job& job, TaskIndex task) {
+  uint64_t bytes = 0;
+  for (const ObjectIndex input : job.graph->get_inputs(task)) bytes += job.get_size(input);
+  return bytes;
+}
+
+// Returns the workers whose whole disk could hold `task`, the one with the most room for it first.
+std::vector<WorkerEntry*> list_possible_workers(const State& state, const Job& job, TaskIndex task) {
+  const uint64_t min_bytes = count_input_bytes(job, task) + job.tasks[task].min_disk_bytes;
+  std::vector<std::pair<int64_t, WorkerIndex>> shortfalls;
+  for (const WorkerIndex index : state.live_workers) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (!worker.accepts_work() || !worker.can_fit(job.graph->get_settings(task)) || min_bytes > worker.capacity_bytes) {
+      continue;
+    }
+    shortfalls.emplace_back(worker.used_bytes + get_input_disk_bytes(job, task, worker) - worker.capacity_bytes, index);
+  }
+  std::ranges::sort(shortfalls);
+  std::vector<WorkerEntry*> workers;
+  for (const auto& [shortfall, index] : shortfalls | std::views::take(kMaxCandidateCount)) {
+    workers.push_back(&state.get_worker(index));
+  }
+  return workers;
+}
+
+// With `is_gamble`, the task gets whatever space is free, unless that is known to be too little.
+bool force_task(State& state, Job& job, TaskIndex task, bool is_gamble) {
+  const std::vector<Key> input_keys = list_input_keys(job, task);
+  for (WorkerEntry* worker : list_possible_workers(state, job, task)) {
+    const uint64_t input_bytes = get_input_disk_bytes(job, task, *worker);
+    const uint64_t output_bytes =
+        is_gamble ? job.tasks[task].min_disk_bytes : get_output_disk_bytes(job, task, *worker);
+    if (!make_room(state, *worker, input_bytes + output_bytes, worker->capacity_bytes, input_keys)) continue;
+    assign_with_reservation(state, job, task, *worker,
+                            is_gamble ? worker->get_free_bytes() - input_bytes : output_bytes);
+    return true;
+  }
+  return false;
+}
+
+// Copies replicas to other workers, which makes them spare on `worker`. Returns whether it started any copy.
+bool spill_replicas(State& state, WorkerEntry& worker, std::span<const Key> kept_keys, uint64_t shortfall_bytes) {
+  uint64_t spilled_bytes = 0;
+  for (const Key key : worker.list_replicas()) {
+    Job& job = state.get_job(key);
+    const ObjectIndex object = get_index(key);
+    if (spilled_bytes >= shortfall_bytes) break;
+    if (std::ranges::binary_search(kept_keys, key) ||
+        job.objects[object].holders.size() > get_min_copy_count(job, object)) {
+      continue;
+    }
+    if (WorkerEntry* target = choose_copy_target(state, job, object, true)) {
+      request_download(state, job, object, *target, false);
+      spilled_bytes += job.get_size(object);
+    }
+  }
+  return spilled_bytes > 0;
+}
+
+// Drops objects that can be remade and are later in the order than `task`, the latest first.
+bool preempt_objects(State& state, const Job& job, TaskIndex task, WorkerEntry& worker, uint64_t shortfall_bytes) {
+  std::vector<std::tuple<ptrdiff_t, uint32_t, Key>> victims;
+  const auto get_position = [&](const Job& other) {
+    return std::ranges::find(state.live_jobs, &other) - state.live_jobs.begin();
+  };
+  for (const auto& [key, replica] : worker.replicas) {
+    const Job& owner = state.get_job(key);
+    const uint32_t rank = owner.plan->task_ranks[owner.graph->get_producer(get_index(key))];
+    const bool is_later =
+        std::pair(get_position(owner), rank) > std::pair(get_position(job), job.plan->task_ranks[task]);
+    if (is_later && owner.can_remake(get_index(key))) victims.emplace_back(get_position(owner), rank, key);
+  }
+  std::ranges::sort(victims, std::greater());
+  uint64_t dropped_bytes = 0;
+  for (const auto& [position, rank, key] : victims) {
+    if (dropped_bytes >= shortfall_bytes) break;
+    Job& owner = state.get_job(key);
+    const ObjectIndex object = get_index(key);
+    dropped_bytes += owner.get_size(object);
+    delete_replica(state, owner, object, worker);
+    if (owner.objects[object].present_count > 0) continue;
+    owner.tasks[owner.graph->get_producer(object)].is_preempted = true;
+    add_job_event(state, owner, "preempted", owner.graph->get_producer(object),
+                  fmt::format("output {} was dropped to make room for task {} of job {}",
+                              owner.graph->get_object_name(object), job.graph->get_task_name(task), job.get_id()));
+  }
+  return dropped_bytes > 0;
+}
+
+bool free_space_for(State& state, Job& job, TaskIndex task) {
+  const std::vector<WorkerEntry*> workers = list_possible_workers(state, job, task);
+  if (workers.empty() || job.stall_count >= kMaxStallCount) return false;
+  WorkerEntry& worker = *workers.front();
+  const uint64_t needed_bytes = get_input_disk_bytes(job, task, worker) + get_output_disk_bytes(job, task, worker);
+  const uint64_t shortfall_bytes = needed_bytes - std::min(needed_bytes, worker.get_free_bytes());
+  const auto preempt = [&](WorkerIndex index) {
+    return preempt_objects(state, job, task, state.get_worker(index), shortfall_bytes);
+  };
+  if (!spill_replicas(state, worker, list_input_keys(job, task), shortfall_bytes) && !preempt(worker.index) &&
+      std::ranges::none_of(state.live_workers, preempt)) {
+    return false;
+  }
+  ++job.stall_count;
+  force_task(state, job, task, false);
+  return true;
+}
+
+bool force_claim(State& state, Job& job) {
+  WorkerEntry* emptiest = nullptr;
+  for (const WorkerIndex index : state.live_workers) {
+    WorkerEntry& worker = state.get_worker(index);
+    if (worker.accepts_work() && (emptiest == nullptr || worker.get_free_bytes() > emptiest->get_free_bytes())) {
+      emptiest = &worker;
+    }
+  }
+  if (emptiest == nullptr) return false;
+  auto& unclaimed = job.placement.unclaimed_parts;
+  if (unclaimed.empty()) return open_groups(state, job);
+  const auto ready = std::ranges::find_if(
+      unclaimed, [&](const auto& entry) { return job.placement.parts[entry.second].has_ready_task; });
+  if (ready == unclaimed.end() && job.placement.queued_groups.empty()) return false;
+  claim_part(state, job, (ready == unclaimed.end() ? unclaimed.begin() : ready)->second, *emptiest);
+  return true;
+}
+
+// Returns the oldest of `tasks`.
+TaskIndex find_oldest(const Job& job, std::span<const TaskIndex> tasks) {
+  return std::ranges::min(tasks, {}, [&](TaskIndex task) { return job.plan->task_ranks[task]; });
+}
+
+bool advance_job(State& state, Job& job) {
+  const std::vector<TaskIndex> tasks = list_blocked_tasks(job);
+  if (tasks.empty()) return force_claim(state, job);
+  const TaskIndex oldest = find_oldest(job, tasks);
+  const auto& unclaimed = job.placement.unclaimed_parts;
+  if (!unclaimed.empty() && unclaimed.begin()->first <= job.plan->task_groups[oldest] && force_claim(state, job)) {
+    return true;
+  }
+  // A later root would only fill the disks further.
+  for (const TaskIndex task : tasks) {
+    if ((task == oldest || !job.tasks[task].is_queued_as_root) && force_task(state, job, task, false)) return true;
+  }
+  return free_space_for(state, job, oldest) ||
+         std::ranges::any_of(tasks, [&](TaskIndex task) { return force_task(state, job, task, true); });
+}
+
+// Returns why `job` can never go on, or nothing if it does not wait for disk space.
+std::optional<std::string> describe_shortage(const State& state, const Job& job) {
+  uint64_t capacity_bytes = 0;
+  uint64_t largest_bytes = 0;
+  uint64_t used_bytes = 0;
+  for (const WorkerIndex index : state.live_workers) {
+    const WorkerEntry& worker = state.get_worker(index);
+    capacity_bytes += worker.capacity_bytes;
+    largest_bytes = std::max(largest_bytes, worker.capacity_bytes);
+    used_bytes += worker.used_bytes;
+  }
+  std::string need;
+  if (const std::vector<TaskIndex> tasks = list_blocked_tasks(job); !tasks.empty()) {
+    const TaskIndex task = find_oldest(job, tasks);
+    need =
+        fmt::format("task {} needs {} for its inputs and more than {} for its outputs", job.graph->get_task_name(task),
+                    format_size(count_input_bytes(job, task)), format_size(job.tasks[task].min_disk_bytes * 8 / 9));
+  } else if (!job.saving_tasks.empty() && (job.uploads.open_task_count == 0 || job.uploads.lacks_room ||
+                                           (job.uploads.unplaced.empty() && job.uploads.in_flight.empty()))) {
+    need = fmt::format("the outputs of {} cannot be remade and need two copies",
+                       job.graph->get_task_name(*job.saving_tasks.begin()));
+  } else {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "the job does not fit on the workers' disks: {}; {} workers hold {} that is still needed, with "
+      "disk limits of {} in all and {} at most. Raise --disk-limit or add workers",
+      need, state.live_workers.size(), format_size(used_bytes), format_size(capacity_bytes),
+      format_size(largest_bytes));
+}
+
+// Returns how long a stall must last to be final, or nothing while a worker may still come back.
+std::optional<TimeUs> get_stall_timeout(const State& state) {
+  if (state.live_workers.empty()) return std::nullopt;
+  TimeUs timeout_us = state.options.lease_us / 2;
+  for (const WorkerIndex index : state.live_workers) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (!worker.can_serve() || worker.suspended_until != 0 || !state.is_responsive(worker)) return std::nullopt;
+    // Something else fills its file system, which may pass.
+    if (worker.capacity_bytes < worker.configured_capacity_bytes) timeout_us = 30 * state.options.lease_us;
+  }
+  return timeout_us;
+}
+
+}  // namespace
+
+void resolve_stall(State& state) {
+  const auto advance = [&](Job* job) { return job->ready_task_count > 0 && advance_job(state, *job); };
+  const std::optional<TimeUs> timeout_us = is_cluster_idle(state) ? get_stall_timeout(state) : std::nullopt;
+  if (!timeout_us || std::ranges::any_of(state.live_jobs, advance)) {
+    state.stalled_since = 0;
+    return;
+  }
+  for (Job* job : state.live_jobs | std::views::reverse) {
+    const std::optional<std::string> shortage = describe_shortage(state, *job);
+    if (!shortage) continue;
+    if (state.stalled_since == 0) state.stalled_since = state.now;
+    if (state.now - state.stalled_since < *timeout_us) return;
+    add_job_error(state, *job, *shortage);
+    end_job(state, *job, "failed");
+    break;
+  }
+  state.stalled_since = 0;
+}
+
+}  // namespace handoff

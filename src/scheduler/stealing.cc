@@ -1,0 +1,178 @@
+#include "scheduler/stealing.h"
+
+#include "scheduler/attempts.h"
+#include "scheduler/directory.h"
+#include "scheduler/disk.h"
+#include "scheduler/health.h"
+#include "scheduler/queues.h"
+
+namespace handoff {
+namespace {
+
+// A transfer also takes CPU time at both ends, so a steal must save the victim at least this share of its duration.
+constexpr double kMinReliefShare = 0.5;
+// The round trips of a retraction or a transfer.
+constexpr double kMoveOverheadSeconds = 0.005;
+
+struct Candidate {
+  double wait_seconds = 0;    // Until the task would start on the victim.
+  double relief_seconds = 0;  // What the victim saves without it.
+  WorkerIndex victim = kNone;
+  Job* job = nullptr;
+  TaskIndex task = kNone;
+
+  bool operator<(const Candidate& other) const {
+    return std::pair(wait_seconds, victim) < std::pair(other.wait_seconds, other.victim);
+  }
+};
+
+// An attempt that has run far beyond its estimate is expected to need as long again.
+double estimate_overdue_seconds(const State& state, const WorkerEntry& worker) {
+  if (!worker.accepts_work() || !state.is_responsive(worker)) return to_seconds(state.now - worker.last_heard_at);
+  if (worker.disk_blocked_at != 0 && worker.attempts.empty()) return to_seconds(state.now - worker.disk_blocked_at) / 4;
+  if (worker.runnable_slots < worker.cpus) return 0;
+  return to_seconds(state.now - worker.last_progress_at) - 3 * worker.mean_run_seconds.value_or(0);
+}
+
+double estimate_service_seconds(const State& state, const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  uint64_t absent_bytes = 0;
+  for (const ObjectIndex input : job.graph->get_inputs(task)) {
+    if (!job.is_hot(input) && !worker.has_present_replica(make_key(job.get_id(), input)))
+      absent_bytes += job.get_size(input);
+  }
+  const double run_seconds = estimate_run_seconds(job, task).value_or(worker.mean_run_seconds.value_or(0));
+  return run_seconds * worker.slowness * job.graph->get_settings(task).cpus / worker.cpus +
+         static_cast<double>(absent_bytes) / get_link_rate(state, worker);
+}
+
+// Returns the task that would start last on `worker`: in its queues, or else assigned and probably not started.
+std::optional<Candidate> find_candidate(State& state, const WorkerEntry& worker) {
+  Candidate candidate = {.victim = worker.index};
+  size_t ahead_count = worker.attempts.size();
+  for (Job* job : state.live_jobs) {
+    const ReadyQueue& queue = get_ready_queue(*job, worker.index);
+    if (queue.size() == 0) continue;
+    ahead_count += queue.size();
+    candidate.job = job;
+    candidate.task = job->plan->task_order[*(queue.roots.empty() ? queue.consumers : queue.roots).rbegin()];
+  }
+  if (candidate.job == nullptr && worker.can_serve()) {
+    TimeUs latest = -1;
+    uint32_t slot_count = 0;
+    for (const auto& [key, attempt] : worker.attempts) {
+      if (attempt.is_retracting) continue;
+      slot_count += attempt.slot_count;
+      if (attempt.assigned_at < latest) continue;
+      latest = attempt.assigned_at;
+      std::tie(candidate.job, candidate.task) = std::pair(&state.get_job(key), get_index(key));
+    }
+    const bool is_link_slow = get_link_rate(state, worker) < state.link_bytes_per_second / 4;
+    if (slot_count <= worker.cpus && !(is_link_slow && worker.runnable_slots == 0)) return std::nullopt;
+  }
+  if (candidate.job == nullptr) return std::nullopt;
+  const double overdue_seconds = std::max(0.0, estimate_overdue_seconds(state, worker));
+  const double service_seconds = estimate_service_seconds(state, *candidate.job, candidate.task, worker);
+  candidate.wait_seconds = overdue_seconds + service_seconds * static_cast<double>(ahead_count);
+  candidate.relief_seconds = overdue_seconds + service_seconds * worker.cpus;
+  return candidate;
+}
+
+// Returns the bytes that the thief would fetch, and the output bytes that would have to travel back to the victim.
+std::pair<double, double> estimate_moved_bytes(const Candidate& candidate, const WorkerEntry& thief) {
+  const Job& job = *candidate.job;
+  double input_bytes = 0;
+  for (const ObjectIndex input : job.graph->get_inputs(candidate.task)) {
+    if (!thief.replicas.contains(make_key(job.get_id(), input)))
+      input_bytes += static_cast<double>(job.get_size(input));
+  }
+  // A consumer with no other producer simply follows the task.
+  const auto stays_on_victim = [&](TaskIndex consumer) {
+    return get_home(job, consumer) == candidate.victim &&
+           std::ranges::any_of(job.graph->get_inputs(consumer), [&](ObjectIndex input) {
+             return !job.is_hot(input) && job.graph->get_producer(input) != candidate.task;
+           });
+  };
+  const auto output_count = std::ranges::count_if(job.get_outputs(candidate.task), [&](ObjectIndex output) {
+    return !job.is_hot(output) && std::ranges::any_of(job.graph->get_consumers(output), stays_on_victim);
+  });
+  return {input_bytes, static_cast<double>(output_count) * estimate_object_bytes(job, candidate.task)};
+}
+
+bool try_steal(State& state, const Candidate& candidate, WorkerEntry& thief) {
+  Job& job = *candidate.job;
+  const TaskIndex task = candidate.task;
+  WorkerEntry& victim = state.get_worker(candidate.victim);
+  if (&thief == &victim || !is_eligible(state, job, task, thief)) return false;
+  const auto [input_bytes, output_bytes] = estimate_moved_bytes(candidate, thief);
+  if (!victim.can_serve() && input_bytes > 0 && !job.tasks[task].is_root) return false;
+  if (get_input_disk_bytes(job, task, thief) + get_output_disk_bytes(job, task, thief) > thief.get_free_bytes())
+    return false;
+
+  const double rate = std::min(get_link_rate(state, thief), state.link_bytes_per_second);
+  const double victim_rate = std::min(get_link_rate(state, victim), rate);
+  double victim_bytes = output_bytes;  // Those that cross the victim's link because of the steal.
+  for (const ObjectIndex input : job.graph->get_inputs(task)) {
+    const Key key = make_key(job.get_id(), input);
+    if (job.objects[input].present_count == 1 && victim.has_present_replica(key) && !thief.replicas.contains(key)) {
+      victim_bytes += static_cast<double>(job.get_size(input));
+    }
+  }
+  const double link_seconds = victim_bytes / victim_rate;
+  const double booked_seconds = victim_bytes > 0 ? std::max(0.0, to_seconds(victim.link_booked_until - state.now)) : 0;
+  const double run_seconds = estimate_run_seconds(job, task).value_or(0) * thief.slowness;
+  const double finish_seconds =
+      kMoveOverheadSeconds + std::max((input_bytes + output_bytes) / rate, booked_seconds + link_seconds) + run_seconds;
+  if (finish_seconds >= candidate.wait_seconds || candidate.relief_seconds < kMinReliefShare * link_seconds)
+    return false;
+
+  if (victim_bytes > 0) victim.link_booked_until = state.now + to_microseconds(booked_seconds + link_seconds);
+  job.tasks[task].preferred_worker = thief.index;
+  if (job.tasks[task].is_ready) {
+    move_task(state, job, task, thief.index);
+  } else {
+    retract_attempt(state, victim, make_key(job.get_id(), task));
+  }
+  ++state.metrics.stolen_task_count;
+  return true;
+}
+
+}  // namespace
+
+void steal_tasks(State& state) {
+  constexpr size_t kThievesPerCandidate = 4;
+  constexpr TimeUs kIntervalPerWorkerUs = 200;
+  if (state.now < state.next_steal_at || state.starving_workers.empty() || state.live_jobs.empty()) return;
+  state.next_steal_at =
+      state.now + std::max(5 * kMillisecond, kIntervalPerWorkerUs * static_cast<TimeUs>(state.live_workers.size()));
+  // A worker appears once per free slot.
+  std::deque<WorkerEntry*> thieves;
+  for (uint32_t slot = 0, added_count = 1; added_count > 0; ++slot) {
+    added_count = 0;
+    for (const WorkerIndex index : state.starving_workers) {
+      WorkerEntry& worker = state.get_worker(index);
+      if (worker.runnable_slots + worker.fetching_slots + slot >= worker.cpus) continue;
+      thieves.push_back(&worker);
+      ++added_count;
+    }
+  }
+  if (thieves.empty()) return;
+  std::priority_queue<Candidate> candidates;
+  for (const WorkerIndex index : state.live_workers) {
+    if (const auto candidate = find_candidate(state, state.get_worker(index))) candidates.push(*candidate);
+  }
+  while (!candidates.empty() && !thieves.empty()) {
+    const Candidate candidate = candidates.top();
+    candidates.pop();
+    for (size_t count = std::min(thieves.size(), kThievesPerCandidate); count > 0; --count) {
+      WorkerEntry* thief = thieves.front();
+      thieves.pop_front();
+      if (try_steal(state, candidate, *thief)) {
+        if (const auto next = find_candidate(state, state.get_worker(candidate.victim))) candidates.push(*next);
+        break;
+      }
+      thieves.push_back(thief);
+    }
+  }
+}
+
+}  // namespace handoff
