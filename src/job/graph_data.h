@@ -76,6 +76,7 @@ struct JobRecord {
 
 // Bit i is set if the value of the producer's axis i is a directory in the path of an input.
 using AxisMask = uint8_t;
+inline constexpr AxisMask kAllAxes = 0xff;
 
 // Row `index` of a table that is stored as `elements` and one more offset than it has rows.
 template <typename Element>
@@ -111,10 +112,32 @@ struct GraphData {
   std::span<const StringId> get_axis_values(TaskIndex task) const {
     return {values.data() + tasks[task].first_value, get_template(task).axis_count};
   }
+
+  // Appends the template's name and the axis values that `mask` selects, separated by slashes.
+  void append_task_path(TaskIndex task, AxisMask mask, std::string* path) const {
+    path->append(get_string(get_template(task).name));
+    for (const StringId value : get_axis_values(task)) {
+      if (mask & 1) path->append(1, '/').append(get_string(value));
+      mask >>= 1;
+    }
+  }
+  void append_object_path(TaskIndex task, AxisMask mask, const OutputRecord& output, std::string* path) const {
+    append_task_path(task, mask, path);
+    path->append(1, '/').append(get_string(output.name));
+  }
+  std::string get_task_name(TaskIndex task) const {
+    std::string name;
+    if (get_template(task).kind == TemplateKind::kFile) {
+      append_object_path(task, kAllAxes, get_outputs(task)[0], &name);
+    } else {
+      append_task_path(task, kAllAxes, &name);
+    }
+    return name;
+  }
 };
 
 std::string encode_graph(const GraphData& data);
-// Checks the framing, every index and every name. JobGraph checks the edges.
+// Checks the framing, every index and every name. JobGraph::create checks the rest.
 absl::StatusOr<GraphData> decode_graph(std::string_view bytes);
 
 }  // namespace handoff

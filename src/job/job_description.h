@@ -7,7 +7,7 @@
 
 namespace handoff {
 
-// The size of each array and the sandbox of its first task. Both end with a newline.
+// The size of each array and the sandbox of its task with the most inputs. Both end with a newline.
 std::string describe_job(const JobGraph& graph);
 std::string describe_job_as_json(const JobGraph& graph);
 

@@ -7,6 +7,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,13 +27,17 @@ struct CompileOptions {
   bool hash_files = true;
   // Contents by path as the job spells it. These paths are not looked up on disk.
   std::map<std::string, ObjectContent> known_contents;
+  // These override the keys of the job file.
+  std::optional<int32_t> priority;
+  std::optional<uint32_t> max_failed_tasks;
 };
 
 // Reads JSON Lines if `path` ends with .jsonl, .ndjson or .json, and TOML otherwise. Paths in the job are relative to
 // the directory of `path`.
 absl::StatusOr<CompiledJob> load_job_file(const std::string& path, const CompileOptions& options = {});
 
-// Compiles `text` as if it were the file `path`. One line without `command` may hold the job's own keys:
+// Compiles `text` as if it were the file `path`. One line without `command`, and with a key other than `name`, may
+// hold the job's own keys:
 //
 //   {"name":"job","priority":1,"max_failed_tasks":3,"files":{"ref":"data/ref.fa"}}
 //   {"name":"align","command":"true","inputs":["files/ref"],"outputs":["bam"],"results":["bam"]}
@@ -45,6 +50,7 @@ absl::StatusOr<CompiledJob> compile_toml(std::string_view text, const CompileOpt
 
 // One task array/INDEX per index of `ranges`, such as "1-1000" or "0-90:10,95", with HANDOFF_TASK_INDEX set to INDEX.
 // `command` is executed directly.
-absl::StatusOr<CompiledJob> compile_plain_array(std::string_view ranges, const std::vector<std::string>& command);
+absl::StatusOr<CompiledJob> compile_plain_array(std::string_view ranges, const std::vector<std::string>& command,
+                                                const CompileOptions& options = {});
 
 }  // namespace handoff

@@ -41,6 +41,8 @@ class JobGraph {
  public:
   // Validates `bytes` completely, so that no accessor can fail afterwards.
   static absl::StatusOr<std::shared_ptr<const JobGraph>> parse(std::string_view bytes);
+  // Like parse, but requires that every index and name in `data` is valid.
+  static absl::StatusOr<std::shared_ptr<const JobGraph>> create(GraphData data);
   std::string serialize() const;
 
   const std::string& get_name() const { return name_; }
@@ -90,21 +92,20 @@ class JobGraph {
  private:
   friend class GraphBuilder;
 
-  // Requires that every index in `data`, except those of objects, is in range.
-  static absl::StatusOr<std::shared_ptr<const JobGraph>> create(GraphData data);
-  // Fills every member but the fingerprints and `topological_order_`.
-  absl::Status build_indexes();
+  // Requires that every index in `data` is in range. Fills every member but `topological_order_`.
+  explicit JobGraph(GraphData data);
   void index_settings();
   void index_outputs();
-  absl::Status index_edges();
+  void index_edges();
+  void remove_repeated_inputs();
+  absl::Status check_uploads() const;
   // Returns the tasks of a cycle, each an input of the one before it, or nothing if there is no cycle.
   std::vector<TaskIndex> sort_topologically();
   void compute_fingerprints();
 
-  const OutputRecord& get_output(ObjectIndex object) const;
+  // An index into GraphData::outputs.
+  uint32_t get_output_record_index(ObjectIndex object) const;
   const UploadRecord* find_upload(ObjectIndex object) const;
-  void append_task_path(TaskIndex task, AxisMask mask, std::string* path) const;
-  void append_object_path(ObjectIndex object, AxisMask mask, std::string* path) const;
 
   GraphData data_;
   std::string name_;

@@ -1,0 +1,271 @@
+#include "job/graph_builder.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "job/job_error.h"
+#include "job/job_limits.h"
+#include "job/local_files.h"
+#include "job/names.h"
+
+namespace handoff {
+namespace {
+
+constexpr std::string_view kLogOutputNames[] = {"stdout.log", "stderr.log"};
+
+std::string describe_cycle(const JobGraph& graph, const std::vector<TaskIndex>& cycle) {
+  constexpr size_t kMaxListedCount = 20;
+  std::string text;
+  for (const TaskIndex task : std::span(cycle).first(std::min(cycle.size(), kMaxListedCount))) {
+    text += graph.get_task_name(task) + " -> ";
+  }
+  if (cycle.size() > kMaxListedCount) text += fmt::format("({} more tasks) -> ", cycle.size() - kMaxListedCount);
+  return text + graph.get_task_name(cycle.front());
+}
+
+std::string describe_collision(std::string_view kind, const std::pair<std::string_view, std::string_view>& names) {
+  if (names.first == names.second) return fmt::format("duplicate {} {}", kind, quote_text(names.first));
+  return fmt::format("{0} {1} collides with {0} {2}, which needs a directory of that name", kind,
+                     quote_text(names.first), quote_text(names.second));
+}
+
+}  // namespace
+
+void check_task_name(std::string_view name) {
+  if (const char* problem = find_path_problem(name)) reject_job("task name {} {}", quote_text(name), problem);
+  if (name.substr(0, name.find('/')) == kFilesName || name.starts_with(".handoff")) {
+    reject_job("task name {} is reserved: it must not be \"files\" or start with \"files/\" or \".handoff\"",
+               quote_text(name));
+  }
+}
+
+GraphBuilder::GraphBuilder(std::string job_path, const CompileOptions& options)
+    : job_path_(std::move(job_path)), options_(options), string_ids_{{"", kEmptyString}} {
+  const std::string stem = std::filesystem::path(job_path_).stem();
+  data_.job.name = intern_string(find_component_problem(stem) ? "job" : stem);
+}
+
+StringId GraphBuilder::add_string(std::string_view text) {
+  data_.string_bytes.append(text);
+  data_.string_offsets.push_back(data_.string_bytes.size());
+  return data_.string_offsets.size() - 2;
+}
+
+StringId GraphBuilder::intern_string(std::string_view text) {
+  if (text.empty()) return kEmptyString;
+  const auto [entry, is_new] = string_ids_.try_emplace(absl::string_view(text.data(), text.size()));
+  if (is_new) entry->second = add_string(text);
+  return entry->second;
+}
+
+std::optional<StringId> GraphBuilder::find_string(std::string_view text) const {
+  const auto entry = string_ids_.find(absl::string_view(text.data(), text.size()));
+  return entry == string_ids_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void GraphBuilder::set_job_keys(const JobKeys& keys) {
+  if (keys.name) {
+    check_limit(keys.name->size(), kMaxNameComponentBytes, "bytes in the job name", {"name"});
+    if (const char* problem = find_text_problem(*keys.name))
+      reject_key({"name"}, "job name {} {}", quote_text(*keys.name), problem);
+    data_.job.name = intern_string(*keys.name);
+  }
+  data_.job.priority = keys.priority;
+  data_.job.max_failed_tasks = keys.max_failed_tasks;
+}
+
+uint32_t GraphBuilder::add_array(std::string_view name, uint32_t max_concurrent) {
+  const auto [entry, is_new] = array_indexes_.try_emplace(intern_string(name), data_.arrays.size());
+  if (is_new) {
+    if (const char* problem = find_path_problem(name)) reject_job("array name {} {}", quote_text(name), problem);
+    data_.arrays.push_back({entry->first});
+    array_sizes_.push_back(0);
+  }
+  uint32_t& limit = data_.arrays[entry->second].max_concurrent;
+  if (max_concurrent != 0 && limit != 0 && max_concurrent != limit) {
+    reject_job("array {} has max_concurrent={} here and {} on an earlier line", quote_text(name), max_concurrent,
+               limit);
+  }
+  limit = std::max(limit, max_concurrent);
+  return entry->second;
+}
+
+uint32_t GraphBuilder::add_template(std::string_view name, uint32_t array, const TaskKeys& keys,
+                                    std::string_view variable_names) {
+  TaskTemplate task_template = keys.settings;
+  task_template.name = add_string(name);
+  task_template.arguments = add_string(keys.arguments);
+  task_template.environment = intern_string(keys.environment);
+  task_template.variable_names = intern_string(variable_names);
+  task_template.array = array;
+  task_template.axis_count = keys.axes.size();
+  data_.templates.push_back(task_template);
+  return data_.templates.size() - 1;
+}
+
+uint32_t GraphBuilder::add_file_template(size_t axis_count) {
+  data_.templates.push_back({.name = intern_string(kFilesName),
+                             .variable_names = intern_string(std::string(axis_count, '\0')),
+                             .array = add_array(kFilesName, 0),
+                             .axis_count = static_cast<uint8_t>(axis_count),
+                             .kind = TemplateKind::kFile});
+  return data_.templates.size() - 1;
+}
+
+uint32_t GraphBuilder::add_output_list(std::vector<OutputRecord> outputs,
+                                       std::span<const std::string_view> result_names, bool keep_logs) {
+  if (keep_logs) {
+    for (const std::string_view name : kLogOutputNames)
+      outputs.push_back({.name = intern_string(name), .is_result = true});
+  }
+  check_limit(outputs.size(), kMaxOutputsPerTask, "outputs of one task", {"outputs"});
+  const uint32_t output_list = data_.output_offsets.size() - 1;
+  std::vector<std::string_view> names;
+  for (const OutputRecord& output : outputs) {
+    const std::string_view name = data_.get_string(output.name);
+    if (const char* problem = find_path_problem(name))
+      reject_key({"outputs"}, "output name {} {}", quote_text(name), problem);
+    output_positions_.try_emplace({output_list, output.name}, names.size());
+    names.push_back(name);
+  }
+  if (const auto collision = find_path_collision(names)) {
+    reject_key({"outputs"}, "{}{}", describe_collision("output", *collision),
+               keep_logs ? " (keep_logs adds stdout.log and stderr.log)" : "");
+  }
+  for (const std::string_view name : result_names) {
+    const auto position = output_positions_.find({output_list, find_string(name).value_or(kNoValue)});
+    if (position != output_positions_.end()) {
+      outputs[position->second].is_result = true;
+    } else if (name == "*") {
+      for (OutputRecord& output : outputs) output.is_result = true;
+    } else {
+      reject_key({"results"}, "result {} is not in \"outputs\"{}", quote_text(name), suggest_name(name, names));
+    }
+  }
+  data_.outputs.insert(data_.outputs.end(), outputs.begin(), outputs.end());
+  data_.output_offsets.push_back(data_.outputs.size());
+  return output_list;
+}
+
+std::vector<uint32_t> GraphBuilder::add_file_output_lists(
+    const JobKeys& keys, const std::function<std::string(std::string_view)>& get_location) {
+  std::vector<uint32_t> output_lists;
+  std::vector<std::string_view> names;
+  for (const auto& [name, path] : keys.files) {
+    if (const char* problem = find_path_problem(name))
+      reject_at(get_location(name), "file name {} {}", quote_text(name), problem);
+    output_lists.push_back(add_output_list({{intern_string(name)}}, {}, false));
+    names.push_back(name);
+  }
+  if (const auto collision = find_path_collision(names)) {
+    reject_at(get_location(collision->second), "{}", describe_collision("file", *collision));
+  }
+  return output_lists;
+}
+
+TaskIndex GraphBuilder::add_task(uint32_t template_index, uint32_t output_list, std::span<const StringId> values,
+                                 std::optional<uint32_t> index_in_array) {
+  const TaskIndex task = data_.tasks.size();
+  const uint32_t position = array_sizes_[data_.templates[template_index].array]++;
+  data_.tasks.push_back(
+      {0, template_index, index_in_array.value_or(position), static_cast<uint32_t>(data_.values.size()), output_list});
+  data_.values.insert(data_.values.end(), values.begin(), values.end());
+  first_outputs_.push_back(first_outputs_.back() + data_.get_outputs(task).size());
+  check_limit(data_.tasks.size(), kMaxTaskCount, "tasks");
+  check_limit(first_outputs_.back(), kMaxObjectCount, "outputs");
+  return task;
+}
+
+TaskIndex GraphBuilder::add_file(uint32_t template_index, uint32_t output_list, std::span<const StringId> values,
+                                 std::string_view path, std::string location) {
+  const TaskIndex task = add_task(template_index, output_list, values);
+  File file{first_outputs_[task], resolve_path(job_path_, path), std::move(location)};
+  if (const auto known = options_.known_contents.find(std::string(path)); known != options_.known_contents.end()) {
+    file.known_content = known->second;
+  } else if (const absl::Status status =
+                 path.empty() ? absl::InvalidArgumentError("the path is empty") : check_upload(file.path);
+             !status.ok()) {
+    reject_at(file.location, "cannot read {}: {}", data_.get_task_name(task), get_message(status));
+  }
+  files_.push_back(std::move(file));
+  return task;
+}
+
+uint32_t GraphBuilder::get_declared_output_count(TaskIndex task) const {
+  return data_.get_outputs(task).size() - (data_.get_template(task).keep_logs ? std::size(kLogOutputNames) : 0);
+}
+
+std::optional<ObjectIndex> GraphBuilder::find_output(TaskIndex task, std::string_view name) const {
+  const auto position = output_positions_.find({data_.tasks[task].output_list, find_string(name).value_or(kNoValue)});
+  return position == output_positions_.end() ? std::nullopt : std::optional(first_outputs_[task] + position->second);
+}
+
+std::string GraphBuilder::describe_missing_output(TaskIndex task, std::string_view name) const {
+  std::vector<std::string_view> names;
+  for (const OutputRecord& output : data_.get_outputs(task)) names.push_back(data_.get_string(output.name));
+  return fmt::format("task {} has no output {}{}", quote_text(data_.get_task_name(task)), quote_text(name),
+                     suggest_name(name, names));
+}
+
+void GraphBuilder::reserve_inputs(uint64_t input_count) {
+  check_limit(input_count, kMaxInputCount, "inputs");
+  data_.input_objects.reserve(input_count);
+  data_.input_masks.reserve(input_count);
+  is_current_input_.resize(first_outputs_.back());
+}
+
+void GraphBuilder::add_input(ObjectIndex object, AxisMask mask, bool is_distinct_path) {
+  if (is_current_input_[object] && !is_distinct_path) return;
+  is_current_input_[object] = true;
+  data_.input_objects.push_back(object);
+  data_.input_masks.push_back(mask);
+}
+
+void GraphBuilder::finish_inputs() {
+  const auto inputs = std::span(data_.input_objects).subspan(data_.input_offsets.back());
+  check_limit(inputs.size(), kMaxInputsPerTask, "inputs of one task", {"inputs"});
+  check_limit(data_.input_objects.size(), kMaxInputCount, "inputs", {"inputs"});
+  for (const ObjectIndex object : inputs) is_current_input_[object] = false;
+  data_.input_offsets.push_back(data_.input_objects.size());
+}
+
+void GraphBuilder::add_uploads(JobGraph* graph, CompiledJob* job) const {
+  std::vector<const File*> used_files;
+  std::vector<std::string> hashed_paths;
+  const auto is_hashed = [&](const File& file) { return options_.hash_files && !file.known_content; };
+  for (const File& file : files_) {
+    if (graph->get_consumers(file.object).empty()) continue;
+    used_files.push_back(&file);
+    if (is_hashed(file)) hashed_paths.push_back(file.path);
+  }
+  const std::vector<absl::StatusOr<ObjectContent>> hashes = hash_uploads(hashed_paths);
+  auto next_hash = hashes.begin();
+  for (const File* file : used_files) {
+    const absl::StatusOr<ObjectContent> content =
+        is_hashed(*file) ? *next_hash++ : file->known_content.value_or(ObjectContent());
+    if (!content.ok()) {
+      reject_at(file->location, "cannot read {}: {}", graph->get_object_name(file->object),
+                get_message(content.status()));
+    }
+    graph->data_.uploads.push_back({content->size_bytes, content->checksum, file->object, content->is_directory});
+    job->upload_paths.emplace(file->object, file->path);
+  }
+}
+
+CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex)>& get_location) && {
+  if (data_.tasks.size() == files_.size()) reject_at(format_location(job_path_, 1), "the job has no tasks");
+  data_.job.priority = options_.priority.value_or(data_.job.priority);
+  data_.job.max_failed_tasks = options_.max_failed_tasks.value_or(data_.job.max_failed_tasks);
+  data_.input_offsets.resize(data_.tasks.size() + 1, data_.input_objects.size());
+  const std::shared_ptr<JobGraph> graph(new JobGraph(std::move(data_)));
+  if (const std::vector<TaskIndex> cycle = graph->sort_topologically(); !cycle.empty()) {
+    reject_at(get_location(cycle.front()), "dependency cycle, in which each task reads an output of the next: {}",
+              describe_cycle(*graph, cycle));
+  }
+  CompiledJob job{graph};
+  add_uploads(graph.get(), &job);
+  graph->compute_fingerprints();
+  return job;
+}
+
+}  // namespace handoff

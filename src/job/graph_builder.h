@@ -1,0 +1,93 @@
+// Assembles a GraphData for the compilers of both job file formats.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "job/job_file.h"
+#include "job/job_keys.h"
+
+namespace handoff {
+
+// Call order: every add_task and add_file; then, for each task in order, its inputs and finish_inputs
+// (trailing tasks without inputs may be left out); then finish_graph. Methods throw JobError. Not thread-safe.
+class GraphBuilder {
+ public:
+  // `job_path` gives the default name of the job and the directory that relative paths start from.
+  GraphBuilder(std::string job_path, const CompileOptions& options);
+
+  // Views of its strings are invalidated by every non-const method.
+  const GraphData& get_data() const { return data_; }
+  void reserve_string_bytes(size_t size_bytes) { data_.string_bytes.reserve(size_bytes); }
+  // Equal strings get equal ids.
+  StringId intern_string(std::string_view text);
+  std::optional<StringId> find_string(std::string_view text) const;
+
+  void set_job_keys(const JobKeys& keys);
+  // Returns the index of the array, which may exist already.
+  uint32_t add_array(std::string_view name, uint32_t max_concurrent);
+  // `variable_names` is a list, as in TaskTemplate.
+  uint32_t add_template(std::string_view name, uint32_t array, const TaskKeys& keys,
+                        std::string_view variable_names = "");
+  uint32_t add_file_template(size_t axis_count);
+  // Marks `result_names` ("*" for all) as results and appends the log outputs.
+  uint32_t add_output_list(std::vector<OutputRecord> outputs, std::span<const std::string_view> result_names,
+                           bool keep_logs);
+  TaskIndex add_task(uint32_t template_index, uint32_t output_list, std::span<const StringId> values,
+                     std::optional<uint32_t> index_in_array = {});
+  // `location` is that of the entry, for errors in reading the file.
+  TaskIndex add_file(uint32_t template_index, uint32_t output_list, std::span<const StringId> values,
+                     std::string_view path, std::string location);
+  // Returns one output list for each of the files, whose errors get the location get_location(NAME).
+  std::vector<uint32_t> add_file_output_lists(const JobKeys& keys,
+                                              const std::function<std::string(std::string_view)>& get_location);
+
+  ObjectIndex get_first_output(TaskIndex task) const { return first_outputs_[task]; }
+  // The number of outputs that PRODUCER/* selects: all but the logs.
+  uint32_t get_declared_output_count(TaskIndex task) const;
+  std::optional<ObjectIndex> find_output(TaskIndex task, std::string_view name) const;
+  // Returns a message such as `task "a" has no output "b"; did you mean "c"?`.
+  std::string describe_missing_output(TaskIndex task, std::string_view name) const;
+
+  // Must precede the first add_input. `input_count` is an estimate for the whole job.
+  void reserve_inputs(uint64_t input_count);
+  // Ignores an object that the current task reads already, unless `mask` is known to give it a distinct path.
+  void add_input(ObjectIndex object, AxisMask mask, bool is_distinct_path = false);
+  void finish_inputs();
+
+  // get_location(task) is the location of a dependency cycle that includes `task`.
+  CompiledJob finish_graph(const std::function<std::string(TaskIndex)>& get_location) &&;
+
+ private:
+  struct File {
+    ObjectIndex object;
+    std::string path;
+    std::string location;
+    std::optional<ObjectContent> known_content;
+  };
+
+  StringId add_string(std::string_view text);
+  void add_uploads(JobGraph* graph, CompiledJob* job) const;
+
+  const std::string job_path_;
+  const CompileOptions& options_;
+  GraphData data_;
+  absl::flat_hash_map<std::string, StringId> string_ids_;
+  absl::flat_hash_map<StringId, uint32_t> array_indexes_;
+  std::vector<uint32_t> array_sizes_;
+  absl::flat_hash_map<std::pair<uint32_t, StringId>, uint32_t> output_positions_;  // By output list and name.
+  std::vector<ObjectIndex> first_outputs_ = {0};
+  std::vector<bool> is_current_input_;  // By object.
+  std::vector<File> files_;
+};
+
+// Rejects a name that cannot be the first part of a path in a sandbox and in the results directory.
+void check_task_name(std::string_view name);
+
+}  // namespace handoff

@@ -1,0 +1,314 @@
+#include "job/job_graph.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/status.h"
+#include "job/names.h"
+
+namespace handoff {
+namespace {
+
+constexpr TaskIndex kNoTask = UINT32_MAX;
+
+// Calls function(name, value) for each axis and table column that `task` has a value for.
+template <typename Function>
+void for_each_variable(const GraphData& data, TaskIndex task, const Function& function) {
+  std::string_view names = data.get_string(data.get_template(task).variable_names);
+  for (uint32_t index = data.tasks[task].first_value; !names.empty(); ++index) {
+    const std::string_view name = take_element(&names);
+    if (!name.empty() && data.values[index] != kNoValue) function(name, data.get_string(data.values[index]));
+  }
+}
+
+void add_elements(std::string_view list, google::protobuf::RepeatedPtrField<std::string>* field) {
+  while (!list.empty()) field->Add()->assign(take_element(&list));
+}
+
+class Fingerprint {
+ public:
+  Fingerprint& add_number(uint64_t number) {
+    value_ = mix_bits(value_ + number) + 1;
+    return *this;
+  }
+  Fingerprint& add_text(std::string_view text) { return add_number(hash_bytes(text).low); }
+  uint64_t get_value() const { return value_; }
+
+ private:
+  uint64_t value_ = 0;
+};
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<const JobGraph>> JobGraph::parse(std::string_view bytes) {
+  HANDOFF_ASSIGN_OR_RETURN(GraphData data, decode_graph(bytes));
+  return create(std::move(data));
+}
+
+absl::StatusOr<std::shared_ptr<const JobGraph>> JobGraph::create(GraphData data) {
+  std::shared_ptr<JobGraph> graph(new JobGraph(std::move(data)));
+  HANDOFF_RETURN_IF_ERROR(graph->check_uploads());
+  if (!graph->sort_topologically().empty()) return absl::InvalidArgumentError("job graph has a dependency cycle");
+  return graph;
+}
+
+std::string JobGraph::serialize() const { return encode_graph(data_); }
+
+JobGraph::JobGraph(GraphData data) : data_(std::move(data)), name_(data_.get_string(data_.job.name)) {
+  for (const ArrayRecord& array : data_.arrays) {
+    arrays_.push_back({std::string(data_.get_string(array.name)), array.max_concurrent});
+  }
+  index_settings();
+  index_outputs();
+  index_edges();
+}
+
+void JobGraph::index_settings() {
+  absl::flat_hash_map<std::tuple<uint32_t, uint64_t, uint64_t, uint32_t, RerunMode, bool, uint32_t>, uint32_t> indexes;
+  std::vector<uint32_t> indexes_by_template;
+  indexes_by_template.reserve(data_.templates.size());
+  for (const TaskTemplate& source : data_.templates) {
+    const bool is_upload = source.kind != TemplateKind::kCommand;
+    const RerunMode rerun = is_upload ? RerunMode::kNever : static_cast<RerunMode>(source.rerun);
+    const auto key = std::tuple(source.cpus, source.memory_bytes, source.disk_hint_bytes, source.retries, rerun,
+                                is_upload, source.array);
+    const auto [entry, is_new] = indexes.try_emplace(key, settings_.size());
+    if (is_new) settings_.push_back(std::apply([](auto... fields) { return TaskSettings{fields...}; }, key));
+    indexes_by_template.push_back(entry->second);
+  }
+  settings_indexes_.reserve(data_.tasks.size());
+  for (const TaskRecord& task : data_.tasks) settings_indexes_.push_back(indexes_by_template[task.template_index]);
+}
+
+void JobGraph::index_outputs() {
+  first_outputs_.resize(get_task_count() + 1);
+  for (TaskIndex task = 0; task < get_task_count(); ++task) {
+    first_outputs_[task + 1] = first_outputs_[task] + data_.get_outputs(task).size();
+  }
+  producers_.resize(first_outputs_.back());
+  is_result_.resize(first_outputs_.back());
+  for (TaskIndex task = 0; task < get_task_count(); ++task) {
+    ObjectIndex object = first_outputs_[task];
+    for (const OutputRecord& output : data_.get_outputs(task)) {
+      if (output.is_result && !get_settings(task).is_upload) is_result_[object] = true;
+      producers_[object++] = task;
+    }
+  }
+}
+
+void JobGraph::index_edges() {
+  remove_repeated_inputs();
+  // A counting sort that fills each row from its end, which leaves the offsets at the starts of the rows.
+  consumer_offsets_.resize(get_object_count() + 1);
+  for (TaskIndex task = 0; task < get_task_count(); ++task) {
+    for (const ObjectIndex object : get_inputs(task)) ++consumer_offsets_[object];
+  }
+  std::partial_sum(consumer_offsets_.begin(), consumer_offsets_.end(), consumer_offsets_.begin());
+  consumers_.resize(consumer_offsets_.back());
+  for (TaskIndex task = get_task_count(); task-- > 0;) {
+    for (const ObjectIndex object : get_inputs(task)) consumers_[--consumer_offsets_[object]] = task;
+  }
+}
+
+void JobGraph::remove_repeated_inputs() {
+  std::vector<bool> is_listed(get_object_count());
+  const auto for_each_distinct_input = [&](TaskIndex task, const auto& function) {
+    const auto inputs = get_row(data_.input_offsets, data_.input_objects, task);
+    for (const ObjectIndex object : inputs) {
+      if (!is_listed[object]) function(object);
+      is_listed[object] = true;
+    }
+    for (const ObjectIndex object : inputs) is_listed[object] = false;
+  };
+  size_t distinct_count = 0;
+  for (TaskIndex task = 0; task < get_task_count(); ++task) {
+    for_each_distinct_input(task, [&](ObjectIndex) { ++distinct_count; });
+  }
+  if (distinct_count == data_.input_objects.size()) return;
+  distinct_input_offsets_ = {0};
+  distinct_inputs_.reserve(distinct_count);
+  for (TaskIndex task = 0; task < get_task_count(); ++task) {
+    for_each_distinct_input(task, [&](ObjectIndex object) { distinct_inputs_.push_back(object); });
+    distinct_input_offsets_.push_back(distinct_inputs_.size());
+  }
+}
+
+absl::Status JobGraph::check_uploads() const {
+  for (TaskIndex task = 0; task < get_task_count(); ++task) {
+    if (!get_settings(task).is_upload) continue;
+    for (ObjectIndex object = first_outputs_[task]; object < first_outputs_[task + 1]; ++object) {
+      if (!get_consumers(object).empty() && find_upload(object) == nullptr) {
+        return absl::InvalidArgumentError("job graph has no content for upload " + get_object_name(object));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::vector<TaskIndex> JobGraph::sort_topologically() {
+  enum class State : uint8_t { kUnvisited, kOnStack, kSorted };
+  struct Frame {
+    TaskIndex task;
+    std::span<const ObjectIndex> remaining_inputs;
+  };
+  std::vector<State> states(get_task_count(), State::kUnvisited);
+  std::vector<Frame> stack;
+  const auto push_task = [&](TaskIndex task) {
+    states[task] = State::kOnStack;
+    stack.push_back({task, get_inputs(task)});
+  };
+  topological_order_.reserve(get_task_count());
+  for (TaskIndex root = 0; root < get_task_count(); ++root) {
+    if (states[root] == State::kUnvisited) push_task(root);
+    while (!stack.empty()) {
+      auto& [task, inputs] = stack.back();
+      TaskIndex producer = kNoTask;
+      while (!inputs.empty() && states[producer = producers_[inputs.front()]] == State::kSorted) {
+        inputs = inputs.subspan(1);
+      }
+      if (inputs.empty()) {
+        states[task] = State::kSorted;
+        topological_order_.push_back(task);
+        stack.pop_back();
+      } else if (states[producer] == State::kUnvisited) {
+        push_task(producer);
+      } else {
+        std::vector<TaskIndex> cycle;
+        for (const Frame& frame : std::span(std::ranges::find(stack, producer, &Frame::task), stack.end())) {
+          cycle.push_back(frame.task);
+        }
+        return cycle;
+      }
+    }
+  }
+  return {};
+}
+
+// Nothing that changes when an unrelated task is added, such as an index, may enter a fingerprint.
+void JobGraph::compute_fingerprints() {
+  std::vector<uint64_t> template_hashes;
+  for (const TaskTemplate& source : data_.templates) {
+    template_hashes.push_back(Fingerprint()
+                                  .add_text(data_.get_string(source.name))
+                                  .add_text(data_.get_string(source.arguments))
+                                  .add_text(data_.get_string(source.environment))
+                                  .get_value());
+  }
+  std::vector<uint64_t> name_hashes;
+  for (const OutputRecord& output : data_.outputs) name_hashes.push_back(hash_bytes(data_.get_string(output.name)).low);
+
+  // The fingerprint of an object's producer, combined with the object's name.
+  std::vector<uint64_t> object_hashes(get_object_count());
+  for (const TaskIndex task : topological_order_) {
+    TaskRecord& record = data_.tasks[task];
+    Fingerprint fingerprint;
+    fingerprint.add_number(template_hashes[record.template_index]);
+    for (const StringId value : data_.get_axis_values(task)) fingerprint.add_text(data_.get_string(value));
+    uint64_t variable_hash = 0;  // A sum, because the order of a table's columns does not matter.
+    for_each_variable(data_, task, [&](std::string_view name, std::string_view value) {
+      variable_hash += Fingerprint().add_text(name).add_text(value).get_value();
+    });
+    fingerprint.add_number(variable_hash);
+    const auto output_hashes = get_row(data_.output_offsets, name_hashes, record.output_list);
+    const size_t log_count = data_.get_template(task).keep_logs ? 2 : 0;
+    for (const uint64_t hash : output_hashes.first(output_hashes.size() - log_count)) fingerprint.add_number(hash);
+    for (uint32_t input = data_.input_offsets[task]; input < data_.input_offsets[task + 1]; ++input) {
+      fingerprint.add_number(object_hashes[data_.input_objects[input]] + data_.input_masks[input]);
+    }
+    if (const UploadRecord* upload = get_settings(task).is_upload ? find_upload(first_outputs_[task]) : nullptr) {
+      fingerprint.add_number(upload->checksum.low).add_number(upload->checksum.high).add_number(upload->is_directory);
+    }
+    record.fingerprint = fingerprint.get_value();
+    ObjectIndex object = first_outputs_[task];
+    for (const uint64_t hash : output_hashes) object_hashes[object++] = mix_bits(record.fingerprint + hash);
+  }
+}
+
+uint32_t JobGraph::get_output_record_index(ObjectIndex object) const {
+  const TaskIndex producer = producers_[object];
+  return data_.output_offsets[data_.tasks[producer].output_list] + (object - first_outputs_[producer]);
+}
+
+const UploadRecord* JobGraph::find_upload(ObjectIndex object) const {
+  const auto upload = std::ranges::lower_bound(data_.uploads, object, {}, &UploadRecord::object);
+  return upload != data_.uploads.end() && upload->object == object ? &*upload : nullptr;
+}
+
+ObjectContent JobGraph::get_upload_content(ObjectIndex object) const {
+  const UploadRecord* upload = find_upload(object);
+  HANDOFF_CHECK(upload != nullptr, "object={} is not an upload with consumers", object);
+  return {upload->size_bytes, upload->checksum, upload->is_directory != 0};
+}
+
+std::string JobGraph::get_task_name(TaskIndex task) const { return data_.get_task_name(task); }
+
+std::string JobGraph::get_object_name(ObjectIndex object) const {
+  std::string name;
+  data_.append_object_path(producers_[object], kAllAxes, data_.outputs[get_output_record_index(object)], &name);
+  return name;
+}
+
+std::optional<TaskIndex> JobGraph::find_task(std::string_view name) const {
+  for (TaskIndex task = 0; task < get_task_count(); ++task) {
+    const std::string_view prefix = data_.get_string(data_.get_template(task).name);
+    if (!name.starts_with(prefix)) continue;
+    const auto values = data_.get_axis_values(task);
+    if (!values.empty() && name.find(data_.get_string(values[0]), prefix.size()) != prefix.size() + 1) continue;
+    if (get_task_name(task) == name) return task;
+  }
+  return std::nullopt;
+}
+
+void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
+                               google::protobuf::RepeatedField<uint32_t>* input_objects) const {
+  const TaskTemplate& source = data_.get_template(task);
+  spec->Clear();
+  spec->set_name(get_task_name(task));
+  spec->set_index(data_.tasks[task].index_in_array);
+  spec->set_cpus(source.cpus);
+  spec->set_memory_bytes(source.memory_bytes);
+  spec->set_timeout_ms(source.timeout_ms);
+  spec->set_keep_logs(source.keep_logs);
+  add_elements(data_.get_string(source.arguments), spec->mutable_arguments());
+  for_each_variable(data_, task, [&](std::string_view name, std::string_view value) {
+    spec->add_environment()->append(name).append(1, '=').append(value);
+  });
+  add_elements(data_.get_string(source.environment), spec->mutable_environment());
+
+  // Labels are empty or one per path, so the first non-empty label adds the empty ones before it.
+  const auto pad_labels = [](google::protobuf::RepeatedPtrField<std::string>* labels, int count) {
+    while (labels->size() < count) labels->Add();
+    return &(*labels)[count - 1];
+  };
+  const auto objects = get_row(data_.input_offsets, data_.input_objects, task);
+  const auto masks = get_row(data_.input_offsets, data_.input_masks, task);
+  input_objects->Add(objects.begin(), objects.end());
+  spec->mutable_input_paths()->Reserve(objects.size());
+  for (size_t index = 0; index < objects.size(); ++index) {
+    const TaskIndex producer = producers_[objects[index]];
+    const OutputRecord& output = data_.outputs[get_output_record_index(objects[index])];
+    data_.append_object_path(producer, masks[index], output, spec->add_input_paths());
+    const auto add_label = [&](StringId value) {
+      std::string* label = pad_labels(spec->mutable_input_labels(), index + 1);
+      label->append(label->empty() ? 0 : 1, '\t').append(data_.get_string(value));
+    };
+    std::ranges::for_each(data_.get_axis_values(producer), add_label);
+    if (output.label != kEmptyString) add_label(output.label);
+  }
+  if (!spec->input_labels().empty()) pad_labels(spec->mutable_input_labels(), objects.size());
+
+  spec->mutable_output_names()->Reserve(get_output_count(task));
+  for (const OutputRecord& output : data_.get_outputs(task)) {
+    spec->add_output_names()->assign(data_.get_string(output.name));
+    if (output.label == kEmptyString) continue;
+    pad_labels(spec->mutable_output_labels(), spec->output_names_size())->assign(data_.get_string(output.label));
+  }
+  if (!spec->output_labels().empty()) pad_labels(spec->mutable_output_labels(), spec->output_names_size());
+}
+
+}  // namespace handoff

@@ -1,0 +1,48 @@
+// The keys that both job file formats share. TOML tables are converted to JSON values first.
+#pragma once
+
+#include <rapidjson/document.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "job/graph_data.h"
+
+namespace handoff {
+
+enum class JobFormat { kToml, kJsonLines };
+
+// In both structures, the views refer to the JSON value that they were parsed from.
+struct TaskKeys {
+  std::optional<std::string_view> name;   // JSON Lines only.
+  std::optional<std::string_view> array;  // JSON Lines only.
+  std::vector<std::string_view> axes;     // TOML only: `for`.
+  std::vector<std::string_view> inputs;
+  std::vector<std::string_view> outputs;
+  std::vector<std::string_view> results;
+  std::string arguments;    // A list, as in TaskTemplate, that includes the wrapper and bash.
+  std::string environment;  // A list, sorted by name.
+  std::string_view script;  // The command, if it is a string.
+  uint32_t max_concurrent = 0;
+  TaskTemplate settings;  // Without its strings and its array.
+};
+
+struct JobKeys {
+  std::optional<std::string_view> name;
+  int32_t priority = 0;
+  uint32_t max_failed_tasks = 0;
+  std::vector<std::pair<std::string_view, std::string_view>> files;  // Name and path.
+  std::vector<std::string_view> tables;                              // TOML only.
+};
+
+// These throw JobError. parse_task_keys overwrites `keys` and reuses its memory.
+void parse_task_keys(const rapidjson::Value& object, JobFormat format, TaskKeys* keys);
+JobKeys parse_job_keys(const rapidjson::Value& object, JobFormat format);
+
+// Whether a line of a JSON Lines file holds the keys of the job and not those of a task.
+bool is_job_line(const rapidjson::Value& object);
+
+}  // namespace handoff

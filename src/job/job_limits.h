@@ -1,0 +1,28 @@
+// The limits of a job. docs/job-files.md states them.
+#pragma once
+
+#include <cstdint>
+
+namespace handoff {
+
+inline constexpr uint64_t kMaxJsonLinesBytes = uint64_t{4} << 30;
+inline constexpr uint64_t kMaxTomlBytes = 16 << 20;
+inline constexpr uint64_t kMaxTomlKeyDepth = 32;
+inline constexpr uint64_t kMaxSheetBytes = 64 << 20;
+inline constexpr uint64_t kMaxSheetColumnCount = 1000;
+
+inline constexpr uint64_t kMaxTaskCount = 5'000'000;
+inline constexpr uint64_t kMaxObjectCount = 50'000'000;
+inline constexpr uint64_t kMaxInputCount = 200'000'000;
+inline constexpr uint64_t kMaxValueCount = 200'000'000;  // Variables of all tasks, or cells of joined tables.
+
+inline constexpr uint64_t kMaxInputsPerTask = 500'000;
+inline constexpr uint64_t kMaxOutputsPerTask = 500'000;
+inline constexpr uint64_t kMaxAxesPerArray = 8;  // The bits of an AxisMask.
+
+inline constexpr uint64_t kMaxNameBytes = 1024;
+inline constexpr uint64_t kMaxNameComponentBytes = 255;
+// Linux refuses to execute a program with a longer argument or environment variable.
+inline constexpr uint64_t kMaxArgumentBytes = 128 * 1024 - 1;
+
+}  // namespace handoff

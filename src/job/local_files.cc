@@ -1,0 +1,87 @@
+#include "job/local_files.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <atomic>
+#include <filesystem>
+#include <future>
+#include <thread>
+
+#include "base/archive.h"
+#include "base/checksum.h"
+#include "base/file.h"
+#include "base/units.h"
+#include "job/job_error.h"
+
+namespace handoff {
+namespace {
+
+absl::StatusOr<FileDigest> hash_directory(const std::string& path) {
+  int descriptors[2];
+  if (pipe2(descriptors, O_CLOEXEC) != 0) return make_errno_status(errno, "pipe2");
+  const FileDescriptor read_end(descriptors[0]);
+  auto packed = std::async(std::launch::async, [&] {
+    const FileDescriptor write_end(descriptors[1]);
+    return pack_directory(path, write_end.get());
+  });
+  const absl::StatusOr<FileDigest> digest = hash_file(read_end.get());
+  HANDOFF_RETURN_IF_ERROR(packed.get());
+  return digest;
+}
+
+absl::StatusOr<ObjectContent> hash_upload(const std::string& path) {
+  std::error_code error;
+  const bool is_directory = std::filesystem::is_directory(path, error);
+  HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest, is_directory ? hash_directory(path) : hash_file(path));
+  return ObjectContent{digest.size_bytes, digest.checksum, is_directory};
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> read_limited_file(const std::string& path, uint64_t limit_bytes) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
+  HANDOFF_ASSIGN_OR_RETURN(uint64_t expected_bytes, get_file_size(file.get()));
+  std::string text;
+  // Each read asks for one byte more than expected, so that a short read marks the end of the file.
+  while (expected_bytes <= limit_bytes && text.size() <= limit_bytes) {
+    const size_t offset = text.size();
+    text.resize(expected_bytes + 1);
+    const absl::StatusOr<size_t> read_bytes = read_all(file.get(), std::span(text).subspan(offset));
+    if (!read_bytes.ok()) return add_context(read_bytes.status(), path);
+    if (offset + *read_bytes < text.size()) {
+      text.resize(offset + *read_bytes);
+      return text;
+    }
+    expected_bytes = std::min(limit_bytes, 2 * text.size());
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("{}: the file exceeds the limit of {}", path, format_size(limit_bytes)));
+}
+
+std::string resolve_path(const std::string& job_path, std::string_view path) {
+  return std::filesystem::path(job_path).parent_path() / path;
+}
+
+absl::Status check_upload(const std::string& path) {
+  struct stat status;
+  if (stat(path.c_str(), &status) != 0 || access(path.c_str(), R_OK) != 0) return make_errno_status(errno, path);
+  if (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)) return absl::OkStatus();
+  return absl::InvalidArgumentError(path + ": not a regular file or directory");
+}
+
+std::vector<absl::StatusOr<ObjectContent>> hash_uploads(const std::vector<std::string>& paths) {
+  constexpr size_t kMaxThreadCount = 8;
+  std::vector<absl::StatusOr<ObjectContent>> contents(paths.size());
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::thread> threads(std::min(paths.size(), kMaxThreadCount));
+  for (std::thread& thread : threads) {
+    thread = std::thread([&] {
+      for (size_t index; (index = next_index++) < paths.size();) contents[index] = hash_upload(paths[index]);
+    });
+  }
+  for (std::thread& thread : threads) thread.join();
+  return contents;
+}
+
+}  // namespace handoff

@@ -1,0 +1,25 @@
+// Reads the files that a job refers to on the submitting machine.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "protocol/ids.h"
+
+namespace handoff {
+
+// Fails if the file has more than `limit_bytes`. Also reads pipes.
+absl::StatusOr<std::string> read_limited_file(const std::string& path, uint64_t limit_bytes);
+
+// Returns `path` relative to the directory of the job file `job_path`, unless it is absolute.
+std::string resolve_path(const std::string& job_path, std::string_view path);
+
+// Fails unless `path` is a readable regular file or directory. Follows symbolic links.
+absl::Status check_upload(const std::string& path);
+
+// Hashes each file, or the archive of each directory, on several threads.
+std::vector<absl::StatusOr<ObjectContent>> hash_uploads(const std::vector<std::string>& paths);
+
+}  // namespace handoff
