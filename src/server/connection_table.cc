@@ -1,0 +1,140 @@
+#include "server/connection_table.h"
+
+#include "base/log.h"
+#include "protocol/ids.h"
+
+namespace handoff {
+namespace {
+
+constexpr size_t kArenaBlockBytes = 256 << 10;
+
+absl::Status check_submit(const pb::ClientRequest& request) {
+  if (request.protocol_version() != kProtocolVersion) {
+    return absl::InvalidArgumentError(fmt::format("the client has protocol_version={}, and the scheduler has {}",
+                                                  request.protocol_version(), kProtocolVersion));
+  }
+  if (request.submit().graph_bytes() > ConnectionTable::kMaxGraphBytes) {
+    return absl::InvalidArgumentError(fmt::format("graph_bytes={} exceeds the limit of {}",
+                                                  request.submit().graph_bytes(), ConnectionTable::kMaxGraphBytes));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+ConnectionTable::ConnectionTable(ConnectionHandler* handler, uint64_t cluster_id)
+    : handler_(handler),
+      cluster_id_(cluster_id),
+      arena_block_(kArenaBlockBytes),
+      arena_(arena_block_.data(), arena_block_.size()) {}
+
+void ConnectionTable::add_connection(std::shared_ptr<Connection> connection) {
+  if (connection->get_role() == PeerRole::kData) return;
+  const ConnectionId id = ++last_id_;
+  connection->set_callbacks({.on_frame = [this, id](std::string_view frame) { receive_frame(id, frame); },
+                             .on_closed = [this, id](const absl::Status&) { remove_connection(id); }});
+  peers_[id].connection = std::move(connection);
+}
+
+void ConnectionTable::stop_receiving(ConnectionId id) {
+  if (const auto entry = peers_.find(id); entry != peers_.end()) entry->second.is_receiving = false;
+}
+
+void ConnectionTable::queue_frame(const OutgoingFrame& frame) {
+  const auto entry = peers_.find(frame.connection);
+  if (entry == peers_.end()) return;
+  Peer& peer = entry->second;
+  if (peer.connection->get_queued_bytes() > kMaxQueuedBytes) {
+    log_warning("closing the connection from {}: queued_bytes={} exceeds the limit of {}",
+                format_address(peer.connection->get_peer_address()), peer.connection->get_queued_bytes(),
+                kMaxQueuedBytes);
+    remove_connection(frame.connection);
+    return;
+  }
+  if (!frame.payload.empty()) peer.connection->queue_frame(frame.payload);
+  sent_bytes_ += frame.payload.size();
+  if (frame.close) {
+    peer.connection->close_after_flush();
+    peers_.erase(entry);
+  } else if (!std::exchange(peer.is_unflushed, true)) {
+    unflushed_ids_.push_back(frame.connection);
+  }
+}
+
+void ConnectionTable::send_client_error(ConnectionId id, std::string_view message) {
+  pb::ClientReply reply;
+  reply.set_error(std::string(message));
+  reply.set_cluster_id(cluster_id_);
+  if (const auto entry = peers_.find(id); entry != peers_.end()) entry->second.connection->send_message(reply);
+}
+
+void ConnectionTable::flush_connections(TimeUs deadline_us) {
+  while (!unflushed_ids_.empty()) {
+    const auto entry = peers_.find(unflushed_ids_.front());
+    unflushed_ids_.pop_front();
+    if (entry == peers_.end()) continue;
+    entry->second.is_unflushed = false;
+    entry->second.connection->flush();
+    if (get_time_us() > deadline_us) return;
+  }
+}
+
+void ConnectionTable::receive_frame(ConnectionId id, std::string_view frame) {
+  Peer& peer = peers_.at(id);
+  if (!peer.is_receiving) return;
+  received_bytes_ += frame.size();
+  const std::shared_ptr<Connection> connection = peer.connection;
+  const bool is_worker = connection->get_role() == PeerRole::kWorker;
+  const absl::Status status = is_worker     ? receive_worker_frame(id, frame)
+                              : peer.submit ? receive_graph_bytes(id, peer, frame)
+                                            : receive_client_request(id, peer, frame);
+  if (status.ok()) return;
+  log_warning("closing the connection from {}: {}", format_address(connection->get_peer_address()),
+              get_message(status));
+  if (!is_worker) send_client_error(id, get_message(status));
+  connection->close_after_flush();
+  remove_connection(id);
+}
+
+absl::Status ConnectionTable::receive_worker_frame(ConnectionId id, std::string_view frame) {
+  auto* message = google::protobuf::Arena::CreateMessage<pb::WorkerFrame>(&arena_);
+  const bool is_valid = message->ParseFromArray(frame.data(), frame.size());
+  if (is_valid) handler_->handle_worker_frame(id, *message);
+  arena_.Reset();
+  return is_valid ? absl::OkStatus()
+                  : absl::InvalidArgumentError(fmt::format("a frame of size={} is no WorkerFrame", frame.size()));
+}
+
+absl::Status ConnectionTable::receive_client_request(ConnectionId id, Peer& peer, std::string_view frame) {
+  pb::ClientRequest request;
+  if (!request.ParseFromArray(frame.data(), frame.size())) {
+    return absl::InvalidArgumentError(fmt::format("a frame of size={} is no ClientRequest", frame.size()));
+  }
+  if (!request.has_submit()) {
+    handler_->handle_client_request(id, request);
+    return absl::OkStatus();
+  }
+  HANDOFF_RETURN_IF_ERROR(check_submit(request));
+  peer.submit = request.submit();
+  peer.graph_bytes.reserve(peer.submit->graph_bytes());
+  return receive_graph_bytes(id, peer, {});
+}
+
+absl::Status ConnectionTable::receive_graph_bytes(ConnectionId id, Peer& peer, std::string_view frame) {
+  if (peer.graph_bytes.size() + frame.size() > peer.submit->graph_bytes()) {
+    return absl::InvalidArgumentError(
+        fmt::format("the graph is longer than graph_bytes={}", peer.submit->graph_bytes()));
+  }
+  peer.graph_bytes.append(frame);
+  if (peer.graph_bytes.size() == peer.submit->graph_bytes()) {
+    handler_->handle_graph(id, std::exchange(peer.submit, std::nullopt)->token(), std::exchange(peer.graph_bytes, {}));
+  }
+  return absl::OkStatus();
+}
+
+void ConnectionTable::remove_connection(ConnectionId id) {
+  const auto entry = peers_.extract(id);
+  if (entry && entry.mapped().is_receiving) handler_->handle_disconnect(id);
+}
+
+}  // namespace handoff

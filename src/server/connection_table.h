@@ -1,0 +1,85 @@
+// The scheduler's connections: decodes what arrives, and bounds what is queued to leave.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+#include <google/protobuf/arena.h>
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/connection.h"
+#include "protocol/client.pb.h"
+#include "protocol/worker.pb.h"
+#include "scheduler/effects.h"
+
+namespace handoff {
+
+// Receives the decoded input of all connections.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+
+  virtual void handle_worker_frame(ConnectionId id, const pb::WorkerFrame& frame) = 0;
+  // Any request except `submit`.
+  virtual void handle_client_request(ConnectionId id, const pb::ClientRequest& request) = 0;
+  virtual void handle_graph(ConnectionId id, std::string token, std::string graph_bytes) = 0;
+  // Not called for a connection after stop_receiving.
+  virtual void handle_disconnect(ConnectionId id) = 0;
+};
+
+// Not thread-safe: belongs to the thread that runs the connections' io_context.
+class ConnectionTable {
+ public:
+  static constexpr uint64_t kMaxGraphBytes = uint64_t{4} << 30;
+  // A connection that has this much unsent when another frame is queued is closed.
+  static constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+
+  ConnectionTable(ConnectionHandler* handler, uint64_t cluster_id);
+
+  void add_connection(std::shared_ptr<Connection> connection);
+  bool has_connection(ConnectionId id) const { return peers_.contains(id); }
+
+  // Calls for a connection that is gone have no effect.
+  void stop_receiving(ConnectionId id);
+  void queue_frame(const OutgoingFrame& frame);
+  void send_client_error(ConnectionId id, std::string_view message);
+
+  // Flushes connections with queued frames until none is left or `deadline_us` has passed.
+  void flush_connections(TimeUs deadline_us);
+  bool has_unflushed_connections() const { return !unflushed_ids_.empty(); }
+
+  size_t get_connection_count() const { return peers_.size(); }
+  // Payload bytes, cumulative.
+  uint64_t get_received_bytes() const { return received_bytes_; }
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
+
+ private:
+  struct Peer {
+    std::shared_ptr<Connection> connection;
+    bool is_receiving = true;
+    bool is_unflushed = false;
+    std::optional<pb::SubmitRequest> submit;  // While its graph arrives.
+    std::string graph_bytes;
+  };
+
+  void receive_frame(ConnectionId id, std::string_view frame);
+  absl::Status receive_worker_frame(ConnectionId id, std::string_view frame);
+  absl::Status receive_client_request(ConnectionId id, Peer& peer, std::string_view frame);
+  absl::Status receive_graph_bytes(ConnectionId id, Peer& peer, std::string_view frame);
+  void remove_connection(ConnectionId id);
+
+  ConnectionHandler* const handler_;
+  const uint64_t cluster_id_;
+  ConnectionId last_id_ = 0;
+  absl::node_hash_map<ConnectionId, Peer> peers_;
+  std::deque<ConnectionId> unflushed_ids_;
+  std::vector<char> arena_block_;
+  google::protobuf::Arena arena_;  // Holds one worker frame at a time.
+  uint64_t received_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace handoff

@@ -1,0 +1,215 @@
+#include "server/event_loop.h"
+
+#include <asio/post.hpp>
+#include <limits>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "base/units.h"
+#include "server/state_directory.h"
+
+namespace handoff {
+namespace {
+
+// A turn spends at most about this long on input, and as long on output; the next turn continues with the rest.
+constexpr TimeUs kIoBudgetUs = 5 * kMillisecond;
+constexpr TimeUs kStallThresholdUs = 100 * kMillisecond;
+
+uint64_t get_cluster_id(const Scheduler& scheduler) {
+  pb::ClientRequest request;
+  request.set_protocol_version(kProtocolVersion);
+  request.mutable_workers();
+  return scheduler.answer_query(request).cluster_id();
+}
+
+}  // namespace
+
+EventLoop::EventLoop(asio::io_context& io_context, Scheduler& scheduler, GraphStore& graphs, Segment segment,
+                     const JournalOptions& journal_options)
+    : io_context_(io_context),
+      scheduler_(scheduler),
+      graphs_(graphs),
+      has_record_per_message_(journal_options.sync_each_record),
+      connections_(this, get_cluster_id(scheduler)),
+      tick_timer_(io_context),
+      journal_(std::move(segment), journal_options, [this] { notify_journal_progress(); }) {}
+
+absl::Status EventLoop::run() {
+  schedule_tick();
+  begin_event();  // Scheduler::start has effects.
+  while (!is_stopping_ && status_.ok()) {
+    run_turn();
+    wait_for_next_turn();
+  }
+  HANDOFF_RETURN_IF_ERROR(status_);
+  HANDOFF_RETURN_IF_ERROR(journal_.close());
+  release_durable_effects();
+  connections_.flush_connections(std::numeric_limits<TimeUs>::max());
+  return absl::OkStatus();
+}
+
+void EventLoop::handle_worker_frame(ConnectionId id, const pb::WorkerFrame& frame) {
+  begin_event();
+  metrics_.message_count += frame.messages_size();
+  if (!has_record_per_message_) return scheduler_.handle_worker_frame(id, frame);
+  for (const pb::WorkerMessage& message : frame.messages()) {
+    pb::WorkerFrame single_frame;
+    single_frame.set_session_epoch(frame.session_epoch());
+    *single_frame.add_messages() = message;
+    scheduler_.handle_worker_frame(id, single_frame);
+    apply_effects();
+  }
+}
+
+void EventLoop::handle_client_request(ConnectionId id, const pb::ClientRequest& request) {
+  begin_event();
+  ++metrics_.message_count;
+  scheduler_.handle_client_request(id, request);
+}
+
+void EventLoop::handle_graph(ConnectionId id, std::string token, std::string graph_bytes) {
+  asio::post(graph_pool_, [this, id, token = std::move(token), bytes = std::move(graph_bytes)] {
+    asio::post(io_context_, [this, id, token, job = store_and_prepare_job(graphs_, token, bytes)]() mutable {
+      finish_submit(id, token, std::move(job));
+    });
+  });
+}
+
+void EventLoop::finish_submit(ConnectionId id, const std::string& token, absl::StatusOr<std::shared_ptr<Job>> job) {
+  if (!job.ok()) {
+    log_warning("refused a submit: {}", get_message(job.status()));
+    return connections_.send_client_error(id, get_message(job.status()));
+  }
+  begin_event();
+  // A submitter that has lost its connection repeats the submit and gets this job.
+  scheduler_.handle_submit(id, token, *std::move(job));
+  if (!connections_.has_connection(id)) scheduler_.handle_disconnect(id);
+}
+
+void EventLoop::handle_disconnect(ConnectionId id) {
+  begin_event();
+  scheduler_.handle_disconnect(id);
+}
+
+void EventLoop::schedule_tick() {
+  tick_timer_.expires_after(std::chrono::microseconds(Scheduler::kTickIntervalUs));
+  tick_timer_.async_wait([this](const asio::error_code& error) {
+    if (error) return;
+    status_.Update(journal_.get_status());
+    schedule_tick();
+    begin_event();
+    scheduler_.handle_tick();
+  });
+}
+
+void EventLoop::begin_event() {
+  const TimeUs now = get_time_us();
+  if (!first_event_us_) first_event_us_ = now;
+  scheduler_.set_time(now, get_unix_time_ms());
+}
+
+void EventLoop::run_turn() {
+  const uint64_t earlier_message_count = metrics_.message_count;
+  if (!first_event_us_ && !connections_.has_unflushed_connections()) io_context_.run_one();
+  const TimeUs start_us = first_event_us_.value_or(get_time_us());
+  release_durable_effects();
+  const TimeUs input_deadline_us = get_time_us() + kIoBudgetUs;
+  while (io_context_.poll_one() > 0 && get_time_us() < input_deadline_us) {
+  }
+
+  const TimeUs effects_start_us = get_time_us();
+  if (std::exchange(first_event_us_, std::nullopt)) {
+    apply_effects();
+    ++metrics_.turn_count;
+    next_turn_us_ = pacer_.record_turn(start_us, metrics_.message_count - earlier_message_count);
+  }
+  const TimeUs effects_time_us = get_time_us() - effects_start_us;
+  release_durable_effects();
+
+  const TimeUs duration_us = get_time_us() - start_us;
+  metrics_.busy_time_us += duration_us;
+  metrics_.longest_turn_us = std::max(metrics_.longest_turn_us, duration_us);
+  if (duration_us > kStallThresholdUs) {
+    ++metrics_.stall_count;
+    log_warning("the event loop stalled for {} (events {}, effects {})", format_duration(duration_us),
+                format_duration(effects_start_us - start_us), format_duration(effects_time_us));
+  }
+}
+
+void EventLoop::apply_effects() {
+  Effects effects = scheduler_.take_effects();
+  if (!effects.fatal_error.empty()) status_.Update(absl::FailedPreconditionError(effects.fatal_error));
+  if (!status_.ok()) return;
+
+  if (!effects.journal_batch.empty()) {
+    const uint64_t position = journal_.append_record(std::move(effects.journal_batch));
+    HANDOFF_CHECK(position == effects.journal_position, "the journal is at position={}, the scheduler at position={}",
+                  position, effects.journal_position);
+  }
+  if (scheduler_.is_snapshot_due() && !journal_.is_snapshot_running()) {
+    journal_.start_snapshot(scheduler_.take_snapshot());
+  }
+  for (const std::string& line : effects.log_lines) log_info("{}", line);
+  for (BackgroundWork& work : effects.background_work) start_background_work(std::move(work));
+  for (const OutgoingFrame& frame : effects.frames) {
+    if (frame.close) connections_.stop_receiving(frame.connection);
+  }
+  if (!effects.frames.empty() || !effects.released_graphs.empty()) {
+    held_effects_.push_back({effects.journal_position, std::move(effects.frames), std::move(effects.released_graphs)});
+  }
+}
+
+void EventLoop::start_background_work(BackgroundWork work) {
+  asio::post(background_pool_, [this, work = std::move(work)]() mutable {
+    std::exchange(work.run, nullptr)();
+    if (!work.complete) return;
+    asio::post(io_context_, [this, complete = std::move(work.complete)] {
+      begin_event();
+      complete();
+    });
+  });
+}
+
+void EventLoop::release_durable_effects() {
+  if (!status_.ok()) return;
+  const uint64_t durable_position = journal_.get_durable_position();
+  while (!held_effects_.empty() && held_effects_.front().journal_position <= durable_position) {
+    for (const OutgoingFrame& frame : held_effects_.front().frames) connections_.queue_frame(frame);
+    for (std::string& token : held_effects_.front().released_graphs) {
+      asio::post(graph_pool_, [this, token = std::move(token)] {
+        const absl::Status status = graphs_.remove_graph(token);
+        if (!status.ok()) log_warning("a stored graph remains until the next start: {}", get_message(status));
+      });
+    }
+    held_effects_.pop_front();
+  }
+  if (connections_.has_unflushed_connections()) connections_.flush_connections(get_time_us() + kIoBudgetUs);
+}
+
+void EventLoop::wait_for_next_turn() {
+  // A shorter pause saves less than its wake-up costs.
+  constexpr TimeUs kMinPauseUs = 200;
+  for (TimeUs pause_us; (pause_us = next_turn_us_ - get_time_us()) > kMinPauseUs;) {
+    {
+      std::unique_lock lock(pause_mutex_);
+      is_paused_ = true;
+      pause_interrupted_.wait_for(lock, std::chrono::microseconds(pause_us), [this] { return has_journal_progress_; });
+      is_paused_ = has_journal_progress_ = false;
+    }
+    release_durable_effects();
+  }
+}
+
+void EventLoop::notify_journal_progress() {
+  std::unique_lock lock(pause_mutex_);
+  has_journal_progress_ = true;
+  const bool is_paused = is_paused_;
+  lock.unlock();
+  if (is_paused) {
+    pause_interrupted_.notify_one();
+  } else {
+    asio::post(io_context_, [] {});  // Ends the wait in run_turn.
+  }
+}
+
+}  // namespace handoff

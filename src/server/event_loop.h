@@ -1,0 +1,98 @@
+// Drives the scheduler's state machine and carries out its effects.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
+#include <asio/thread_pool.hpp>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+
+#include "journal/graph_store.h"
+#include "journal/journal.h"
+#include "scheduler/scheduler.h"
+#include "server/connection_table.h"
+#include "server/turn_pacer.h"
+
+namespace handoff {
+
+// Cumulative since the process started.
+struct EventLoopMetrics {
+  uint64_t turn_count = 0;
+  uint64_t message_count = 0;
+  TimeUs busy_time_us = 0;
+  TimeUs longest_turn_us = 0;
+  uint64_t stall_count = 0;  // Turns longer than 100 ms.
+};
+
+// A turn handles the input of every readable connection, takes the effects once, and queues their record in the
+// journal. Their frames are held until that record is durable. Not thread-safe: belongs to the thread that calls `run`.
+class EventLoop final : private ConnectionHandler {
+ public:
+  // `scheduler` and `segment` come from restore_scheduler. The references must outlive the loop.
+  EventLoop(asio::io_context& io_context, Scheduler& scheduler, GraphStore& graphs, Segment segment,
+            const JournalOptions& journal_options);
+
+  void add_connection(std::shared_ptr<Connection> connection) { connections_.add_connection(std::move(connection)); }
+
+  // Runs the io_context until request_stop or a fatal error.
+  absl::Status run();
+  void request_stop() { is_stopping_ = true; }
+
+  const EventLoopMetrics& get_metrics() const { return metrics_; }
+  const Journal& get_journal() const { return journal_; }
+  const ConnectionTable& get_connections() const { return connections_; }
+
+ private:
+  struct HeldEffects {
+    uint64_t journal_position = 0;
+    std::vector<OutgoingFrame> frames;
+    std::vector<std::string> released_graphs;
+  };
+
+  void handle_worker_frame(ConnectionId id, const pb::WorkerFrame& frame) override;
+  void handle_client_request(ConnectionId id, const pb::ClientRequest& request) override;
+  void handle_graph(ConnectionId id, std::string token, std::string graph_bytes) override;
+  void handle_disconnect(ConnectionId id) override;
+  void finish_submit(ConnectionId id, const std::string& token, absl::StatusOr<std::shared_ptr<Job>> job);
+  void schedule_tick();
+  // Precedes every call of one of the scheduler's event handlers.
+  void begin_event();
+
+  void run_turn();
+  void apply_effects();
+  void start_background_work(BackgroundWork work);
+  void release_durable_effects();
+  // Ignores the connections until next_turn_us_, and meanwhile sends the frames that become durable.
+  void wait_for_next_turn();
+  // Called on a journal thread.
+  void notify_journal_progress();
+
+  asio::io_context& io_context_;
+  Scheduler& scheduler_;
+  GraphStore& graphs_;
+  const bool has_record_per_message_;
+  ConnectionTable connections_;
+  asio::steady_timer tick_timer_;
+  std::deque<HeldEffects> held_effects_;
+  absl::Status status_;
+  bool is_stopping_ = false;
+  EventLoopMetrics metrics_;
+
+  TurnPacer pacer_;
+  TimeUs next_turn_us_ = 0;
+  std::optional<TimeUs> first_event_us_;  // Set while the scheduler has handled events and has effects to take.
+
+  std::mutex pause_mutex_;  // Guards the next two members.
+  bool is_paused_ = false;
+  bool has_journal_progress_ = false;
+  std::condition_variable pause_interrupted_;
+
+  // The members with threads come last, so that they stop first.
+  Journal journal_;
+  asio::thread_pool background_pool_{2};
+  asio::thread_pool graph_pool_{4};
+};
+
+}  // namespace handoff

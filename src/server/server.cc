@@ -1,0 +1,58 @@
+#include "server/server.h"
+
+#include <asio/ip/address.hpp>
+#include <asio/signal_set.hpp>
+#include <csignal>
+
+#include "base/file.h"
+#include "base/log.h"
+#include "net/access_file.h"
+#include "net/listener.h"
+#include "server/event_loop.h"
+#include "server/state_directory.h"
+
+namespace handoff {
+namespace {
+
+absl::StatusOr<Address> choose_listen_address(const std::string& listen_address, const Address& public_address) {
+  if (!listen_address.empty()) return parse_address(listen_address);
+  asio::error_code error;
+  const asio::ip::address host = asio::ip::make_address(public_address.host, error);
+  if (public_address.host == "localhost" || (!error && host.is_loopback())) return public_address;
+  return Address{!error && host.is_v6() ? "::" : "0.0.0.0", public_address.port};
+}
+
+}  // namespace
+
+absl::Status run_scheduler(const ServerOptions& options) {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // A write past RLIMIT_FSIZE then fails like one on a full disk.
+  raise_descriptor_limit();
+  HANDOFF_ASSIGN_OR_RETURN(const Access access, read_access_file(options.access_path));
+  HANDOFF_ASSIGN_OR_RETURN(const Address address, choose_listen_address(options.listen_address, access.scheduler));
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_state_directory(options.state_directory));
+
+  const TlsContext tls(access.secret);
+  asio::io_context io_context(1);
+  asio::signal_set signals(io_context, SIGTERM, SIGINT);
+  GraphStore graphs(options.state_directory / "graphs");
+  Scheduler scheduler(options.scheduler);
+  std::optional<EventLoop> loop;
+
+  // During the restore, peers wait in the listen backlog.
+  const auto add_connection = [&](std::shared_ptr<Connection> peer) { loop->add_connection(std::move(peer)); };
+  HANDOFF_ASSIGN_OR_RETURN(const auto listener, Listener::listen(io_context, tls, address, add_connection));
+  HANDOFF_ASSIGN_OR_RETURN(Segment segment, restore_scheduler(options.state_directory / "journal", graphs, scheduler));
+  loop.emplace(io_context, scheduler, graphs, std::move(segment),
+               JournalOptions{.fsync_delay_us = options.fsync_delay_us, .sync_each_record = options.sync_each_record});
+
+  signals.async_wait([&](const asio::error_code& error, int signal_number) {
+    if (error) return;
+    log_info("stopping on signal {}", signal_number);
+    loop->request_stop();
+  });
+  log_info("the scheduler is listening on {}", format_address(listener->get_address()));
+  return loop->run();
+}
+
+}  // namespace handoff
