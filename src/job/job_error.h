@@ -51,6 +51,17 @@ auto locate_errors(const GetLocation& get_location, const Function& function) {
   }
 }
 
+// Calls `function`, and attributes its errors to `key_path`.
+template <typename Function>
+auto attribute_errors(const KeyPath& key_path, const Function& function) {
+  try {
+    return function();
+  } catch (JobError& error) {
+    error.key_path = key_path;
+    throw;
+  }
+}
+
 template <typename Function>
 auto convert_errors(const Function& function) -> absl::StatusOr<decltype(function())> {
   try {

@@ -1,0 +1,172 @@
+#include "job/axis_space.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "job/job_error.h"
+#include "job/job_limits.h"
+#include "job/sample_sheet.h"
+
+namespace handoff {
+namespace {
+
+Relation join_relations(const Relation& left, const Relation& right) {
+  Relation joined{left.axes};
+  AxisList shared_axes;
+  for (const AxisId axis : right.axes) (contains_axis(left.axes, axis) ? shared_axes : joined.axes).push_back(axis);
+  const auto left_key = left.find_columns(shared_axes);
+  const auto right_key = right.find_columns(shared_axes);
+  const auto right_columns = joined.find_columns(right.axes);
+
+  TupleMap<std::vector<size_t>> right_rows;
+  for (size_t row = 0; row < right.get_row_count(); ++row)
+    right_rows[select_values(right.get_cells(row), right_key)].push_back(row);
+  std::vector<std::span<const size_t>> matches(left.get_row_count());
+  uint64_t row_count = 0;
+  for (size_t row = 0; row < left.get_row_count(); ++row) {
+    const auto entry = right_rows.find(select_values(left.get_cells(row), left_key));
+    if (entry != right_rows.end()) matches[row] = entry->second;
+    row_count += std::max<size_t>(1, matches[row].size());
+  }
+  check_limit(row_count, kMaxTaskCount, "rows in the join of tables with shared columns");
+  check_limit(row_count * joined.axes.size(), kMaxValueCount, "cells in the join of tables with shared columns");
+
+  const auto add_row = [&](std::span<const StringId> left_cells, std::span<const StringId> right_cells) {
+    const size_t start = joined.cells.size();
+    joined.cells.insert(joined.cells.end(), left_cells.begin(), left_cells.end());
+    joined.cells.resize(start + joined.axes.size(), kNoValue);
+    for (size_t index = 0; index < right_cells.size(); ++index)
+      joined.cells[start + right_columns[index]] = right_cells[index];
+  };
+  std::vector<bool> is_matched(right.get_row_count());
+  for (size_t row = 0; row < left.get_row_count(); ++row) {
+    if (matches[row].empty()) add_row(left.get_cells(row), {});
+    for (const size_t right_row : matches[row]) {
+      add_row(left.get_cells(row), right.get_cells(right_row));
+      is_matched[right_row] = true;
+    }
+  }
+  for (size_t row = 0; row < right.get_row_count(); ++row) {
+    if (!is_matched[row]) add_row({}, right.get_cells(row));
+  }
+  return joined;
+}
+
+std::string locate_row(const AxisTable& table, size_t row) {
+  return format_location(table.path, table.row_lines[std::min(row, table.row_lines.size() - 1)]);
+}
+
+void check_distinct_rows(const AxisTable& table, const Relation& relation) {
+  absl::flat_hash_map<absl::Span<const StringId>, size_t> rows;
+  for (size_t row = 0; row < relation.get_row_count(); ++row) {
+    const auto [entry, is_new] = rows.try_emplace(absl::MakeConstSpan(relation.get_cells(row)), row);
+    if (is_new) continue;
+    if (table.is_sheet)
+      reject_at(locate_row(table, row), "the row is a duplicate of line {}", table.row_lines[entry->second]);
+    reject_at(locate_row(table, row), "value {} of axis {} is a duplicate of value {}", row + 1,
+              quote_text(table.column_names[0]), entry->second + 1);
+  }
+}
+
+}  // namespace
+
+std::vector<uint32_t> Relation::find_columns(const AxisList& selected_axes) const {
+  std::vector<uint32_t> columns;
+  for (const AxisId axis : selected_axes) columns.push_back(std::ranges::find(axes, axis) - axes.begin());
+  return columns;
+}
+
+void AxisSpace::add_table(AxisTable table) {
+  Relation relation{.cells = std::move(table.cells)};
+  std::set<size_t> joined_relations;
+  for (const std::string& name : table.column_names) {
+    const auto [entry, is_new] = axis_ids_.try_emplace(normalize_axis_name(name), axes_.size());
+    if (is_new) {
+      axes_.push_back({name});
+    } else if (table.is_sheet) {
+      joined_relations.insert(axes_[entry->second].relation);
+    } else {
+      reject_job("axis {} is already defined, as an axis or a table column", quote_text(name));
+    }
+    relation.axes.push_back(entry->second);
+  }
+  check_limit(axes_.size(), kMaxSheetColumnCount, "axes and table columns");
+  check_distinct_rows(table, relation);
+  tables_.emplace_back(std::move(table), relation);
+  for (const size_t index : joined_relations) relation = join_relations(std::exchange(relations_[index], {}), relation);
+  for (const AxisId axis : relation.axes) axes_[axis].relation = relations_.size();
+  relations_.push_back(std::move(relation));
+}
+
+AxisId AxisSpace::find_axis(std::string_view name) const {
+  const auto entry = axis_ids_.find(normalize_axis_name(name));
+  if (entry != axis_ids_.end()) return entry->second;
+  std::vector<std::string_view> names;
+  for (const Axis& axis : axes_) names.push_back(axis.name);
+  reject_job("{} is neither in [axes] nor a column of a table{}", quote_text(name), suggest_name(name, names));
+}
+
+AxisList AxisSpace::select_related(const AxisList& axes, const AxisList& others) const {
+  AxisList related;
+  for (const AxisId axis : axes) {
+    if (std::ranges::any_of(others, [&](AxisId other) { return are_related(axis, other); })) related.push_back(axis);
+  }
+  return related;
+}
+
+std::string AxisSpace::locate_value(AxisId axis, StringId value) const {
+  for (const auto& [table, relation] : tables_) {
+    if (!contains_axis(relation.axes, axis)) continue;
+    const uint32_t column = relation.find_columns({axis})[0];
+    for (size_t row = 0; row < relation.get_row_count(); ++row) {
+      if (relation.get_cells(row)[column] == value) return locate_row(table, row);
+    }
+  }
+  return "";
+}
+
+Selection::Selection(const AxisSpace& space, const AxisList& bound_axes, const AxisList& target_axes) {
+  for (const AxisId axis : target_axes) {
+    if (contains_axis(bound_axes, axis)) continue;
+    auto factor = std::ranges::find_if(
+        factors_, [&](const Factor& other) { return space.are_related(axis, other.free_axes[0]); });
+    if (factor == factors_.end())
+      factor = factors_.insert(factor, {.key_axes = space.select_related(bound_axes, {axis})});
+    if (!contains_axis(factor->free_axes, axis)) factor->free_axes.push_back(axis);
+  }
+  for (Factor& factor : factors_) {
+    const Relation& relation = space.get_relation(factor.free_axes[0]);
+    AxisList axes = factor.key_axes;
+    axes.insert(axes.end(), factor.free_axes.begin(), factor.free_axes.end());
+    const std::vector<uint32_t> columns = relation.find_columns(axes);
+    absl::flat_hash_set<Tuple> distinct_rows;
+    for (size_t row = 0; row < relation.get_row_count(); ++row) {
+      const Tuple tuple = select_values(relation.get_cells(row), columns);
+      if (std::ranges::count(tuple, kNoValue) > 0) continue;
+      if (relation.axes.size() > 1 && !distinct_rows.insert(tuple).second) continue;
+      const auto key_end = tuple.begin() + factor.key_axes.size();
+      std::vector<StringId>& values = factor.matches[Tuple(tuple.begin(), key_end)];
+      values.insert(values.end(), key_end, tuple.end());
+    }
+  }
+}
+
+std::span<const StringId> Selection::Factor::find_values(const Assignment& assignment) const {
+  const auto entry = matches.find(select_values(assignment, key_axes));
+  return entry == matches.end() ? std::span<const StringId>() : entry->second;
+}
+
+uint64_t Selection::count_matches(const Assignment& assignment) const {
+  double count = 1;
+  for (const Factor& factor : factors_)
+    count = std::min(1e18, count * (factor.find_values(assignment).size() / factor.free_axes.size()));
+  return count;
+}
+
+bool Selection::is_unique() const {
+  return std::ranges::all_of(factors_, [](const Factor& factor) {
+    return std::ranges::all_of(factor.matches,
+                               [&](const auto& entry) { return entry.second.size() == factor.free_axes.size(); });
+  });
+}
+
+}  // namespace handoff

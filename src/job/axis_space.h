@@ -1,0 +1,124 @@
+// The axes of a TOML job, and the combinations of their values that its tables allow.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "job/graph_data.h"
+
+namespace handoff {
+
+using AxisId = uint32_t;
+using AxisList = std::vector<AxisId>;
+using Assignment = std::vector<StringId>;  // A value for each axis, by AxisId.
+using Tuple = absl::InlinedVector<StringId, 4>;
+
+template <typename Value>
+using TupleMap = absl::flat_hash_map<Tuple, Value>;
+
+// Returns values[position] for each of `positions`.
+inline Tuple select_values(std::span<const StringId> values, std::span<const uint32_t> positions) {
+  Tuple tuple(positions.size());
+  for (size_t index = 0; index < positions.size(); ++index) tuple[index] = values[positions[index]];
+  return tuple;
+}
+
+inline bool contains_axis(const AxisList& axes, AxisId axis) { return std::ranges::find(axes, axis) != axes.end(); }
+
+// Rows of values for some axes.
+struct Relation {
+  AxisList axes;
+  std::vector<StringId> cells;  // By row. kNoValue where a row of one table has no match in another.
+
+  size_t get_row_count() const { return cells.size() / axes.size(); }
+  std::span<const StringId> get_cells(size_t row) const {
+    return std::span(cells).subspan(row * axes.size(), axes.size());
+  }
+  // Returns the column of each of `selected_axes`.
+  std::vector<uint32_t> find_columns(const AxisList& selected_axes) const;
+};
+
+// A sample sheet, or an entry of [axes] as a table with one column.
+struct AxisTable {
+  std::string path;
+  std::vector<std::string> column_names;
+  std::vector<StringId> cells;
+  std::vector<uint32_t> row_lines;  // The last one also stands for any further rows.
+  bool is_sheet = false;
+};
+
+// Every axis belongs to one relation. Sheets that share a column form one relation: their full outer join. Different
+// relations are independent. Methods throw JobError.
+class AxisSpace {
+ public:
+  void add_table(AxisTable table);
+
+  size_t get_axis_count() const { return axes_.size(); }
+  AxisId find_axis(std::string_view name) const;
+  // As the table that introduced the axis spells it.
+  const std::string& get_name(AxisId axis) const { return axes_[axis].name; }
+  const Relation& get_relation(AxisId axis) const { return relations_[axes_[axis].relation]; }
+  bool are_related(AxisId left, AxisId right) const { return axes_[left].relation == axes_[right].relation; }
+  // Returns those of `axes` that share a relation with one of `others`.
+  AxisList select_related(const AxisList& axes, const AxisList& others) const;
+  // Returns FILE:LINE of the first row that has `value` for `axis`.
+  std::string locate_value(AxisId axis, StringId value) const;
+
+ private:
+  struct Axis {
+    std::string name;
+    size_t relation = 0;
+  };
+
+  std::vector<Axis> axes_;
+  std::map<std::string, AxisId> axis_ids_;  // By normalized name.
+  std::vector<Relation> relations_;         // Those that were joined into a later one are empty.
+  std::vector<std::pair<AxisTable, Relation>> tables_;
+};
+
+// Enumerates the distinct values of `target_axes` that occur together with given values of `bound_axes`. Within a
+// relation they come in row order; the relation of the first target axis varies slowest.
+class Selection {
+ public:
+  Selection(const AxisSpace& space, const AxisList& bound_axes, const AxisList& target_axes);
+
+  // Calls `function` with each match written to `assignment`. Target axes that are also bound keep their values.
+  template <typename Function>
+  void for_each_match(Assignment* assignment, const Function& function, size_t factor_index = 0) const {
+    if (factor_index == factors_.size()) return function();
+    const Factor& factor = factors_[factor_index];
+    for (auto values = factor.find_values(*assignment); !values.empty();
+         values = values.subspan(factor.free_axes.size())) {
+      for (size_t index = 0; index < factor.free_axes.size(); ++index)
+        (*assignment)[factor.free_axes[index]] = values[index];
+      for_each_match(assignment, function, factor_index + 1);
+    }
+  }
+
+  // Saturates at 10^18.
+  uint64_t count_matches(const Assignment& assignment) const;
+  // Whether no values of the bound axes have more than one match.
+  bool is_unique() const;
+
+ private:
+  // The part of the selection that lies in one relation.
+  struct Factor {
+    AxisList key_axes;
+    AxisList free_axes;
+    TupleMap<std::vector<StringId>> matches;  // Concatenated values of `free_axes`, by the values of `key_axes`.
+
+    std::span<const StringId> find_values(const Assignment& assignment) const;
+  };
+
+  std::vector<Factor> factors_;
+};
+
+}  // namespace handoff

@@ -1,0 +1,38 @@
+// The syntax of patterns and inputs in a TOML job. Parsing throws JobError.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "job/axis_space.h"
+
+namespace handoff {
+
+// Text with {AXIS} placeholders. "{{" and "}}" are literal braces.
+class NamePattern {
+ public:
+  NamePattern(std::string_view text, const AxisSpace& space);
+
+  // Distinct, in the order of their first use.
+  const AxisList& get_axes() const { return axes_; }
+  // Overwrites `text`.
+  void render_text(const Assignment& assignment, const GraphData& data, std::string* text) const;
+
+ private:
+  std::vector<std::pair<std::string, AxisId>> parts_;  // Each placeholder, with the literal text before it.
+  std::string suffix_;
+  AxisList axes_;
+};
+
+// PRODUCER/OUTPUT or PRODUCER[AXIS=VALUE,...]/OUTPUT, as views of the text.
+struct InputReference {
+  std::string_view producer;
+  std::vector<std::pair<std::string_view, std::string_view>> bindings;
+  std::string_view output;
+};
+
+InputReference parse_input_reference(std::string_view text);
+
+}  // namespace handoff

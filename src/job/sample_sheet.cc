@@ -1,0 +1,181 @@
+#include "job/sample_sheet.h"
+
+#include <absl/strings/ascii.h>
+#include <csv.h>
+
+#include <algorithm>
+#include <map>
+#include <span>
+
+#include "job/job_error.h"
+#include "job/job_limits.h"
+#include "job/names.h"
+
+namespace handoff {
+namespace {
+
+constexpr char kSeparators[] = {',', '\t', ';', '|'};
+constexpr size_t kMaxHeaderRowCount = 100;  // The header is among this many non-empty rows.
+
+size_t count_filled_cells(const SheetRow& row) { return row.cells.size() - std::ranges::count(row.cells, ""); }
+
+// Removes and returns the first line of `text` with its terminator: LF, CRLF or CR.
+std::string_view take_line(std::string_view* text) {
+  const size_t end = std::min(text->find_first_of("\r\n"), text->size());
+  const std::string_view line = text->substr(0, end + (text->substr(end).starts_with("\r\n") ? 2 : 1));
+  text->remove_prefix(line.size());
+  return line;
+}
+
+struct CsvRows {
+  std::vector<SheetRow> rows;  // Without empty ones.
+  uint32_t error_line = 0;     // The first line of a row with invalid quotes, at which parsing stopped.
+};
+
+CsvRows parse_rows(std::string_view text, char separator, size_t max_row_count) {
+  struct State {
+    CsvRows result;
+    SheetRow row;
+  } state;
+  const auto add_cell = [](void* bytes, size_t size_bytes, void* state) {
+    std::vector<std::string>& cells = static_cast<State*>(state)->row.cells;
+    if (cells.size() <= kMaxSheetColumnCount) cells.emplace_back(trim_text({static_cast<char*>(bytes), size_bytes}));
+  };
+  const auto finish_row = [](int, void* pointer) {
+    auto& [result, row] = *static_cast<State*>(pointer);
+    if (count_filled_cells(row) > 0) result.rows.push_back(std::move(row));
+    row = {};
+  };
+  csv_parser parser;
+  csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
+  csv_set_delim(&parser, separator);
+  bool is_valid = true;
+  for (uint32_t line_number = 1; is_valid && !text.empty() && state.result.rows.size() < max_row_count; ++line_number) {
+    const std::string_view line = take_line(&text);
+    if (state.row.line == 0) state.row.line = line_number;
+    is_valid = csv_parse(&parser, line.data(), line.size(), add_cell, finish_row, &state) == line.size();
+  }
+  if (!is_valid || csv_fini(&parser, add_cell, finish_row, &state) != 0) state.result.error_line = state.row.line;
+  csv_free(&parser);
+  return std::move(state.result);
+}
+
+void check_encoding(std::string_view text, const std::string& path) {
+  for (uint32_t line_number = 1; !text.empty(); ++line_number) {
+    const std::string_view line = take_line(&text);
+    if (line.find('\0') != line.npos || !is_valid_utf8(line)) {
+      reject_at(format_location(path, line_number), "the sheet is not UTF-8 text; save it as \"CSV UTF-8\"");
+    }
+  }
+}
+
+struct Layout {
+  char separator = kSeparators[0];
+  size_t header_index = 0;
+};
+
+Layout detect_layout(std::string_view text, const std::set<std::string>& expected_columns) {
+  Layout best_layout;
+  std::pair<size_t, size_t> best_score;
+  for (const char separator : kSeparators) {
+    const std::vector<SheetRow> rows = parse_rows(text, separator, kMaxHeaderRowCount).rows;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const size_t match_count = std::ranges::count_if(rows[index].cells, [&](const std::string& cell) {
+        return expected_columns.contains(normalize_axis_name(cell));
+      });
+      const std::pair score(match_count, count_filled_cells(rows[index]));
+      if (score <= best_score) continue;
+      best_score = score;
+      best_layout = {separator, index};
+    }
+  }
+  return best_layout;
+}
+
+// Returns the positions of the columns that have a name.
+std::vector<size_t> find_named_columns(const SheetRow& header) {
+  check_limit(header.cells.size(), kMaxSheetColumnCount, "or more columns");
+  std::vector<size_t> positions;
+  std::map<std::string, size_t> positions_by_name;
+  for (size_t position = 0; position < header.cells.size(); ++position) {
+    const std::string name = normalize_axis_name(header.cells[position]);
+    if (name.empty()) continue;
+    if (const auto [entry, is_new] = positions_by_name.emplace(name, position); !is_new) {
+      reject_job("columns {} and {} are both named {}", entry->second + 1, position + 1, quote_text(name));
+    }
+    positions.push_back(position);
+  }
+  if (positions.empty()) reject_job("the header has no column name with an ASCII letter or digit");
+  return positions;
+}
+
+// Returns false for a comment or a repeated header.
+bool check_data_row(const SheetRow& row, const SheetRow& header, size_t column_count) {
+  if (row.cells == header.cells) return false;
+  if (row.cells[0].starts_with('#')) {
+    if (column_count > 1 && count_filled_cells(row) == 1) return false;
+    reject_job("the row starts with {}, so it may be data or a comment; delete the row or the \"#\"",
+               quote_text(row.cells[0]));
+  }
+  const auto is_filled = [](const std::string& cell) { return !cell.empty(); };
+  const size_t header_width = header.cells.rend() - std::find_if(header.cells.rbegin(), header.cells.rend(), is_filled);
+  if (row.cells.size() < column_count ||
+      std::any_of(row.cells.begin() + std::min(header_width, row.cells.size()), row.cells.end(), is_filled)) {
+    reject_job("the row has {} cells, but the header on line {} names {} columns{}", row.cells.size(), header.line,
+               column_count,
+               row.cells.size() < column_count ? "" : "; put a value that contains the separator in double quotes");
+  }
+  return true;
+}
+
+SheetRow select_cells(SheetRow row, const std::vector<size_t>& positions) {
+  for (size_t index = 0; index < positions.size(); ++index) row.cells[index].swap(row.cells[positions[index]]);
+  row.cells.resize(positions.size());
+  return row;
+}
+
+}  // namespace
+
+std::string normalize_axis_name(std::string_view name) {
+  std::string normalized;
+  bool is_after_gap = false;
+  for (const char character : name) {
+    const bool is_word_character = absl::ascii_isalnum(character) || character == '_';
+    if (is_word_character && is_after_gap && !normalized.empty()) normalized += '_';
+    if (is_word_character) normalized += absl::ascii_tolower(character);
+    is_after_gap = !is_word_character;
+  }
+  return normalized;
+}
+
+SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
+                               const std::set<std::string>& expected_columns) {
+  text = remove_byte_order_mark(text);
+  check_encoding(text, path);
+  const Layout layout = detect_layout(text, expected_columns);
+  auto [rows, error_line] = parse_rows(text, layout.separator, kMaxTaskCount + 1);
+  uint32_t line = 1;
+  return locate_errors(
+      [&](const KeyPath&) { return format_location(path, line); },
+      [&] {
+        check_limit(rows.size(), kMaxTaskCount, "or more rows");
+        if (error_line != 0) {
+          line = error_line;
+          reject_job("unbalanced double quote; put the whole cell in double quotes and double those inside it");
+        }
+        if (rows.empty()) reject_job("the sheet is empty");
+        const SheetRow& header = rows[layout.header_index];
+        line = header.line;
+        const std::vector<size_t> positions = find_named_columns(header);
+        SampleSheet sheet{select_cells(header, positions)};
+        for (SheetRow& row : std::span(rows).subspan(layout.header_index + 1)) {
+          line = row.line;
+          if (check_data_row(row, header, positions.back() + 1))
+            sheet.rows.push_back(select_cells(std::move(row), positions));
+        }
+        if (sheet.rows.empty()) reject_job("the sheet has no rows below its header");
+        return sheet;
+      });
+}
+
+}  // namespace handoff

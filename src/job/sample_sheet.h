@@ -1,0 +1,32 @@
+// Reads sample sheets as spreadsheets save them and as people type them.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace handoff {
+
+struct SheetRow {
+  uint32_t line = 0;
+  std::vector<std::string> cells;  // Trimmed UTF-8 text.
+};
+
+// Has at least one row, and every row has one cell per column. Columns without a name are left out.
+struct SampleSheet {
+  SheetRow header;
+  std::vector<SheetRow> rows;
+};
+
+// The form in which axis and column names are compared: lower case, with one underscore for each run of characters that
+// are not letters, digits or underscores, except at the ends. "Sample ID" becomes "sample_id".
+std::string normalize_axis_name(std::string_view name);
+
+// Finds the separator and the header row as those that yield the most of `expected_columns`, which are normalized, and
+// then the most cells. Throws JobError.
+SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
+                               const std::set<std::string>& expected_columns);
+
+}  // namespace handoff

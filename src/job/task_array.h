@@ -1,0 +1,34 @@
+// Expands the arrays of a TOML job into tasks. Everything here throws JobError.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "job/axis_space.h"
+#include "job/graph_builder.h"
+#include "job/name_pattern.h"
+
+namespace handoff {
+
+// The consecutive tasks of one [tasks.NAME] table or of one [files] entry.
+struct ExpandedArray {
+  std::string_view name;
+  AxisList axes;
+  TaskIndex first_task = 0;
+  uint32_t task_count = 0;
+  TupleMap<TaskIndex> tasks;  // By the values of `axes`.
+};
+
+ExpandedArray expand_task_array(std::string_view name, const TaskKeys& keys, const AxisSpace& space,
+                                GraphBuilder* builder);
+
+// One file for each combination of the placeholders in `path`.
+ExpandedArray expand_file_array(std::string_view name, std::string_view path, uint32_t output_list,
+                                const std::string& location, const AxisSpace& space, GraphBuilder* builder);
+
+// Returns text such as `sample="S1", lane="L001"`.
+std::string format_assignment(const AxisList& axes, const Assignment& assignment, const AxisSpace& space,
+                              const GraphData& data);
+
+}  // namespace handoff

@@ -1,0 +1,260 @@
+// Compiles a TOML job: reads its keys and tables, expands each array into tasks, and then matches their inputs.
+#include <absl/strings/ascii.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+
+#include "job/input_matcher.h"
+#include "job/job_error.h"
+#include "job/job_file.h"
+#include "job/job_limits.h"
+#include "job/local_files.h"
+#include "job/names.h"
+#include "job/sample_sheet.h"
+
+namespace handoff {
+namespace {
+
+using TomlEntry = std::pair<std::string_view, const toml::node*>;
+
+// toml++ limits the nesting of values, but recurses without a limit over the parts of a dotted key.
+void check_key_depth(std::string_view text, const std::string& path) {
+  size_t line_number = 0;
+  for (const std::string_view line : split_text(text, '\n')) {
+    ++line_number;
+    size_t depth = 1;
+    char quote = 0;
+    char previous = 0;  // The last character outside quotes that is not a space.
+    bool is_after_space = false;
+    for (const char character : line) {
+      if (quote != 0 || absl::ascii_isblank(character)) {
+        if (character == quote) quote = 0;
+        is_after_space = true;
+        continue;
+      }
+      const bool is_quote = character == '"' || character == '\'';
+      const bool is_key_character = is_quote || absl::ascii_isalnum(character) || character == '_' || character == '-';
+      if (character == '.' ? previous == '.' : !is_key_character || (is_after_space && previous != '.')) depth = 0;
+      if (character == '.' && ++depth > kMaxTomlKeyDepth) {
+        reject_at(format_location(path, line_number), "a dotted key exceeds the limit of {} parts", kMaxTomlKeyDepth);
+      }
+      if (is_quote) quote = character;
+      previous = character;
+      is_after_space = false;
+    }
+  }
+}
+
+// toml::table sorts its keys; this returns them in the order of the file.
+std::vector<TomlEntry> get_entries(const toml::table& table) {
+  std::vector<TomlEntry> entries;
+  for (const auto& [key, node] : table) entries.emplace_back(key.str(), &node);
+  std::ranges::stable_sort(entries, [](const TomlEntry& left, const TomlEntry& right) {
+    return left.second->source().begin < right.second->source().begin;
+  });
+  return entries;
+}
+
+// The result refers to the strings of `node`. A date or a time becomes NaN, which no key accepts.
+rapidjson::Value convert_to_json(const toml::node& node, rapidjson::MemoryPoolAllocator<>& allocator) {
+  const auto refer_to = [](std::string_view text) { return rapidjson::Value(text.data(), text.size()); };
+  if (const auto* text = node.as_string()) return refer_to(text->get());
+  if (const auto* integer = node.as_integer()) return rapidjson::Value(integer->get());
+  if (const auto* boolean = node.as_boolean()) return rapidjson::Value(boolean->get());
+  if (const toml::array* array = node.as_array()) {
+    rapidjson::Value value(rapidjson::kArrayType);
+    for (const toml::node& element : *array) value.PushBack(convert_to_json(element, allocator), allocator);
+    return value;
+  }
+  if (const toml::table* table = node.as_table()) {
+    rapidjson::Value value(rapidjson::kObjectType);
+    for (const auto& [key, member] : get_entries(*table))
+      value.AddMember(refer_to(key), convert_to_json(*member, allocator), allocator);
+    return value;
+  }
+  return rapidjson::Value(node.value_or(double{NAN}));
+}
+
+class TomlCompiler {
+ public:
+  TomlCompiler(const CompileOptions& options, const std::string& path) : path_(path), builder_(path, options) {}
+
+  CompiledJob compile_job(std::string_view text) && {
+    check_key_depth(text, path_);
+    try {
+      root_ = toml::parse(text);
+    } catch (const toml::parse_error& error) {
+      reject_at(format_location(path_, error.source().begin.line), "invalid TOML at column {}: {}",
+                error.source().begin.column, error.description());
+    }
+    compile_node(root_, "", [&] {
+      json_ = convert_to_json(root_, allocator_);
+      job_keys_ = parse_job_keys(json_, JobFormat::kToml);
+      builder_.set_job_keys(job_keys_);
+      parse_arrays();
+      add_sheets();
+      for (const auto& [name, node] : get_section("axes")) compile_node(*node, "", [&] { add_axis(name, *node); });
+      add_tasks();
+      add_files();
+      add_inputs();
+    });
+    return std::move(builder_).finish_graph([&](TaskIndex task) {
+      const auto next_array = std::ranges::upper_bound(arrays_.tasks, task, {}, &ExpandedArray::first_task);
+      return locate_key(*definitions_[next_array - arrays_.tasks.begin() - 1].node, {"inputs"});
+    });
+  }
+
+ private:
+  struct ArrayDefinition {
+    std::string_view name;
+    const toml::node* node;
+    TaskKeys keys;
+  };
+
+  std::string locate_key(const toml::node& parent, const KeyPath& key_path = {}) const {
+    const toml::node_view<const toml::node> member = toml::node_view(parent)[key_path.key];
+    const toml::node* node = member ? member.node() : &parent;
+    if (key_path.element && member[*key_path.element]) node = member[*key_path.element].node();
+    return format_location(path_, node->source().begin.line);
+  }
+
+  // Calls `function`, and locates its errors within `node`. A non-empty `array_name` is added to their message.
+  template <typename Function>
+  void compile_node(const toml::node& node, std::string_view array_name, const Function& function) const {
+    const std::string suffix = array_name.empty() ? "" : fmt::format(": in [tasks.{}]", array_name);
+    locate_errors([&](const KeyPath& key_path) { return locate_key(node, key_path) + suffix; }, function);
+  }
+
+  std::vector<TomlEntry> get_section(std::string_view key) const {
+    const toml::node* section = root_.get(key);
+    if (section != nullptr && !section->is_table()) reject_key({key}, "\"{}\" must be a table", key);
+    return section == nullptr ? std::vector<TomlEntry>() : get_entries(*section->as_table());
+  }
+
+  void parse_arrays() {
+    for (const auto& [name, node] : get_section("tasks")) {
+      compile_node(*node, "", [&] {
+        check_task_name(name);
+        if (name.find_first_of("/[") != name.npos)
+          reject_job("array name {} must not contain \"/\" or \"[\"", quote_text(name));
+        if (!node->is_table()) reject_job("{} must be a table: write [tasks.NAME] above its keys", quote_text(name));
+      });
+      const rapidjson::Value& json = json_["tasks"].MemberBegin()[definitions_.size()].value;
+      TaskKeys& keys = definitions_.emplace_back(name, node).keys;
+      compile_node(*node, name, [&] { parse_task_keys(json, JobFormat::kToml, &keys); });
+    }
+  }
+
+  // The names that the job uses as axes, in `for` and in placeholders, and that [axes] does not define.
+  std::set<std::string> find_expected_columns() const {
+    std::set<std::string> names;
+    const auto add_placeholders = [&](std::string_view text) {
+      for (const std::string_view part : split_text(text, '{')) {
+        if (const size_t end = part.find('}'); end != part.npos) names.insert(normalize_axis_name(part.substr(0, end)));
+      }
+    };
+    for (const auto& [name, path] : job_keys_.files) add_placeholders(path);
+    for (const ArrayDefinition& definition : definitions_) {
+      for (const std::string_view axis : definition.keys.axes) names.insert(normalize_axis_name(axis));
+      std::ranges::for_each(definition.keys.inputs, add_placeholders);
+      std::ranges::for_each(definition.keys.outputs, add_placeholders);
+    }
+    for (const auto& [name, node] : get_section("axes")) names.erase(normalize_axis_name(name));
+    names.erase("");
+    return names;
+  }
+
+  void add_sheets() {
+    const std::set<std::string> expected_columns = find_expected_columns();
+    for (size_t element = 0; element < job_keys_.tables.size(); ++element) {
+      attribute_errors({"tables", element}, [&] {
+        AxisTable table{.path = resolve_path(path_, job_keys_.tables[element]), .is_sheet = true};
+        const absl::StatusOr<std::string> text = read_limited_file(table.path, kMaxSheetBytes);
+        if (!text.ok()) reject_job("cannot read the table: {}", get_message(text.status()));
+        const SampleSheet sheet = parse_sample_sheet(*text, table.path, expected_columns);
+        table.column_names = sheet.header.cells;
+        for (const SheetRow& row : sheet.rows) {
+          table.row_lines.push_back(row.line);
+          for (const std::string& cell : row.cells) table.cells.push_back(builder_.intern_string(cell));
+        }
+        space_.add_table(std::move(table));
+      });
+    }
+  }
+
+  void add_axis(std::string_view name, const toml::node& node) {
+    if (normalize_axis_name(name).empty()) reject_job("axis name {} needs an ASCII letter or digit", quote_text(name));
+    AxisTable table{.path = path_, .column_names = {std::string(name)}};
+    if (const auto* count = node.as_integer(); count != nullptr && count->get() > 0) {
+      check_limit(integer_value_count_ += count->get(), kMaxTaskCount, "values in [axes]");
+      table.row_lines.push_back(node.source().begin.line);
+      for (int64_t value = 0; value < count->get(); ++value)
+        table.cells.push_back(builder_.intern_string(std::to_string(value)));
+    } else if (const toml::array* values = node.as_array(); values != nullptr && !values->empty()) {
+      for (const toml::node& value : *values) {
+        const std::string text =
+            value.is_integer() ? std::to_string(value.as_integer()->get()) : value.value_or(std::string(1, '\0'));
+        if (text.find('\0') != text.npos) {
+          reject_at(locate_key(value),
+                    "each value of axis {} must be an integer or a string without NUL; put it in quotes",
+                    quote_text(name));
+        }
+        table.row_lines.push_back(value.source().begin.line);
+        table.cells.push_back(builder_.intern_string(text));
+      }
+    } else {
+      reject_job("axis {} must be a non-empty list or a positive integer", quote_text(name));
+    }
+    space_.add_table(std::move(table));
+  }
+
+  void add_tasks() {
+    for (const auto& [name, node, keys] : definitions_) {
+      compile_node(*node, name, [&] { arrays_.tasks.push_back(expand_task_array(name, keys, space_, &builder_)); });
+    }
+    for (const ExpandedArray& array : arrays_.tasks) arrays_.tasks_by_name[array.name] = &array;
+  }
+
+  void add_files() {
+    const auto locate_file = [&](std::string_view name) { return locate_key(*root_.get("files"), {name}); };
+    const std::vector<uint32_t> output_lists = builder_.add_file_output_lists(job_keys_, locate_file);
+    for (const auto& [name, path] : job_keys_.files) {
+      const std::string location = locate_file(name);
+      locate_errors([&](const KeyPath&) { return location; },
+                    [&] {
+                      arrays_.files.push_back(expand_file_array(name, path, output_lists[arrays_.files.size()],
+                                                                location, space_, &builder_));
+                    });
+    }
+    for (const ExpandedArray& array : arrays_.files) arrays_.files_by_name[array.name] = &array;
+  }
+
+  void add_inputs() {
+    builder_.reserve_inputs(0);
+    for (size_t index = 0; index < definitions_.size(); ++index) {
+      const auto& [name, node, keys] = definitions_[index];
+      compile_node(*node, name,
+                   [&] { add_array_inputs(arrays_.tasks[index], keys.inputs, arrays_, space_, &builder_); });
+    }
+  }
+
+  const std::string& path_;
+  GraphBuilder builder_;
+  toml::table root_;
+  rapidjson::MemoryPoolAllocator<> allocator_;
+  rapidjson::Value json_;
+  JobKeys job_keys_;
+  std::vector<ArrayDefinition> definitions_;
+  uint64_t integer_value_count_ = 0;
+  AxisSpace space_;
+  ExpandedArrays arrays_;
+};
+
+}  // namespace
+
+absl::StatusOr<CompiledJob> compile_toml(std::string_view text, const CompileOptions& options,
+                                         const std::string& path) {
+  return convert_errors([&] { return TomlCompiler(options, path).compile_job(text); });
+}
+
+}  // namespace handoff
