@@ -1,0 +1,1 @@
+add_handoff_library(transfer handoff_net handoff_protocol)

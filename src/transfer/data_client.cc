@@ -1,0 +1,161 @@
+#include "transfer/data_client.h"
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <optional>
+
+#include "transfer/incoming_file.h"
+#include "transfer/peer_pool.h"
+
+namespace handoff {
+namespace {
+
+constexpr size_t kMaxConcurrentDownloads = 64;
+
+// Downloads one object from the first holder that can deliver it, resuming at each change of holder.
+class FailoverDownload {
+ public:
+  FailoverDownload(PeerPool& pool, const ObjectDownload& download, std::function<void(const absl::Status&)> on_finished)
+      : pool_(pool),
+        download_(download),
+        file_(download.path, download.content),
+        on_finished_(std::move(on_finished)) {}
+
+  void try_next_holder() {
+    if (holder_index_ == download_.addresses.size()) return finish(error_);
+    const absl::StatusOr<StreamId> stream =
+        pool_.open_stream(download_.addresses[holder_index_++], file_.make_request(download_.id),
+                          {.on_bytes = [this](std::string_view bytes) { return file_.append_bytes(bytes); },
+                           .on_end = [this](const absl::Status& status) { handle_end(status); }});
+    if (!stream.ok()) handle_end(stream.status());
+  }
+
+ private:
+  void handle_end(absl::Status status) {
+    if (status.ok()) status = add_context(file_.verify_content(), download_.addresses[holder_index_ - 1]);
+    if (status.ok() || absl::IsInternal(status)) return finish(status);
+    if (absl::IsDataLoss(status)) file_.discard_bytes();
+    // A mismatch takes precedence, because the caller reports it so that the holders verify their replicas.
+    if (!absl::IsDataLoss(error_)) error_ = status;
+    try_next_holder();
+  }
+
+  void finish(const absl::Status& status) {
+    if (!status.ok()) ::unlink(download_.path.c_str());
+    on_finished_(status);
+  }
+
+  PeerPool& pool_;
+  const ObjectDownload& download_;
+  IncomingFile file_;
+  const std::function<void(const absl::Status&)> on_finished_;
+  size_t holder_index_ = 0;
+  absl::Status error_ = absl::NotFoundError("the object has no holder");
+};
+
+}  // namespace
+
+struct DataClient::State {
+  State(const TlsContext& tls, TimeUs silence_timeout_us)
+      : pool(io_context, tls, {.silence_timeout_us = silence_timeout_us}) {}
+
+  asio::io_context io_context{1};
+  PeerPool pool;
+};
+
+DataClient::DataClient(const TlsContext& tls, TimeUs silence_timeout_us)
+    : state_(std::make_unique<State>(tls, silence_timeout_us)) {}
+
+DataClient::~DataClient() = default;
+
+std::vector<absl::Status> DataClient::download_objects(
+    std::span<const ObjectDownload> downloads, const std::function<void(size_t, const absl::Status&)>& on_finished) {
+  std::vector<absl::Status> statuses(downloads.size());
+  std::map<size_t, FailoverDownload> active_downloads;
+  std::deque<size_t> finished_indexes;
+  for (size_t next_index = 0; next_index < downloads.size() || !active_downloads.empty();) {
+    if (!finished_indexes.empty()) {
+      const size_t index = finished_indexes.front();
+      finished_indexes.pop_front();
+      active_downloads.erase(index);
+      if (on_finished) on_finished(index, statuses[index]);
+    } else if (next_index < downloads.size() && active_downloads.size() < kMaxConcurrentDownloads) {
+      const size_t index = next_index++;
+      const auto record_status = [&, index](const absl::Status& status) {
+        statuses[index] = status;
+        finished_indexes.push_back(index);
+      };
+      active_downloads.try_emplace(index, state_->pool, downloads[index], record_status)
+          .first->second.try_next_holder();
+    } else {
+      state_->io_context.run_one();
+    }
+  }
+  return statuses;
+}
+
+absl::Status DataClient::push_file(const std::string& address, const ObjectId& id, const ObjectContent& content,
+                                   const std::filesystem::path& path) {
+  const absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY);
+  if (!file.ok()) return absl::InternalError(file.status().message());
+  pb::DataMessage request;
+  to_proto(id, request.mutable_push_replica()->mutable_id());
+  to_proto(content, request.mutable_push_replica()->mutable_content());
+  std::optional<uint64_t> offset;  // Set while there are bytes or an end to send.
+  std::optional<absl::Status> outcome;
+  HANDOFF_ASSIGN_OR_RETURN(
+      const StreamId stream,
+      state_->pool.open_stream(
+          address, std::move(request),
+          {.on_end = [&](const absl::Status& status) { outcome = status; },
+           .on_push_offset = [&](uint64_t value) { offset = std::min(value, content.size_bytes); }}));
+  while (!outcome) {
+    Connection& connection = state_->pool.get_connection(stream);
+    if (!offset || connection.get_queued_bytes() > 0 || !connection.is_open()) {
+      state_->io_context.run_one();
+      continue;
+    }
+    const size_t size_bytes = std::min<uint64_t>(kSendBatchBytes, content.size_bytes - *offset);
+    if (const absl::Status status = queue_chunks(connection, stream, file->get(), &*offset, size_bytes); !status.ok()) {
+      state_->pool.cancel_stream(stream);
+      connection.flush();
+      return add_context(absl::IsDataLoss(status) ? status : absl::InternalError(status.message()), path.native());
+    }
+    if (*offset == content.size_bytes) {
+      queue_end(connection, stream, absl::OkStatus());
+      offset.reset();
+    }
+    connection.flush();
+    state_->io_context.poll();
+  }
+  return *outcome;
+}
+
+absl::Status DataClient::read_logs(const std::string& address, const AttemptId& id, bool follow,
+                                   const std::function<void(LogStream, std::string_view)>& on_bytes) {
+  absl::Status outcome;
+  int open_stream_count = 0;
+  for (const LogStream log_stream : {LogStream::kStdout, LogStream::kStderr}) {
+    pb::DataMessage request;
+    to_proto(id, request.mutable_read_log()->mutable_id());
+    request.mutable_read_log()->set_is_stderr(log_stream == LogStream::kStderr);
+    request.mutable_read_log()->set_follow(follow);
+    StreamCallbacks callbacks;
+    callbacks.on_bytes = [&, log_stream](std::string_view bytes) {
+      on_bytes(log_stream, bytes);
+      return absl::OkStatus();
+    };
+    callbacks.on_end = [&](const absl::Status& status) {
+      outcome.Update(status);
+      --open_stream_count;
+    };
+    const absl::Status status = state_->pool.open_stream(address, std::move(request), std::move(callbacks)).status();
+    outcome.Update(status);
+    open_stream_count += status.ok();
+  }
+  while (open_stream_count > 0) state_->io_context.run_one();
+  return outcome;
+}
+
+}  // namespace handoff

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "base/file.h"
+#include "protocol/ids.h"
+#include "transfer/data_port.pb.h"
+
+namespace handoff {
+
+// A file that is written in order and hashed on the way. It is created with the first bytes, so a queued download
+// holds no descriptor. Errors are kInternal for the disk and kDataLoss for bytes that do not match the content.
+class IncomingFile {
+ public:
+  IncomingFile(std::filesystem::path path, const ObjectContent& content) : path_(std::move(path)), content_(content) {}
+
+  // Appends nothing after an error.
+  absl::Status append_bytes(std::string_view bytes);
+  // Checks the size and the checksum.
+  absl::Status verify_content();
+  // Continues at offset 0, in a new file.
+  void discard_bytes() { *this = IncomingFile(std::move(path_), content_); }
+
+  // Returns the request for the remaining bytes.
+  pb::DataMessage make_request(const ObjectId& id) const;
+
+  uint64_t get_size() const { return size_bytes_; }
+  // Readable. Valid once there are bytes.
+  int get_descriptor() const { return file_.get(); }
+
+ private:
+  absl::Status create_file();
+  absl::Status write_bytes(std::string_view bytes);
+
+  std::filesystem::path path_;
+  ObjectContent content_;
+  FileDescriptor file_;
+  Hasher hasher_;
+  uint64_t size_bytes_ = 0;
+};
+
+}  // namespace handoff

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <functional>
+#include <map>
+#include <string>
+#include <unordered_map>
+
+#include "transfer/data_port.h"
+#include "transfer/wire.h"
+
+namespace handoff {
+
+// These run from the io_context. Only on_end may open or cancel streams.
+struct StreamCallbacks {
+  std::function<absl::Status(std::string_view bytes)> on_bytes;  // An error cancels the stream and goes to on_end.
+  std::function<void(const absl::Status& status)> on_end;
+  std::function<void(uint64_t offset)> on_push_offset;
+};
+
+// The connecting side of data port connections: one connection for each address, with any number of streams.
+// Not thread-safe. The io_context must not run after the pool is destroyed.
+class PeerPool {
+ public:
+  PeerPool(asio::io_context& io_context, const TlsContext& tls, const DataPortOptions& options);
+
+  // Requests that are opened in one turn of the event loop leave together. Fails only on a malformed `address`.
+  absl::StatusOr<StreamId> open_stream(const std::string& address, pb::DataMessage request, StreamCallbacks callbacks);
+  // No callback runs afterwards. Ignores a stream that has ended.
+  void cancel_stream(StreamId id);
+  // Requires a stream that has not ended.
+  Connection& get_connection(StreamId id) const { return *stream_peers_.at(id)->connection; }
+
+ private:
+  struct Stream {
+    pb::DataMessage request;
+    StreamCallbacks callbacks;
+  };
+  struct Peer {
+    std::string name;
+    Address address;
+    std::shared_ptr<Connection> connection;
+    std::map<StreamId, Stream> streams;
+    SilenceMeter silence;
+    bool is_unconfirmed = false;  // The connection was idle and has delivered no frame since.
+    bool is_flush_scheduled = false;
+    TimeUs idle_since_us = 0;
+  };
+
+  void connect_peer(Peer& peer);
+  void schedule_flush(Peer& peer);
+  void handle_frame(Peer& peer, std::string_view bytes);
+  void handle_close(Peer& peer, const absl::Status& cause);
+  void fail_peer(Peer& peer, const absl::Status& cause);
+  StreamCallbacks remove_stream(Peer& peer, StreamId id);
+  void schedule_check();
+  void check_peers();
+
+  asio::io_context& io_context_;
+  const TlsContext tls_;
+  const DataPortOptions options_;
+  const TimeUs check_interval_us_;
+  asio::steady_timer timer_;
+  std::map<std::string, Peer> peers_;
+  std::unordered_map<StreamId, Peer*> stream_peers_;
+  StreamId last_stream_id_ = 0;
+};
+
+}  // namespace handoff

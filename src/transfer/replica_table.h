@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "transfer/incoming_file.h"
+
+namespace handoff {
+
+struct ServedReplica {
+  ObjectContent content;
+  std::string path;  // Of a replica without `incoming`. A std::filesystem::path would take several times the memory.
+  std::unique_ptr<IncomingFile> incoming;  // From the start of a download until DataPort::add_replica.
+  bool is_complete = false;
+  bool is_downloading = false;
+  uint32_t corruption_count = 0;  // Times that the bytes received so far were discarded.
+
+  // Whether it has the bytes or is getting them.
+  bool is_available() const { return is_complete || is_downloading; }
+  uint64_t get_readable_bytes() const { return is_complete ? content.size_bytes : incoming->get_size(); }
+};
+
+// Compares size and checksum. Identical bytes may be a file in one attempt and a directory in another.
+bool has_same_bytes(const ObjectContent& left, const ObjectContent& right);
+
+// Returns text such as "job=1 object=7".
+std::string describe_object(const ObjectId& id);
+
+// The replicas that a data port knows, and the streams that wait for them. Not thread-safe.
+class ReplicaTable {
+ public:
+  ServedReplica* find_replica(const ObjectId& id);
+  // Returns the available replica of any attempt of `id`'s object that has the most of `content`.
+  std::optional<ObjectId> select_replica(const ObjectId& id, const ObjectContent& content) const;
+  // Replaces any replica with that id.
+  ServedReplica& put_replica(const ObjectId& id, ServedReplica replica);
+  void erase_replica(const ObjectId& id);
+  std::vector<ObjectId> list_replicas(JobId job) const;
+
+  // Calls `wake` once, at the next wake_waiters for any attempt of `id`'s object or the next wake_all_waiters.
+  // `wake` must not use the table.
+  void add_waiter(const ObjectId& id, std::function<void()> wake);
+  void wake_waiters(const ObjectId& id);
+  void wake_all_waiters();
+
+ private:
+  std::map<ObjectId, ServedReplica> replicas_;
+  std::map<std::pair<JobId, ObjectIndex>, std::vector<std::function<void()>>> waiters_;
+};
+
+}  // namespace handoff
