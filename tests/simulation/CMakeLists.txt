@@ -1,0 +1,4 @@
+add_handoff_library(simulation handoff_scheduler handoff_worker handoff_job)
+target_include_directories(handoff_simulation PUBLIC ..)
+add_executable(handoff_simulator main.cc)
+target_link_libraries(handoff_simulator PRIVATE handoff_simulation)

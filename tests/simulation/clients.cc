@@ -1,0 +1,196 @@
+#include "simulation/clients.h"
+
+#include <algorithm>
+
+#include "simulation/worker_host.h"
+
+namespace handoff::simulation {
+namespace {
+
+constexpr TimeUs kReplyTimeoutUs = 5 * kSecond;
+constexpr TimeUs kRetryDelayUs = 300 * kMillisecond;
+constexpr TimeUs kPollIntervalUs = 20 * kMillisecond;
+constexpr TimeUs kPushWaitUs = 3 * kSecond;
+constexpr uint32_t kCollectWaitMs = 1000;
+constexpr uint32_t kMaxDownloadCount = 64;
+
+}  // namespace
+
+SchedulerClient::SchedulerClient(World& world, std::shared_ptr<Process> process, double repeat_probability)
+    : world_(world), process_(std::move(process)), repeat_probability_(repeat_probability) {}
+
+void SchedulerClient::send_request(pb::ClientRequest request, ReplyHandler on_reply) {
+  request.set_protocol_version(kProtocolVersion);
+  request_ = request.SerializeAsString();
+  on_reply_ = std::move(on_reply);
+  transmit_request();
+}
+
+void SchedulerClient::close_socket() {
+  if (socket_) std::exchange(socket_, nullptr)->close();
+}
+
+void SchedulerClient::transmit_request() {
+  if (!socket_) {
+    socket_ = &world_.network.connect(kClientNode, process_, kReplyTimeoutUs);
+    socket_->on_open = [] {};
+    socket_->on_frame = [this](const std::string& payload) { receive_reply(payload); };
+    socket_->on_close = [this] { retry_request(); };
+  }
+  socket_->send_frame(request_);
+  process_->schedule_action(kReplyTimeoutUs, [this, count = ++transmission_count_] {
+    if (count == transmission_count_ && on_reply_) retry_request();
+  });
+}
+
+void SchedulerClient::retry_request() {
+  close_socket();
+  ++transmission_count_;
+  if (on_reply_) process_->schedule_action(kRetryDelayUs, [this] { transmit_request(); });
+}
+
+void SchedulerClient::receive_reply(const std::string& payload) {
+  pb::ClientReply reply;
+  SIMULATION_EXPECT(on_reply_ && reply.ParseFromString(payload), "a client gets an unexpected or malformed reply");
+  SIMULATION_TRACE(world_, "client", "<- {}", reply.ShortDebugString());
+  if (world_.random.draw_bool(repeat_probability_)) return retry_request();
+  std::exchange(on_reply_, nullptr)(reply);
+}
+
+JobClient::ProcessState::ProcessState(World& world, double repeat_probability)
+    : process(std::make_shared<Process>(world.events)),
+      submitter(world, process, repeat_probability),
+      collector(world, process, repeat_probability),
+      canceller(world, process, repeat_probability) {}
+
+JobClient::JobClient(World& world, uint32_t job_index)
+    : world_(world), job_index_(job_index), scenario_(world.scenario.jobs[job_index]) {
+  restart_process(0);
+}
+
+void JobClient::restart_process(TimeUs delay_us) {
+  if (state_) {
+    for (SchedulerClient* client : {&state_->submitter, &state_->collector, &state_->canceller}) client->close_socket();
+    state_->process->mark_exited();
+  }
+  state_ = std::make_unique<ProcessState>(world_, scenario_.repeat_probability);
+  state_->process->schedule_action(std::max(delay_us, scenario_.submit_time - world_.get_time()),
+                                   [this] { submit_job(); });
+}
+
+void JobClient::submit_job() {
+  pb::ClientRequest request;
+  request.mutable_submit()->set_token(make_submit_token(job_index_));
+  state_->submitter.send_request(request, [this](const pb::ClientReply& reply) {
+    if (!record_status(reply)) return;
+    request_uploads();
+    state_->process->schedule_action(scenario_.collector_delay_us, [this] { request_results(); });
+    if (!scenario_.cancel_time) return;
+    state_->process->schedule_action(std::max<TimeUs>(0, *scenario_.cancel_time - world_.get_time()),
+                                     [this] { cancel_job(); });
+  });
+}
+
+bool JobClient::record_status(const pb::ClientReply& reply) {
+  SIMULATION_EXPECT(reply.error().empty(), "a request for job_index={} failed: {}", job_index_, reply.error());
+  const pb::JobStatus& status = reply.job_status();
+  SIMULATION_EXPECT(job_ == 0 || job_ == status.id(), "one submit token has job={} and job={}", job_, status.id());
+  job_ = status.id();
+  world_.observer->observe_job_status(job_index_, status);
+  if (status.state() == "running" || status.state() == "collecting") return true;
+  if (!final_status_) {
+    final_status_ = status;
+    end_time_ = world_.get_time();
+  }
+  SIMULATION_EXPECT(final_status_->state() == status.state(), "job={} ended as {} and then as {}", job_,
+                    final_status_->state(), status.state());
+  return false;
+}
+
+void JobClient::request_uploads() {
+  pb::ClientRequest request;
+  request.mutable_upload()->set_job(job_);
+  for (const ObjectId& id : std::exchange(state_->failed_pushes, {})) {
+    to_proto(id, request.mutable_upload()->add_failed());
+  }
+  state_->submitter.send_request(request, [this](const pb::ClientReply& reply) {
+    if (!record_status(reply) || reply.remaining_upload_count() == 0) return;
+    for (const pb::ObjectLocation& location : reply.locations()) {
+      push_upload(location, world_.get_time() + kPushWaitUs);
+    }
+    state_->process->schedule_action(10 * kPollIntervalUs, [this] { request_uploads(); });
+  });
+}
+
+// Polls until the worker has verified the file, or has not been receiving it at `deadline`.
+void JobClient::push_upload(const pb::ObjectLocation& location, TimeUs deadline) {
+  const ObjectId id = from_proto(location.id());
+  const ObjectContent content = from_proto(location.content());
+  SIMULATION_EXPECT(content == scenario_.graph->get_upload_content(id.object), "upload {} has another checksum", id);
+  const WorkerMachine& target = world_.get_worker(location.addresses(0));
+  WorkerHost* host = target.get_host();
+  if (host && host->process->is_running() && world_.network.can_reach_data_port(kClientNode, target.node)) {
+    const ReplicaFile* file = target.disk.find_file(id.job, id.object, content);
+    if (file && file->is_complete) return;
+    if (host->store.is_receiving(id) || host->store.accept_push(id, state_->process)) {
+      deadline = world_.get_time() + kPollIntervalUs;
+    }
+  }
+  if (world_.get_time() >= deadline) return state_->failed_pushes.push_back(id);
+  state_->process->schedule_action(kPollIntervalUs, [=, this] { push_upload(location, deadline); });
+}
+
+void JobClient::request_results() {
+  pb::ClientRequest request;
+  pb::CollectRequest& collect = *request.mutable_collect() = std::exchange(state_->next_collect_request, {});
+  for (const pb::ObjectId& id : collect.delivered()) state_->skipped_objects.erase(id.object());
+  const std::set<ObjectIndex>& skipped = state_->skipped_objects;
+  collect.set_job(job_);
+  collect.mutable_skipped_objects()->Add(skipped.begin(), skipped.end());
+  collect.set_max_count(kMaxDownloadCount);
+  collect.set_wait_ms(skipped.empty() ? kCollectWaitMs : 0);
+  state_->collector.send_request(request, [this](const pb::ClientReply& reply) {
+    if (!record_status(reply)) return;
+    for (const pb::ObjectLocation& location : reply.locations()) {
+      SIMULATION_EXPECT(state_->skipped_objects.insert(location.id().object()).second,
+                        "the scheduler lists {}, which the collector skips", from_proto(location.id()));
+      download_result(location, 0);
+    }
+    state_->process->schedule_action(kPollIntervalUs, [this] { request_results(); });
+  });
+}
+
+void JobClient::download_result(const pb::ObjectLocation& location, int address_index) {
+  const ObjectId id = from_proto(location.id());
+  if (address_index == location.addresses_size()) {
+    return state_->process->schedule_action(kSecond, [this, id] { state_->skipped_objects.erase(id.object); });
+  }
+  const ObjectContent content = from_proto(location.content());
+  const WorkerMachine& source = world_.get_worker(location.addresses(address_index));
+  const auto is_corrupt = std::make_shared<bool>(false);
+  const auto on_end = [=, this](std::optional<pb::FetchFailed::Cause> failure) {
+    SIMULATION_TRACE(world_, "client", "download of {}: has_failed={} is_corrupt={}", id, !!failure, *is_corrupt);
+    if (!failure && *is_corrupt) to_proto(id, state_->next_collect_request.add_corrupt());
+    if (failure || *is_corrupt) return download_result(location, address_index + 1);
+    world_.observer->observe_result(id, content);
+    to_proto(id, state_->next_collect_request.add_delivered());
+  };
+  Transfer::start_transfer(
+      world_, {.source = source.node,
+               .target = kClientNode,
+               .receiver = state_->process,
+               .size_bytes = content.size_bytes,
+               .get_source_state = [=, &source] { return source.get_source_state(kClientNode, id, content); },
+               .on_chunk = [is_corrupt](uint64_t, bool is_chunk_corrupt) { *is_corrupt |= is_chunk_corrupt; },
+               .on_end = on_end});
+}
+
+void JobClient::cancel_job() {
+  pb::ClientRequest request;
+  request.mutable_cancel()->set_job(job_);
+  state_->canceller.send_request(request, [this](const pb::ClientReply& reply) {
+    SIMULATION_EXPECT(!record_status(reply), "job={} is {} after a cancel", job_, reply.job_status().state());
+  });
+}
+
+}  // namespace handoff::simulation

@@ -1,0 +1,83 @@
+// The user's side of a job: a submitter, a collector and `handoff cancel`, which speak client.proto.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "protocol/client.pb.h"
+#include "simulation/world.h"
+
+namespace handoff::simulation {
+
+// One connection with one outstanding request, which it repeats until a reply arrives.
+class SchedulerClient {
+ public:
+  using ReplyHandler = std::function<void(const pb::ClientReply&)>;
+
+  SchedulerClient(World& world, std::shared_ptr<Process> process, double repeat_probability = 0);
+  void send_request(pb::ClientRequest request, ReplyHandler on_reply);
+  void close_socket();
+
+ private:
+  void transmit_request();
+  void retry_request();
+  void receive_reply(const std::string& payload);
+
+  World& world_;
+  const std::shared_ptr<Process> process_;
+  const double repeat_probability_;
+  Socket* socket_ = nullptr;
+  std::string request_;
+  ReplyHandler on_reply_;
+  uint64_t transmission_count_ = 0;
+};
+
+class JobClient {
+ public:
+  JobClient(World& world, uint32_t job_index);
+
+  // Ends the process, and starts another one after `delay_us`. That one submits again, with the same token.
+  void restart_process(TimeUs delay_us);
+
+  // The status with which the job ended, and when the client learned it.
+  const std::optional<pb::JobStatus>& get_final_status() const { return final_status_; }
+  TimeUs get_end_time() const { return end_time_; }
+  JobId get_job_id() const { return job_; }
+
+ private:
+  struct ProcessState {
+    ProcessState(World& world, double repeat_probability);
+
+    std::shared_ptr<Process> process;
+    SchedulerClient submitter;
+    SchedulerClient collector;
+    SchedulerClient canceller;
+    std::vector<ObjectId> failed_pushes;
+    std::set<ObjectIndex> skipped_objects;
+    pb::CollectRequest next_collect_request;
+  };
+
+  void submit_job();
+  // Returns whether the job is still live.
+  bool record_status(const pb::ClientReply& reply);
+  void request_uploads();
+  void push_upload(const pb::ObjectLocation& location, TimeUs deadline);
+  void request_results();
+  void download_result(const pb::ObjectLocation& location, int address_index);
+  void cancel_job();
+
+  World& world_;
+  const uint32_t job_index_;
+  const JobScenario& scenario_;
+  std::unique_ptr<ProcessState> state_;
+  JobId job_ = 0;
+  std::optional<pb::JobStatus> final_status_;
+  TimeUs end_time_ = 0;
+};
+
+}  // namespace handoff::simulation

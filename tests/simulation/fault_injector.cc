@@ -1,0 +1,172 @@
+#include "simulation/fault_injector.h"
+
+#include <algorithm>
+#include <array>
+
+#include "simulation/worker_host.h"
+
+namespace handoff::simulation {
+
+std::string_view get_fault_name(FaultKind kind) {
+  static constexpr auto kNames = std::to_array<std::string_view>({"connection_reset",
+                                                                  "delay",
+                                                                  "partition",
+                                                                  "outgoing_partition",
+                                                                  "incoming_partition",
+                                                                  "control_partition",
+                                                                  "blocked_data_port",
+                                                                  "worker_pause",
+                                                                  "worker_crash",
+                                                                  "worker_power_loss",
+                                                                  "empty_disk",
+                                                                  "stale_disk",
+                                                                  "corrupt_replica",
+                                                                  "corrupt_transfer",
+                                                                  "failing_disk",
+                                                                  "slow_worker_disk",
+                                                                  "drain",
+                                                                  "drain_request",
+                                                                  "scheduler_pause",
+                                                                  "scheduler_crash",
+                                                                  "scheduler_power_loss",
+                                                                  "scheduler_partition",
+                                                                  "slow_journal",
+                                                                  "client_crash"});
+  static_assert(kNames.size() == static_cast<size_t>(FaultKind::kCount));
+  return kNames[static_cast<size_t>(kind)];
+}
+
+TimeUs get_fault_end_time(const Scenario& scenario, const Fault& fault) {
+  const bool is_drain = fault.kind == FaultKind::kDrain || fault.kind == FaultKind::kDrainRequest;
+  return fault.time + fault.duration_us + 2 * fault.magnitude + (is_drain ? scenario.drain_timeout_us : 0);
+}
+
+FaultInjector::FaultInjector(World& world, SchedulerHost& scheduler, std::deque<JobClient>& clients)
+    : world_(world), scheduler_(scheduler), clients_(clients) {
+  for (const Fault& fault : world.scenario.faults) {
+    if (fault.kind != FaultKind::kStaleDisk) {
+      world.events.schedule_action(fault.time, [this, &fault] { inject_fault(fault); });
+      continue;
+    }
+    const auto backup = std::make_shared<WorkerDisk>();
+    WorkerMachine& machine = *world.workers[fault.worker];
+    world.events.schedule_action(world.random.draw_integer(0, fault.time), [backup, &machine] {
+      *backup = machine.disk;
+      absl::erase_if(backup->files, [](const auto& entry) { return !entry.second.is_synced; });
+    });
+    world.events.schedule_action(fault.time, [this, backup, &machine, &fault] {
+      inject_fault(fault);
+      machine.disk = *backup;
+    });
+  }
+}
+
+void FaultInjector::inject_fault(const Fault& fault) {
+  SIMULATION_TRACE(world_, "FAULT", "{} w{} duration_us={} magnitude={}", get_fault_name(fault.kind), fault.worker,
+                   fault.duration_us, fault.magnitude);
+  world_.observer->observe_fault(fault);
+  Network& network = world_.network;
+  WorkerMachine& machine = *world_.workers[fault.worker];
+  WorkerHost* host = machine.get_host();
+  const TimeUs end_time = world_.get_time() + fault.duration_us;
+  const auto block_both_ways = [&](NodeId node, NodeId peer) {
+    network.block_path(node, peer, fault.duration_us);
+    network.block_path(peer, node, fault.duration_us);
+  };
+  switch (fault.kind) {
+    case FaultKind::kConnectionReset:
+      if (host) host->reset_connection();
+      return;
+    case FaultKind::kDelay:
+      return network.delay_packets(machine.node, fault.magnitude, fault.duration_us);
+    case FaultKind::kPartition:
+      return block_both_ways(machine.node, kAnyNode);
+    case FaultKind::kOutgoingPartition:
+      return network.block_path(machine.node, kAnyNode, fault.duration_us);
+    case FaultKind::kIncomingPartition:
+      return network.block_path(kAnyNode, machine.node, fault.duration_us);
+    case FaultKind::kControlPartition:
+      return block_both_ways(machine.node, kSchedulerNode);
+    case FaultKind::kBlockedDataPort:
+      return network.block_data_port(machine.node, fault.duration_us);
+    case FaultKind::kWorkerPause:
+      if (host) host->process->pause_for(fault.duration_us);
+      return;
+    case FaultKind::kWorkerCrash:
+    case FaultKind::kWorkerPowerLoss:
+    case FaultKind::kEmptyDisk:
+    case FaultKind::kStaleDisk:
+      return restart_worker(fault);
+    case FaultKind::kCorruptReplica:
+      return corrupt_replica(machine);
+    case FaultKind::kCorruptTransfer:
+      machine.corrupt_transfers_until = end_time;
+      return;
+    case FaultKind::kFailingDisk:
+      machine.failing_disk_until = end_time;
+      return;
+    case FaultKind::kSlowWorkerDisk:
+      machine.slow_disk_until = end_time;
+      machine.max_disk_delay_us = fault.magnitude;
+      return;
+    case FaultKind::kDrain:
+    case FaultKind::kDrainRequest:
+      return drain_worker(fault);
+    case FaultKind::kSchedulerPause:
+      return scheduler_.pause_process(fault.duration_us);
+    case FaultKind::kSchedulerCrash:
+    case FaultKind::kSchedulerPowerLoss:
+      scheduler_.stop_process(fault.kind == FaultKind::kSchedulerPowerLoss);
+      return scheduler_.schedule_start(fault.duration_us);
+    case FaultKind::kSchedulerPartition:
+      return block_both_ways(kSchedulerNode, kAnyNode);
+    case FaultKind::kSlowJournal:
+      return scheduler_.delay_journal(fault.magnitude, fault.duration_us);
+    case FaultKind::kClientCrash:
+      for (JobClient& client : clients_) client.restart_process(fault.duration_us);
+      return;
+    case FaultKind::kCount:
+      return;
+  }
+}
+
+void FaultInjector::restart_worker(const Fault& fault) {
+  WorkerMachine& machine = *world_.workers[fault.worker];
+  machine.stop_process(/*is_power_loss=*/fault.kind != FaultKind::kWorkerCrash);
+  if (fault.kind == FaultKind::kEmptyDisk) machine.disk = {};
+  machine.schedule_start(fault.duration_us);
+}
+
+void FaultInjector::corrupt_replica(WorkerMachine& machine) {
+  std::vector<ObjectId> ids;
+  for (const auto& [id, file] : machine.disk.files) {
+    if (file.stored_bytes > 0) ids.push_back(id);
+  }
+  if (ids.empty()) return;
+  const ObjectId id = world_.random.draw_element(ids);
+  SIMULATION_TRACE(world_, "FAULT", "{} is corrupt on {}", id, machine.name);
+  machine.disk.files.at(id).is_corrupt = true;
+}
+
+void FaultInjector::drain_worker(const Fault& fault) {
+  WorkerMachine& machine = *world_.workers[fault.worker];
+  WorkerHost* host = machine.get_host();
+  if (!host) return;
+  machine.restart_delay_after_drain_us = fault.duration_us;
+  if (fault.kind == FaultKind::kDrain) {
+    return host->process->run_action([host] { host->deliver_event(worker::DrainRequested{}); });
+  }
+  // The operator's command gives up soon, so that the drain has a known start.
+  const auto process = std::make_shared<Process>(world_.events);
+  SchedulerClient& client = operator_clients_.emplace_back(world_, process);
+  pb::ClientRequest request;
+  request.mutable_drain_worker()->set_name(machine.name);
+  request.mutable_drain_worker()->set_kill_after_ms(world_.scenario.drain_timeout_us / 2 / kMillisecond);
+  client.send_request(request, [](const pb::ClientReply&) {});
+  process->schedule_action(100 * kMillisecond, [&client, &process = *process] {
+    client.close_socket();
+    process.mark_exited();
+  });
+}
+
+}  // namespace handoff::simulation

@@ -1,0 +1,19 @@
+// `handoff_simulator faults`: runs the random scenarios of a range of seeds.
+#pragma once
+
+#include <cstdint>
+
+namespace handoff::simulation {
+
+struct FaultModeOptions {
+  uint64_t first_seed = 0;
+  uint64_t seed_count = 1;
+  uint32_t process_count = 1;
+  uint64_t max_failure_count = 20;
+  bool is_traced = false;
+};
+
+// Prints each failing seed and a summary. Returns the exit code.
+int run_fault_mode(const FaultModeOptions& options);
+
+}  // namespace handoff::simulation

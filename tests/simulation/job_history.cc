@@ -1,0 +1,71 @@
+#include "simulation/job_history.h"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+namespace handoff::simulation {
+
+JobHistory::JobHistory(const JobScenario& scenario, JobId id)
+    : scenario(scenario), graph(*scenario.graph), attempts(graph.get_task_count()) {
+  ledger.id = id;
+  ledger.tasks.resize(graph.get_task_count());
+  ledger.objects.resize(graph.get_object_count());
+  for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
+    if (!graph.get_settings(task).is_upload) continue;
+    AttemptHistory& upload = attempts[task][1] = {.outputs = ContentMap(), .has_processes = false};
+    for (const ObjectIndex output : list_outputs(task)) {
+      if (!graph.get_consumers(output).empty()) (*upload.outputs)[output] = graph.get_upload_content(output);
+    }
+  }
+}
+
+AttemptHistory* JobHistory::find_attempt(TaskIndex task, uint32_t attempt) {
+  const auto entry = attempts[task].find(attempt);
+  return entry == attempts[task].end() ? nullptr : &entry->second;
+}
+
+std::vector<ObjectIndex> JobHistory::list_outputs(TaskIndex task) const {
+  std::vector<ObjectIndex> outputs(graph.get_output_count(task));
+  std::iota(outputs.begin(), outputs.end(), graph.get_first_output(task));
+  return outputs;
+}
+
+bool JobHistory::is_needed(ObjectIndex object) const {
+  if (graph.is_result(object) && ledger.objects[object].delivery == Delivery::kPending) return true;
+  return std::ranges::any_of(graph.get_consumers(object), [&](TaskIndex consumer) {
+    const TaskState state = ledger.tasks[consumer].state;
+    return state != TaskState::kDone && state != TaskState::kFailed;
+  });
+}
+
+bool JobHistory::is_from_one_commit(TaskIndex producer, const ContentMap& inputs) const {
+  return std::ranges::any_of(attempts[producer] | std::views::values, [&](const AttemptHistory& attempt) {
+    return attempt.is_committed && std::ranges::all_of(*attempt.outputs, [&](const auto& output) {
+             return !inputs.contains(output.first) || inputs.at(output.first) == output.second;
+           });
+  });
+}
+
+bool JobHistory::has_superseded_input(const AttemptHistory& attempt) const {
+  return std::ranges::any_of(attempt.inputs,
+                             [&](const auto& input) { return get_content(input.first) != input.second; });
+}
+
+bool JobHistory::is_consistent(ObjectIndex object, const ObjectContent& content) {
+  const TaskIndex producer = graph.get_producer(object);
+  if (get_rerun_mode(producer) != RerunMode::kEquivalent && content != get_content(object)) return false;
+  return std::ranges::any_of(attempts[producer] | std::views::values, [&](const AttemptHistory& attempt) {
+    return attempt.is_committed && attempt.outputs->at(object) == content && is_consistent(attempt);
+  });
+}
+
+bool JobHistory::is_consistent(const AttemptHistory& attempt) {
+  if (!consistency_cache_.contains(&attempt)) {
+    consistency_cache_[&attempt] = std::ranges::all_of(
+        attempt.inputs, [&](const auto& input) { return is_consistent(input.first, input.second); });
+  }
+  return consistency_cache_.at(&attempt);
+}
+
+}  // namespace handoff::simulation

@@ -1,0 +1,58 @@
+// What really happened in one job: the attempts that ran, and what the durable journal says about them.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "scheduler/ledger.h"
+#include "simulation/scenario.h"
+
+namespace handoff::simulation {
+
+using ContentMap = std::map<ObjectIndex, ObjectContent>;
+
+// An attempt whose command was started.
+struct AttemptHistory {
+  uint32_t worker = 0;
+  ContentMap inputs;
+  std::optional<ContentMap> outputs;  // Set once they are stored after a success.
+  ContentMap journaled_puts;
+  bool has_processes = true;
+  bool has_failed = false;  // By its own exit code.
+  bool is_committed = false;
+};
+
+struct JobHistory {
+  JobHistory(const JobScenario& scenario, JobId id);
+
+  bool is_live() const { return !end_time.has_value(); }
+  RerunMode get_rerun_mode(TaskIndex task) const { return graph.get_settings(task).rerun; }
+  ObjectContent get_content(ObjectIndex object) const { return ledger.objects[object].get_content(); }
+  // Null if the attempt has not started.
+  AttemptHistory* find_attempt(TaskIndex task, uint32_t attempt);
+  std::vector<ObjectIndex> list_outputs(TaskIndex task) const;
+
+  // Whether a consumer that has neither committed nor failed, or the collector, still has to read `object`.
+  bool is_needed(ObjectIndex object) const;
+  // Whether a committed attempt of `producer` wrote all of those `inputs` that are its outputs.
+  bool is_from_one_commit(TaskIndex producer, const ContentMap& inputs) const;
+  bool has_superseded_input(const AttemptHistory& attempt) const;
+  // Whether one execution of the graph, with the final outputs of every task that is not rerun=equivalent, could have
+  // produced these bytes.
+  bool is_consistent(ObjectIndex object, const ObjectContent& content);
+  bool is_consistent(const AttemptHistory& attempt);
+
+  const JobScenario& scenario;
+  const JobGraph& graph;
+  Ledger ledger;
+  std::vector<std::map<uint32_t, AttemptHistory>> attempts;  // By task and attempt number.
+  ContentMap collected_results;
+  std::optional<TimeUs> end_time;
+
+ private:
+  std::map<const AttemptHistory*, bool> consistency_cache_;
+};
+
+}  // namespace handoff::simulation

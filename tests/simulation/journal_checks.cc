@@ -1,0 +1,209 @@
+// The part of PromiseChecker that demands a cause in the simulated world for each decision of the scheduler.
+#include <algorithm>
+#include <ranges>
+
+#include "simulation/journal_reader.h"
+#include "simulation/promise_checker.h"
+#include "simulation/worker_machine.h"
+
+namespace handoff::simulation {
+
+void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
+  turn_time_ = turn.time;
+  for (const auto& [worker, frame] : turn.received_frames) replicas_.apply_arrivals(worker, frame);
+  if (!turn.journal_batch.empty()) {
+    const pb::JournalBatch batch = parse_batch(turn.journal_batch);
+    for (const pb::JournalRecord& record : batch.records()) apply_record(record);
+  }
+  for (const auto& [worker, frame] : turn.sent_frames) {
+    replicas_.apply_orders(worker, frame, [&, worker = worker](const ObjectId& id, const ObjectContent& content) {
+      batch_end_checks_.push_back([=, this] { check_delete_order(worker, id, content); });
+    });
+  }
+  for (const Action& check : std::exchange(batch_end_checks_, {})) check();
+  for (const Action& update : std::exchange(turn_end_updates_, {})) update();
+  for (const auto& [worker, frame] : turn.received_frames) replicas_.apply_losses(worker, frame);
+}
+
+void PromiseChecker::apply_record(const pb::JournalRecord& record) {
+  if (record.has_job()) {
+    const JobScenario& scenario = world_.scenario.jobs[parse_submit_token(record.job().token())];
+    SIMULATION_EXPECT(jobs_.try_emplace(record.job().job(), scenario, record.job().job()).second,
+                      "job={} is journaled twice", record.job().job());
+  } else if (record.has_worker()) {
+    apply_worker_record(record.worker());
+  } else if (record.has_task()) {
+    apply_task_record(record.task());
+  } else if (record.has_delivery()) {
+    apply_delivery_record(record.delivery());
+  } else if (record.has_put()) {
+    const AttemptId id = from_proto(record.put().id());
+    const ObjectIndex object = get_job(id.job).graph.get_first_output(id.task) + record.put().output_index();
+    const ObjectContent content = from_proto(record.put().content());
+    SIMULATION_EXPECT(get_attempt(id).journaled_puts.try_emplace(object, content).first->second == content,
+                      "promise 2: {} has two different puts of object={}", id, object);
+  } else if (record.has_job_ended()) {
+    check_job_end(get_job(record.job_ended().id()), record.job_ended());
+  }
+}
+
+void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
+  const uint32_t worker = world_.get_worker(record.name() + ":1").index;
+  if (record.is_live()) {
+    session_indexes_[worker] = record.index();
+  } else if (session_indexes_[worker] == record.index()) {  // Otherwise the machine has had an empty disk since.
+    SIMULATION_EXPECT(!replicas_.is_healthy(worker, turn_time_), "promise 5: the healthy worker w{} is declared lost",
+                      worker);
+    turn_end_updates_.push_back([this, worker, index = record.index(), epoch = record.session_epoch()] {
+      if (session_epochs_[index] == epoch) replicas_.unlist_worker(worker);
+    });
+  }
+  session_epochs_[record.index()] = record.session_epoch();
+}
+
+void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
+  JobHistory& job = get_job(record.job());
+  const TaskIndex task = record.task();
+  const TaskRow previous = job.ledger.tasks[task];
+  SIMULATION_EXPECT(job.is_live() && job.ledger.apply_task(record), "invalid record: {}", record.ShortDebugString());
+  const TaskRow row = job.ledger.tasks[task];
+  if (row.committed_attempt != 0 && row.committed_attempt != previous.committed_attempt) {
+    check_commit(job, task, previous);
+  } else if (previous.state == TaskState::kAssigned && row.state != TaskState::kAssigned) {
+    check_discarded_attempt(job, task, previous.attempt_count);
+  }
+  if (row.has_committed()) get_attempt({record.job(), task, row.committed_attempt}).is_committed = true;
+  if (row.state == previous.state) return;
+  if (row.state == TaskState::kFailed) batch_end_checks_.push_back([this, &job, task] { check_failure(job, task); });
+  const bool is_reopened = row.state == TaskState::kPending && previous.state == TaskState::kDone;
+  if (is_reopened || (row.state == TaskState::kAssigned && row.has_committed())) check_rerun(job, task);
+}
+
+void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous) {
+  const AttemptId id = {job.ledger.id, task, job.ledger.tasks[task].committed_attempt};
+  AttemptHistory& attempt = get_attempt(id);
+  SIMULATION_EXPECT(attempt.outputs && !attempt.has_failed, "promise 1: {} is committed without a success", id);
+  SIMULATION_EXPECT(!job.has_superseded_input(attempt), "promise 1: {} is committed with a superseded input", id);
+  for (const auto& [object, content] : *attempt.outputs) {
+    SIMULATION_EXPECT(job.get_content(object) == content, "promise 1: {} did not write the journaled object={}", id,
+                      object);
+    if (previous.state == TaskState::kAssigned)
+      replicas_.list_replica(attempt.worker, {id.job, object, id.attempt}, content);
+  }
+}
+
+std::optional<uint32_t> PromiseChecker::find_healthy_holder(const JobHistory& job, ObjectIndex object) const {
+  return replicas_.find_healthy_holder(job.ledger.id, object, job.get_content(object), turn_time_);
+}
+
+void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
+  const TaskRow& row = job.ledger.tasks[task];
+  const AttemptId id = {job.ledger.id, task, row.committed_attempt};
+  SIMULATION_EXPECT(job.get_rerun_mode(task) != RerunMode::kNever, "{} reruns with rerun=never", id);
+  if (row.is_stale) {
+    // The producer's record follows in the same batch.
+    return batch_end_checks_.push_back([this, &job, id] {
+      SIMULATION_EXPECT(job.has_superseded_input(get_attempt(id)), "promise 5: {} is rolled back with unchanged inputs",
+                        id);
+    });
+  }
+  const auto is_lost = [&](ObjectIndex output) { return job.is_needed(output) && !find_healthy_holder(job, output); };
+  SIMULATION_EXPECT(std::ranges::any_of(job.list_outputs(task), is_lost),
+                    "promise 5: {} reruns although no needed output is lost", id);
+}
+
+void PromiseChecker::check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number) {
+  const AttemptHistory* attempt = job.find_attempt(task, attempt_number);
+  if (!attempt || attempt->has_failed) return;
+  const bool may_lack_disk =
+      job.scenario.may_exceed_disks || world_.workers[attempt->worker]->statistics.overrun_count > 0;
+  SIMULATION_EXPECT(
+      may_lack_disk || !replicas_.is_healthy(attempt->worker, turn_time_) || job.has_superseded_input(*attempt),
+      "promise 5: {} is discarded on the healthy worker w{}", AttemptId{job.ledger.id, task, attempt_number},
+      attempt->worker);
+}
+
+size_t PromiseChecker::count_faults(std::initializer_list<FaultKind> kinds) const {
+  return std::ranges::count_if(world_.scenario.faults, [&](const Fault& fault) {
+    return fault.time <= turn_time_ && std::ranges::count(kinds, fault.kind) > 0;
+  });
+}
+
+bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex object) const {
+  const TaskIndex producer = job.graph.get_producer(object);
+  const TaskRow& row = job.ledger.tasks[producer];
+  if (row.state == TaskState::kFailed) return !row.has_committed() || row.is_stale || !find_healthy_holder(job, object);
+  if (job.get_rerun_mode(producer) != RerunMode::kNever || find_healthy_holder(job, object)) return false;
+  // Such an object has two copies, so the faults of one worker cannot destroy it.
+  const Scenario& scenario = world_.scenario;
+  const bool has_two_workers = std::ranges::count(scenario.workers, 0, &WorkerSettings::start_time) >= 2;
+  return !has_two_workers || job.scenario.may_exceed_disks || replicas_.count_affected_workers() >= 2;
+}
+
+void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {
+  const TaskRow& row = job.ledger.tasks[task];
+  const TaskSettings& settings = job.graph.get_settings(task);
+  const auto attempts = job.attempts[task] | std::views::values;
+  const bool is_out_of_retries = std::ranges::count_if(attempts, &AttemptHistory::has_failed) > settings.retries;
+  const bool lacks_input = std::ranges::any_of(job.graph.get_inputs(task),
+                                               [&](ObjectIndex input) { return may_be_unrecoverable(job, input); });
+  const bool cannot_roll_back = settings.rerun == RerunMode::kNever && row.has_committed() &&
+                                job.has_superseded_input(*job.find_attempt(task, row.committed_attempt));
+  const bool has_lost_workers = row.loss_count >= world_.scenario.scheduler_options.max_worker_losses;
+  const bool has_disk_errors = row.failure_count > settings.retries && count_faults({FaultKind::kFailingDisk}) > 0;
+  SIMULATION_EXPECT(is_out_of_retries || lacks_input || cannot_roll_back || has_lost_workers || has_disk_errors ||
+                        job.scenario.may_exceed_disks,
+                    "job={} task={} fails without a cause", job.ledger.id, task);
+}
+
+void PromiseChecker::apply_delivery_record(const pb::DeliveryRecord& record) {
+  JobHistory& job = get_job(record.job());
+  const ObjectIndex object = record.object();
+  const auto delivery = job.ledger.objects[object].delivery = static_cast<Delivery>(record.delivery());
+  SIMULATION_EXPECT(delivery != Delivery::kDelivered || job.collected_results.contains(object),
+                    "job={} object={} is delivered, but the collector does not have it", record.job(), object);
+  SIMULATION_EXPECT(delivery != Delivery::kAbandoned || may_be_unrecoverable(job, object),
+                    "promise 3: the result job={} object={} is abandoned without a cause", record.job(), object);
+}
+
+void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status) {
+  SIMULATION_EXPECT(job.is_live(), "job={} ends twice", status.id());
+  job.end_time = world_.get_time();
+  job.ledger.final_status = status;
+  if (status.state() == "cancelled") {
+    SIMULATION_EXPECT(job.scenario.cancel_time && job.scenario.cancel_time <= job.end_time,
+                      "job={} is cancelled without a request", status.id());
+    return;
+  }
+  if (status.state() == "failed") {
+    const bool has_cause = std::ranges::count(job.ledger.tasks, TaskState::kFailed, &TaskRow::state) > 0 ||
+                           std::ranges::count(job.ledger.objects, Delivery::kAbandoned, &ObjectRow::delivery) > 0 ||
+                           job.scenario.may_exceed_disks;
+    SIMULATION_EXPECT(has_cause, "job={} fails without a cause: {}", status.id(), fmt::join(status.errors(), "; "));
+    SIMULATION_EXPECT(!status.errors().empty(), "promise 3: job={} fails without an error message", status.id());
+    return;
+  }
+  for (TaskIndex task = 0; task < job.graph.get_task_count(); ++task) {
+    if (job.graph.get_settings(task).is_upload) continue;
+    const TaskRow& row = job.ledger.tasks[task];
+    SIMULATION_EXPECT(row.has_committed() && job.is_consistent(*job.find_attempt(task, row.committed_attempt)),
+                      "promise 1: job={} finishes, but task={} has no commit with consistent inputs", status.id(),
+                      task);
+    for (const ObjectIndex output : job.list_outputs(task)) {
+      if (!job.graph.is_result(output)) continue;
+      const auto result = job.collected_results.find(output);
+      SIMULATION_EXPECT(result != job.collected_results.end() && job.is_consistent(output, result->second),
+                        "promise 1: job={} finishes with a missing or outdated result object={}", status.id(), output);
+    }
+  }
+}
+
+void PromiseChecker::check_delete_order(uint32_t worker, const ObjectId& id, const ObjectContent& content) {
+  const JobHistory& job = get_job(id.job);
+  const TaskRow& producer = job.ledger.tasks[job.graph.get_producer(id.object)];
+  if (!job.is_live() || !producer.has_committed() || producer.is_stale || job.get_content(id.object) != content) return;
+  SIMULATION_EXPECT(!job.is_needed(id.object) || replicas_.has_listed_copy(id.job, id.object, content),
+                    "promise 3: the scheduler deletes {} on w{}, the last copy of a needed object", id, worker);
+}
+
+}  // namespace handoff::simulation

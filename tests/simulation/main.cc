@@ -1,0 +1,91 @@
+// The command line of handoff_simulator. docs/testing.md describes both modes.
+#include <CLI/CLI.hpp>
+#include <map>
+#include <string>
+
+#include "simulation/fault_mode.h"
+#include "simulation/performance_mode.h"
+
+namespace handoff::simulation {
+namespace {
+
+void add_fault_options(CLI::App& command, FaultModeOptions& options) {
+  command.add_option("--seed", options.first_seed, "The first seed");
+  command.add_option("--count", options.seed_count, "The number of consecutive seeds");
+  command.add_option("--processes", options.process_count, "Seeds to run in parallel")->check(CLI::PositiveNumber);
+  command.add_option("--max-failures", options.max_failure_count, "Stop after this many failing seeds");
+  command.add_flag("--trace", options.is_traced, "Print the scenario, and every message, record, event and effect");
+}
+
+void add_machine_options(CLI::App& command, PerformanceOptions& options) {
+  const CLI::AsSizeValue size(/*kb_is_1000=*/true);
+  HardwareSettings& hardware = options.hardware;
+  command.add_option("--workers", options.worker_count)->check(CLI::PositiveNumber);
+  command.add_option("--cpus", options.worker.cpus, "Per worker")->check(CLI::PositiveNumber);
+  command.add_option("--disk-limit", options.worker.disk_limit_bytes, "Per worker")->transform(size);
+  command.add_option("--link-rate", options.worker.link_bytes_per_second, "Per second, each way")->transform(size);
+  command.add_option("--read-rate", hardware.read_bytes_per_second, "Per second of task time")->transform(size);
+  command.add_option("--write-rate", hardware.write_bytes_per_second, "Per second of task time")->transform(size);
+  command.add_option("--chunk-size", hardware.chunk_bytes, "Granularity of transfers; larger runs faster")
+      ->transform(size)
+      ->check(CLI::PositiveNumber);
+  command.add_option("--round-trip-us", hardware.round_trip_us);
+  command.add_option("--journal-sync-us", hardware.journal_sync_us);
+  command.add_option("--replica-sync-us", hardware.replica_sync_us);
+  command.add_option("--spawn-us", hardware.spawn_us);
+  command.add_option("--max-speed-ratio", options.max_speed_ratio, "Workers are up to this many times slower");
+  command.add_option("--max-link-ratio", options.max_link_ratio, "Links are up to this many times slower");
+  command.add_option("--slow-worker", options.slow_worker_factor, "One worker is this many times slower");
+  command.add_option("--slow-link", options.slow_link_factor, "One link is this many times slower");
+}
+
+void add_scheduler_options(CLI::App& command, SchedulerOptions& options) {
+  const std::map<std::string, ReplicationPolicy> policies = {{"cost-aware", ReplicationPolicy::kCostAware},
+                                                             {"none", ReplicationPolicy::kNone},
+                                                             {"all", ReplicationPolicy::kAll}};
+  const std::map<std::string, BroadcastShape> shapes = {{"automatic", BroadcastShape::kAutomatic},
+                                                        {"chain", BroadcastShape::kChain},
+                                                        {"tree", BroadcastShape::kTree},
+                                                        {"no-relay", BroadcastShape::kNoRelay}};
+  command.add_option("--replication", options.replication)->transform(CLI::CheckedTransformer(policies));
+  command.add_option("--broadcast", options.broadcast)->transform(CLI::CheckedTransformer(shapes));
+  command.add_flag("!--no-partitioning", options.use_partitioning);
+  command.add_flag("!--no-early-transfers", options.use_early_transfers);
+  command.add_option("--lease-us", options.lease_us);
+  command.add_option("--missing-input-timeout-us", options.missing_input_timeout_us);
+  command.add_option("--max-worker-losses", options.max_worker_losses);
+  command.add_option("--digest-interval-us", options.digest_interval_us);
+  command.add_option("--snapshot-interval-bytes", options.snapshot_interval_bytes);
+}
+
+void add_performance_options(CLI::App& command, PerformanceOptions& options) {
+  command.add_option("workload", options.workload_path, "A job file of synthetic_task commands")->required();
+  command.add_option("--seed", options.seed);
+  add_machine_options(command, options);
+  add_scheduler_options(command, options.scheduler);
+  command.add_option("--loss-rate", options.losses_per_worker_hour, "Losses per worker and hour, such as 0.02");
+  command.add_option("--returning-share", options.returning_share, "Share of lost workers that keep their disk");
+  command.add_option("--replacement-s", options.replacement_seconds, "Time until a lost worker starts again");
+  command.add_option("--scheduler-crash-s", options.scheduler_crash_seconds, "Time of one scheduler power loss");
+  command.add_option("--scheduler-outage-s", options.scheduler_outage_seconds);
+  command.add_option("--timeout-s", options.timeout_seconds, "In simulated time");
+  command.add_flag("--check", options.is_checked, "Check the promises as fault mode does; slow with many workers");
+  command.add_flag("--trace", options.is_traced);
+}
+
+}  // namespace
+}  // namespace handoff::simulation
+
+int main(int argc, char** argv) {
+  using namespace handoff::simulation;
+  CLI::App app("Runs handoff's scheduler and worker state machines on a simulated cluster");
+  app.option_defaults()->always_capture_default();
+  app.require_subcommand(1);
+  FaultModeOptions fault_options;
+  CLI::App* faults = app.add_subcommand("faults", "Check the promises on random graphs under random faults");
+  add_fault_options(*faults, fault_options);
+  PerformanceOptions performance_options;
+  add_performance_options(*app.add_subcommand("performance", "Measure one workload"), performance_options);
+  CLI11_PARSE(app, argc, argv);
+  return faults->parsed() ? run_fault_mode(fault_options) : run_performance_mode(performance_options);
+}

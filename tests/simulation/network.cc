@@ -1,0 +1,151 @@
+#include "simulation/network.h"
+
+#include <algorithm>
+
+namespace handoff::simulation {
+namespace {
+
+constexpr TimeUs kRetransmissionIntervalUs = 200 * kMillisecond;
+
+}  // namespace
+
+void Socket::send_frame(std::string payload) {
+  if (!is_closed_) send_packet(PacketKind::kFrame, std::move(payload));
+}
+
+void Socket::close() {
+  if (!std::exchange(is_closed_, true)) send_packet(PacketKind::kClose);
+}
+
+void Socket::reset() {
+  for (Socket* socket : {this, peer_}) {
+    for (Packet& packet : socket->incoming_packets_) packet.kind = PacketKind::kClose;
+    socket->peer_->send_packet(PacketKind::kClose);
+  }
+}
+
+void Socket::send_packet(PacketKind kind, std::string payload) {
+  const TimeUs latency_us = network_.draw_latency(node_, peer_->node_);
+  peer_->incoming_packets_.push_back({kind, network_.events_.get_time() + latency_us, std::move(payload)});
+  if (peer_->incoming_packets_.size() == 1) peer_->schedule_arrival(latency_us);
+}
+
+void Socket::schedule_arrival(TimeUs delay_us) {
+  network_.events_.schedule_action(delay_us, [this] { receive_packet(); });
+}
+
+void Socket::receive_packet() {
+  if (network_.is_path_blocked(peer_->node_, node_)) return schedule_arrival(kRetransmissionIntervalUs);
+  Packet packet = std::move(incoming_packets_.front());
+  incoming_packets_.pop_front();
+  if (!incoming_packets_.empty()) {
+    schedule_arrival(std::max<TimeUs>(0, incoming_packets_.front().arrival_time - network_.events_.get_time()));
+  }
+  if (packet.kind == PacketKind::kConnect) process_ = network_.listener_process_;
+  if (!process_ || !process_->is_alive()) return close();
+  if (process_->is_running()) return dispatch_packet(packet);
+  process_->run_action([this, packet = std::move(packet)] { dispatch_packet(packet); });
+}
+
+void Socket::dispatch_packet(const Packet& packet) {
+  if (is_closed_) return;
+  switch (packet.kind) {
+    case PacketKind::kConnect:
+      send_packet(PacketKind::kAccept);
+      return network_.on_accept_(*this);
+    case PacketKind::kAccept:
+      is_established_ = true;
+      return on_open();
+    case PacketKind::kFrame:
+      return on_frame(packet.payload);
+    case PacketKind::kClose:
+      is_closed_ = true;
+      return on_close();
+  }
+}
+
+Network::Network(EventQueue& events, Random& random, const Scenario& scenario)
+    : events_(events), random_(random), hardware_(scenario.hardware) {
+  nodes_.assign(kFirstWorkerNode, {hardware_.client_link_bytes_per_second});
+  for (const WorkerSettings& worker : scenario.workers) nodes_.push_back({worker.link_bytes_per_second});
+}
+
+void Network::listen(std::shared_ptr<Process> process, AcceptHandler on_accept) {
+  listener_process_ = std::move(process);
+  on_accept_ = std::move(on_accept);
+}
+
+Socket& Network::connect(NodeId node, std::shared_ptr<Process> process, TimeUs timeout_us) {
+  Socket& client = sockets_.emplace_back(*this, node);
+  Socket& server = sockets_.emplace_back(*this, kSchedulerNode);
+  client.process_ = std::move(process);
+  client.peer_ = &server;
+  server.peer_ = &client;
+  client.send_packet(Socket::PacketKind::kConnect);
+  client.process_->schedule_action(timeout_us, [&client] {
+    if (client.is_established_ || client.is_closed_) return;
+    client.close();
+    client.on_close();
+  });
+  return client;
+}
+
+void Network::block_path(NodeId source, NodeId target, TimeUs duration_us) {
+  const auto entry = blocked_paths_.emplace(blocked_paths_.end(), source, target);
+  events_.schedule_action(duration_us, [this, entry] { blocked_paths_.erase(entry); });
+}
+
+void Network::block_data_port(NodeId node, TimeUs duration_us) {
+  TimeUs& blocked_until = nodes_[node].data_port_blocked_until;
+  blocked_until = std::max(blocked_until, events_.get_time() + duration_us);
+}
+
+void Network::delay_packets(NodeId node, TimeUs max_delay_us, TimeUs duration_us) {
+  nodes_[node].max_delay_us = max_delay_us;
+  nodes_[node].delayed_until = events_.get_time() + duration_us;
+}
+
+bool Network::is_path_blocked(NodeId source, NodeId target) const {
+  return std::ranges::any_of(blocked_paths_, [&](const auto& path) {
+    return (path.first == kAnyNode || path.first == source) && (path.second == kAnyNode || path.second == target);
+  });
+}
+
+bool Network::can_reach_data_port(NodeId client, NodeId server) const {
+  return events_.get_time() >= nodes_[server].data_port_blocked_until && !is_path_blocked(client, server) &&
+         !is_path_blocked(server, client);
+}
+
+TimeUs Network::draw_latency(NodeId source, NodeId target) {
+  TimeUs latency_us = random_.draw_jittered(hardware_.round_trip_us / 2, hardware_.max_jitter_factor);
+  for (const NodeId node : {source, target}) {
+    if (events_.get_time() < nodes_[node].delayed_until) {
+      latency_us += random_.draw_integer(0, nodes_[node].max_delay_us);
+    }
+  }
+  return latency_us;
+}
+
+TimeUs Network::get_transmission_time(NodeId node, uint64_t size_bytes) const {
+  return static_cast<TimeUs>(size_bytes / nodes_[node].bytes_per_second * kSecond);
+}
+
+void Network::send_chunk(NodeId source, NodeId target, uint64_t size_bytes, std::shared_ptr<Process> receiver,
+                         Action on_arrival) {
+  nodes_[source].sent_bytes += size_bytes;
+  nodes_[target].received_bytes += size_bytes;
+  const TimeUs send_us = get_transmission_time(source, size_bytes);
+  TimeUs& sent_time = nodes_[source].uplink_free_time;
+  sent_time = std::max(sent_time, events_.get_time()) + send_us;
+  events_.schedule_action(sent_time - events_.get_time(), [=, this, on_arrival = std::move(on_arrival)]() mutable {
+    // An idle downlink has received the chunk while it was being sent.
+    const TimeUs now = events_.get_time();
+    const TimeUs receive_us = get_transmission_time(target, size_bytes);
+    TimeUs& received_time = nodes_[target].downlink_free_time;
+    received_time = std::max(received_time, now - std::min(send_us, receive_us)) + receive_us;
+    events_.schedule_action(received_time - now + draw_latency(source, target), std::move(on_arrival),
+                            std::move(receiver));
+  });
+}
+
+}  // namespace handoff::simulation

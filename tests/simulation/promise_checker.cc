@@ -1,0 +1,125 @@
+#include "simulation/promise_checker.h"
+
+#include <algorithm>
+
+#include "simulation/worker_host.h"
+
+namespace handoff::simulation {
+
+PromiseChecker::PromiseChecker(World& world)
+    : world_(world),
+      replicas_(world,
+                [this](const ObjectId& id) {
+                  JobHistory& job = get_job(id.job);
+                  const TaskIndex producer = job.graph.get_producer(id.object);
+                  const TaskRow& row = job.ledger.tasks[producer];
+                  return row.state != TaskState::kAssigned || row.attempt_count != id.attempt;
+                }),
+      lease_deadlines_(world.workers.size()),
+      running_attempts_(world.workers.size()) {
+  check_cleanup();
+}
+
+JobHistory& PromiseChecker::get_job(JobId job) {
+  const auto entry = jobs_.find(job);
+  SIMULATION_EXPECT(entry != jobs_.end(), "job={} is in use before its journal record is durable", job);
+  return entry->second;
+}
+
+AttemptHistory& PromiseChecker::get_attempt(const AttemptId& id) {
+  AttemptHistory* attempt = get_job(id.job).find_attempt(id.task, id.attempt);
+  SIMULATION_EXPECT(attempt, "promise 1: {} has outputs, but it never started", id);
+  return *attempt;
+}
+
+void PromiseChecker::observe_attempt_start(uint32_t worker, const pb::Assign& assign,
+                                           const std::vector<ObjectContent>& inputs) {
+  const AttemptId id = from_proto(assign.id());
+  JobHistory& job = get_job(id.job);
+  const TaskRow& row = job.ledger.tasks[id.task];
+  SIMULATION_EXPECT(!job.is_live() || (row.state == TaskState::kAssigned && row.attempt_count == id.attempt),
+                    "promise 5: w{} starts {}, which the journal does not assign", worker, id);
+  const auto [entry, is_new] = job.attempts[id.task].try_emplace(id.attempt, AttemptHistory{worker});
+  SIMULATION_EXPECT(is_new, "promise 5: w{} starts {} for the second time", worker, id);
+  AttemptHistory& attempt = entry->second;
+  for (size_t index = 0; index < inputs.size(); ++index) attempt.inputs[assign.input_objects(index)] = inputs[index];
+  for (const ObjectIndex input : job.graph.get_inputs(id.task)) {
+    SIMULATION_EXPECT(
+        attempt.inputs.contains(input) && job.is_from_one_commit(job.graph.get_producer(input), attempt.inputs),
+        "promise 1: {} does not get one committed attempt's bytes for object={}", id, input);
+  }
+  running_attempts_[worker].insert(id);
+  check_single_execution(id.job, id.task);
+}
+
+void PromiseChecker::check_single_execution(JobId job, TaskIndex task) {
+  const auto executing_count = std::ranges::count_if(get_job(job).attempts[task], [&](const auto& entry) {
+    return entry.second.has_processes && world_.get_time() < lease_deadlines_[entry.second.worker];
+  });
+  SIMULATION_EXPECT(executing_count <= 1, "promise 5: two attempts of job={} task={} run at once", job, task);
+}
+
+void PromiseChecker::observe_lease(uint32_t worker, TimeUs deadline) {
+  lease_deadlines_[worker] = deadline;
+  for (const AttemptId& id : running_attempts_[worker]) check_single_execution(id.job, id.task);
+}
+
+void PromiseChecker::observe_put_return(const AttemptId& id, uint32_t output_index, const ObjectContent& content) {
+  const ContentMap& puts = get_attempt(id).journaled_puts;
+  const auto put = puts.find(get_job(id.job).graph.get_first_output(id.task) + output_index);
+  SIMULATION_EXPECT(put != puts.end() && put->second == content,
+                    "promise 1: the put of output_index={} by {} returns before it is journaled", output_index, id);
+}
+
+void PromiseChecker::observe_attempt_exit(const AttemptId& id, std::optional<int> exit_code) {
+  AttemptHistory& attempt = get_attempt(id);
+  attempt.has_processes = false;
+  attempt.has_failed = exit_code.value_or(0) != 0;
+  running_attempts_[attempt.worker].erase(id);
+}
+
+void PromiseChecker::observe_outputs(const AttemptId& id, const std::vector<ObjectContent>& outputs) {
+  ContentMap& stored_outputs = get_attempt(id).outputs.emplace();
+  ObjectIndex object = get_job(id.job).graph.get_first_output(id.task);
+  for (const ObjectContent& content : outputs) stored_outputs[object++] = content;
+}
+
+void PromiseChecker::observe_delete(uint32_t worker, const ObjectId& id) {
+  const auto& files = world_.workers[worker]->disk.files;
+  const auto file = files.find(id);
+  if (file == files.end() || !file->second.is_complete || file->second.is_corrupt) return;
+  SIMULATION_EXPECT(!replicas_.is_listed(worker, id) || !get_job(id.job).is_live(),
+                    "promise 3: w{} deletes {} without an order", worker, id);
+}
+
+void PromiseChecker::observe_job_status(uint32_t job_index, const pb::JobStatus& status) {
+  const JobHistory& job = get_job(status.id());
+  SIMULATION_EXPECT(&job.scenario == &world_.scenario.jobs[job_index], "job={} has another submit token", status.id());
+  SIMULATION_EXPECT(status.state() == "running" || status.state() == "collecting" || !job.is_live(),
+                    "a client sees job={} as {} before that is journaled", status.id(), status.state());
+}
+
+void PromiseChecker::observe_result(const ObjectId& id, const ObjectContent& content) {
+  JobHistory& job = get_job(id.job);
+  SIMULATION_EXPECT(job.is_from_one_commit(job.graph.get_producer(id.object), {{id.object, content}}),
+                    "promise 1: the collector gets {}, which is not committed", id);
+  job.collected_results[id.object] = content;
+  if (job.is_live() || job.ledger.final_status->state() != "finished") return;
+  SIMULATION_EXPECT(job.is_consistent(id.object, content), "the collector replaces {} after the job has finished", id);
+}
+
+void PromiseChecker::check_cleanup() {
+  world_.events.schedule_action(kSecond, [this] { check_cleanup(); });
+  for (const auto& [id, job] : jobs_) {
+    if (job.is_live()) continue;
+    for (const auto& machine : world_.workers) {
+      const TimeUs start_time = std::max(*job.end_time, replicas_.get_recovery_time(machine->index));
+      if (world_.get_time() < start_time + kCleanupTimeoutUs) continue;
+      SIMULATION_EXPECT(!machine->disk.job_directories.contains(id),
+                        "promise 4: {} holds the directory of job={}, which ended at time_us={}", machine->name, id,
+                        *job.end_time);
+    }
+  }
+}
+
+}  // namespace handoff::simulation

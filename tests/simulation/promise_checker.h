@@ -1,0 +1,72 @@
+// Checks the promises of docs/guarantees.md against what happens in the simulated world.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "protocol/journal.pb.h"
+#include "simulation/job_history.h"
+#include "simulation/observer.h"
+#include "simulation/replica_history.h"
+#include "simulation/world.h"
+
+namespace handoff::simulation {
+
+// Its sources are the tasks, the disks, the messages and the durable journal, never the scheduler's memory.
+// Every method throws Violation.
+class PromiseChecker : public Observer {
+ public:
+  // Workers hold nothing of a job after this long.
+  static constexpr TimeUs kCleanupTimeoutUs = 30 * kSecond;
+
+  explicit PromiseChecker(World& world);
+
+  void observe_turn(const SchedulerTurn& turn) override;
+  void observe_fault(const Fault& fault) override { replicas_.record_fault(fault); }
+  void observe_attempt_start(uint32_t worker, const pb::Assign& assign,
+                             const std::vector<ObjectContent>& inputs) override;
+  void observe_put_return(const AttemptId& id, uint32_t output_index, const ObjectContent& content) override;
+  void observe_attempt_exit(const AttemptId& id, std::optional<int> exit_code) override;
+  void observe_outputs(const AttemptId& id, const std::vector<ObjectContent>& outputs) override;
+  void observe_lease(uint32_t worker, TimeUs deadline) override;
+  void observe_delete(uint32_t worker, const ObjectId& id) override;
+  void observe_job_status(uint32_t job_index, const pb::JobStatus& status) override;
+  void observe_result(const ObjectId& id, const ObjectContent& content) override;
+
+ private:
+  // promise_checker.cc: what workers and clients do.
+  JobHistory& get_job(JobId job);
+  AttemptHistory& get_attempt(const AttemptId& id);
+  void check_single_execution(JobId job, TaskIndex task);
+  void check_cleanup();
+
+  // journal_checks.cc: what the scheduler decides.
+  void apply_record(const pb::JournalRecord& record);
+  void apply_worker_record(const pb::WorkerRecord& record);
+  void apply_task_record(const pb::TaskRecord& record);
+  void apply_delivery_record(const pb::DeliveryRecord& record);
+  void check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous);
+  void check_rerun(JobHistory& job, TaskIndex task);
+  void check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number);
+  void check_failure(JobHistory& job, TaskIndex task);
+  void check_job_end(JobHistory& job, const pb::JobStatus& status);
+  void check_delete_order(uint32_t worker, const ObjectId& id, const ObjectContent& content);
+  std::optional<uint32_t> find_healthy_holder(const JobHistory& job, ObjectIndex object) const;
+  bool may_be_unrecoverable(const JobHistory& job, ObjectIndex object) const;
+  size_t count_faults(std::initializer_list<FaultKind> kinds) const;
+
+  World& world_;
+  ReplicaHistory replicas_;
+  std::map<JobId, JobHistory> jobs_;
+  std::vector<TimeUs> lease_deadlines_;
+  std::vector<std::set<AttemptId>> running_attempts_;  // By worker; frozen ones too.
+  std::map<uint32_t, uint32_t> session_indexes_;       // By worker: its latest index in the journal.
+  std::map<uint32_t, uint64_t> session_epochs_;        // By index in the journal.
+  TimeUs turn_time_ = 0;
+  std::vector<Action> batch_end_checks_;
+  std::vector<Action> turn_end_updates_;  // Run after those checks.
+};
+
+}  // namespace handoff::simulation

@@ -1,0 +1,23 @@
+// Random task graphs, written as JSON Lines and compiled by the production compiler.
+#pragma once
+
+#include <cstdint>
+
+#include "simulation/random.h"
+#include "simulation/scenario.h"
+
+namespace handoff::simulation {
+
+struct RandomJob {
+  JobScenario scenario;  // Only `graph` and `source` are set.
+  TimeUs total_sleep_us = 0;
+  uint64_t total_bytes = 0;
+  uint64_t largest_task_bytes = 0;  // Inputs and outputs.
+  // Running one component at a time never stores more than this, apart from results.
+  uint64_t working_set_bytes = 0;
+};
+
+// The graph has a few shared tasks and files, components that may read them, and sometimes a final barrier.
+RandomJob generate_random_job(Random& random, uint32_t max_cpus);
+
+}  // namespace handoff::simulation

@@ -1,0 +1,64 @@
+// Which replicas the scheduler has been told about, and which workers it has had no reason to doubt.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "protocol/worker.pb.h"
+#include "simulation/world.h"
+
+namespace handoff::simulation {
+
+// Derived from the messages on the wire, the injected faults and the disks.
+class ReplicaHistory {
+ public:
+  using DeleteHandler = std::function<void(const ObjectId& id, const ObjectContent& content)>;
+  using ReplicaPredicate = std::function<bool(const ObjectId& id)>;
+
+  // `is_saved` tells the outputs of committed attempts from those that a running attempt has put.
+  ReplicaHistory(const World& world, ReplicaPredicate is_saved);
+
+  // A reported replica is listed until the scheduler orders its deletion, or learns that it is gone.
+  void list_replica(uint32_t worker, const ObjectId& id, const ObjectContent& content);
+  void apply_arrivals(uint32_t worker, const pb::WorkerFrame& frame);
+  void apply_losses(uint32_t worker, const pb::WorkerFrame& frame);
+  // Calls `on_delete` after unlisting each replica that the frame deletes.
+  void apply_orders(uint32_t worker, const pb::SchedulerFrame& frame, const DeleteHandler& on_delete);
+  void unlist_worker(uint32_t worker);
+  bool is_listed(uint32_t worker, const ObjectId& id) const { return workers_[worker].replicas.contains(id); }
+  bool has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content) const;
+
+  void record_fault(const Fault& fault);
+  // Whether no fault could have made the worker look lost or unusable at `time`.
+  bool is_healthy(uint32_t worker, TimeUs time) const;
+  // Returns a healthy worker that has an intact, listed replica with these bytes.
+  std::optional<uint32_t> find_healthy_holder(JobId job, ObjectIndex object, const ObjectContent& content,
+                                              TimeUs time) const;
+  // The workers that a fault so far could have cost a replica.
+  size_t count_affected_workers() const;
+  // When the last fault so far that can delay the worker's cleanup ends.
+  TimeUs get_recovery_time(uint32_t worker) const { return workers_[worker].recovery_time; }
+
+ private:
+  struct WorkerHistory {
+    std::map<ObjectId, ObjectContent> replicas;
+    std::map<ObjectId, pb::Fetch> fetches;
+    std::map<ObjectId, ObjectContent> last_inventory;
+    TimeUs last_hello_time = 0;
+    TimeUs fault_end_time = -1;
+    TimeUs data_fault_end_time = -1;  // The scheduler may avoid the worker until its next session.
+    TimeUs recovery_time = 0;
+    bool has_had_corruption = false;
+  };
+
+  std::vector<ObjectId> find_listed_ids(uint32_t worker, JobId job, ObjectIndex object,
+                                        const ObjectContent& content) const;
+
+  const World& world_;
+  const ReplicaPredicate is_saved_;
+  std::vector<WorkerHistory> workers_;
+};
+
+}  // namespace handoff::simulation

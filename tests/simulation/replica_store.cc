@@ -1,0 +1,191 @@
+#include "simulation/replica_store.h"
+
+#include <algorithm>
+
+#include "simulation/worker_host.h"
+
+namespace handoff::simulation {
+
+ReplicaStore::ReplicaStore(WorkerHost& host) : host_(host), world_(host.world), disk_(host.machine.disk) {
+  for (const auto& [id, file] : disk_.files) stored_bytes_ += file.stored_bytes;
+  admitted_bytes_ = stored_bytes_;
+}
+
+ReplicaFile& ReplicaStore::create_file(const ObjectId& id, const ObjectContent& content) {
+  const auto [entry, is_new] = disk_.files.try_emplace(id, ReplicaFile{content});
+  SIMULATION_EXPECT(is_new && !deleting_ids_.contains(id), "{} creates {}, which exists or is being deleted",
+                    host_.machine.name, id);
+  disk_.job_directories.insert(id.job);
+  admitted_bytes_ += content.size_bytes;
+  return entry->second;
+}
+
+void ReplicaStore::remove_file(const ObjectId& id) {
+  const auto entry = disk_.files.find(id);
+  if (entry == disk_.files.end()) return;
+  stored_bytes_ -= entry->second.stored_bytes;
+  admitted_bytes_ -= entry->second.content.size_bytes;
+  disk_.files.erase(entry);
+  unanswered_ids_.erase(id);
+  unlisted_ids_.erase(id);
+}
+
+void ReplicaStore::add_output(const ObjectId& id, const ObjectContent& content) {
+  create_file(id, content) = {content, content.size_bytes, /*is_complete=*/true, /*is_synced=*/true};
+  stored_bytes_ += content.size_bytes;
+  host_.check_disk_usage();
+}
+
+void ReplicaStore::run_effect(const worker::StartDownload& effect) {
+  const ObjectId id = effect.id;
+  SIMULATION_EXPECT(!deleting_ids_.contains(id), "{} downloads {} during its delete", host_.machine.name, id);
+  if (!disk_.files.contains(id)) {
+    create_file(id, effect.content);
+    if (effect.content.size_bytes > 0) host_.check_disk_admission();
+  }
+  const ReplicaFile& file = disk_.files.at(id);
+  SIMULATION_EXPECT(file.content == effect.content, "{} resumes {} with another checksum", host_.machine.name, id);
+  if (file.is_complete) return;
+  cancel_download(id);
+  downloads_[id].token = effect.token;
+  if (effect.source_address.empty()) return;
+  const WorkerMachine& source = world_.get_worker(effect.source_address);
+  start_transfer(id, source.node, [&source, node = host_.machine.node, id, content = effect.content] {
+    return source.get_source_state(node, id, content);
+  });
+}
+
+bool ReplicaStore::accept_push(const ObjectId& id, std::shared_ptr<Process> submitter) {
+  if (!downloads_.contains(id) || downloads_.at(id).transfer) return false;
+  start_transfer(id, kClientNode, [this, submitter, size_bytes = disk_.files.at(id).content.size_bytes] {
+    if (!world_.network.can_reach_data_port(kClientNode, host_.machine.node)) return SourceState{SourceState::kSilent};
+    return SourceState{submitter->is_alive() ? SourceState::kServing : SourceState::kRefused, size_bytes};
+  });
+  return true;
+}
+
+bool ReplicaStore::is_receiving(const ObjectId& id) const {
+  return downloads_.contains(id) && downloads_.at(id).transfer;
+}
+
+void ReplicaStore::cancel_download(const ObjectId& id) {
+  const auto entry = downloads_.find(id);
+  if (entry == downloads_.end()) return;
+  if (entry->second.transfer) entry->second.transfer->cancel();
+  downloads_.erase(entry);
+}
+
+void ReplicaStore::start_transfer(const ObjectId& id, NodeId source, std::function<SourceState()> get_source_state) {
+  const ReplicaFile& file = disk_.files.at(id);
+  downloads_.at(id).transfer = Transfer::start_transfer(
+      world_,
+      {.source = source,
+       .target = host_.machine.node,
+       .receiver = host_.process,
+       .offset = file.stored_bytes,
+       .size_bytes = file.content.size_bytes,
+       .get_source_state = std::move(get_source_state),
+       .on_chunk = [this, id](uint64_t size_bytes, bool is_corrupt) { store_chunk(id, size_bytes, is_corrupt); },
+       .on_end = [this, id](std::optional<pb::FetchFailed::Cause> failure) { finish_download(id, failure); }});
+}
+
+void ReplicaStore::store_chunk(const ObjectId& id, uint64_t size_bytes, bool is_corrupt) {
+  if (world_.get_time() < host_.machine.failing_disk_until) {
+    return finish_download(id, pb::FetchFailed::CAUSE_LOCAL_DISK);
+  }
+  ReplicaFile& file = disk_.files.at(id);
+  file.stored_bytes += size_bytes;
+  file.is_corrupt |= is_corrupt || world_.get_time() < host_.machine.corrupt_transfers_until;
+  stored_bytes_ += size_bytes;
+  host_.check_disk_usage();
+  if (file.stored_bytes < file.content.size_bytes) {
+    host_.deliver_event(worker::DownloadProgressed{id, file.stored_bytes});
+  }
+}
+
+void ReplicaStore::finish_download(const ObjectId& id, std::optional<pb::FetchFailed::Cause> failure) {
+  const uint64_t token = downloads_.at(id).token;
+  cancel_download(id);
+  ReplicaFile& file = disk_.files.at(id);
+  if (!failure && file.is_corrupt) {
+    failure = pb::FetchFailed::CAUSE_CORRUPT;
+    stored_bytes_ -= file.stored_bytes;
+    file = {file.content};
+  }
+  if (failure) return host_.deliver_event(worker::DownloadFailed{id, token, *failure});
+  file.is_complete = true;
+  ++host_.machine.statistics.download_count;
+  host_.deliver_event(worker::StatisticsUpdated{world_.network.get_sent_bytes(host_.machine.node),
+                                                world_.network.get_received_bytes(host_.machine.node)});
+  host_.deliver_event(worker::DownloadVerified{id});
+}
+
+void ReplicaStore::run_effect(const worker::SyncReplica& effect) {
+  const TimeUs duration_us = host_.machine.draw_disk_duration(world_.scenario.hardware.replica_sync_us);
+  host_.process->schedule_action(duration_us, [this, id = effect.id] {
+    SIMULATION_EXPECT(disk_.files.contains(id), "{} deleted {} during its sync", host_.machine.name, id);
+    const bool succeeded = world_.get_time() >= host_.machine.failing_disk_until;
+    disk_.files.at(id).is_synced = succeeded;
+    host_.deliver_event(worker::ReplicaSynced{id, succeeded});
+  });
+}
+
+void ReplicaStore::run_effect(const worker::VerifyReplica& effect) {
+  const auto entry = disk_.files.find(effect.id);
+  if (entry != disk_.files.end() && !entry->second.is_corrupt) return;
+  host_.process->schedule_action(host_.machine.draw_disk_duration(kMillisecond),
+                                 [this, id = effect.id] { host_.deliver_event(worker::ReplicaCorrupt{id}); });
+}
+
+void ReplicaStore::run_effect(const worker::DeleteReplicas& effect) {
+  for (const ObjectId& id : effect.ids) {
+    world_.observer->observe_delete(host_.machine.index, id);
+    cancel_download(id);
+    deleting_ids_.insert(id);
+  }
+  const TimeUs duration_us = host_.machine.draw_disk_duration(world_.scenario.hardware.delete_us);
+  host_.process->schedule_action(duration_us, [this, ids = effect.ids] {
+    for (const ObjectId& id : ids) {
+      remove_file(id);
+      deleting_ids_.erase(id);
+    }
+    host_.deliver_event(worker::ReplicasDeleted{ids});
+  });
+}
+
+void ReplicaStore::run_effect(const worker::RemoveJobDirectory& effect) {
+  const TimeUs duration_us = host_.machine.draw_disk_duration(world_.scenario.hardware.delete_us);
+  host_.process->schedule_action(duration_us, [this, job = effect.job] {
+    const auto entry = disk_.files.lower_bound({job, 0, 0});
+    SIMULATION_EXPECT(entry == disk_.files.end() || entry->first.job != job,
+                      "{} removes the directory of job={}, which holds {}", host_.machine.name, job, entry->first);
+    disk_.job_directories.erase(job);
+    host_.deliver_event(worker::JobDirectoryRemoved{job});
+  });
+}
+
+void ReplicaStore::run_effect(const worker::ScanDisk&) {
+  worker::DiskScanned event;
+  for (const auto& [id, file] : disk_.files) event.replicas.push_back(id);
+  host_.process->schedule_action(host_.machine.draw_disk_duration(10 * kMillisecond),
+                                 [this, event = std::move(event)] { host_.deliver_event(event); });
+}
+
+void ReplicaStore::record_inventory(const pb::Hello& hello) {
+  unanswered_ids_.clear();
+  for (const pb::InventoryEntry& entry : hello.replicas()) unanswered_ids_.insert(from_proto(entry.id()));
+}
+
+void ReplicaStore::mark_unlisted_replicas(const pb::Welcome& welcome) {
+  for (const pb::ObjectId& id : welcome.kept_replicas()) unanswered_ids_.erase(from_proto(id));
+  unlisted_ids_.merge(unanswered_ids_);
+  for (const auto& [id, file] : disk_.files) {
+    if (std::ranges::count(welcome.live_jobs(), id.job) == 0) unlisted_ids_.insert(id);
+  }
+}
+
+std::optional<ObjectId> ReplicaStore::find_unlisted_replica() const {
+  return unlisted_ids_.empty() ? std::nullopt : std::optional(*unlisted_ids_.begin());
+}
+
+}  // namespace handoff::simulation

@@ -1,0 +1,104 @@
+// The complete input of one simulation: machines, jobs and faults.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "job/job_graph.h"
+#include "scheduler/options.h"
+
+namespace handoff::simulation {
+
+struct WorkerSettings {
+  uint32_t cpus = 1;
+  uint64_t memory_bytes = 4ULL << 30;
+  uint64_t disk_limit_bytes = 6ULL << 30;
+  double link_bytes_per_second = 100e6;  // Each way.
+  double slowdown = 1;                   // Multiplies task run times.
+  TimeUs start_time = 0;
+};
+
+struct HardwareSettings {
+  TimeUs round_trip_us = 2 * kMillisecond;
+  TimeUs journal_sync_us = kMillisecond;
+  TimeUs replica_sync_us = 5 * kMillisecond;
+  TimeUs delete_us = 200;
+  TimeUs spawn_us = kMillisecond;
+  TimeUs background_work_us = kMillisecond;
+  // Each of the durations above is multiplied by a random factor between 1 and this.
+  double max_jitter_factor = 1;
+  double read_bytes_per_second = 4e9;  // The rates at which a task reads inputs and writes outputs.
+  double write_bytes_per_second = 1.25e9;
+  double client_link_bytes_per_second = 1e9;
+  uint64_t chunk_bytes = 1 << 20;  // The unit in which transfers share links and relays forward.
+};
+
+struct JobScenario {
+  std::shared_ptr<const JobGraph> graph;
+  std::string source;  // The job file, for traces.
+  TimeUs submit_time = 0;
+  TimeUs collector_delay_us = 0;
+  std::optional<TimeUs> cancel_time;
+  double repeat_probability = 0;  // That a client discards a reply and repeats the request.
+  bool may_exceed_disks = false;  // A failure for lack of disk space is legitimate.
+};
+
+enum class FaultKind : uint8_t {
+  kConnectionReset,    // Of a worker's control connection.
+  kDelay,              // Everything that a worker sends or receives takes up to `magnitude` microseconds longer.
+  kPartition,          // A worker is cut off both ways.
+  kOutgoingPartition,  // What a worker sends is lost.
+  kIncomingPartition,  // What a worker receives is lost.
+  kControlPartition,   // A worker reaches its peers but not the scheduler.
+  kBlockedDataPort,    // Nobody can connect to a worker's data port.
+  kWorkerPause,        // The worker process hangs; its supervisor and tasks go on.
+  kWorkerCrash,        // The process dies and restarts on its directory.
+  kWorkerPowerLoss,    // Likewise, but connections stay half-open and unsynced files may vanish.
+  kEmptyDisk,          // Power loss, and a restart with an empty directory.
+  kStaleDisk,          // Power loss, and a restart with an earlier copy of the directory.
+  kCorruptReplica,     // One stored replica is damaged.
+  kCorruptTransfer,    // A worker's downloads are damaged in transit.
+  kFailingDisk,        // A worker's downloads and attempts fail with I/O errors.
+  kSlowWorkerDisk,     // A worker's syncs and deletes take up to `magnitude` microseconds longer.
+  kDrain,              // A worker gets SIGTERM; a new one starts `duration_us` after its exit.
+  kDrainRequest,       // Likewise, by a client's request.
+  kSchedulerPause,
+  kSchedulerCrash,      // Connections are reset; written journal records survive.
+  kSchedulerPowerLoss,  // Connections stay half-open; a suffix of the unsynced journal records is lost.
+  kSchedulerPartition,  // The scheduler is cut off from everybody.
+  kSlowJournal,         // Journal syncs take up to `magnitude` microseconds longer.
+  kClientCrash,         // Every submitter and collector dies and restarts.
+  kCount,
+};
+
+struct Fault {
+  TimeUs time = 0;
+  FaultKind kind = FaultKind::kConnectionReset;
+  uint32_t worker = 0;
+  TimeUs duration_us = 0;
+  TimeUs magnitude = 0;
+};
+
+struct Scenario {
+  uint64_t seed = 0;
+  SchedulerOptions scheduler_options;
+  TimeUs drain_timeout_us = 60 * kSecond;
+  HardwareSettings hardware;
+  std::vector<WorkerSettings> workers;
+  std::vector<JobScenario> jobs;
+  std::vector<Fault> faults;
+
+  // The probability that a host waits for further events, up to the delay below, before it takes the effects.
+  double event_batching_probability = 0;
+  TimeUs max_batching_delay_us = 0;
+  double snapshot_probability = 0;      // Per journal record, in addition to the snapshots that are due.
+  uint32_t invariant_check_period = 0;  // Scheduler::check_invariants runs once in this many turns. 0: never.
+  TimeUs deadline = 0;                  // Every job must have ended by then.
+  bool is_checked = true;  // Whether PromiseChecker observes the run. Its cost grows with the number of workers.
+  bool is_traced = false;
+};
+
+}  // namespace handoff::simulation

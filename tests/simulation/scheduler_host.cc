@@ -1,0 +1,230 @@
+#include "simulation/scheduler_host.h"
+
+#include "simulation/journal_reader.h"
+
+namespace handoff::simulation {
+namespace {
+
+constexpr std::string_view kName = "scheduler";
+
+void expect_ok(const absl::Status& status, std::string_view operation) {
+  SIMULATION_EXPECT(status.ok(), "Scheduler::{} failed: {}", operation, status.ToString());
+}
+
+}  // namespace
+
+SchedulerHost::SchedulerHost(World& world) : world_(world), scenario_(world.scenario) {}
+
+void SchedulerHost::schedule_start(TimeUs delay_us) {
+  world_.events.schedule_action(delay_us, [this] {
+    if (!scheduler_) start_process();
+  });
+}
+
+void SchedulerHost::start_process() {
+  SIMULATION_TRACE(world_, kName, "starts with snapshot_position={} record_count={}", snapshot_position_,
+                   records_.size());
+  process_ = std::make_shared<Process>(world_.events);
+  scheduler_ = std::make_unique<Scheduler>(scenario_.scheduler_options);
+  // A reboot resets the monotonic clock.
+  clock_offset_us_ = world_.random.draw_log_uniform(kSecond, 100000 * kSecond) - world_.get_time();
+  if (snapshot_position_ > 0) {
+    expect_ok(scheduler_->restore_snapshot(snapshot_, snapshot_position_), "restore_snapshot");
+  }
+  for (const std::string& record : records_) expect_ok(scheduler_->replay_batch(record), "replay_batch");
+  written_position_ = durable_position_ = snapshot_position_ + records_.size();
+  is_turn_end_scheduled_ = is_syncing_ = is_writing_snapshot_ = false;
+
+  auto stored_graphs = std::exchange(graphs_, {});
+  const auto load_graph = [&](const std::string& token) -> absl::StatusOr<std::shared_ptr<const JobGraph>> {
+    if (!stored_graphs.contains(token)) return absl::NotFoundError("no stored graph has token=" + token);
+    return graphs_[token] = stored_graphs.at(token);
+  };
+  handle_event([&] { expect_ok(scheduler_->start(world_.random.draw_bits() | 1, load_graph), "start"); });
+  if (scenario_.invariant_check_period > 0) check_invariants();
+  world_.network.listen(process_, [this](Socket& socket) { accept_socket(socket); });
+  process_->schedule_periodic_action(Scheduler::kTickIntervalUs,
+                                     [this] { handle_event([this] { scheduler_->handle_tick(); }); });
+}
+
+void SchedulerHost::stop_process(bool is_power_loss) {
+  if (!scheduler_) return;
+  const uint64_t last_kept_position = world_.random.draw_integer(durable_position_, written_position_);
+  for (PendingTurn& pending : pending_turns_) {
+    if (pending.effects.journal_position <= last_kept_position) make_turn_durable(pending);
+  }
+  if (!is_power_loss) {
+    for (const auto& [connection, socket] : sockets_) socket->close();
+  }
+  process_->mark_exited();
+  scheduler_.reset();
+  sockets_.clear();
+  pending_turns_.clear();
+  turn_ = {};
+}
+
+void SchedulerHost::pause_process(TimeUs duration_us) {
+  if (scheduler_) process_->pause_for(duration_us);
+}
+
+void SchedulerHost::delay_journal(TimeUs max_delay_us, TimeUs duration_us) {
+  max_journal_delay_us_ = max_delay_us;
+  slow_journal_until_ = world_.get_time() + duration_us;
+}
+
+void SchedulerHost::check_invariants() const { expect_ok(scheduler_->check_invariants(), "check_invariants"); }
+
+void SchedulerHost::update_time() {
+  scheduler_->set_time(world_.get_time() + clock_offset_us_, world_.get_time() / kMillisecond);
+}
+
+void SchedulerHost::accept_socket(Socket& socket) {
+  const ConnectionId connection = next_connection_++;
+  sockets_[connection] = &socket;
+  socket.on_frame = [this, connection, node = socket.get_peer_node()](const std::string& payload) {
+    if (node == kClientNode) return receive_client_request(connection, payload);
+    receive_worker_frame(connection, node - kFirstWorkerNode, payload);
+  };
+  socket.on_close = [this, connection] {
+    SIMULATION_TRACE(world_, kName, "connection={} is closed", connection);
+    sockets_.erase(connection);
+    handle_event([&] { scheduler_->handle_disconnect(connection); });
+  };
+}
+
+void SchedulerHost::receive_worker_frame(ConnectionId connection, uint32_t worker, const std::string& payload) {
+  pb::WorkerFrame frame;
+  SIMULATION_EXPECT(frame.ParseFromString(payload), "the scheduler cannot parse a frame of w{}", worker);
+  SIMULATION_TRACE(world_, kName, "<- w{} connection={} {}", worker, connection, frame.ShortDebugString());
+  if (scenario_.is_checked) turn_.received_frames.emplace_back(worker, frame);
+  handle_event([&] { scheduler_->handle_worker_frame(connection, frame); });
+}
+
+void SchedulerHost::receive_client_request(ConnectionId connection, const std::string& payload) {
+  pb::ClientRequest request;
+  SIMULATION_EXPECT(request.ParseFromString(payload), "the scheduler cannot parse a client's request");
+  SIMULATION_TRACE(world_, kName, "<- client connection={} {}", connection, request.ShortDebugString());
+  if (request.has_submit()) return store_graph(connection, request.submit().token());
+  handle_event([&] { scheduler_->handle_client_request(connection, request); });
+}
+
+void SchedulerHost::store_graph(ConnectionId connection, const std::string& token) {
+  process_->schedule_action(world_.draw_duration(scenario_.hardware.background_work_us), [this, connection, token] {
+    const auto graph = graphs_[token] = scenario_.jobs[parse_submit_token(token)].graph;
+    if (!sockets_.contains(connection)) return;
+    handle_event([&] { scheduler_->handle_submit(connection, token, prepare_job(graph)); });
+  });
+}
+
+void SchedulerHost::handle_event(const std::function<void()>& handler) {
+  update_time();
+  handler();
+  if (is_turn_end_scheduled_) return;
+  if (!world_.random.draw_bool(scenario_.event_batching_probability)) return end_turn();
+  is_turn_end_scheduled_ = true;
+  process_->schedule_action(world_.random.draw_integer(0, scenario_.max_batching_delay_us), [this] {
+    is_turn_end_scheduled_ = false;
+    end_turn();
+  });
+}
+
+void SchedulerHost::end_turn() {
+  Effects effects = scheduler_->take_effects();
+  SIMULATION_EXPECT(effects.fatal_error.empty(), "the scheduler stops: {}", effects.fatal_error);
+  for (const std::string& line : effects.log_lines) SIMULATION_TRACE(world_, kName, "log: {}", line);
+  for (BackgroundWork& work : effects.background_work) start_background_work(std::move(work));
+  if (!effects.journal_batch.empty()) {
+    SIMULATION_EXPECT(effects.journal_position == ++written_position_, "journal_position={} is not the expected {}",
+                      effects.journal_position, written_position_);
+    SIMULATION_TRACE(world_, kName, "record {}: {}", written_position_, describe_batch(effects.journal_batch));
+    world_.hash_bytes(effects.journal_batch);
+    journal_bytes_ += effects.journal_batch.size();
+    if (scheduler_->is_snapshot_due() || world_.random.draw_bool(scenario_.snapshot_probability)) start_snapshot();
+  }
+  if (scenario_.invariant_check_period > 0 && (!effects.journal_batch.empty() || !effects.frames.empty()) &&
+      world_.random.draw_bool(1.0 / scenario_.invariant_check_period)) {
+    check_invariants();
+  }
+  for (const OutgoingFrame& frame : effects.frames) {
+    // The scheduler has forgotten this connection.
+    const auto entry = frame.close ? sockets_.find(frame.connection) : sockets_.end();
+    if (entry == sockets_.end()) continue;
+    entry->second->on_frame = [](const std::string&) {};
+    entry->second->on_close = [] {};
+  }
+  turn_.time = world_.get_time();
+  pending_turns_.push_back({std::move(effects), std::exchange(turn_, {})});
+  sync_journal();
+  release_turns();
+}
+
+void SchedulerHost::start_background_work(BackgroundWork work) {
+  process_->schedule_action(world_.draw_duration(scenario_.hardware.background_work_us), [this, work] {
+    work.run();
+    if (work.complete) handle_event(work.complete);
+  });
+}
+
+void SchedulerHost::start_snapshot() {
+  if (std::exchange(is_writing_snapshot_, true)) return;
+  const TimeUs duration_us = world_.draw_duration(10 * scenario_.hardware.journal_sync_us);
+  process_->schedule_action(duration_us, [this, encode = scheduler_->take_snapshot(), position = written_position_] {
+    is_writing_snapshot_ = false;
+    if (position > durable_position_) return;
+    snapshot_ = encode();
+    for (; snapshot_position_ < position; ++snapshot_position_) records_.pop_front();
+  });
+}
+
+void SchedulerHost::sync_journal() {
+  if (is_syncing_ || written_position_ == durable_position_) return;
+  is_syncing_ = true;
+  TimeUs duration_us = world_.draw_duration(scenario_.hardware.journal_sync_us);
+  if (world_.get_time() < slow_journal_until_) duration_us += world_.random.draw_integer(0, max_journal_delay_us_);
+  process_->schedule_action(duration_us, [this, position = written_position_] {
+    is_syncing_ = false;
+    durable_position_ = position;
+    release_turns();
+    sync_journal();
+  });
+}
+
+void SchedulerHost::make_turn_durable(PendingTurn& pending) {
+  if (!pending.effects.journal_batch.empty()) {
+    records_.push_back(pending.effects.journal_batch);
+  }
+  pending.turn.journal_batch = std::move(pending.effects.journal_batch);
+  world_.observer->observe_turn(pending.turn);
+}
+
+void SchedulerHost::release_turns() {
+  while (!pending_turns_.empty() && pending_turns_.front().effects.journal_position <= durable_position_) {
+    PendingTurn& pending = pending_turns_.front();
+    for (OutgoingFrame& frame : pending.effects.frames) send_frame(std::move(frame), pending.turn);
+    for (const std::string& token : pending.effects.released_graphs) graphs_.erase(token);
+    make_turn_durable(pending);
+    pending_turns_.pop_front();
+  }
+}
+
+void SchedulerHost::send_frame(OutgoingFrame frame, SchedulerTurn& turn) {
+  const auto entry = sockets_.find(frame.connection);
+  if (entry == sockets_.end()) return;
+  Socket& socket = *entry->second;
+  if (!frame.payload.empty()) {
+    world_.hash_bytes(frame.payload);
+    if (socket.get_peer_node() != kClientNode && (scenario_.is_checked || scenario_.is_traced)) {
+      auto& [worker, message] = turn.sent_frames.emplace_back();
+      worker = socket.get_peer_node() - kFirstWorkerNode;
+      message.ParseFromString(frame.payload);
+      SIMULATION_TRACE(world_, kName, "-> w{} {}", worker, message.ShortDebugString());
+    }
+    socket.send_frame(std::move(frame.payload));
+  }
+  if (!frame.close) return;
+  SIMULATION_TRACE(world_, kName, "closes connection={}", frame.connection);
+  socket.close();
+  sockets_.erase(entry);
+}
+
+}  // namespace handoff::simulation

@@ -1,0 +1,80 @@
+// The scheduler's machine: the production state machine, and simulated counterparts of src/server and src/journal.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "scheduler/scheduler.h"
+#include "simulation/world.h"
+
+namespace handoff::simulation {
+
+class SchedulerHost {
+ public:
+  explicit SchedulerHost(World& world);
+
+  // Restores the state directory and starts a process after `delay_us`, unless one runs by then.
+  void schedule_start(TimeUs delay_us);
+  // Keeps a random prefix of the unsynced journal records.
+  void stop_process(bool is_power_loss);
+  void pause_process(TimeUs duration_us);
+  void delay_journal(TimeUs max_delay_us, TimeUs duration_us);
+
+  // Null while no process runs.
+  const Scheduler* get_scheduler() const { return scheduler_.get(); }
+  uint64_t get_journal_bytes() const { return journal_bytes_; }
+  void check_invariants() const;
+
+ private:
+  struct PendingTurn {
+    Effects effects;
+    SchedulerTurn turn;
+  };
+
+  void start_process();
+  void update_time();
+  void accept_socket(Socket& socket);
+  void receive_worker_frame(ConnectionId connection, uint32_t worker, const std::string& payload);
+  void receive_client_request(ConnectionId connection, const std::string& payload);
+  void store_graph(ConnectionId connection, const std::string& token);
+  // Runs `handler`, and ends the turn now or after further events.
+  void handle_event(const std::function<void()>& handler);
+  void end_turn();
+  void start_background_work(BackgroundWork work);
+  void start_snapshot();
+  void sync_journal();
+  void make_turn_durable(PendingTurn& pending);
+  void release_turns();
+  void send_frame(OutgoingFrame frame, SchedulerTurn& turn);
+
+  World& world_;
+  const Scenario& scenario_;
+
+  // The state directory.
+  std::string snapshot_;
+  uint64_t snapshot_position_ = 0;
+  std::deque<std::string> records_;  // The durable ones after the snapshot.
+  std::map<std::string, std::shared_ptr<const JobGraph>> graphs_;
+  uint64_t journal_bytes_ = 0;
+  TimeUs slow_journal_until_ = 0;
+  TimeUs max_journal_delay_us_ = 0;
+
+  // The process.
+  std::shared_ptr<Process> process_;
+  std::unique_ptr<Scheduler> scheduler_;
+  TimeUs clock_offset_us_ = 0;
+  std::map<ConnectionId, Socket*> sockets_;
+  ConnectionId next_connection_ = 1;
+  SchedulerTurn turn_;
+  std::deque<PendingTurn> pending_turns_;
+  uint64_t written_position_ = 0;
+  uint64_t durable_position_ = 0;
+  bool is_turn_end_scheduled_ = false;
+  bool is_syncing_ = false;
+  bool is_writing_snapshot_ = false;
+};
+
+}  // namespace handoff::simulation

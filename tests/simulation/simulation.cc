@@ -1,0 +1,118 @@
+#include "simulation/simulation.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "simulation/clients.h"
+#include "simulation/fault_injector.h"
+#include "simulation/promise_checker.h"
+#include "simulation/scheduler_host.h"
+#include "simulation/worker_host.h"
+
+namespace handoff::simulation {
+namespace {
+
+class Simulation {
+ public:
+  explicit Simulation(const Scenario& scenario) : scenario_(scenario), world_(scenario) {
+    if (scenario.is_checked) world_.observer = std::make_unique<PromiseChecker>(world_);
+    scheduler_.schedule_start(0);
+    for (const auto& machine : world_.workers) machine->schedule_start(machine->settings.start_time);
+    for (uint32_t index = 0; index < scenario.jobs.size(); ++index) clients_.emplace_back(world_, index);
+  }
+
+  SimulationResult run_scenario() {
+    try {
+      run_jobs();
+      if (scenario_.is_checked) check_final_state();
+    } catch (const Violation& violation) {
+      result_.violation = fmt::format("{} (at {:.6f} s)", violation.what(), world_.get_time() / 1e6);
+    }
+    result_.history_hash = world_.history_hash;
+    result_.step_count = world_.events.get_step_count();
+    result_.journal_bytes = scheduler_.get_journal_bytes();
+    if (scheduler_.get_scheduler()) result_.metrics = scheduler_.get_scheduler()->get_metrics();
+    for (const auto& machine : world_.workers) {
+      result_.workers.push_back({machine->statistics, world_.network.get_sent_bytes(machine->node),
+                                 world_.network.get_received_bytes(machine->node)});
+    }
+    return result_;
+  }
+
+ private:
+  void run_until(TimeUs time) {
+    // More steps than this at one instant are a livelock.
+    constexpr uint64_t kMaxStepCountPerInstant = 5'000'000;
+    for (uint64_t step_count = 0; world_.get_time() < time;) {
+      const TimeUs previous_time = world_.get_time();
+      world_.events.run_step();
+      step_count = world_.get_time() == previous_time ? step_count + 1 : 0;
+      SIMULATION_EXPECT(step_count < kMaxStepCountPerInstant, "time does not advance");
+    }
+  }
+
+  // Returns the bytes of the replicas on the running workers.
+  uint64_t count_stored_bytes() const {
+    uint64_t stored_bytes = 0;
+    for (const auto& machine : world_.workers) {
+      if (const WorkerHost* host = machine->get_host()) stored_bytes += host->store.get_stored_bytes();
+    }
+    return stored_bytes;
+  }
+
+  void run_jobs() {
+    for (const JobClient& client : clients_) {
+      while (!client.get_final_status()) {
+        SIMULATION_EXPECT(world_.get_time() < scenario_.deadline, "job={} does not end: {}", client.get_job_id(),
+                          describe_state(client.get_job_id()));
+        run_until(world_.get_time() + std::max(kMillisecond, world_.get_time() / 2000));
+        result_.peak_cluster_bytes = std::max(result_.peak_cluster_bytes, count_stored_bytes());
+      }
+      result_.job_statuses.push_back(*client.get_final_status());
+      result_.makespan_us = std::max(result_.makespan_us, client.get_end_time());
+    }
+  }
+
+  std::string describe_state(JobId job) const {
+    if (!scheduler_.get_scheduler()) return "no scheduler runs";
+    const auto query = [&](const auto& fill_request) {
+      pb::ClientRequest request;
+      request.set_protocol_version(kProtocolVersion);
+      fill_request(request);
+      return scheduler_.get_scheduler()->answer_query(request);
+    };
+    SIMULATION_TRACE(world_, "state", "{}{}{}", query([](auto& request) { request.mutable_workers(); }).DebugString(),
+                     query([&](auto& request) { request.mutable_tasks()->set_job(job); }).DebugString(),
+                     query([&](auto& request) { request.mutable_objects()->set_job(job); }).DebugString());
+    const pb::JobStatus status = query([&](auto& request) { request.mutable_status()->set_job(job); }).job_status();
+    return fmt::format("{} {}", status.task_counts().ShortDebugString(), fmt::join(status.notes(), "; "));
+  }
+
+  // PromiseChecker verifies the cleanup meanwhile.
+  void check_final_state() {
+    TimeUs quiet_time = world_.get_time();
+    for (const Fault& fault : scenario_.faults) quiet_time = std::max(quiet_time, get_fault_end_time(scenario_, fault));
+    run_until(quiet_time + PromiseChecker::kCleanupTimeoutUs + 2 * kSecond);
+    scheduler_.check_invariants();
+    for (const auto& machine : world_.workers) {
+      const WorkerHost* host = machine->get_host();
+      SIMULATION_EXPECT(machine->disk.files.empty() && !(host && host->runner.has_sandboxes()),
+                        "promise 4: {} holds files at the end", machine->name);
+    }
+    const SchedulerMetrics& metrics = scheduler_.get_scheduler()->get_metrics();
+    SIMULATION_EXPECT(metrics.digest_mismatch_count == 0, "digest_mismatch_count={}", metrics.digest_mismatch_count);
+  }
+
+  const Scenario& scenario_;
+  World world_;
+  SchedulerHost scheduler_{world_};
+  std::deque<JobClient> clients_;
+  FaultInjector injector_{world_, scheduler_, clients_};
+  SimulationResult result_;
+};
+
+}  // namespace
+
+SimulationResult run_simulation(const Scenario& scenario) { return Simulation(scenario).run_scenario(); }
+
+}  // namespace handoff::simulation

@@ -1,0 +1,35 @@
+// Runs one scenario from start to end.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "protocol/client.pb.h"
+#include "scheduler/scheduler.h"
+#include "simulation/scenario.h"
+#include "simulation/worker_machine.h"
+
+namespace handoff::simulation {
+
+struct WorkerResult {
+  WorkerStatistics statistics;
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+};
+
+struct SimulationResult {
+  std::string violation;  // Empty if every check passed.
+  uint64_t history_hash = 0;
+  uint64_t step_count = 0;
+  TimeUs makespan_us = 0;  // Until the last client has learned that its job has ended.
+  uint64_t journal_bytes = 0;
+  uint64_t peak_cluster_bytes = 0;  // Sampled.
+  std::vector<pb::JobStatus> job_statuses;
+  std::vector<WorkerResult> workers;
+  SchedulerMetrics metrics;  // Of the last scheduler process.
+};
+
+SimulationResult run_simulation(const Scenario& scenario);
+
+}  // namespace handoff::simulation

@@ -1,0 +1,24 @@
+// What a simulated task does, as written in its command line.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "protocol/ids.h"
+
+namespace handoff::simulation {
+
+// The arguments of bench/synthetic_task, and two options that only the simulator knows.
+struct TaskCommand {
+  TimeUs sleep_us = 0;                 // --sleep-ms
+  uint32_t fail_attempts = 0;          // --fail-attempts: attempts up to this number write other bytes and fail.
+  uint32_t random_outputs = 0;         // --random-outputs: this many leading outputs differ between attempts.
+  uint32_t put_count = 0;              // --put-count: this many leading outputs are stored with `handoff put`.
+  std::vector<uint64_t> output_sizes;  // OUTPUT:BYTES, in declared order.
+};
+
+// Aborts if the command is not of the form PROGRAM NAME [OPTION VALUE]... OUTPUT:BYTES...
+TaskCommand parse_task_command(const pb::TaskSpec& spec);
+
+}  // namespace handoff::simulation

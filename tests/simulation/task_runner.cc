@@ -1,0 +1,222 @@
+#include "simulation/task_runner.h"
+
+#include <algorithm>
+
+#include "simulation/worker_host.h"
+
+namespace handoff::simulation {
+namespace {
+
+worker::AttemptExited make_exit_event(worker::SandboxId sandbox, pb::Outcome outcome) {
+  worker::AttemptExited event{sandbox};
+  event.exit.set_outcome(outcome);
+  return event;
+}
+
+// The outputs are a function of the task and its inputs, except where the command says otherwise.
+std::vector<ObjectContent> compute_outputs(const AttemptId& id, const TaskCommand& command,
+                                           const std::vector<ObjectContent>& inputs, Random& random) {
+  uint64_t seed = mix_bits(id.task + 1);
+  for (const ObjectContent& input : inputs) seed = mix_bits(seed + input.checksum.low);
+  std::vector<ObjectContent> outputs;
+  for (const uint64_t size_bytes : command.output_sizes) {
+    const bool is_random = outputs.size() < command.random_outputs || id.attempt <= command.fail_attempts;
+    const uint64_t word = is_random ? random.draw_bits() : mix_bits(seed + outputs.size());
+    // All empty objects have the same bytes.
+    outputs.push_back({size_bytes, {size_bytes == 0 ? 1 : word, 1}});
+  }
+  return outputs;
+}
+
+}  // namespace
+
+TaskRunner::TaskRunner(WorkerHost& host) : host_(host), world_(host.world) {}
+
+TaskRunner::Sandbox& TaskRunner::get_sandbox(worker::SandboxId id) {
+  const auto entry = sandboxes_.find(id);
+  SIMULATION_EXPECT(entry != sandboxes_.end(), "{} uses sandbox={}, which does not exist", host_.machine.name, id);
+  return entry->second;
+}
+
+void TaskRunner::schedule_event(TimeUs delay_us, worker::Event event) {
+  host_.process->schedule_action(delay_us,
+                                 [this, event = std::move(event)]() mutable { host_.deliver_event(std::move(event)); });
+}
+
+void TaskRunner::run_effect(const worker::PrepareAttempt& effect) {
+  Sandbox& sandbox = sandboxes_[effect.sandbox] = {.id = effect.sandbox,
+                                                   .assign = effect.assign,
+                                                   .attempt = from_proto(effect.assign->id()),
+                                                   .command = parse_task_command(effect.assign->spec()),
+                                                   .reserved_bytes = effect.assign->reserved_disk_bytes()};
+  WorkerMachine& machine = host_.machine;
+  machine.disk.job_directories.insert(sandbox.attempt.job);
+  if (sandbox.reserved_bytes > 0) host_.check_disk_admission();
+  const TimeUs duration_us = machine.draw_disk_duration(world_.scenario.hardware.spawn_us / 2);
+  host_.process->schedule_action(duration_us, [this, &machine, effect] {
+    Sandbox& sandbox = get_sandbox(effect.sandbox);
+    for (const ObjectId& id : effect.inputs) {
+      const auto entry = machine.disk.files.find(id);
+      if (entry == machine.disk.files.end() || entry->second.is_corrupt) {
+        sandbox.reserved_bytes = 0;
+        host_.deliver_event(worker::ReplicaCorrupt{id});
+        return host_.deliver_event(make_exit_event(sandbox.id, pb::OUTCOME_NOT_STARTED));
+      }
+      SIMULATION_EXPECT(entry->second.is_complete, "promise 1: {} gets the partial input {}", sandbox.attempt, id);
+      sandbox.inputs.push_back(entry->second.content);
+    }
+    if (world_.get_time() >= machine.failing_disk_until)
+      return host_.deliver_event(worker::AttemptPrepared{sandbox.id});
+    sandbox.reserved_bytes = 0;
+    host_.deliver_event(make_exit_event(sandbox.id, pb::OUTCOME_WORKER_ERROR));
+  });
+}
+
+void TaskRunner::run_effect(const worker::StartAttempt& effect) {
+  Sandbox& sandbox = get_sandbox(effect.sandbox);
+  const WorkerMachine& machine = host_.machine;
+  SIMULATION_EXPECT(host_.has_lease(), "{} starts {} without a lease", machine.name, sandbox.attempt);
+  host_.check_cleanup("starts an attempt");
+  sandbox.is_running = true;
+  uint32_t used_cpus = 0;
+  for (const auto& [id, other] : sandboxes_) used_cpus += other.is_running ? other.assign->spec().cpus() : 0;
+  SIMULATION_EXPECT(used_cpus <= machine.settings.cpus, "{} has used_cpus={} of cpus={}", machine.name, used_cpus,
+                    machine.settings.cpus);
+  world_.observer->observe_attempt_start(machine.index, *sandbox.assign, sandbox.inputs);
+
+  const HardwareSettings& hardware = world_.scenario.hardware;
+  sandbox.outputs = compute_outputs(sandbox.attempt, sandbox.command, sandbox.inputs, world_.random);
+  double io_seconds = 0;
+  for (const ObjectContent& input : sandbox.inputs) io_seconds += input.size_bytes / hardware.read_bytes_per_second;
+  for (const ObjectContent& output : sandbox.outputs) io_seconds += output.size_bytes / hardware.write_bytes_per_second;
+  sandbox.step_us =
+      (sandbox.command.sleep_us + io_seconds * kSecond) * machine.settings.slowdown / (sandbox.command.put_count + 1);
+  sandbox.start_leased_time = host_.get_leased_time();
+  schedule_step(sandbox, sandbox.step_us, &TaskRunner::write_next_outputs);
+}
+
+void TaskRunner::schedule_step(const Sandbox& sandbox, TimeUs duration_us, Step step) {
+  const TimeUs due_leased_time = host_.get_leased_time() + duration_us;
+  const TimeUs delay_us = host_.has_lease() ? duration_us : std::max(duration_us, 100 * kMillisecond);
+  host_.process->schedule_action(delay_us, [this, id = sandbox.id, due_leased_time, step] {
+    const auto entry = sandboxes_.find(id);
+    if (entry == sandboxes_.end() || !entry->second.is_running) return;
+    const TimeUs remaining_us = due_leased_time - host_.get_leased_time();
+    if (remaining_us > 0) return schedule_step(entry->second, remaining_us, step);
+    (this->*step)(entry->second);
+  });
+}
+
+void TaskRunner::write_next_outputs(Sandbox& sandbox) {
+  const uint32_t index = sandbox.put_count;
+  if (index < sandbox.command.put_count) {
+    write_bytes(sandbox, sandbox.outputs[index].size_bytes);
+    store_output(sandbox, index);
+    ++sandbox.put_count;
+    sandbox.is_put_answered = false;
+    return host_.deliver_event(worker::PutStored{sandbox.id, index, sandbox.outputs[index]});
+  }
+  for (uint32_t output = index; output < sandbox.outputs.size(); ++output) {
+    write_bytes(sandbox, sandbox.outputs[output].size_bytes);
+  }
+  schedule_step(sandbox, world_.draw_duration(world_.scenario.hardware.spawn_us / 2), &TaskRunner::exit_command);
+  if (world_.random.draw_bool(0.5)) host_.deliver_event(worker::UsageMeasured{sandbox.id, sandbox.stored_bytes});
+}
+
+void TaskRunner::write_bytes(Sandbox& sandbox, uint64_t size_bytes) {
+  WorkerStatistics& statistics = host_.machine.statistics;
+  const uint64_t reservation_bytes = sandbox.assign->reserved_disk_bytes();
+  if (sandbox.written_bytes <= reservation_bytes && sandbox.written_bytes + size_bytes > reservation_bytes) {
+    ++statistics.overrun_count;
+  }
+  statistics.written_bytes += size_bytes;
+  sandbox.written_bytes += size_bytes;
+  sandbox.stored_bytes += size_bytes;
+  host_.check_disk_usage();
+}
+
+void TaskRunner::store_output(Sandbox& sandbox, uint32_t output_index) {
+  const ObjectContent& content = sandbox.outputs[output_index];
+  sandbox.stored_bytes -= content.size_bytes;
+  sandbox.reserved_bytes -= std::min(sandbox.reserved_bytes, content.size_bytes);
+  host_.store.add_output(
+      {sandbox.attempt.job, sandbox.assign->first_output_object() + output_index, sandbox.attempt.attempt}, content);
+}
+
+void TaskRunner::run_effect(const worker::AcknowledgePut& effect) {
+  Sandbox& sandbox = get_sandbox(effect.sandbox);
+  if (!sandbox.is_running) return;
+  SIMULATION_EXPECT(effect.output_index + 1 == sandbox.put_count && !std::exchange(sandbox.is_put_answered, true),
+                    "{} gets an unexpected answer for output_index={}", sandbox.attempt, effect.output_index);
+  world_.observer->observe_put_return(sandbox.attempt, effect.output_index, sandbox.outputs[effect.output_index]);
+  schedule_step(sandbox, sandbox.step_us, &TaskRunner::write_next_outputs);
+}
+
+void TaskRunner::exit_command(Sandbox& sandbox) {
+  const bool has_failed = sandbox.attempt.attempt <= sandbox.command.fail_attempts;
+  end_processes(sandbox, has_failed ? 1 : 0);
+  host_.deliver_event(make_exit_event(sandbox.id, has_failed ? pb::OUTCOME_FAILED : pb::OUTCOME_SUCCEEDED));
+}
+
+void TaskRunner::end_processes(Sandbox& sandbox, std::optional<int> exit_code) {
+  sandbox.is_running = false;
+  sandbox.reserved_bytes = 0;
+  const TimeUs run_time_us = host_.get_leased_time() - sandbox.start_leased_time;
+  host_.machine.statistics.busy_cpu_seconds += sandbox.assign->spec().cpus() * run_time_us / 1e6;
+  world_.observer->observe_attempt_exit(sandbox.attempt, exit_code);
+}
+
+void TaskRunner::run_effect(const worker::KillAttempt& effect) {
+  if (!get_sandbox(effect.sandbox).is_running) return;
+  // The processes take a moment to die, and may exit by themselves first.
+  host_.process->schedule_action(world_.draw_duration(world_.scenario.hardware.spawn_us), [this, id = effect.sandbox] {
+    const auto entry = sandboxes_.find(id);
+    if (entry == sandboxes_.end() || !entry->second.is_running) return;
+    end_processes(entry->second, std::nullopt);
+    host_.deliver_event(make_exit_event(id, pb::OUTCOME_FAILED));
+  });
+}
+
+void TaskRunner::run_effect(const worker::CollectOutputs& effect) {
+  const TimeUs duration_us = host_.machine.draw_disk_duration(world_.scenario.hardware.replica_sync_us);
+  host_.process->schedule_action(duration_us, [this, id = effect.sandbox] {
+    Sandbox& sandbox = get_sandbox(id);
+    if (world_.get_time() < host_.machine.failing_disk_until) {
+      return host_.deliver_event(worker::OutputsFailed{id, pb::OUTCOME_WORKER_ERROR, "Input/output error"});
+    }
+    for (uint32_t index = sandbox.put_count; index < sandbox.outputs.size(); ++index) store_output(sandbox, index);
+    world_.observer->observe_outputs(sandbox.attempt, sandbox.outputs);
+    host_.deliver_event(worker::OutputsStored{id, sandbox.outputs});
+  });
+}
+
+void TaskRunner::run_effect(const worker::RemoveSandbox& effect) {
+  Sandbox& sandbox = get_sandbox(effect.sandbox);
+  SIMULATION_EXPECT(!sandbox.is_running, "{} loses its sandbox while it runs", sandbox.attempt);
+  sandbox.reserved_bytes = 0;
+  const TimeUs duration_us = host_.machine.draw_disk_duration(world_.scenario.hardware.delete_us);
+  host_.process->schedule_action(duration_us, [this, id = effect.sandbox] {
+    sandboxes_.erase(id);
+    host_.deliver_event(worker::SandboxRemoved{id});
+  });
+}
+
+void TaskRunner::kill_all_tasks() {
+  for (auto& [id, sandbox] : sandboxes_) {
+    if (sandbox.is_running) end_processes(sandbox, std::nullopt);
+  }
+}
+
+uint64_t TaskRunner::get_sandbox_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [id, sandbox] : sandboxes_) total_bytes += sandbox.stored_bytes;
+  return total_bytes;
+}
+
+uint64_t TaskRunner::get_reserved_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [id, sandbox] : sandboxes_) total_bytes += sandbox.reserved_bytes;
+  return total_bytes;
+}
+
+}  // namespace handoff::simulation

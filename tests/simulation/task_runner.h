@@ -1,0 +1,73 @@
+// The sandbox and task effects of one worker process.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "simulation/task_command.h"
+#include "simulation/world.h"
+#include "worker/effects.h"
+
+namespace handoff::simulation {
+
+class WorkerHost;
+
+// A task runs in steps of equal length: one before each `handoff put`, one before it writes its other outputs, and a
+// short one before it exits.
+class TaskRunner {
+ public:
+  explicit TaskRunner(WorkerHost& host);
+
+  void run_effect(const worker::PrepareAttempt& effect);
+  void run_effect(const worker::StartAttempt& effect);
+  void run_effect(const worker::KillAttempt& effect);
+  void run_effect(const worker::AcknowledgePut& effect);
+  void run_effect(const worker::CollectOutputs& effect);
+  void run_effect(const worker::RemoveSandbox& effect);
+
+  // What the supervisor does when the worker process dies.
+  void kill_all_tasks();
+
+  bool has_sandboxes() const { return !sandboxes_.empty(); }
+  uint64_t get_sandbox_bytes() const;
+  // The unused part of the reservations of the attempts that may still write.
+  uint64_t get_reserved_bytes() const;
+
+ private:
+  struct Sandbox {
+    worker::SandboxId id = 0;
+    std::shared_ptr<const pb::Assign> assign;
+    AttemptId attempt;
+    TaskCommand command;
+    std::vector<ObjectContent> inputs;
+    std::vector<ObjectContent> outputs;
+    TimeUs step_us = 0;
+    TimeUs start_leased_time = 0;
+    uint32_t put_count = 0;
+    uint64_t reserved_bytes = 0;
+    uint64_t stored_bytes = 0;  // Under out/.
+    uint64_t written_bytes = 0;
+    bool is_running = false;
+    bool is_put_answered = false;
+  };
+  using Step = void (TaskRunner::*)(Sandbox&);
+
+  Sandbox& get_sandbox(worker::SandboxId id);
+  // Runs `step` once the task has run for another `duration_us`, unless it is killed first.
+  void schedule_step(const Sandbox& sandbox, TimeUs duration_us, Step step);
+  void schedule_event(TimeUs delay_us, worker::Event event);
+  void write_next_outputs(Sandbox& sandbox);
+  void write_bytes(Sandbox& sandbox, uint64_t size_bytes);
+  void store_output(Sandbox& sandbox, uint32_t output_index);
+  void exit_command(Sandbox& sandbox);
+  void end_processes(Sandbox& sandbox, std::optional<int> exit_code);
+
+  WorkerHost& host_;
+  World& world_;
+  std::map<worker::SandboxId, Sandbox> sandboxes_;
+};
+
+}  // namespace handoff::simulation
