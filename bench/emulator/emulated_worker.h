@@ -1,0 +1,77 @@
+// The real worker state machine on a real connection to the scheduler, with a fake disk, fake tasks and fake transfers.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <asio/steady_timer.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "fleet.h"
+#include "net/connection.h"
+#include "worker/worker.h"
+
+namespace handoff {
+
+// Not thread-safe: belongs to the thread that runs `io_context`.
+class EmulatedWorker {
+ public:
+  EmulatedWorker(asio::io_context& io_context, Fleet& fleet, uint32_t index);
+
+  // Stops for good, as a killed process does.
+  void kill();
+
+ private:
+  struct Sandbox {
+    std::shared_ptr<const pb::Assign> assign;
+    bool is_running = false;
+  };
+
+  void deliver_event(worker::Event event);
+  void receive_frame(std::string_view payload);
+  // Applies effects until there are none, and sets the timer.
+  void advance();
+  void finish_attempt(worker::SandboxId id, pb::Outcome outcome);
+  void finish_download(const ObjectId& id);
+
+  void apply_effect(const worker::Connect&);
+  void apply_effect(const worker::Disconnect&);
+  void apply_effect(const worker::SendFrame& effect);
+  void apply_effect(const worker::SaveIdentity&);
+  void apply_effect(const worker::PrepareAttempt& effect);
+  void apply_effect(const worker::StartAttempt& effect);
+  void apply_effect(const worker::KillAttempt& effect);
+  void apply_effect(const worker::CollectOutputs& effect);
+  void apply_effect(const worker::RemoveSandbox& effect);
+  void apply_effect(const worker::StartDownload& effect);
+  void apply_effect(const worker::SyncReplica& effect);
+  void apply_effect(const worker::DeleteReplicas& effect);
+  void apply_effect(const worker::RemoveJobDirectory& effect);
+  void apply_effect(const worker::ScanDisk&);
+  void apply_effect(const worker::Log& effect);
+  void apply_effect(const worker::Exit&);
+  // Fake tasks are never frozen and make no explicit puts, and fake replicas are never corrupt.
+  void apply_effect(const worker::SetLease&) {}
+  void apply_effect(const worker::AcknowledgePut&) {}
+  void apply_effect(const worker::VerifyReplica&) {}
+
+  asio::io_context& io_context_;
+  Fleet& fleet_;
+  Fleet::Member& member_;
+  const std::string name_;
+  worker::Worker state_machine_;
+  std::shared_ptr<Connection> connection_;
+  asio::steady_timer timer_;
+  TimeUs timer_deadline_us_ = 0;  // 0 if the timer is not set.
+  std::multimap<TimeUs, std::function<void()>> delayed_actions_;
+
+  absl::flat_hash_map<worker::SandboxId, Sandbox> sandboxes_;
+  absl::flat_hash_map<AttemptId, TimeUs> report_times_us_;
+  absl::flat_hash_map<ObjectId, uint64_t> replica_sizes_;  // The fake disk.
+  absl::flat_hash_map<ObjectId, worker::StartDownload> downloads_;
+  TimeUs link_idle_at_us_ = 0;
+  uint64_t received_bytes_ = 0;
+};
+
+}  // namespace handoff

@@ -1,0 +1,81 @@
+// Runs many emulated workers, and an emulated collector, against a real scheduler.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
+#include <deque>
+#include <iostream>
+#include <thread>
+
+#include "base/file.h"
+#include "collector.h"
+#include "emulated_worker.h"
+
+namespace handoff {
+namespace {
+
+constexpr char kDescription[] =
+    "Runs emulated workers until the end of stdin. Each line of stdin is answered with one line of JSON statistics; "
+    "the line `kill INDEX...` first kills those workers.";
+
+int run_fleet(Fleet& fleet, uint32_t thread_count) {
+  std::deque<asio::io_context> io_contexts;
+  while (io_contexts.size() < thread_count) io_contexts.emplace_back(1);
+  std::deque<EmulatedWorker> workers;
+  for (uint32_t index = 0; index < fleet.options.worker_count; ++index) {
+    workers.emplace_back(io_contexts[index % thread_count], fleet, index);
+  }
+  std::vector<std::jthread> threads;
+  threads.emplace_back(run_emulated_collector, std::cref(fleet));
+  for (asio::io_context& io_context : io_contexts) {
+    threads.emplace_back([&io_context](std::stop_token stop_token) {
+      const auto work_guard = asio::make_work_guard(io_context);
+      const std::stop_callback on_stop(stop_token, [&] { io_context.stop(); });
+      io_context.run();
+    });
+  }
+
+  for (std::string line; std::getline(std::cin, line);) {
+    std::istringstream words(line);
+    if (std::string command; words >> command && command == "kill") {
+      for (uint32_t index; words >> index;) {
+        asio::post(io_contexts[index % thread_count], [&worker = workers.at(index)] { worker.kill(); });
+      }
+    }
+    std::cout << fleet.take_report() << std::endl;
+  }
+  return 0;
+}
+
+int run_emulator(int argument_count, char** arguments) {
+  FleetOptions options;
+  std::string access_path;
+  uint32_t thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
+  CLI::App app(kDescription);
+  app.option_defaults()->always_capture_default();
+  app.add_option("--access", access_path, "The access file")->envname("HANDOFF_ACCESS")->required();
+  app.add_option("--workers", options.worker_count, "Number of workers");
+  app.add_option("--threads", thread_count, "Number of threads that run them")->check(CLI::PositiveNumber);
+  app.add_option("--cpus", options.cpus, "CPUs of each worker");
+  app.add_option("--disk-limit", options.disk_limit_bytes, "Of each worker")->transform(CLI::AsSizeValue(true));
+  app.add_option("--link-rate", options.link_bytes_per_second, "Bytes per second that a worker receives; 0: unlimited")
+      ->transform(CLI::AsSizeValue(true));
+  app.add_option("--output-bytes", options.default_output_bytes, "Size of an output without an OUTPUT:BYTES argument");
+  app.add_option("--task-ms", options.task_ms, "Mean run time of a task, on top of its --sleep-ms argument");
+  CLI11_PARSE(app, argument_count, arguments);
+
+  const absl::StatusOr<Access> access = read_access_file(access_path);
+  if (!access.ok()) {
+    fmt::print(stderr, "{}\n", get_message(access.status()));
+    return 1;
+  }
+  raise_descriptor_limit();
+  Fleet fleet(options, *access);
+  return run_fleet(fleet, thread_count);
+}
+
+}  // namespace
+}  // namespace handoff
+
+int main(int argument_count, char** arguments) { return handoff::run_emulator(argument_count, arguments); }
