@@ -1,0 +1,210 @@
+#include "runtime/attempt_host.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "base/file.h"
+#include "base/log.h"
+
+namespace handoff {
+namespace {
+
+using Phase = InputLinks::Phase;
+
+size_t get_max_lease_count() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur / 2;
+}
+
+worker::OutputsFailed make_outputs_failed(worker::SandboxId id, const absl::Status& status) {
+  const pb::Outcome outcome =
+      absl::IsInvalidArgument(status) ? pb::OUTCOME_MISSING_OUTPUT : make_error_exit(status).outcome();
+  return {id, outcome, std::string(get_message(status))};
+}
+
+}  // namespace
+
+AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& replicas, ProcessLauncher& launcher,
+                         const std::filesystem::path& worker_directory, const worker::Config& config,
+                         FileDescriptor put_listener)
+    : loop_(loop),
+      store_(store),
+      replicas_(replicas),
+      launcher_(launcher),
+      jobs_directory_((worker_directory / "jobs").string()),
+      incarnation_(config.incarnation),
+      linker_(store, get_max_lease_count(),
+              [this](worker::SandboxId id) { loop_.post_event(worker::SharedInputWritten{id}); }),
+      runner_(launcher, worker_directory, config),
+      put_server_(loop.io_context, std::move(put_listener), std::bind_front(&AttemptHost::handle_put, this)),
+      monitor_(loop, [this] { run_periodic_work(); }) {}
+
+void AttemptHost::run_periodic_work() {
+  launcher_.collect_orphans();
+  runner_.age_oom_kills();
+  const TransferCounters counters = replicas_.get_data_port().get_counters();
+  loop_.post_event(
+      worker::StatisticsUpdated{counters.bytes_sent, counters.bytes_received, measure_free_space(jobs_directory_)});
+}
+
+void AttemptHost::apply_effect(worker::PrepareAttempt effect) {
+  const auto sandbox = std::make_shared<Sandbox>();
+  sandbox->id = sandbox->links.sandbox = effect.sandbox;
+  sandbox->assign = std::move(effect.assign);
+  sandbox->inputs = std::move(effect.inputs);
+  attempts_[effect.sandbox].sandbox = sandbox;
+  {
+    const std::lock_guard lock(sandbox_names_mutex_);
+    sandbox_names_.insert(sandbox->get_name());
+  }
+  asio::post(loop_.file_pool, [this, sandbox] { prepare_sandbox(*sandbox); });
+}
+
+void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
+  std::optional<ObjectId> failed_input;
+  const absl::Status status = build_sandbox(sandbox, store_, linker_, failed_input);
+  if (status.ok()) return loop_.post_event(worker::AttemptPrepared{sandbox.id});
+  pb::AttemptExit exit = make_error_exit(status);
+  if (failed_input && (replicas_.report_if_corrupt(*failed_input) || absl::IsDataLoss(status))) {
+    exit.set_outcome(pb::OUTCOME_NOT_STARTED);
+  }
+  log_warning("cannot prepare task {}: {}", sandbox.get_spec().name(), exit.message());
+  loop_.post_event(worker::AttemptExited{sandbox.id, std::move(exit)});
+}
+
+void AttemptHost::apply_effect(const worker::StartAttempt& effect) {
+  const std::shared_ptr<Sandbox>& sandbox = attempts_.at(effect.sandbox).sandbox;
+  sandbox->links.phase = Phase::kRunning;
+  asio::post(loop_.task_pool, [this, sandbox] {
+    const AttemptId id = from_proto(sandbox->assign->id());
+    replicas_.get_data_port().add_logs(id, sandbox->get_stdout_path(), sandbox->get_stderr_path());
+    monitor_.add_sandbox(sandbox);
+    pb::AttemptExit exit = runner_.run_task(*sandbox);
+    sandbox->links.phase = Phase::kCollecting;
+    monitor_.remove_sandbox(sandbox->id);
+    replicas_.get_data_port().remove_logs(id);
+    asio::post(loop_.io_context, [this, sandbox_id = sandbox->id, exit = std::move(exit)]() mutable {
+      Attempt& attempt = attempts_.at(sandbox_id);
+      attempt.pending_exit = std::move(exit);
+      report_exit_if_due(attempt);
+    });
+  });
+}
+
+void AttemptHost::report_exit_if_due(Attempt& attempt) {
+  if (!attempt.pending_exit || attempt.storing_put_count > 0) return;
+  pb::AttemptExit exit = *std::exchange(attempt.pending_exit, std::nullopt);
+  if (attempt.put_error && exit.outcome() == pb::OUTCOME_FAILED) exit.MergeFrom(*attempt.put_error);
+  loop_.handle_event(worker::AttemptExited{attempt.sandbox->id, std::move(exit)});
+}
+
+void AttemptHost::apply_effect(const worker::KillAttempt& effect) {
+  attempts_.at(effect.sandbox).sandbox->process.kill_processes();
+}
+
+void AttemptHost::kill_all_tasks() {
+  for (const auto& [id, attempt] : attempts_) attempt.sandbox->process.kill_processes();
+}
+
+void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder respond) {
+  const auto entry = attempts_.find(request.token() - incarnation_);
+  if (entry == attempts_.end() || entry->second.sandbox->links.phase != Phase::kRunning) {
+    return respond(absl::FailedPreconditionError("the attempt is not running"));
+  }
+  Attempt& attempt = entry->second;
+  const auto& names = attempt.sandbox->get_spec().output_names();
+  const auto index = static_cast<int>(std::ranges::find(names, request.output_name()) - names.begin());
+  if (index >= attempt.sandbox->get_declared_output_count()) {
+    return respond(absl::InvalidArgumentError("the task does not list this name in `outputs`"));
+  }
+  if (!attempt.put_responders.try_emplace(index, respond).second) {
+    return respond(absl::AlreadyExistsError("this attempt has already put the output, and the first bytes stay"));
+  }
+  ++attempt.storing_put_count;
+  asio::post(loop_.file_pool, [this, sandbox = attempt.sandbox, index, request] {
+    const auto finish = [this, sandbox_id = sandbox->id, index](absl::StatusOr<ObjectContent> content) {
+      asio::post(loop_.io_context, [=, this] { finish_put(sandbox_id, index, content); });
+    };
+    const ObjectId id = sandbox->get_output_id(index);
+    const absl::StatusOr<FileDigest> digest = store_.add_file(id, sandbox->path + "/" + request.staged_name());
+    if (!digest.ok()) return finish(digest.status());
+    const ObjectContent content{digest->size_bytes, digest->checksum, request.is_directory()};
+    replicas_.publish_replicas({id},
+                               [=](const absl::Status& status) { status.ok() ? finish(content) : finish(status); });
+  });
+}
+
+void AttemptHost::finish_put(worker::SandboxId id, uint32_t output_index,
+                             const absl::StatusOr<ObjectContent>& content) {
+  Attempt& attempt = attempts_.at(id);
+  --attempt.storing_put_count;
+  if (content.ok()) {
+    attempt.sandbox->puts.emplace(output_index, *content);
+    loop_.handle_event(worker::PutStored{id, output_index, *content});
+  } else {
+    if (!absl::IsNotFound(content.status())) attempt.put_error = make_error_exit(content.status());
+    attempt.put_responders.extract(output_index).mapped()(content.status());
+  }
+  report_exit_if_due(attempt);
+}
+
+void AttemptHost::apply_effect(const worker::AcknowledgePut& effect) {
+  std::exchange(attempts_.at(effect.sandbox).put_responders.at(effect.output_index), nullptr)(absl::OkStatus());
+}
+
+void AttemptHost::apply_effect(const worker::CollectOutputs& effect) {
+  asio::post(loop_.file_pool, [this, sandbox = attempts_.at(effect.sandbox).sandbox] { collect_outputs(sandbox); });
+}
+
+void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
+  std::vector<ObjectId> stored_ids;
+  absl::StatusOr<std::vector<ObjectContent>> contents = store_outputs(*sandbox, store_, stored_ids);
+  sandbox->links.phase = Phase::kFinished;
+  const worker::SandboxId id = sandbox->id;
+  if (!contents.ok()) {
+    replicas_.discard_replicas(stored_ids);
+    return loop_.post_event(make_outputs_failed(id, contents.status()));
+  }
+  if (sandbox->links.is_invalidated) {
+    // An output may be a link to the input, and was then copied while another process could write to it.
+    replicas_.discard_replicas(stored_ids);
+    return loop_.post_event(
+        worker::OutputsFailed{id, pb::OUTCOME_INPUT_WRITTEN, "another process opened a linked input for writing"});
+  }
+  replicas_.publish_replicas(stored_ids, [this, id, outputs = *std::move(contents)](const absl::Status& status) {
+    if (status.ok()) return loop_.post_event(worker::OutputsStored{id, outputs});
+    loop_.post_event(worker::OutputsFailed{id, make_error_exit(status).outcome(), std::string(get_message(status))});
+  });
+}
+
+void AttemptHost::apply_effect(const worker::RemoveSandbox& effect) {
+  const std::shared_ptr<Sandbox> sandbox = attempts_.extract(effect.sandbox).mapped().sandbox;
+  sandbox->links.phase = Phase::kFinished;
+  loop_.retry_until_success(loop_.cleanup_pool, [this, sandbox] {
+    if (!sandbox->path.empty()) HANDOFF_RETURN_IF_ERROR(remove_recursively(sandbox->path));
+    linker_.release_links(sandbox->links);
+    {
+      const std::lock_guard lock(sandbox_names_mutex_);
+      sandbox_names_.erase(sandbox->get_name());
+    }
+    loop_.post_event(worker::SandboxRemoved{sandbox->id});
+    return absl::OkStatus();
+  });
+}
+
+void AttemptHost::apply_effect(const worker::ScanDisk& /*effect*/) {
+  asio::post(loop_.background_pool, [this] {
+    loop_.post_event(store_.scan_disk([this](const std::string& name) {
+      const std::lock_guard lock(sandbox_names_mutex_);
+      return sandbox_names_.contains(name);
+    }));
+  });
+}
+
+void AttemptHost::handle_lease_breaks() {
+  asio::post(loop_.file_pool, [this] { linker_.handle_lease_breaks(); });
+}
+
+}  // namespace handoff

@@ -1,0 +1,69 @@
+// Carries out the state machine's effects on attempts, and serves `handoff put`.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "runtime/event_loop.h"
+#include "runtime/put_socket.h"
+#include "runtime/replica_host.h"
+#include "runtime/task_runner.h"
+#include "runtime/usage_monitor.h"
+
+namespace handoff {
+
+// To be used on the event loop's thread.
+class AttemptHost {
+ public:
+  AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& replicas, ProcessLauncher& launcher,
+              const std::filesystem::path& worker_directory, const worker::Config& config, FileDescriptor put_listener);
+
+  void apply_effect(worker::PrepareAttempt effect);
+  void apply_effect(const worker::StartAttempt& effect);
+  void apply_effect(const worker::KillAttempt& effect);
+  void apply_effect(const worker::AcknowledgePut& effect);
+  void apply_effect(const worker::CollectOutputs& effect);
+  void apply_effect(const worker::RemoveSandbox& effect);
+  void apply_effect(const worker::ScanDisk& effect);
+
+  // To be called after SIGIO.
+  void handle_lease_breaks();
+  void set_free_disk_bytes(uint64_t free_bytes) { monitor_.set_free_disk_bytes(free_bytes); }
+  void kill_all_tasks();
+
+ private:
+  struct Attempt {
+    std::shared_ptr<Sandbox> sandbox;
+    std::map<uint32_t, PutServer::Responder> put_responders;  // Has an entry for each output that was claimed.
+    uint32_t storing_put_count = 0;
+    std::optional<pb::AttemptExit> pending_exit;  // Waits for the puts that are being stored.
+    std::optional<pb::AttemptExit> put_error;     // A put has failed because of the worker.
+  };
+
+  void prepare_sandbox(Sandbox& sandbox);
+  void collect_outputs(const std::shared_ptr<Sandbox>& sandbox);
+  void report_exit_if_due(Attempt& attempt);
+  void handle_put(const pb::PutRequest& request, PutServer::Responder respond);
+  void finish_put(worker::SandboxId id, uint32_t output_index, const absl::StatusOr<ObjectContent>& content);
+  void run_periodic_work();
+
+  EventLoop& loop_;
+  ReplicaStore& store_;
+  ReplicaHost& replicas_;
+  ProcessLauncher& launcher_;
+  const std::string jobs_directory_;
+  const uint64_t incarnation_;
+  std::map<worker::SandboxId, Attempt> attempts_;
+  std::mutex sandbox_names_mutex_;
+  std::set<std::string> sandbox_names_;  // Of the sandboxes that may exist on disk.
+  InputLinker linker_;
+  TaskRunner runner_;
+  PutServer put_server_;
+  UsageMonitor monitor_;
+};
+
+}  // namespace handoff

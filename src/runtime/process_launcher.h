@@ -1,0 +1,78 @@
+// Runs the commands of tasks, each in a session of its own.
+#pragma once
+
+#include <sys/resource.h>
+#include <sys/types.h>
+
+#include <atomic>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "runtime/supervisor.h"
+
+namespace handoff {
+
+struct Command {
+  std::vector<std::string> program_paths;  // Tried in order.
+  std::vector<const char*> arguments;      // Null-terminated, as is the environment.
+  std::vector<const char*> environment;
+  std::string working_directory;
+  std::string stdout_path;
+  std::string stderr_path;
+};
+
+struct ProcessExit {
+  int setup_error = 0;  // An errno: the process or its descriptors could not be created.
+  int exec_error = 0;   // An errno: no program path could be executed.
+  int exit_code = 0;
+  int signal_number = 0;
+};
+
+// Lets other threads observe and kill one run of a command.
+class ProcessHandle {
+ public:
+  // Also works before the run has started.
+  void kill_processes();
+  // The id of the first process and of its session, or 0.
+  pid_t get_leader() const { return leader_; }
+
+ private:
+  friend class ProcessLauncher;
+
+  std::mutex mutex_;  // Keeps the leader from being reaped, and its id reused, during a kill.
+  std::atomic<pid_t> leader_ = 0;
+  std::atomic<bool> is_killed_ = false;
+};
+
+// Makes this process a child subreaper. Thread-safe. There is at most one instance, and the process has no other
+// children than its tasks and the supervisor. Signal handlers must not be installed, because a child shares the memory
+// of the process until it executes its program.
+class ProcessLauncher {
+ public:
+  // Tasks get `descriptor_limit` as their RLIMIT_NOFILE.
+  ProcessLauncher(Supervisor& supervisor, rlimit descriptor_limit);
+
+  // Returns once the command has exited and the rest of its session is dead. At most as many calls may run at once as
+  // the supervisor has slots. The calling thread must live as long as the command.
+  ProcessExit run_command(const Command& command, ProcessHandle& handle);
+
+  // Reaps adopted orphans that have exited, and kills those that are older than every running command.
+  void collect_orphans() { collect_orphans_of(0); }
+
+ private:
+  struct ChildContext;
+  static int run_child(void* argument);
+  size_t acquire_slot();
+  // Also kills the orphans of `session`, and returns true if there were any.
+  bool collect_orphans_of(pid_t session);
+
+  Supervisor& supervisor_;
+  const rlimit descriptor_limit_;
+  FileDescriptor children_file_;  // Lists the children of the main thread, which adopts the orphans.
+  std::mutex mutex_;
+  std::vector<TimeUs> slot_start_times_;  // 0: the slot is free.
+};
+
+}  // namespace handoff

@@ -1,0 +1,113 @@
+#include "runtime/replica_host.h"
+
+#include "base/log.h"
+
+namespace handoff {
+
+absl::Status ReplicaHost::open_data_port(const TlsContext& tls, const DataPortOptions& options) {
+  DataPortCallbacks callbacks{
+      .on_download_finished = [this](const ObjectId& id, uint64_t) { finish_download(id); },
+      .on_download_failed =
+          [this](const pb::FetchFailed& failure) {
+            loop_.post_event(worker::DownloadFailed{from_proto(failure.id()), failure.fetch_id(), failure.cause()});
+          },
+      .on_download_progress =
+          [this](const ObjectId& id, uint64_t, uint64_t bytes) {
+            loop_.post_event(worker::DownloadProgressed{id, bytes});
+          },
+      .on_replica_unreadable = [this](const ObjectId& id) { apply_effect(worker::VerifyReplica{id}); }};
+  HANDOFF_ASSIGN_OR_RETURN(data_port_, DataPort::start(tls, options, std::move(callbacks)));
+  return absl::OkStatus();
+}
+
+void ReplicaHost::offer_replica(const ObjectId& id) {
+  if (std::optional<ReplicaFile> file = store_.find_replica(id)) {
+    data_port_->add_replica(id, {file->digest.size_bytes, file->digest.checksum}, std::move(file->path));
+  }
+}
+
+void ReplicaHost::publish_replicas(const std::vector<ObjectId>& ids, SyncQueue::Callback on_done) {
+  sync_queue_.sync_replicas(ids, [this, ids, on_done = std::move(on_done)](const absl::Status& status) {
+    if (status.ok()) {
+      for (const ObjectId& id : ids) offer_replica(id);
+    } else {
+      discard_replicas(ids);
+    }
+    on_done(status);
+  });
+}
+
+void ReplicaHost::discard_replicas(const std::vector<ObjectId>& ids) {
+  // The periodic scan finds a file whose delete has failed.
+  for (const ObjectId& id : ids) store_.delete_replica(id).IgnoreError();
+}
+
+bool ReplicaHost::report_if_corrupt(const ObjectId& id) {
+  if (!store_.is_corrupt(id)) return false;
+  log_warning("dropping a corrupt or missing replica: job={} object={} attempt={}", id.job, id.object, id.attempt);
+  loop_.post_event(worker::ReplicaCorrupt{id});
+  return true;
+}
+
+void ReplicaHost::apply_effect(const worker::StartDownload& effect) {
+  downloading_ids_.insert(effect.id);
+  data_port_->start_download(
+      {.id = effect.id,
+       .fetch_id = effect.token,
+       .content = effect.content,
+       .source_address = effect.source_address,
+       .source_worker_id = effect.source_worker_id,
+       .path = store_.begin_download(effect.id, {effect.content.size_bytes, effect.content.checksum})});
+}
+
+void ReplicaHost::finish_download(const ObjectId& id) {
+  // This runs on the data port's thread, so it precedes the unlink of a pending delete. After a failure the replica
+  // stays partial in the store, and its sync fails.
+  if (absl::Status status = store_.finish_download(id); !status.ok()) log_warning("{}", get_message(status));
+  asio::post(loop_.io_context, [this, id] {
+    if (downloading_ids_.erase(id) == 0) return;
+    offer_replica(id);
+    loop_.handle_event(worker::DownloadVerified{id});
+  });
+}
+
+void ReplicaHost::apply_effect(const worker::SyncReplica& effect) {
+  if (!store_.find_replica(effect.id)) return loop_.post_event(worker::ReplicaSynced{effect.id, false});
+  sync_queue_.sync_replicas({effect.id}, [this, id = effect.id](const absl::Status& status) {
+    if (!status.ok()) log_warning("cannot sync a download: {}", get_message(status));
+    loop_.post_event(worker::ReplicaSynced{id, status.ok()});
+  });
+}
+
+void ReplicaHost::apply_effect(const worker::VerifyReplica& effect) {
+  asio::post(loop_.background_pool, [this, id = effect.id] { report_if_corrupt(id); });
+}
+
+void ReplicaHost::apply_effect(worker::DeleteReplicas effect) {
+  for (const ObjectId& id : effect.ids) downloading_ids_.erase(id);
+  data_port_->remove_replicas(effect.ids, [this, ids = std::make_shared<std::vector<ObjectId>>(effect.ids)] {
+    loop_.retry_until_success(loop_.cleanup_pool, [this, ids] { return delete_files(*ids); });
+  });
+}
+
+absl::Status ReplicaHost::delete_files(std::vector<ObjectId>& remaining_ids) {
+  absl::Status first_error;
+  worker::ReplicasDeleted event;
+  for (const ObjectId& id : std::exchange(remaining_ids, {})) {
+    const absl::Status status = store_.delete_replica(id);
+    (status.ok() ? event.ids : remaining_ids).push_back(id);
+    first_error.Update(status);
+  }
+  if (!event.ids.empty()) loop_.post_event(std::move(event));
+  return first_error;
+}
+
+void ReplicaHost::apply_effect(const worker::RemoveJobDirectory& effect) {
+  loop_.retry_until_success(loop_.cleanup_pool, [this, job = effect.job] {
+    HANDOFF_RETURN_IF_ERROR(store_.remove_job_directory(job));
+    loop_.post_event(worker::JobDirectoryRemoved{job});
+    return absl::OkStatus();
+  });
+}
+
+}  // namespace handoff

@@ -1,0 +1,53 @@
+// Carries out the state machine's effects on replicas, with the store and the data port.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+
+#include "runtime/event_loop.h"
+#include "store/replica_store.h"
+#include "store/sync_queue.h"
+#include "transfer/data_port.h"
+#include "worker/effects.h"
+
+namespace handoff {
+
+// To be used on the event loop's thread, except where noted.
+class ReplicaHost {
+ public:
+  ReplicaHost(EventLoop& loop, ReplicaStore& store, bool skip_sync)
+      : loop_(loop), store_(store), sync_queue_(store, skip_sync) {}
+
+  // Must succeed before any other call.
+  absl::Status open_data_port(const TlsContext& tls, const DataPortOptions& options);
+  DataPort& get_data_port() { return *data_port_; }
+
+  // Offers a complete replica on the data port.
+  void offer_replica(const ObjectId& id);
+
+  // Syncs new replicas and offers them, or deletes them if that fails. Thread-safe; `on_done` runs on any thread.
+  void publish_replicas(const std::vector<ObjectId>& ids, SyncQueue::Callback on_done);
+  // Deletes new replicas that the state machine does not know. Blocking and thread-safe.
+  void discard_replicas(const std::vector<ObjectId>& ids);
+  // Posts ReplicaCorrupt and returns true if the replica fails its checksum. Blocking and thread-safe.
+  bool report_if_corrupt(const ObjectId& id);
+
+  void apply_effect(const worker::StartDownload& effect);
+  void apply_effect(const worker::SyncReplica& effect);
+  void apply_effect(const worker::VerifyReplica& effect);
+  void apply_effect(worker::DeleteReplicas effect);
+  void apply_effect(const worker::RemoveJobDirectory& effect);
+
+ private:
+  void finish_download(const ObjectId& id);
+  absl::Status delete_files(std::vector<ObjectId>& remaining_ids);
+
+  EventLoop& loop_;
+  ReplicaStore& store_;
+  absl::flat_hash_set<ObjectId> downloading_ids_;
+  std::unique_ptr<DataPort> data_port_;
+  SyncQueue sync_queue_;
+};
+
+}  // namespace handoff

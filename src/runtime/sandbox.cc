@@ -1,0 +1,163 @@
+#include "runtime/sandbox.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+#include <fts.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/archive.h"
+#include "base/file.h"
+
+namespace handoff {
+namespace {
+
+using Strings = google::protobuf::RepeatedPtrField<std::string>;
+
+// Creates the missing directories of paths below one root, with one system call each.
+class DirectoryMaker {
+ public:
+  explicit DirectoryMaker(const std::string& root) : root_size_(root.size()) {}
+
+  absl::Status make_parents(const std::string& path) {
+    for (size_t end = path.find('/', root_size_); end != std::string::npos; end = path.find('/', end + 1)) {
+      const auto [directory, is_new] = directories_.emplace(path, 0, end);
+      if (is_new && ::mkdir(directory->c_str(), 0755) != 0 && errno != EEXIST) {
+        return make_errno_status(errno, "cannot create " + *directory);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  size_t root_size_;
+  absl::flat_hash_set<std::string> directories_;
+};
+
+std::string format_path_list(std::string_view prefix, const Strings& paths, int count, const Strings& labels) {
+  std::string text;
+  for (int index = 0; index < count; ++index) {
+    text.append(prefix).append(paths[index]);
+    if (index < labels.size() && !labels[index].empty()) text.append("\t").append(labels[index]);
+    text.push_back('\n');
+  }
+  return text;
+}
+
+absl::StatusOr<ObjectContent> store_output(const Sandbox& sandbox, const ObjectId& id, const std::string& path,
+                                           ReplicaStore& store) {
+  absl::StatusOr<FileDigest> digest = store.add_file(id, path);
+  const bool is_directory = get_errno(digest.status()) == EISDIR;
+  if (is_directory) {
+    const std::string archive_path = fmt::format("{}/{}.tar", sandbox.path, id.object);
+    HANDOFF_ASSIGN_OR_RETURN(FileDescriptor archive, open_file(archive_path, O_WRONLY | O_CREAT | O_TRUNC));
+    HANDOFF_RETURN_IF_ERROR(pack_directory(path, archive.get()));
+    archive.reset();
+    digest = store.add_file(id, archive_path);
+  }
+  if (!digest.ok()) return digest.status();
+  return ObjectContent{digest->size_bytes, digest->checksum, is_directory};
+}
+
+// Separates the errors that the task has caused from those of the worker.
+absl::Status describe_output_error(const absl::Status& status, const std::string& name) {
+  const int error_number = get_errno(status);
+  if (error_number == ENOENT || error_number == ENOTDIR) {
+    return absl::InvalidArgumentError(fmt::format("the command exited with code 0 and did not write out/{}", name));
+  }
+  const absl::Status result = add_context(status, "cannot store out/" + name);
+  const bool is_task_error = error_number == EACCES || error_number == ELOOP || error_number == ENXIO;
+  return is_task_error ? absl::InvalidArgumentError(result.message()) : result;
+}
+
+}  // namespace
+
+ObjectId Sandbox::get_output_id(uint32_t index) const {
+  return {assign->id().job(), assign->first_output_object() + index, assign->id().attempt()};
+}
+
+absl::Status build_sandbox(Sandbox& sandbox, ReplicaStore& store, InputLinker& linker,
+                           std::optional<ObjectId>& failed_input) {
+  const pb::TaskSpec& spec = sandbox.get_spec();
+  HANDOFF_ASSIGN_OR_RETURN(const std::string job_directory, store.make_job_directory(sandbox.assign->id().job()));
+  sandbox.path = job_directory + "/" + sandbox.get_name();
+  const std::string input_directory = sandbox.get_working_directory() + "/in/";
+  const std::string output_directory = sandbox.get_working_directory() + "/out/";
+  DirectoryMaker maker(sandbox.path);
+  HANDOFF_RETURN_IF_ERROR(maker.make_parents(input_directory));
+  HANDOFF_RETURN_IF_ERROR(maker.make_parents(output_directory));
+  const int output_count = sandbox.get_declared_output_count();
+  for (int index = 0; index < output_count; ++index) {
+    HANDOFF_RETURN_IF_ERROR(maker.make_parents(output_directory + spec.output_names(index)));
+  }
+  HANDOFF_RETURN_IF_ERROR(
+      write_file(sandbox.get_input_list_path(),
+                 format_path_list("in/", spec.input_paths(), spec.input_paths_size(), spec.input_labels())));
+  HANDOFF_RETURN_IF_ERROR(
+      write_file(sandbox.get_output_list_path(),
+                 format_path_list("out/", spec.output_names(), output_count, spec.output_labels())));
+
+  for (int index = 0; index < spec.input_paths_size(); ++index) {
+    const std::string path = input_directory + spec.input_paths(index);
+    HANDOFF_RETURN_IF_ERROR(maker.make_parents(path));
+    const ObjectId& id = sandbox.inputs[index];
+    const absl::Status status = sandbox.assign->input_contents(index).is_directory() ? linker.unpack_input(id, path)
+                                : sandbox.assign->copy_inputs()                      ? linker.copy_input(id, path)
+                                                                : linker.link_input(id, path, sandbox.links);
+    if (status.ok()) continue;
+    failed_input = id;
+    return add_context(status, "input in/" + spec.input_paths(index));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<ObjectContent>> store_outputs(const Sandbox& sandbox, ReplicaStore& store,
+                                                         std::vector<ObjectId>& stored_ids) {
+  const pb::TaskSpec& spec = sandbox.get_spec();
+  const int declared_count = sandbox.get_declared_output_count();
+  std::vector<ObjectContent> contents;
+  for (int index = 0; index < spec.output_names_size(); ++index) {
+    if (const auto put = sandbox.puts.find(index); put != sandbox.puts.end()) {
+      contents.push_back(put->second);
+      continue;
+    }
+    const std::string path = index < declared_count
+                                 ? sandbox.get_working_directory() + "/out/" + spec.output_names(index)
+                             : index == declared_count ? sandbox.get_stdout_path()
+                                                       : sandbox.get_stderr_path();
+    const absl::StatusOr<ObjectContent> content = store_output(sandbox, sandbox.get_output_id(index), path, store);
+    if (!content.ok()) return describe_output_error(content.status(), spec.output_names(index));
+    contents.push_back(*content);
+    stored_ids.push_back(sandbox.get_output_id(index));
+  }
+  return contents;
+}
+
+uint64_t measure_sandbox(const Sandbox& sandbox) {
+  char* const roots[] = {const_cast<char*>(sandbox.path.c_str()), nullptr};
+  const std::unique_ptr<FTS, int (*)(FTS*)> walk(::fts_open(roots, FTS_PHYSICAL | FTS_NOCHDIR | FTS_XDEV, nullptr),
+                                                 ::fts_close);
+  uint64_t total_bytes = 0;
+  while (const FTSENT* entry = walk ? ::fts_read(walk.get()) : nullptr) {
+    if (entry->fts_info != FTS_F) continue;
+    const struct stat& status = *entry->fts_statp;
+    const bool is_replica = sandbox.links.inodes.contains(status.st_ino) &&
+                            (status.st_nlink > 1 || !sandbox.links.was_input_opened_for_writing);
+    if (is_replica) continue;
+    total_bytes +=
+        std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE) / std::max<nlink_t>(status.st_nlink, 1);
+  }
+  return total_bytes;
+}
+
+std::string read_tail(const std::string& path, size_t max_bytes) {
+  struct stat status;
+  if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || status.st_size == 0) return "";
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  std::string tail(std::min<uint64_t>(status.st_size, max_bytes), '\0');
+  tail.resize(read_all_at(file.get(), tail, status.st_size - tail.size()).value_or(0));
+  return tail;
+}
+
+}  // namespace handoff

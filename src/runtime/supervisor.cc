@@ -1,0 +1,106 @@
+#include "runtime/supervisor.h"
+
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/timerfd.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "runtime/process_tree.h"
+
+namespace handoff {
+namespace {
+
+// A process outside its task's process group can fork while it is being signaled, so the signals are repeated.
+constexpr TimeUs kFreezeIntervalUs = 250 * kMillisecond;
+constexpr int kKillRoundCount = 3;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count) {
+  const size_t size_bytes = sizeof(std::atomic<TimeUs>) + slot_count * sizeof(std::atomic<pid_t>);
+  void* memory = ::mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return make_errno_status(errno, "cannot map the supervisor's table");
+  std::unique_ptr<Supervisor> supervisor(new Supervisor());
+  supervisor->shared_memory_ = {static_cast<std::byte*>(memory), size_bytes};
+  supervisor->deadline_us_ = new (memory) std::atomic<TimeUs>(0);
+  supervisor->slots_ = {new (supervisor->deadline_us_ + 1) std::atomic<pid_t>[slot_count], slot_count};
+
+  int sockets[2];
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets) != 0) {
+    return make_errno_status(errno, "cannot create the supervisor's socket");
+  }
+  supervisor->socket_.reset(sockets[0]);
+  const FileDescriptor child_socket(sockets[1]);
+  const pid_t worker = ::getpid();
+  const pid_t process_id = ::fork();
+  if (process_id < 0) return make_errno_status(errno, "cannot fork the supervisor");
+  if (process_id == 0) {
+    supervisor->socket_.reset();
+    supervisor->supervise(child_socket.get(), worker);
+  }
+  supervisor->process_id_ = process_id;
+  return supervisor;
+}
+
+Supervisor::~Supervisor() {
+  socket_.reset();
+  if (process_id_ != 0) {
+    ::kill(process_id_, SIGCONT);
+    ::waitpid(process_id_, nullptr, 0);
+  }
+  ::munmap(shared_memory_.data(), shared_memory_.size());
+}
+
+void Supervisor::set_deadline(TimeUs deadline_us) {
+  deadline_us_->store(deadline_us);
+  // If the socket is full, the supervisor already has a wakeup pending.
+  ::send(socket_.get(), "", 1, MSG_NOSIGNAL);
+}
+
+void Supervisor::supervise(int socket, pid_t worker) const {
+  // In a session of its own, it is out of reach of signals for the worker's process group or terminal.
+  ::setsid();
+  ::prctl(PR_SET_NAME, "handoff-lease");
+  sigset_t all_signals;
+  sigfillset(&all_signals);
+  ::sigprocmask(SIG_BLOCK, &all_signals, nullptr);
+  const int timer = ::timerfd_create(CLOCK_BOOTTIME, 0);
+  bool is_frozen = false;
+  char buffer[256];
+  while (timer >= 0 && (::read(socket, buffer, sizeof(buffer)) > 0 || errno == EAGAIN)) {
+    TimeUs wakeup_us = deadline_us_->load();
+    const bool was_frozen = std::exchange(is_frozen, get_time_us() >= wakeup_us);
+    if (is_frozen || was_frozen) signal_tasks(is_frozen ? SIGSTOP : SIGCONT, worker);
+    if (is_frozen) wakeup_us = get_time_us() + kFreezeIntervalUs;
+    const itimerspec expiry{.it_value = {wakeup_us / kSecond, wakeup_us % kSecond * 1000}};
+    ::timerfd_settime(timer, TFD_TIMER_ABSTIME, &expiry, nullptr);
+    pollfd descriptors[] = {{socket, POLLIN, 0}, {timer, POLLIN, 0}};
+    ::poll(descriptors, std::size(descriptors), -1);
+    errno = 0;
+  }
+  for (int round = 0; round < kKillRoundCount; ++round) signal_tasks(SIGKILL, worker);
+  ::_exit(0);
+}
+
+void Supervisor::signal_tasks(int signal_number, pid_t worker) const {
+  std::set<pid_t> sessions;
+  for (const std::atomic<pid_t>& slot : slots_) {
+    if (const pid_t leader = slot.load(); leader != 0) sessions.insert(leader);
+  }
+  if (sessions.empty()) return;
+  // Stopping the groups first keeps the trees intact while they are listed.
+  for (pid_t leader : sessions) ::kill(-leader, signal_number == SIGKILL ? SIGSTOP : signal_number);
+  std::vector<pid_t> roots = list_session_members(sessions);
+  // The worker adopts the orphans of its tasks, including those that have left their sessions.
+  if (::getppid() == worker) roots.push_back(worker);
+  for (pid_t process : list_process_trees(std::move(roots))) {
+    if (process != worker && process != ::getpid()) ::kill(process, signal_number);
+  }
+  for (pid_t leader : sessions) ::kill(-leader, signal_number);
+}
+
+}  // namespace handoff

@@ -1,0 +1,50 @@
+// The process that enforces the lease when the worker hangs and kills the tasks when it dies. See
+// journal/supervisor.md.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <memory>
+#include <span>
+
+#include "base/clock.h"
+#include "base/file_descriptor.h"
+#include "base/status.h"
+
+namespace handoff {
+
+// The worker's handle of its supervisor, with which it shares the lease deadline and a table of task sessions.
+class Supervisor {
+ public:
+  // Forks, so the process must have only one thread. The supervisor keeps the inherited descriptors, and with them the
+  // directory lock, until the tasks are dead.
+  static absl::StatusOr<std::unique_ptr<Supervisor>> start(size_t slot_count);
+
+  // Waits until the supervisor has killed the tasks and exited.
+  ~Supervisor();
+
+  // Tasks are frozen whenever get_time_us() >= deadline_us. Thread-safe.
+  void set_deadline(TimeUs deadline_us);
+  bool has_lease() const { return get_time_us() < deadline_us_->load(); }
+
+  // A task's first process stores its id in a slot and then checks has_lease(), before it runs the command. 0: free.
+  std::span<std::atomic<pid_t>> get_slots() const { return slots_; }
+
+  pid_t get_process_id() const { return process_id_; }
+  // Becomes readable if the supervisor dies.
+  int get_descriptor() const { return socket_.get(); }
+
+ private:
+  Supervisor() = default;
+  [[noreturn]] void supervise(int socket, pid_t worker) const;
+  void signal_tasks(int signal_number, pid_t worker) const;
+
+  std::span<std::byte> shared_memory_;
+  std::atomic<TimeUs>* deadline_us_ = nullptr;
+  std::span<std::atomic<pid_t>> slots_;
+  FileDescriptor socket_;
+  pid_t process_id_ = 0;
+};
+
+}  // namespace handoff

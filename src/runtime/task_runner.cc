@@ -1,0 +1,156 @@
+#include "runtime/task_runner.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <sys/statvfs.h>
+
+#include <csignal>
+
+#include "base/file.h"
+#include "runtime/process_tree.h"
+#include "runtime/put_socket.h"
+
+namespace handoff {
+namespace {
+
+constexpr size_t kFailureTailBytes = 4 << 10;
+constexpr size_t kSuccessTailBytes = 1 << 10;
+// A failure is blamed on the file system below the first figure. A command that reports ENOSPC may have removed its
+// partial output, so the second figure applies to it.
+constexpr uint64_t kFullFileSystemBytes = 256 << 10;
+constexpr uint64_t kNearlyFullFileSystemBytes = 1 << 30;
+
+void add_variable(std::map<std::string, std::string>& environment, std::string_view assignment) {
+  const size_t separator = assignment.find('=');
+  if (separator == std::string_view::npos) return;
+  environment[std::string(assignment.substr(0, separator))] = assignment.substr(separator + 1);
+}
+
+std::vector<std::string> list_program_paths(const std::string& program, const std::string& search_path) {
+  if (program.find('/') != std::string::npos) return {program};
+  std::vector<std::string> paths = absl::StrSplit(search_path, ':');
+  for (std::string& path : paths) path = path.empty() ? program : path + "/" + program;
+  return paths;
+}
+
+bool is_resource_error(int error_number) {
+  return error_number == EAGAIN || error_number == ENOMEM || error_number == EMFILE || error_number == ENFILE ||
+         error_number == EIO;
+}
+
+}  // namespace
+
+TaskRunner::TaskRunner(ProcessLauncher& launcher, const std::filesystem::path& worker_directory,
+                       const worker::Config& config)
+    : launcher_(launcher),
+      worker_directory_(worker_directory.string()),
+      incarnation_(config.incarnation),
+      older_oom_kill_count_(read_oom_kill_count()),
+      recent_oom_kill_count_(older_oom_kill_count_.load()) {
+  base_environment_["PATH"] = "/usr/local/bin:/usr/bin:/bin";
+  for (char** variable = environ; *variable != nullptr; ++variable) add_variable(base_environment_, *variable);
+  base_environment_.erase("HANDOFF_ACCESS");
+  base_environment_["HANDOFF_WORKER"] = config.name;
+  base_environment_[kPutSocketVariable] = (worker_directory / kPutSocketName).string();
+}
+
+TaskRunner::Environment TaskRunner::make_environment(const Sandbox& sandbox) const {
+  const pb::TaskSpec& spec = sandbox.get_spec();
+  Environment environment = base_environment_;
+  for (const std::string& assignment : spec.environment()) add_variable(environment, assignment);
+  environment["PATH"].insert(0, worker_directory_ + "/bin:");
+  environment["PWD"] = sandbox.get_working_directory();
+  environment["HANDOFF_JOB_ID"] = std::to_string(sandbox.assign->id().job());
+  environment["HANDOFF_TASK_NAME"] = spec.name();
+  environment["HANDOFF_TASK_INDEX"] = std::to_string(spec.index());
+  environment["HANDOFF_ATTEMPT"] = std::to_string(sandbox.assign->id().attempt());
+  environment["HANDOFF_CPUS"] = std::to_string(std::max(spec.cpus(), 1U));
+  environment["HANDOFF_INPUTS"] = sandbox.get_input_list_path();
+  environment["HANDOFF_OUTPUTS"] = sandbox.get_output_list_path();
+  environment[kPutDirectoryVariable] = sandbox.path;
+  environment[kPutTokenVariable] = std::to_string(sandbox.id + incarnation_);
+  return environment;
+}
+
+pb::AttemptExit TaskRunner::run_task(Sandbox& sandbox) {
+  const pb::TaskSpec& spec = sandbox.get_spec();
+  const std::string program = spec.arguments().empty() ? "" : spec.arguments(0);
+  Environment environment = make_environment(sandbox);
+  Command command{.program_paths = list_program_paths(program, environment["PATH"]),
+                  .working_directory = sandbox.get_working_directory(),
+                  .stdout_path = sandbox.get_stdout_path(),
+                  .stderr_path = sandbox.get_stderr_path()};
+  for (const std::string& argument : spec.arguments()) command.arguments.push_back(argument.c_str());
+  command.arguments.push_back(nullptr);
+  for (auto& [name, value] : environment) command.environment.push_back(value.insert(0, name + "=").c_str());
+  command.environment.push_back(nullptr);
+
+  const ProcessExit process_exit = launcher_.run_command(command, sandbox.process);
+  if (process_exit.setup_error != 0 || is_resource_error(process_exit.exec_error)) {
+    const int error_number = std::max(process_exit.setup_error, process_exit.exec_error);
+    return make_error_exit(make_errno_status(error_number, "cannot start the command"));
+  }
+  const bool succeeded = process_exit.exit_code == 0 && process_exit.signal_number == 0;
+  pb::AttemptExit exit;
+  exit.set_outcome(succeeded ? pb::OUTCOME_SUCCEEDED : pb::OUTCOME_FAILED);
+  exit.set_exit_code(process_exit.exit_code);
+  exit.set_signal(process_exit.signal_number);
+  const size_t tail_bytes = succeeded ? kSuccessTailBytes : kFailureTailBytes;
+  exit.set_stdout_tail(read_tail(command.stdout_path, tail_bytes));
+  exit.set_stderr_tail(read_tail(command.stderr_path, tail_bytes));
+  if (process_exit.exec_error != 0) {
+    exit.set_message(std::string(get_message(make_errno_status(process_exit.exec_error, "cannot execute " + program))));
+  } else if (!succeeded) {
+    classify_failure(sandbox, exit);
+  }
+  return exit;
+}
+
+void TaskRunner::classify_failure(const Sandbox& sandbox, pb::AttemptExit& exit) const {
+  const uint64_t free_bytes = measure_free_space(worker_directory_ + "/jobs");
+  const bool reports_no_space = exit.stderr_tail().find("No space left on device") != std::string::npos;
+  // A shell reports the signal that killed its child as an exit code.
+  const bool was_killed = exit.signal() == SIGKILL || exit.exit_code() == 128 + SIGKILL;
+  if (free_bytes < (reports_no_space ? kNearlyFullFileSystemBytes : kFullFileSystemBytes)) {
+    exit.set_outcome(pb::OUTCOME_DISK_FULL);
+    exit.set_message(fmt::format("the command failed while the worker's file system had {} free bytes", free_bytes));
+  } else if (sandbox.links.was_input_opened_for_writing) {
+    // Opening a leased file with O_NONBLOCK, as truncate(1) does, fails instead of waiting for the copy.
+    exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
+    exit.set_message("the command failed after a linked input was opened for writing");
+  } else if (was_killed && read_oom_kill_count() > older_oom_kill_count_) {
+    exit.set_outcome(pb::OUTCOME_OUT_OF_MEMORY);
+    exit.set_message("the kernel killed the command for lack of memory");
+  }
+}
+
+void TaskRunner::age_oom_kills() { older_oom_kill_count_ = recent_oom_kill_count_.exchange(read_oom_kill_count()); }
+
+absl::Status link_own_program(const std::filesystem::path& worker_directory) {
+  const std::filesystem::path link_path = worker_directory / "bin" / "handoff";
+  std::error_code error;
+  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (error) return make_errno_status(error.value(), "/proc/self/exe");
+  if (std::filesystem::equivalent(program, link_path, error)) return absl::OkStatus();
+  HANDOFF_RETURN_IF_ERROR(make_directories(link_path.parent_path()));
+  ::unlink(link_path.c_str());
+  return ::symlink(program.c_str(), link_path.c_str()) == 0 ? absl::OkStatus()
+                                                            : make_errno_status(errno, link_path.string());
+}
+
+uint64_t measure_free_space(const std::string& path) {
+  struct statvfs status;
+  if (::statvfs(path.c_str(), &status) != 0 || status.f_blocks == 0) return UINT64_MAX;
+  const bool has_free_inodes = status.f_files == 0 || status.f_favail > 0;
+  return has_free_inodes ? uint64_t{status.f_bavail} * status.f_frsize : 0;
+}
+
+pb::AttemptExit make_error_exit(const absl::Status& status) {
+  const int error_number = get_errno(status);
+  pb::AttemptExit exit;
+  exit.set_outcome(error_number == ENOSPC || error_number == EDQUOT ? pb::OUTCOME_DISK_FULL : pb::OUTCOME_WORKER_ERROR);
+  exit.set_message(std::string(get_message(status)));
+  return exit;
+}
+
+}  // namespace handoff

@@ -1,0 +1,50 @@
+// Runs the command of a prepared sandbox and classifies its exit.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "runtime/process_launcher.h"
+#include "runtime/sandbox.h"
+
+namespace handoff {
+
+// Thread-safe.
+class TaskRunner {
+ public:
+  // A sandbox's HANDOFF_PUT_TOKEN is its id plus `config.incarnation`.
+  TaskRunner(ProcessLauncher& launcher, const std::filesystem::path& worker_directory, const worker::Config& config);
+
+  // Blocks until the attempt's processes are gone.
+  pb::AttemptExit run_task(Sandbox& sandbox);
+
+  // Forgets the kernel's out-of-memory kills so far, so that later exits are not attributed to them. To be called
+  // periodically.
+  void age_oom_kills();
+
+ private:
+  using Environment = std::map<std::string, std::string>;
+
+  Environment make_environment(const Sandbox& sandbox) const;
+  void classify_failure(const Sandbox& sandbox, pb::AttemptExit& exit) const;
+
+  ProcessLauncher& launcher_;
+  const std::string worker_directory_;
+  const uint64_t incarnation_;
+  Environment base_environment_;
+  std::atomic<uint64_t> older_oom_kill_count_;
+  std::atomic<uint64_t> recent_oom_kill_count_;
+};
+
+// Creates DIRECTORY/bin/handoff, which tasks find on their PATH.
+absl::Status link_own_program(const std::filesystem::path& worker_directory);
+
+// Returns the bytes that an unprivileged process can still write on the file system, or UINT64_MAX if it is unknown.
+uint64_t measure_free_space(const std::string& path);
+
+// Returns the exit for an error of the worker: DISK_FULL or WORKER_ERROR.
+pb::AttemptExit make_error_exit(const absl::Status& status);
+
+}  // namespace handoff

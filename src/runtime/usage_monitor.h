@@ -1,0 +1,47 @@
+// Measures the disk and memory use of running attempts.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "runtime/event_loop.h"
+#include "runtime/sandbox.h"
+
+namespace handoff {
+
+// Posts UsageMeasured events from its own thread, more often the less disk space is left. Thread-safe.
+class UsageMonitor {
+ public:
+  // `on_tick` runs on the monitor's thread about four times a second.
+  UsageMonitor(EventLoop& loop, std::function<void()> on_tick);
+
+  void add_sandbox(std::shared_ptr<const Sandbox> sandbox);
+  void remove_sandbox(worker::SandboxId id);
+  void set_free_disk_bytes(uint64_t free_bytes) { free_disk_bytes_ = free_bytes; }
+
+ private:
+  struct Entry {
+    std::shared_ptr<const Sandbox> sandbox;
+    TimeUs measured_at_us = 0;  // Or added.
+    TimeUs measurement_time_us = 0;
+  };
+
+  void run_measurements(const std::stop_token& stop_token);
+  TimeUs get_due_time(const Entry& entry) const;
+
+  EventLoop& loop_;
+  const std::function<void()> on_tick_;
+  std::atomic<uint64_t> free_disk_bytes_ = 0;
+  std::mutex mutex_;
+  std::condition_variable_any wakeup_;
+  std::map<worker::SandboxId, Entry> entries_;
+  TimeUs wakeup_us_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace handoff

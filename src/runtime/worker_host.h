@@ -1,0 +1,74 @@
+// The event loop of the worker process: it drives the state machine and carries out its effects.
+#pragma once
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/steady_timer.hpp>
+#include <memory>
+#include <optional>
+
+#include "net/access_file.h"
+#include "net/connection.h"
+#include "runtime/attempt_host.h"
+#include "runtime/worker_main.h"
+#include "store/worker_directory.h"
+#include "worker/worker.h"
+
+namespace handoff {
+
+// What run_worker acquires before the process starts threads.
+struct WorkerResources {
+  Access access;
+  WorkerDirectory directory;
+  std::unique_ptr<ReplicaStore> store;
+  worker::DirectoryState directory_state;
+  worker::Config config;
+  DataPortOptions data_port_options;
+  std::optional<Address> advertised_address;
+  bool skip_sync = false;
+  FileDescriptor signals;  // A signalfd for SIGIO and the signals that start a drain.
+  std::unique_ptr<Supervisor> supervisor;
+  std::unique_ptr<ProcessLauncher> launcher;
+};
+
+class WorkerHost {
+ public:
+  explicit WorkerHost(WorkerResources& resources);
+  // Kills the tasks and joins the threads.
+  ~WorkerHost();
+
+  // Runs the worker until it exits, and returns the exit code.
+  absl::StatusOr<int> run_until_exit();
+
+ private:
+  void handle_event(worker::Event event);
+  void schedule_effects();
+  void apply_effects();
+  void apply_effect(const worker::Connect& effect);
+  void apply_effect(const worker::Disconnect& effect);
+  void apply_effect(const worker::SendFrame& effect);
+  void apply_effect(const worker::SaveIdentity& effect);
+  void apply_effect(const worker::SetLease& effect);
+  void apply_effect(const worker::Log& effect);
+  void apply_effect(const worker::Exit& effect);
+  void handle_frame(std::string_view frame);
+  void handle_close(const absl::Status& cause);
+  std::string get_data_address();
+  void wait_for_signals();
+
+  WorkerResources& resources_;
+  const TlsContext tls_;
+  worker::Worker worker_;
+  EventLoop loop_;
+  ReplicaHost replicas_;
+  std::optional<AttemptHost> attempts_;
+  std::shared_ptr<Connection> connection_;
+  std::string last_connection_error_;
+  asio::posix::stream_descriptor signals_;
+  asio::posix::stream_descriptor supervisor_socket_;
+  asio::steady_timer timer_;
+  TimeUs timer_deadline_us_ = worker::kNever;
+  bool are_effects_scheduled_ = false;
+  int exit_code_ = 0;
+};
+
+}  // namespace handoff

@@ -1,0 +1,93 @@
+#include "runtime/worker_main.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+
+#include <asio/ip/host_name.hpp>
+#include <csignal>
+
+#include "base/file.h"
+#include "base/log.h"
+#include "base/random.h"
+#include "runtime/worker_host.h"
+
+namespace handoff {
+namespace {
+
+uint32_t count_usable_cpus() {
+  cpu_set_t cpus;
+  return ::sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : ::sysconf(_SC_NPROCESSORS_ONLN);
+}
+
+worker::Config make_config(const WorkerOptions& options, const WorkerResources& resources) {
+  uint64_t capacity_bytes = std::min(measure_free_space(resources.directory.path / "jobs"), UINT64_MAX / 4);
+  for (const worker::StoredReplica& replica : resources.directory_state.replicas) {
+    capacity_bytes += replica.content.size_bytes;
+  }
+  const uint64_t machine_memory_bytes = uint64_t(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
+  return {.name = options.name.empty() ? asio::ip::host_name() : options.name,
+          .incarnation = generate_random_id(),
+          .cpus = options.cpus != 0 ? options.cpus : count_usable_cpus(),
+          .memory_bytes = options.memory_bytes != 0 ? options.memory_bytes : machine_memory_bytes,
+          .disk_limit_bytes = options.disk_limit_bytes != 0 ? options.disk_limit_bytes : capacity_bytes / 10 * 9,
+          .drain_timeout_us = options.drain_timeout_us,
+          .idle_timeout_us = options.idle_timeout_us,
+          .time_limit_us = options.time_limit_us};
+}
+
+// Blocks signals instead of handling or ignoring them, so that a task only has to clear its mask. Returns a signalfd.
+absl::StatusOr<FileDescriptor> redirect_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (int signal_number : {SIGTERM, SIGINT, SIGIO}) sigaddset(&signals, signal_number);
+  FileDescriptor descriptor(::signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  if (!descriptor.is_open()) return make_errno_status(errno, "signalfd");
+  for (int signal_number : {SIGPIPE, SIGXFSZ}) sigaddset(&signals, signal_number);
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  for (int signal_number : {SIGTERM, SIGINT, SIGIO, SIGPIPE, SIGXFSZ, SIGCHLD}) std::signal(signal_number, SIG_DFL);
+  return descriptor;
+}
+
+absl::Status parse_addresses(const WorkerOptions& options, WorkerResources& resources) {
+  resources.data_port_options.allow_plaintext = options.plaintext_data;
+  if (!options.listen_address.empty()) {
+    HANDOFF_ASSIGN_OR_RETURN(resources.data_port_options.listen_address, parse_address(options.listen_address));
+  } else if (resources.access.scheduler.host.find(':') != std::string::npos) {
+    resources.data_port_options.listen_address.host = "::";
+  }
+  if (!options.advertise_address.empty()) {
+    HANDOFF_ASSIGN_OR_RETURN(resources.advertised_address, parse_address(options.advertise_address));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<int> host_worker(const WorkerOptions& options) {
+  WorkerResources resources{.skip_sync = options.skip_sync};
+  HANDOFF_ASSIGN_OR_RETURN(resources.access, read_access_file(options.access_path));
+  HANDOFF_RETURN_IF_ERROR(parse_addresses(options, resources));
+  HANDOFF_ASSIGN_OR_RETURN(resources.signals, redirect_signals());
+  rlimit descriptor_limit{};
+  ::getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  raise_descriptor_limit();
+
+  HANDOFF_ASSIGN_OR_RETURN(resources.directory, open_worker_directory(options.directory, options.reset));
+  resources.store = std::make_unique<ReplicaStore>(resources.directory.path / "jobs");
+  HANDOFF_ASSIGN_OR_RETURN(resources.directory_state, resources.store->reclaim_replicas());
+  resources.directory_state.identity = resources.directory.identity;
+  HANDOFF_RETURN_IF_ERROR(link_own_program(resources.directory.path));
+  resources.config = make_config(options, resources);
+  HANDOFF_ASSIGN_OR_RETURN(resources.supervisor, Supervisor::start(resources.config.cpus));
+  resources.launcher = std::make_unique<ProcessLauncher>(*resources.supervisor, descriptor_limit);
+  return WorkerHost(resources).run_until_exit();
+}
+
+}  // namespace
+
+int run_worker(const WorkerOptions& options) {
+  const absl::StatusOr<int> exit_code = host_worker(options);
+  if (!exit_code.ok()) log_error("{}", get_message(exit_code.status()));
+  return exit_code.value_or(1);
+}
+
+}  // namespace handoff

@@ -1,0 +1,1 @@
+add_handoff_library(store handoff_worker)

@@ -1,0 +1,64 @@
+// Presents replicas to tasks as hard links with copy-on-write. See journal/task-inputs.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <sys/types.h>
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "store/replica_store.h"
+
+namespace handoff {
+
+struct LeasedFile;
+
+// One attempt's view of its linked inputs.
+struct InputLinks {
+  enum class Phase { kNotStarted, kRunning, kCollecting, kFinished };
+
+  worker::SandboxId sandbox = 0;
+  std::atomic<Phase> phase = Phase::kNotStarted;  // Set by the owner.
+  std::atomic<bool> was_input_opened_for_writing = false;
+  std::atomic<bool> is_invalidated = false;  // Another process may have changed a linked input.
+  absl::flat_hash_set<ino_t> inodes;
+  std::vector<std::shared_ptr<LeasedFile>> files;
+};
+
+// Holds a kernel read lease on every replica that is linked into a sandbox. A process that opens such a file for
+// writing blocks, even as root, and this process receives SIGIO, which it must block or handle. Thread-safe.
+class InputLinker {
+ public:
+  // `on_invalidated` is called before the writer continues. At most `max_lease_count` descriptors are held.
+  InputLinker(ReplicaStore& store, size_t max_lease_count, std::function<void(worker::SandboxId)> on_invalidated);
+
+  // Verifies the replica and creates `path` with its bytes: as a link if that is safe, and otherwise as a copy.
+  absl::Status link_input(const ObjectId& id, const std::string& path, InputLinks& links);
+  absl::Status copy_input(const ObjectId& id, const std::string& path) const;
+  // Verifies an archive and unpacks it as the directory `path`.
+  absl::Status unpack_input(const ObjectId& id, const std::string& path) const;
+
+  // Ends the leases that only `links` needs. Call it after unlinking the inputs and before destroying `links`.
+  void release_links(InputLinks& links);
+
+  // To be called after SIGIO. Moves each replica that has a blocked writer to a new inode, invalidates the attempts
+  // that share the old inode with the writer, and lets the writer continue.
+  void handle_lease_breaks();
+
+ private:
+  std::shared_ptr<LeasedFile> find_or_add_file(const ObjectId& id, uint64_t serial);
+  void break_lease(LeasedFile& file);
+
+  ReplicaStore& store_;
+  const size_t max_lease_count_;
+  const std::function<void(worker::SandboxId)> on_invalidated_;
+  std::mutex mutex_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<LeasedFile>> files_;  // By ReplicaFile::serial.
+};
+
+}  // namespace handoff

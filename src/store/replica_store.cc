@@ -1,0 +1,294 @@
+#include "store/replica_store.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/file.h"
+#include "base/random.h"
+
+namespace handoff {
+namespace {
+
+constexpr size_t kMaxOpenFilesPerSync = 128;
+constexpr std::string_view kCopySuffix = ".copy";
+
+std::optional<JobId> parse_job_name(const std::string& name) {
+  JobId job = 0;
+  if (!absl::SimpleAtoi(name, &job) || std::to_string(job) != name) return std::nullopt;
+  return job;
+}
+
+absl::Status rename_file(const std::string& source, const std::string& target) {
+  if (::rename(source.c_str(), target.c_str()) == 0) return absl::OkStatus();
+  return make_errno_status(errno, fmt::format("cannot rename {} to {}", source, target));
+}
+
+// Returns true if the entry existed.
+bool remove_stray_entry(const std::string& path) {
+  struct stat status;
+  return ::lstat(path.c_str(), &status) == 0 && remove_recursively(path).ok();
+}
+
+}  // namespace
+
+absl::StatusOr<FileDescriptor> open_replica(const std::string& path) {
+  absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY | O_NONBLOCK);
+  if (get_errno(file.status()) != EACCES || ::chmod(path.c_str(), kReplicaMode) != 0) return file;
+  return open_file(path, O_RDONLY | O_NONBLOCK);
+}
+
+absl::StatusOr<FileDigest> copy_to_file(int descriptor, const std::string& path) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor target, open_file(path, O_WRONLY | O_CREAT | O_TRUNC, kReplicaMode));
+  ::lseek(descriptor, 0, SEEK_SET);
+  absl::StatusOr<FileDigest> digest = copy_and_hash_file(descriptor, target.get());
+  if (!digest.ok()) ::unlink(path.c_str());
+  return digest;
+}
+
+std::string ReplicaStore::get_job_path(JobId job) const { return fmt::format("{}/{}", jobs_directory_, job); }
+
+std::string ReplicaStore::get_path(const ReplicaName& name) const {
+  return fmt::format("{}/{}/{}", jobs_directory_, name.id.job, format_replica_name(name));
+}
+
+void ReplicaStore::register_replica(const ObjectId& id, const FileDigest& digest) {
+  const std::lock_guard lock(mutex_);
+  entries_[id] = {digest, ++last_serial_, true};
+}
+
+absl::StatusOr<worker::DirectoryState> ReplicaStore::reclaim_replicas() {
+  worker::DirectoryState state;
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(jobs_directory_));
+  for (const std::string& name : names) {
+    const std::string path = jobs_directory_ + "/" + name;
+    const std::optional<JobId> job = parse_job_name(name);
+    std::error_code error;
+    if (!job || !std::filesystem::is_directory(path, error)) {
+      HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
+      continue;
+    }
+    HANDOFF_RETURN_IF_ERROR(reclaim_job(*job, state.replicas));
+    state.jobs.push_back(*job);
+  }
+  // A process that was killed leaves complete replicas that are not synced.
+  std::vector<ObjectId> ids;
+  for (const worker::StoredReplica& replica : state.replicas) ids.push_back(replica.id);
+  for (const absl::Status& status : sync_replicas(ids)) HANDOFF_RETURN_IF_ERROR(status);
+  return state;
+}
+
+absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<worker::StoredReplica>& replicas) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::string directory, make_job_directory(job));
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> file_names, list_directory(directory));
+  for (const std::string& file_name : file_names) {
+    const std::string path = directory + "/" + file_name;
+    const std::optional<ReplicaName> name = parse_replica_name(job, file_name);
+    struct stat status;
+    if (name && name->digest && !find_replica(name->id) && ::lstat(path.c_str(), &status) == 0 &&
+        S_ISREG(status.st_mode) && static_cast<uint64_t>(status.st_size) == name->digest->size_bytes) {
+      register_replica(name->id, *name->digest);
+      replicas.push_back({name->id, {name->digest->size_bytes, name->digest->checksum}});
+    } else {
+      // The periodic scan and the removal of the job directory retry a failure.
+      remove_recursively(path).IgnoreError();
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::string> ReplicaStore::make_job_directory(JobId job) {
+  std::string path = get_job_path(job);
+  if (const std::lock_guard lock(mutex_); jobs_[job].exists) return path;
+  HANDOFF_RETURN_IF_ERROR(make_directories(path));
+  const std::lock_guard lock(mutex_);
+  jobs_[job].exists = true;
+  return path;
+}
+
+absl::Status ReplicaStore::remove_job_directory(JobId job) {
+  HANDOFF_RETURN_IF_ERROR(remove_recursively(get_job_path(job)));
+  const std::lock_guard lock(mutex_);
+  jobs_.erase(job);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std::string& path) {
+  // O_NONBLOCK keeps a FIFO from blocking the open.
+  absl::StatusOr<FileDescriptor> opened = open_file(path, O_RDONLY | O_NONBLOCK | O_NOFOLLOW);
+  const bool is_symbolic_link = get_errno(opened.status()) == ELOOP;
+  if (is_symbolic_link) opened = open_file(path, O_RDONLY | O_NONBLOCK);
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, std::move(opened));
+  struct stat status;
+  if (::fstat(file.get(), &status) != 0) return make_errno_status(errno, path);
+  if (S_ISDIR(status.st_mode)) return make_errno_status(EISDIR, path);
+  if (!S_ISREG(status.st_mode)) return absl::InvalidArgumentError("it is neither a regular file nor a directory");
+
+  FileDigest digest;
+  // A read lease is granted only while no process has the file open for writing.
+  if (!is_symbolic_link && status.st_nlink == 1 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0) {
+    HANDOFF_ASSIGN_OR_RETURN(digest, hash_file(file.get()));
+    if (rename_file(path, get_path({id, digest})).ok()) {
+      register_replica(id, digest);
+      return digest;
+    }
+  }
+  HANDOFF_ASSIGN_OR_RETURN(digest, copy_to_file(file.get(), get_path({id})));
+  HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path({id, digest})));
+  register_replica(id, digest);
+  return digest;
+}
+
+std::string ReplicaStore::begin_download(const ObjectId& id, const FileDigest& digest) {
+  const std::lock_guard lock(mutex_);
+  jobs_.try_emplace(id.job);
+  entries_.try_emplace(id, Entry{digest});
+  return get_path({id});
+}
+
+absl::Status ReplicaStore::finish_download(const ObjectId& id) {
+  std::unique_lock lock(mutex_);
+  const FileDigest digest = entries_.at(id).digest;
+  lock.unlock();
+  HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path({id, digest})));
+  register_replica(id, digest);
+  return absl::OkStatus();
+}
+
+std::optional<ReplicaFile> ReplicaStore::find_replica(const ObjectId& id) const {
+  std::unique_lock lock(mutex_);
+  const auto found = entries_.find(id);
+  if (found == entries_.end() || !found->second.is_complete) return std::nullopt;
+  const Entry entry = found->second;
+  lock.unlock();
+  return ReplicaFile{get_path({id, entry.digest}), entry.digest, entry.serial};
+}
+
+std::vector<absl::Status> ReplicaStore::sync_replicas(std::span<const ObjectId> ids) {
+  std::vector<absl::Status> statuses;
+  while (statuses.size() < ids.size()) {
+    // Starting every write before the first wait lets the disk and the file system's journal batch them.
+    std::vector<absl::StatusOr<FileDescriptor>> files;
+    for (const ObjectId& id :
+         ids.subspan(statuses.size(), std::min(ids.size() - statuses.size(), kMaxOpenFilesPerSync))) {
+      const std::optional<ReplicaFile> replica = find_replica(id);
+      files.push_back(replica ? open_replica(replica->path) : absl::NotFoundError("the replica is not complete"));
+      if (files.back().ok()) ::sync_file_range(files.back()->get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    }
+    for (const auto& file : files) statuses.push_back(file.ok() ? sync_file(file->get()) : file.status());
+  }
+  std::map<JobId, absl::Status> directory_statuses;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const auto [entry, is_new] = directory_statuses.try_emplace(ids[index].job);
+    if (is_new) entry->second = sync_job_directory(ids[index].job);
+    statuses[index].Update(entry->second);
+  }
+  return statuses;
+}
+
+absl::Status ReplicaStore::sync_job_directory(JobId job) {
+  HANDOFF_RETURN_IF_ERROR(sync_directory(get_job_path(job)));
+  if (const std::lock_guard lock(mutex_); jobs_[job].is_durable) return absl::OkStatus();
+  HANDOFF_RETURN_IF_ERROR(sync_directory(jobs_directory_));
+  const std::lock_guard lock(mutex_);
+  jobs_[job].is_durable = true;
+  return absl::OkStatus();
+}
+
+bool ReplicaStore::is_corrupt(const ObjectId& id) const {
+  const std::optional<ReplicaFile> replica = find_replica(id);
+  if (!replica) return false;
+  const absl::StatusOr<FileDescriptor> file = open_replica(replica->path);
+  const absl::StatusOr<FileDigest> digest = file.ok() ? hash_file(file->get()) : file.status();
+  if (digest.ok() && *digest == replica->digest) return false;
+  const int error_number = get_errno(digest.status());
+  if (error_number == EMFILE || error_number == ENFILE || error_number == ENOMEM) return false;
+  // A task may have written to the inode after the replica had left it.
+  const std::optional<ReplicaFile> current = find_replica(id);
+  return current && current->serial == replica->serial;
+}
+
+absl::Status ReplicaStore::replace_file(const ObjectId& id, uint64_t serial, int descriptor) {
+  const std::optional<ReplicaFile> replica = find_replica(id);
+  if (!replica || replica->serial != serial) return absl::OkStatus();
+  // The copy has a name of its own, because the replica may be deleted and downloaded again meanwhile.
+  const std::string copy_path = fmt::format("{}.{}{}", replica->path, serial, kCopySuffix);
+  const absl::Cleanup remove_copy = [&] { ::unlink(copy_path.c_str()); };
+  HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest, copy_to_file(descriptor, copy_path));
+  if (digest != replica->digest) return absl::DataLossError(fmt::format("{} fails its checksum", replica->path));
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor copy, open_file(copy_path, O_RDONLY));
+  HANDOFF_RETURN_IF_ERROR(sync_file(copy.get()));
+  {
+    const std::lock_guard lock(mutex_);
+    const auto entry = entries_.find(id);
+    if (entry == entries_.end() || entry->second.serial != serial) return absl::OkStatus();
+    HANDOFF_RETURN_IF_ERROR(rename_file(copy_path, replica->path));
+    entry->second.serial = ++last_serial_;
+  }
+  return sync_directory(get_job_path(id.job));
+}
+
+absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
+  ReplicaName name{id};
+  {
+    const std::lock_guard lock(mutex_);
+    if (const auto entry = entries_.extract(id)) {
+      if (entry.mapped().is_complete) name.digest = entry.mapped().digest;
+      orphans_.erase(id);
+    } else if (const auto orphan = orphans_.extract(id)) {
+      name = orphan.mapped();
+    }
+  }
+  const std::string path = get_path(name);
+  if (::unlink(path.c_str()) == 0 || errno == ENOENT) return absl::OkStatus();
+  const absl::Status status = remove_recursively(path);
+  const std::lock_guard lock(mutex_);
+  if (!status.ok()) orphans_[id] = name;
+  return status;
+}
+
+bool ReplicaStore::remove_unknown_job(const std::string& name) {
+  std::string path = jobs_directory_ + "/" + name;
+  if (const std::optional<JobId> job = parse_job_name(name)) {
+    // The rename under the lock keeps the removal away from a job that starts at this moment.
+    const std::lock_guard lock(mutex_);
+    const std::string stray_path = fmt::format("{}.{}", path, generate_random_hex(4));
+    if (jobs_.contains(*job) || !rename_file(path, stray_path).ok()) return false;
+    path = stray_path;
+  }
+  return remove_stray_entry(path);
+}
+
+bool ReplicaStore::note_scanned_file(const ReplicaName& name) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(name.id);
+  if (entry != entries_.end()) return !name.digest || *name.digest == entry->second.digest;
+  orphans_.try_emplace(name.id, name);
+  return true;
+}
+
+worker::DiskScanned ReplicaStore::scan_disk(const std::function<bool(const std::string&)>& is_in_use) {
+  const auto list_names = [](const std::string& path) {
+    return list_directory(path).value_or(std::vector<std::string>());
+  };
+  worker::DiskScanned scan;
+  for (const std::string& job_name : list_names(jobs_directory_)) {
+    scan.stray_file_count += remove_unknown_job(job_name);
+    const std::optional<JobId> job = parse_job_name(job_name);
+    if (!job) continue;
+    for (const std::string& file_name : list_names(get_job_path(*job))) {
+      const std::optional<ReplicaName> name = parse_replica_name(*job, file_name);
+      if (name && note_scanned_file(*name)) {
+        scan.replicas.push_back(name->id);
+      } else if (!file_name.ends_with(kCopySuffix) && !is_in_use(file_name)) {
+        scan.stray_file_count += remove_stray_entry(get_job_path(*job) + "/" + file_name);
+      }
+    }
+  }
+  return scan;
+}
+
+}  // namespace handoff

@@ -1,0 +1,107 @@
+// The replica files under a worker's jobs/ directory.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/status.h"
+#include "store/replica_name.h"
+#include "worker/config.h"
+
+namespace handoff {
+
+// Replicas are executable, so that a task can run an input.
+inline constexpr mode_t kReplicaMode = 0755;
+
+struct ReplicaFile {
+  std::string path;
+  FileDigest digest;
+  uint64_t serial = 0;  // Identifies the inode: it changes when the file is replaced.
+};
+
+// Thread-safe. The calls block on the disk unless they say otherwise. Only sync_replicas and replace_file sync.
+class ReplicaStore {
+ public:
+  explicit ReplicaStore(const std::filesystem::path& jobs_directory) : jobs_directory_(jobs_directory.string()) {}
+
+  // Registers and syncs the complete replicas that an earlier process left, without reading them, and removes every
+  // other file. The result has no identity.
+  absl::StatusOr<worker::DirectoryState> reclaim_replicas();
+
+  // Returns jobs/JOB, which is created on the first call.
+  absl::StatusOr<std::string> make_job_directory(JobId job);
+  absl::Status remove_job_directory(JobId job);
+
+  // Turns the regular file at `path` into a replica. The file is moved, unless its bytes could still change through a
+  // symbolic link, another hard link or an open descriptor; then it is copied. A directory is EISDIR, and
+  // any other type is kInvalidArgument.
+  absl::StatusOr<FileDigest> add_file(const ObjectId& id, const std::string& path);
+
+  // Registers a partial replica unless the id is known, and returns its path. No I/O.
+  std::string begin_download(const ObjectId& id, const FileDigest& digest);
+  // Gives a verified download its final name.
+  absl::Status finish_download(const ObjectId& id);
+
+  // Returns a complete replica. No I/O.
+  std::optional<ReplicaFile> find_replica(const ObjectId& id) const;
+
+  // Makes the replicas and their directory entries durable, and returns one status for each.
+  std::vector<absl::Status> sync_replicas(std::span<const ObjectId> ids);
+
+  // Rehashes a replica. False if it is intact, unknown, or cannot be checked for lack of memory or descriptors.
+  bool is_corrupt(const ObjectId& id) const;
+
+  // Moves the replica to a new inode with the bytes of `descriptor`. No effect unless its file has this serial.
+  absl::Status replace_file(const ObjectId& id, uint64_t serial, int descriptor);
+
+  // Deletes a replica that is complete, partial, or an orphan of the last scan. An absent one is not an error.
+  absl::Status delete_replica(const ObjectId& id);
+
+  // Lists the replica files, and removes every other entry of a job directory for which `is_in_use(name)` is false.
+  worker::DiskScanned scan_disk(const std::function<bool(const std::string& name)>& is_in_use);
+
+ private:
+  struct Entry {
+    FileDigest digest;
+    uint64_t serial = 0;
+    bool is_complete = false;
+  };
+
+  struct JobDirectory {
+    bool exists = false;
+    bool is_durable = false;
+  };
+
+  std::string get_job_path(JobId job) const;
+  std::string get_path(const ReplicaName& name) const;
+  void register_replica(const ObjectId& id, const FileDigest& digest);
+  absl::Status reclaim_job(JobId job, std::vector<worker::StoredReplica>& replicas);
+  absl::Status sync_job_directory(JobId job);
+  // Returns true if the entry of jobs/ existed and belonged to no known job.
+  bool remove_unknown_job(const std::string& name);
+  bool note_scanned_file(const ReplicaName& name);
+
+  const std::string jobs_directory_;
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<ObjectId, Entry> entries_;
+  absl::flat_hash_map<ObjectId, ReplicaName> orphans_;
+  std::map<JobId, JobDirectory> jobs_;
+  uint64_t last_serial_ = 0;
+};
+
+// Opens a replica for reading, after restoring its mode if a task has changed that.
+absl::StatusOr<FileDescriptor> open_replica(const std::string& path);
+
+// Copies the whole file at `descriptor` to `path`, which is absent after a failure.
+absl::StatusOr<FileDigest> copy_to_file(int descriptor, const std::string& path);
+
+}  // namespace handoff

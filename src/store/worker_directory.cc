@@ -1,0 +1,92 @@
+#include "store/worker_directory.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <map>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/file.h"
+#include "base/random.h"
+
+namespace handoff {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kDirectoryVersion = 1;
+// The supervisor of a dead worker holds the lock until it has killed that worker's tasks.
+constexpr TimeUs kLockTimeoutUs = 2 * kSecond;
+
+absl::StatusOr<FileDescriptor> wait_for_lock(const fs::path& directory) {
+  const TimeUs deadline_us = get_time_us() + kLockTimeoutUs;
+  while (true) {
+    absl::StatusOr<FileDescriptor> lock = lock_directory(directory);
+    if (!absl::IsFailedPrecondition(lock.status()) || get_time_us() >= deadline_us) return lock;
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
+absl::StatusOr<worker::Identity> read_identity(const fs::path& path) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::string text, read_file(path));
+  const std::map<std::string, std::string> fields = absl::StrSplit(text, absl::ByAnyChar("=\n"));
+  const auto parse_field = [&](const std::string& key, uint64_t* value) {
+    return fields.contains(key) && absl::SimpleAtoi(fields.at(key), value);
+  };
+  uint64_t version = 0;
+  if (parse_field("version", &version) && version != kDirectoryVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has version={}, and this program reads version={}", path.string(), version, kDirectoryVersion));
+  }
+  worker::Identity identity;
+  if (version == 0 || !parse_field("worker_id", &identity.worker_id) ||
+      !parse_field("cluster_id", &identity.cluster_id) ||
+      !parse_field("journal_position", &identity.journal_position)) {
+    return absl::DataLossError(
+        fmt::format("{} is damaged; pass --reset to delete the directory's data", path.string()));
+  }
+  return identity;
+}
+
+absl::StatusOr<worker::Identity> create_identity(const fs::path& directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory / "jobs"));
+  if (!names.empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} is not empty and {} is missing; choose another --directory, or pass --reset to delete the former",
+        (directory / "jobs").string(), (directory / "identity").string()));
+  }
+  const worker::Identity identity{.worker_id = generate_random_id()};
+  HANDOFF_RETURN_IF_ERROR(save_identity(directory, identity));
+  HANDOFF_RETURN_IF_ERROR(sync_directory(directory.parent_path()));
+  return identity;
+}
+
+}  // namespace
+
+absl::StatusOr<WorkerDirectory> open_worker_directory(const fs::path& path, bool reset) {
+  HANDOFF_RETURN_IF_ERROR(make_directories(path));
+  std::error_code error;
+  WorkerDirectory directory{.path = fs::canonical(path, error)};
+  if (error) return make_errno_status(error.value(), path.string());
+  HANDOFF_ASSIGN_OR_RETURN(directory.lock, wait_for_lock(directory.path));
+  if (reset) {
+    HANDOFF_RETURN_IF_ERROR(remove_recursively(directory.path / "jobs"));
+    HANDOFF_RETURN_IF_ERROR(remove_recursively(directory.path / "identity"));
+  }
+  HANDOFF_RETURN_IF_ERROR(make_directories(directory.path / "jobs"));
+  absl::StatusOr<worker::Identity> identity = read_identity(directory.path / "identity");
+  if (absl::IsNotFound(identity.status())) identity = create_identity(directory.path);
+  HANDOFF_ASSIGN_OR_RETURN(directory.identity, std::move(identity));
+  return directory;
+}
+
+absl::Status save_identity(const fs::path& directory, const worker::Identity& identity) {
+  return replace_file_durably(
+      directory / "identity",
+      fmt::format("version={}\nworker_id={}\ncluster_id={}\njournal_position={}\n", kDirectoryVersion,
+                  identity.worker_id, identity.cluster_id, identity.journal_position));
+}
+
+}  // namespace handoff
