@@ -1,4 +1,5 @@
-// The structure that placement derives from a job's graph at submit. It depends on no name and no file order.
+// The structure that placement derives from a job's graph at submit. It depends on no name, and on file order only in
+// ties.
 #pragma once
 
 #include <cstdint>
@@ -16,7 +17,7 @@ struct JobPlan {
   std::vector<uint32_t> task_ranks;
 
   // Tasks that exchange data belong to one group. Hot objects, uploads and global barriers connect nothing.
-  // Groups with long critical paths come first.
+  // Groups that produce hot objects come first, then those with long critical paths.
   std::vector<uint32_t> task_groups;
   std::vector<uint32_t> group_offsets;   // Into grouped_tasks, with a final entry.
   std::vector<TaskIndex> grouped_tasks;  // By group, then by rank.

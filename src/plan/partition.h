@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "job/job_graph.h"
@@ -10,8 +11,8 @@
 namespace handoff {
 
 struct ClassEstimate {
-  double cpu_seconds = 1;       // Per task: run time multiplied by cpus.
-  double object_bytes = 1;      // Per output.
+  double cpu_seconds = 1;   // Per task: run time multiplied by cpus.
+  double object_bytes = 1;  // Per output.
 };
 
 struct PartitionRequest {
@@ -27,12 +28,14 @@ struct Partition {
   std::vector<uint64_t> part_peak_bytes;  // One per part; no part is empty.
 };
 
-// Returns the fewest parts, within the requested range and at most one per task, whose estimated peaks fit
-// max_part_bytes. Minimizes the bytes that are copied (an object once per further part that reads it; hot objects are
-// free) while each stage of the group is balanced across the parts. Deterministic and near linear.
+// Returns about the fewest parts in the requested range whose estimated peaks fit max_part_bytes, but never more parts
+// than the widest stage has tasks (a chain has one part). If no count fits, returns the most. Minimizes the bytes that
+// are copied (an object once per further part that reads it; hot objects are free) while each stage of the group is
+// balanced across the parts. If the group fits only when it runs roughly by rank, every part gets tasks from each
+// window of the ranks, and the peaks hold if no part runs a window ahead. Deterministic and near linear.
 Partition partition_group(const JobGraph& graph, const JobPlan& plan, const PartitionRequest& request);
 
-// Returns the bytes stored at the peak when one worker runs `tasks` in the given order. Linear in their edges.
+// Returns the bytes stored at the peak when one worker runs `tasks`, which are by rank. Linear in their edges.
 uint64_t estimate_peak_bytes(const JobGraph& graph, const JobPlan& plan, std::span<const TaskIndex> tasks,
                              std::span<const ClassEstimate> estimates);
 

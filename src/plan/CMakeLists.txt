@@ -1,0 +1,1 @@
+add_handoff_library(plan handoff_job handoff_base)

@@ -1,0 +1,61 @@
+#include "plan/job_plan.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <bit>
+#include <tuple>
+
+#include "plan/dependency_graph.h"
+#include "plan/task_groups.h"
+#include "plan/task_order.h"
+
+namespace handoff {
+namespace {
+
+// Greater depths and heights share a class, so that the steps of a long chain learn from each other.
+constexpr uint32_t kMaxClassDistance = 8;
+
+void assign_classes(const JobGraph& graph, const DependencyGraph& dependencies, JobPlan* plan) {
+  const auto get_class_key = [&](TaskIndex task) {
+    const TaskSettings& settings = graph.get_settings(task);
+    return std::tuple(settings.array, settings.cpus, settings.memory_bytes, settings.disk_hint_bytes,
+                      settings.is_upload, std::min(dependencies.depths[task], kMaxClassDistance),
+                      std::min(dependencies.heights[task], kMaxClassDistance),
+                      std::bit_width(graph.get_output_count(task)));
+  };
+  absl::flat_hash_map<decltype(get_class_key(0)), uint32_t> classes;
+  plan->task_classes.resize(graph.get_task_count());
+  for (TaskIndex task : plan->task_order) {
+    plan->task_classes[task] = classes.try_emplace(get_class_key(task), classes.size()).first->second;
+  }
+  plan->class_count = classes.size();
+}
+
+// Numbers the groups by their first task in the order.
+void assign_groups(const TaskGroups& groups, JobPlan* plan) {
+  std::vector<uint32_t> groups_by_rank;
+  for (TaskIndex task : plan->task_order) groups_by_rank.push_back(groups.task_groups[task]);
+  compact_labels(groups_by_rank, groups.group_count);
+  for (uint32_t rank : plan->task_ranks) plan->task_groups.push_back(groups_by_rank[rank]);
+  IndexLists group_ranks = group_by_key(groups_by_rank, groups.group_count);
+  plan->group_offsets = std::move(group_ranks.offsets);
+  for (uint32_t rank : group_ranks.values) plan->grouped_tasks.push_back(plan->task_order[rank]);
+}
+
+}  // namespace
+
+JobPlan build_job_plan(const JobGraph& graph) {
+  const DependencyGraph dependencies = build_dependency_graph(graph);
+  TaskGroups groups = find_task_groups(graph, dependencies);
+  JobPlan plan;
+  plan.task_order = order_tasks(dependencies, groups);
+  plan.task_ranks.resize(plan.task_order.size());
+  for (uint32_t rank = 0; rank < plan.task_order.size(); ++rank) plan.task_ranks[plan.task_order[rank]] = rank;
+  assign_groups(groups, &plan);
+  assign_classes(graph, dependencies, &plan);
+  plan.is_hot_object = std::move(groups.is_hot_object);
+  return plan;
+}
+
+}  // namespace handoff
