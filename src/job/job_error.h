@@ -12,10 +12,12 @@
 
 namespace handoff {
 
-// A key of the task or job that is being compiled, and optionally an element of its list.
+// A key of the task or job that is being compiled, and optionally an element of its list or a member of its
+// table.
 struct KeyPath {
   std::string_view key;
   std::optional<size_t> element;
+  std::string_view member;
 };
 
 struct JobError {

@@ -80,11 +80,11 @@ std::map<std::string_view, const Value*> parse_members(const Value& value, std::
 void parse_environment(const Value& value, std::string_view key, std::string* environment) {
   for (const auto& [name, member] : parse_members(value, key)) {
     if (name.empty() || name.find('=') != name.npos || name.starts_with("HANDOFF_")) {
-      reject_key({key}, "\"env\" name {} is empty, contains \"=\" or has the reserved prefix HANDOFF_",
+      reject_key({key, {}, name}, "\"env\" name {} is empty, contains \"=\" or has the reserved prefix HANDOFF_",
                  quote_text(name));
     }
     if (!member->IsString() && !member->IsInt64()) {
-      reject_key({key}, "\"env\" value of {} must be a string; put it in quotes", quote_text(name));
+      reject_key({key, {}, name}, "\"env\" value of {} must be a string; put it in quotes", quote_text(name));
     }
     const std::string text =
         member->IsInt64() ? std::to_string(member->GetInt64()) : parse_string(*member, {key}).data();
@@ -182,7 +182,8 @@ const KeyParser<TaskKeys> kTaskParsers[] = {
 void parse_files(const Value& value, std::string_view key, JobKeys* keys) {
   for (const auto& [name, path] : parse_members(value, key)) {
     if (!path->IsString()) {
-      reject_key({key}, "file {} must be a path; in TOML, a name that contains a dot needs quotes", quote_text(name));
+      reject_key({key, {}, name}, "file {} must be a path; in TOML, a name that contains a dot needs quotes",
+                 quote_text(name));
     }
     keys->files.emplace_back(name, parse_string(*path, {key}));
   }

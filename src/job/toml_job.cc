@@ -112,9 +112,9 @@ class TomlCompiler {
   };
 
   std::string locate_key(const toml::node& parent, const KeyPath& key_path = {}) const {
-    const toml::node_view<const toml::node> member = toml::node_view(parent)[key_path.key];
-    const toml::node* node = member ? member.node() : &parent;
-    if (key_path.element && member[*key_path.element]) node = member[*key_path.element].node();
+    const toml::node_view<const toml::node> value = toml::node_view(parent)[key_path.key];
+    const auto part = key_path.element ? value[*key_path.element] : value[key_path.member];
+    const toml::node* node = part ? part.node() : value ? value.node() : &parent;
     return format_location(path_, node->source().begin.line);
   }
 
@@ -216,7 +216,7 @@ class TomlCompiler {
   }
 
   void add_files() {
-    const auto locate_file = [&](std::string_view name) { return locate_key(*root_.get("files"), {name}); };
+    const auto locate_file = [&](std::string_view name) { return locate_key(root_, {"files", {}, name}); };
     const std::vector<uint32_t> output_lists = builder_.add_file_output_lists(job_keys_, locate_file);
     for (const auto& [name, path] : job_keys_.files) {
       const std::string location = locate_file(name);

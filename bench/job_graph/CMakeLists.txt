@@ -1,0 +1,2 @@
+add_executable(job_graph_benchmark main.cc)
+target_link_libraries(job_graph_benchmark PRIVATE handoff_job)

@@ -1,0 +1,62 @@
+#include "job/sample_sheet.h"
+
+#include "job/job_error.h"
+#include "job_test_support.h"
+
+namespace handoff {
+namespace {
+
+absl::StatusOr<std::vector<Strings>> read_cells(std::string_view text) {
+  return convert_errors([&] {
+    const SampleSheet sheet = parse_sample_sheet(text, "s.csv", {"sample"});
+    std::vector<Strings> rows(1);
+    for (const std::string& name : sheet.header.cells) rows[0].push_back(normalize_axis_name(name));
+    for (const SheetRow& row : sheet.rows) rows.push_back(row.cells);
+    return rows;
+  });
+}
+
+TEST(SampleSheetTest, ReadsEveryWayOfSavingTheSameSheet) {
+  const std::vector<Strings> expected_rows = {{"sample", "read_group"}, {"007", "a,b"}, {"Zoë", ""}};
+  const std::string_view texts[] = {
+      "sample,read_group\n007,\"a,b\"\nZoë,\n",
+      "\ufeffsample,read_group\r\n007,\"a,b\"\r\nZoë,",
+      "sample,read_group\r007,\"a,b\"\rZoë,\r",
+      "sample\tread_group\n007\ta,b\nZoë\t\n",
+      "sep=;\nsample;read_group\n007;a,b\nZoë;\n",
+      "sample|read_group\n007|a,b\nZoë|\n",
+      "\"SAMPLE\",\"Read Group\"\n\"007\",\"a,b\"\n\"Zoë\",\"\"\n",
+      " sample , read_group \n 007\u00a0, \"a,b\" \nZoë , \n",
+      "Samples, batch 3, May\nSample\n,,\n\nsample,read_group,,\n007,\"a,b\",,\n,,,\n\nZoë,,,\n\n",
+      ",sample,read_group\n0,007,\"a,b\"\n1,Zoë,\n",
+      "#sample,read_group\n007,\"a,b\"\n# second batch\n#sample,read_group\nZoë,\n",
+  };
+  for (const std::string_view text : texts) EXPECT_EQ(get_value(read_cells(text)), expected_rows) << text;
+}
+
+TEST(SampleSheetTest, ReportsLineAndCause) {
+  using namespace std::string_literals;
+  const std::pair<std::string, std::string> error_cases[] = {
+      {"\n\n", "s.csv:1: the sheet is empty"},
+      {"title\nsample,lane\n", "s.csv:2: the sheet has no rows"},
+      {"sample,Sample\na,b\n", "s.csv:1: columns 1 and 2 are both named"},
+      {"sample,note\r\na,\"two\r\nlines\"\r\n\r\nb\r\n", "s.csv:5: the row has 1 cells"},
+      {"sample,lane\na,1,2\n", "s.csv:2: the row has 3 cells"},
+      {"sample,lane\na,1\nb,\"2\nc,3\n", "s.csv:3: unbalanced double quote"},
+      {"sample,lane\n#a,1\n", "s.csv:2: the row starts with \"#a\""},
+      {"sample\nZo\xeb\n", "s.csv:2: the sheet is not UTF-8"},
+      {"\xff\xfes\0a\0"s, "s.csv:1: the sheet is not UTF-8"},
+      {"sample" + std::string(5000, ',') + "\na\n", "s.csv:1: 1001 or more columns exceed the limit"},
+  };
+  for (const auto& [text, expected_message] : error_cases) {
+    EXPECT_THAT(get_message(read_cells(text).status()), testing::StartsWith(expected_message));
+  }
+}
+
+TEST_F(JobTest, RejectsDuplicateSheetRow) {
+  write_text("s.csv", "sample,lane\na,1\nb,1\na,1\n");
+  EXPECT_EQ(get_error("job.toml", "tables = 's.csv'"), "s.csv:4: the row is a duplicate of line 2");
+}
+
+}  // namespace
+}  // namespace handoff
