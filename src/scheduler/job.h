@@ -111,11 +111,11 @@ struct JobPlacement {
   std::vector<Part> parts;
   absl::btree_set<std::pair<uint32_t, uint32_t>> unclaimed_parts;  // Group and part.
   absl::btree_map<WorkerIndex, std::vector<uint32_t>> worker_parts;
-  std::vector<ReadyQueue> worker_queues;  // By worker index; grown on demand.
-  RankQueue shared_queue;                 // Ready tasks that any worker may take.
-  RankQueue unfit_queue;                  // Ready tasks that fit no usable worker.
-  uint64_t generation = 0;                // Of the plan; results for an older one are dropped.
-  uint32_t planning_part_count = 0;       // Expected from the partitions in progress.
+  std::deque<ReadyQueue> worker_queues;  // By worker index; grown on demand, which keeps references valid.
+  RankQueue shared_queue;                // Ready tasks that any worker may take.
+  RankQueue unfit_queue;                 // Ready tasks that fit no usable worker.
+  uint64_t generation = 0;               // Of the plan; results for an older one are dropped.
+  uint32_t planning_part_count = 0;      // Expected from the partitions in progress.
   uint32_t last_part_count = 1;
   uint32_t planned_task_count = 0;    // Open tasks when the plan was started.
   uint32_t planned_worker_count = 0;  // 0 until a group is opened.

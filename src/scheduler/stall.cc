@@ -226,7 +226,10 @@ std::optional<std::string> describe_shortage(const State& state, const Job& job)
 
 // Returns how long a stall must last to be final, or nothing while a worker may still come back.
 std::optional<TimeUs> get_stall_timeout(const State& state) {
-  if (state.live_workers.empty()) return std::nullopt;
+  if (std::ranges::none_of(state.live_workers,
+                           [&](WorkerIndex index) { return state.get_worker(index).accepts_work(); })) {
+    return std::nullopt;
+  }
   TimeUs timeout_us = state.options.lease_us / 2;
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);

@@ -29,11 +29,17 @@ void AttemptTable::start_attempts() {
   uint64_t free_memory_bytes = config.memory_bytes - used_memory_bytes_;
   int64_t cpus_to_prepare = int64_t{free_cpus} + (was_last_attempt_short_ ? config.cpus : 0);
   bool is_blocked = false;
+  bool waits_for_disk = false;
   for (auto entry = queue_.begin(); entry != queue_.end() && cpus_to_prepare > 0;) {
     Attempt& attempt = *(entry++)->second;
     if (attempt.phase == Phase::kQueued) {
       if (context_.is_removing_directory(attempt.id.job) || !has_local_inputs(attempt)) continue;
-      if (context_.must_wait_for_deletes(attempt.assign->reserved_disk_bytes())) return;
+      if (waits_for_disk) continue;
+      if (!context_.has_disk_room(attempt.assign->reserved_disk_bytes())) {
+        waits_for_disk = context_.may_gain_disk_room();
+        if (!waits_for_disk) finish_attempt(attempt, pb::OUTCOME_NOT_STARTED, "");
+        continue;
+      }
       prepare_attempt(attempt);
     }
     cpus_to_prepare -= attempt.cpus;

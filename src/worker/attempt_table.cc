@@ -139,6 +139,7 @@ void AttemptTable::forget_attempt(Attempt& attempt, bool keeps_outputs) {
 void AttemptTable::erase_if_complete(Attempt& attempt) {
   if (!attempt.is_forgotten || attempt.has_sandbox) return;
   if (--job_attempt_counts_[attempt.id.job] == 0) job_attempt_counts_.erase(attempt.id.job);
+  context_.admitted_attempt_count -= attempt.is_admitted ? 1 : 0;
   attempts_.erase(SandboxId{attempt.sandbox});
 }
 
@@ -148,7 +149,8 @@ void AttemptTable::prepare_attempt(Attempt& attempt) {
     replicas_.pin_replica(attempt.pinned_inputs.back());
   }
   attempt.phase = Phase::kPreparing;
-  attempt.has_sandbox = true;
+  attempt.has_sandbox = attempt.is_admitted = true;
+  ++context_.admitted_attempt_count;
   update_disk_usage(attempt);
   context_.effects.emplace_back(PrepareAttempt{attempt.sandbox, attempt.assign, attempt.pinned_inputs});
 }

@@ -70,6 +70,7 @@ class AttemptTable {
     uint32_t cpus = 0;  // Clamped to the worker's capacity, as is memory_bytes.
     uint64_t memory_bytes = 0;
     Phase phase = Phase::kQueued;
+    bool is_admitted = false;  // It has had a sandbox.
     bool has_sandbox = false;
     bool is_forgotten = false;
     int missing_input_index = 0;  // Where the search for a missing input resumes.

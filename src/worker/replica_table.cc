@@ -138,12 +138,12 @@ void ReplicaTable::admit_downloads() {
   std::erase_if(waiting_ids_, [&](const ObjectId& id) {
     Replica* replica = find_value(replicas_, id);
     if (replica == nullptr || replica->state != State::kWaiting) return true;
-    const uint64_t size_bytes = replica->content.size_bytes;
+    const bool has_room = context_.has_disk_room(replica->content.size_bytes);
     if (deletions_.contains(id) || context_.is_removing_directory(id.job) ||
-        context_.must_wait_for_deletes(size_bytes)) {
+        (!has_room && context_.may_gain_disk_room())) {
       return false;
     }
-    if (context_.disk.stored_bytes + size_bytes > context_.config.disk_limit_bytes) {
+    if (!has_room) {
       fail_download(id, *replica, pb::FetchFailed::CAUSE_LOCAL_DISK);
     } else {
       start_download(id, *replica);

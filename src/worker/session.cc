@@ -26,7 +26,8 @@ std::set<Id> collect_ids(const Messages& messages) {
 void Worker::dispatch_event(const Connected& event) {
   if (session_state_ != SessionState::kConnecting) return;
   session_state_ = SessionState::kAwaitingWelcome;
-  session_deadline_us_ = context_.now_us + kWelcomeTimeoutUs;
+  // A Welcome that takes a whole lease grants nothing, and the scheduler takes the silence until then for a loss.
+  session_deadline_us_ = context_.now_us + (lease_us_ > 0 ? std::min(lease_us_, kWelcomeTimeoutUs) : kWelcomeTimeoutUs);
   hello_sent_at_us_ = context_.now_us;
 
   pb::WorkerFrame frame;
@@ -57,7 +58,9 @@ void Worker::dispatch_event(Disconnected /*event*/) {
 void Worker::close_session(const std::string& reason) {
   session_state_ = SessionState::kDisconnected;
   replicas_.abandon_downloads();
-  backoff_us_ = std::clamp(2 * backoff_us_, kMinBackoffUs, kMaxBackoffUs);
+  const TimeUs max_backoff_us =
+      lease_us_ > 0 ? std::clamp(lease_us_ / 10, kMinBackoffUs, kMaxBackoffUs) : kMaxBackoffUs;
+  backoff_us_ = std::clamp(2 * backoff_us_, kMinBackoffUs, max_backoff_us);
   const auto jitter_us =
       static_cast<TimeUs>(mix_bits(context_.config.incarnation + connect_count_) % (backoff_us_ / 2));
   session_deadline_us_ = context_.now_us + backoff_us_ - jitter_us;

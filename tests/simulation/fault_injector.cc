@@ -38,7 +38,7 @@ std::string_view get_fault_name(FaultKind kind) {
 
 TimeUs get_fault_end_time(const Scenario& scenario, const Fault& fault) {
   const bool is_drain = fault.kind == FaultKind::kDrain || fault.kind == FaultKind::kDrainRequest;
-  return fault.time + fault.duration_us + 2 * fault.magnitude + (is_drain ? scenario.drain_timeout_us : 0);
+  return fault.time + fault.duration_us + 2 * fault.magnitude + (is_drain ? 2 * scenario.drain_timeout_us : 0);
 }
 
 FaultInjector::FaultInjector(World& world, SchedulerHost& scheduler, std::deque<JobClient>& clients)
@@ -153,9 +153,10 @@ void FaultInjector::drain_worker(const Fault& fault) {
   WorkerHost* host = machine.get_host();
   if (!host) return;
   machine.restart_delay_after_drain_us = fault.duration_us;
-  if (fault.kind == FaultKind::kDrain) {
-    return host->process->run_action([host] { host->deliver_event(worker::DrainRequested{}); });
-  }
+  // A requested drain has no end while no peer can take the replicas, so SIGTERM follows.
+  host->process->schedule_action(fault.kind == FaultKind::kDrain ? 0 : world_.scenario.drain_timeout_us,
+                                 [host] { host->deliver_event(worker::DrainRequested{}); });
+  if (fault.kind == FaultKind::kDrain) return;
   // The operator's command gives up soon, so that the drain has a known start.
   const auto process = std::make_shared<Process>(world_.events);
   SchedulerClient& client = operator_clients_.emplace_back(world_, process);

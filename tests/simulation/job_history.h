@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "scheduler/ledger.h"
@@ -22,6 +23,7 @@ struct AttemptHistory {
   bool has_processes = true;
   bool has_failed = false;  // By its own exit code.
   bool is_committed = false;
+  bool has_lost_worker = false;  // The worker process ended afterwards.
 };
 
 struct JobHistory {
@@ -49,6 +51,7 @@ struct JobHistory {
   Ledger ledger;
   std::vector<std::map<uint32_t, AttemptHistory>> attempts;  // By task and attempt number.
   ContentMap collected_results;
+  std::set<TaskIndex> preempted_tasks;  // In the current turn.
   std::optional<TimeUs> end_time;
 
  private:

@@ -42,6 +42,8 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
     const ObjectContent content = from_proto(record.put().content());
     SIMULATION_EXPECT(get_attempt(id).journaled_puts.try_emplace(object, content).first->second == content,
                       "promise 2: {} has two different puts of object={}", id, object);
+  } else if (record.has_event() && record.event().event().kind() == "preempted") {
+    apply_preemption(get_job(record.event().job()), record.event().event());
   } else if (record.has_job_ended()) {
     check_job_end(get_job(record.job_ended().id()), record.job_ended());
   }
@@ -52,8 +54,8 @@ void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
   if (record.is_live()) {
     session_indexes_[worker] = record.index();
   } else if (session_indexes_[worker] == record.index()) {  // Otherwise the machine has had an empty disk since.
-    SIMULATION_EXPECT(!replicas_.is_healthy(worker, turn_time_), "promise 5: the healthy worker w{} is declared lost",
-                      worker);
+    SIMULATION_EXPECT(!replicas_.is_healthy(worker, turn_time_) || !has_had_lease_[worker],
+                      "promise 5: the healthy worker w{} is declared lost", worker);
     turn_end_updates_.push_back([this, worker, index = record.index(), epoch = record.session_epoch()] {
       if (session_epochs_[index] == epoch) replicas_.unlist_worker(worker);
     });
@@ -77,6 +79,19 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   if (row.state == TaskState::kFailed) batch_end_checks_.push_back([this, &job, task] { check_failure(job, task); });
   const bool is_reopened = row.state == TaskState::kPending && previous.state == TaskState::kDone;
   if (is_reopened || (row.state == TaskState::kAssigned && row.has_committed())) check_rerun(job, task);
+}
+
+// The one exception to promise 3: when full disks have stopped every task, the scheduler drops outputs that it can
+// remake, and says so in the job's events.
+void PromiseChecker::apply_preemption(JobHistory& job, const pb::JobEvent& event) {
+  const TaskIndex task = job.graph.find_task(event.task()).value();
+  const bool is_idle = std::ranges::none_of(jobs_ | std::views::values, [](const JobHistory& other) {
+    return other.is_live() && std::ranges::count(other.ledger.tasks, TaskState::kAssigned, &TaskRow::state) > 0;
+  });
+  SIMULATION_EXPECT(job.scenario.has_small_disks && is_idle && job.get_rerun_mode(task) != RerunMode::kNever,
+                    "promise 3: job={} task={} is preempted without a deadlock", job.ledger.id, task);
+  job.preempted_tasks.insert(task);
+  turn_end_updates_.push_back([&job] { job.preempted_tasks.clear(); });
 }
 
 void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous) {
@@ -107,6 +122,7 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
                         id);
     });
   }
+  if (job.preempted_tasks.contains(task)) return;
   const auto is_lost = [&](ObjectIndex output) { return job.is_needed(output) && !find_healthy_holder(job, output); };
   SIMULATION_EXPECT(std::ranges::any_of(job.list_outputs(task), is_lost),
                     "promise 5: {} reruns although no needed output is lost", id);
@@ -114,7 +130,7 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
 
 void PromiseChecker::check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number) {
   const AttemptHistory* attempt = job.find_attempt(task, attempt_number);
-  if (!attempt || attempt->has_failed) return;
+  if (!attempt || attempt->has_failed || attempt->has_lost_worker) return;
   const bool may_lack_disk =
       job.scenario.may_exceed_disks || world_.workers[attempt->worker]->statistics.overrun_count > 0;
   SIMULATION_EXPECT(
@@ -202,6 +218,7 @@ void PromiseChecker::check_delete_order(uint32_t worker, const ObjectId& id, con
   const JobHistory& job = get_job(id.job);
   const TaskRow& producer = job.ledger.tasks[job.graph.get_producer(id.object)];
   if (!job.is_live() || !producer.has_committed() || producer.is_stale || job.get_content(id.object) != content) return;
+  if (job.preempted_tasks.contains(job.graph.get_producer(id.object))) return;
   SIMULATION_EXPECT(!job.is_needed(id.object) || replicas_.has_listed_copy(id.job, id.object, content),
                     "promise 3: the scheduler deletes {} on w{}, the last copy of a needed object", id, worker);
 }

@@ -38,6 +38,7 @@ class Observer {
   virtual void observe_outputs(const AttemptId&, const std::vector<ObjectContent>&) {}
   // The worker's tasks run, and its data port serves, until `deadline`.
   virtual void observe_lease(uint32_t /*worker*/, TimeUs /*deadline*/) {}
+  virtual void observe_worker_exit(uint32_t /*worker*/) {}
   virtual void observe_delete(uint32_t /*worker*/, const ObjectId&) {}
 
   // `job_index` is an index into Scenario::jobs.

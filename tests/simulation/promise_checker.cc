@@ -1,6 +1,7 @@
 #include "simulation/promise_checker.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "simulation/worker_host.h"
 
@@ -16,6 +17,7 @@ PromiseChecker::PromiseChecker(World& world)
                   return row.state != TaskState::kAssigned || row.attempt_count != id.attempt;
                 }),
       lease_deadlines_(world.workers.size()),
+      has_had_lease_(world.workers.size()),
       running_attempts_(world.workers.size()) {
   check_cleanup();
 }
@@ -61,7 +63,18 @@ void PromiseChecker::check_single_execution(JobId job, TaskIndex task) {
 
 void PromiseChecker::observe_lease(uint32_t worker, TimeUs deadline) {
   lease_deadlines_[worker] = deadline;
+  has_had_lease_[worker] = true;
   for (const AttemptId& id : running_attempts_[worker]) check_single_execution(id.job, id.task);
+}
+
+void PromiseChecker::observe_worker_exit(uint32_t worker) {
+  lease_deadlines_[worker] = 0;
+  has_had_lease_[worker] = false;
+  for (JobHistory& job : jobs_ | std::views::values) {
+    for (AttemptHistory& attempt : job.attempts | std::views::join | std::views::values) {
+      attempt.has_lost_worker |= attempt.worker == worker;
+    }
+  }
 }
 
 void PromiseChecker::observe_put_return(const AttemptId& id, uint32_t output_index, const ObjectContent& content) {

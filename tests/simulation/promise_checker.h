@@ -25,6 +25,7 @@ class PromiseChecker : public Observer {
 
   void observe_turn(const SchedulerTurn& turn) override;
   void observe_fault(const Fault& fault) override { replicas_.record_fault(fault); }
+  void observe_worker_exit(uint32_t worker) override;
   void observe_attempt_start(uint32_t worker, const pb::Assign& assign,
                              const std::vector<ObjectContent>& inputs) override;
   void observe_put_return(const AttemptId& id, uint32_t output_index, const ObjectContent& content) override;
@@ -47,6 +48,7 @@ class PromiseChecker : public Observer {
   void apply_worker_record(const pb::WorkerRecord& record);
   void apply_task_record(const pb::TaskRecord& record);
   void apply_delivery_record(const pb::DeliveryRecord& record);
+  void apply_preemption(JobHistory& job, const pb::JobEvent& event);
   void check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous);
   void check_rerun(JobHistory& job, TaskIndex task);
   void check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number);
@@ -61,6 +63,7 @@ class PromiseChecker : public Observer {
   ReplicaHistory replicas_;
   std::map<JobId, JobHistory> jobs_;
   std::vector<TimeUs> lease_deadlines_;
+  std::vector<bool> has_had_lease_;                    // By worker, for its current process.
   std::vector<std::set<AttemptId>> running_attempts_;  // By worker; frozen ones too.
   std::map<uint32_t, uint32_t> session_indexes_;       // By worker: its latest index in the journal.
   std::map<uint32_t, uint64_t> session_epochs_;        // By index in the journal.

@@ -73,7 +73,10 @@ TimeUs draw_jobs(Random& random, Scenario& scenario) {
     if (size == kSufficient) worker.disk_limit_bytes = 2 * working_set_bytes;
     if (size == kTight) worker.disk_limit_bytes = random.draw_log_uniform(largest_task_bytes, 4 * largest_task_bytes);
   }
-  for (JobScenario& job : scenario.jobs) job.may_exceed_disks = size == kTight;
+  for (JobScenario& job : scenario.jobs) {
+    job.has_small_disks = size != kLarge;
+    job.may_exceed_disks = size == kTight;
+  }
   return serial_time_us;
 }
 

@@ -83,7 +83,7 @@ void WorkerHost::run_effects() {
 void WorkerHost::stop_process(bool closes_socket) {
   if (socket_ && closes_socket) socket_->close();
   runner.kill_all_tasks();
-  world.observer->observe_lease(machine.index, 0);
+  world.observer->observe_worker_exit(machine.index);
   process->mark_exited();
 }
 
