@@ -3,14 +3,13 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <atomic>
 #include <filesystem>
 #include <future>
-#include <thread>
 
 #include "base/archive.h"
 #include "base/checksum.h"
 #include "base/file.h"
+#include "base/parallel.h"
 #include "base/units.h"
 #include "job/job_error.h"
 
@@ -73,14 +72,7 @@ absl::Status check_upload(const std::string& path) {
 std::vector<absl::StatusOr<ObjectContent>> hash_uploads(const std::vector<std::string>& paths) {
   constexpr size_t kMaxThreadCount = 8;
   std::vector<absl::StatusOr<ObjectContent>> contents(paths.size());
-  std::atomic<size_t> next_index = 0;
-  std::vector<std::thread> threads(std::min(paths.size(), kMaxThreadCount));
-  for (std::thread& thread : threads) {
-    thread = std::thread([&] {
-      for (size_t index; (index = next_index++) < paths.size();) contents[index] = hash_upload(paths[index]);
-    });
-  }
-  for (std::thread& thread : threads) thread.join();
+  run_in_parallel(paths.size(), kMaxThreadCount, [&](size_t index) { contents[index] = hash_upload(paths[index]); });
   return contents;
 }
 

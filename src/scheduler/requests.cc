@@ -174,6 +174,8 @@ void handle_request(State& state, ConnectionId connection, const pb::ClientReque
   if (request.protocol_version() != kProtocolVersion) {
     reply.set_error(fmt::format("the client has protocol_version={}, and the scheduler has {}",
                                 request.protocol_version(), kProtocolVersion));
+  } else if (request.cluster_id() != 0 && request.cluster_id() != state.cluster.cluster_id()) {
+    reply.set_error(fmt::format("the request is for cluster_id={:016x}", request.cluster_id()));
   } else if (request.has_status() || request.has_collect()) {
     Job* job = request.has_collect() ? state.find_live_job(request.collect().job()) : nullptr;
     if (job != nullptr) apply_deliveries(state, *job, request.collect());

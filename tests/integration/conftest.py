@@ -1,5 +1,6 @@
 """Fixtures for tests on real processes. Each test has its own directories and ports, so tests can run in parallel."""
 
+import socket
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
 from pathlib import Path
@@ -44,3 +45,11 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
 def results(tmp_path: Path) -> Path:
     """A path for --results that does not exist yet."""
     return tmp_path / "results"
+
+
+@pytest.fixture
+def closed_address() -> Iterator[str]:
+    """HOST:PORT of a loopback socket of this test that refuses connections."""
+    with socket.socket() as bound_socket:
+        bound_socket.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{bound_socket.getsockname()[1]}"

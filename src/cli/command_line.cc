@@ -1,0 +1,346 @@
+// Declares every command and option. This is the only file that includes CLI11, which is slow to compile.
+#include "cli/command_line.h"
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <map>
+
+#include "base/units.h"
+#include "cli/commands.h"
+#include "cli/printer.h"
+#include "runtime/worker_main.h"
+#include "server/server.h"
+
+namespace handoff {
+namespace {
+
+constexpr char kComparisonGroup[] = "Switches for comparison (the defaults are the best general choice)";
+constexpr char kJobExitCodes[] = "Exit code: 0 finished, 1 failed or cancelled, 2 invalid job.";
+constexpr uint32_t kMaxLocalWorkers = 4096;
+
+// Adds an option whose text `parse` converts to `value`.
+template <typename Value>
+CLI::Option* add_parsed_option(CLI::App* command, const std::string& name, Value& value, const std::string& description,
+                               absl::StatusOr<Value> (*parse)(std::string_view)) {
+  const auto store_value = [&value, name, parse](const std::string& text) {
+    const absl::StatusOr<Value> parsed = parse(text);
+    if (!parsed.ok()) throw CLI::ValidationError(name, std::string(parsed.status().message()));
+    value = *parsed;
+  };
+  return command->add_option_function<std::string>(name, store_value, description);
+}
+
+CLI::Option* add_size(CLI::App* command, const std::string& name, uint64_t& value, const std::string& description) {
+  return add_parsed_option(command, name, value, description, &parse_size)
+      ->option_text(value == 0 ? "SIZE" : "SIZE=" + format_size(value));
+}
+
+CLI::Option* add_duration(CLI::App* command, const std::string& name, TimeUs& value, const std::string& description) {
+  return add_parsed_option(command, name, value, description, &parse_duration)
+      ->option_text(value == 0 ? "DURATION" : "DURATION=" + format_duration(value));
+}
+
+CLI::Option* add_text(CLI::App* command, const std::string& name, const std::string& type_name, auto& value,
+                      const std::string& description) {
+  return command
+      ->add_option_function<std::string>(
+          name, [&value](const std::string& text) { value = text; }, description)
+      ->type_name(type_name);
+}
+
+template <typename Value>
+CLI::Option* add_choice(CLI::App* command, const std::string& name, Value& value, std::map<std::string, Value> choices,
+                        const std::string& description) {
+  return command
+      ->add_option_function<std::string>(
+          name, [&value, choices](const std::string& text) { value = choices.at(text); }, description)
+      ->check(CLI::IsMember(choices));
+}
+
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.require_subcommand(1);
+    app_.set_version_flag("--version", "handoff " HANDOFF_VERSION);
+    app_.footer("Run `handoff COMMAND --help` for the options of a command.");
+    add_common_options(&app_);
+    add_job_commands();
+    add_inspection_commands();
+    add_cluster_commands();
+    add_scheduler_command();
+    add_worker_command();
+  }
+
+  int run(int argument_count, char** arguments) {
+    try {
+      app_.parse(argument_count, arguments);
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? kExitSuccess : kExitInvalid;
+    }
+    if (const char* path = std::getenv("HANDOFF_ACCESS"); path != nullptr && common_.access_path.empty()) {
+      common_.access_path = path;
+    }
+    const CLI::App* command = &app_;
+    while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+    const CommandResult result = actions_.at(command)();
+    if (!result.ok()) print_notice(get_message(result.status()));
+    return result.value_or(kExitFailure);
+  }
+
+ private:
+  void add_common_options(CLI::App* command) {
+    add_text(command, "--access", "FILE", common_.access_path, "The access file (default: $HANDOFF_ACCESS)");
+    command->add_flag_callback(
+        "--json", [this] { common_.print_json = true; }, "Print the output as JSON");
+  }
+
+  CLI::App* add_command(CLI::App* parent, const std::string& name, const std::string& description,
+                        std::function<CommandResult()> action) {
+    CLI::App* command = parent->add_subcommand(name, description)->footer("")->require_subcommand(0, 1);
+    add_common_options(command);
+    actions_[command] = std::move(action);
+    return command;
+  }
+
+  CLI::App* add_command_on_job(const std::string& name, const std::string& description,
+                               std::function<CommandResult()> action) {
+    CLI::App* command = add_command(&app_, name, description, std::move(action));
+    command->add_option("ID", job_id_, "The job id")->required();
+    return command;
+  }
+
+  void add_job_source(CLI::App* command) {
+    command->add_option("JOB", job_.job, "The job file (TOML or .jsonl), or with --array: -- COMMAND...")->required();
+    add_text(command, "--array", "RANGES", job_.array,
+             "Run COMMAND once per index, such as 1-1000 or 0-90:10,95, with $HANDOFF_TASK_INDEX set");
+  }
+
+  void add_submit_options(CLI::App* command, const std::string& results_description) {
+    add_job_source(command);
+    CLI::Option* results = add_text(command, "--results", "DIR", job_.results_directory, results_description);
+    command->add_flag("--resume", job_.resume, "Run only what missing or outdated results in DIR need")->needs(results);
+    command->add_option("--priority", job_.priority,
+                        "Jobs with a higher priority run first (default: the job's, or 0)");
+    command->add_option("--max-failed-tasks", job_.max_failed_tasks,
+                        "Fail the job once this many tasks have failed; 0 is no limit (default: the job's, or 0)");
+  }
+
+  void add_job_commands() {
+    CLI::App* run = add_command(&app_, "run", "Submit a job, show its progress and collect its results",
+                                [this] { return run_run_command(common_, job_); });
+    add_submit_options(run, "Where to write the results; required if the job has any");
+    run->add_option("--local", job_.local_worker_count, "Use a temporary cluster of N workers on this machine")
+        ->check(CLI::Range(1U, kMaxLocalWorkers))
+        ->option_text("N");
+    run->footer(std::string("Ctrl-C detaches from the job, or cancels it with --local.\n") + kJobExitCodes);
+
+    add_submit_options(add_command(&app_, "submit", "Submit a job, upload its files and print its id",
+                                   [this] { return run_submit_command(common_, job_); }),
+                       "Leave a collector running that writes the results to DIR");
+    add_job_source(add_command(&app_, "validate", "Check a job and print its arrays and an example sandbox",
+                               [this] { return run_validate_command(common_, job_); }));
+
+    CLI::App* collect = add_command_on_job(
+        "collect", "Fetch a job's results as they appear, until the job ends",
+        [this] { return run_collect_command(common_, job_id_, job_.results_directory, overwrite_); });
+    add_text(collect, "--results", "DIR", job_.results_directory, "Results go to DIR/TASK/OUTPUT")->required();
+    collect->add_flag("--overwrite", overwrite_, "Replace files in DIR that this job did not deliver");
+    collect->footer(kJobExitCodes);
+
+    add_command_on_job("wait", "Wait until a job ends", [this] {
+      return run_wait_command(common_, job_id_);
+    })->footer(kJobExitCodes);
+    add_command_on_job("cancel", "Stop a job and delete its objects, including uncollected results",
+                       [this] { return run_cancel_command(common_, job_id_); });
+
+    CLI::App* put = add_command(&app_, "put", "Inside a task: store an output before the command ends",
+                                [this] { return run_put(name_, put_file_); });
+    put->add_option("NAME", name_, "A declared output of the task")->required();
+    put->add_option("FILE", put_file_, "A file, a directory, or - for stdin")->required();
+  }
+
+  void add_listing(Listing listing, const std::string& name, const std::string& description,
+                   const std::vector<std::string>& states) {
+    const auto action = [this, listing] { return run_list_command(common_, listing, job_id_, list_); };
+    CLI::App* command = listing == Listing::kJobs || listing == Listing::kWorkers
+                            ? add_command(&app_, name, description, action)
+                            : add_command_on_job(name, description, action);
+    const bool is_events = listing == Listing::kEvents;
+    CLI::Option* state =
+        add_text(command, is_events ? "--kind" : "--state", "TEXT", list_.state, "List only these rows");
+    if (!is_events) state->check(CLI::IsMember(states));
+    add_text(
+        command, "--prefix", "TEXT", list_.name_prefix,
+        is_events ? "List only events of tasks whose names start with TEXT" : "List only names that start with TEXT");
+    command->add_option("--limit", list_.limit,
+                        "The most rows to list; 0 is no limit (default: 1000, or 0 with --json)");
+    command->add_option("--offset", list_.offset, "Continue a listing, with the value that it printed on stderr");
+  }
+
+  void add_inspection_commands() {
+    add_command_on_job("status", "Show a job's state, counters, errors and what it waits for",
+                       [this] { return run_status_command(common_, job_id_); });
+    add_listing(Listing::kJobs, "jobs", "List the jobs", {"running", "collecting", "finished", "failed", "cancelled"});
+    add_listing(Listing::kTasks, "tasks", "List a job's tasks",
+                {"waiting", "ready", "running", "finished", "failed", "cancelled"});
+    add_listing(Listing::kObjects, "objects", "List a job's objects, their holders and who still needs them",
+                {"pending", "stored", "lost", "deleted"});
+    add_listing(Listing::kEvents, "events", "List a job's failures, lost workers and reruns", {});
+    add_listing(Listing::kWorkers, "workers", "List the workers",
+                {"connecting", "active", "draining", "suspended", "unreachable", "disconnected", "lost", "drained"});
+
+    CLI::App* logs = add_command_on_job("logs", "Follow a running task's output, or show how its last attempt ended",
+                                        [this] { return run_logs_command(common_, job_id_, name_, follow_); });
+    logs->add_flag("--follow,!--no-follow", follow_, "With --no-follow, print a running task's output so far and exit");
+    CLI::App* explain = add_command_on_job("explain", "Say why a task is waiting, has failed or was rerun",
+                                           [this] { return run_explain_command(common_, job_id_, name_); });
+    for (CLI::App* command : {logs, explain}) {
+      command->add_option("TASK", name_, "The task name, such as align/S1/L001")->required();
+    }
+  }
+
+  void add_cluster_commands() {
+    CLI::App* access = app_.add_subcommand("access", "Manage access files")->require_subcommand(1);
+    CLI::App* create = add_command(access, "create", "Make an access file, to copy to each machine", [this] {
+      return run_access_create_command(common_, scheduler_address_, output_path_);
+    });
+    add_text(create, "--scheduler", "HOST:PORT", scheduler_address_, "The scheduler, as every machine reaches it")
+        ->required();
+    add_text(create, "--output", "FILE", output_path_, "The new file")->required();
+
+    CLI::App* cluster =
+        app_.add_subcommand("cluster", "Start or stop a cluster on this machine")->require_subcommand(1);
+    CLI::App* start = add_command(cluster, "start", "Start a scheduler and workers, and return once they are active",
+                                  [this] { return run_cluster_start_command(common_, cluster_); });
+    start->footer(
+        "The access file is DIR/access. If --access or $HANDOFF_ACCESS names a file, it is used or created too.");
+    start->add_option("--workers", cluster_.worker_count, "The number of worker processes")
+        ->check(CLI::Range(0U, kMaxLocalWorkers))
+        ->required();
+    add_text(start, "--directory", "DIR", cluster_.directory, "For the state, the data and the logs")->required();
+    start->add_option("--cpus", cluster_.cpus, "CPUs per worker (default: an equal share of this machine's)");
+    for (const std::string name : {"--disk-limit", "--memory"}) {
+      const auto add_argument = [this, name](const std::string& size) {
+        cluster_.worker_arguments.push_back(name + "=" + size);
+      };
+      start->add_option_function<std::string>(name, add_argument, "Per worker, as for `handoff worker`")
+          ->type_name("SIZE");
+    }
+    start->add_option("--scheduler-option", scheduler_options_, "Passed on, as in --scheduler-option=--lease=5s");
+    start->add_option("--worker-option", worker_options_, "Passed on, as in --worker-option=--no-sync");
+    start->final_callback([this] {
+      cluster_.scheduler_arguments = scheduler_options_;
+      cluster_.worker_arguments.insert(cluster_.worker_arguments.end(), worker_options_.begin(), worker_options_.end());
+    });
+
+    CLI::App* stop = add_command(cluster, "stop", "Stop the processes of `cluster start`",
+                                 [this] { return run_cluster_stop_command(common_, cluster_.directory); });
+    add_text(stop, "--directory", "DIR", cluster_.directory, "The cluster's directory (default: by the access file)");
+  }
+
+  void add_scheduler_command() {
+    CLI::App* command = add_command(&app_, "scheduler", "Run the scheduler", [this]() -> CommandResult {
+      HANDOFF_ASSIGN_OR_RETURN(server_.access_path, get_access_path(common_));
+      HANDOFF_RETURN_IF_ERROR(run_scheduler(server_));
+      return kExitSuccess;
+    });
+    SchedulerOptions& options = server_.scheduler;
+    add_text(command, "--state-directory", "DIR", server_.state_directory, "The journal, restored if it exists")
+        ->required();
+    add_text(command, "--listen", "HOST:PORT", server_.listen_address, "Default: the port of the access file");
+    add_text(command, "--http", "HOST:PORT|off", server_.http_address,
+             "The dashboard and /metrics (default: loopback); the URL is in DIR/dashboard-url");
+    add_duration(command, "--lease", options.lease_us, "A worker without contact for this long freezes its tasks")
+        ->check([](const std::string& text) {
+          return parse_duration(text).value_or(kSecond) < 100 * kMillisecond ? "must be at least 100ms" : "";
+        });
+    add_duration(command, "--missing-input-timeout", options.missing_input_timeout_us,
+                 "How long to wait for a lost holder of an object that cannot be remade");
+    command
+        ->add_option("--max-worker-losses", options.max_worker_losses,
+                     "Fail a task after it has lost this many workers")
+        ->capture_default_str();
+    add_duration(command, "--digest-interval", options.digest_interval_us,
+                 "How often each worker's replicas are compared with the scheduler's list");
+    add_size(command, "--snapshot-interval", options.snapshot_interval_bytes, "Journal bytes between snapshots");
+
+    command->option_defaults()->group(kComparisonGroup);
+    command->add_flag("!--no-partitioning", options.use_partitioning, "Assign tasks greedily, by their input bytes");
+    command->add_flag("!--no-early-transfers", options.use_early_transfers, "Move inputs only once a task is assigned");
+    add_choice(command, "--replication", options.replication,
+               {{"cost-aware", ReplicationPolicy::kCostAware},
+                {"none", ReplicationPolicy::kNone},
+                {"all", ReplicationPolicy::kAll}},
+               "Which intermediate objects get a second copy (default: cost-aware)");
+    add_choice(command, "--broadcast", options.broadcast,
+               {{"automatic", BroadcastShape::kAutomatic},
+                {"chain", BroadcastShape::kChain},
+                {"tree", BroadcastShape::kTree},
+                {"no-relay", BroadcastShape::kNoRelay}},
+               "How an object reaches many workers (default: automatic)");
+    add_duration(command, "--fsync-delay", server_.fsync_delay_us, "Emulate a slow journal disk");
+    command->add_flag("--sync-each-record", server_.sync_each_record, "Sync the journal without group commit");
+  }
+
+  void add_worker_command() {
+    CLI::App* command = add_command(&app_, "worker", "Run a worker, or drain one", [this]() -> CommandResult {
+      if (worker_.directory.empty()) {
+        print_notice("--directory is required");
+        return kExitInvalid;
+      }
+      HANDOFF_ASSIGN_OR_RETURN(worker_.access_path, get_access_path(common_));
+      return run_worker(worker_);
+    });
+    CLI::App* drain = add_command(command, "drain", "Have a worker hand its objects to its peers and exit",
+                                  [this] { return run_drain_command(common_, name_, kill_after_us_, wait_); });
+    drain->add_option("NAME", name_, "The worker's --name")->required();
+    add_duration(drain, "--kill-after", kill_after_us_,
+                 "Move the tasks that still run after this long (default: never)");
+    drain->add_flag("--wait", wait_, "Return only once the worker has exited");
+
+    add_text(command, "--directory", "DIR", worker_.directory, "Required. Job data lies under DIR/jobs");
+    add_text(command, "--name", "TEXT", worker_.name, "Default: the host name");
+    command->add_option("--cpus", worker_.cpus, "CPUs for tasks (default: all that the process may use)");
+    add_size(command, "--memory", worker_.memory_bytes, "Memory for tasks (default: the machine's)");
+    add_size(command, "--disk-limit", worker_.disk_limit_bytes, "For DIR/jobs (default: 90% of the available space)");
+    add_text(command, "--listen", "HOST:PORT", worker_.listen_address, "The data port (default: any free port)");
+    add_text(command, "--advertise", "HOST:PORT", worker_.advertise_address,
+             "The data port as peers and clients reach it (default: as the scheduler does)");
+    add_duration(command, "--idle-timeout", worker_.idle_timeout_us, "Drain and exit after this long without a task");
+    add_duration(command, "--time-limit", worker_.time_limit_us, "Drain in time to exit this long after the start");
+    add_duration(command, "--drain-timeout", worker_.drain_timeout_us,
+                 "The longest that a drain, as on SIGTERM, takes");
+    command->add_flag("--reset", worker_.reset, "Delete DIR's replicas and forget its cluster before starting");
+
+    command->option_defaults()->group(kComparisonGroup);
+    command->add_flag("--no-sync", worker_.skip_sync, "Do not sync outputs; a power loss can then lose saved objects");
+    command->add_flag("--plaintext-data", worker_.plaintext_data, "Send objects to other workers unencrypted");
+  }
+
+  CLI::App app_{"Runs graphs of tasks on a cluster and hands their files from worker to worker.", "handoff"};
+  std::map<const CLI::App*, std::function<CommandResult()>> actions_;
+
+  CommonArguments common_;
+  JobArguments job_;
+  ListArguments list_;
+  LocalClusterOptions cluster_;
+  ServerOptions server_;
+  WorkerOptions worker_;
+  uint32_t job_id_ = 0;
+  std::string name_;  // Of a task, an output or a worker.
+  std::string put_file_;
+  std::string scheduler_address_;
+  std::filesystem::path output_path_;
+  std::vector<std::string> scheduler_options_;
+  std::vector<std::string> worker_options_;
+  TimeUs kill_after_us_ = 0;
+  bool overwrite_ = false;
+  bool follow_ = true;
+  bool wait_ = false;
+};
+
+}  // namespace
+
+int run_command_line(int argument_count, char** arguments) { return CommandLine().run(argument_count, arguments); }
+
+}  // namespace handoff

@@ -1,0 +1,96 @@
+// The commands, apart from the parsing of their arguments. Each returns the exit code of the process, or an error,
+// which main prints before it exits with kExitFailure.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "net/access_file.h"
+
+namespace handoff {
+
+class SchedulerClient;
+
+inline constexpr int kExitSuccess = 0;
+inline constexpr int kExitFailure = 1;  // The job failed or was cancelled, or the command could not do its work.
+inline constexpr int kExitInvalid = 2;  // The job or the command line is invalid, and nothing was submitted.
+
+using CommandResult = absl::StatusOr<int>;
+
+struct CommonArguments {
+  std::filesystem::path access_path;
+  bool print_json = false;
+};
+
+// These fail with instructions if neither --access nor HANDOFF_ACCESS is set.
+absl::StatusOr<std::filesystem::path> get_access_path(const CommonArguments& common);
+absl::StatusOr<Access> load_access(const CommonArguments& common);
+
+// ---- job_commands.cc ----
+
+struct JobArguments {
+  std::vector<std::string> job;  // The job file, or the command if `array` is set.
+  std::string array;
+  std::optional<int32_t> priority;
+  std::optional<uint32_t> max_failed_tasks;
+  std::filesystem::path results_directory;
+  bool resume = false;
+  uint32_t local_worker_count = 0;
+};
+
+CommandResult run_validate_command(const CommonArguments& common, const JobArguments& arguments);
+CommandResult run_run_command(const CommonArguments& common, const JobArguments& arguments);
+CommandResult run_submit_command(const CommonArguments& common, const JobArguments& arguments);
+CommandResult run_collect_command(const CommonArguments& common, uint32_t job,
+                                  const std::filesystem::path& results_directory, bool overwrite);
+CommandResult run_wait_command(const CommonArguments& common, uint32_t job);
+CommandResult run_cancel_command(const CommonArguments& common, uint32_t job);
+
+// ---- listing_commands.cc ----
+
+struct ListArguments {
+  std::string state;
+  std::string name_prefix;
+  uint64_t offset = 0;
+  std::optional<uint64_t> limit;  // 0: no limit.
+};
+
+enum class Listing { kJobs, kWorkers, kTasks, kObjects, kEvents };
+
+CommandResult run_status_command(const CommonArguments& common, uint32_t job);
+// `job` is ignored for kJobs and kWorkers.
+CommandResult run_list_command(const CommonArguments& common, Listing listing, uint32_t job,
+                               const ListArguments& arguments);
+CommandResult run_drain_command(const CommonArguments& common, const std::string& name, TimeUs kill_after_us,
+                                bool wait);
+
+// ---- task_commands.cc ----
+
+// Returns the report of `logs` for the first task of `job` whose own command failed, or kNotFound.
+absl::StatusOr<std::string> describe_first_failure(SchedulerClient& client, uint32_t job);
+
+CommandResult run_explain_command(const CommonArguments& common, uint32_t job, const std::string& task);
+CommandResult run_logs_command(const CommonArguments& common, uint32_t job, const std::string& task, bool follow);
+
+// ---- cluster_commands.cc ----
+
+struct LocalClusterOptions {
+  std::filesystem::path directory;
+  uint32_t worker_count = 1;
+  uint32_t cpus = 0;  // Per worker. 0: an equal share of the machine's.
+  std::vector<std::string> scheduler_arguments;
+  std::vector<std::string> worker_arguments;
+};
+
+CommandResult run_access_create_command(const CommonArguments& common, const std::string& scheduler,
+                                        const std::filesystem::path& output);
+CommandResult run_cluster_start_command(const CommonArguments& common, const LocalClusterOptions& options);
+// An empty `directory` selects the cluster of the access file.
+CommandResult run_cluster_stop_command(const CommonArguments& common, const std::filesystem::path& directory);
+
+}  // namespace handoff

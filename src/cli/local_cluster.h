@@ -1,0 +1,48 @@
+// A scheduler and workers on this machine, as children of a launcher process that stops them together.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <memory>
+
+#include "base/file_descriptor.h"
+#include "cli/commands.h"
+#include "net/access_file.h"
+
+namespace handoff {
+
+std::filesystem::path get_cluster_access_path(const std::filesystem::path& cluster_directory);
+std::filesystem::path get_cluster_state_directory(const std::filesystem::path& cluster_directory);
+
+// The CPUs of this process, divided among `worker_count` workers. At least 1.
+uint32_t get_cpu_share(uint32_t worker_count);
+
+// Starts a cluster that outlives this process, and returns once its workers are active. Without `access`, it gets a
+// free loopback port and a new secret. Must be called while the process has one thread.
+absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, std::optional<Access> access);
+
+// Returns once the processes of the cluster that start_local_cluster started with `access` have exited. Jobs that have
+// not ended continue when the cluster is started again. Returns kNotFound if no such cluster runs.
+absl::Status stop_local_cluster(const Access& access);
+
+// A cluster in a temporary directory. Its processes end and the directory is removed when this process ends, even by
+// SIGKILL.
+class TemporaryCluster {
+ public:
+  // Ignores options.directory. Must be called while the process has one thread.
+  static absl::StatusOr<std::unique_ptr<TemporaryCluster>> start(LocalClusterOptions options);
+  ~TemporaryCluster() { stop(); }
+
+  const Access& get_access() const { return access_; }
+  // Returns once the processes and the directory are gone. Thread-safe and idempotent.
+  void stop() const;
+
+ private:
+  TemporaryCluster() = default;
+
+  Access access_;
+  FileDescriptor launcher_socket_;
+};
+
+}  // namespace handoff

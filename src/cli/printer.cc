@@ -1,0 +1,185 @@
+#include "cli/printer.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <rapidjson/memorystream.h>
+#include <rapidjson/stringbuffer.h>
+#include <rapidjson/writer.h>
+
+#include <algorithm>
+#include <cmath>
+#include <variant>
+
+#include "base/check.h"
+#include "base/file.h"
+#include "base/units.h"
+
+namespace handoff {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+using JsonWriter = rapidjson::Writer<rapidjson::StringBuffer>;
+using Value = std::variant<int64_t, uint64_t, double, bool, std::string, const Message*>;
+
+// Returns the value of `field`, or its element `index` if it is repeated.
+Value get_value(const Message& message, const FieldDescriptor* field, int index) {
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+#define HANDOFF_GET(Type) \
+  (field->is_repeated() ? reflection.GetRepeated##Type(message, field, index) : reflection.Get##Type(message, field))
+  switch (field->cpp_type()) {
+    case FieldDescriptor::CPPTYPE_INT32:
+      return int64_t{HANDOFF_GET(Int32)};
+    case FieldDescriptor::CPPTYPE_INT64:
+      return HANDOFF_GET(Int64);
+    case FieldDescriptor::CPPTYPE_UINT32:
+      return uint64_t{HANDOFF_GET(UInt32)};
+    case FieldDescriptor::CPPTYPE_UINT64:
+      return HANDOFF_GET(UInt64);
+    case FieldDescriptor::CPPTYPE_FLOAT:
+      return double{HANDOFF_GET(Float)};
+    case FieldDescriptor::CPPTYPE_DOUBLE:
+      return HANDOFF_GET(Double);
+    case FieldDescriptor::CPPTYPE_BOOL:
+      return HANDOFF_GET(Bool);
+    case FieldDescriptor::CPPTYPE_STRING:
+      return HANDOFF_GET(String);
+    case FieldDescriptor::CPPTYPE_ENUM: {
+      const std::string& name = HANDOFF_GET(Enum)->name();
+      return absl::AsciiStrToLower(name.substr(name.find('_') + 1));
+    }
+    case FieldDescriptor::CPPTYPE_MESSAGE:
+      break;
+  }
+  return &HANDOFF_GET(Message);
+#undef HANDOFF_GET
+}
+
+std::vector<Value> get_values(const Message& message, const FieldDescriptor* field) {
+  std::vector<Value> values(field->is_repeated() ? message.GetReflection()->FieldSize(message, field) : 1);
+  for (size_t index = 0; index < values.size(); ++index) values[index] = get_value(message, field, index);
+  return values;
+}
+
+std::string replace_invalid_utf8(std::string_view bytes) {
+  std::string text;
+  while (!bytes.empty()) {
+    rapidjson::MemoryStream stream(bytes.data(), bytes.size());
+    unsigned code_point = 0;
+    const bool is_valid = rapidjson::UTF8<>::Decode(stream, &code_point);
+    text += is_valid ? bytes.substr(0, stream.Tell()) : "\uFFFD";
+    bytes.remove_prefix(is_valid ? stream.Tell() : 1);
+  }
+  return text;
+}
+
+struct JsonVisitor {
+  JsonWriter& writer;
+
+  void operator()(int64_t value) const { writer.Int64(value); }
+  void operator()(uint64_t value) const { writer.Uint64(value); }
+  void operator()(double value) const { writer.Double(std::isfinite(value) ? value : 0); }
+  void operator()(bool value) const { writer.Bool(value); }
+  void operator()(const std::string& value) const {
+    const std::string text = replace_invalid_utf8(value);
+    writer.String(text.data(), text.size());
+  }
+  void operator()(const Message* message) const {
+    writer.StartObject();
+    const google::protobuf::Descriptor& descriptor = *message->GetDescriptor();
+    for (int index = 0; index < descriptor.field_count(); ++index) {
+      const FieldDescriptor* field = descriptor.field(index);
+      writer.Key(field->name().data(), field->name().size());
+      if (field->is_repeated()) writer.StartArray();
+      for (const Value& value : get_values(*message, field)) std::visit(*this, value);
+      if (field->is_repeated()) writer.EndArray();
+    }
+    writer.EndObject();
+  }
+};
+
+struct CellVisitor {
+  std::string_view field_name;
+
+  std::string operator()(int64_t value) const {
+    return field_name.ends_with("unix_ms") ? fmt::format("{:%F %T}", fmt::localtime(value / 1000))
+                                           : fmt::to_string(value);
+  }
+  std::string operator()(uint64_t value) const {
+    return field_name.find("bytes") != std::string_view::npos ? format_size(value) : fmt::to_string(value);
+  }
+  std::string operator()(double seconds) const { return format_duration(std::llround(seconds * kSecond)); }
+  std::string operator()(bool value) const { return value ? "yes" : "no"; }
+  std::string operator()(const std::string& value) const { return value; }
+  std::string operator()(const Message* message) const { return message->ShortDebugString(); }
+};
+
+std::string format_cell(const Message& message, std::string_view path) {
+  const std::string name(path.substr(0, path.find('.')));
+  const FieldDescriptor* field = message.GetDescriptor()->FindFieldByName(name);
+  HANDOFF_CHECK(field != nullptr, "unknown field={}", name);
+  if (name != path)
+    return format_cell(message.GetReflection()->GetMessage(message, field), path.substr(name.size() + 1));
+  const std::string cell = absl::StrJoin(get_values(message, field), ",", [&](std::string* text, const Value& value) {
+    *text += std::visit(CellVisitor{name}, value);
+  });
+  return cell.empty() ? "-" : cell;
+}
+
+}  // namespace
+
+std::string format_json(const Message& message) {
+  rapidjson::StringBuffer buffer;
+  JsonWriter writer(buffer);
+  JsonVisitor{writer}(&message);
+  return fmt::format("{}\n", buffer.GetString());
+}
+
+std::string format_json(const MessageList& messages) {
+  rapidjson::StringBuffer buffer;
+  JsonWriter writer(buffer);
+  writer.StartArray();
+  std::ranges::for_each(messages, JsonVisitor{writer});
+  writer.EndArray();
+  return fmt::format("{}\n", buffer.GetString());
+}
+
+std::string format_table(const MessageList& messages, const std::vector<Column>& columns) {
+  std::vector<std::string> lines(messages.size() + 1);
+  std::vector<std::string> cells(lines.size());
+  for (const Column& column : columns) {
+    cells[0] = column.title;
+    std::ranges::transform(messages, cells.begin() + 1,
+                           [&](const Message* message) { return format_cell(*message, column.field); });
+    const size_t width = std::ranges::max_element(cells, {}, &std::string::size)->size() + 2;
+    for (size_t row = 0; row < lines.size(); ++row) {
+      lines[row] += &column == &columns.back() ? cells[row] + "\n" : fmt::format("{:{}}", cells[row], width);
+    }
+  }
+  return absl::StrJoin(lines, "");
+}
+
+std::string format_fields(const Message& message, const std::vector<Column>& columns) {
+  size_t width = 0;
+  for (const Column& column : columns) width = std::max(width, column.title.size() + 2);
+  std::string text;
+  for (const Column& column : columns) {
+    text += fmt::format("{:{}}{}\n", fmt::format("{}:", column.title), width, format_cell(message, column.field));
+  }
+  return text;
+}
+
+void print_output(std::string_view text) {
+  const absl::Status status = write_all(STDOUT_FILENO, text);
+  if (status.ok()) return;
+  if (get_errno(status) != EPIPE) print_notice(get_message(add_context(status, "cannot write to stdout")));
+  _exit(1);
+}
+
+void print_notice(std::string_view message) {
+  write_all(STDERR_FILENO, fmt::format("handoff: {}\n", message)).IgnoreError();
+}
+
+}  // namespace handoff

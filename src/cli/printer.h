@@ -1,0 +1,43 @@
+// Prints Protocol Buffers messages for programs and for people, by reflection.
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace handoff {
+
+using MessageList = std::vector<const google::protobuf::Message*>;
+
+// One line of JSON, with a final newline. Keys are field names, every field is present, integers are numbers, enums are
+// lowercase names without their type's prefix, and bytes that are not UTF-8 become U+FFFD.
+std::string format_json(const google::protobuf::Message& message);
+std::string format_json(const MessageList& messages);
+
+struct Column {
+  std::string_view title;
+  std::string_view field;  // A field name, or a path such as "task_counts.failed".
+};
+
+// Aligned columns below a title row. A field's name selects its format: sizes, durations and times are human-readable.
+std::string format_table(const MessageList& messages, const std::vector<Column>& columns);
+
+// One "TITLE: value" line per column.
+std::string format_fields(const google::protobuf::Message& message, const std::vector<Column>& columns);
+
+template <typename Range>
+MessageList list_messages(const Range& messages) {
+  MessageList list;
+  for (const auto& message : messages) list.push_back(&message);
+  return list;
+}
+
+// Writes to stdout and flushes. Exits if stdout is closed or full.
+void print_output(std::string_view text);
+
+// Writes "handoff: MESSAGE" and a newline to stderr.
+void print_notice(std::string_view message);
+
+}  // namespace handoff

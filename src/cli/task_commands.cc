@@ -1,0 +1,145 @@
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <cstring>
+#include <thread>
+
+#include "base/file.h"
+#include "cli/commands.h"
+#include "cli/printer.h"
+#include "client/scheduler_client.h"
+#include "transfer/data_client.h"
+
+namespace handoff {
+namespace {
+
+constexpr size_t kMaxJsonLogBytes = 1 << 20;
+
+pb::ClientRequest make_task_request(uint32_t job, const std::string& task) {
+  pb::ClientRequest request;
+  request.mutable_task()->set_job(job);
+  request.mutable_task()->set_name(task);
+  return request;
+}
+
+bool has_failed(const pb::AttemptReport& report) {
+  return report.attempt() != 0 && report.exit().outcome() != pb::OUTCOME_SUCCEEDED;
+}
+
+std::string format_section(std::string_view title, std::string_view text) {
+  if (text.empty()) return "";
+  return fmt::format("--- {}\n{}{}", title, text, text.ends_with('\n') ? "" : "\n");
+}
+
+std::string format_report(const pb::AttemptReport& report) {
+  const pb::AttemptExit& exit = report.exit();
+  std::vector<Column> columns = {
+      {"Task", "task_name"}, {"Attempt", "attempt"}, {"Worker", "worker"}, {"Outcome", "exit.outcome"}};
+  columns.push_back(exit.signal() != 0 ? Column{"Signal", "exit.signal"} : Column{"Exit code", "exit.exit_code"});
+  if (!exit.message().empty()) columns.push_back({"Cause", "exit.message"});
+  const pb::TaskSpec& spec = report.spec();
+  return format_fields(report, columns) +
+         format_section("axis values and environment", fmt::to_string(fmt::join(spec.environment(), "\n"))) +
+         format_section("command", fmt::to_string(fmt::join(spec.arguments(), " "))) +
+         format_section("inputs", fmt::to_string(fmt::join(spec.input_paths(), "\n"))) +
+         format_section("end of stdout", exit.stdout_tail()) + format_section("end of stderr", exit.stderr_tail());
+}
+
+std::string format_explanation(const pb::TaskDetails& details) {
+  std::string text = format_fields(details.summary(), {{"Task", "name"},
+                                                       {"State", "state"},
+                                                       {"Attempts", "attempt_count"},
+                                                       {"Reruns", "rerun_count"},
+                                                       {"Worker", "worker"}});
+  for (const std::string& line : details.explanation()) text += fmt::format("- {}\n", line);
+  return text;
+}
+
+// Prints the JSON of `details`, in which the output so far of a running attempt is its last report.
+absl::Status print_logs_as_json(DataClient& data_client, pb::TaskDetails details) {
+  if (details.has_running_attempt()) {
+    pb::AttemptReport report;
+    report.set_task_name(details.summary().name());
+    report.set_attempt(details.running_attempt().attempt());
+    report.set_worker(details.summary().worker());
+    const auto append_bytes = [&](LogStream stream, std::string_view bytes) {
+      pb::AttemptExit& exit = *report.mutable_exit();
+      std::string& tail = *(stream == LogStream::kStdout ? exit.mutable_stdout_tail() : exit.mutable_stderr_tail());
+      tail += bytes;
+      tail.erase(0, tail.size() - std::min(tail.size(), kMaxJsonLogBytes));
+    };
+    const absl::Status status =
+        data_client.read_logs(details.worker_address(), from_proto(details.running_attempt()), false, append_bytes);
+    if (status.ok()) *details.mutable_last_report() = report;
+    if (!absl::IsNotFound(status)) HANDOFF_RETURN_IF_ERROR(status);
+  }
+  print_output(format_json(details));
+  return absl::OkStatus();
+}
+
+void copy_log_bytes(LogStream stream, std::string_view bytes) {
+  stream == LogStream::kStdout ? print_output(bytes) : write_all(STDERR_FILENO, bytes).IgnoreError();
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> describe_first_failure(SchedulerClient& client, uint32_t job) {
+  pb::ClientRequest request;
+  request.mutable_events()->set_job(job);
+  request.mutable_events()->set_state("task_failed");
+  request.mutable_events()->set_limit(1);
+  HANDOFF_ASSIGN_OR_RETURN(pb::ClientReply reply, client.call(request));
+  if (!reply.events().empty()) {
+    HANDOFF_ASSIGN_OR_RETURN(reply, client.call(make_task_request(job, reply.events(0).task())));
+  }
+  if (!has_failed(reply.task().last_report())) return absl::NotFoundError("no report of a failed attempt");
+  return "the first task that failed:\n" + format_report(reply.task().last_report());
+}
+
+CommandResult run_explain_command(const CommonArguments& common, uint32_t job, const std::string& task) {
+  HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, SchedulerClient(access).call(make_task_request(job, task)));
+  const pb::TaskDetails& details = reply.task();
+  if (common.print_json) {
+    print_output(format_json(details));
+  } else {
+    const bool has_failure = has_failed(details.last_report());
+    print_output(format_explanation(details) + (has_failure ? "\n" + format_report(details.last_report()) : ""));
+  }
+  return kExitSuccess;
+}
+
+CommandResult run_logs_command(const CommonArguments& common, uint32_t job, const std::string& task, bool follow) {
+  HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
+  SchedulerClient client(access);
+  DataClient data_client(client.get_tls());
+  const pb::ClientRequest request = make_task_request(job, task);
+  HANDOFF_ASSIGN_OR_RETURN(pb::ClientReply reply, client.call(request));
+  if (common.print_json) {
+    HANDOFF_RETURN_IF_ERROR(print_logs_as_json(data_client, reply.task()));
+    return kExitSuccess;
+  }
+  // An assigned attempt has no logs before its start, and none between its end and its report.
+  uint32_t copied_attempt = 0;
+  while (reply.task().has_running_attempt()) {
+    const AttemptId id = from_proto(reply.task().running_attempt());
+    if (id.attempt != copied_attempt) {
+      if (copied_attempt != 0) print_notice(fmt::format("attempt {} follows", id.attempt));
+      const absl::Status status = data_client.read_logs(reply.task().worker_address(), id, follow, copy_log_bytes);
+      if (status.ok()) copied_attempt = id.attempt;
+      if (!absl::IsNotFound(status)) HANDOFF_RETURN_IF_ERROR(status);
+    }
+    if (!follow) break;
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    HANDOFF_ASSIGN_OR_RETURN(reply, client.call_until_answered(request));
+  }
+  const pb::AttemptReport& report = reply.task().last_report();
+  if (copied_attempt > report.attempt() ||
+      (copied_attempt == report.attempt() && copied_attempt != 0 && !has_failed(report))) {
+    return kExitSuccess;
+  }
+  print_output(report.attempt() != 0 ? format_report(report) : format_explanation(reply.task()));
+  return kExitSuccess;
+}
+
+}  // namespace handoff

@@ -1,0 +1,206 @@
+#include "client/collector.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <thread>
+
+#include "base/archive.h"
+#include "base/file.h"
+#include "client/result_directory.h"
+#include "client/work_queue.h"
+#include "transfer/data_client.h"
+
+namespace handoff {
+namespace {
+
+constexpr size_t kDownloadThreadCount = 4;
+constexpr size_t kMaxDownloadBatch = 64;
+// Results that are listed and not yet confirmed.
+constexpr size_t kMaxActiveCount = 2048;
+constexpr TimeUs kRetryDelayUs = 500 * kMillisecond;
+// Downloads also fail when a worker dies, which the scheduler repairs, so only lasting failures are reported.
+constexpr TimeUs kFailureReportDelayUs = 2 * kSecond;
+constexpr TimeUs kFailureReportIntervalUs = 30 * kSecond;
+
+// A pipeline of three stages. The calling thread lists results, a pool downloads them to the staging directory, and
+// one thread installs and confirms whatever has arrived during its previous sync.
+class Collector {
+ public:
+  Collector(SchedulerClient& client, JobKey job, ResultDirectory& directory)
+      : client_(client), confirming_client_(client), job_(job), directory_(directory) {}
+
+  absl::StatusOr<pb::JobStatus> run() {
+    std::vector<std::jthread> threads;
+    while (true) {
+      HANDOFF_ASSIGN_OR_RETURN(const pb::ClientRequest request, make_list_request());
+      HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client_.call_until_answered(request));
+      client_.get_observer().on_status(reply.job_status());
+      if (has_job_ended(reply.job_status())) return reply.job_status();
+      if (threads.empty()) threads = start_threads();
+      {
+        const std::lock_guard lock(mutex_);
+        for (const pb::ObjectLocation& location : reply.locations()) active_objects_.insert(location.id().object());
+      }
+      downloads_.push_items({reply.locations().begin(), reply.locations().end()});
+    }
+  }
+
+ private:
+  struct Failure {
+    TimeUs first_time_us = 0;
+    TimeUs retry_time_us = 0;
+  };
+
+  std::vector<std::jthread> start_threads() {
+    std::vector<std::jthread> threads;
+    for (size_t index = 0; index < kDownloadThreadCount; ++index) {
+      threads.emplace_back([this](const std::stop_token& stop) { run_downloads(stop); });
+    }
+    threads.emplace_back([this](const std::stop_token& stop) { stop_with_error(run_installs(stop)); });
+    return threads;
+  }
+
+  absl::StatusOr<pb::ClientRequest> make_list_request() {
+    std::unique_lock lock(mutex_);
+    const bool has_room = changed_.wait_for(lock, std::chrono::milliseconds(kLongPollMs), [&] {
+      return active_objects_.size() <= kMaxActiveCount / 2 || !error_.ok();
+    });
+    HANDOFF_RETURN_IF_ERROR(error_);
+    pb::ClientRequest request;
+    pb::CollectRequest& collect = *request.mutable_collect();
+    collect.set_job(job_.job);
+    collect.set_max_count(has_room ? kMaxActiveCount - active_objects_.size() : 1);
+    collect.set_wait_ms(has_room ? kLongPollMs : 0);
+    collect.mutable_skipped_objects()->Add(active_objects_.begin(), active_objects_.end());
+    const TimeUs now_us = get_time_us();
+    for (const auto& [object, failure] : failures_) {
+      if (now_us < failure.retry_time_us) collect.add_skipped_objects(object);
+    }
+    for (const ObjectId& id : std::exchange(corrupt_ids_, {})) to_proto(id, collect.add_corrupt());
+    return request;
+  }
+
+  void stop_with_error(const absl::Status& error) {
+    const std::lock_guard lock(mutex_);
+    error_.Update(add_context(error, fmt::format("cannot collect the results of job {}", job_.job)));
+    changed_.notify_all();
+  }
+
+  std::filesystem::path get_download_path(const pb::ObjectLocation& location) const {
+    return directory_.get_staging_directory() / fmt::to_string(location.id().object());
+  }
+
+  void run_downloads(const std::stop_token& stop) {
+    DataClient data_client(client_.get_tls());
+    while (!stop.stop_requested()) {
+      const auto locations = downloads_.pop_items(stop, kMaxDownloadBatch, kDownloadThreadCount);
+      std::vector<ObjectDownload> downloads;
+      downloads.reserve(locations.size());
+      for (const pb::ObjectLocation& location : locations) {
+        downloads.push_back({from_proto(location.id()),
+                             from_proto(location.content()),
+                             {location.addresses().begin(), location.addresses().end()},
+                             get_download_path(location)});
+      }
+      data_client.download_objects(downloads, [&](size_t index, const absl::Status& status) {
+        status.ok() ? installs_.push_items({locations[index]}) : handle_download_failure(locations[index], status);
+      });
+    }
+  }
+
+  void handle_download_failure(const pb::ObjectLocation& location, const absl::Status& cause) {
+    if (absl::IsInternal(cause)) return stop_with_error(add_context(cause, location.path()));
+    const TimeUs now_us = get_time_us();
+    const std::lock_guard lock(mutex_);
+    active_objects_.erase(location.id().object());
+    changed_.notify_all();
+    if (absl::IsDataLoss(cause)) corrupt_ids_.push_back(from_proto(location.id()));
+    Failure& failure = failures_.try_emplace(location.id().object(), Failure{now_us}).first->second;
+    failure.retry_time_us = now_us + kRetryDelayUs;
+    if (now_us - failure.first_time_us < kFailureReportDelayUs || now_us < next_failure_report_us_) return;
+    next_failure_report_us_ = now_us + kFailureReportIntervalUs;
+    client_.get_observer().on_notice(fmt::format(
+        "cannot download {} from any of its holders ({}): {}; retrying. The collector must be able to connect to the "
+        "address that each worker advertises",
+        location.path(), fmt::join(location.addresses(), ", "), get_message(cause)));
+  }
+
+  absl::StatusOr<StagedResult> stage_result(const pb::ObjectLocation& location) const {
+    StagedResult result{get_download_path(location),
+                        location.path(),
+                        {from_proto(location.content()), location.fingerprint(), job_, location.id().attempt()}};
+    if (!result.record.content.is_directory) return result;
+    HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor archive, open_file(result.staged_path, O_RDONLY));
+    HANDOFF_RETURN_IF_ERROR(remove_recursively(result.staged_path));
+    HANDOFF_RETURN_IF_ERROR(add_context(unpack_directory(archive.get(), result.staged_path), location.path()));
+    return result;
+  }
+
+  absl::Status run_installs(const std::stop_token& stop) {
+    while (true) {
+      const std::vector<pb::ObjectLocation> locations = installs_.pop_items(stop, kMaxActiveCount);
+      if (locations.empty()) return absl::OkStatus();
+      std::vector<StagedResult> results;
+      pb::ClientRequest request;
+      request.mutable_collect()->set_job(job_.job);
+      request.mutable_collect()->set_max_count(1);  // The reply's list is not used, and 0 would mean no limit.
+      for (const pb::ObjectLocation& location : locations) {
+        HANDOFF_ASSIGN_OR_RETURN(results.emplace_back(), stage_result(location));
+        *request.mutable_collect()->add_delivered() = location.id();
+      }
+      HANDOFF_RETURN_IF_ERROR(directory_.install_results(results));
+      HANDOFF_RETURN_IF_ERROR(confirming_client_.call_until_answered(request, stop).status());
+      const std::lock_guard lock(mutex_);
+      for (const pb::ObjectLocation& location : locations) {
+        active_objects_.erase(location.id().object());
+        failures_.erase(location.id().object());
+      }
+      changed_.notify_all();
+    }
+  }
+
+  SchedulerClient& client_;
+  SchedulerClient confirming_client_;
+  const JobKey job_;
+  ResultDirectory& directory_;
+  WorkQueue<pb::ObjectLocation> downloads_;
+  WorkQueue<pb::ObjectLocation> installs_;
+
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable changed_;
+  // An object is in the pipeline at most once, so a newer version is never installed before an older one.
+  absl::flat_hash_set<ObjectIndex> active_objects_;
+  absl::flat_hash_map<ObjectIndex, Failure> failures_;
+  std::vector<ObjectId> corrupt_ids_;
+  TimeUs next_failure_report_us_ = 0;
+  absl::Status error_;
+};
+
+}  // namespace
+
+absl::StatusOr<pb::JobStatus> collect_results(SchedulerClient& client, JobId job,
+                                              const std::filesystem::path& directory) {
+  HANDOFF_ASSIGN_OR_RETURN(pb::JobStatus status, client.poll_status(job, 0));
+  const JobKey key{client.get_cluster_id(), job};
+  auto result_directory = ResultDirectory::open(directory, key);
+  if (absl::IsAlreadyExists(result_directory.status())) {
+    client.get_observer().on_notice(fmt::format("{}; waiting for it", get_message(result_directory.status())));
+  }
+  while (absl::IsAlreadyExists(result_directory.status())) {
+    if (has_job_ended(status)) return status;
+    HANDOFF_ASSIGN_OR_RETURN(status, client.poll_status(job, kLongPollMs));
+    result_directory = ResultDirectory::open(directory, key);
+  }
+  HANDOFF_RETURN_IF_ERROR(result_directory.status());
+  HANDOFF_ASSIGN_OR_RETURN(status, Collector(client, key, **result_directory).run());
+  if (const uint64_t count = (*result_directory)->count_own_results(); count < status.delivered_result_count()) {
+    client.get_observer().on_notice(fmt::format("{} results of job {} were delivered to a directory other than {}",
+                                                status.delivered_result_count() - count, job, directory.string()));
+  }
+  return status;
+}
+
+}  // namespace handoff

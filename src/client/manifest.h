@@ -1,0 +1,52 @@
+// The record of which job delivered which bytes to a results directory. docs/commands.md describes the format.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <filesystem>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "protocol/ids.h"
+
+namespace handoff {
+
+// The hidden entry of a results directory that holds the manifest and partial downloads.
+inline constexpr std::string_view kMetadataDirectoryName = ".handoff";
+
+// Names a job across clusters.
+struct JobKey {
+  uint64_t cluster_id = 0;
+  JobId job = 0;
+
+  auto operator<=>(const JobKey&) const = default;
+};
+
+struct ResultRecord {
+  ObjectContent content;
+  uint64_t fingerprint = 0;  // Of the producer.
+  JobKey job;
+  uint32_t attempt = 0;
+
+  bool operator==(const ResultRecord&) const = default;
+};
+
+// A record is appended before its file is renamed into the directory, so it does not imply that the file has those
+// bytes. Readers that depend on the bytes verify them.
+struct Manifest {
+  absl::flat_hash_map<std::string, ResultRecord> results;  // The last record of each path.
+  std::set<JobKey> overwriting_jobs;                       // Jobs that may replace any file.
+};
+
+// A missing manifest is empty. Lines that a crash has truncated are ignored. An unknown version is an error.
+absl::StatusOr<Manifest> load_manifest(const std::filesystem::path& results_directory);
+
+std::string format_result_line(std::string_view path, const ResultRecord& record);
+std::string format_overwrite_line(JobKey job);
+
+// Appends `lines` and syncs them. The metadata directory must exist, and the caller must exclude other writers.
+absl::Status append_to_manifest(const std::filesystem::path& results_directory, std::string_view lines);
+
+}  // namespace handoff

@@ -1,0 +1,184 @@
+#include "client/result_directory.h"
+
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <set>
+#include <vector>
+
+#include "base/file.h"
+#include "base/parallel.h"
+
+namespace handoff {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kStagingPrefix = "partial-";
+// Above this many paths, one syncfs is cheaper than an fsync each, although it also waits for unrelated writes.
+constexpr size_t kMaxIndividualSyncs = 64;
+constexpr size_t kSyncThreadCount = 8;
+
+// Creates the metadata directory and waits for its lock, which collectors hold while they change the directory.
+absl::StatusOr<FileDescriptor> lock_metadata(const fs::path& directory) {
+  const fs::path lock_path = directory / kMetadataDirectoryName / "lock";
+  HANDOFF_RETURN_IF_ERROR(make_directories(lock_path.parent_path()));
+  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor lock, open_file(lock_path, O_RDWR | O_CREAT, 0666));
+  if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0) return make_errno_status(errno, lock_path.string());
+  return lock;
+}
+
+absl::Status remove_stale_staging_directories(const fs::path& metadata_directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(metadata_directory));
+  for (const std::string& name : names) {
+    if (name.starts_with(kStagingPrefix) && lock_directory(metadata_directory / name).ok()) {
+      HANDOFF_RETURN_IF_ERROR(remove_recursively(metadata_directory / name));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status sync_file_system(const fs::path& directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(directory, O_RDONLY));
+  return syncfs(file.get()) == 0 ? absl::OkStatus() : make_errno_status(errno, "syncfs " + directory.string());
+}
+
+absl::Status sync_path(const fs::path& path) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
+  return fsync(file.get()) == 0 ? absl::OkStatus() : make_errno_status(errno, "fsync " + path.string());
+}
+
+// `paths` are files or directories on the file system of `directory`.
+absl::Status sync_paths(const fs::path& directory, const std::vector<fs::path>& paths) {
+  if (paths.size() > kMaxIndividualSyncs) return sync_file_system(directory);
+  std::vector<absl::Status> statuses(paths.size());
+  run_in_parallel(paths.size(), kSyncThreadCount, [&](size_t index) { statuses[index] = sync_path(paths[index]); });
+  for (const absl::Status& status : statuses) HANDOFF_RETURN_IF_ERROR(status);
+  return absl::OkStatus();
+}
+
+bool is_safe_relative_path(const fs::path& path) {
+  return !path.empty() && path.is_relative() && *path.begin() != kMetadataDirectoryName &&
+         std::ranges::none_of(path, [](const fs::path& part) { return part == ".." || part == "." || part.empty(); });
+}
+
+}  // namespace
+
+bool has_entry(const fs::path& path) {
+  std::error_code error;
+  return fs::exists(fs::symlink_status(path, error));
+}
+
+absl::Status ResultDirectory::prepare(const fs::path& directory) {
+  // The entries of new directories must be durable before any result in them is confirmed.
+  std::vector<fs::path> changed_directories;
+  std::error_code error;
+  for (fs::path path = fs::absolute(directory / kMetadataDirectoryName, error); !path.empty() && !has_entry(path);) {
+    path = path.parent_path();
+    changed_directories.push_back(path);
+  }
+  HANDOFF_RETURN_IF_ERROR(add_context(lock_metadata(directory).status(), "cannot write to the results directory"));
+  return sync_paths(directory, changed_directories);
+}
+
+absl::Status ResultDirectory::allow_overwrite(const fs::path& directory, JobKey job) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
+  return append_to_manifest(directory, format_overwrite_line(job));
+}
+
+absl::StatusOr<std::unique_ptr<ResultDirectory>> ResultDirectory::open(const fs::path& directory, JobKey job) {
+  HANDOFF_RETURN_IF_ERROR(prepare(directory));
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
+  const fs::path metadata_directory = directory / kMetadataDirectoryName;
+  HANDOFF_RETURN_IF_ERROR(remove_stale_staging_directories(metadata_directory));
+  const fs::path staging = metadata_directory / fmt::format("{}{:016x}-{}", kStagingPrefix, job.cluster_id, job.job);
+  if (has_entry(staging)) {
+    return absl::AlreadyExistsError(
+        fmt::format("another collector of job {} is writing to {}", job.job, directory.string()));
+  }
+  HANDOFF_ASSIGN_OR_RETURN(Manifest manifest, load_manifest(directory));
+  HANDOFF_RETURN_IF_ERROR(make_directories(staging));
+  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor staging_lock, lock_directory(staging));
+
+  std::unique_ptr<ResultDirectory> result(new ResultDirectory);
+  result->directory_ = directory;
+  result->staging_directory_ = staging;
+  result->staging_lock_ = std::move(staging_lock);
+  result->job_ = job;
+  result->manifest_ = std::move(manifest);
+  return result;
+}
+
+ResultDirectory::~ResultDirectory() {
+  // After an error, the next collector removes the directory.
+  if (const auto lock = lock_metadata(directory_); lock.ok()) {
+    staging_lock_.reset();
+    remove_recursively(staging_directory_).IgnoreError();
+  }
+}
+
+absl::Status ResultDirectory::check_target(const StagedResult& result) const {
+  if (!is_safe_relative_path(result.path)) {
+    return absl::InvalidArgumentError(fmt::format("result path {} is not inside the results directory", result.path));
+  }
+  const auto record = manifest_.results.find(result.path);
+  const bool is_own = record != manifest_.results.end() && record->second.job == job_;
+  if (is_own || manifest_.overwriting_jobs.contains(job_) || !has_entry(directory_ / result.path)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("{} exists and was not delivered by job {}; move it, or collect with --overwrite",
+                  (directory_ / result.path).string(), job_.job));
+}
+
+absl::Status ResultDirectory::rename_result(const StagedResult& result) const {
+  const fs::path target = directory_ / result.path;
+  const char* source = result.staged_path.c_str();
+  if (std::rename(source, target.c_str()) == 0) return absl::OkStatus();
+  if (errno == ENOTEMPTY || errno == EEXIST || errno == EISDIR || errno == ENOTDIR) {
+    // rename(2) replaces neither a non-empty directory nor an entry of another type.
+    if (renameat2(AT_FDCWD, source, AT_FDCWD, target.c_str(), RENAME_EXCHANGE) == 0) return remove_recursively(source);
+    // Network file systems cannot exchange entries, so there the path is briefly absent.
+    const fs::path previous = result.staged_path.string() + ".previous";
+    if (errno == EINVAL && std::rename(target.c_str(), previous.c_str()) == 0 &&
+        std::rename(source, target.c_str()) == 0) {
+      return remove_recursively(previous);
+    }
+  }
+  return make_errno_status(errno, "cannot write " + target.string());
+}
+
+absl::Status ResultDirectory::install_results(std::span<const StagedResult> results) {
+  std::vector<fs::path> staged_paths;
+  std::set<fs::path> target_directories = {directory_};
+  std::string lines;
+  for (const StagedResult& result : results) {
+    staged_paths.push_back(result.staged_path);
+    lines += format_result_line(result.path, result.record);
+    for (fs::path path = fs::path(result.path).parent_path(); path.has_relative_path(); path = path.parent_path()) {
+      target_directories.insert(directory_ / path);
+    }
+  }
+  const bool has_tree = std::ranges::any_of(results, [](const auto& item) { return item.record.content.is_directory; });
+  HANDOFF_RETURN_IF_ERROR(has_tree ? sync_file_system(directory_) : sync_paths(directory_, staged_paths));
+  {
+    HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
+    for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(check_target(result));
+    // The records come first, so that after a crash the job still owns every file that it has renamed.
+    HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory_, lines));
+    for (const fs::path& path : target_directories) HANDOFF_RETURN_IF_ERROR(make_directories(path));
+    for (const StagedResult& result : results) {
+      manifest_.results[result.path] = result.record;
+      HANDOFF_RETURN_IF_ERROR(rename_result(result));
+    }
+  }
+  return sync_paths(directory_, {target_directories.begin(), target_directories.end()});
+}
+
+uint64_t ResultDirectory::count_own_results() const {
+  return std::ranges::count_if(manifest_.results, [&](const auto& entry) { return entry.second.job == job_; });
+}
+
+}  // namespace handoff

@@ -1,0 +1,26 @@
+// Compares a job with the results that a directory already holds.
+#pragma once
+
+#include <filesystem>
+
+#include "base/status.h"
+#include "job/job_file.h"
+
+namespace handoff {
+
+// Returns an error that names a result of `graph` whose path exists in `results_directory`, if there is one.
+absl::Status check_results_absent(const JobGraph& graph, const std::filesystem::path& results_directory);
+
+struct ResumedJob {
+  CompiledJob job;
+  uint64_t current_result_count = 0;  // Results that are kept.
+  uint64_t skipped_task_count = 0;    // Without [files] entries.
+  uint64_t remaining_task_count = 0;
+};
+
+// Reduces `job` to the tasks that missing or outdated results need. A result is current if the manifest has its
+// producer's fingerprint and its bytes match the manifest. Each task either runs or has all the outputs that are read
+// supplied from one earlier attempt, so no consumer mixes two attempts of a producer.
+absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory);
+
+}  // namespace handoff

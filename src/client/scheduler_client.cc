@@ -1,0 +1,134 @@
+#include "client/scheduler_client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "protocol/ids.h"
+
+namespace handoff {
+namespace {
+
+constexpr TimeUs kConnectTimeoutUs = 5 * kSecond;
+constexpr TimeUs kSingleCallTimeoutUs = 10 * kSecond;
+// Longer, because a submit of a large graph is repeated from its first byte.
+constexpr TimeUs kSubmitTimeoutUs = 60 * kSecond;
+constexpr size_t kPayloadFrameBytes = 1 << 20;
+
+// The delay is a fraction of the outage so far, so a scheduler that returns quickly is noticed quickly.
+void sleep_before_retry(TimeUs outage_us) {
+  std::this_thread::sleep_for(std::chrono::microseconds(std::clamp(outage_us / 8, kMillisecond, 500 * kMillisecond)));
+}
+
+}  // namespace
+
+bool has_job_ended(const pb::JobStatus& status) {
+  return status.state() == "finished" || status.state() == "failed" || status.state() == "cancelled";
+}
+
+SchedulerClient::SchedulerClient(const Access& access, ProgressObserver observer)
+    : address_(access.scheduler), tls_(access.secret), observer_(std::move(observer)) {}
+
+SchedulerClient::SchedulerClient(const SchedulerClient& other)
+    : address_(other.address_), tls_(other.tls_), observer_(other.observer_), cluster_id_(other.cluster_id_) {}
+
+absl::Status SchedulerClient::describe_failure(const absl::Status& cause) const {
+  if (absl::IsUnauthenticated(cause)) {
+    return absl::UnauthenticatedError(
+        fmt::format("the scheduler at {} rejected the secret of the access file", format_address(address_)));
+  }
+  return absl::UnavailableError(
+      fmt::format("cannot reach the scheduler at {}: {}", format_address(address_), get_message(cause)));
+}
+
+absl::Status SchedulerClient::connect(TimeUs retry_duration_us) {
+  const TimeUs start_us = get_time_us();
+  while (connection_ == nullptr) {
+    auto connection = BlockingConnection::connect(tls_, address_, PeerRole::kClient, kConnectTimeoutUs);
+    const TimeUs outage_us = get_time_us() - start_us;
+    if (connection.ok()) {
+      connection_ = *std::move(connection);
+    } else if (absl::IsUnauthenticated(connection.status()) || outage_us >= retry_duration_us) {
+      return describe_failure(connection.status());
+    } else {
+      sleep_before_retry(outage_us);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SchedulerClient::exchange_frames(const pb::ClientRequest& request, std::string_view payload,
+                                              TimeUs timeout_us, pb::ClientReply* reply) {
+  HANDOFF_RETURN_IF_ERROR(connection_->send_message(request, timeout_us));
+  for (size_t offset = 0; offset < payload.size(); offset += kPayloadFrameBytes) {
+    HANDOFF_RETURN_IF_ERROR(connection_->send_frame(payload.substr(offset, kPayloadFrameBytes), timeout_us));
+  }
+  return connection_->receive_message(reply, timeout_us);
+}
+
+absl::StatusOr<pb::ClientReply> SchedulerClient::call_once(pb::ClientRequest& request, std::string_view payload,
+                                                           TimeUs timeout_us) {
+  HANDOFF_RETURN_IF_ERROR(connect());
+  request.set_protocol_version(kProtocolVersion);
+  request.set_cluster_id(cluster_id_);
+  pb::ClientReply reply;
+  if (const absl::Status status = exchange_frames(request, payload, timeout_us, &reply); !status.ok()) {
+    connection_.reset();
+    return describe_failure(status);
+  }
+  if (cluster_id_ != 0 && reply.cluster_id() != 0 && reply.cluster_id() != cluster_id_) {
+    return absl::FailedPreconditionError(
+        fmt::format("the scheduler at {} now has cluster_id={:016x} instead of {:016x}: it was started with another "
+                    "--state-directory, which does not have this job",
+                    format_address(address_), reply.cluster_id(), cluster_id_));
+  }
+  if (!reply.error().empty()) return absl::InvalidArgumentError(reply.error());
+  cluster_id_ = reply.cluster_id();
+  return reply;
+}
+
+absl::StatusOr<pb::ClientReply> SchedulerClient::call(pb::ClientRequest request) {
+  return call_once(request, {}, kSingleCallTimeoutUs);
+}
+
+absl::StatusOr<pb::ClientReply> SchedulerClient::call_until_answered(pb::ClientRequest request,
+                                                                     const std::stop_token& stop,
+                                                                     std::string_view payload) {
+  TimeUs outage_start_us = 0;
+  while (true) {
+    auto reply = call_once(request, payload, payload.empty() ? kSingleCallTimeoutUs : kSubmitTimeoutUs);
+    if (reply.ok() && outage_start_us != 0) observer_.on_notice("the scheduler answers again");
+    if (!absl::IsUnavailable(reply.status()) || stop.stop_requested()) return reply;
+    if (outage_start_us == 0) {
+      outage_start_us = get_time_us();
+      observer_.on_notice(fmt::format("{}; retrying", get_message(reply.status())));
+    }
+    sleep_before_retry(get_time_us() - outage_start_us);
+  }
+}
+
+absl::StatusOr<pb::JobStatus> SchedulerClient::poll_status(uint32_t job, uint32_t wait_ms) {
+  pb::ClientRequest request;
+  request.mutable_status()->set_job(job);
+  request.mutable_status()->set_wait_ms(wait_ms);
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, call_until_answered(request));
+  observer_.on_status(reply.job_status());
+  return reply.job_status();
+}
+
+absl::StatusOr<pb::JobStatus> SchedulerClient::wait_for_job(uint32_t job) {
+  while (true) {
+    absl::StatusOr<pb::JobStatus> status = poll_status(job, kLongPollMs);
+    if (!status.ok() || has_job_ended(*status)) return status;
+  }
+}
+
+absl::StatusOr<pb::JobStatus> SchedulerClient::cancel_job(uint32_t job) {
+  pb::ClientRequest request;
+  request.mutable_cancel()->set_job(job);
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, call(request));
+  return reply.job_status();
+}
+
+}  // namespace handoff

@@ -1,0 +1,67 @@
+// Requests to the scheduler, with reconnects.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <stop_token>
+#include <string_view>
+
+#include "net/access_file.h"
+#include "net/blocking_connection.h"
+#include "protocol/client.pb.h"
+
+namespace handoff {
+
+// Receives what long operations have to tell the user.
+struct ProgressObserver {
+  std::function<void(const pb::JobStatus&)> on_status = [](const pb::JobStatus&) {};
+  std::function<void(std::string_view)> on_notice = [](std::string_view) {};  // Called from any thread.
+};
+
+// How long a request for news waits at the scheduler, and so the interval between progress reports.
+inline constexpr uint32_t kLongPollMs = 500;
+
+bool has_job_ended(const pb::JobStatus& status);
+
+// Connects on first use. Once a reply has named the cluster id, a reply with another one is kFailedPrecondition,
+// because job ids mean something else there. An error that the scheduler reports is kInvalidArgument.
+// Not thread-safe; a copy has its own connection.
+class SchedulerClient {
+ public:
+  explicit SchedulerClient(const Access& access, ProgressObserver observer = {});
+  SchedulerClient(const SchedulerClient& other);
+
+  const TlsContext& get_tls() const { return tls_; }
+  const ProgressObserver& get_observer() const { return observer_; }
+  // 0 before the first reply.
+  uint64_t get_cluster_id() const { return cluster_id_; }
+
+  // Tries to connect for up to `retry_duration_us`, and at least once.
+  absl::Status connect(TimeUs retry_duration_us = 0);
+
+  // Sends `request` once. Returns kUnavailable within seconds if the scheduler does not answer.
+  absl::StatusOr<pb::ClientReply> call(pb::ClientRequest request);
+
+  // Repeats `request`, followed by `payload`, until the scheduler answers or `stop` is requested.
+  absl::StatusOr<pb::ClientReply> call_until_answered(pb::ClientRequest request, const std::stop_token& stop = {},
+                                                      std::string_view payload = {});
+
+  // Returns the job's status after it has ended or `wait_ms` has passed, and passes it to the observer.
+  absl::StatusOr<pb::JobStatus> poll_status(uint32_t job, uint32_t wait_ms);
+  absl::StatusOr<pb::JobStatus> wait_for_job(uint32_t job);
+  absl::StatusOr<pb::JobStatus> cancel_job(uint32_t job);
+
+ private:
+  absl::StatusOr<pb::ClientReply> call_once(pb::ClientRequest& request, std::string_view payload, TimeUs timeout_us);
+  absl::Status exchange_frames(const pb::ClientRequest& request, std::string_view payload, TimeUs timeout_us,
+                               pb::ClientReply* reply);
+  absl::Status describe_failure(const absl::Status& cause) const;
+
+  Address address_;
+  TlsContext tls_;
+  ProgressObserver observer_;
+  uint64_t cluster_id_ = 0;
+  std::unique_ptr<BlockingConnection> connection_;
+};
+
+}  // namespace handoff

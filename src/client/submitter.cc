@@ -1,0 +1,148 @@
+#include "client/submitter.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <thread>
+
+#include "base/archive.h"
+#include "base/file.h"
+#include "base/random.h"
+#include "client/work_queue.h"
+#include "transfer/data_client.h"
+
+namespace handoff {
+namespace {
+
+// Covers a scheduler that was started just before the submit.
+constexpr TimeUs kFirstConnectDurationUs = 5 * kSecond;
+constexpr size_t kPushThreadCount = 8;
+constexpr auto kRetryDelay = std::chrono::milliseconds(200);
+constexpr TimeUs kFailureReportIntervalUs = 10 * kSecond;
+constexpr TimeUs kMaxPollIntervalUs = 250 * kMillisecond;
+
+// Returns an unnamed temporary file that holds the archive of `directory`.
+absl::StatusOr<FileDescriptor> pack_temporarily(const std::string& directory) {
+  std::error_code error;
+  std::string path = std::filesystem::temp_directory_path(error) / "handoff-upload-XXXXXX";
+  FileDescriptor archive(mkostemp(path.data(), O_CLOEXEC));
+  if (!archive.is_open() || unlink(path.c_str()) != 0) return make_errno_status(errno, path);
+  HANDOFF_RETURN_IF_ERROR(pack_directory(directory, archive.get()));
+  return archive;
+}
+
+// Returns kFailedPrecondition if the cause of a failure is on this machine, so that no other worker would help.
+absl::Status push_path(DataClient& client, const pb::ObjectLocation& location, const std::string& path) {
+  const ObjectContent content = from_proto(location.content());
+  const absl::StatusOr<FileDescriptor> file = content.is_directory ? pack_temporarily(path) : open_file(path, O_RDONLY);
+  if (!file.ok()) return absl::FailedPreconditionError(file.status().message());
+  const std::string file_path = fmt::format("/proc/self/fd/{}", file->get());
+  absl::Status status = client.push_file(location.addresses(0), from_proto(location.id()), content, file_path);
+  if (!absl::IsDataLoss(status) && !absl::IsInternal(status)) return status;
+  const absl::StatusOr<FileDigest> digest = hash_file(file_path);
+  if (!digest.ok()) return absl::FailedPreconditionError(digest.status().message());
+  if (digest->checksum == content.checksum) return status;
+  return absl::FailedPreconditionError("its content changed after the submit");
+}
+
+// The calling thread asks the scheduler for targets, and a pool pushes the files.
+class Uploader {
+ public:
+  Uploader(SchedulerClient& client, JobId job_id, const CompiledJob& job)
+      : client_(client), job_id_(job_id), job_(job) {}
+
+  absl::Status run() {
+    std::vector<std::jthread> threads;
+    while (threads.size() < std::min(kPushThreadCount, job_.upload_paths.size())) {
+      threads.emplace_back([this](const std::stop_token& stop) { run_pushes(stop); });
+    }
+    pb::ClientRequest request;
+    request.mutable_upload()->set_job(job_id_);
+    while (true) {
+      HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client_.call_until_answered(request));
+      client_.get_observer().on_status(reply.job_status());
+      if (reply.remaining_upload_count() == 0 || has_job_ended(reply.job_status())) return absl::OkStatus();
+      std::unique_lock lock(mutex_);
+      queue_pushes(reply);
+      // The reply changes soon after a push ends, so the interval grows with the time since then.
+      const TimeUs interval_us = std::clamp((get_time_us() - last_push_end_us_) / 4, kMillisecond, kMaxPollIntervalUs);
+      push_ended_.wait_for(lock, std::chrono::microseconds(interval_us));
+      HANDOFF_RETURN_IF_ERROR(error_);
+      request.mutable_upload()->clear_failed();
+      for (const ObjectId& id : std::exchange(failed_ids_, {})) to_proto(id, request.mutable_upload()->add_failed());
+    }
+  }
+
+ private:
+  struct Push {
+    pb::ObjectLocation location;
+    uint32_t generation = 0;
+  };
+
+  // Requires `mutex_`.
+  void queue_pushes(const pb::ClientReply& reply) {
+    std::vector<Push> pushes;
+    for (const pb::ObjectLocation& location : reply.locations()) {
+      pushes.push_back({location, ++generations_[location.id().object()]});
+    }
+    pushes_.push_items(std::move(pushes));
+  }
+
+  void run_pushes(const std::stop_token& stop) {
+    DataClient data_client(client_.get_tls());
+    while (!stop.stop_requested()) {
+      for (const Push& push : pushes_.pop_items(stop, 1)) {
+        const std::string& path = job_.upload_paths.at(push.location.id().object());
+        const absl::Status status = push_path(data_client, push.location, path);
+        if (!status.ok()) std::this_thread::sleep_for(kRetryDelay);
+        record_push(push, path, status);
+      }
+    }
+  }
+
+  void record_push(const Push& push, const std::string& path, const absl::Status& status) {
+    const pb::ObjectLocation& location = push.location;
+    const std::lock_guard lock(mutex_);
+    push_ended_.notify_all();
+    last_push_end_us_ = get_time_us();
+    // A report of a superseded push would make the scheduler abandon the current one.
+    if (status.ok() || push.generation != generations_[location.id().object()]) return;
+    const std::string context = fmt::format("cannot upload {} to {}", path, location.addresses(0));
+    if (absl::IsFailedPrecondition(status)) return error_.Update(add_context(status, context));
+    failed_ids_.push_back(from_proto(location.id()));
+    if (last_push_end_us_ < next_failure_report_us_) return;
+    next_failure_report_us_ = last_push_end_us_ + kFailureReportIntervalUs;
+    client_.get_observer().on_notice(fmt::format("{}: {}; retrying", context, get_message(status)));
+  }
+
+  SchedulerClient& client_;
+  const JobId job_id_;
+  const CompiledJob& job_;
+  WorkQueue<Push> pushes_;
+
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable push_ended_;
+  std::map<ObjectIndex, uint32_t> generations_;  // How often the scheduler has named a target.
+  std::vector<ObjectId> failed_ids_;
+  TimeUs last_push_end_us_ = get_time_us();
+  TimeUs next_failure_report_us_ = 0;
+  absl::Status error_;
+};
+
+}  // namespace
+
+absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGraph& graph) {
+  const std::string graph_bytes = graph.serialize();
+  pb::ClientRequest request;
+  request.mutable_submit()->set_token(generate_random_hex(16));
+  request.mutable_submit()->set_graph_bytes(graph_bytes.size());
+  HANDOFF_RETURN_IF_ERROR(client.connect(kFirstConnectDurationUs));
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request, {}, graph_bytes));
+  return reply.job_status();
+}
+
+absl::Status upload_files(SchedulerClient& client, JobId job_id, const CompiledJob& job) {
+  return job.upload_paths.empty() ? absl::OkStatus() : Uploader(client, job_id, job).run();
+}
+
+}  // namespace handoff

@@ -1,0 +1,123 @@
+"""`run --resume`. Every task appends its name to a file, which shows what ran."""
+
+import shutil
+
+import pytest
+from harness import read_tree
+
+JOB = """
+tables = ["samples.csv"]
+files.reads = "{sample}.txt"
+
+[tasks.align]
+for = ["sample"]
+inputs = ["files/reads"]
+outputs = ["bam"]
+command = "LOG; cp in/files/reads out/bam"
+
+[tasks.merge]
+for = ["sample"]
+inputs = ["align/bam"]
+outputs = ["bam", "index"]
+results = ["bam", "index"]
+command = "LOG; cp in/align/bam out/bam; mkdir out/index; wc -c < out/bam > out/index/size"
+
+[tasks.call]
+inputs = ["merge/*"]
+outputs = ["calls"]
+results = ["calls"]
+env = { MODE = "plain" }
+command = "LOG; cat in/merge/*/bam in/merge/*/index/size > out/calls"
+"""
+LOG_COMMAND = "echo $HANDOFF_TASK_NAME >> {}"
+
+
+class Pipeline:
+    def __init__(self, cluster, results):
+        self.cluster = cluster
+        self.results = results
+        self.log_path = cluster.directory / "executions"
+
+    def set_samples(self, **reads):
+        (self.cluster.directory / "samples.csv").write_text("sample\n" + "\n".join(reads) + "\n")
+        for sample, text in reads.items():
+            (self.cluster.directory / f"{sample}.txt").write_text(text)
+
+    def resume(self, job=JOB):
+        """Returns the sorted names of the tasks that ran."""
+        self.log_path.write_text("")
+        path = self.cluster.write_job(job.replace("LOG", LOG_COMMAND.format(self.log_path)))
+        self.cluster.run("run", path, "--results", self.results, "--resume")
+        return sorted(self.log_path.read_text().split())
+
+    def read_calls(self):
+        return (self.results / "call/calls").read_text()
+
+
+@pytest.fixture
+def pipeline(cluster, results):
+    """A pipeline that has run once."""
+    pipeline = Pipeline(cluster, results)
+    pipeline.set_samples(a="A", b="BB")
+    assert pipeline.resume() == ["align/a", "align/b", "call", "merge/a", "merge/b"]
+    assert pipeline.read_calls() == "ABB1\n2\n"
+    return pipeline
+
+
+def test_nothing_runs_when_results_are_current(pipeline):
+    before = read_tree(pipeline.results)
+    assert pipeline.resume() == []
+    assert read_tree(pipeline.results) == before
+
+
+def test_missing_result_is_remade_from_uploaded_results(pipeline):
+    (pipeline.results / "call/calls").unlink()
+    assert pipeline.resume() == ["call"]
+    assert pipeline.read_calls() == "ABB1\n2\n"
+
+
+def test_only_added_or_changed_sample_is_aligned(pipeline):
+    pipeline.set_samples(a="A", b="BB", c="CCC")
+    assert pipeline.resume() == ["align/c", "call", "merge/c"]
+    pipeline.set_samples(a="XXXX", b="BB", c="CCC")
+    assert pipeline.resume() == ["align/a", "call", "merge/a"]
+    assert pipeline.read_calls() == "XXXXBBCCC4\n2\n3\n"
+    assert (pipeline.results / "merge/a/index/size").read_text() == "4\n"
+
+
+def test_changed_command_or_env_outdates_descendants(pipeline):
+    assert pipeline.resume(JOB.replace("plain", "strict")) == ["call"]
+    assert len(pipeline.resume(JOB.replace("cp in/files/reads", "cat in/files/reads >"))) == 5
+
+
+@pytest.mark.parametrize("path", ["merge/a/bam", "merge/a/index/size"])
+def test_modified_result_is_remade(pipeline, path):
+    before = read_tree(pipeline.results)
+    (pipeline.results / path).write_text("?" * len(before[path]))
+    assert pipeline.resume() == ["align/a", "merge/a"]
+    assert read_tree(pipeline.results) == before
+
+
+def test_results_without_manifest_are_not_trusted(pipeline):
+    shutil.rmtree(pipeline.results / ".handoff")
+    assert len(pipeline.resume()) == 5
+
+
+def test_consumer_never_mixes_uploaded_and_recomputed_outputs(cluster, results):
+    job = """
+    [tasks.split]
+    outputs = ["kept", "temporary"]
+    results = ["kept"]
+    command = "LOG; echo $HANDOFF_JOB_ID | tee out/kept > out/temporary"
+
+    [tasks.join]
+    inputs = ["split/*"]
+    outputs = ["joined"]
+    results = ["joined"]
+    command = "LOG; cat in/split/* > out/joined"
+    """
+    pipeline = Pipeline(cluster, results)
+    pipeline.resume(job)
+    (results / "join/joined").unlink()
+    assert pipeline.resume(job) == ["join", "split"]
+    assert read_tree(results) == {"split/kept": "2\n", "join/joined": "2\n2\n"}
