@@ -23,6 +23,8 @@ class ReplicaHost {
   absl::Status open_data_port(const TlsContext& tls, const DataPortOptions& options);
   DataPort& get_data_port() { return *data_port_; }
 
+  void set_free_disk_bytes(uint64_t free_bytes) { sync_queue_.set_free_disk_bytes(free_bytes); }
+
   // Offers a complete replica on the data port.
   void offer_replica(const ObjectId& id);
 

@@ -78,6 +78,7 @@ void WorkerHost::apply_effects() {
   const TimeUs now_us = get_time_us();
   std::vector<worker::Effect> effects = worker_.take_effects(now_us);
   attempts_->set_free_disk_bytes(worker_.get_free_disk_bytes());
+  replicas_.set_free_disk_bytes(worker_.get_free_disk_bytes());
   for (worker::Effect& effect : effects) {
     std::visit(
         [this](auto& value) {

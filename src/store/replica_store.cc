@@ -9,6 +9,7 @@
 
 #include "base/file.h"
 #include "base/random.h"
+#include "store/replica_log.h"
 
 namespace handoff {
 namespace {
@@ -74,29 +75,41 @@ absl::StatusOr<worker::DirectoryState> ReplicaStore::reclaim_replicas() {
     HANDOFF_RETURN_IF_ERROR(reclaim_job(*job, state.replicas));
     state.jobs.push_back(*job);
   }
-  // A process that was killed leaves complete replicas that are not synced.
-  std::vector<ObjectId> ids;
-  for (const worker::StoredReplica& replica : state.replicas) ids.push_back(replica.id);
-  for (const absl::Status& status : sync_replicas(ids)) HANDOFF_RETURN_IF_ERROR(status);
   return state;
 }
 
 absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<worker::StoredReplica>& replicas) {
   HANDOFF_ASSIGN_OR_RETURN(const std::string directory, make_job_directory(job));
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> file_names, list_directory(directory));
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<std::string> file_names, list_directory(directory));
+  std::vector<std::string> log_paths;
+  for (const std::string& file_name : file_names) {
+    if (file_name.ends_with(kLogSuffix)) {
+      log_paths.push_back(directory + "/" + file_name);
+    } else if (!parse_replica_name(job, file_name).value_or(ReplicaName{}).digest) {
+      // The periodic scan and the removal of the job directory retry a failure.
+      remove_recursively(directory + "/" + file_name).IgnoreError();
+    }
+  }
+  for (const std::string& path : log_paths) HANDOFF_RETURN_IF_ERROR(replay_log_segment(job, path));
+
+  HANDOFF_ASSIGN_OR_RETURN(file_names, list_directory(directory));
+  std::vector<ObjectId> ids;
   for (const std::string& file_name : file_names) {
     const std::string path = directory + "/" + file_name;
     const std::optional<ReplicaName> name = parse_replica_name(job, file_name);
-    struct stat status;
-    if (name && name->digest && !find_replica(name->id) && ::lstat(path.c_str(), &status) == 0 &&
-        S_ISREG(status.st_mode) && static_cast<uint64_t>(status.st_size) == name->digest->size_bytes) {
-      register_replica(name->id, *name->digest);
-      replicas.push_back({name->id, {name->digest->size_bytes, name->digest->checksum}});
-    } else {
-      // The periodic scan and the removal of the job directory retry a failure.
+    if (!name || !name->digest) continue;
+    std::error_code error;
+    if (find_replica(name->id) || std::filesystem::file_size(path, error) != name->digest->size_bytes) {
       remove_recursively(path).IgnoreError();
+      continue;
     }
+    register_replica(name->id, *name->digest);
+    replicas.push_back({name->id, {name->digest->size_bytes, name->digest->checksum}});
+    ids.push_back(name->id);
   }
+  // A process that was killed leaves complete replicas that are not synced.
+  for (const absl::Status& status : sync_replicas(ids)) HANDOFF_RETURN_IF_ERROR(status);
+  for (const std::string& path : log_paths) HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
   return absl::OkStatus();
 }
 
@@ -283,7 +296,7 @@ worker::DiskScanned ReplicaStore::scan_disk(const std::function<bool(const std::
       const std::optional<ReplicaName> name = parse_replica_name(*job, file_name);
       if (name && note_scanned_file(*name)) {
         scan.replicas.push_back(name->id);
-      } else if (!file_name.ends_with(kCopySuffix) && !is_in_use(file_name)) {
+      } else if (!file_name.ends_with(kCopySuffix) && !file_name.ends_with(kLogSuffix) && !is_in_use(file_name)) {
         scan.stray_file_count += remove_stray_entry(get_job_path(*job) + "/" + file_name);
       }
     }

@@ -28,7 +28,7 @@ struct ReplicaFile {
   uint64_t serial = 0;  // Identifies the inode: it changes when the file is replaced.
 };
 
-// Thread-safe. The calls block on the disk unless they say otherwise. Only sync_replicas and replace_file sync.
+// Thread-safe. The calls block on the disk unless they say otherwise. New replicas are not synced.
 class ReplicaStore {
  public:
   explicit ReplicaStore(const std::filesystem::path& jobs_directory) : jobs_directory_(jobs_directory.string()) {}
@@ -40,6 +40,8 @@ class ReplicaStore {
   // Returns jobs/JOB, which is created on the first call.
   absl::StatusOr<std::string> make_job_directory(JobId job);
   absl::Status remove_job_directory(JobId job);
+  // Makes the directory and its entries durable.
+  absl::Status sync_job_directory(JobId job);
 
   // Turns the regular file at `path` into a replica. The file is moved, unless its bytes could still change through a
   // symbolic link, another hard link or an open descriptor; then it is copied. A directory is EISDIR, and
@@ -85,7 +87,6 @@ class ReplicaStore {
   std::string get_path(const ReplicaName& name) const;
   void register_replica(const ObjectId& id, const FileDigest& digest);
   absl::Status reclaim_job(JobId job, std::vector<worker::StoredReplica>& replicas);
-  absl::Status sync_job_directory(JobId job);
   // Returns true if the entry of jobs/ existed and belonged to no known job.
   bool remove_unknown_job(const std::string& name);
   bool note_scanned_file(const ReplicaName& name);

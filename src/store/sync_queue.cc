@@ -1,8 +1,16 @@
 #include "store/sync_queue.h"
 
+#include <algorithm>
+#include <map>
 #include <utility>
 
 namespace handoff {
+namespace {
+
+constexpr uint64_t kMinFreeBytesForLog = 256 << 20;
+constexpr std::chrono::milliseconds kCheckpointInterval(50);
+
+}  // namespace
 
 SyncQueue::SyncQueue(ReplicaStore& store, bool skip_sync)
     : store_(store), skip_sync_(skip_sync), thread_([this](std::stop_token token) { run_batches(token); }) {}
@@ -16,23 +24,33 @@ void SyncQueue::sync_replicas(std::vector<ObjectId> ids, Callback on_synced) {
   has_requests_.notify_one();
 }
 
+void SyncQueue::set_free_disk_bytes(uint64_t free_bytes) { has_room_for_log_ = free_bytes >= kMinFreeBytesForLog; }
+
 void SyncQueue::run_batches(const std::stop_token& stop_token) {
   while (true) {
     std::unique_lock lock(mutex_);
-    has_requests_.wait(lock, stop_token, [this] { return !requests_.empty(); });
+    const auto timeout = log_.is_empty() ? std::chrono::hours(1) : kCheckpointInterval;
+    has_requests_.wait_for(lock, stop_token, timeout, [this] { return !requests_.empty(); });
     if (stop_token.stop_requested()) return;
     const std::vector<Request> batch = std::exchange(requests_, {});
     lock.unlock();
+    sync_batch(batch);
+    log_.checkpoint_segments(!has_room_for_log_);
+  }
+}
 
-    std::vector<ObjectId> ids;
-    for (const Request& request : batch) ids.insert(ids.end(), request.ids.begin(), request.ids.end());
-    const std::vector<absl::Status> statuses = store_.sync_replicas(ids);
-    auto next_status = statuses.begin();
-    for (const Request& request : batch) {
-      absl::Status status;
-      for (size_t index = 0; index < request.ids.size(); ++index) status.Update(*next_status++);
-      request.on_synced(status);
-    }
+void SyncQueue::sync_batch(const std::vector<Request>& batch) {
+  std::vector<ObjectId> ids;
+  for (const Request& request : batch) ids.insert(ids.end(), request.ids.begin(), request.ids.end());
+  if (has_room_for_log_) ids = log_.append_replicas(ids);
+  const std::vector<absl::Status> statuses = store_.sync_replicas(ids);
+  std::map<ObjectId, absl::Status> errors;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (!statuses[index].ok()) errors.emplace(ids[index], statuses[index]);
+  }
+  for (const Request& request : batch) {
+    const auto failed_id = std::ranges::find_if(request.ids, [&](const ObjectId& id) { return errors.contains(id); });
+    request.on_synced(failed_id == request.ids.end() ? absl::OkStatus() : errors.at(*failed_id));
   }
 }
 

@@ -1,13 +1,14 @@
 // Group commit for replicas.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <thread>
 #include <vector>
 
-#include "store/replica_store.h"
+#include "store/replica_log.h"
 
 namespace handoff {
 
@@ -22,6 +23,9 @@ class SyncQueue {
   // `on_synced` runs on the queue's thread, or at once if there is nothing to sync.
   void sync_replicas(std::vector<ObjectId> ids, Callback on_synced);
 
+  // The log does not count towards the disk limit, so it is used only while that limit is far away.
+  void set_free_disk_bytes(uint64_t free_bytes);
+
  private:
   struct Request {
     std::vector<ObjectId> ids;
@@ -29,9 +33,12 @@ class SyncQueue {
   };
 
   void run_batches(const std::stop_token& stop_token);
+  void sync_batch(const std::vector<Request>& batch);
 
   ReplicaStore& store_;
   const bool skip_sync_;
+  ReplicaLog log_{store_};
+  std::atomic<bool> has_room_for_log_ = false;
   std::mutex mutex_;
   std::condition_variable_any has_requests_;
   std::vector<Request> requests_;

@@ -1,0 +1,53 @@
+// A write-ahead log that makes a batch of small replicas durable with one sync. See journal/output-syncing.md.
+//
+// A segment is the file jobs/JOB/RANDOM.log. Each record is the line "JOB/REPLICA_NAME" and then the replica's bytes,
+// whose size and checksum are part of that name.
+#pragma once
+
+#include <list>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "store/replica_store.h"
+
+namespace handoff {
+
+inline constexpr std::string_view kLogSuffix = ".log";
+
+// Not thread-safe.
+class ReplicaLog {
+ public:
+  explicit ReplicaLog(ReplicaStore& store) : store_(store) {}
+
+  // Makes the small replicas among `ids` durable. Returns the others, including those that could not be logged.
+  std::vector<ObjectId> append_replicas(std::span<const ObjectId> ids);
+
+  // Removes the segments that are old or in excess, or all of them, after syncing the replicas that still exist.
+  void checkpoint_segments(bool includes_all);
+
+  bool is_empty() const { return segments_.empty(); }
+
+ private:
+  struct Segment {
+    JobId job = 0;
+    std::string path;
+    FileDescriptor file;  // Closed once the segment takes no more records.
+    TimeUs created_at_us = 0;
+    uint64_t size_bytes = 0;
+    std::vector<ObjectId> ids;
+  };
+
+  bool encode_record(const ObjectId& id, std::string& records) const;
+  absl::StatusOr<Segment*> get_open_segment(JobId job);
+  absl::Status append_records(JobId job, const std::string& records, std::span<const ObjectId> ids);
+
+  ReplicaStore& store_;
+  std::list<Segment> segments_;  // Oldest first.
+};
+
+// Rewrites the replicas of a segment in its directory, without a sync. Stops at the first damaged record, which was
+// never reported as durable.
+absl::Status replay_log_segment(JobId job, const std::filesystem::path& path);
+
+}  // namespace handoff
