@@ -7,7 +7,7 @@
 #include "base/file.h"
 #include "base/log.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 using Phase = InputLinks::Phase;
@@ -18,7 +18,7 @@ size_t get_max_lease_count() {
   return limit.rlim_cur / 2;
 }
 
-worker::OutputsFailed make_outputs_failed(worker::SandboxId id, const absl::Status& status) {
+OutputsFailed make_outputs_failed(SandboxId id, const absl::Status& status) {
   const pb::Outcome outcome =
       absl::IsInvalidArgument(status) ? pb::OUTCOME_MISSING_OUTPUT : make_error_exit(status).outcome();
   return {id, outcome, std::string(get_message(status))};
@@ -27,7 +27,7 @@ worker::OutputsFailed make_outputs_failed(worker::SandboxId id, const absl::Stat
 }  // namespace
 
 AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& replicas, ProcessLauncher& launcher,
-                         const std::filesystem::path& worker_directory, const worker::Config& config,
+                         const std::filesystem::path& worker_directory, const Config& config,
                          FileDescriptor put_listener)
     : loop_(loop),
       store_(store),
@@ -35,8 +35,7 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
       launcher_(launcher),
       jobs_directory_((worker_directory / "jobs").string()),
       incarnation_(config.incarnation),
-      linker_(store, get_max_lease_count(),
-              [this](worker::SandboxId id) { loop_.post_event(worker::SharedInputWritten{id}); }),
+      linker_(store, get_max_lease_count(), [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); }),
       runner_(launcher, worker_directory, config),
       put_server_(loop.io_context, std::move(put_listener), std::bind_front(&AttemptHost::handle_put, this)),
       monitor_(loop, [this] { run_periodic_work(); }) {}
@@ -46,10 +45,10 @@ void AttemptHost::run_periodic_work() {
   runner_.age_oom_kills();
   const TransferCounters counters = replicas_.get_data_port().get_counters();
   loop_.post_event(
-      worker::StatisticsUpdated{counters.bytes_sent, counters.bytes_received, measure_free_space(jobs_directory_)});
+      StatisticsUpdated{counters.bytes_sent, counters.bytes_received, measure_free_space(jobs_directory_)});
 }
 
-void AttemptHost::apply_effect(worker::PrepareAttempt effect) {
+void AttemptHost::apply_effect(PrepareAttempt effect) {
   const auto sandbox = std::make_shared<Sandbox>();
   sandbox->id = sandbox->links.sandbox = effect.sandbox;
   sandbox->assign = std::move(effect.assign);
@@ -65,16 +64,16 @@ void AttemptHost::apply_effect(worker::PrepareAttempt effect) {
 void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
   std::optional<ObjectId> failed_input;
   const absl::Status status = build_sandbox(sandbox, store_, linker_, failed_input);
-  if (status.ok()) return loop_.post_event(worker::AttemptPrepared{sandbox.id});
+  if (status.ok()) return loop_.post_event(AttemptPrepared{sandbox.id});
   pb::AttemptExit exit = make_error_exit(status);
   if (failed_input && (replicas_.report_if_corrupt(*failed_input) || absl::IsDataLoss(status))) {
     exit.set_outcome(pb::OUTCOME_NOT_STARTED);
   }
   log_warning("cannot prepare task {}: {}", sandbox.get_spec().name(), exit.message());
-  loop_.post_event(worker::AttemptExited{sandbox.id, std::move(exit)});
+  loop_.post_event(AttemptExited{sandbox.id, std::move(exit)});
 }
 
-void AttemptHost::apply_effect(const worker::StartAttempt& effect) {
+void AttemptHost::apply_effect(const StartAttempt& effect) {
   const std::shared_ptr<Sandbox>& sandbox = attempts_.at(effect.sandbox).sandbox;
   sandbox->links.phase = Phase::kRunning;
   asio::post(loop_.task_pool, [this, sandbox] {
@@ -97,10 +96,10 @@ void AttemptHost::report_exit_if_due(Attempt& attempt) {
   if (!attempt.pending_exit || attempt.storing_put_count > 0) return;
   pb::AttemptExit exit = *std::exchange(attempt.pending_exit, std::nullopt);
   if (attempt.put_error && exit.outcome() == pb::OUTCOME_FAILED) exit.MergeFrom(*attempt.put_error);
-  loop_.handle_event(worker::AttemptExited{attempt.sandbox->id, std::move(exit)});
+  loop_.handle_event(AttemptExited{attempt.sandbox->id, std::move(exit)});
 }
 
-void AttemptHost::apply_effect(const worker::KillAttempt& effect) {
+void AttemptHost::apply_effect(const KillAttempt& effect) {
   attempts_.at(effect.sandbox).sandbox->process.kill_processes();
 }
 
@@ -136,13 +135,12 @@ void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder
   });
 }
 
-void AttemptHost::finish_put(worker::SandboxId id, uint32_t output_index,
-                             const absl::StatusOr<ObjectContent>& content) {
+void AttemptHost::finish_put(SandboxId id, uint32_t output_index, const absl::StatusOr<ObjectContent>& content) {
   Attempt& attempt = attempts_.at(id);
   --attempt.storing_put_count;
   if (content.ok()) {
     attempt.sandbox->puts.emplace(output_index, *content);
-    loop_.handle_event(worker::PutStored{id, output_index, *content});
+    loop_.handle_event(PutStored{id, output_index, *content});
   } else {
     if (!absl::IsNotFound(content.status())) attempt.put_error = make_error_exit(content.status());
     attempt.put_responders.extract(output_index).mapped()(content.status());
@@ -150,11 +148,11 @@ void AttemptHost::finish_put(worker::SandboxId id, uint32_t output_index,
   report_exit_if_due(attempt);
 }
 
-void AttemptHost::apply_effect(const worker::AcknowledgePut& effect) {
+void AttemptHost::apply_effect(const AcknowledgePut& effect) {
   std::exchange(attempts_.at(effect.sandbox).put_responders.at(effect.output_index), nullptr)(absl::OkStatus());
 }
 
-void AttemptHost::apply_effect(const worker::CollectOutputs& effect) {
+void AttemptHost::apply_effect(const CollectOutputs& effect) {
   asio::post(loop_.file_pool, [this, sandbox = attempts_.at(effect.sandbox).sandbox] { collect_outputs(sandbox); });
 }
 
@@ -162,7 +160,7 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
   std::vector<ObjectId> stored_ids;
   absl::StatusOr<std::vector<ObjectContent>> contents = store_outputs(*sandbox, store_, stored_ids);
   sandbox->links.phase = Phase::kFinished;
-  const worker::SandboxId id = sandbox->id;
+  const SandboxId id = sandbox->id;
   if (!contents.ok()) {
     replicas_.discard_replicas(stored_ids);
     return loop_.post_event(make_outputs_failed(id, contents.status()));
@@ -171,15 +169,15 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
     // An output may be a link to the input, and was then copied while another process could write to it.
     replicas_.discard_replicas(stored_ids);
     return loop_.post_event(
-        worker::OutputsFailed{id, pb::OUTCOME_INPUT_WRITTEN, "another process opened a linked input for writing"});
+        OutputsFailed{id, pb::OUTCOME_INPUT_WRITTEN, "another process opened a linked input for writing"});
   }
   replicas_.publish_replicas(stored_ids, [this, id, outputs = *std::move(contents)](const absl::Status& status) {
-    if (status.ok()) return loop_.post_event(worker::OutputsStored{id, outputs});
-    loop_.post_event(worker::OutputsFailed{id, make_error_exit(status).outcome(), std::string(get_message(status))});
+    if (status.ok()) return loop_.post_event(OutputsStored{id, outputs});
+    loop_.post_event(OutputsFailed{id, make_error_exit(status).outcome(), std::string(get_message(status))});
   });
 }
 
-void AttemptHost::apply_effect(const worker::RemoveSandbox& effect) {
+void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   const std::shared_ptr<Sandbox> sandbox = attempts_.extract(effect.sandbox).mapped().sandbox;
   sandbox->links.phase = Phase::kFinished;
   loop_.retry_until_success(loop_.cleanup_pool, [this, sandbox] {
@@ -189,12 +187,12 @@ void AttemptHost::apply_effect(const worker::RemoveSandbox& effect) {
       const std::lock_guard lock(sandbox_names_mutex_);
       sandbox_names_.erase(sandbox->get_name());
     }
-    loop_.post_event(worker::SandboxRemoved{sandbox->id});
+    loop_.post_event(SandboxRemoved{sandbox->id});
     return absl::OkStatus();
   });
 }
 
-void AttemptHost::apply_effect(const worker::ScanDisk& /*effect*/) {
+void AttemptHost::apply_effect(const ScanDisk& /*effect*/) {
   asio::post(loop_.background_pool, [this] {
     loop_.post_event(store_.scan_disk([this](const std::string& name) {
       const std::lock_guard lock(sandbox_names_mutex_);
@@ -207,4 +205,4 @@ void AttemptHost::handle_lease_breaks() {
   asio::post(loop_.file_pool, [this] { linker_.handle_lease_breaks(); });
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -14,21 +14,21 @@
 #include "runtime/task_runner.h"
 #include "runtime/usage_monitor.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 // To be used on the event loop's thread.
 class AttemptHost {
  public:
   AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& replicas, ProcessLauncher& launcher,
-              const std::filesystem::path& worker_directory, const worker::Config& config, FileDescriptor put_listener);
+              const std::filesystem::path& worker_directory, const Config& config, FileDescriptor put_listener);
 
-  void apply_effect(worker::PrepareAttempt effect);
-  void apply_effect(const worker::StartAttempt& effect);
-  void apply_effect(const worker::KillAttempt& effect);
-  void apply_effect(const worker::AcknowledgePut& effect);
-  void apply_effect(const worker::CollectOutputs& effect);
-  void apply_effect(const worker::RemoveSandbox& effect);
-  void apply_effect(const worker::ScanDisk& effect);
+  void apply_effect(PrepareAttempt effect);
+  void apply_effect(const StartAttempt& effect);
+  void apply_effect(const KillAttempt& effect);
+  void apply_effect(const AcknowledgePut& effect);
+  void apply_effect(const CollectOutputs& effect);
+  void apply_effect(const RemoveSandbox& effect);
+  void apply_effect(const ScanDisk& effect);
 
   // To be called after SIGIO.
   void handle_lease_breaks();
@@ -48,7 +48,7 @@ class AttemptHost {
   void collect_outputs(const std::shared_ptr<Sandbox>& sandbox);
   void report_exit_if_due(Attempt& attempt);
   void handle_put(const pb::PutRequest& request, PutServer::Responder respond);
-  void finish_put(worker::SandboxId id, uint32_t output_index, const absl::StatusOr<ObjectContent>& content);
+  void finish_put(SandboxId id, uint32_t output_index, const absl::StatusOr<ObjectContent>& content);
   void run_periodic_work();
 
   EventLoop& loop_;
@@ -57,7 +57,7 @@ class AttemptHost {
   ProcessLauncher& launcher_;
   const std::string jobs_directory_;
   const uint64_t incarnation_;
-  std::map<worker::SandboxId, Attempt> attempts_;
+  std::map<SandboxId, Attempt> attempts_;
   std::mutex sandbox_names_mutex_;
   std::set<std::string> sandbox_names_;  // Of the sandboxes that may exist on disk.
   InputLinker linker_;
@@ -66,4 +66,4 @@ class AttemptHost {
   UsageMonitor monitor_;
 };
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -6,7 +6,7 @@
 
 #include "base/log.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 constexpr TimeUs kMinRetryDelayUs = 50 * kMillisecond;
@@ -14,14 +14,14 @@ constexpr TimeUs kMaxRetryDelayUs = 2 * kSecond;
 
 }  // namespace
 
-EventLoop::EventLoop(uint32_t cpus, std::function<void(worker::Event)> event_handler)
+EventLoop::EventLoop(uint32_t cpus, std::function<void(Event)> event_handler)
     : handle_event(std::move(event_handler)),
       task_pool(cpus),
       file_pool(std::min(2 * cpus + 1, 64U)),
       cleanup_pool(std::clamp(cpus, 2U, 8U)),
       background_pool(1) {}
 
-void EventLoop::post_event(worker::Event event) {
+void EventLoop::post_event(Event event) {
   asio::post(io_context, [this, event = std::move(event)]() mutable { handle_event(std::move(event)); });
 }
 
@@ -43,4 +43,4 @@ void EventLoop::stop_pools() {
   for (asio::thread_pool* pool : {&task_pool, &file_pool, &cleanup_pool, &background_pool}) pool->join();
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -10,14 +10,14 @@
 #include "base/status.h"
 #include "worker/events.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 // The thread that runs `io_context` owns the state machine and never blocks on the disk.
 struct EventLoop {
-  EventLoop(uint32_t cpus, std::function<void(worker::Event)> event_handler);
+  EventLoop(uint32_t cpus, std::function<void(Event)> event_handler);
 
   // Passes the event to the state machine. Events arrive in the order of the calls. Thread-safe.
-  void post_event(worker::Event event);
+  void post_event(Event event);
 
   // Runs `operation` on `pool` until it succeeds, with a growing delay during which it occupies no thread.
   // Thread-safe.
@@ -26,7 +26,7 @@ struct EventLoop {
   // Drops the waiting work and waits for the running work.
   void stop_pools();
 
-  const std::function<void(worker::Event)> handle_event;  // Only for the thread that runs `io_context`.
+  const std::function<void(Event)> handle_event;  // Only for the thread that runs `io_context`.
   asio::io_context io_context{1};
   asio::thread_pool task_pool;        // Each thread waits for one command.
   asio::thread_pool file_pool;        // Work that an attempt waits for.
@@ -34,4 +34,4 @@ struct EventLoop {
   asio::thread_pool background_pool;  // Scans and verifications.
 };
 
-}  // namespace handoff
+}  // namespace handoff::worker

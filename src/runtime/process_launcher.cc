@@ -18,7 +18,7 @@
 // The alias of clone(2) that sanitizers do not mistake for a fork.
 extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 constexpr size_t kChildStackBytes = 64 << 10;
@@ -167,4 +167,4 @@ bool ProcessLauncher::collect_orphans_of(pid_t session) {
   return has_session_member;
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -12,7 +12,7 @@
 #include "base/file_descriptor.h"
 #include "runtime/supervisor.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 struct Command {
   std::vector<std::string> program_paths;  // Tried in order.
@@ -75,4 +75,4 @@ class ProcessLauncher {
   std::vector<TimeUs> slot_start_times_;  // 0: the slot is free.
 };
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -10,7 +10,7 @@
 
 #include "base/file.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 std::string read_text(const std::string& path) { return read_file(path).value_or(""); }
@@ -83,4 +83,4 @@ uint64_t measure_memory(const std::set<pid_t>& processes, bool is_proportional) 
 
 uint64_t read_oom_kill_count() { return parse_labeled_number(read_text("/proc/vmstat"), "\noom_kill "); }
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -11,7 +11,7 @@
 
 #include "base/clock.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 // Parses the contents of /proc/PID/task/TID/children.
 std::vector<pid_t> parse_process_ids(std::string_view text);
@@ -32,4 +32,4 @@ uint64_t measure_memory(const std::set<pid_t>& processes, bool is_proportional);
 // The number of processes that the kernel has killed for lack of memory since boot.
 uint64_t read_oom_kill_count();
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -13,7 +13,7 @@
 #include "runtime/put_socket.h"
 #include "runtime/worker_main.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 absl::Status stage_bytes(const std::string& file, bool is_directory, const std::filesystem::path& staged_path) {
@@ -47,9 +47,12 @@ absl::Status put_output(const std::string& name, const std::string& file) {
 }
 
 }  // namespace
+}  // namespace handoff::worker
+
+namespace handoff {
 
 int run_put(const std::string& name, const std::string& file) {
-  const absl::Status status = put_output(name, file);
+  const absl::Status status = worker::put_output(name, file);
   if (status.ok()) return 0;
   fmt::print(stderr, "handoff put {}: {}\n", name, get_message(status));
   return 1;

@@ -7,7 +7,7 @@
 
 #include "base/file.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 constexpr size_t kMaxPacketBytes = 16 << 10;
@@ -93,4 +93,4 @@ void PutServer::accept_connection() {
   });
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -12,7 +12,7 @@
 #include "base/status.h"
 #include "runtime/put.pb.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 inline constexpr char kPutSocketName[] = "put.socket";
 inline constexpr char kPutSocketVariable[] = "HANDOFF_PUT_SOCKET";
@@ -43,4 +43,4 @@ class PutServer {
   Handler handler_;
 };
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -2,20 +2,20 @@
 
 #include "base/log.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 absl::Status ReplicaHost::open_data_port(const TlsContext& tls, const DataPortOptions& options) {
   DataPortCallbacks callbacks{
       .on_download_finished = [this](const ObjectId& id, uint64_t) { finish_download(id); },
       .on_download_failed =
           [this](const pb::FetchFailed& failure) {
-            loop_.post_event(worker::DownloadFailed{from_proto(failure.id()), failure.fetch_id(), failure.cause()});
+            loop_.post_event(DownloadFailed{from_proto(failure.id()), failure.fetch_id(), failure.cause()});
           },
       .on_download_progress =
           [this](const ObjectId& id, uint64_t, uint64_t bytes) {
-            loop_.post_event(worker::DownloadProgressed{id, bytes});
+            loop_.post_event(DownloadProgressed{id, bytes});
           },
-      .on_replica_unreadable = [this](const ObjectId& id) { apply_effect(worker::VerifyReplica{id}); }};
+      .on_replica_unreadable = [this](const ObjectId& id) { apply_effect(VerifyReplica{id}); }};
   HANDOFF_ASSIGN_OR_RETURN(data_port_, DataPort::start(tls, options, std::move(callbacks)));
   return absl::OkStatus();
 }
@@ -45,11 +45,11 @@ void ReplicaHost::discard_replicas(const std::vector<ObjectId>& ids) {
 bool ReplicaHost::report_if_corrupt(const ObjectId& id) {
   if (!store_.is_corrupt(id)) return false;
   log_warning("dropping a corrupt or missing replica: job={} object={} attempt={}", id.job, id.object, id.attempt);
-  loop_.post_event(worker::ReplicaCorrupt{id});
+  loop_.post_event(ReplicaCorrupt{id});
   return true;
 }
 
-void ReplicaHost::apply_effect(const worker::StartDownload& effect) {
+void ReplicaHost::apply_effect(const StartDownload& effect) {
   downloading_ids_.insert(effect.id);
   data_port_->start_download(
       {.id = effect.id,
@@ -67,23 +67,23 @@ void ReplicaHost::finish_download(const ObjectId& id) {
   asio::post(loop_.io_context, [this, id] {
     if (downloading_ids_.erase(id) == 0) return;
     offer_replica(id);
-    loop_.handle_event(worker::DownloadVerified{id});
+    loop_.handle_event(DownloadVerified{id});
   });
 }
 
-void ReplicaHost::apply_effect(const worker::SyncReplica& effect) {
-  if (!store_.find_replica(effect.id)) return loop_.post_event(worker::ReplicaSynced{effect.id, false});
+void ReplicaHost::apply_effect(const SyncReplica& effect) {
+  if (!store_.find_replica(effect.id)) return loop_.post_event(ReplicaSynced{effect.id, false});
   sync_queue_.sync_replicas({effect.id}, [this, id = effect.id](const absl::Status& status) {
     if (!status.ok()) log_warning("cannot sync a download: {}", get_message(status));
-    loop_.post_event(worker::ReplicaSynced{id, status.ok()});
+    loop_.post_event(ReplicaSynced{id, status.ok()});
   });
 }
 
-void ReplicaHost::apply_effect(const worker::VerifyReplica& effect) {
+void ReplicaHost::apply_effect(const VerifyReplica& effect) {
   asio::post(loop_.background_pool, [this, id = effect.id] { report_if_corrupt(id); });
 }
 
-void ReplicaHost::apply_effect(worker::DeleteReplicas effect) {
+void ReplicaHost::apply_effect(DeleteReplicas effect) {
   for (const ObjectId& id : effect.ids) downloading_ids_.erase(id);
   data_port_->remove_replicas(effect.ids, [this, ids = std::make_shared<std::vector<ObjectId>>(effect.ids)] {
     loop_.retry_until_success(loop_.cleanup_pool, [this, ids] { return delete_files(*ids); });
@@ -92,7 +92,7 @@ void ReplicaHost::apply_effect(worker::DeleteReplicas effect) {
 
 absl::Status ReplicaHost::delete_files(std::vector<ObjectId>& remaining_ids) {
   absl::Status first_error;
-  worker::ReplicasDeleted event;
+  ReplicasDeleted event;
   for (const ObjectId& id : std::exchange(remaining_ids, {})) {
     const absl::Status status = store_.delete_replica(id);
     (status.ok() ? event.ids : remaining_ids).push_back(id);
@@ -102,12 +102,12 @@ absl::Status ReplicaHost::delete_files(std::vector<ObjectId>& remaining_ids) {
   return first_error;
 }
 
-void ReplicaHost::apply_effect(const worker::RemoveJobDirectory& effect) {
+void ReplicaHost::apply_effect(const RemoveJobDirectory& effect) {
   loop_.retry_until_success(loop_.cleanup_pool, [this, job = effect.job] {
     HANDOFF_RETURN_IF_ERROR(store_.remove_job_directory(job));
-    loop_.post_event(worker::JobDirectoryRemoved{job});
+    loop_.post_event(JobDirectoryRemoved{job});
     return absl::OkStatus();
   });
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -11,7 +11,7 @@
 #include "transfer/data_port.h"
 #include "worker/effects.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 // To be used on the event loop's thread, except where noted.
 class ReplicaHost {
@@ -35,11 +35,11 @@ class ReplicaHost {
   // Posts ReplicaCorrupt and returns true if the replica fails its checksum. Blocking and thread-safe.
   bool report_if_corrupt(const ObjectId& id);
 
-  void apply_effect(const worker::StartDownload& effect);
-  void apply_effect(const worker::SyncReplica& effect);
-  void apply_effect(const worker::VerifyReplica& effect);
-  void apply_effect(worker::DeleteReplicas effect);
-  void apply_effect(const worker::RemoveJobDirectory& effect);
+  void apply_effect(const StartDownload& effect);
+  void apply_effect(const SyncReplica& effect);
+  void apply_effect(const VerifyReplica& effect);
+  void apply_effect(DeleteReplicas effect);
+  void apply_effect(const RemoveJobDirectory& effect);
 
  private:
   void finish_download(const ObjectId& id);
@@ -52,4 +52,4 @@ class ReplicaHost {
   SyncQueue sync_queue_;
 };
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -10,7 +10,7 @@
 #include "base/archive.h"
 #include "base/file.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 using Strings = google::protobuf::RepeatedPtrField<std::string>;
@@ -160,4 +160,4 @@ std::string read_tail(const std::string& path, size_t max_bytes) {
   return tail;
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

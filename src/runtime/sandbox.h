@@ -11,7 +11,7 @@
 #include "store/input_linker.h"
 #include "worker/effects.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 // The state machine orders the operations on one sandbox, so only the atomic members and `process` are used by two
 // threads at once.
@@ -27,7 +27,7 @@ struct Sandbox {
   std::string get_input_list_path() const { return path + "/inputs.tsv"; }
   std::string get_output_list_path() const { return path + "/outputs.tsv"; }
 
-  worker::SandboxId id = 0;
+  SandboxId id = 0;
   std::shared_ptr<const pb::Assign> assign;
   std::vector<ObjectId> inputs;
   std::string path;  // Empty until the job directory exists.
@@ -52,4 +52,4 @@ uint64_t measure_sandbox(const Sandbox& sandbox);
 // Returns at most the last `max_bytes` of a file, or nothing after an error.
 std::string read_tail(const std::string& path, size_t max_bytes);
 
-}  // namespace handoff
+}  // namespace handoff::worker

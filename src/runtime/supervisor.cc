@@ -11,7 +11,7 @@
 
 #include "runtime/process_tree.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 // A process outside its task's process group can fork while it is being signaled, so the signals are repeated.
@@ -103,4 +103,4 @@ void Supervisor::signal_tasks(int signal_number, pid_t worker) const {
   for (pid_t leader : sessions) ::kill(-leader, signal_number);
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

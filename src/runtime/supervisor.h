@@ -12,7 +12,7 @@
 #include "base/file_descriptor.h"
 #include "base/status.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 // The worker's handle of its supervisor, with which it shares the lease deadline and a table of task sessions.
 class Supervisor {
@@ -47,4 +47,4 @@ class Supervisor {
   pid_t process_id_ = 0;
 };
 
-}  // namespace handoff
+}  // namespace handoff::worker

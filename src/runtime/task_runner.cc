@@ -10,7 +10,7 @@
 #include "runtime/process_tree.h"
 #include "runtime/put_socket.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 constexpr size_t kFailureTailBytes = 4 << 10;
@@ -40,8 +40,7 @@ bool is_resource_error(int error_number) {
 
 }  // namespace
 
-TaskRunner::TaskRunner(ProcessLauncher& launcher, const std::filesystem::path& worker_directory,
-                       const worker::Config& config)
+TaskRunner::TaskRunner(ProcessLauncher& launcher, const std::filesystem::path& worker_directory, const Config& config)
     : launcher_(launcher),
       worker_directory_(worker_directory.string()),
       incarnation_(config.incarnation),
@@ -153,4 +152,4 @@ pb::AttemptExit make_error_exit(const absl::Status& status) {
   return exit;
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

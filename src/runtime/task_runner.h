@@ -9,13 +9,13 @@
 #include "runtime/process_launcher.h"
 #include "runtime/sandbox.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 // Thread-safe.
 class TaskRunner {
  public:
   // A sandbox's HANDOFF_PUT_TOKEN is its id plus `config.incarnation`.
-  TaskRunner(ProcessLauncher& launcher, const std::filesystem::path& worker_directory, const worker::Config& config);
+  TaskRunner(ProcessLauncher& launcher, const std::filesystem::path& worker_directory, const Config& config);
 
   // Blocks until the attempt's processes are gone.
   pb::AttemptExit run_task(Sandbox& sandbox);
@@ -47,4 +47,4 @@ uint64_t measure_free_space(const std::string& path);
 // Returns the exit for an error of the worker: DISK_FULL or WORKER_ERROR.
 pb::AttemptExit make_error_exit(const absl::Status& status);
 
-}  // namespace handoff
+}  // namespace handoff::worker

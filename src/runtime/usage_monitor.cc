@@ -4,7 +4,7 @@
 
 #include "runtime/process_tree.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 constexpr TimeUs kTickIntervalUs = 250 * kMillisecond;
@@ -39,7 +39,7 @@ void UsageMonitor::add_sandbox(std::shared_ptr<const Sandbox> sandbox) {
   wakeup_.notify_one();
 }
 
-void UsageMonitor::remove_sandbox(worker::SandboxId id) {
+void UsageMonitor::remove_sandbox(SandboxId id) {
   const std::lock_guard lock(mutex_);
   entries_.erase(id);
 }
@@ -71,7 +71,7 @@ void UsageMonitor::run_measurements(const std::stop_token& stop_token) {
     const std::shared_ptr<const Sandbox> sandbox = next->second.sandbox;
     lock.unlock();
     const TimeUs cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
-    loop_.post_event(worker::UsageMeasured{sandbox->id, measure_sandbox(*sandbox), measure_task_memory(*sandbox)});
+    loop_.post_event(UsageMeasured{sandbox->id, measure_sandbox(*sandbox), measure_task_memory(*sandbox)});
     lock.lock();
     if (const auto entry = entries_.find(sandbox->id); entry != entries_.end()) {
       entry->second.measured_at_us = get_time_us();
@@ -80,4 +80,4 @@ void UsageMonitor::run_measurements(const std::stop_token& stop_token) {
   }
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

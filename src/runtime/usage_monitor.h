@@ -12,7 +12,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/sandbox.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 // Posts UsageMeasured events from its own thread, more often the less disk space is left. Thread-safe.
 class UsageMonitor {
@@ -21,7 +21,7 @@ class UsageMonitor {
   UsageMonitor(EventLoop& loop, std::function<void()> on_tick);
 
   void add_sandbox(std::shared_ptr<const Sandbox> sandbox);
-  void remove_sandbox(worker::SandboxId id);
+  void remove_sandbox(SandboxId id);
   void set_free_disk_bytes(uint64_t free_bytes) { free_disk_bytes_ = free_bytes; }
 
  private:
@@ -39,9 +39,9 @@ class UsageMonitor {
   std::atomic<uint64_t> free_disk_bytes_ = 0;
   std::mutex mutex_;
   std::condition_variable_any wakeup_;
-  std::map<worker::SandboxId, Entry> entries_;
+  std::map<SandboxId, Entry> entries_;
   TimeUs wakeup_us_ = 0;
   std::jthread thread_;
 };
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -6,7 +6,7 @@
 
 #include "base/log.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 // The timer's clock stops while the machine is suspended, and the state machine's clock does not.
@@ -18,7 +18,7 @@ WorkerHost::WorkerHost(WorkerResources& resources)
     : resources_(resources),
       tls_(resources.access.secret),
       worker_(resources.config, resources.directory_state, get_time_us()),
-      loop_(resources.config.cpus, [this](worker::Event event) { handle_event(std::move(event)); }),
+      loop_(resources.config.cpus, [this](Event event) { handle_event(std::move(event)); }),
       replicas_(loop_, *resources.store, resources.skip_sync),
       signals_(loop_.io_context, resources.signals.release()),
       supervisor_socket_(loop_.io_context, resources.supervisor->get_descriptor()),
@@ -35,9 +35,9 @@ absl::StatusOr<int> WorkerHost::run_until_exit() {
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor put_listener, PutServer::listen(resources_.directory.path / kPutSocketName));
   attempts_.emplace(loop_, *resources_.store, replicas_, *resources_.launcher, resources_.directory.path,
                     resources_.config, std::move(put_listener));
-  for (const worker::StoredReplica& replica : std::exchange(resources_.directory_state.replicas, {})) {
+  for (const StoredReplica& replica : std::exchange(resources_.directory_state.replicas, {})) {
     replicas_.offer_replica(replica.id);
-    replicas_.apply_effect(worker::VerifyReplica{replica.id});
+    replicas_.apply_effect(VerifyReplica{replica.id});
   }
   log_info("worker {} has cpus={} and disk_limit={}, and its data port is {}", resources_.config.name,
            resources_.config.cpus, resources_.config.disk_limit_bytes,
@@ -45,7 +45,7 @@ absl::StatusOr<int> WorkerHost::run_until_exit() {
 
   wait_for_signals();
   supervisor_socket_.async_wait(asio::posix::descriptor_base::wait_read, [this](std::error_code error) {
-    if (!error) apply_effect(worker::Exit{1, "the supervisor process has died"});
+    if (!error) apply_effect(Exit{1, "the supervisor process has died"});
   });
   schedule_effects();
   loop_.io_context.run();
@@ -57,13 +57,13 @@ void WorkerHost::wait_for_signals() {
     if (error) return;
     signalfd_siginfo signal;
     while (::read(signals_.native_handle(), &signal, sizeof(signal)) == sizeof(signal)) {
-      signal.ssi_signo == SIGIO ? attempts_->handle_lease_breaks() : handle_event(worker::DrainRequested{});
+      signal.ssi_signo == SIGIO ? attempts_->handle_lease_breaks() : handle_event(DrainRequested{});
     }
     wait_for_signals();
   });
 }
 
-void WorkerHost::handle_event(worker::Event event) {
+void WorkerHost::handle_event(Event event) {
   worker_.handle_event(get_time_us(), std::move(event));
   schedule_effects();
 }
@@ -76,10 +76,10 @@ void WorkerHost::schedule_effects() {
 void WorkerHost::apply_effects() {
   are_effects_scheduled_ = false;
   const TimeUs now_us = get_time_us();
-  std::vector<worker::Effect> effects = worker_.take_effects(now_us);
+  std::vector<Effect> effects = worker_.take_effects(now_us);
   attempts_->set_free_disk_bytes(worker_.get_free_disk_bytes());
   replicas_.set_free_disk_bytes(worker_.get_free_disk_bytes());
-  for (worker::Effect& effect : effects) {
+  for (Effect& effect : effects) {
     std::visit(
         [this](auto& value) {
           if constexpr (requires { attempts_->apply_effect(std::move(value)); }) {
@@ -98,14 +98,14 @@ void WorkerHost::apply_effects() {
   timer_.expires_after(std::chrono::microseconds(timer_deadline_us_ - now_us));
   timer_.async_wait([this](std::error_code error) {
     if (error) return;
-    timer_deadline_us_ = worker::kNever;
+    timer_deadline_us_ = kNever;
     schedule_effects();
   });
 }
 
-void WorkerHost::apply_effect(const worker::Connect& /*effect*/) {
+void WorkerHost::apply_effect(const Connect& /*effect*/) {
   connection_ = Connection::connect(loop_.io_context, tls_, resources_.access.scheduler, PeerRole::kWorker,
-                                    {.on_connected = [this] { handle_event(worker::Connected{get_data_address()}); },
+                                    {.on_connected = [this] { handle_event(Connected{get_data_address()}); },
                                      .on_frame = [this](std::string_view frame) { handle_frame(frame); },
                                      .on_closed = [this](const absl::Status& cause) { handle_close(cause); }});
 }
@@ -119,7 +119,7 @@ std::string WorkerHost::get_data_address() {
 }
 
 void WorkerHost::handle_frame(std::string_view frame) {
-  worker::FrameReceived event;
+  FrameReceived event;
   if (!event.frame.ParseFromArray(frame.data(), static_cast<int>(frame.size()))) {
     return handle_close(absl::DataLossError("the scheduler sent a frame that cannot be parsed"));
   }
@@ -131,37 +131,37 @@ void WorkerHost::handle_close(const absl::Status& cause) {
   if (std::exchange(last_connection_error_, get_message(cause)) != get_message(cause)) {
     log_warning("scheduler {}: {}", format_address(resources_.access.scheduler), get_message(cause));
   }
-  apply_effect(worker::Disconnect{});
-  handle_event(worker::Disconnected{});
+  apply_effect(Disconnect{});
+  handle_event(Disconnected{});
 }
 
-void WorkerHost::apply_effect(const worker::Disconnect& /*effect*/) {
+void WorkerHost::apply_effect(const Disconnect& /*effect*/) {
   if (connection_ != nullptr) std::exchange(connection_, nullptr)->close();
 }
 
-void WorkerHost::apply_effect(const worker::SendFrame& effect) {
+void WorkerHost::apply_effect(const SendFrame& effect) {
   if (connection_ != nullptr) connection_->send_frame(effect.payload);
 }
 
-void WorkerHost::apply_effect(const worker::SaveIdentity& effect) {
+void WorkerHost::apply_effect(const SaveIdentity& effect) {
   loop_.retry_until_success(loop_.cleanup_pool, [this, identity = effect.identity] {
     HANDOFF_RETURN_IF_ERROR(save_identity(resources_.directory.path, identity));
-    loop_.post_event(worker::IdentitySaved{});
+    loop_.post_event(IdentitySaved{});
     return absl::OkStatus();
   });
 }
 
-void WorkerHost::apply_effect(const worker::SetLease& effect) {
+void WorkerHost::apply_effect(const SetLease& effect) {
   resources_.supervisor->set_deadline(effect.deadline_us);
   replicas_.get_data_port().set_serving_deadline(effect.deadline_us);
 }
 
-void WorkerHost::apply_effect(const worker::Log& effect) { log_info("{}", effect.line); }
+void WorkerHost::apply_effect(const Log& effect) { log_info("{}", effect.line); }
 
-void WorkerHost::apply_effect(const worker::Exit& effect) {
+void WorkerHost::apply_effect(const Exit& effect) {
   effect.exit_code == 0 ? log_info("{}", effect.message) : log_error("{}", effect.message);
   exit_code_ = effect.exit_code;
   loop_.io_context.stop();
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

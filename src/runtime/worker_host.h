@@ -13,15 +13,15 @@
 #include "store/worker_directory.h"
 #include "worker/worker.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 // What run_worker acquires before the process starts threads.
 struct WorkerResources {
   Access access;
   WorkerDirectory directory;
   std::unique_ptr<ReplicaStore> store;
-  worker::DirectoryState directory_state;
-  worker::Config config;
+  DirectoryState directory_state;
+  Config config;
   DataPortOptions data_port_options;
   std::optional<Address> advertised_address;
   bool skip_sync = false;
@@ -40,16 +40,16 @@ class WorkerHost {
   absl::StatusOr<int> run_until_exit();
 
  private:
-  void handle_event(worker::Event event);
+  void handle_event(Event event);
   void schedule_effects();
   void apply_effects();
-  void apply_effect(const worker::Connect& effect);
-  void apply_effect(const worker::Disconnect& effect);
-  void apply_effect(const worker::SendFrame& effect);
-  void apply_effect(const worker::SaveIdentity& effect);
-  void apply_effect(const worker::SetLease& effect);
-  void apply_effect(const worker::Log& effect);
-  void apply_effect(const worker::Exit& effect);
+  void apply_effect(const Connect& effect);
+  void apply_effect(const Disconnect& effect);
+  void apply_effect(const SendFrame& effect);
+  void apply_effect(const SaveIdentity& effect);
+  void apply_effect(const SetLease& effect);
+  void apply_effect(const Log& effect);
+  void apply_effect(const Exit& effect);
   void handle_frame(std::string_view frame);
   void handle_close(const absl::Status& cause);
   std::string get_data_address();
@@ -57,7 +57,7 @@ class WorkerHost {
 
   WorkerResources& resources_;
   const TlsContext tls_;
-  worker::Worker worker_;
+  Worker worker_;
   EventLoop loop_;
   ReplicaHost replicas_;
   std::optional<AttemptHost> attempts_;
@@ -66,9 +66,9 @@ class WorkerHost {
   asio::posix::stream_descriptor signals_;
   asio::posix::stream_descriptor supervisor_socket_;
   asio::steady_timer timer_;
-  TimeUs timer_deadline_us_ = worker::kNever;
+  TimeUs timer_deadline_us_ = kNever;
   bool are_effects_scheduled_ = false;
   int exit_code_ = 0;
 };
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -12,7 +12,7 @@
 #include "base/random.h"
 #include "runtime/worker_host.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 uint32_t count_usable_cpus() {
@@ -20,9 +20,9 @@ uint32_t count_usable_cpus() {
   return ::sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : ::sysconf(_SC_NPROCESSORS_ONLN);
 }
 
-worker::Config make_config(const WorkerOptions& options, const WorkerResources& resources) {
+Config make_config(const WorkerOptions& options, const WorkerResources& resources) {
   uint64_t capacity_bytes = std::min(measure_free_space(resources.directory.path / "jobs"), UINT64_MAX / 4);
-  for (const worker::StoredReplica& replica : resources.directory_state.replicas) {
+  for (const StoredReplica& replica : resources.directory_state.replicas) {
     capacity_bytes += replica.content.size_bytes;
   }
   const uint64_t machine_memory_bytes = uint64_t(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
@@ -83,9 +83,12 @@ absl::StatusOr<int> host_worker(const WorkerOptions& options) {
 }
 
 }  // namespace
+}  // namespace handoff::worker
+
+namespace handoff {
 
 int run_worker(const WorkerOptions& options) {
-  const absl::StatusOr<int> exit_code = host_worker(options);
+  const absl::StatusOr<int> exit_code = worker::host_worker(options);
   if (!exit_code.ok()) log_error("{}", get_message(exit_code.status()));
   return exit_code.value_or(1);
 }

@@ -9,7 +9,7 @@
 #include "base/file.h"
 #include "base/log.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 struct LeasedFile {
   ObjectId id;
@@ -61,8 +61,7 @@ bool link_with_lease(const ReplicaFile& replica, const std::string& path, Leased
 
 }  // namespace
 
-InputLinker::InputLinker(ReplicaStore& store, size_t max_lease_count,
-                         std::function<void(worker::SandboxId)> on_invalidated)
+InputLinker::InputLinker(ReplicaStore& store, size_t max_lease_count, std::function<void(SandboxId)> on_invalidated)
     : store_(store), max_lease_count_(max_lease_count), on_invalidated_(std::move(on_invalidated)) {}
 
 std::shared_ptr<LeasedFile> InputLinker::find_or_add_file(const ObjectId& id, uint64_t serial) {
@@ -161,4 +160,4 @@ void InputLinker::break_lease(LeasedFile& file) {
   if (status.ok()) file.descriptor.reset();
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

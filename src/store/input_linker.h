@@ -14,7 +14,7 @@
 
 #include "store/replica_store.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 struct LeasedFile;
 
@@ -22,7 +22,7 @@ struct LeasedFile;
 struct InputLinks {
   enum class Phase { kNotStarted, kRunning, kCollecting, kFinished };
 
-  worker::SandboxId sandbox = 0;
+  SandboxId sandbox = 0;
   std::atomic<Phase> phase = Phase::kNotStarted;  // Set by the owner.
   std::atomic<bool> was_input_opened_for_writing = false;
   std::atomic<bool> is_invalidated = false;  // Another process may have changed a linked input.
@@ -35,7 +35,7 @@ struct InputLinks {
 class InputLinker {
  public:
   // `on_invalidated` is called before the writer continues. At most `max_lease_count` descriptors are held.
-  InputLinker(ReplicaStore& store, size_t max_lease_count, std::function<void(worker::SandboxId)> on_invalidated);
+  InputLinker(ReplicaStore& store, size_t max_lease_count, std::function<void(SandboxId)> on_invalidated);
 
   // Verifies the replica and creates `path` with its bytes: as a link if that is safe, and otherwise as a copy.
   absl::Status link_input(const ObjectId& id, const std::string& path, InputLinks& links);
@@ -56,9 +56,9 @@ class InputLinker {
 
   ReplicaStore& store_;
   const size_t max_lease_count_;
-  const std::function<void(worker::SandboxId)> on_invalidated_;
+  const std::function<void(SandboxId)> on_invalidated_;
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<LeasedFile>> files_;  // By ReplicaFile::serial.
 };
 
-}  // namespace handoff
+}  // namespace handoff::worker

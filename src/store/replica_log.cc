@@ -9,7 +9,7 @@
 #include "base/file.h"
 #include "base/random.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 constexpr uint64_t kMaxLoggedBytes = 64 << 10;
@@ -123,4 +123,4 @@ absl::Status replay_log_segment(JobId job, const std::filesystem::path& path) {
   return absl::OkStatus();
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -11,7 +11,7 @@
 
 #include "store/replica_store.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 inline constexpr std::string_view kLogSuffix = ".log";
 
@@ -50,4 +50,4 @@ class ReplicaLog {
 // never reported as durable.
 absl::Status replay_log_segment(JobId job, const std::filesystem::path& path);
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -6,7 +6,7 @@
 
 #include <vector>
 
-namespace handoff {
+namespace handoff::worker {
 
 std::string format_replica_name(const ReplicaName& name) {
   if (!name.digest) return fmt::format("{}.{}.partial", name.id.object, name.id.attempt);
@@ -30,4 +30,4 @@ std::optional<ReplicaName> parse_replica_name(JobId job, const std::string& text
   return name;
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -7,7 +7,7 @@
 
 #include "protocol/ids.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 struct ReplicaName {
   ObjectId id;
@@ -22,4 +22,4 @@ std::string format_replica_name(const ReplicaName& name);
 // Accepts exactly the results of format_replica_name.
 std::optional<ReplicaName> parse_replica_name(JobId job, const std::string& text);
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -11,7 +11,7 @@
 #include "base/random.h"
 #include "store/replica_log.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 constexpr size_t kMaxOpenFilesPerSync = 128;
@@ -61,8 +61,8 @@ void ReplicaStore::register_replica(const ObjectId& id, const FileDigest& digest
   entries_[id] = {digest, ++last_serial_, true};
 }
 
-absl::StatusOr<worker::DirectoryState> ReplicaStore::reclaim_replicas() {
-  worker::DirectoryState state;
+absl::StatusOr<DirectoryState> ReplicaStore::reclaim_replicas() {
+  DirectoryState state;
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(jobs_directory_));
   for (const std::string& name : names) {
     const std::string path = jobs_directory_ + "/" + name;
@@ -78,7 +78,7 @@ absl::StatusOr<worker::DirectoryState> ReplicaStore::reclaim_replicas() {
   return state;
 }
 
-absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<worker::StoredReplica>& replicas) {
+absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& replicas) {
   HANDOFF_ASSIGN_OR_RETURN(const std::string directory, make_job_directory(job));
   HANDOFF_ASSIGN_OR_RETURN(std::vector<std::string> file_names, list_directory(directory));
   std::vector<std::string> log_paths;
@@ -283,11 +283,11 @@ bool ReplicaStore::note_scanned_file(const ReplicaName& name) {
   return true;
 }
 
-worker::DiskScanned ReplicaStore::scan_disk(const std::function<bool(const std::string&)>& is_in_use) {
+DiskScanned ReplicaStore::scan_disk(const std::function<bool(const std::string&)>& is_in_use) {
   const auto list_names = [](const std::string& path) {
     return list_directory(path).value_or(std::vector<std::string>());
   };
-  worker::DiskScanned scan;
+  DiskScanned scan;
   for (const std::string& job_name : list_names(jobs_directory_)) {
     scan.stray_file_count += remove_unknown_job(job_name);
     const std::optional<JobId> job = parse_job_name(job_name);
@@ -304,4 +304,4 @@ worker::DiskScanned ReplicaStore::scan_disk(const std::function<bool(const std::
   return scan;
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

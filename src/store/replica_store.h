@@ -17,7 +17,7 @@
 #include "store/replica_name.h"
 #include "worker/config.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 // Replicas are executable, so that a task can run an input.
 inline constexpr mode_t kReplicaMode = 0755;
@@ -35,7 +35,7 @@ class ReplicaStore {
 
   // Registers and syncs the complete replicas that an earlier process left, without reading them, and removes every
   // other file. The result has no identity.
-  absl::StatusOr<worker::DirectoryState> reclaim_replicas();
+  absl::StatusOr<DirectoryState> reclaim_replicas();
 
   // Returns jobs/JOB, which is created on the first call.
   absl::StatusOr<std::string> make_job_directory(JobId job);
@@ -69,7 +69,7 @@ class ReplicaStore {
   absl::Status delete_replica(const ObjectId& id);
 
   // Lists the replica files, and removes every other entry of a job directory for which `is_in_use(name)` is false.
-  worker::DiskScanned scan_disk(const std::function<bool(const std::string& name)>& is_in_use);
+  DiskScanned scan_disk(const std::function<bool(const std::string& name)>& is_in_use);
 
  private:
   struct Entry {
@@ -86,7 +86,7 @@ class ReplicaStore {
   std::string get_job_path(JobId job) const;
   std::string get_path(const ReplicaName& name) const;
   void register_replica(const ObjectId& id, const FileDigest& digest);
-  absl::Status reclaim_job(JobId job, std::vector<worker::StoredReplica>& replicas);
+  absl::Status reclaim_job(JobId job, std::vector<StoredReplica>& replicas);
   // Returns true if the entry of jobs/ existed and belonged to no known job.
   bool remove_unknown_job(const std::string& name);
   bool note_scanned_file(const ReplicaName& name);
@@ -105,4 +105,4 @@ absl::StatusOr<FileDescriptor> open_replica(const std::string& path);
 // Copies the whole file at `descriptor` to `path`, which is absent after a failure.
 absl::StatusOr<FileDigest> copy_to_file(int descriptor, const std::string& path);
 
-}  // namespace handoff
+}  // namespace handoff::worker

@@ -4,7 +4,7 @@
 #include <map>
 #include <utility>
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 constexpr uint64_t kMinFreeBytesForLog = 256 << 20;
@@ -54,4 +54,4 @@ void SyncQueue::sync_batch(const std::vector<Request>& batch) {
   }
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker

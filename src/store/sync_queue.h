@@ -10,7 +10,7 @@
 
 #include "store/replica_log.h"
 
-namespace handoff {
+namespace handoff::worker {
 
 // Syncs all the requests that arrive during one sync as the next batch, on its own thread. Thread-safe. The destructor
 // drops the waiting requests.
@@ -45,4 +45,4 @@ class SyncQueue {
   std::jthread thread_;
 };
 
-}  // namespace handoff
+}  // namespace handoff::worker

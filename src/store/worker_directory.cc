@@ -11,7 +11,7 @@
 #include "base/file.h"
 #include "base/random.h"
 
-namespace handoff {
+namespace handoff::worker {
 namespace {
 
 namespace fs = std::filesystem;
@@ -29,7 +29,7 @@ absl::StatusOr<FileDescriptor> wait_for_lock(const fs::path& directory) {
   }
 }
 
-absl::StatusOr<worker::Identity> read_identity(const fs::path& path) {
+absl::StatusOr<Identity> read_identity(const fs::path& path) {
   HANDOFF_ASSIGN_OR_RETURN(const std::string text, read_file(path));
   const std::map<std::string, std::string> fields = absl::StrSplit(text, absl::ByAnyChar("=\n"));
   const auto parse_field = [&](const std::string& key, uint64_t* value) {
@@ -40,7 +40,7 @@ absl::StatusOr<worker::Identity> read_identity(const fs::path& path) {
     return absl::FailedPreconditionError(
         fmt::format("{} has version={}, and this program reads version={}", path.string(), version, kDirectoryVersion));
   }
-  worker::Identity identity;
+  Identity identity;
   if (version == 0 || !parse_field("worker_id", &identity.worker_id) ||
       !parse_field("cluster_id", &identity.cluster_id) ||
       !parse_field("journal_position", &identity.journal_position)) {
@@ -50,14 +50,14 @@ absl::StatusOr<worker::Identity> read_identity(const fs::path& path) {
   return identity;
 }
 
-absl::StatusOr<worker::Identity> create_identity(const fs::path& directory) {
+absl::StatusOr<Identity> create_identity(const fs::path& directory) {
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory / "jobs"));
   if (!names.empty()) {
     return absl::FailedPreconditionError(fmt::format(
         "{} is not empty and {} is missing; choose another --directory, or pass --reset to delete the former",
         (directory / "jobs").string(), (directory / "identity").string()));
   }
-  const worker::Identity identity{.worker_id = generate_random_id()};
+  const Identity identity{.worker_id = generate_random_id()};
   HANDOFF_RETURN_IF_ERROR(save_identity(directory, identity));
   HANDOFF_RETURN_IF_ERROR(sync_directory(directory.parent_path()));
   return identity;
@@ -76,17 +76,17 @@ absl::StatusOr<WorkerDirectory> open_worker_directory(const fs::path& path, bool
     HANDOFF_RETURN_IF_ERROR(remove_recursively(directory.path / "identity"));
   }
   HANDOFF_RETURN_IF_ERROR(make_directories(directory.path / "jobs"));
-  absl::StatusOr<worker::Identity> identity = read_identity(directory.path / "identity");
+  absl::StatusOr<Identity> identity = read_identity(directory.path / "identity");
   if (absl::IsNotFound(identity.status())) identity = create_identity(directory.path);
   HANDOFF_ASSIGN_OR_RETURN(directory.identity, std::move(identity));
   return directory;
 }
 
-absl::Status save_identity(const fs::path& directory, const worker::Identity& identity) {
+absl::Status save_identity(const fs::path& directory, const Identity& identity) {
   return replace_file_durably(
       directory / "identity",
       fmt::format("version={}\nworker_id={}\ncluster_id={}\njournal_position={}\n", kDirectoryVersion,
                   identity.worker_id, identity.cluster_id, identity.journal_position));
 }
 
-}  // namespace handoff
+}  // namespace handoff::worker
