@@ -105,10 +105,11 @@ class Uploader {
     const std::lock_guard lock(mutex_);
     push_ended_.notify_all();
     last_push_end_us_ = get_time_us();
-    // A report of a superseded push would make the scheduler abandon the current one.
-    if (status.ok() || push.generation != generations_[location.id().object()]) return;
+    if (status.ok()) return;
     const std::string context = fmt::format("cannot upload {} to {}", path, location.addresses(0));
     if (absl::IsFailedPrecondition(status)) return error_.Update(add_context(status, context));
+    // A report of a superseded push would make the scheduler abandon the current one.
+    if (push.generation != generations_[location.id().object()]) return;
     failed_ids_.push_back(from_proto(location.id()));
     if (last_push_end_us_ < next_failure_report_us_) return;
     next_failure_report_us_ = last_push_end_us_ + kFailureReportIntervalUs;

@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("HANDOFF_BINARY", REPOSITORY / "build" / "handoff")).resolve()
-TIMEOUT_SECONDS = 90.0
+TIMEOUT_SECONDS = float(os.environ.get("HANDOFF_TEST_TIMEOUT", 90))
 
 Argument = str | int | Path
 Value = TypeVar("Value")
