@@ -1,0 +1,2 @@
+add_executable(transfer_bench main.cc)
+target_link_libraries(transfer_bench PRIVATE handoff_transfer)
