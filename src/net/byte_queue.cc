@@ -27,11 +27,11 @@ char* ByteQueue::reserve_bytes(size_t size_bytes) {
     const size_t required_bytes = queued.size() + size_bytes;
     // Compaction moves no more bytes than were consumed, which keeps its cost amortized constant.
     if (required_bytes <= block_.capacity && queued.size() <= begin_) {
-      std::ranges::copy(queued, block_.bytes.get());
+      queued.copy(block_.bytes.get(), queued.size());
     } else {
       const size_t capacity = std::bit_ceil(std::max({kMinBlockBytes, required_bytes, 2 * queued.size()}));
       Block block{std::make_unique_for_overwrite<char[]>(capacity), capacity};
-      std::ranges::copy(queued, block.bytes.get());
+      queued.copy(block.bytes.get(), queued.size());
       block_ = std::move(block);
     }
     begin_ = 0;
@@ -41,7 +41,8 @@ char* ByteQueue::reserve_bytes(size_t size_bytes) {
 }
 
 void ByteQueue::append_bytes(std::string_view bytes) {
-  std::ranges::copy(bytes, reserve_bytes(bytes.size()));
+  // With GCC 12, std::ranges::copy from const char* is a byte loop instead of memcpy.
+  bytes.copy(reserve_bytes(bytes.size()), bytes.size());
   commit_bytes(bytes.size());
 }
 

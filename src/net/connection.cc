@@ -64,7 +64,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   }
 
   absl::Status queue_file_frame(std::string_view prefix, int descriptor, uint64_t offset, size_t size_bytes) override {
-    std::ranges::copy(prefix, allocate_frame(prefix.size() + size_bytes).begin());
+    prefix.copy(allocate_frame(prefix.size() + size_bytes).data(), prefix.size());
     outgoing_.discard_last_bytes(size_bytes);
     const size_t header_bytes = kFrameHeaderBytes + prefix.size();
     size_t sent_bytes = 0;
@@ -325,7 +325,7 @@ std::shared_ptr<Connection> Connection::accept(asio::io_context& io_context, con
   return connection->make_handle();
 }
 
-void Connection::queue_frame(std::string_view frame) { std::ranges::copy(frame, allocate_frame(frame.size()).begin()); }
+void Connection::queue_frame(std::string_view frame) { frame.copy(allocate_frame(frame.size()).data(), frame.size()); }
 
 void Connection::queue_message(const google::protobuf::MessageLite& message) {
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(allocate_frame(message.ByteSizeLong()).data()));
