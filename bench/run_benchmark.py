@@ -4,7 +4,7 @@
 Each --system is a name followed by KEY=VALUE settings. Several systems run alternately:
 
   --system "handoff binary=old/handoff scheduler='OPTIONS' worker='--no-sync'"
-  --system "taskvine python=ENVIRONMENT/bin/python resource-submit-multiplier=2"
+  --system "taskvine python=ENVIRONMENT/bin/python worker-source-max-transfers=1"
 """
 
 from __future__ import annotations

@@ -106,6 +106,7 @@ def run_on_peer(testbed: Testbed) -> Measurements:
 
     if options.system == "taskvine":
         command += [f"--port={TASKVINE_PORT}", f"--external-workers={options.worker_count}"]
+        command += ["--tune=keep_lineage=true"] if options.kill_interval_seconds else []
         testbed.start_workers(make_worker_command)
     else:
         command.append(f"--workers={options.worker_count}")

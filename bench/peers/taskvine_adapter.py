@@ -23,8 +23,14 @@ TASK_MEMORY_MB = 100
 DEFAULT_TUNING: dict[str, Any] = {
     "depth_first": True,
     "debug_log": False,
-    "task_disk_mb": 0,
-    "scheduler": "files",
+    # Keeps deleted files declared, so that TaskVine can recompute them after a worker loss. It is off because the
+    # manager then holds every file of the job; turn it on when workers are killed. See journal/peer-baselines.md.
+    "keep_lineage": False,
+    # A second task fetches its inputs while the first runs, unless the first is allocated the whole disk.
+    "resource-submit-multiplier": 2,
+    "proportional-resources": 0,
+    "task_disk_mb": 1500,
+    "worker-source-max-transfers": 1000,
     "max_transfer_procs": 10,
     "transient-error-interval": 1,
 }
@@ -41,6 +47,7 @@ def run_job(manager: vine.Manager, tuning: dict[str, Any], tasks: list[Task], re
             consumer_indexes[name].append(index)
     files: dict[str, vine.File] = {}
     submitted: dict[int, tuple[int, int]] = {}
+    delete_file = manager.prune_file if tuning["keep_lineage"] else manager.undeclare_file
 
     def submit_task(index: int, attempt: int = 1) -> None:
         task = tasks[index]
@@ -83,7 +90,7 @@ def run_job(manager: vine.Manager, tuning: dict[str, Any], tasks: list[Task], re
         reference_counts.subtract(task["inputs"])
         for path in task["inputs"] + output_paths:
             if reference_counts[path] == 0:
-                manager.undeclare_file(files.pop(path))
+                delete_file(files.pop(path))
         for consumer_index in consumer_indexes.pop(task["name"], ()):
             pending_producer_counts[consumer_index] -= 1
             if pending_producer_counts[consumer_index] == 0:
@@ -98,14 +105,13 @@ def start_cluster(options: ClusterOptions) -> Iterator[Cluster]:
     # A manager without a name sends no catalog updates, and a worker given an address sends no queries.
     with vine.Manager(options.port, name=None, run_info_path=str(options.work_directory / "manager")) as manager:
         manager.enable_peer_transfers()
-        manager.set_scheduler(tuning["scheduler"])
         if not tuning["debug_log"]:
             # The Python binding has no option for the debug log, which is on by default.
             ctypes.CDLL(vine.cvine._cvine.__file__).cctools_debug_flags_clear()
         for name, value in tuning.items():
             if "-" in name and manager.tune(name, value) != 0:
                 raise ValueError(f"unknown TaskVine parameter {name}")
-        command = ["vine_worker", "--single-shot", f"--cores={options.cpu_count}", "--gpus=0"]
+        command = ["vine_worker", "--single-shot", f"--cores={options.cpu_count}", "--gpus=0", "--disk-percent=95"]
         command += [f"--max-transfer-procs={tuning['max_transfer_procs']}", LOOPBACK_ADDRESS, str(manager.port)]
         for directory in options.worker_directories:
             subprocess.Popen([*command, f"--workspace={directory}"], env=environment, stdout=subprocess.DEVNULL)
