@@ -17,13 +17,14 @@ using ContentMap = std::map<ObjectIndex, ObjectContent>;
 // An attempt whose command was started.
 struct AttemptHistory {
   uint32_t worker = 0;
+  uint64_t worker_id = 0;
   ContentMap inputs;
   std::optional<ContentMap> outputs;  // Set once they are stored after a success.
   ContentMap journaled_puts;
   bool has_processes = true;
   bool has_failed = false;  // By its own exit code.
   bool is_committed = false;
-  bool has_lost_worker = false;  // The worker process ended afterwards.
+  bool has_worker_fault = false;  // Its worker process has ended, or could not store its outputs.
 };
 
 struct JobHistory {

@@ -10,19 +10,20 @@ namespace handoff::simulation {
 
 void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   turn_time_ = turn.time;
-  for (const auto& [worker, frame] : turn.received_frames) replicas_.apply_arrivals(worker, frame);
+  for (const auto& [worker_id, frame] : turn.received_frames) replicas_.apply_arrivals(worker_id, frame);
   if (!turn.journal_batch.empty()) {
     const pb::JournalBatch batch = parse_batch(turn.journal_batch);
     for (const pb::JournalRecord& record : batch.records()) apply_record(record);
   }
-  for (const auto& [worker, frame] : turn.sent_frames) {
-    replicas_.apply_orders(worker, frame, [&, worker = worker](const ObjectId& id, const ObjectContent& content) {
-      batch_end_checks_.push_back([=, this] { check_delete_order(worker, id, content); });
-    });
+  for (const auto& [worker_id, frame] : turn.sent_frames) {
+    replicas_.apply_orders(worker_id, frame,
+                           [&, worker_id = worker_id](const ObjectId& id, const ObjectContent& content) {
+                             batch_end_checks_.push_back([=, this] { check_delete_order(id, content); });
+                           });
   }
   for (const Action& check : std::exchange(batch_end_checks_, {})) check();
   for (const Action& update : std::exchange(turn_end_updates_, {})) update();
-  for (const auto& [worker, frame] : turn.received_frames) replicas_.apply_losses(worker, frame);
+  for (const auto& [worker_id, frame] : turn.received_frames) replicas_.apply_losses(worker_id, frame);
 }
 
 void PromiseChecker::apply_record(const pb::JournalRecord& record) {
@@ -50,17 +51,16 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
 }
 
 void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
+  const uint64_t worker_id = record.worker_id();
+  session_epochs_[worker_id] = record.session_epoch();
+  if (record.is_live()) return;
   const uint32_t worker = world_.get_worker(record.name() + ":1").index;
-  if (record.is_live()) {
-    session_indexes_[worker] = record.index();
-  } else if (session_indexes_[worker] == record.index()) {  // Otherwise the machine has had an empty disk since.
-    SIMULATION_EXPECT(!replicas_.is_healthy(worker, turn_time_) || !has_had_lease_[worker],
-                      "promise 5: the healthy worker w{} is declared lost", worker);
-    turn_end_updates_.push_back([this, worker, index = record.index(), epoch = record.session_epoch()] {
-      if (session_epochs_[index] == epoch) replicas_.unlist_worker(worker);
-    });
-  }
-  session_epochs_[record.index()] = record.session_epoch();
+  SIMULATION_EXPECT(replicas_.get_worker_id(worker) != worker_id || !has_had_lease_[worker] ||
+                        !replicas_.is_healthy(worker, turn_time_),
+                    "promise 5: the healthy worker w{} is declared lost", worker);
+  turn_end_updates_.push_back([this, worker_id, epoch = record.session_epoch()] {
+    if (session_epochs_[worker_id] == epoch) replicas_.unlist_worker(worker_id);
+  });
 }
 
 void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
@@ -103,7 +103,7 @@ void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow
     SIMULATION_EXPECT(job.get_content(object) == content, "promise 1: {} did not write the journaled object={}", id,
                       object);
     if (previous.state == TaskState::kAssigned)
-      replicas_.list_replica(attempt.worker, {id.job, object, id.attempt}, content);
+      replicas_.list_replica(attempt.worker_id, {id.job, object, id.attempt}, content);
   }
 }
 
@@ -130,7 +130,7 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
 
 void PromiseChecker::check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number) {
   const AttemptHistory* attempt = job.find_attempt(task, attempt_number);
-  if (!attempt || attempt->has_failed || attempt->has_lost_worker) return;
+  if (!attempt || attempt->has_failed || attempt->has_worker_fault) return;
   const bool may_lack_disk =
       job.scenario.may_exceed_disks || world_.workers[attempt->worker]->statistics.overrun_count > 0;
   SIMULATION_EXPECT(
@@ -214,13 +214,13 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
   }
 }
 
-void PromiseChecker::check_delete_order(uint32_t worker, const ObjectId& id, const ObjectContent& content) {
+void PromiseChecker::check_delete_order(const ObjectId& id, const ObjectContent& content) {
   const JobHistory& job = get_job(id.job);
   const TaskRow& producer = job.ledger.tasks[job.graph.get_producer(id.object)];
   if (!job.is_live() || !producer.has_committed() || producer.is_stale || job.get_content(id.object) != content) return;
   if (job.preempted_tasks.contains(job.graph.get_producer(id.object))) return;
   SIMULATION_EXPECT(!job.is_needed(id.object) || replicas_.has_listed_copy(id.job, id.object, content),
-                    "promise 3: the scheduler deletes {} on w{}, the last copy of a needed object", id, worker);
+                    "promise 3: the scheduler deletes {}, the last copy of a needed object", id);
 }
 
 }  // namespace handoff::simulation

@@ -12,15 +12,15 @@
 
 namespace handoff::simulation {
 
-// One pass of the scheduler's loop. Workers are named by their index in the scenario.
+// One pass of the scheduler's loop. Frames are paired with the worker_id of their connection.
 struct SchedulerTurn {
   TimeUs time = 0;
-  std::vector<std::pair<uint32_t, pb::WorkerFrame>> received_frames;
+  std::vector<std::pair<uint64_t, pb::WorkerFrame>> received_frames;
   std::string journal_batch;
-  std::vector<std::pair<uint32_t, pb::SchedulerFrame>> sent_frames;
+  std::vector<std::pair<uint64_t, pb::SchedulerFrame>> sent_frames;
 };
 
-// The default implementation checks nothing.
+// `worker` is an index into Scenario::workers. The default implementation checks nothing.
 class Observer {
  public:
   virtual ~Observer() = default;
@@ -35,6 +35,7 @@ class Observer {
   virtual void observe_put_return(const AttemptId&, uint32_t /*output_index*/, const ObjectContent&) {}
   // The attempt's processes are gone. `exit_code` is absent if they were killed.
   virtual void observe_attempt_exit(const AttemptId&, std::optional<int> /*exit_code*/) {}
+  virtual void observe_disk_error(const AttemptId&) {}
   virtual void observe_outputs(const AttemptId&, const std::vector<ObjectContent>&) {}
   // The worker's tasks run, and its data port serves, until `deadline`.
   virtual void observe_lease(uint32_t /*worker*/, TimeUs /*deadline*/) {}

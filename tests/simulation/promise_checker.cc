@@ -41,7 +41,8 @@ void PromiseChecker::observe_attempt_start(uint32_t worker, const pb::Assign& as
   const TaskRow& row = job.ledger.tasks[id.task];
   SIMULATION_EXPECT(!job.is_live() || (row.state == TaskState::kAssigned && row.attempt_count == id.attempt),
                     "promise 5: w{} starts {}, which the journal does not assign", worker, id);
-  const auto [entry, is_new] = job.attempts[id.task].try_emplace(id.attempt, AttemptHistory{worker});
+  const auto [entry, is_new] =
+      job.attempts[id.task].try_emplace(id.attempt, AttemptHistory{worker, replicas_.get_worker_id(worker)});
   SIMULATION_EXPECT(is_new, "promise 5: w{} starts {} for the second time", worker, id);
   AttemptHistory& attempt = entry->second;
   for (size_t index = 0; index < inputs.size(); ++index) attempt.inputs[assign.input_objects(index)] = inputs[index];
@@ -63,7 +64,7 @@ void PromiseChecker::check_single_execution(JobId job, TaskIndex task) {
 
 void PromiseChecker::observe_lease(uint32_t worker, TimeUs deadline) {
   lease_deadlines_[worker] = deadline;
-  has_had_lease_[worker] = true;
+  if (deadline > world_.get_time()) has_had_lease_[worker] = true;
   for (const AttemptId& id : running_attempts_[worker]) check_single_execution(id.job, id.task);
 }
 
@@ -72,7 +73,7 @@ void PromiseChecker::observe_worker_exit(uint32_t worker) {
   has_had_lease_[worker] = false;
   for (JobHistory& job : jobs_ | std::views::values) {
     for (AttemptHistory& attempt : job.attempts | std::views::join | std::views::values) {
-      attempt.has_lost_worker |= attempt.worker == worker;
+      attempt.has_worker_fault |= attempt.worker == worker;
     }
   }
 }
@@ -101,7 +102,7 @@ void PromiseChecker::observe_delete(uint32_t worker, const ObjectId& id) {
   const auto& files = world_.workers[worker]->disk.files;
   const auto file = files.find(id);
   if (file == files.end() || !file->second.is_complete || file->second.is_corrupt) return;
-  SIMULATION_EXPECT(!replicas_.is_listed(worker, id) || !get_job(id.job).is_live(),
+  SIMULATION_EXPECT(!replicas_.is_listed(replicas_.get_worker_id(worker), id) || !get_job(id.job).is_live(),
                     "promise 3: w{} deletes {} without an order", worker, id);
 }
 

@@ -30,6 +30,7 @@ class PromiseChecker : public Observer {
                              const std::vector<ObjectContent>& inputs) override;
   void observe_put_return(const AttemptId& id, uint32_t output_index, const ObjectContent& content) override;
   void observe_attempt_exit(const AttemptId& id, std::optional<int> exit_code) override;
+  void observe_disk_error(const AttemptId& id) override { get_attempt(id).has_worker_fault = true; }
   void observe_outputs(const AttemptId& id, const std::vector<ObjectContent>& outputs) override;
   void observe_lease(uint32_t worker, TimeUs deadline) override;
   void observe_delete(uint32_t worker, const ObjectId& id) override;
@@ -54,7 +55,7 @@ class PromiseChecker : public Observer {
   void check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number);
   void check_failure(JobHistory& job, TaskIndex task);
   void check_job_end(JobHistory& job, const pb::JobStatus& status);
-  void check_delete_order(uint32_t worker, const ObjectId& id, const ObjectContent& content);
+  void check_delete_order(const ObjectId& id, const ObjectContent& content);
   std::optional<uint32_t> find_healthy_holder(const JobHistory& job, ObjectIndex object) const;
   bool may_be_unrecoverable(const JobHistory& job, ObjectIndex object) const;
   size_t count_faults(std::initializer_list<FaultKind> kinds) const;
@@ -65,8 +66,7 @@ class PromiseChecker : public Observer {
   std::vector<TimeUs> lease_deadlines_;
   std::vector<bool> has_had_lease_;                    // By worker, for its current process.
   std::vector<std::set<AttemptId>> running_attempts_;  // By worker; frozen ones too.
-  std::map<uint32_t, uint32_t> session_indexes_;       // By worker: its latest index in the journal.
-  std::map<uint32_t, uint64_t> session_epochs_;        // By index in the journal.
+  std::map<uint64_t, uint64_t> session_epochs_;        // By worker_id.
   TimeUs turn_time_ = 0;
   std::vector<Action> batch_end_checks_;
   std::vector<Action> turn_end_updates_;  // Run after those checks.

@@ -11,73 +11,76 @@ namespace handoff::simulation {
 ReplicaHistory::ReplicaHistory(const World& world, ReplicaPredicate is_saved)
     : world_(world), is_saved_(std::move(is_saved)), workers_(world.workers.size()) {}
 
-void ReplicaHistory::list_replica(uint32_t worker, const ObjectId& id, const ObjectContent& content) {
-  workers_[worker].replicas[id] = content;
+uint64_t ReplicaHistory::get_worker_id(uint32_t worker) const {
+  return world_.workers[worker]->disk.identity.worker_id;
 }
 
-void ReplicaHistory::apply_arrivals(uint32_t worker, const pb::WorkerFrame& frame) {
-  WorkerHistory& history = workers_[worker];
+void ReplicaHistory::list_replica(uint64_t worker_id, const ObjectId& id, const ObjectContent& content) {
+  listings_[worker_id].replicas[id] = content;
+}
+
+void ReplicaHistory::apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& frame) {
+  Listing& listing = listings_[worker_id];
   for (const pb::WorkerMessage& message : frame.messages()) {
     if (message.has_hello()) {
-      history.last_inventory.clear();
+      listing.last_inventory.clear();
       for (const pb::InventoryEntry& entry : message.hello().replicas()) {
-        history.last_inventory[from_proto(entry.id())] = from_proto(entry.content());
+        listing.last_inventory[from_proto(entry.id())] = from_proto(entry.content());
       }
     } else if (message.has_fetch_finished()) {
-      const auto fetch = history.fetches.find(from_proto(message.fetch_finished().id()));
-      if (fetch == history.fetches.end() || fetch->second.fetch_id() != message.fetch_finished().fetch_id()) continue;
-      list_replica(worker, fetch->first, from_proto(fetch->second.content()));
-      history.fetches.erase(fetch);
+      const auto fetch = listing.fetches.find(from_proto(message.fetch_finished().id()));
+      if (fetch == listing.fetches.end() || fetch->second.fetch_id() != message.fetch_finished().fetch_id()) continue;
+      list_replica(worker_id, fetch->first, from_proto(fetch->second.content()));
+      listing.fetches.erase(fetch);
     }
   }
 }
 
-void ReplicaHistory::apply_losses(uint32_t worker, const pb::WorkerFrame& frame) {
+void ReplicaHistory::apply_losses(uint64_t worker_id, const pb::WorkerFrame& frame) {
   for (const pb::WorkerMessage& message : frame.messages()) {
-    if (message.has_replica_lost()) workers_[worker].replicas.erase(from_proto(message.replica_lost().id()));
+    if (message.has_replica_lost()) listings_[worker_id].replicas.erase(from_proto(message.replica_lost().id()));
   }
 }
 
-void ReplicaHistory::apply_orders(uint32_t worker, const pb::SchedulerFrame& frame, const DeleteHandler& on_delete) {
-  WorkerHistory& history = workers_[worker];
+void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& frame, const DeleteHandler& on_delete) {
+  Listing& listing = listings_[worker_id];
   const auto delete_replica = [&](const ObjectId& id) {
-    history.fetches.erase(id);
-    if (const auto entry = history.replicas.extract(id)) on_delete(id, entry.mapped());
+    listing.fetches.erase(id);
+    if (const auto entry = listing.replicas.extract(id)) on_delete(id, entry.mapped());
   };
   for (const pb::SchedulerMessage& message : frame.messages()) {
     if (message.has_fetch()) {
-      history.fetches[from_proto(message.fetch().id())] = message.fetch();
+      listing.fetches[from_proto(message.fetch().id())] = message.fetch();
     } else if (message.has_delete_replicas()) {
       const pb::DeleteReplicas& order = message.delete_replicas();
       for (int index = 0; index < order.objects_size(); ++index) {
         delete_replica({order.job(), order.objects(index), order.attempts(index)});
       }
     } else if (message.has_welcome()) {
-      history.last_hello_time = world_.get_time();
-      history.fetches.clear();
+      listing.last_hello_time = world_.get_time();
+      listing.fetches.clear();
       std::set<ObjectId> kept_ids;
       for (const pb::ObjectId& id : message.welcome().kept_replicas()) kept_ids.insert(from_proto(id));
-      std::erase_if(history.replicas, [&](const auto& entry) { return !history.last_inventory.contains(entry.first); });
-      for (const auto& [id, content] : history.last_inventory) {
-        if (kept_ids.contains(id) && is_saved_(id)) list_replica(worker, id, content);
+      std::erase_if(listing.replicas, [&](const auto& entry) { return !listing.last_inventory.contains(entry.first); });
+      for (const auto& [id, content] : listing.last_inventory) {
+        if (kept_ids.contains(id) && is_saved_(id)) list_replica(worker_id, id, content);
       }
-      for (const auto& [id, content] : history.last_inventory) {
+      for (const auto& [id, content] : listing.last_inventory) {
         if (!kept_ids.contains(id)) delete_replica(id);
       }
     } else if (message.has_shutdown()) {
-      while (!history.replicas.empty()) delete_replica(ObjectId(history.replicas.begin()->first));
+      while (!listing.replicas.empty()) delete_replica(ObjectId(listing.replicas.begin()->first));
     }
   }
 }
 
-void ReplicaHistory::unlist_worker(uint32_t worker) {
-  workers_[worker].replicas.clear();
-  workers_[worker].fetches.clear();
+void ReplicaHistory::unlist_worker(uint64_t worker_id) {
+  listings_[worker_id].replicas.clear();
+  listings_[worker_id].fetches.clear();
 }
 
-std::vector<ObjectId> ReplicaHistory::find_listed_ids(uint32_t worker, JobId job, ObjectIndex object,
-                                                      const ObjectContent& content) const {
-  const auto& replicas = workers_[worker].replicas;
+std::vector<ObjectId> ReplicaHistory::Listing::find_ids(JobId job, ObjectIndex object,
+                                                        const ObjectContent& content) const {
   std::vector<ObjectId> ids;
   for (auto entry = replicas.lower_bound({job, object, 0}); entry != replicas.lower_bound({job, object + 1, 0});
        ++entry) {
@@ -87,19 +90,19 @@ std::vector<ObjectId> ReplicaHistory::find_listed_ids(uint32_t worker, JobId job
 }
 
 bool ReplicaHistory::has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content) const {
-  for (uint32_t worker = 0; worker < workers_.size(); ++worker) {
-    if (!find_listed_ids(worker, job, object, content).empty()) return true;
-  }
-  return false;
+  return std::ranges::any_of(listings_,
+                             [&](const auto& entry) { return !entry.second.find_ids(job, object, content).empty(); });
 }
 
 std::optional<uint32_t> ReplicaHistory::find_healthy_holder(JobId job, ObjectIndex object, const ObjectContent& content,
                                                             TimeUs time) const {
   for (uint32_t worker = 0; worker < workers_.size(); ++worker) {
+    const auto listing = listings_.find(get_worker_id(worker));
+    if (listing == listings_.end() || !is_healthy(worker, time)) continue;
     const auto& files = world_.workers[worker]->disk.files;
-    for (const ObjectId& id : find_listed_ids(worker, job, object, content)) {
+    for (const ObjectId& id : listing->second.find_ids(job, object, content)) {
       const auto file = files.find(id);
-      if (file != files.end() && !file->second.is_corrupt && is_healthy(worker, time)) return worker;
+      if (file != files.end() && !file->second.is_corrupt) return worker;
     }
   }
   return std::nullopt;
@@ -128,6 +131,10 @@ void ReplicaHistory::record_fault(const Fault& fault) {
         extend(worker.fault_end_time);
       }
       return;
+    case FaultKind::kCorruptTransfer:
+      // The scheduler cannot tell which end of a transfer damages it.
+      for (WorkerHistory& worker : workers_) extend(worker.data_fault_end_time);
+      [[fallthrough]];
     default:
       extend(target.recovery_time);
       extend(target.fault_end_time);
@@ -144,8 +151,9 @@ bool ReplicaHistory::is_healthy(uint32_t worker, TimeUs time) const {
   // A worker may be in a connect timeout and its backoff when the fault ends.
   constexpr TimeUs kReconnectUs = 7 * kSecond;
   const WorkerHistory& history = workers_[worker];
-  return history.fault_end_time < 0 ||
-         (time > history.fault_end_time + kReconnectUs && history.last_hello_time > history.data_fault_end_time);
+  const auto listing = listings_.find(get_worker_id(worker));
+  return (history.fault_end_time < 0 || time > history.fault_end_time + kReconnectUs) && listing != listings_.end() &&
+         listing->second.last_hello_time > history.data_fault_end_time;
 }
 
 }  // namespace handoff::simulation

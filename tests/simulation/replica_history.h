@@ -20,14 +20,19 @@ class ReplicaHistory {
   // `is_saved` tells the outputs of committed attempts from those that a running attempt has put.
   ReplicaHistory(const World& world, ReplicaPredicate is_saved);
 
+  // Of the directory that the machine has now.
+  uint64_t get_worker_id(uint32_t worker) const;
+
   // A reported replica is listed until the scheduler orders its deletion, or learns that it is gone.
-  void list_replica(uint32_t worker, const ObjectId& id, const ObjectContent& content);
-  void apply_arrivals(uint32_t worker, const pb::WorkerFrame& frame);
-  void apply_losses(uint32_t worker, const pb::WorkerFrame& frame);
+  void list_replica(uint64_t worker_id, const ObjectId& id, const ObjectContent& content);
+  void apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& frame);
+  void apply_losses(uint64_t worker_id, const pb::WorkerFrame& frame);
   // Calls `on_delete` after unlisting each replica that the frame deletes.
-  void apply_orders(uint32_t worker, const pb::SchedulerFrame& frame, const DeleteHandler& on_delete);
-  void unlist_worker(uint32_t worker);
-  bool is_listed(uint32_t worker, const ObjectId& id) const { return workers_[worker].replicas.contains(id); }
+  void apply_orders(uint64_t worker_id, const pb::SchedulerFrame& frame, const DeleteHandler& on_delete);
+  void unlist_worker(uint64_t worker_id);
+  bool is_listed(uint64_t worker_id, const ObjectId& id) const {
+    return listings_.contains(worker_id) && listings_.at(worker_id).replicas.contains(id);
+  }
   bool has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content) const;
 
   void record_fault(const Fault& fault);
@@ -42,22 +47,26 @@ class ReplicaHistory {
   TimeUs get_recovery_time(uint32_t worker) const { return workers_[worker].recovery_time; }
 
  private:
-  struct WorkerHistory {
+  // Of one worker directory.
+  struct Listing {
     std::map<ObjectId, ObjectContent> replicas;
     std::map<ObjectId, pb::Fetch> fetches;
     std::map<ObjectId, ObjectContent> last_inventory;
     TimeUs last_hello_time = 0;
+
+    std::vector<ObjectId> find_ids(JobId job, ObjectIndex object, const ObjectContent& content) const;
+  };
+  // Of one machine.
+  struct WorkerHistory {
     TimeUs fault_end_time = -1;
     TimeUs data_fault_end_time = -1;  // The scheduler may avoid the worker until its next session.
     TimeUs recovery_time = 0;
     bool has_had_corruption = false;
   };
 
-  std::vector<ObjectId> find_listed_ids(uint32_t worker, JobId job, ObjectIndex object,
-                                        const ObjectContent& content) const;
-
   const World& world_;
   const ReplicaPredicate is_saved_;
+  std::map<uint64_t, Listing> listings_;  // By worker_id.
   std::vector<WorkerHistory> workers_;
 };
 

@@ -96,7 +96,8 @@ void SchedulerHost::receive_worker_frame(ConnectionId connection, uint32_t worke
   pb::WorkerFrame frame;
   SIMULATION_EXPECT(frame.ParseFromString(payload), "the scheduler cannot parse a frame of w{}", worker);
   SIMULATION_TRACE(world_, kName, "<- w{} connection={} {}", worker, connection, frame.ShortDebugString());
-  if (scenario_.is_checked) turn_.received_frames.emplace_back(worker, frame);
+  if (frame.messages(0).has_hello()) worker_ids_[connection] = frame.messages(0).hello().worker_id();
+  if (scenario_.is_checked) turn_.received_frames.emplace_back(worker_ids_.at(connection), frame);
   handle_event([&] { scheduler_->handle_worker_frame(connection, frame); });
 }
 
@@ -214,10 +215,11 @@ void SchedulerHost::send_frame(OutgoingFrame frame, SchedulerTurn& turn) {
   if (!frame.payload.empty()) {
     world_.hash_bytes(frame.payload);
     if (socket.get_peer_node() != kClientNode && (scenario_.is_checked || scenario_.is_traced)) {
-      auto& [worker, message] = turn.sent_frames.emplace_back();
-      worker = socket.get_peer_node() - kFirstWorkerNode;
+      auto& [worker_id, message] = turn.sent_frames.emplace_back();
+      worker_id = worker_ids_.at(frame.connection);
       message.ParseFromString(frame.payload);
-      SIMULATION_TRACE(world_, kName, "-> w{} {}", worker, message.ShortDebugString());
+      SIMULATION_TRACE(world_, kName, "-> w{} {}", socket.get_peer_node() - kFirstWorkerNode,
+                       message.ShortDebugString());
     }
     socket.send_frame(std::move(frame.payload));
   }

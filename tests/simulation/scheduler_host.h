@@ -67,6 +67,7 @@ class SchedulerHost {
   std::unique_ptr<Scheduler> scheduler_;
   TimeUs clock_offset_us_ = 0;
   std::map<ConnectionId, Socket*> sockets_;
+  std::map<ConnectionId, uint64_t> worker_ids_;
   ConnectionId next_connection_ = 1;
   SchedulerTurn turn_;
   std::deque<PendingTurn> pending_turns_;

@@ -81,9 +81,12 @@ class Simulation {
       fill_request(request);
       return scheduler_.get_scheduler()->answer_query(request);
     };
-    SIMULATION_TRACE(world_, "state", "{}{}{}", query([](auto& request) { request.mutable_workers(); }).DebugString(),
-                     query([&](auto& request) { request.mutable_tasks()->set_job(job); }).DebugString(),
-                     query([&](auto& request) { request.mutable_objects()->set_job(job); }).DebugString());
+    const auto trace_rows = [&](const auto& rows) {
+      for (const auto& row : rows) SIMULATION_TRACE(world_, "state", "{}", row.ShortDebugString());
+    };
+    trace_rows(query([](auto& request) { request.mutable_workers(); }).workers());
+    trace_rows(query([&](auto& request) { request.mutable_tasks()->set_job(job); }).tasks());
+    trace_rows(query([&](auto& request) { request.mutable_objects()->set_job(job); }).objects());
     const pb::JobStatus status = query([&](auto& request) { request.mutable_status()->set_job(job); }).job_status();
     return fmt::format("{} {}", status.task_counts().ShortDebugString(), fmt::join(status.notes(), "; "));
   }

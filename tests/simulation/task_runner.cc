@@ -182,6 +182,7 @@ void TaskRunner::run_effect(const worker::CollectOutputs& effect) {
   host_.process->schedule_action(duration_us, [this, id = effect.sandbox] {
     Sandbox& sandbox = get_sandbox(id);
     if (world_.get_time() < host_.machine.failing_disk_until) {
+      world_.observer->observe_disk_error(sandbox.attempt);
       return host_.deliver_event(worker::OutputsFailed{id, pb::OUTCOME_WORKER_ERROR, "Input/output error"});
     }
     for (uint32_t index = sandbox.put_count; index < sandbox.outputs.size(); ++index) store_output(sandbox, index);
