@@ -1,0 +1,166 @@
+"""Calls the commands of the `handoff` program."""
+
+from __future__ import annotations
+
+import json
+import os
+import subprocess
+import tempfile
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass, fields
+from pathlib import Path
+from typing import Any, Literal
+
+from handoff.job import Job
+
+PathArgument = str | os.PathLike[str]
+
+_INVALID_JOB_EXIT_CODE = 2
+
+
+@dataclass(frozen=True)
+class JobStatus:
+    """The main fields of `handoff status --json`."""
+
+    id: int
+    name: str
+    state: Literal["running", "collecting", "finished", "failed", "cancelled"]
+    task_counts: Mapping[str, int]
+    attempt_count: int
+    rerun_count: int
+    bytes_written: int
+    bytes_transferred: int
+    peak_bytes_stored: int
+    errors: list[str]
+    notes: list[str]
+
+
+class HandoffError(Exception):
+    """A command failed. The message is its stderr."""
+
+
+class InvalidJobError(HandoffError):
+    """The job or an argument is invalid, and nothing was submitted."""
+
+
+class JobFailedError(HandoffError):
+    """The job ended with the state `failed` or `cancelled`."""
+
+    def __init__(self, status: JobStatus) -> None:
+        super().__init__(status)
+        self.status = status
+
+    def __str__(self) -> str:
+        return "\n".join([f"job {self.status.id} has state={self.status.state}", *self.status.errors])
+
+
+def _parse_status(text: str) -> JobStatus:
+    values = json.loads(text)
+    return JobStatus(**{field.name: values[field.name] for field in fields(JobStatus)})
+
+
+@contextmanager
+def _open_job_file(job: Job | PathArgument) -> Iterator[Path]:
+    if not isinstance(job, Job):
+        yield Path(job).absolute()
+        return
+    with tempfile.TemporaryDirectory(prefix="handoff-") as directory:
+        path = Path(directory, "job.jsonl")
+        job.write_file(path)
+        yield path
+
+
+def _format_results_options(results_directory: PathArgument | None, resume: bool = False) -> list[str]:
+    options = [] if results_directory is None else ["--results", str(Path(results_directory).absolute())]
+    return [*options, "--resume"] if resume else options
+
+
+class Client:
+    """Runs `program` once per call. Every `job` is a Job or the path of a job file.
+
+    `access_file` defaults to the environment variable HANDOFF_ACCESS. A `timeout_seconds` that expires raises
+    TimeoutError and leaves the job running.
+    """
+
+    def __init__(self, access_file: PathArgument | None = None, *, program: PathArgument = "handoff") -> None:
+        self._program = os.fspath(program)
+        self._environment = {} if access_file is None else {"HANDOFF_ACCESS": str(Path(access_file).absolute())}
+
+    def validate_job(self, job: Job | PathArgument) -> dict[str, Any]:
+        """Returns the output of `handoff validate --json`. Needs no scheduler."""
+        with _open_job_file(job) as path:
+            description: dict[str, Any] = json.loads(self._run_command("validate", str(path), "--json"))
+        return description
+
+    def submit_job(
+        self, job: Job | PathArgument, *, results_directory: PathArgument | None = None, resume: bool = False
+    ) -> int:
+        """Returns the job id. With `results_directory`, a detached process collects the results."""
+        with _open_job_file(job) as path:
+            return int(self._run_command("submit", str(path), *_format_results_options(results_directory, resume)))
+
+    def run_job(
+        self,
+        job: Job | PathArgument,
+        results_directory: PathArgument,
+        *,
+        resume: bool = False,
+        local_worker_count: int | None = None,
+    ) -> JobStatus:
+        """Submits and collects, on a temporary cluster if `local_worker_count` is set. Raises JobFailedError."""
+        options = _format_results_options(results_directory, resume)
+        if local_worker_count is not None:
+            options += ["--local", str(local_worker_count)]
+        with _open_job_file(job) as path:
+            return self._finish_job("run", str(path), *options)
+
+    def collect_results(
+        self, job_id: int, results_directory: PathArgument, *, timeout_seconds: float | None = None
+    ) -> JobStatus:
+        """Fetches results until the job ends. Raises JobFailedError."""
+        options = _format_results_options(results_directory)
+        return self._finish_job("collect", str(job_id), *options, timeout_seconds=timeout_seconds)
+
+    def wait_for_job(self, job_id: int, *, timeout_seconds: float | None = None) -> JobStatus:
+        """Returns when the job has finished, which needs a collector if it has results. Raises JobFailedError."""
+        return self._finish_job("wait", str(job_id), timeout_seconds=timeout_seconds)
+
+    def get_status(self, job_id: int) -> JobStatus:
+        return _parse_status(self._run_command("status", str(job_id), "--json"))
+
+    def cancel_job(self, job_id: int) -> JobStatus:
+        return _parse_status(self._run_command("cancel", str(job_id), "--json"))
+
+    def _finish_job(self, *arguments: str, timeout_seconds: float | None = None) -> JobStatus:
+        process = self._run_process(*arguments, "--json", timeout_seconds=timeout_seconds)
+        if process.stdout and (status := _parse_status(process.stdout)).state in ("failed", "cancelled"):
+            raise JobFailedError(status)
+        return _parse_status(self._check_exit_code(process))
+
+    def _run_command(self, *arguments: str) -> str:
+        return self._check_exit_code(self._run_process(*arguments))
+
+    def _run_process(self, *arguments: str, timeout_seconds: float | None = None) -> subprocess.CompletedProcess[str]:
+        try:
+            return subprocess.run(
+                [self._program, *arguments],
+                env={**os.environ, **self._environment},
+                stdin=subprocess.DEVNULL,
+                capture_output=True,
+                encoding="utf-8",
+                errors="replace",
+                timeout=timeout_seconds,
+            )
+        except subprocess.TimeoutExpired as error:
+            raise TimeoutError(f"handoff {arguments[0]} exceeded timeout_seconds={timeout_seconds}") from error
+        except OSError as error:
+            raise HandoffError(f"cannot execute program={self._program!r}: {error.strerror}") from error
+
+    @staticmethod
+    def _check_exit_code(process: subprocess.CompletedProcess[str]) -> str:
+        """Returns the stdout of a successful process."""
+        if process.returncode == 0:
+            return process.stdout
+        error_type = InvalidJobError if process.returncode == _INVALID_JOB_EXIT_CODE else HandoffError
+        raise error_type(process.stderr.strip() or f"{process.args} exited with code {process.returncode}")

@@ -1,0 +1,102 @@
+"""Runs examples/variant_calling with the real bwa, samtools and bcftools."""
+
+import csv
+import os
+import shutil
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import pytest
+from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, Cluster
+
+EXAMPLE_DIRECTORY = REPOSITORY / "examples" / "variant_calling"
+CALLS_PATH = "concat/cohort.vcf.gz"
+
+
+def generate_data(directory: Path) -> None:
+    subprocess.run([sys.executable, EXAMPLE_DIRECTORY / "generate_data.py", directory], check=True)
+
+
+@pytest.fixture
+def example(tmp_path: Path) -> Path:
+    """A copy of the example with its data."""
+    directory = tmp_path / "example"
+    shutil.copytree(EXAMPLE_DIRECTORY, directory)
+    generate_data(directory)
+    return directory
+
+
+def run_serially(example: Path, work_directory: Path) -> Path:
+    """Runs the commands of job.toml one by one, without handoff, and returns the path of the calls."""
+    job = tomllib.loads((example / "job.toml").read_text())
+    regions = job["axes"]["region"]
+    with (example / "samples.csv").open(newline="") as sheet:
+        rows = [(row["sample"], row["lane"]) for row in csv.DictReader(sheet)]
+    samples = list(dict.fromkeys(sample for sample, _ in rows))
+
+    def run_task(array: str, inputs: dict[str, Path], **variables: str) -> Path:
+        sandbox = work_directory.joinpath(array, *variables.values())
+        (sandbox / "out").mkdir(parents=True)
+        for path, source in inputs.items():
+            (sandbox / "in" / path).parent.mkdir(parents=True, exist_ok=True)
+            (sandbox / "in" / path).symlink_to(source)
+        (sandbox / "inputs.tsv").write_text("".join(f"in/{path}\n" for path in inputs))
+        (sandbox / "outputs.tsv").write_text("".join(f"out/{region}.bam\t{region}\n" for region in regions))
+        variables |= {"HANDOFF_CPUS": "1", "HANDOFF_INPUTS": "inputs.tsv", "HANDOFF_OUTPUTS": "outputs.tsv"}
+        command = ["bash", "-euo", "pipefail", "-c", job["tasks"][array]["command"]]
+        subprocess.run(command, cwd=sandbox, env=os.environ | variables, check=True)
+        return sandbox / "out"
+
+    index = run_task("index", {"files/ref.fa": example / "data/ref.fa"})
+    aligned = {}
+    for sample, lane in rows:
+        inputs = {"index/bwa": index / "bwa", "files/reads.fq.gz": example / f"data/{sample}_{lane}.fq.gz"}
+        aligned[sample, lane] = run_task("align", inputs, sample=sample, lane=lane)
+    calls = {}
+    for region in regions:
+        call_inputs = {f"index/{name}": index / name for name in ("ref.fa", "ref.fa.fai")}
+        for sample in samples:
+            lanes = [lane for row_sample, lane in rows if row_sample == sample]
+            inputs = {f"align/{lane}/{region}.bam": aligned[sample, lane] / f"{region}.bam" for lane in lanes}
+            merged = run_task("merge", inputs, sample=sample, region=region)
+            call_inputs[f"merge/{sample}/merged.bam"] = merged / "merged.bam"
+        calls[f"call/{region}/calls.vcf.gz"] = run_task("call", call_inputs, region=region) / "calls.vcf.gz"
+    return run_task("concat", calls) / "cohort.vcf.gz"
+
+
+def check_calls(example: Path, results: Path, work_directory: Path) -> None:
+    assert (results / CALLS_PATH).read_bytes() == run_serially(example, work_directory).read_bytes()
+    query = ["bcftools", "query", "-i", 'GT="alt"', "-f", r"[%CHROM\t%POS\t%REF\t%ALT\t%SAMPLE\t%GT\n]"]
+    called = subprocess.check_output([*query, results / CALLS_PATH], text=True).splitlines()
+    planted = (example / "data/planted.tsv").read_text().splitlines()
+    assert len(planted) > 50
+    assert sorted(called) == sorted(planted)
+
+
+def test_demo_calls_equal_serial_run_and_planted_variants(tmp_path: Path) -> None:
+    directory = tmp_path / "demo with spaces"
+    output = subprocess.check_output(
+        [EXAMPLE_DIRECTORY / "run_demo.sh", directory],
+        env=os.environ | {"HANDOFF_BINARY": str(BINARY)},
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+    )
+    assert "planted genotypes" in output
+    check_calls(directory, directory / "results", tmp_path / "serial")
+
+
+def test_resume_aligns_only_an_added_sample(cluster: Cluster, example: Path, results: Path, tmp_path: Path) -> None:
+    cluster.run("run", example / "job.toml", "--results", results)
+    with (example / "samples.csv").open("a") as sheet:
+        sheet.write("S4,L001\n")
+    generate_data(example)
+
+    status = cluster.get_json("run", example / "job.toml", "--results", results, "--resume")
+
+    executed_tasks = {name for name, task in cluster.get_tasks(status["id"]).items() if task["attempt_count"] > 0}
+    expected_tasks = {"index", "align/S4/L001", "concat"}
+    expected_tasks |= {f"{prefix}/chr{number}" for prefix in ("merge/S4", "call") for number in (20, 21, 22)}
+    assert executed_tasks == expected_tasks
+    check_calls(example, results, tmp_path / "serial")

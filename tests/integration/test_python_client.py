@@ -1,0 +1,93 @@
+"""Tests the Python client against the real program."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from handoff import Client, HandoffError, InvalidJobError, Job, JobFailedError
+from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, Cluster, read_tree
+
+
+@pytest.fixture
+def client(cluster: Cluster) -> Client:
+    return Client(cluster.access_file, program=BINARY)
+
+
+def test_submits_collects_and_resumes(client: Client, results: Path, tmp_path: Path) -> None:
+    (tmp_path / "greeting.txt").write_text("hello")
+    job = Job("greetings", priority=2)
+    greeting = job.add_file("greeting", tmp_path / "greeting.txt")
+    parts = [
+        job.add_task(
+            f"part-{index}",
+            'echo "$(cat in/files/greeting) $name" > out/text',
+            inputs=[greeting],
+            outputs=["text"],
+            env={"name": name},
+            array="part",
+            max_concurrent=1,
+        )
+        for index, name in enumerate(["Zoë", "$(false)"])
+    ]
+    inputs = (part.get_all_outputs() for part in parts)
+    job.add_task("join", "cat in/*/text > out/all", inputs=inputs, outputs=["all"], results=["all"], timeout="1m")
+
+    job_id = client.submit_job(job)
+    status = client.collect_results(job_id, results)
+
+    assert (status.id, status.name, status.state) == (job_id, "greetings", "finished")
+    assert client.wait_for_job(job_id) == client.get_status(job_id)
+    assert read_tree(results) == {"join/all": "hello Zoë\nhello $(false)\n"}
+    assert client.run_job(job, results, resume=True).attempt_count == 0
+
+
+def test_failed_job_raises_with_its_status(client: Client, results: Path) -> None:
+    job = Job("failing")
+    job.add_task("broken", [Path("/bin/false")], retries=0)
+    with pytest.raises(JobFailedError, match="broken") as raised:
+        client.run_job(job, results)
+    assert raised.value.status.task_counts["failed"] == 1
+
+
+def test_timeout_leaves_the_job_running(client: Client) -> None:
+    job = Job("slow")
+    job.add_task("sleep", ["sleep", "600"])
+    job_id = client.submit_job(job)
+    with pytest.raises(TimeoutError):
+        client.wait_for_job(job_id, timeout_seconds=0.2)
+    assert client.get_status(job_id).state == "running"
+    assert client.cancel_job(job_id).state == "cancelled"
+    with pytest.raises(JobFailedError, match="cancelled"):
+        client.wait_for_job(job_id)
+    with pytest.raises(HandoffError, match="999"):
+        client.wait_for_job(999)
+
+
+def test_invalid_job_raises_with_the_cause(tmp_path: Path) -> None:
+    job = Job("invalid")
+    producer = job.add_task("align", "true", outputs=["bam"])
+    assert Client(program=BINARY).validate_job(job)["task_count"] == 1
+    job.add_task("merge", "true", inputs=[producer.get_output("bai")])
+    with pytest.raises(InvalidJobError, match=r':2: .* did you mean "bam"'):
+        Client(program=BINARY).validate_job(job)
+    with pytest.raises(HandoffError, match="cannot execute"):
+        Client(program=tmp_path / "missing").validate_job(job)
+    job.add_file("ref", "a.fa")
+    with pytest.raises(ValueError, match="duplicate"):
+        job.add_file("ref", "b.fa")
+
+
+def test_installs_offline_and_runs_the_documented_example(tmp_path: Path) -> None:
+    source = shutil.copytree(REPOSITORY / "python", tmp_path / "source")
+    install = [sys.executable, "-m", "pip", "install", "--no-index", "--no-build-isolation"]
+    subprocess.run([*install, "--target", tmp_path / "site", source], check=True)
+    assert (tmp_path / "site/handoff/py.typed").exists()
+    (example,) = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/python.md").read_text(), re.DOTALL)
+    environment = os.environ | {"PYTHONPATH": str(tmp_path / "site"), "PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
+    command = [sys.executable, "-c", example]
+    output = subprocess.check_output(command, cwd=tmp_path, env=environment, text=True, timeout=TIMEOUT_SECONDS)
+    assert output == "finished 3\n"
