@@ -71,7 +71,13 @@ WORKLOADS = {
     "broadcast": make_broadcast(20),
     "broadcast-large": make_broadcast(500),
     "disk-limited": Workload(
-        "campaign that writes 10 times the sum of the disk limits",
+        "campaign that writes 10 times the sum of the disk limits; a batch fits on two workers",
+        make_campaign(lambda width: f"--cohorts {24 * width} --batch-size 4"),
+        0.03,
+        disk_turnover=10,
+    ),
+    "tight-disks": Workload(
+        "as disk-limited, but a batch needs the disks of seven workers",
         make_campaign(lambda width: f"--cohorts {6 * width} --batch-size 4"),
         0.1,
         disk_turnover=10,
