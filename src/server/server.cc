@@ -1,14 +1,18 @@
 #include "server/server.h"
 
 #include <asio/ip/address.hpp>
+#include <asio/packaged_task.hpp>
+#include <asio/post.hpp>
 #include <asio/signal_set.hpp>
 #include <csignal>
 
 #include "base/file.h"
 #include "base/log.h"
+#include "dashboard/dashboard.h"
 #include "net/access_file.h"
 #include "net/listener.h"
 #include "server/event_loop.h"
+#include "server/sampling.h"
 #include "server/state_directory.h"
 
 namespace handoff {
@@ -45,6 +49,15 @@ absl::Status run_scheduler(const ServerOptions& options) {
   HANDOFF_ASSIGN_OR_RETURN(Segment segment, restore_scheduler(options.state_directory / "journal", graphs, scheduler));
   loop.emplace(io_context, scheduler, graphs, std::move(segment),
                JournalOptions{.fsync_delay_us = options.fsync_delay_us, .sync_each_record = options.sync_each_record});
+
+  std::unique_ptr<Dashboard> dashboard;
+  if (options.http_address != "off") {
+    const auto request_sample = [&] {
+      return asio::post(io_context, std::packaged_task<Sample()>([&] { return take_sample(scheduler, *loop); }));
+    };
+    HANDOFF_ASSIGN_OR_RETURN(dashboard,
+                             Dashboard::start(options.http_address, options.state_directory, request_sample));
+  }
 
   signals.async_wait([&](const asio::error_code& error, int signal_number) {
     if (error) return;

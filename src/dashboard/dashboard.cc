@@ -1,0 +1,130 @@
+#include "dashboard/dashboard.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <google/protobuf/util/json_util.h>
+
+#include "base/file.h"
+#include "base/log.h"
+#include "base/random.h"
+#include "dashboard/prometheus.h"
+
+namespace handoff {
+namespace {
+
+constexpr uint16_t kDefaultPort = 7071;
+constexpr size_t kTokenBytes = 16;
+constexpr TimeUs kStopCheckIntervalUs = 200 * kMillisecond;
+constexpr TimeUs kSampleTimeoutUs = 5 * kSecond;
+
+constexpr char kPage[] =
+#include "dashboard/page.inc"
+    ;
+
+// The token outlives restarts, because Prometheus and bookmarks keep it.
+absl::StatusOr<std::string> load_or_create_token(const std::filesystem::path& path) {
+  absl::StatusOr<std::string> token = read_file(path);
+  if (absl::IsNotFound(token.status())) {
+    token = generate_random_hex(kTokenBytes);
+    HANDOFF_RETURN_IF_ERROR(replace_file_durably(path, *token + "\n", 0600));
+  }
+  HANDOFF_RETURN_IF_ERROR(token.status());
+  absl::StripAsciiWhitespace(&*token);
+  if (token->size() < kTokenBytes || !std::ranges::all_of(*token, absl::ascii_isalnum)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{} must hold at least {} letters and digits; remove it to get a new token", path.string(), kTokenBytes));
+  }
+  return token;
+}
+
+absl::StatusOr<std::unique_ptr<HttpServer>> start_http_server(const std::string& http_address, const std::string& token,
+                                                              const HttpServer::Handler& handler) {
+  if (http_address.empty()) {
+    auto server = HttpServer::listen({"127.0.0.1", kDefaultPort}, token, handler);
+    return server.ok() ? std::move(server) : HttpServer::listen({"127.0.0.1", 0}, token, handler);
+  }
+  HANDOFF_ASSIGN_OR_RETURN(const Address address, parse_address(http_address));
+  auto server = HttpServer::listen(address, token, handler);
+  HANDOFF_RETURN_IF_ERROR(add_context(server.status(), "the dashboard cannot listen on " + http_address));
+  return server;
+}
+
+HttpResponse make_page_response() {
+  const std::string nonce = generate_random_hex(kTokenBytes);
+  return {.content_type = "text/html; charset=utf-8",
+          .body = absl::StrReplaceAll(kPage, {{"{nonce}", nonce}}),
+          .content_security_policy = fmt::format("default-src 'none'; script-src 'nonce-{0}'; style-src 'nonce-{0}'; "
+                                                 "connect-src 'self'; img-src data:; frame-ancestors 'none'",
+                                                 nonce)};
+}
+
+HttpResponse make_json_response(const google::protobuf::Message& message) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.always_print_primitive_fields = true;
+  options.preserve_proto_field_names = true;
+  HttpResponse response{.content_type = "application/json"};
+  const auto status = google::protobuf::util::MessageToJsonString(message, &response.body, options);
+  return status.ok() ? response : HttpResponse{.status_code = 500, .body = status.ToString()};
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Dashboard>> Dashboard::start(const std::string& http_address,
+                                                            const std::filesystem::path& state_directory,
+                                                            SampleRequester request_sample) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::string token, load_or_create_token(state_directory / "dashboard-token"));
+  std::unique_ptr<Dashboard> dashboard(new Dashboard(std::move(request_sample)));
+  const auto handler = std::bind_front(&Dashboard::handle_request, dashboard.get());
+  HANDOFF_ASSIGN_OR_RETURN(dashboard->server_, start_http_server(http_address, token, handler));
+
+  Address address = dashboard->server_->get_address();
+  if (is_wildcard_host(address.host)) address.host = "localhost";
+  const std::filesystem::path url_path = state_directory / "dashboard-url";
+  const std::string url = fmt::format("http://{}/", format_address(address));
+  HANDOFF_RETURN_IF_ERROR(replace_file_durably(url_path, fmt::format("{}?token={}\n", url, token), 0600));
+  log_info("the dashboard is at {}; the URL with its token is in {}", url, url_path.string());
+
+  dashboard->thread_ = std::jthread([self = dashboard.get()](std::stop_token stop_token) {
+    self->stop_token_ = std::move(stop_token);
+    self->run();
+  });
+  return dashboard;
+}
+
+void Dashboard::run() {
+  pthread_setname_np(pthread_self(), "dashboard");
+  TimeUs next_sample_us = 0;
+  while (!stop_token_.stop_requested()) {
+    if (get_time_us() >= next_sample_us) {
+      next_sample_us = get_time_us() + History::kSampleIntervalUs;
+      if (std::optional<Sample> sample = fetch_sample()) history_.add_sample(*std::move(sample));
+    }
+    server_->serve_requests(std::clamp<TimeUs>(next_sample_us - get_time_us(), kMillisecond, kStopCheckIntervalUs));
+  }
+}
+
+std::optional<Sample> Dashboard::fetch_sample() const {
+  std::future<Sample> sample = request_sample_();
+  for (TimeUs waited_us = 0; waited_us < kSampleTimeoutUs && !stop_token_.stop_requested();
+       waited_us += kStopCheckIntervalUs) {
+    if (sample.wait_for(std::chrono::microseconds(kStopCheckIntervalUs)) == std::future_status::ready) {
+      return sample.get();
+    }
+  }
+  return std::nullopt;
+}
+
+HttpResponse Dashboard::handle_request(std::string_view path) const {
+  if (path == "/") return make_page_response();
+  if (path == "/metrics") {
+    const std::optional<Sample> sample = fetch_sample();
+    if (!sample) return {.status_code = 503, .body = "The scheduler's event loop did not answer.\n"};
+    return {.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = format_prometheus_metrics(*sample)};
+  }
+  for (size_t range_index = 0; range_index < History::kResolutions.size(); ++range_index) {
+    if (path == fmt::format("/view/{}", range_index)) return make_json_response(history_.build_view(range_index));
+  }
+  return {.status_code = 404, .body = "Not found.\n"};
+}
+
+}  // namespace handoff

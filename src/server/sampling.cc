@@ -1,0 +1,67 @@
+#include "server/sampling.h"
+
+#include <sys/resource.h>
+
+namespace handoff {
+namespace {
+
+double convert_to_seconds(TimeUs time_us) { return static_cast<double>(time_us) / kSecond; }
+
+std::vector<Metric> collect_metrics(const SchedulerMetrics& scheduler, const EventLoop& loop) {
+  std::vector<Metric> metrics;
+  const auto add_metric = [&](std::string_view name, std::string_view help, double value) {
+    metrics.push_back({name, help, value});
+  };
+  add_metric("attempts_total", "Attempts assigned.", scheduler.attempt_count);
+  add_metric("commits_total", "Attempts committed.", scheduler.commit_count);
+  add_metric("failed_attempts_total", "Attempts that failed.", scheduler.failed_attempt_count);
+  add_metric("reruns_total", "Finished tasks reopened for a rerun.", scheduler.rerun_count);
+  add_metric("location_updates_total", "Replicas added or removed.", scheduler.location_update_count);
+  add_metric("reference_updates_total", "Reference counts changed.", scheduler.reference_update_count);
+  add_metric("transfers_total", "Transfers between workers.", scheduler.transfer_count);
+  add_metric("evictions_total", "Spare replicas deleted under disk pressure.", scheduler.eviction_count);
+  add_metric("stolen_tasks_total", "Queued tasks moved to another worker.", scheduler.stolen_task_count);
+  add_metric("lost_workers_total", "Workers declared lost.", scheduler.lost_worker_count);
+  add_metric("digest_mismatches_total", "Replica digests that differed.", scheduler.digest_mismatch_count);
+
+  const JournalMetrics journal = loop.get_journal().get_metrics();
+  add_metric("journal_records_total", "Journal records synced.", journal.record_count);
+  add_metric("journal_bytes_total", "Payload bytes of those records.", journal.payload_bytes);
+  add_metric("journal_syncs_total", "Group commits.", journal.sync_count);
+  add_metric("journal_sync_seconds_total", "Time spent in group commits.", convert_to_seconds(journal.sync_time_us));
+  add_metric("journal_snapshots_total", "Snapshots stored.", journal.snapshot_count);
+
+  const EventLoopMetrics& turns = loop.get_metrics();
+  add_metric("loop_turns_total", "Turns of the event loop.", turns.turn_count);
+  add_metric("loop_messages_total", "Messages from workers and clients.", turns.message_count);
+  add_metric("loop_busy_seconds_total", "Time spent in turns.", convert_to_seconds(turns.busy_time_us));
+  add_metric("loop_longest_turn_seconds", "The longest turn.", convert_to_seconds(turns.longest_turn_us));
+  add_metric("loop_stalls_total", "Turns longer than 100 ms.", turns.stall_count);
+
+  const ConnectionTable& connections = loop.get_connections();
+  add_metric("connections", "Open connections of workers and clients.", connections.get_connection_count());
+  add_metric("control_received_bytes_total", "Message bytes received.", connections.get_received_bytes());
+  add_metric("control_sent_bytes_total", "Message bytes sent.", connections.get_sent_bytes());
+
+  rusage usage;
+  getrusage(RUSAGE_SELF, &usage);
+  add_metric("process_cpu_seconds_total", "CPU time of all threads.",
+             convert_to_seconds(read_clock_us(CLOCK_PROCESS_CPUTIME_ID)));
+  add_metric("process_peak_memory_bytes", "Peak resident set size.", usage.ru_maxrss * 1024.0);
+  return metrics;
+}
+
+}  // namespace
+
+Sample take_sample(const Scheduler& scheduler, const EventLoop& loop) {
+  Sample sample{.time_us = get_time_us(), .metrics = collect_metrics(scheduler.get_metrics(), loop)};
+  pb::ClientRequest request;
+  request.set_protocol_version(kProtocolVersion);
+  request.mutable_jobs();
+  sample.jobs = std::move(*scheduler.answer_query(request).mutable_jobs());
+  request.mutable_workers();
+  sample.workers = std::move(*scheduler.answer_query(request).mutable_workers());
+  return sample;
+}
+
+}  // namespace handoff
