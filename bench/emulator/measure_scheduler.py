@@ -1,0 +1,249 @@
+#!/usr/bin/env python3
+"""Measures the real scheduler with emulated workers, and prints one line of JSON per run.
+
+The job is the full workload (200,000 tasks, 1.9 million objects) on 400 workers, times --scale.
+"""
+
+from __future__ import annotations
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from emulated_cluster import REPOSITORY, EmulatedCluster
+
+MIB = 1 << 20
+Figures = dict[str, object]
+
+
+@dataclass
+class Setup:
+    """What a scenario runs on. The scheduler and the workers are not started yet."""
+
+    cluster: EmulatedCluster
+    job_directory: Path
+    scale: float
+    seed: int
+
+    @property
+    def worker_count(self) -> int:
+        return round(400 * self.scale)
+
+    def start_cluster(self, *scheduler_arguments: str, task_ms: int = 0) -> None:
+        self.cluster.start_scheduler(*scheduler_arguments)
+        self.cluster.start_workers(self.worker_count, "--task-ms", task_ms)
+
+    def generate_job(self, arguments: str = "") -> Path:
+        """Returns the full workload, or the campaign for these arguments of generate_campaign.py."""
+        arguments = arguments or f"--cohorts {round(5000 * self.scale)} --outputs-per-region 2 --batch-size 25"
+        words = [*arguments.split(), "--seed", str(self.seed)]
+        path = self.job_directory / ("-".join(word.lstrip("-") for word in words) + ".jsonl")
+        if not path.exists():
+            with path.with_suffix(".tmp").open("w") as stream:
+                generator = REPOSITORY / "bench" / "generate_campaign.py"
+                subprocess.run([sys.executable, generator, "--program", "/bin/task", *words], stdout=stream, check=True)
+            path.with_suffix(".tmp").rename(path)
+        return path
+
+    def submit_job(self) -> tuple[int, int]:
+        """Returns the id and the task count of the full workload."""
+        job_id = self.cluster.submit(self.generate_job())
+        return job_id, sum(self.cluster.get_status(job_id)["task_counts"].values())
+
+
+def count_updates(metrics: dict[str, float]) -> float:
+    return metrics["location_updates_total"] + metrics["reference_updates_total"]
+
+
+def summarize_process(cluster: EmulatedCluster) -> Figures:
+    metrics = cluster.get_metrics()
+    return {
+        "cpu_s": metrics["process_cpu_seconds_total"],
+        "peak_memory_mib": metrics["process_peak_memory_bytes"] / MIB,
+        "longest_turn_ms": 1000 * metrics["loop_longest_turn_seconds"],
+        "snapshot_count": metrics["journal_snapshots_total"],
+    }
+
+
+def measure_window(cluster: EmulatedCluster, warmup_seconds: float, seconds: float) -> Figures:
+    time.sleep(warmup_seconds)
+    cluster.take_worker_report()
+    before, start = cluster.get_metrics(), time.monotonic()
+    time.sleep(seconds)
+    after, elapsed = cluster.get_metrics(), time.monotonic() - start
+    latencies = {key: value for key, value in cluster.take_worker_report().items() if key.startswith("ack_")}
+    return {
+        "updates_per_s": (count_updates(after) - count_updates(before)) / elapsed,
+        "syncs_per_s": (after["journal_syncs_total"] - before["journal_syncs_total"]) / elapsed,
+        **latencies,
+    }
+
+
+def measure_throughput(setup: Setup) -> Figures:
+    """Updates per second, CPU, memory and the longest turn of a whole job of instant tasks, with a 5 ms fsync."""
+    setup.start_cluster("--fsync-delay", "5ms")
+    status = setup.cluster.wait_for_job(setup.submit_job()[0])
+    return {
+        "updates_per_s": count_updates(setup.cluster.get_metrics()) / status["elapsed_seconds"],
+        "job_s": status["elapsed_seconds"],
+        "rerun_count": status["rerun_count"],
+        **summarize_process(setup.cluster),
+    }
+
+
+def measure_latency(setup: Setup) -> Figures:
+    """Put-to-acknowledgement latency at 30,000 updates per second or more, with a 5 ms fsync."""
+    setup.start_cluster("--fsync-delay", "5ms", task_ms=round(450 * setup.scale))
+    setup.submit_job()
+    return measure_window(setup.cluster, warmup_seconds=10, seconds=30)
+
+
+def measure_unbatched(setup: Setup) -> Figures:
+    """Updates per second with one 5 ms fsync per journaled message."""
+    setup.start_cluster("--fsync-delay", "5ms", "--sync-each-record", "--lease", "10m")
+    setup.submit_job()
+    return measure_window(setup.cluster, warmup_seconds=15, seconds=30)
+
+
+def measure_submit(setup: Setup) -> Figures:
+    """Wall time of `handoff submit`, as JSON Lines and as TOML. The TOML job ignores --scale."""
+    setup.start_cluster(task_ms=1000)
+    figures: Figures = {}
+    for name, path in (("jsonl_s", setup.generate_job()), ("toml_s", Path(__file__).with_name("campaign.toml"))):
+        start = time.monotonic()
+        job_id = setup.cluster.submit(path)
+        figures[name] = time.monotonic() - start
+        setup.cluster.run("cancel", job_id)
+    return figures | summarize_process(setup.cluster)
+
+
+def measure_restart(setup: Setup) -> Figures:
+    """Time from the start of the process until it answers, and until all workers are active, after SIGKILL."""
+    cluster = setup.cluster
+    setup.start_cluster(task_ms=20)
+    job_id, task_count = setup.submit_job()
+    rows = []
+    for share in (0.02, 0.25, 0.5, 0.75, 0.95):
+        cluster.wait_for_finished_tasks(job_id, share * task_count)
+        longest_turn_ms = summarize_process(cluster)["longest_turn_ms"]
+        cluster.kill_scheduler()
+        start = time.monotonic()
+        cluster.start_scheduler()
+        answer_seconds = time.monotonic() - start
+        cluster.wait_for_active_workers(setup.worker_count)
+        rows.append((share, answer_seconds, time.monotonic() - start, longest_turn_ms))
+    cluster.wait_for_job(job_id)
+    repeated_count = cluster.take_worker_report()["started_attempt_count"] - task_count
+    columns = dict(zip(("share", "answer_s", "active_s", "longest_turn_ms"), zip(*rows, strict=True), strict=True))
+    return summarize_process(cluster) | columns | {"repeated_task_count": repeated_count}
+
+
+def measure_cancel(setup: Setup) -> Figures:
+    """The longest turn, and the time until the disks are empty, when the job is cancelled halfway."""
+    setup.start_cluster()
+    job_id, task_count = setup.submit_job()
+    setup.cluster.wait_for_finished_tasks(job_id, task_count / 2)
+    start = time.monotonic()
+    setup.cluster.run("cancel", job_id)
+    setup.cluster.wait_for_job(job_id, "cancelled")
+    return {"cleanup_s": time.monotonic() - start, **summarize_process(setup.cluster)}
+
+
+def measure_loss(setup: Setup) -> Figures:
+    """The longest turn of a job that loses a quarter of its workers at once, halfway."""
+    setup.start_cluster()
+    job_id, task_count = setup.submit_job()
+    setup.cluster.wait_for_finished_tasks(job_id, task_count / 2)
+    setup.cluster.kill_workers(range(0, setup.worker_count, 4))
+    status = setup.cluster.wait_for_job(job_id)
+    lost_count = setup.cluster.get_metrics()["lost_workers_total"]
+    return {"lost_worker_count": lost_count, "rerun_count": status["rerun_count"], **summarize_process(setup.cluster)}
+
+
+def measure_campaigns(setup: Setup) -> Figures:
+    """Resident memory and the size of the state directory after each of twenty jobs."""
+    setup.start_cluster()
+    resident_mib, state_mib = [], []
+    for _ in range(20):
+        setup.cluster.wait_for_job(setup.submit_job()[0])
+        time.sleep(1)  # The job's tables and graph are freed in the background.
+        resident_mib.append(setup.cluster.get_resident_bytes() // MIB)
+        usage = subprocess.check_output(["du", "-sm", setup.cluster.state_directory], text=True)
+        state_mib.append(int(usage.split()[0]))
+    return {"resident_mib": resident_mib, "state_mib": state_mib, **summarize_process(setup.cluster)}
+
+
+def measure_control(setup: Setup) -> Figures:
+    """Scheduler CPU per task on ten times the control workload: 8 workers with 2 CPUs, and tasks of 5 ms."""
+    cluster = setup.cluster
+    job_path = setup.generate_job("--cohorts 1000 --min-bytes 1000 --max-bytes 20000 --panel-bytes 1000000")
+    cluster.start_scheduler()
+    cluster.start_workers(8, "--cpus", 2, "--task-ms", 5)
+    cluster.run("wait", job_id := cluster.submit(job_path))
+    metrics = cluster.get_metrics()
+    task_count = metrics["commits_total"]
+    return {
+        "cpu_us_per_task": 1e6 * metrics["process_cpu_seconds_total"] / task_count,
+        "tasks_per_s": task_count / cluster.wait_for_job(job_id)["elapsed_seconds"],
+        "tasks_per_sync": task_count / metrics["journal_syncs_total"],
+    }
+
+
+SCENARIOS: dict[str, Callable[[Setup], Figures]] = {
+    "throughput": measure_throughput,
+    "latency": measure_latency,
+    "unbatched": measure_unbatched,
+    "submit": measure_submit,
+    "restart": measure_restart,
+    "cancel": measure_cancel,
+    "loss": measure_loss,
+    "campaigns": measure_campaigns,
+    "control": measure_control,
+}
+
+
+def round_figure(value: object) -> object:
+    if isinstance(value, list | tuple):
+        return [round_figure(item) for item in value]
+    if isinstance(value, float):
+        return round(value) if value >= 100 or value.is_integer() else round(value, 2)
+    return value
+
+
+def main() -> None:
+    epilog = "scenarios:\n" + "\n".join(f"  {name:<11} {function.__doc__}" for name, function in SCENARIOS.items())
+    parser = argparse.ArgumentParser(description=__doc__, epilog=epilog, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("scenarios", nargs="+", choices=[*SCENARIOS, "all"], metavar="SCENARIO", help="or `all`")
+    parser.add_argument("--scale", type=float, default=1, help="multiplies the job and the number of workers")
+    parser.add_argument("--repeats", type=int, default=1, help="each repeat uses the next seed")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--job-directory", type=Path, help="keeps the generated jobs for later runs")
+    arguments = parser.parse_args()
+
+    directory = Path(tempfile.mkdtemp(prefix="handoff-emulator-"))
+    print(f"The logs are in {directory}, which is kept if a run fails.", file=sys.stderr)
+    job_directory = arguments.job_directory or directory
+    job_directory.mkdir(parents=True, exist_ok=True)
+    for seed in range(arguments.seed, arguments.seed + arguments.repeats):
+        for name in SCENARIOS if "all" in arguments.scenarios else arguments.scenarios:
+            with EmulatedCluster(directory / "cluster") as cluster:
+                figures = SCENARIOS[name](Setup(cluster, job_directory, arguments.scale, seed))
+            for line in (cluster.directory / "scheduler.log").read_text().splitlines():
+                if "stalled" in line:
+                    print(line, file=sys.stderr)
+            figures = {"scenario": name, "seed": seed, **figures, "load_average": os.getloadavg()[0]}
+            print(json.dumps({key: round_figure(value) for key, value in figures.items()}), flush=True)
+            shutil.rmtree(cluster.directory)
+    shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()
