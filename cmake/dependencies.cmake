@@ -18,12 +18,14 @@ get_filename_component(archive_directory ${ABSEIL_BASE_ARCHIVE} DIRECTORY)
 file(GLOB abseil_archives ${archive_directory}/libabsl_*.a)
 list(JOIN abseil_archives "," abseil_archives)
 
-add_library(handoff_dependencies INTERFACE)
-target_compile_definitions(handoff_dependencies INTERFACE FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL ASIO_NO_DEPRECATED)
-target_link_libraries(handoff_dependencies INTERFACE protobuf::libprotobuf "$<LINK_GROUP:RESCAN,${abseil_archives}>"
-                                                     Threads::Threads)
-
 if(HANDOFF_SANITIZER)
-  add_compile_options(-fsanitize=${HANDOFF_SANITIZER} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_compile_options(-O1 -fsanitize=${HANDOFF_SANITIZER} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${HANDOFF_SANITIZER})
 endif()
+
+add_library(handoff_fmt STATIC ${CMAKE_CURRENT_LIST_DIR}/fmt.cc)
+
+add_library(handoff_dependencies INTERFACE)
+target_compile_definitions(handoff_dependencies INTERFACE SPDLOG_FMT_EXTERNAL ASIO_NO_DEPRECATED)
+target_link_libraries(handoff_dependencies INTERFACE handoff_fmt protobuf::libprotobuf
+                                                     "$<LINK_GROUP:RESCAN,${abseil_archives}>" Threads::Threads)
