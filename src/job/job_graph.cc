@@ -1,6 +1,7 @@
 #include "job/job_graph.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <numeric>
@@ -204,16 +205,21 @@ void JobGraph::compute_fingerprints() {
 
   // The fingerprint of an object's producer, combined with the object's name.
   std::vector<uint64_t> object_hashes(get_object_count());
+  std::vector<uint64_t> variable_hashes;
   for (const TaskIndex task : topological_order_) {
     TaskRecord& record = data_.tasks[task];
     Fingerprint fingerprint;
     fingerprint.add_number(template_hashes[record.template_index]);
     for (const StringId value : data_.get_axis_values(task)) fingerprint.add_text(data_.get_string(value));
-    uint64_t variable_hash = 0;  // A sum, because the order of a table's columns does not matter.
+    // Neither the order of a table's columns nor the letter case of its header matters.
+    variable_hashes.clear();
     for_each_variable(data_, task, [&](std::string_view name, std::string_view value) {
-      variable_hash += Fingerprint().add_text(name).add_text(value).get_value();
+      variable_hashes.push_back(
+          Fingerprint().add_text(absl::AsciiStrToLower({name.data(), name.size()})).add_text(value).get_value());
     });
-    fingerprint.add_number(variable_hash);
+    std::ranges::sort(variable_hashes);
+    variable_hashes.erase(std::unique(variable_hashes.begin(), variable_hashes.end()), variable_hashes.end());
+    for (const uint64_t hash : variable_hashes) fingerprint.add_number(hash);
     const auto output_hashes = get_row(data_.output_offsets, name_hashes, record.output_list);
     const size_t log_count = data_.get_template(task).keep_logs ? 2 : 0;
     for (const uint64_t hash : output_hashes.first(output_hashes.size() - log_count)) fingerprint.add_number(hash);

@@ -1,5 +1,7 @@
 #include "job/job_keys.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -44,7 +46,9 @@ void parse_strings(const Value& value, std::string_view key, std::vector<std::st
 }
 
 int64_t parse_integer(const Value& value, std::string_view key, int64_t minimum, int64_t maximum) {
-  const double number = value.IsNumber() ? value.GetDouble() : NAN;
+  double number = value.IsNumber() ? value.GetDouble() : NAN;
+  if (int64_t integer; value.IsString() && absl::SimpleAtoi({value.GetString(), value.GetStringLength()}, &integer))
+    number = integer;
   if (!(number >= minimum && number <= maximum && number == std::floor(number))) {
     reject_key({key}, "\"{}\" must be an integer from {} to {}", key, minimum, maximum);
   }

@@ -117,6 +117,12 @@ bool check_data_row(const SheetRow& row, const SheetRow& header, size_t column_c
     reject_job("the row starts with {}, so it may be data or a comment; delete the row or the \"#\"",
                quote_text(row.cells[0]));
   }
+  if (const std::string first_cell = normalize_axis_name(row.cells[0]);
+      (first_cell == "total" || first_cell == "totals" || first_cell == "sum") &&
+      count_filled_cells(row) < count_filled_cells(header)) {
+    reject_job("the row starts with {} and has empty cells, so it may be a summary; delete it or fill its cells",
+               quote_text(row.cells[0]));
+  }
   const auto is_filled = [](const std::string& cell) { return !cell.empty(); };
   const size_t header_width = header.cells.rend() - std::find_if(header.cells.rbegin(), header.cells.rend(), is_filled);
   if (row.cells.size() < column_count ||

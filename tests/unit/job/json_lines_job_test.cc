@@ -25,7 +25,7 @@ TEST_F(JsonLinesJobTest, ResolvesInputsOfLinesInAnyOrder) {
 TEST_F(JsonLinesJobTest, ReadsEveryKey) {
   load_job(
       "job.jsonl",
-      R"({"name":"t","command":["run"],"wrapper":["env","-i"],"cpus":4,"memory":"2GiB","disk":1000,"retries":0,)"
+      R"({"name":"t","command":["run"],"wrapper":["env","-i"],"cpus":"4","memory":"2GiB","disk":1000,"retries":0,)"
       R"("timeout":1.5,"env":{"B":2,"A":"x=y"},"rerun":"equivalent","array":"stage","max_concurrent":3,"inputs":null})"
       "\n"
       R"({"name":"nightly","priority":-2,"max_failed_tasks":7})");

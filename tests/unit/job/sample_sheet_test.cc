@@ -44,6 +44,7 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
       {"sample,lane\na,1,2\n", "s.csv:2: the row has 3 cells"},
       {"sample,lane\na,1\nb,\"2\nc,3\n", "s.csv:3: unbalanced double quote"},
       {"sample,lane\n#a,1\n", "s.csv:2: the row starts with \"#a\""},
+      {"sample,lane,reads\na,1,5\nTotal:,,5\n", "s.csv:3: the row starts with \"Total:\""},
       {"sample\nZo\xeb\n", "s.csv:2: the sheet is not UTF-8"},
       {"\xff\xfes\0a\0"s, "s.csv:1: the sheet is not UTF-8"},
       {"sample" + std::string(5000, ',') + "\na\n", "s.csv:1: 1001 or more columns exceed the limit"},

@@ -201,7 +201,7 @@ TEST_F(TomlJobTest, FingerprintsChangeOnlyDownstreamOfAChange) {
                                                       "merge/S3/chr10", "merge/S3/chr2"));
   write_text("S3_L9.fq", "S3_L9.fq");
   write_text("S0_L1.fq", "new");
-  write_text("samples.csv", "family,sample,lane\nF3,S0,L1\nF1,S1,L1\nF1,S1,L2\nF1,007,L1\nF2,S3,L9\n");
+  write_text("samples.csv", "Family,SAMPLE,lane\nF3,S0,L1\nF1,S1,L1\nF1,S1,L2\nF1,007,L1\nF2,S3,L9\n");
   EXPECT_THAT(find_changed_tasks(before), ElementsAre("call/chr10", "call/chr2"));
 }
 
