@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -26,6 +28,16 @@ std::optional<JobId> parse_job_name(const std::string& name) {
 absl::Status rename_file(const std::string& source, const std::string& target) {
   if (::rename(source.c_str(), target.c_str()) == 0) return absl::OkStatus();
   return make_errno_status(errno, fmt::format("cannot rename {} to {}", source, target));
+}
+
+// Asks ext4 to spread the subdirectories over its block groups. Otherwise all sandboxes allocate their inodes under the
+// lock of one group. See journal/task-overhead.md.
+void spread_subdirectories(const std::string& path) {
+  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  int flags = 0;
+  if (::ioctl(directory.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_TOPDIR_FL;
+  ::ioctl(directory.get(), FS_IOC_SETFLAGS, &flags);
 }
 
 // Returns true if the entry existed.
@@ -62,6 +74,7 @@ void ReplicaStore::register_replica(const ObjectId& id, const FileDigest& digest
 }
 
 absl::StatusOr<DirectoryState> ReplicaStore::reclaim_replicas() {
+  spread_subdirectories(jobs_directory_);
   DirectoryState state;
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(jobs_directory_));
   for (const std::string& name : names) {
@@ -117,6 +130,7 @@ absl::StatusOr<std::string> ReplicaStore::make_job_directory(JobId job) {
   std::string path = get_job_path(job);
   if (const std::lock_guard lock(mutex_); jobs_[job].exists) return path;
   HANDOFF_RETURN_IF_ERROR(make_directories(path));
+  spread_subdirectories(path);
   const std::lock_guard lock(mutex_);
   jobs_[job].exists = true;
   return path;
