@@ -12,6 +12,8 @@ namespace {
 
 using Phase = InputLinks::Phase;
 
+constexpr size_t kIdleSandboxesPerCpu = 16;
+
 size_t get_max_lease_count() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
@@ -35,6 +37,7 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
       launcher_(launcher),
       jobs_directory_((worker_directory / "jobs").string()),
       incarnation_(config.incarnation),
+      pool_(store, kIdleSandboxesPerCpu * config.cpus),
       linker_(store, get_max_lease_count(), [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); }),
       runner_(launcher, worker_directory, config),
       put_server_(loop.io_context, std::move(put_listener), std::bind_front(&AttemptHost::handle_put, this)),
@@ -54,16 +57,13 @@ void AttemptHost::apply_effect(PrepareAttempt effect) {
   sandbox->assign = std::move(effect.assign);
   sandbox->inputs = std::move(effect.inputs);
   attempts_[effect.sandbox].sandbox = sandbox;
-  {
-    const std::lock_guard lock(sandbox_names_mutex_);
-    sandbox_names_.insert(sandbox->get_name());
-  }
+
   asio::post(loop_.file_pool, [this, sandbox] { prepare_sandbox(*sandbox); });
 }
 
 void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
   std::optional<ObjectId> failed_input;
-  const absl::Status status = build_sandbox(sandbox, store_, linker_, failed_input);
+  const absl::Status status = build_sandbox(sandbox, pool_, linker_, failed_input);
   if (status.ok()) return loop_.post_event(AttemptPrepared{sandbox.id});
   pb::AttemptExit exit = make_error_exit(status);
   if (failed_input && (replicas_.report_if_corrupt(*failed_input) || absl::IsDataLoss(status))) {
@@ -181,23 +181,29 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   const std::shared_ptr<Sandbox> sandbox = attempts_.extract(effect.sandbox).mapped().sandbox;
   sandbox->links.phase = Phase::kFinished;
   loop_.retry_until_success(loop_.cleanup_pool, [this, sandbox] {
-    if (!sandbox->path.empty()) HANDOFF_RETURN_IF_ERROR(remove_recursively(sandbox->path));
-    linker_.release_links(sandbox->links);
-    {
-      const std::lock_guard lock(sandbox_names_mutex_);
-      sandbox_names_.erase(sandbox->get_name());
+    if (!sandbox->path.empty()) {
+      HANDOFF_RETURN_IF_ERROR(
+          pool_.release_sandbox(sandbox->assign->id().job(), sandbox->path, sandbox->may_reuse_directory));
     }
+    linker_.release_links(sandbox->links);
+
     loop_.post_event(SandboxRemoved{sandbox->id});
+    return absl::OkStatus();
+  });
+}
+
+void AttemptHost::apply_effect(const RemoveJobDirectory& effect) {
+  pool_.forget_job(effect.job);
+  loop_.retry_until_success(loop_.cleanup_pool, [this, job = effect.job] {
+    HANDOFF_RETURN_IF_ERROR(store_.remove_job_directory(job));
+    loop_.post_event(JobDirectoryRemoved{job});
     return absl::OkStatus();
   });
 }
 
 void AttemptHost::apply_effect(const ScanDisk& /*effect*/) {
   asio::post(loop_.background_pool, [this] {
-    loop_.post_event(store_.scan_disk([this](const std::string& name) {
-      const std::lock_guard lock(sandbox_names_mutex_);
-      return sandbox_names_.contains(name);
-    }));
+    loop_.post_event(store_.scan_disk([this](const std::string& path) { return pool_.contains_sandbox(path); }));
   });
 }
 

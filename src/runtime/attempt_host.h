@@ -4,9 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
-#include <set>
 
 #include "runtime/event_loop.h"
 #include "runtime/put_socket.h"
@@ -28,6 +26,7 @@ class AttemptHost {
   void apply_effect(const AcknowledgePut& effect);
   void apply_effect(const CollectOutputs& effect);
   void apply_effect(const RemoveSandbox& effect);
+  void apply_effect(const RemoveJobDirectory& effect);
   void apply_effect(const ScanDisk& effect);
 
   // To be called after SIGIO.
@@ -58,8 +57,7 @@ class AttemptHost {
   const std::string jobs_directory_;
   const uint64_t incarnation_;
   std::map<SandboxId, Attempt> attempts_;
-  std::mutex sandbox_names_mutex_;
-  std::set<std::string> sandbox_names_;  // Of the sandboxes that may exist on disk.
+  SandboxPool pool_;
   InputLinker linker_;
   TaskRunner runner_;
   PutServer put_server_;

@@ -134,7 +134,10 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
     (information.si_code == CLD_EXITED ? context.exit.exit_code : context.exit.signal_number) = information.si_status;
     // The leader stays a zombie meanwhile, which reserves the id of its session and group.
     ::kill(-leader, SIGKILL);
-    while (collect_orphans_of(leader)) std::this_thread::sleep_for(std::chrono::microseconds(200));
+    OrphanCounts orphans;
+    while ((orphans = collect_orphans_of(leader)).session_count > 0)
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    context.exit.may_have_left_processes = orphans.total_count > 0 || !children_file_.is_open();
     const std::lock_guard lock(handle.mutex_);
     handle.leader_ = 0;
     context.slot = 0;
@@ -145,26 +148,27 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
   return context.exit;
 }
 
-bool ProcessLauncher::collect_orphans_of(pid_t session) {
+ProcessLauncher::OrphanCounts ProcessLauncher::collect_orphans_of(pid_t session) {
   const std::lock_guard lock(mutex_);
   ::lseek(children_file_.get(), 0, SEEK_SET);
   std::string text;
   char buffer[4096];
   for (ssize_t count; (count = ::read(children_file_.get(), buffer, sizeof(buffer))) > 0;) text.append(buffer, count);
 
-  bool has_session_member = false;
+  OrphanCounts counts;
   for (pid_t orphan : parse_process_ids(text)) {
     if (orphan == supervisor_.get_process_id()) continue;
     const bool is_session_member = ::getsid(orphan) == session;
     // The children of a member that is reaped now appear in the next listing.
-    has_session_member = has_session_member || is_session_member;
+    ++counts.total_count;
+    counts.session_count += is_session_member;
     if (::waitpid(orphan, nullptr, WNOHANG) != 0) continue;
     const auto may_own_orphan = [started_at_us = read_start_time(orphan)](TimeUs slot_start_us) {
       return slot_start_us != 0 && slot_start_us <= started_at_us.value_or(slot_start_us);
     };
     if (is_session_member || std::ranges::none_of(slot_start_times_, may_own_orphan)) ::kill(orphan, SIGKILL);
   }
-  return has_session_member;
+  return counts;
 }
 
 }  // namespace handoff::worker

@@ -28,6 +28,7 @@ struct ProcessExit {
   int exec_error = 0;   // An errno: no program path could be executed.
   int exit_code = 0;
   int signal_number = 0;
+  bool may_have_left_processes = true;  // Outside its session.
 };
 
 // Lets other threads observe and kill one run of a command.
@@ -63,10 +64,15 @@ class ProcessLauncher {
 
  private:
   struct ChildContext;
+  struct OrphanCounts {
+    size_t total_count = 0;
+    size_t session_count = 0;
+  };
+
   static int run_child(void* argument);
   size_t acquire_slot();
-  // Also kills the orphans of `session`, and returns true if there were any.
-  bool collect_orphans_of(pid_t session);
+  // Also kills the orphans of `session`.
+  OrphanCounts collect_orphans_of(pid_t session);
 
   Supervisor& supervisor_;
   const rlimit descriptor_limit_;

@@ -102,12 +102,4 @@ absl::Status ReplicaHost::delete_files(std::vector<ObjectId>& remaining_ids) {
   return first_error;
 }
 
-void ReplicaHost::apply_effect(const RemoveJobDirectory& effect) {
-  loop_.retry_until_success(loop_.cleanup_pool, [this, job = effect.job] {
-    HANDOFF_RETURN_IF_ERROR(store_.remove_job_directory(job));
-    loop_.post_event(JobDirectoryRemoved{job});
-    return absl::OkStatus();
-  });
-}
-
 }  // namespace handoff::worker

@@ -39,7 +39,6 @@ class ReplicaHost {
   void apply_effect(const SyncReplica& effect);
   void apply_effect(const VerifyReplica& effect);
   void apply_effect(DeleteReplicas effect);
-  void apply_effect(const RemoveJobDirectory& effect);
 
  private:
   void finish_download(const ObjectId& id);

@@ -15,25 +15,16 @@ namespace {
 
 using Strings = google::protobuf::RepeatedPtrField<std::string>;
 
-// Creates the missing directories of paths below one root, with one system call each.
-class DirectoryMaker {
- public:
-  explicit DirectoryMaker(const std::string& root) : root_size_(root.size()) {}
-
-  absl::Status make_parents(const std::string& path) {
-    for (size_t end = path.find('/', root_size_); end != std::string::npos; end = path.find('/', end + 1)) {
-      const auto [directory, is_new] = directories_.emplace(path, 0, end);
-      if (is_new && ::mkdir(directory->c_str(), 0755) != 0 && errno != EEXIST) {
-        return make_errno_status(errno, "cannot create " + *directory);
-      }
-    }
-    return absl::OkStatus();
+// Creates the ancestors of `path` that are longer than `existing_size` characters and not yet in `created_paths`.
+absl::Status make_parents(const std::string& path, size_t existing_size,
+                          absl::flat_hash_set<std::string>& created_paths) {
+  for (size_t end = path.find('/', existing_size); end != std::string::npos; end = path.find('/', end + 1)) {
+    const auto [directory, is_new] = created_paths.insert(path.substr(0, end));
+    if (is_new && ::mkdir(directory->c_str(), 0755) != 0)
+      return make_errno_status(errno, "cannot create " + *directory);
   }
-
- private:
-  size_t root_size_;
-  absl::flat_hash_set<std::string> directories_;
-};
+  return absl::OkStatus();
+}
 
 std::string format_path_list(std::string_view prefix, const Strings& paths, int count, const Strings& labels) {
   std::string text;
@@ -77,19 +68,21 @@ ObjectId Sandbox::get_output_id(uint32_t index) const {
   return {assign->id().job(), assign->first_output_object() + index, assign->id().attempt()};
 }
 
-absl::Status build_sandbox(Sandbox& sandbox, ReplicaStore& store, InputLinker& linker,
+absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& linker,
                            std::optional<ObjectId>& failed_input) {
   const pb::TaskSpec& spec = sandbox.get_spec();
-  HANDOFF_ASSIGN_OR_RETURN(const std::string job_directory, store.make_job_directory(sandbox.assign->id().job()));
-  sandbox.path = job_directory + "/" + sandbox.get_name();
+  std::set<std::string> producer_names;
+  for (const std::string& path : spec.input_paths()) {
+    if (const size_t end = path.find('/'); end != std::string::npos) producer_names.insert(path.substr(0, end));
+  }
+  HANDOFF_RETURN_IF_ERROR(pool.acquire_sandbox(sandbox.assign->id().job(), producer_names, sandbox.path));
   const std::string input_directory = sandbox.get_working_directory() + "/in/";
   const std::string output_directory = sandbox.get_working_directory() + "/out/";
-  DirectoryMaker maker(sandbox.path);
-  HANDOFF_RETURN_IF_ERROR(maker.make_parents(input_directory));
-  HANDOFF_RETURN_IF_ERROR(maker.make_parents(output_directory));
+  absl::flat_hash_set<std::string> created_paths;
   const int output_count = sandbox.get_declared_output_count();
   for (int index = 0; index < output_count; ++index) {
-    HANDOFF_RETURN_IF_ERROR(maker.make_parents(output_directory + spec.output_names(index)));
+    HANDOFF_RETURN_IF_ERROR(
+        make_parents(output_directory + spec.output_names(index), output_directory.size(), created_paths));
   }
   HANDOFF_RETURN_IF_ERROR(
       write_file(sandbox.get_input_list_path(),
@@ -100,7 +93,8 @@ absl::Status build_sandbox(Sandbox& sandbox, ReplicaStore& store, InputLinker& l
 
   for (int index = 0; index < spec.input_paths_size(); ++index) {
     const std::string path = input_directory + spec.input_paths(index);
-    HANDOFF_RETURN_IF_ERROR(maker.make_parents(path));
+    HANDOFF_RETURN_IF_ERROR(
+        make_parents(path, input_directory.size() + spec.input_paths(index).find('/') + 1, created_paths));
     const ObjectId& id = sandbox.inputs[index];
     const absl::Status status = sandbox.assign->input_contents(index).is_directory() ? linker.unpack_input(id, path)
                                 : sandbox.assign->copy_inputs()                      ? linker.copy_input(id, path)

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/process_launcher.h"
+#include "runtime/sandbox_pool.h"
 #include "store/input_linker.h"
 #include "worker/effects.h"
 
@@ -20,7 +21,7 @@ struct Sandbox {
   ObjectId get_output_id(uint32_t index) const;
   // The outputs that the command writes, which excludes kept logs.
   int get_declared_output_count() const { return get_spec().output_names_size() - (get_spec().keep_logs() ? 2 : 0); }
-  std::string get_name() const { return "sandbox-" + std::to_string(id); }
+
   std::string get_working_directory() const { return path + "/work"; }
   std::string get_stdout_path() const { return path + "/stdout"; }
   std::string get_stderr_path() const { return path + "/stderr"; }
@@ -30,7 +31,8 @@ struct Sandbox {
   SandboxId id = 0;
   std::shared_ptr<const pb::Assign> assign;
   std::vector<ObjectId> inputs;
-  std::string path;  // Empty until the job directory exists.
+  std::string path;  // Empty until the pool has provided it.
+  bool may_reuse_directory = false;
   InputLinks links;
   ProcessHandle process;
   std::map<uint32_t, ObjectContent> puts;  // By output index.
@@ -38,7 +40,7 @@ struct Sandbox {
 
 // Creates the directories, the input and output lists, and the verified inputs. If an input is the cause of an error,
 // `failed_input` receives its id.
-absl::Status build_sandbox(Sandbox& sandbox, ReplicaStore& store, InputLinker& linker,
+absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& linker,
                            std::optional<ObjectId>& failed_input);
 
 // Stores every output that was not put, without a sync, and returns the contents of all outputs. `stored_ids` receives

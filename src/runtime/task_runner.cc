@@ -13,6 +13,8 @@
 namespace handoff::worker {
 namespace {
 
+// A longer task gains nothing from a reused sandbox.
+constexpr TimeUs kMaxRunTimeForReuseUs = kSecond;
 constexpr size_t kFailureTailBytes = 4 << 10;
 constexpr size_t kSuccessTailBytes = 1 << 10;
 // A failure is blamed on the file system below the first figure. A command that reports ENOSPC may have removed its
@@ -84,12 +86,15 @@ pb::AttemptExit TaskRunner::run_task(Sandbox& sandbox) {
   for (auto& [name, value] : environment) command.environment.push_back(value.insert(0, name + "=").c_str());
   command.environment.push_back(nullptr);
 
+  const TimeUs started_at_us = get_time_us();
   const ProcessExit process_exit = launcher_.run_command(command, sandbox.process);
   if (process_exit.setup_error != 0 || is_resource_error(process_exit.exec_error)) {
     const int error_number = std::max(process_exit.setup_error, process_exit.exec_error);
     return make_error_exit(make_errno_status(error_number, "cannot start the command"));
   }
   const bool succeeded = process_exit.exit_code == 0 && process_exit.signal_number == 0;
+  sandbox.may_reuse_directory =
+      succeeded && !process_exit.may_have_left_processes && get_time_us() - started_at_us < kMaxRunTimeForReuseUs;
   pb::AttemptExit exit;
   exit.set_outcome(succeeded ? pb::OUTCOME_SUCCEEDED : pb::OUTCOME_FAILED);
   exit.set_exit_code(process_exit.exit_code);

@@ -307,11 +307,12 @@ DiskScanned ReplicaStore::scan_disk(const std::function<bool(const std::string&)
     const std::optional<JobId> job = parse_job_name(job_name);
     if (!job) continue;
     for (const std::string& file_name : list_names(get_job_path(*job))) {
+      const std::string path = get_job_path(*job) + "/" + file_name;
       const std::optional<ReplicaName> name = parse_replica_name(*job, file_name);
       if (name && note_scanned_file(*name)) {
         scan.replicas.push_back(name->id);
-      } else if (!file_name.ends_with(kCopySuffix) && !file_name.ends_with(kLogSuffix) && !is_in_use(file_name)) {
-        scan.stray_file_count += remove_stray_entry(get_job_path(*job) + "/" + file_name);
+      } else if (!file_name.ends_with(kCopySuffix) && !file_name.ends_with(kLogSuffix) && !is_in_use(path)) {
+        scan.stray_file_count += remove_stray_entry(path);
       }
     }
   }

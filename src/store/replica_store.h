@@ -68,8 +68,8 @@ class ReplicaStore {
   // Deletes a replica that is complete, partial, or an orphan of the last scan. An absent one is not an error.
   absl::Status delete_replica(const ObjectId& id);
 
-  // Lists the replica files, and removes every other entry of a job directory for which `is_in_use(name)` is false.
-  DiskScanned scan_disk(const std::function<bool(const std::string& name)>& is_in_use);
+  // Lists the replica files, and removes every other entry of a job directory for which `is_in_use(path)` is false.
+  DiskScanned scan_disk(const std::function<bool(const std::string& path)>& is_in_use);
 
  private:
   struct Entry {

@@ -1,0 +1,159 @@
+#include "runtime/sandbox_pool.h"
+
+#include <dirent.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/file.h"
+
+namespace handoff::worker {
+namespace {
+
+constexpr mode_t kDirectoryMode = 0755;
+// An idle sandbox is not adapted if that takes more directory removals than a new sandbox takes creations.
+constexpr size_t kMaxSurplusCount = 4;
+
+absl::Status make_directory(const std::string& path) {
+  return ::mkdir(path.c_str(), kDirectoryMode) == 0 ? absl::OkStatus()
+                                                    : make_errno_status(errno, "cannot create " + path);
+}
+
+// Empties a sandbox down to its reusable directories. A method fails if a task has changed one of those.
+class SandboxCleaner {
+ public:
+  bool clean_sandbox(const std::string& path) {
+    return clean_directory(AT_FDCWD, path, path, Level::kRoot) && fixed_directory_count_ == 3;
+  }
+  std::set<std::string> take_input_names() { return std::move(input_names_); }
+
+ private:
+  enum class Level { kRoot, kWork, kInputs, kLeaf };
+
+  // Returns the level of a subdirectory that stays.
+  std::optional<Level> keep_directory(Level parent_level, const std::string& name) {
+    if (parent_level == Level::kInputs) {
+      input_names_.insert(name);
+      return Level::kLeaf;
+    }
+    const bool is_fixed =
+        parent_level == Level::kRoot ? name == "work" : parent_level == Level::kWork && (name == "in" || name == "out");
+    if (!is_fixed) return std::nullopt;
+    ++fixed_directory_count_;
+    return name == "work" ? Level::kWork : name == "in" ? Level::kInputs : Level::kLeaf;
+  }
+
+  bool clean_directory(int parent, const std::string& name, const std::string& path, Level level) {
+    FileDescriptor descriptor(::openat(parent, name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    struct stat status;
+    if (::fstat(descriptor.get(), &status) != 0) return false;
+    if (level == Level::kRoot) root_mode_ = status.st_mode;
+    if (status.st_mode != root_mode_) return false;
+    alignas(dirent64) char buffer[4096];
+    while (const ssize_t size_bytes = ::getdents64(descriptor.get(), buffer, sizeof(buffer))) {
+      if (size_bytes < 0) return false;
+      for (ssize_t offset = 0; offset < size_bytes;) {
+        const auto* entry = reinterpret_cast<const dirent64*>(buffer + offset);
+        offset += entry->d_reclen;
+        if (!clean_entry(descriptor.get(), *entry, path, level)) return false;
+      }
+    }
+    return true;
+  }
+
+  bool clean_entry(int parent, const dirent64& entry, const std::string& parent_path, Level parent_level) {
+    const std::string name = entry.d_name;
+    if (name == "." || name == "..") return true;
+    if (entry.d_type != DT_DIR) return ::unlinkat(parent, entry.d_name, 0) == 0;
+    const std::string path = parent_path + "/" + name;
+    const std::optional<Level> level = keep_directory(parent_level, name);
+    return level ? clean_directory(parent, name, path, *level) : remove_recursively(path).ok();
+  }
+
+  mode_t root_mode_ = 0;
+  int fixed_directory_count_ = 0;
+  std::set<std::string> input_names_;
+};
+
+// Turns the empty directories `old_names` of `directory` into `new_names`.
+absl::Status rename_directories(const std::string& directory, const std::set<std::string>& old_names,
+                                const std::set<std::string>& new_names) {
+  std::vector<std::string> surplus_paths;
+  for (const std::string& name : old_names) {
+    if (!new_names.contains(name)) surplus_paths.push_back(directory + name);
+  }
+  for (const std::string& name : new_names) {
+    if (old_names.contains(name)) continue;
+    const std::string path = directory + name;
+    if (!surplus_paths.empty() && ::rename(surplus_paths.back().c_str(), path.c_str()) == 0) {
+      surplus_paths.pop_back();
+    } else {
+      HANDOFF_RETURN_IF_ERROR(make_directory(path));
+    }
+  }
+  for (const std::string& path : surplus_paths) HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+std::optional<SandboxPool::IdleSandbox> SandboxPool::take_idle_sandbox(JobId job, size_t input_name_count) {
+  const auto get_distance = [&](const IdleSandbox& sandbox) {
+    const size_t count = sandbox.input_names.size();
+    if (sandbox.job != job || count > input_name_count + kMaxSurplusCount) return SIZE_MAX;
+    return std::max(count, input_name_count) - std::min(count, input_name_count);
+  };
+  const std::lock_guard lock(mutex_);
+  const auto best = std::ranges::min_element(idle_sandboxes_, {}, get_distance);
+  if (best == idle_sandboxes_.end() || get_distance(*best) == SIZE_MAX) return std::nullopt;
+  IdleSandbox sandbox = std::move(*best);
+  idle_sandboxes_.erase(best);
+  return sandbox;
+}
+
+absl::Status SandboxPool::acquire_sandbox(JobId job, const std::set<std::string>& input_names, std::string& path) {
+  if (const std::optional<IdleSandbox> idle = take_idle_sandbox(job, input_names.size())) {
+    path = idle->path;
+    return rename_directories(path + "/work/in/", idle->input_names, input_names);
+  }
+  HANDOFF_ASSIGN_OR_RETURN(const std::string job_directory, store_.make_job_directory(job));
+  {
+    const std::lock_guard lock(mutex_);
+    path = fmt::format("{}/sandbox-{}", job_directory, ++last_serial_);
+    paths_.insert(path);
+  }
+  // The tasks of a dead worker may have kept this name from being removed.
+  HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
+  for (const char* suffix : {"", "/work", "/work/in", "/work/out"})
+    HANDOFF_RETURN_IF_ERROR(make_directory(path + suffix));
+  return rename_directories(path + "/work/in/", {}, input_names);
+}
+
+absl::Status SandboxPool::release_sandbox(JobId job, const std::string& path, bool may_reuse) {
+  SandboxCleaner cleaner;
+  if (may_reuse && cleaner.clean_sandbox(path)) {
+    const std::lock_guard lock(mutex_);
+    if (static_cast<size_t>(std::ranges::count(idle_sandboxes_, job, &IdleSandbox::job)) < max_idle_count_) {
+      idle_sandboxes_.push_back({job, path, cleaner.take_input_names()});
+      return absl::OkStatus();
+    }
+  }
+  HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
+  const std::lock_guard lock(mutex_);
+  paths_.erase(path);
+  return absl::OkStatus();
+}
+
+void SandboxPool::forget_job(JobId job) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(idle_sandboxes_,
+                [&](const IdleSandbox& sandbox) { return sandbox.job == job && paths_.erase(sandbox.path); });
+}
+
+bool SandboxPool::contains_sandbox(const std::string& path) const {
+  const std::lock_guard lock(mutex_);
+  return paths_.contains(path);
+}
+
+}  // namespace handoff::worker

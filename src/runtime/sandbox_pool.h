@@ -1,0 +1,49 @@
+// Creates, reuses and removes the directories of sandboxes. See journal/task-overhead.md.
+#pragma once
+
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "store/replica_store.h"
+
+namespace handoff::worker {
+
+// A directory costs more to create and remove than a short task costs to run, so emptied sandboxes are kept for the
+// next attempts of their job. Thread-safe; the calls block on the disk unless they say otherwise.
+class SandboxPool {
+ public:
+  SandboxPool(ReplicaStore& store, size_t max_idle_count) : store_(store), max_idle_count_(max_idle_count) {}
+
+  // Provides a sandbox that has no files, and no directories but work/out and work/in/NAME for each of `input_names`.
+  // Unless `path` stays empty, the caller must release it, also after an error.
+  absl::Status acquire_sandbox(JobId job, const std::set<std::string>& input_names, std::string& path);
+
+  // Empties or removes the sandbox. `may_reuse` requires that no process can still use it.
+  absl::Status release_sandbox(JobId job, const std::string& path, bool may_reuse);
+
+  // To be called before the job's directory is removed. No I/O.
+  void forget_job(JobId job);
+
+  // No I/O.
+  bool contains_sandbox(const std::string& path) const;
+
+ private:
+  struct IdleSandbox {
+    JobId job = 0;
+    std::string path;
+    std::set<std::string> input_names;
+  };
+
+  std::optional<IdleSandbox> take_idle_sandbox(JobId job, size_t input_name_count);
+
+  ReplicaStore& store_;
+  const size_t max_idle_count_;  // Per job.
+  mutable std::mutex mutex_;
+  std::vector<IdleSandbox> idle_sandboxes_;
+  std::set<std::string> paths_;  // Idle or acquired.
+  uint64_t last_serial_ = 0;
+};
+
+}  // namespace handoff::worker
