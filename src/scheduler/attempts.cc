@@ -49,9 +49,7 @@ void requeue_task(State& state, Job& job, TaskIndex task, TaskRow row) {
   row.state = TaskState::kPending;
   row.is_revoked = false;
   update_task(state, job, task, row);
-  for (const ObjectIndex input : job.graph->get_inputs(task)) {
-    if (!job.objects[input].is_available) state.worklists.lost_objects.push_back(make_key(job.get_id(), input));
-  }
+  review_inputs(state, job, task);
   close_if_unneeded(state, job, task);
 }
 

@@ -124,10 +124,11 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
     add_output_replica(state, job, output, worker, row.attempt_count);
   }
   if (is_rollback_in_progress) propagate_suspicion(state, job, task);
+  if (job.tasks[task].is_suspect) review_inputs(state, job, task);  // An ancestor may have failed meanwhile.
 
   ++state.metrics.commit_count;
   state.metrics.rerun_count += is_rerun ? 1 : 0;
-  if (!is_rerun) job.stall_count = 0;
+  if (!is_rerun) job.spill_count = job.preemption_count = 0;
   learn_from_commit(job, task, to_seconds(static_cast<TimeUs>(report.run_time_us())), report.peak_disk_bytes());
   for (const ObjectIndex output : job.get_outputs(task)) {
     if (!job.objects[output].is_needed()) continue;
@@ -146,6 +147,7 @@ void finish_saving(State& state, Job& job, TaskIndex task) {
   row.state = TaskState::kDone;
   job.tasks[task].is_suspect = job.counts.stale_task_count > 0 && has_outdated_producer(job, task);
   update_task(state, job, task, row, job.is_upload(task));
+  if (job.tasks[task].is_suspect) review_inputs(state, job, task);
 }
 
 void discard_unsaved_outputs(State& state, Job& job, TaskIndex task) {
@@ -157,9 +159,7 @@ void discard_unsaved_outputs(State& state, Job& job, TaskIndex task) {
   row.state = TaskState::kPending;
   row.committed_attempt = 0;
   update_task(state, job, task, row, true);
-  for (const ObjectIndex input : job.graph->get_inputs(task)) {
-    if (!job.objects[input].is_available) state.worklists.lost_objects.push_back(make_key(job.get_id(), input));
-  }
+  review_inputs(state, job, task);
   add_job_event(state, job, "attempt_failed", task,
                 fmt::format("the outputs of attempt {} were dropped before they had two copies", row.attempt_count));
 }

@@ -150,7 +150,9 @@ struct Job {
   absl::btree_set<ObjectIndex> collectable_results;  // Available and not delivered.
   uint32_t ready_task_count = 0;
   uint32_t exhausted_task_count = 0;  // Failed by their own commands.
-  uint32_t stall_count = 0;           // Disk stalls resolved since the last first-time commit.
+  // Disk stalls that were resolved in each way since the last first-time commit.
+  uint32_t spill_count = 0;
+  uint32_t preemption_count = 0;
   uint64_t assigned_cpus = 0;
   uint64_t bytes_stored = 0;
   TimeUs last_collect_at = 0;

@@ -99,6 +99,12 @@ void process_object_worklists(State& state) {
   process_worklist(state, lists.unreferenced_objects, release_object);
 }
 
+void review_inputs(State& state, const Job& job, TaskIndex task) {
+  for (const ObjectIndex input : job.graph->get_inputs(task)) {
+    if (!job.objects[input].is_available) state.worklists.lost_objects.push_back(make_key(job.get_id(), input));
+  }
+}
+
 void review_all_objects(State& state) {
   for (const Job* job : state.live_jobs) {
     for (TaskIndex task = 0; task < job->tasks.size(); ++task) {

@@ -17,4 +17,7 @@ void close_if_unneeded(State& state, Job& job, TaskIndex task);
 // Fails `task` for good, with `row` as the rest of its row. An empty `cause` adds no error to the job.
 void fail_task(State& state, Job& job, TaskIndex task, TaskRow row, const std::string& cause);
 
+// Schedules the recovery of the unavailable inputs of `task`, which fails the task if that is impossible.
+void review_inputs(State& state, const Job& job, TaskIndex task);
+
 }  // namespace handoff

@@ -13,8 +13,9 @@
 namespace handoff {
 namespace {
 
-// Moves and drops that may happen without any task committing for the first time.
-constexpr uint32_t kMaxStallCount = 64;
+// These many may happen without any task committing for the first time.
+constexpr uint32_t kMaxSpillCount = 32;
+constexpr uint32_t kMaxPreemptionCount = 8;
 constexpr size_t kMaxCandidateCount = 32;
 
 bool is_cluster_idle(const State& state) {
@@ -106,23 +107,29 @@ bool spill_replicas(State& state, WorkerEntry& worker, std::span<const Key> kept
   return spilled_bytes > 0;
 }
 
-// Drops objects that can be remade and are later in the order than `task`, the latest first.
-bool preempt_objects(State& state, const Job& job, TaskIndex task, WorkerEntry& worker, uint64_t shortfall_bytes) {
+// Drops objects that can be remade and that `kept_keys` does not list, the latest in the order first. Returns false
+// and drops nothing if that would free less than `min_bytes`.
+bool preempt_objects(State& state, const Job& job, TaskIndex task, WorkerEntry& worker, std::span<const Key> kept_keys,
+                     uint64_t min_bytes, uint64_t target_bytes) {
   std::vector<std::tuple<ptrdiff_t, uint32_t, Key>> victims;
   const auto get_position = [&](const Job& other) {
     return std::ranges::find(state.live_jobs, &other) - state.live_jobs.begin();
   };
+  uint64_t victim_bytes = 0;
   for (const auto& [key, replica] : worker.replicas) {
     const Job& owner = state.get_job(key);
-    const uint32_t rank = owner.plan->task_ranks[owner.graph->get_producer(get_index(key))];
-    const bool is_later =
-        std::pair(get_position(owner), rank) > std::pair(get_position(job), job.plan->task_ranks[task]);
-    if (is_later && owner.can_remake(get_index(key))) victims.emplace_back(get_position(owner), rank, key);
+    if (get_position(owner) < get_position(job) || !owner.can_remake(get_index(key)) || replica.size_bytes == 0 ||
+        std::ranges::binary_search(kept_keys, key)) {
+      continue;
+    }
+    victims.emplace_back(get_position(owner), owner.plan->task_ranks[owner.graph->get_producer(get_index(key))], key);
+    victim_bytes += replica.size_bytes;
   }
+  if (victims.empty() || victim_bytes < min_bytes) return false;
   std::ranges::sort(victims, std::greater());
   uint64_t dropped_bytes = 0;
   for (const auto& [position, rank, key] : victims) {
-    if (dropped_bytes >= shortfall_bytes) break;
+    if (dropped_bytes >= std::max(min_bytes, target_bytes)) break;
     Job& owner = state.get_job(key);
     const ObjectIndex object = get_index(key);
     dropped_bytes += owner.get_size(object);
@@ -136,22 +143,40 @@ bool preempt_objects(State& state, const Job& job, TaskIndex task, WorkerEntry& 
   return dropped_bytes > 0;
 }
 
-bool free_space_for(State& state, Job& job, TaskIndex task) {
+uint64_t get_shortfall_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker, uint64_t output_bytes) {
+  const uint64_t needed_bytes = get_input_disk_bytes(job, task, worker) + output_bytes;
+  return needed_bytes - std::min(needed_bytes, worker.get_free_bytes());
+}
+
+bool spill_for_task(State& state, Job& job, TaskIndex task) {
   const std::vector<WorkerEntry*> workers = list_possible_workers(state, job, task);
-  if (workers.empty() || job.stall_count >= kMaxStallCount) return false;
+  if (workers.empty() || job.spill_count >= kMaxSpillCount) return false;
   WorkerEntry& worker = *workers.front();
-  const uint64_t needed_bytes = get_input_disk_bytes(job, task, worker) + get_output_disk_bytes(job, task, worker);
-  const uint64_t shortfall_bytes = needed_bytes - std::min(needed_bytes, worker.get_free_bytes());
-  const auto preempt = [&](WorkerIndex index) {
-    return preempt_objects(state, job, task, state.get_worker(index), shortfall_bytes);
-  };
-  if (!spill_replicas(state, worker, list_input_keys(job, task), shortfall_bytes) && !preempt(worker.index) &&
-      std::ranges::none_of(state.live_workers, preempt)) {
-    return false;
-  }
-  ++job.stall_count;
-  force_task(state, job, task, false);
+  const uint64_t shortfall_bytes = get_shortfall_bytes(job, task, worker, get_output_disk_bytes(job, task, worker));
+  if (!spill_replicas(state, worker, list_input_keys(job, task), shortfall_bytes)) return false;
+  ++job.spill_count;
   return true;
+}
+
+// The task starts in the same step, because the reruns of the dropped objects would take the space otherwise.
+bool preempt_for_task(State& state, Job& job, TaskIndex task) {
+  if (job.preemption_count >= kMaxPreemptionCount) return false;
+  const std::vector<Key> input_keys = list_input_keys(job, task);
+  for (WorkerEntry* worker : list_possible_workers(state, job, task)) {
+    const uint64_t min_bytes = job.tasks[task].min_disk_bytes;
+    const uint64_t output_bytes = min_bytes > 0 ? 2 * min_bytes : estimate_disk_bytes(job, task).value_or(0);
+    if (preempt_objects(state, job, task, *worker, input_keys, get_shortfall_bytes(job, task, *worker, min_bytes),
+                        get_shortfall_bytes(job, task, *worker, output_bytes))) {
+      ++job.preemption_count;
+      return force_task(state, job, task, true);
+    }
+  }
+  return false;
+}
+
+// A collector will free the space of these results.
+bool has_collectable_results(const State& state) {
+  return std::ranges::any_of(state.live_jobs, [](const Job* job) { return !job->collectable_results.empty(); });
 }
 
 bool force_claim(State& state, Job& job) {
@@ -189,7 +214,13 @@ bool advance_job(State& state, Job& job) {
   for (const TaskIndex task : tasks) {
     if ((task == oldest || !job.tasks[task].is_queued_as_root) && force_task(state, job, task, false)) return true;
   }
-  return free_space_for(state, job, oldest) ||
+  // A gamble risks one attempt, and a preemption costs reruns.
+  if (spill_for_task(state, job, oldest) || force_task(state, job, oldest, true)) return true;
+  if (has_collectable_results(state)) return false;
+  const auto gamble_consumer = [&](TaskIndex task) {
+    return !job.tasks[task].is_queued_as_root && force_task(state, job, task, true);
+  };
+  return std::ranges::any_of(tasks, gamble_consumer) || preempt_for_task(state, job, oldest) ||
          std::ranges::any_of(tasks, [&](TaskIndex task) { return force_task(state, job, task, true); });
 }
 
@@ -245,7 +276,7 @@ std::optional<TimeUs> get_stall_timeout(const State& state) {
 void resolve_stall(State& state) {
   const auto advance = [&](Job* job) { return job->ready_task_count > 0 && advance_job(state, *job); };
   const std::optional<TimeUs> timeout_us = is_cluster_idle(state) ? get_stall_timeout(state) : std::nullopt;
-  if (!timeout_us || std::ranges::any_of(state.live_jobs, advance)) {
+  if (!timeout_us || std::ranges::any_of(state.live_jobs, advance) || has_collectable_results(state)) {
     state.stalled_since = 0;
     return;
   }

@@ -83,7 +83,9 @@ void AttemptTable::update_disk_usage(Attempt& attempt) {
   const DiskUsage usage{
       .stored_bytes = attempt.sandbox_bytes,
       .releasing_bytes = is_ending ? attempt.sandbox_bytes : 0,
-      .reserved_bytes = is_ending ? 0 : subtract_saturating(attempt.assign->reserved_disk_bytes(), written_bytes)};
+      // Until the sandbox is gone, it may hold bytes that were never measured.
+      .reserved_bytes =
+          attempt.has_sandbox ? subtract_saturating(attempt.assign->reserved_disk_bytes(), written_bytes) : 0};
   const DiskUsage previous_usage = std::exchange(attempt.charged_usage, usage);
   context_.disk.stored_bytes += usage.stored_bytes - previous_usage.stored_bytes;
   context_.disk.releasing_bytes += usage.releasing_bytes - previous_usage.releasing_bytes;
