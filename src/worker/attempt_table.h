@@ -50,6 +50,10 @@ class AttemptTable {
   // Removes the outputs that the host may be storing from `ids`.
   void exclude_unfinished_outputs(std::set<ObjectId>& ids) const;
   bool is_empty() const { return attempts_.empty(); }
+  // Whether short attempts are running and enough are queued to keep the CPUs busy.
+  bool has_backlog() const {
+    return was_last_attempt_short_ && !running_.empty() && queue_.size() >= 3 * context_.config.cpus;
+  }
   bool has_forgotten_attempts() const { return attempts_.size() > sandbox_ids_.size(); }
   bool has_attempts(JobId job) const { return job_attempt_counts_.contains(job); }
 

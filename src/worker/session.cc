@@ -9,6 +9,8 @@
 namespace handoff::worker {
 namespace {
 
+// A frame costs the scheduler more than the report in it.
+constexpr TimeUs kReportIntervalUs = 12 * kMillisecond;
 constexpr TimeUs kMinBackoffUs = 20 * kMillisecond;
 constexpr TimeUs kMaxBackoffUs = kSecond;
 constexpr TimeUs kConnectTimeoutUs = 5 * kSecond;
@@ -140,12 +142,15 @@ void Worker::send_frame() {
     heartbeat->set_orphan_count(orphan_count_);
     heartbeat->set_disk_limit_bytes(get_usable_disk_bytes());
   }
-  const bool has_reports = session_state_ == SessionState::kReady && context_.reports.messages_size() > 0;
+  const bool has_reports =
+      session_state_ == SessionState::kReady && context_.reports.messages_size() > 0 &&
+      (frame.messages_size() > 0 || context_.now_us >= next_report_us_ || !attempts_.has_backlog());
   if (frame.messages_size() == 0 && !has_reports) return;
   std::string payload = frame.SerializeAsString();
   if (has_reports) {
     // The concatenation of two serialized frames parses as one frame with the messages of both.
     context_.reports.AppendToString(&payload);
+    next_report_us_ = context_.now_us + kReportIntervalUs;
     context_.reports.Clear();
   }
   context_.effects.emplace_back(SendFrame{std::move(payload)});

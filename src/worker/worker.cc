@@ -75,6 +75,9 @@ TimeUs Worker::get_next_deadline() const {
   TimeUs deadline_us = std::min({session_deadline_us_, replicas_.get_next_deadline(), drain_exit_us_});
   if (session_state_ >= SessionState::kWelcomed) deadline_us = std::min(deadline_us, next_heartbeat_us_);
   if (context_.now_us < applied_deadline_us_) deadline_us = std::min(deadline_us, attempts_.get_next_deadline());
+  if (session_state_ == SessionState::kReady && context_.reports.messages_size() > 0) {
+    deadline_us = std::min(deadline_us, next_report_us_);
+  }
   if (context_.now_us < drain_kill_us_) deadline_us = std::min(deadline_us, drain_kill_us_);
   if (run_state_ == RunState::kRunning) deadline_us = std::min(deadline_us, get_drain_start());
   return deadline_us;
