@@ -90,15 +90,15 @@ uint32_t GraphBuilder::add_array(std::string_view name, uint32_t max_concurrent)
   return entry->second;
 }
 
-uint32_t GraphBuilder::add_template(std::string_view name, uint32_t array, const TaskKeys& keys,
-                                    std::string_view variable_names) {
-  TaskTemplate task_template = keys.settings;
+uint32_t GraphBuilder::add_template(std::string_view name, uint32_t array, const TaskCommand& command,
+                                    size_t axis_count, std::string_view variable_names) {
+  TaskTemplate task_template = command.settings;
   task_template.name = add_string(name);
-  task_template.arguments = add_string(keys.arguments);
-  task_template.environment = intern_string(keys.environment);
+  task_template.arguments = add_string(command.arguments);
+  task_template.environment = intern_string(command.environment);
   task_template.variable_names = intern_string(variable_names);
   task_template.array = array;
-  task_template.axis_count = keys.axes.size();
+  task_template.axis_count = axis_count;
   data_.templates.push_back(task_template);
   return data_.templates.size() - 1;
 }

@@ -33,7 +33,7 @@ class GraphBuilder {
   // Returns the index of the array, which may exist already.
   uint32_t add_array(std::string_view name, uint32_t max_concurrent);
   // `variable_names` is a list, as in TaskTemplate.
-  uint32_t add_template(std::string_view name, uint32_t array, const TaskKeys& keys,
+  uint32_t add_template(std::string_view name, uint32_t array, const TaskCommand& command, size_t axis_count = 0,
                         std::string_view variable_names = "");
   uint32_t add_file_template(size_t axis_count);
   // Marks `result_names` ("*" for all) as results and appends the log outputs.

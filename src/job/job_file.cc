@@ -47,11 +47,11 @@ CompiledJob build_plain_array(std::string_view ranges, const std::vector<std::st
   if (command.empty() || command.front().empty()) reject_job("the command is empty");
 
   GraphBuilder builder(command.front(), options);
-  TaskKeys keys{.axes = {""}};
-  for (const std::string& argument : command) append_element(argument, &keys.arguments);
+  TaskCommand task_command;
+  for (const std::string& argument : command) append_element(argument, &task_command.arguments);
   // The axis has an empty name, so it is no environment variable.
   const uint32_t template_index =
-      builder.add_template("array", builder.add_array("array", 0), keys, std::string(1, '\0'));
+      builder.add_template("array", builder.add_array("array", 0), task_command, 1, std::string(1, '\0'));
   const uint32_t output_list = builder.add_output_list({}, {}, false);
   for (const uint32_t index : indexes) {
     builder.add_task(template_index, output_list, {{builder.intern_string(std::to_string(index))}}, index);

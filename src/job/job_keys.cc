@@ -99,9 +99,9 @@ void parse_environment(const Value& value, std::string_view key, std::string* en
 void parse_command(const Value& value, std::string_view key, TaskKeys* keys) {
   if (value.IsString()) {
     keys->script = get_view(value);
-    keys->arguments += kShellArguments;
+    keys->command.arguments += kShellArguments;
   }
-  for_each_string(value, key, [&](std::string_view text) { append_element(text, &keys->arguments); });
+  for_each_string(value, key, [&](std::string_view text) { append_element(text, &keys->command.arguments); });
   if (value.IsString() ? trim_text(keys->script).empty() : value.Empty() || get_view(value[0]).empty()) {
     reject_key({key}, "\"command\" is empty");
   }
@@ -170,16 +170,16 @@ const KeyParser<TaskKeys> kTaskParsers[] = {
     {"results", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->results))},
     {"for", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->axes)), JobFormat::kToml},
     {"array", HANDOFF_KEY_PARSER(keys->array = parse_string(value, {key})), JobFormat::kJsonLines},
-    {"cpus", HANDOFF_KEY_PARSER(keys->settings.cpus = parse_integer(value, key, 1, 65536))},
-    {"memory", HANDOFF_KEY_PARSER(keys->settings.memory_bytes = parse_quantity(value, key, parse_size))},
-    {"disk", HANDOFF_KEY_PARSER(keys->settings.disk_hint_bytes = parse_quantity(value, key, parse_size))},
-    {"retries", HANDOFF_KEY_PARSER(keys->settings.retries = parse_integer(value, key, 0, 10000))},
-    {"timeout", HANDOFF_KEY_PARSER(keys->settings.timeout_ms =
+    {"cpus", HANDOFF_KEY_PARSER(keys->command.settings.cpus = parse_integer(value, key, 1, 65536))},
+    {"memory", HANDOFF_KEY_PARSER(keys->command.settings.memory_bytes = parse_quantity(value, key, parse_size))},
+    {"disk", HANDOFF_KEY_PARSER(keys->command.settings.disk_hint_bytes = parse_quantity(value, key, parse_size))},
+    {"retries", HANDOFF_KEY_PARSER(keys->command.settings.retries = parse_integer(value, key, 0, 10000))},
+    {"timeout", HANDOFF_KEY_PARSER(keys->command.settings.timeout_ms =
                                        (parse_quantity(value, key, parse_duration) + kMillisecond - 1) / kMillisecond)},
-    {"env", HANDOFF_KEY_PARSER(parse_environment(value, key, &keys->environment))},
-    {"rerun", HANDOFF_KEY_PARSER(keys->settings.rerun = static_cast<uint8_t>(parse_rerun(value, key)))},
-    {"wrapper", HANDOFF_KEY_PARSER(keys->arguments.insert(0, parse_wrapper(value, key)))},
-    {"keep_logs", HANDOFF_KEY_PARSER(keys->settings.keep_logs = parse_boolean(value, key))},
+    {"env", HANDOFF_KEY_PARSER(parse_environment(value, key, &keys->command.environment))},
+    {"rerun", HANDOFF_KEY_PARSER(keys->command.settings.rerun = static_cast<uint8_t>(parse_rerun(value, key)))},
+    {"wrapper", HANDOFF_KEY_PARSER(keys->command.arguments.insert(0, parse_wrapper(value, key)))},
+    {"keep_logs", HANDOFF_KEY_PARSER(keys->command.settings.keep_logs = parse_boolean(value, key))},
     {"max_concurrent", HANDOFF_KEY_PARSER(keys->max_concurrent = parse_integer(value, key, 0, INT32_MAX))},
 };
 
@@ -211,11 +211,11 @@ const KeyParser<JobKeys> kJobParsers[] = {
 void parse_task_keys(const Value& object, JobFormat format, TaskKeys* keys) {
   keys->name = keys->array = std::nullopt;
   for (auto* strings : {&keys->axes, &keys->inputs, &keys->outputs, &keys->results}) strings->clear();
-  keys->arguments.clear();
-  keys->environment.clear();
+  keys->command.arguments.clear();
+  keys->command.environment.clear();
   keys->script = {};
   keys->max_concurrent = 0;
-  keys->settings = {};
+  keys->command.settings = {};
   parse_keys(object, kTaskParsers, format, keys);
   const auto command = object.FindMember("command");
   if (command == object.MemberEnd() || command->value.IsNull()) reject_job("the required key \"command\" is missing");

@@ -15,7 +15,14 @@ namespace handoff {
 
 enum class JobFormat { kToml, kJsonLines };
 
-// In both structures, the views refer to the JSON value that they were parsed from.
+// What a task executes, and under which settings.
+struct TaskCommand {
+  std::string arguments;    // A list, as in TaskTemplate, that includes the wrapper and bash.
+  std::string environment;  // A list, sorted by name.
+  TaskTemplate settings;    // Without its strings and its array.
+};
+
+// In the next two structures, the views refer to the JSON value that they were parsed from.
 struct TaskKeys {
   std::optional<std::string_view> name;   // JSON Lines only.
   std::optional<std::string_view> array;  // JSON Lines only.
@@ -23,11 +30,9 @@ struct TaskKeys {
   std::vector<std::string_view> inputs;
   std::vector<std::string_view> outputs;
   std::vector<std::string_view> results;
-  std::string arguments;    // A list, as in TaskTemplate, that includes the wrapper and bash.
-  std::string environment;  // A list, sorted by name.
   std::string_view script;  // The command, if it is a string.
   uint32_t max_concurrent = 0;
-  TaskTemplate settings;  // Without its strings and its array.
+  TaskCommand command;
 };
 
 struct JobKeys {

@@ -1,13 +1,15 @@
-// Compiles JSON Lines in two passes: the first adds the tasks, and the second resolves their inputs.
+// Compiles JSON Lines in two passes: the first adds the tasks, and the second resolves their inputs. Both do
+// most of their work on several threads, one chunk of lines at a time.
 #include <absl/container/flat_hash_map.h>
-#include <rapidjson/error/en.h>
 
 #include <algorithm>
 #include <deque>
+#include <future>
 
 #include "job/graph_builder.h"
 #include "job/job_error.h"
 #include "job/job_file.h"
+#include "job/json_lines_parser.h"
 #include "job/names.h"
 
 namespace handoff {
@@ -15,7 +17,18 @@ namespace {
 
 constexpr std::string_view kDefaultArrayName = "tasks";
 
-// Strings are decoded in place, so views of them stay valid as long as the text.
+// Calls consume(produce(index)) for each index below `count`, in order. Only `produce` runs on other threads.
+template <typename Produce, typename Consume>
+void run_pipeline(size_t count, const Produce& produce, const Consume& consume) {
+  constexpr size_t kMaxThreadCount = 8;
+  const auto policy = count > 1 ? std::launch::async : std::launch::deferred;
+  std::deque<std::future<decltype(produce(0))>> pending;
+  for (size_t index = 0; index < count || !pending.empty(); pending.pop_front()) {
+    while (index < count && pending.size() < kMaxThreadCount) pending.push_back(std::async(policy, produce, index++));
+    consume(pending.front().get());
+  }
+}
+
 class JsonLinesCompiler {
  public:
   JsonLinesCompiler(std::string text, const CompileOptions& options, const std::string& path)
@@ -31,7 +44,6 @@ class JsonLinesCompiler {
                     resolve_inputs();
                   });
     task_indexes_ = {};
-    inputs_ = {};
     std::string().swap(text_);
     return std::move(builder_).finish_graph([&](TaskIndex task) { return format_location(path_, tasks_[task].line); });
   }
@@ -43,66 +55,62 @@ class JsonLinesCompiler {
     uint32_t input_count;
   };
 
+  struct ChunkInputs {
+    TaskIndex first_task;
+    size_t task_count;
+    std::vector<const char*> names;  // Of all its tasks, in order.
+  };
+
+  struct ObjectRange {
+    ObjectIndex first;
+    uint32_t count;
+  };
+
+  struct ResolvedInputs {
+    std::vector<ObjectRange> ranges;
+    std::vector<size_t> task_ends;  // Offsets in `ranges`.
+  };
+
   void parse_lines() {
-    std::vector<char> buffer(1 << 20);
-    rapidjson::MemoryPoolAllocator<> allocator(buffer.data(), buffer.size());
-    rapidjson::Document document(&allocator);
-    for (size_t start = 0, end = 0; start < text_.size(); start = end + 1) {
-      end = std::min(text_.find('\n', start), text_.size());
-      ++line_;
-      const std::string_view line =
-          trim_text(remove_byte_order_mark(std::string_view(text_).substr(start, end - start)));
-      if (line.empty()) continue;
-      if (line.find('\0') != line.npos) reject_job("the line contains a NUL byte; save the file as UTF-8");
-      const size_t offset = line.data() - text_.data();
-      text_[offset + line.size()] = '\0';
-      allocator.Clear();
-      // The iterative parser uses no stack space for nesting.
-      if (document.ParseInsitu<rapidjson::kParseIterativeFlag>(&text_[offset]).HasParseError()) {
-        reject_job("invalid JSON at column {}: {} Each line must be one JSON object.",
-                   offset - start + document.GetErrorOffset() + 1, GetParseError_En(document.GetParseError()));
-      }
-      if (!document.IsObject()) reject_job("each line must be one JSON object");
-      if (!is_job_line(document)) {
-        add_task(document);
-      } else if (job_line_ != 0) {
-        reject_job("line {} already has the keys of the job, and a task needs \"command\"", job_line_);
-      } else {
-        job_line_ = line_;
-        job_keys_ = parse_job_keys(document, JobFormat::kJsonLines);
+    const std::vector<TextChunk> chunks = split_into_chunks(&text_);
+    const auto add_chunk = [&](ParsedChunk chunk) {
+      for (auto& [line, keys] : chunk.job_lines) {
+        line_ = line;
+        if (job_line_ != 0)
+          reject_job("line {} already has the keys of the job, and a task needs \"command\"", job_line_);
+        job_line_ = line;
+        job_keys_ = std::move(keys);
         builder_.set_job_keys(job_keys_);
       }
-    }
+      input_count_ += chunk.inputs.size();
+      chunk_inputs_.push_back({static_cast<TaskIndex>(tasks_.size()), chunk.tasks.size(), std::move(chunk.inputs)});
+      for (const TaskLine& task : chunk.tasks) add_task(task);
+    };
+    run_pipeline(
+        chunks.size(), [&](size_t index) { return parse_chunk(chunks[index], path_); }, add_chunk);
   }
 
-  void add_task(const rapidjson::Value& object) {
-    parse_task_keys(object, JobFormat::kJsonLines, &keys_);
-    if (!keys_.name) reject_job("the required key \"name\" is missing");
-    check_task_name(*keys_.name);
-    if (const auto [entry, is_new] = task_indexes_.try_emplace(*keys_.name, tasks_.size()); !is_new) {
-      reject_job("duplicate task name {}, first used on line {}", quote_text(*keys_.name), tasks_[entry->second].line);
+  void add_task(const TaskLine& task) {
+    line_ = task.line;
+    if (const auto [entry, is_new] = task_indexes_.try_emplace(task.name, tasks_.size()); !is_new) {
+      reject_job("duplicate task name {}, first used on line {}", quote_text(task.name), tasks_[entry->second].line);
     }
-    if (keys_.max_concurrent != 0 && !keys_.array) reject_job("\"max_concurrent\" needs the key \"array\"");
-    if (keys_.array == kFilesName) reject_job("array name \"files\" is reserved");
-    const uint32_t array = builder_.add_array(keys_.array.value_or(kDefaultArrayName), keys_.max_concurrent);
-    builder_.add_task(builder_.add_template(*keys_.name, array, keys_), get_output_list(), {});
-    tasks_.push_back({*keys_.name, line_, static_cast<uint32_t>(keys_.inputs.size())});
-    for (const std::string_view input : keys_.inputs) inputs_.push_back(input.data());
+    const uint32_t array = builder_.add_array(task.array.value_or(kDefaultArrayName), task.max_concurrent);
+    builder_.add_task(builder_.add_template(task.name, array, task.command), get_output_list(task), {});
+    tasks_.push_back({task.name, task.line, task.input_count});
   }
 
-  // Returns the output list of `keys_`. Most tasks repeat that of an earlier one.
-  uint32_t get_output_list() {
-    output_list_key_.clear();
-    append_element(fmt::format_int(keys_.outputs.size() * 2 + keys_.settings.keep_logs).c_str(), &output_list_key_);
-    for (const std::string_view name : keys_.outputs) append_element(name, &output_list_key_);
-    for (const std::string_view name : keys_.results) append_element(name, &output_list_key_);
-    const auto [entry, is_new] = output_lists_.try_emplace(output_list_key_);
-    if (is_new) {
-      std::vector<OutputRecord> outputs;
-      for (const std::string_view name : keys_.outputs) outputs.push_back({builder_.intern_string(name)});
-      entry->second = builder_.add_output_list(std::move(outputs), keys_.results, keys_.settings.keep_logs);
-    }
-    return entry->second;
+  // Most tasks repeat the output list of an earlier one.
+  uint32_t get_output_list(const TaskLine& task) {
+    const bool keep_logs = task.command.settings.keep_logs;
+    const auto [entry, is_new] = output_lists_[{task.output_count, keep_logs}].try_emplace(task.output_names);
+    if (!is_new) return entry->second;
+    std::string_view names = task.output_names;
+    std::vector<OutputRecord> outputs;
+    while (outputs.size() < task.output_count) outputs.push_back({builder_.intern_string(take_element(&names))});
+    std::vector<std::string_view> results;
+    while (!names.empty()) results.push_back(take_element(&names));
+    return entry->second = builder_.add_output_list(std::move(outputs), results, keep_logs);
   }
 
   void add_files() {
@@ -141,46 +149,63 @@ class JsonLinesCompiler {
   }
 
   void resolve_inputs() {
-    builder_.reserve_inputs(inputs_.size());
-    for (const Task& task : tasks_) {
-      line_ = task.line;
-      for (uint32_t index = 0; index < task.input_count; ++index, inputs_.pop_front()) {
-        if (!add_input(inputs_.front())) reject_input(inputs_.front());
+    builder_.reserve_inputs(input_count_);
+    TaskIndex task = 0;
+    const auto add_inputs = [&](const ResolvedInputs& inputs) {
+      size_t index = 0;
+      for (const size_t end : inputs.task_ends) {
+        line_ = tasks_[task++].line;
+        for (; index < end; ++index) {
+          const auto [first, count] = inputs.ranges[index];
+          for (ObjectIndex object = first; object < first + count; ++object) builder_.add_input(object, 0);
+        }
+        builder_.finish_inputs();
       }
-      builder_.finish_inputs();
+    };
+    run_pipeline(
+        chunk_inputs_.size(), [&](size_t index) { return resolve_chunk(std::move(chunk_inputs_[index])); }, add_inputs);
+  }
+
+  // Runs on other threads, and reads nothing that adding inputs writes.
+  ResolvedInputs resolve_chunk(ChunkInputs chunk) const {
+    ResolvedInputs inputs;
+    inputs.ranges.reserve(chunk.names.size());
+    auto name = chunk.names.begin();
+    for (const Task& task : std::span(tasks_).subspan(chunk.first_task, chunk.task_count)) {
+      locate_errors([&](const KeyPath&) { return format_location(path_, task.line); },
+                    [&] {
+                      for (const auto end = name + task.input_count; name != end; ++name) {
+                        if (!resolve_input(*name, &inputs.ranges)) reject_input(*name);
+                      }
+                    });
+      inputs.task_ends.push_back(inputs.ranges.size());
     }
+    return inputs;
   }
 
   // Both task names and output names may contain slashes; check_nested_names leaves at most one reading.
-  bool add_input(std::string_view input) {
+  bool resolve_input(std::string_view input, std::vector<ObjectRange>* ranges) const {
     for (size_t slash = input.size(); slash > 0 && (slash = input.rfind('/', slash - 1)) != input.npos;) {
-      const std::string_view producer = input.substr(0, slash);
-      const std::string_view output = input.substr(slash + 1);
-      if (producer == kFilesName) return add_file_input(output);
-      const auto entry = task_indexes_.find(producer);
-      if (entry == task_indexes_.end()) continue;
-      if (output == "*") {
-        const uint32_t output_count = builder_.get_declared_output_count(entry->second);
-        for (uint32_t index = 0; index < output_count; ++index)
-          builder_.add_input(builder_.get_first_output(entry->second) + index, 0);
-        return output_count > 0;
-      }
-      if (const auto object = builder_.find_output(entry->second, output)) {
-        builder_.add_input(*object, 0);
-        return true;
-      }
+      const ObjectRange range = find_objects(input.substr(0, slash), input.substr(slash + 1));
+      if (range.count == 0) continue;
+      ranges->push_back(range);
+      return true;
     }
     return false;
   }
 
-  bool add_file_input(std::string_view name) {
-    if (name == "*") {
-      for (const auto& [file_name, object] : files_) builder_.add_input(object, 0);
-      return !files_.empty();
+  ObjectRange find_objects(std::string_view producer, std::string_view output) const {
+    if (producer == kFilesName) {
+      if (output == "*") return {builder_.get_first_output(tasks_.size()), static_cast<uint32_t>(files_.size())};
+      const auto file = files_.find(output);
+      return file == files_.end() ? ObjectRange{} : ObjectRange{file->second, 1};
     }
-    const auto file = files_.find(name);
-    if (file != files_.end()) builder_.add_input(file->second, 0);
-    return file != files_.end();
+    const auto entry = task_indexes_.find(producer);
+    if (entry == task_indexes_.end()) return {};
+    if (output == "*")
+      return {builder_.get_first_output(entry->second), builder_.get_declared_output_count(entry->second)};
+    const std::optional<ObjectIndex> object = builder_.find_output(entry->second, output);
+    return object ? ObjectRange{*object, 1} : ObjectRange{};
   }
 
   [[noreturn]] void reject_input(std::string_view input) const {
@@ -213,13 +238,13 @@ class JsonLinesCompiler {
   uint32_t line_ = 0;  // The line that errors refer to.
   uint32_t job_line_ = 0;
   JobKeys job_keys_;
-  TaskKeys keys_;
   std::vector<Task> tasks_;
-  std::deque<const char*> inputs_;  // Of all tasks, in order.
+  std::vector<ChunkInputs> chunk_inputs_;
+  uint64_t input_count_ = 0;
   absl::flat_hash_map<std::string_view, TaskIndex> task_indexes_;
   std::map<std::string_view, ObjectIndex> files_;
-  std::string output_list_key_;
-  absl::flat_hash_map<std::string, uint32_t> output_lists_;
+  // By output count and keep_logs, then by TaskLine::output_names.
+  std::map<std::pair<uint32_t, bool>, absl::flat_hash_map<std::string, uint32_t>> output_lists_;
 };
 
 }  // namespace

@@ -69,7 +69,7 @@ void add_tasks(const AxisSpace& space, const GraphData& data, ExpandedArray* arr
 class ArrayVariables {
  public:
   ArrayVariables(const AxisList& axes, const TaskKeys& keys, const AxisSpace& space) : axes_(axes), space_(space) {
-    for (std::string_view list = keys.environment; !list.empty();) {
+    for (std::string_view list = keys.command.environment; !list.empty();) {
       const std::string_view variable = take_element(&list);
       used_names_.emplace(variable.substr(0, variable.find('=')));
     }
@@ -136,7 +136,7 @@ class ArrayVariables {
 class ArrayOutputs {
  public:
   ArrayOutputs(const AxisList& axes, const TaskKeys& keys, const AxisSpace& space, GraphBuilder* builder)
-      : space_(space), builder_(*builder), keep_logs_(keys.settings.keep_logs) {
+      : space_(space), builder_(*builder), keep_logs_(keys.command.settings.keep_logs) {
     AxisList placeholders;
     const auto parse_patterns = [&](std::string_view key, const std::vector<std::string_view>& texts) {
       std::vector<Expansion> expansions;
@@ -240,8 +240,8 @@ ExpandedArray expand_task_array(std::string_view name, const TaskKeys& keys, con
   }
   const ArrayVariables variables(array.axes, keys, space);
   ArrayOutputs outputs(array.axes, keys, space, builder);
-  const uint32_t template_index =
-      builder->add_template(name, builder->add_array(name, keys.max_concurrent), keys, variables.get_names());
+  const uint32_t template_index = builder->add_template(name, builder->add_array(name, keys.max_concurrent),
+                                                        keys.command, array.axes.size(), variables.get_names());
 
   // The limits are checked before any task is added, so that an oversized array is refused quickly.
   const auto check_limits = [&](const Selection& combinations, Assignment* assignment) {

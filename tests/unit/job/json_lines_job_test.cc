@@ -71,6 +71,12 @@ TEST_F(JsonLinesJobTest, HashesFilesAndDirectoriesThatHaveConsumers) {
   EXPECT_EQ(settings.rerun, RerunMode::kNever);
 }
 
+TEST_F(JsonLinesJobTest, WildcardSelectsAllFiles) {
+  load_job("job.jsonl", R"({"files":{"b":"job.jsonl","a":"job.jsonl"}}
+{"name":"t","command":"x","inputs":["files/*"],"outputs":["o"]})");
+  EXPECT_THAT(get_input_paths("t"), ElementsAre("files/a", "files/b"));
+}
+
 TEST_F(JsonLinesJobTest, ReportsLineAndCause) {
   const auto make_task = [](std::string_view name, std::string_view keys = "") {
     return fmt::format(R"({{"name":"{}","command":"x"{}{}}})"
@@ -137,7 +143,7 @@ TEST_F(JsonLinesJobTest, RefusesOversizedFileWithoutReadingIt) {
   EXPECT_THAT(get_message(load_job_file(directory_ / "job.jsonl").status()), HasSubstr("limit of 4.0 GiB"));
 }
 
-TEST_F(JsonLinesJobTest, SortsLongChainWithoutRecursion) {
+TEST_F(JsonLinesJobTest, CompilesLongChainThatSpansManyChunks) {
   constexpr int kTaskCount = 100'000;
   std::string text;
   for (int task = 0; task < kTaskCount; ++task) {
@@ -147,6 +153,9 @@ TEST_F(JsonLinesJobTest, SortsLongChainWithoutRecursion) {
   }
   load_job("job.jsonl", text + fmt::format(R"({{"name":"t{}","command":"x","outputs":"o"}})", kTaskCount));
   EXPECT_EQ(graph_->get_topological_order().front(), kTaskCount);
+  EXPECT_THAT(get_input_paths("t77777"), ElementsAre("t77778/o"));
+  EXPECT_THAT(get_error("job.jsonl", text), testing::StartsWith("job.jsonl:100000: unknown input"));
+  EXPECT_THAT(get_error("job.jsonl", text + "\n{\n" + text), testing::StartsWith("job.jsonl:100002: invalid JSON"));
 }
 
 TEST_F(JobTest, PlainArrayHasOneTaskPerIndex) {

@@ -1,0 +1,44 @@
+// Parses the lines of a JSON Lines job in chunks, each of which is independent of the others.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "job/job_keys.h"
+
+namespace handoff {
+
+// Whole lines, each followed by a newline or by the NUL byte that ends the text.
+struct TextChunk {
+  std::span<char> text;
+  uint32_t first_line = 1;
+};
+
+struct TaskLine {
+  uint32_t line = 0;
+  uint32_t input_count = 0;
+  uint32_t output_count = 0;
+  uint32_t max_concurrent = 0;
+  std::string_view name;
+  std::optional<std::string_view> array;
+  std::string output_names;  // A list of `output_count` outputs and then the results.
+  TaskCommand command;
+};
+
+struct ParsedChunk {
+  std::vector<TaskLine> tasks;
+  std::vector<const char*> inputs;                      // Of all its tasks, in order.
+  std::vector<std::pair<uint32_t, JobKeys>> job_lines;  // With their line numbers.
+};
+
+std::vector<TextChunk> split_into_chunks(std::string* text);
+
+// Decodes strings in place, so the result refers to the chunk's text. Throws JobError.
+ParsedChunk parse_chunk(const TextChunk& chunk, const std::string& path);
+
+}  // namespace handoff
