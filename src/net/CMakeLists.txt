@@ -1,1 +1,4 @@
 add_handoff_library(net handoff_base OpenSSL::SSL OpenSSL::Crypto)
+# Asio 1.22 detects std::aligned_alloc only if a standard header was included first. Translation units would disagree,
+# and memory from operator new would reach free().
+target_compile_definitions(handoff_net PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
