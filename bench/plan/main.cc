@@ -20,6 +20,7 @@ struct Scenario {
   uint32_t min_part_count;
   uint32_t max_part_count;
   uint64_t max_part_bytes = 0;
+  bool is_shuffled = true;
 };
 
 template <typename Function>
@@ -52,7 +53,7 @@ double measure_link_imbalance(const PlannedJob& job, const PartitionRequest& req
 void run_scenario(const Scenario& scenario) {
   std::vector<double> means(10);
   for (uint32_t seed = 1; seed <= scenario.seed_count; ++seed) {
-    const PlannedJob job(scenario.make_shape(seed), seed);
+    const PlannedJob job(scenario.make_shape(seed), scenario.is_shuffled ? seed : PlannedJob::kUnshuffledSeed);
     const double plan_ms = measure_cpu_ms([&] { build_job_plan(*job.graph); });
     PartitionRequest request = job.make_request(scenario.min_part_count, scenario.max_part_count, kObjectBytes);
     request.max_part_bytes = scenario.max_part_bytes;
@@ -95,6 +96,10 @@ std::vector<Scenario> list_scenarios() {
       {"random-16", [](uint32_t seed) { return make_random_graph(10'000, 1000, seed); }, 3, 16, 16},
       {"full", bind_full(5000), 1, 1, 400, 5'000'000'000},
       {"full-x10", bind_full(50'000), 1, 1, 400, 5'000'000'000},
+      {"unshuffled", bind_full(5000), 1, 1, 400, 5'000'000'000, false},
+      {"unshuffled-x10", bind_full(50'000), 1, 1, 400, 5'000'000'000, false},
+      {"giant-16-5GB", bind_full(5000, make_connected_campaign), 1, 16, 16, 5'000'000'000},
+      {"cross-400", [](uint32_t) { return make_cross_product(100, 2000); }, 1, 400, 400},
       {"giant-400", bind_full(5000, make_connected_campaign), 1, 400, 400},
       {"giant-4000", bind_full(5000, make_connected_campaign), 1, 4000, 4000},
       {"giant-400-5GB", bind_full(5000, make_connected_campaign), 1, 400, 400, 5'000'000'000},

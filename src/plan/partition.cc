@@ -14,7 +14,8 @@
 namespace handoff {
 namespace {
 
-// A split of the task order has higher peaks than a real partition, by about this factor.
+// A split of the task order has higher peaks than a real partition, by about this factor. It is not applied to windows,
+// where a failed attempt takes seconds.
 constexpr double kOrderSplitPeakFactor = 1.1;
 // Smaller windows would copy nearly every object.
 constexpr uint32_t kMinWindowTasksPerPart = 4;
@@ -30,8 +31,8 @@ std::vector<uint32_t> count_tasks_by_depth(const Subgraph& subgraph) {
   return task_counts;
 }
 
-// A stage is one depth or, in a deep subgraph, a range of depths.
-void add_stage_weights(const Subgraph& subgraph, Hypergraph* hypergraph) {
+// Returns a hypergraph without nets. A stage is one depth or, in a deep subgraph, a range of depths.
+Hypergraph build_vertices(const Subgraph& subgraph) {
   const std::vector<uint32_t> depth_sizes = count_tasks_by_depth(subgraph);
   std::vector<uint32_t> depth_stages;
   uint64_t shallower_count = 0;
@@ -39,30 +40,42 @@ void add_stage_weights(const Subgraph& subgraph, Hypergraph* hypergraph) {
     depth_stages.push_back(
         depth_sizes.size() <= kMaxStageCount ? depth : shallower_count * kMaxStageCount / subgraph.get_task_count());
   }
-  hypergraph->stage_count = compact_labels(depth_stages, kMaxStageCount);
-  std::vector<uint32_t> stage_sizes(hypergraph->stage_count);
+  Hypergraph vertices{.stage_count = compact_labels(depth_stages, kMaxStageCount)};
+  std::vector<uint32_t> stage_sizes(vertices.stage_count);
   for (uint32_t task = 0; task < subgraph.get_task_count(); ++task) {
-    hypergraph->weights.push_back({depth_stages[subgraph.depths[task]], subgraph.cpu_seconds[task]});
-    hypergraph->weight_offsets.push_back(task + 1);
-    ++stage_sizes[hypergraph->weights.back().stage];
+    vertices.weights.push_back({depth_stages[subgraph.depths[task]], subgraph.cpu_seconds[task]});
+    vertices.weight_offsets.push_back(task + 1);
+    ++stage_sizes[vertices.weights.back().stage];
   }
-  const std::vector<double> totals = hypergraph->sum_stage_weights();
-  for (auto& [stage, weight] : hypergraph->weights) weight *= stage_sizes[stage] / totals[stage];
+  const std::vector<double> totals = vertices.sum_stage_weights();
+  for (auto& [stage, weight] : vertices.weights) weight *= stage_sizes[stage] / totals[stage];
+  return vertices;
 }
 
-// Vertex indexes are the subgraph's task indexes.
-Hypergraph build_hypergraph(const Subgraph& subgraph) {
-  Hypergraph hypergraph;
-  add_stage_weights(subgraph, &hypergraph);
-  for (uint32_t index = 0; index < subgraph.objects.size(); ++index) {
-    const Subgraph::Object& object = subgraph.objects[index];
-    if (object.is_hot) continue;
-    if (object.producer != kNoIndex) hypergraph.pins.values.push_back(object.producer);
-    std::ranges::copy(subgraph.consumers[index], std::back_inserter(hypergraph.pins.values));
+// Returns the hypergraph of the tasks in [begin, end), in time that depends on their edges only.
+Hypergraph build_hypergraph(const Subgraph& subgraph, const Hypergraph& vertices, uint32_t begin, uint32_t end) {
+  Hypergraph hypergraph{.stage_count = vertices.stage_count};
+  const auto add_net = [&](uint32_t object, uint32_t first_task) {
+    if (subgraph.objects[object].is_hot) return;
+    const std::span<const uint32_t> consumers = subgraph.consumers[object];
+    hypergraph.pins.values.push_back(first_task - begin);
+    for (auto task = std::ranges::upper_bound(consumers, first_task); task != consumers.end() && *task < end; ++task) {
+      hypergraph.pins.values.push_back(*task - begin);
+    }
     hypergraph.pins.finish_list();
-    hypergraph.net_weights.push_back(std::max<uint64_t>(1, object.size_bytes));
+    hypergraph.net_weights.push_back(std::max<uint64_t>(1, subgraph.objects[object].size_bytes));
+  };
+  for (uint32_t task = begin; task < end; ++task) {
+    hypergraph.weights.push_back(vertices.weights[task]);
+    hypergraph.weight_offsets.push_back(hypergraph.weights.size());
+    for (uint32_t object : subgraph.get_outputs(task)) add_net(object, task);
+    for (uint32_t object : subgraph.inputs[task]) {
+      const uint32_t producer = subgraph.objects[object].producer;
+      if (producer >= begin && producer != kNoIndex) continue;
+      if (*std::ranges::lower_bound(subgraph.consumers[object], begin) == task) add_net(object, task);
+    }
   }
-  std::vector<uint32_t> identity(subgraph.get_task_count());
+  std::vector<uint32_t> identity(end - begin);
   std::iota(identity.begin(), identity.end(), 0);
   return map_vertices(hypergraph, identity, identity.size());
 }
@@ -91,7 +104,7 @@ class GroupPartitioner {
  public:
   GroupPartitioner(const Subgraph& subgraph, uint64_t max_part_bytes)
       : subgraph_(subgraph),
-        hypergraph_(build_hypergraph(subgraph)),
+        vertices_(build_vertices(subgraph)),
         task_count_(subgraph.get_task_count()),
         max_part_bytes_(max_part_bytes) {}
 
@@ -145,12 +158,12 @@ class GroupPartitioner {
     const std::vector<uint32_t> window_ends = get_window_ends(window_count);
     std::vector<uint32_t> parts;
     for (uint32_t window_end : window_ends) {
-      for (double quantile : get_stage_quantiles(hypergraph_, parts.size(), window_end)) {
+      for (double quantile : get_stage_quantiles(vertices_, parts.size(), window_end)) {
         parts.push_back(std::min<uint32_t>(part_count - 1, quantile * part_count));
       }
     }
     return std::ranges::max(simulate_peak_bytes(subgraph_, parts, part_count, window_ends)) <=
-           kOrderSplitPeakFactor * max_part_bytes_;
+           (window_count == 1 ? kOrderSplitPeakFactor : 1) * max_part_bytes_;
   }
 
   // Requires window_count * part_count <= task_count_.
@@ -159,20 +172,13 @@ class GroupPartitioner {
     Partition partition;
     for (uint32_t window_end : window_ends) {
       const uint32_t window_begin = partition.task_parts.size();
-      std::vector<uint32_t> parts = window_count == 1
-                                        ? partition_hypergraph(hypergraph_, part_count)
-                                        : partition_hypergraph(extract_window(window_begin, window_end), part_count);
+      std::vector<uint32_t> parts =
+          partition_hypergraph(build_hypergraph(subgraph_, vertices_, window_begin, window_end), part_count);
       if (window_begin > 0) align_parts(partition.task_parts, part_count, parts);
       std::ranges::copy(parts, std::back_inserter(partition.task_parts));
     }
     partition.part_peak_bytes = simulate_peak_bytes(subgraph_, partition.task_parts, part_count, window_ends);
     return partition;
-  }
-
-  Hypergraph extract_window(uint32_t begin, uint32_t end) const {
-    std::vector<uint32_t> vertex_map(task_count_, kNoIndex);
-    std::iota(vertex_map.begin() + begin, vertex_map.begin() + end, 0);
-    return map_vertices(hypergraph_, vertex_map, end - begin);
   }
 
   // Renumbers `window_parts` so that each continues the earlier part from which it reads the most bytes.
@@ -206,7 +212,7 @@ class GroupPartitioner {
   }
 
   const Subgraph& subgraph_;
-  const Hypergraph hypergraph_;
+  const Hypergraph vertices_;
   const uint32_t task_count_;
   const uint64_t max_part_bytes_;
 };

@@ -24,7 +24,14 @@ class GainHeaps {
   GainHeaps(uint32_t heap_count, uint32_t vertex_count) : heaps_(heap_count), locations_(vertex_count) {}
 
   uint32_t get_heap_count() const { return heaps_.size(); }
-  uint32_t get_top(uint32_t heap) const { return heaps_[heap].empty() ? kNoIndex : heaps_[heap][0].vertex; }
+
+  // Returns the vertex of `heap` with the highest of `gains`, or kNoIndex. Gains may decrease without update_gain.
+  uint32_t find_top(uint32_t heap, std::span<const int64_t> gains) {
+    std::vector<Entry>& entries = heaps_[heap];
+    if (entries.empty()) return kNoIndex;
+    while (entries[0].gain != gains[entries[0].vertex]) update_gain(entries[0].vertex, gains[entries[0].vertex]);
+    return entries[0].vertex;
+  }
 
   void insert_vertex(uint32_t heap, uint32_t vertex, int64_t gain) {
     locations_[vertex].heap = heap;
@@ -111,44 +118,50 @@ class Refiner {
   }
 
   Bisection refine() && {
-    for (uint32_t pass = 0; pass < kMaxPassCount && cost_ > 0; ++pass) {
+    for (uint32_t pass = 1; cost_ > 0; ++pass) {
       const double previous_cost = cost_;
-      run_pass();
-      if (cost_ > previous_cost * (1 - kMinPassImprovement)) break;
+      const auto [best_cost, later_moves] = run_pass();
+      if (pass == kMaxPassCount || best_cost > previous_cost * (1 - kMinPassImprovement)) {
+        for (uint32_t vertex : later_moves) sides_[vertex] ^= 1;
+        return {std::move(sides_), best_cost};
+      }
+      for (uint32_t vertex : later_moves) move_vertex(vertex, [](uint32_t, int64_t) {});
+      cost_ = best_cost;
     }
     return {std::move(sides_), cost_};
   }
 
  private:
-  // Moves each vertex at most once, also at a loss, and then returns to the cheapest state that it has seen.
-  void run_pass() {
+  // Moves each vertex at most once, also at a loss. Returns the lowest cost that it has seen, and the moves since.
+  std::pair<double, std::vector<uint32_t>> run_pass() {
+    heaps_.clear();
     for (uint32_t vertex = 0; vertex < sides_.size(); ++vertex) {
       heaps_.insert_vertex(2 * hypergraph_.get_weights(vertex)[0].stage + sides_[vertex], vertex, gains_[vertex]);
     }
     const size_t max_search_moves = kMinSearchMoves + kSearchMoveShare * sides_.size();
-    std::vector<uint32_t> moves_since_best;
+    std::vector<uint32_t> later_moves;
     double best_cost = cost_;
-    while (moves_since_best.size() < max_search_moves) {
+    while (later_moves.size() < max_search_moves) {
       const uint32_t vertex = choose_vertex();
       if (vertex == kNoIndex) break;
       heaps_.remove_vertex(vertex);
-      move_vertex(vertex);
-      moves_since_best.push_back(vertex);
+      move_vertex(vertex, [&](uint32_t pin, int64_t gain_change) {
+        if (gain_change > 0) heaps_.update_gain(pin, gains_[pin]);
+      });
+      later_moves.push_back(vertex);
       if (cost_ < best_cost) {
         best_cost = cost_;
-        moves_since_best.clear();
+        later_moves.clear();
       }
     }
-    heaps_.clear();
-    for (uint32_t vertex : moves_since_best) move_vertex(vertex);
-    cost_ = best_cost;
+    return {best_cost, std::move(later_moves)};
   }
 
-  uint32_t choose_vertex() const {
+  uint32_t choose_vertex() {
     uint32_t best_vertex = kNoIndex;
     double best_score = -std::numeric_limits<double>::infinity();
     for (uint32_t heap = 0; heap < heaps_.get_heap_count(); ++heap) {
-      const uint32_t vertex = heaps_.get_top(heap);
+      const uint32_t vertex = heaps_.find_top(heap, gains_);
       if (vertex == kNoIndex) continue;
       const double penalty_change = get_penalty_change(vertex);
       const double score = gains_[vertex] - penalty_change * (penalty_change > 0 ? kSelectionPenaltyShare : 1);
@@ -176,7 +189,8 @@ class Refiner {
     return change;
   }
 
-  void move_vertex(uint32_t vertex) {
+  template <typename OnGainChange>
+  void move_vertex(uint32_t vertex, OnGainChange on_gain_change) {
     const int64_t gain = gains_[vertex];
     cost_ += get_penalty_change(vertex) - gain;
     const uint8_t source = sides_[vertex];
@@ -191,7 +205,8 @@ class Refiner {
                                       -weight * ((target_count == 1) + (source_count == 1))};
       for (uint32_t pin : hypergraph_.pins[net]) {
         const int64_t change = gain_changes[sides_[pin] ^ source];
-        if (change != 0) heaps_.update_gain(pin, gains_[pin] += change);
+        gains_[pin] += change;
+        on_gain_change(pin, change);
       }
     }
     sides_[vertex] = !source;

@@ -123,42 +123,45 @@ Subgraph build_subgraph(const JobGraph& graph, const JobPlan& plan, std::span<co
   HANDOFF_CHECK(estimates.size() >= plan.class_count, "estimate_count={} is below class_count={}", estimates.size(),
                 plan.class_count);
   Subgraph subgraph;
-  absl::flat_hash_map<ObjectIndex, uint32_t> local_objects;
-  std::vector<ObjectIndex> global_objects;
   const auto add_object = [&](ObjectIndex object, uint32_t producer) {
-    const auto [entry, is_new] = local_objects.try_emplace(object, global_objects.size());
-    if (is_new) {
-      global_objects.push_back(object);
-      subgraph.objects.push_back({.size_bytes = estimate_object_bytes(graph, plan, estimates, object),
-                                  .producer = producer,
-                                  .is_hot = plan.is_hot_object[object]});
-    }
-    return entry->second;
+    subgraph.objects.push_back({.size_bytes = estimate_object_bytes(graph, plan, estimates, object),
+                                .producer = producer,
+                                .is_hot = plan.is_hot_object[object]});
   };
-
+  // By producer: a local object index minus the global one, modulo 2^32.
+  absl::flat_hash_map<TaskIndex, uint32_t> index_offsets(tasks.size());
+  absl::flat_hash_map<ObjectIndex, uint32_t> outside_inputs;
   subgraph.output_offsets.push_back(0);
-  for (TaskIndex task : tasks) {
-    subgraph.output_offsets.push_back(subgraph.output_offsets.back() + graph.get_output_count(task));
+  for (uint32_t index = 0; index < tasks.size(); ++index) {
+    const TaskIndex task = tasks[index];
+    index_offsets[task] = subgraph.objects.size() - graph.get_first_output(task);
+    for (ObjectIndex object : get_outputs(graph, task)) add_object(object, index);
+    subgraph.output_offsets.push_back(subgraph.objects.size());
     subgraph.cpu_seconds.push_back(std::max(kMinCpuSeconds, estimates[plan.task_classes[task]].cpu_seconds));
   }
-  local_objects.reserve(subgraph.output_offsets.back());
-  for (uint32_t index = 0; index < tasks.size(); ++index) {
-    for (ObjectIndex object : get_outputs(graph, tasks[index])) add_object(object, index);
-  }
-  subgraph.depths.resize(tasks.size());
-  for (uint32_t index = 0; index < tasks.size(); ++index) {
-    for (ObjectIndex object : graph.get_inputs(tasks[index])) {
-      subgraph.inputs.values.push_back(add_object(object, kNoIndex));
-      const uint32_t producer = subgraph.objects[subgraph.inputs.values.back()].producer;
-      if (producer != kNoIndex)
-        subgraph.depths[index] = std::max(subgraph.depths[index], subgraph.depths[producer] + 1);
+  for (TaskIndex task : tasks) {
+    uint32_t depth = 0;
+    for (ObjectIndex object : graph.get_inputs(task)) {
+      if (const auto offset = index_offsets.find(graph.get_producer(object)); offset != index_offsets.end()) {
+        subgraph.inputs.values.push_back(object + offset->second);
+        depth = std::max(depth, subgraph.depths[subgraph.objects[object + offset->second].producer] + 1);
+        continue;
+      }
+      const auto [input, is_new] = outside_inputs.try_emplace(object, subgraph.objects.size());
+      if (is_new) add_object(object, kNoIndex);
+      subgraph.inputs.values.push_back(input->second);
     }
     subgraph.inputs.finish_list();
+    subgraph.depths.push_back(depth);
   }
-  subgraph.consumers = subgraph.inputs.transpose(global_objects.size());
-  for (uint32_t object = 0; object < global_objects.size(); ++object) {
-    subgraph.objects[object].has_outside_consumer =
-        subgraph.consumers[object].size() < graph.get_consumers(global_objects[object]).size();
+  subgraph.consumers = subgraph.inputs.transpose(subgraph.objects.size());
+  uint32_t local_object = 0;
+  for (TaskIndex task : tasks) {
+    for (ObjectIndex object : get_outputs(graph, task)) {
+      subgraph.objects[local_object].has_outside_consumer =
+          subgraph.consumers[local_object].size() < graph.get_consumers(object).size();
+      ++local_object;
+    }
   }
   return subgraph;
 }

@@ -116,6 +116,17 @@ GraphShape make_reduction_tree(uint32_t leaf_count, uint32_t arity) {
   return shape;
 }
 
+GraphShape make_cross_product(uint32_t row_count, uint32_t column_count) {
+  GraphShape shape;
+  for (uint32_t row = 0; row < row_count; ++row) shape.add_task("row", {});
+  // The second output gives the columns a class of their own.
+  for (uint32_t column = 0; column < column_count; ++column) shape.add_task("column", {}, 2);
+  for (uint32_t index = 0; index < row_count * column_count; ++index) {
+    shape.add_task("pair", {{index / column_count}, {row_count + index % column_count}});
+  }
+  return shape;
+}
+
 GraphShape make_stencil(uint32_t width, uint32_t step_count) {
   GraphShape shape = make_chains(width, 1);
   for (uint32_t task = width; task < width * step_count; ++task) {
@@ -146,7 +157,7 @@ PlannedJob::PlannedJob(GraphShape graph_shape, uint32_t seed)
     : shape(std::move(graph_shape)), task_indexes(shape.tasks.size()) {
   std::mt19937 random(seed);
   std::iota(task_indexes.begin(), task_indexes.end(), 0);
-  std::ranges::shuffle(task_indexes, random);
+  if (seed != kUnshuffledSeed) std::ranges::shuffle(task_indexes, random);
   std::vector<std::string> lines(shape.tasks.size());
   for (uint32_t index = 0; index < shape.tasks.size(); ++index) {
     std::vector<std::string> inputs;

@@ -48,6 +48,8 @@ GraphShape make_chains(uint32_t chain_count, uint32_t length, bool is_gathered =
 // A chain in which each step also reads a root of its own.
 GraphShape make_caterpillar(uint32_t length);
 GraphShape make_reduction_tree(uint32_t leaf_count, uint32_t arity);
+// Each task reads the object of its row and the object of its column.
+GraphShape make_cross_product(uint32_t row_count, uint32_t column_count);
 // Each task reads its own column and both adjacent columns of the previous step.
 GraphShape make_stencil(uint32_t width, uint32_t step_count);
 // Each task reads up to four outputs of the previous `span` tasks.
@@ -55,6 +57,8 @@ GraphShape make_random_graph(uint32_t task_count, uint32_t span, uint32_t seed);
 
 // A shape that is compiled with its lines shuffled, and its plan.
 struct PlannedJob {
+  static constexpr uint32_t kUnshuffledSeed = UINT32_MAX;
+
   explicit PlannedJob(GraphShape graph_shape, uint32_t seed = 1);
 
   std::vector<TaskIndex> get_stage_tasks(std::string_view stage) const;

@@ -68,15 +68,10 @@ TEST(PartitionTest, BalancesEveryStageOfAShuffle) {
 }
 
 TEST(PartitionTest, CutsTheSmallObjects) {
-  for (const auto& [root_bytes, expected_cut_stage] : {std::pair{1, "left"}, std::pair{10'000, "right"}}) {
-    // Task (row, column) reads the object of its row and the object of its column.
-    GraphShape shape;
-    for (uint32_t index = 0; index < 8; ++index) shape.add_task("left", {});
-    for (uint32_t index = 0; index < 8; ++index) shape.add_task("right", {}, 2);
-    for (uint32_t index = 0; index < 64; ++index) shape.add_task("pair", {{index / 8}, {8 + index % 8}});
-    const PlannedJob job(shape);
+  for (const auto& [row_bytes, expected_cut_stage] : {std::pair{1, "row"}, std::pair{10'000, "column"}}) {
+    const PlannedJob job(make_cross_product(8, 8));
     PartitionRequest request = job.make_request(4, 4, 100);
-    request.estimates[job.plan.task_classes[job.get_stage_tasks("left")[0]]].object_bytes = root_bytes;
+    request.estimates[job.plan.task_classes[job.get_stage_tasks("row")[0]]].object_bytes = row_bytes;
     const Partition partition = partition_job(job, request);
     const std::vector<TaskIndex> cut_producers = job.get_stage_tasks(expected_cut_stage);
     std::set<std::pair<ObjectIndex, uint32_t>> uncut_replicas;
@@ -86,7 +81,7 @@ TEST(PartitionTest, CutsTheSmallObjects) {
         uncut_replicas.emplace(object, partition.task_parts[index]);
       }
     }
-    EXPECT_EQ(uncut_replicas.size(), 8) << "root_bytes=" << root_bytes;
+    EXPECT_EQ(uncut_replicas.size(), 8) << "row_bytes=" << row_bytes;
   }
 }
 
