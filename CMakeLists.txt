@@ -52,3 +52,5 @@ foreach(list_file ${product_lists} ${development_lists})
   get_filename_component(directory ${list_file} DIRECTORY)
   add_subdirectory(${directory})
 endforeach()
+
+include(cmake/packaging.cmake)

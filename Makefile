@@ -1,8 +1,74 @@
-BUILD_DIRECTORY ?= build
+# Each target first installs the Debian packages that it needs, unless HANDOFF_SKIP_INSTALL=1.
+#
+#   make               build/handoff
+#   make demo          the variant-calling example on a temporary local cluster
+#   make test          unit, simulation and process-level tests; SANITIZER=address,undefined or thread selects a build
+#   make lint          formatting and static checks
+#   make install       to PREFIX
+#   make package       dist/handoff_VERSION_ARCHITECTURE.deb
+#   make test-package  the package, a fresh clone and the service files, outside the checkout
 
-.PHONY: handoff
-handoff: $(BUILD_DIRECTORY)/build.ninja
+comma := ,
+SANITIZER ?=
+BUILD_DIRECTORY ?= build$(if $(SANITIZER),-$(subst $(comma),-,$(SANITIZER)))
+PREFIX ?= /usr/local
+RUFF ?= ruff
+CPU_COUNT := $(shell nproc)
+# A process-level test keeps several processes busy.
+TEST_JOBS ?= $(shell echo $$(( $(CPU_COUNT) > 4 ? $(CPU_COUNT) / 3 + 1 : 2 )))
+
+export HANDOFF_BINARY := $(abspath $(BUILD_DIRECTORY))/handoff
+export PYTHONDONTWRITEBYTECODE := 1
+# Debian's interpreter, which sees Debian's pytest whatever else is on PATH.
+PYTHON ?= /usr/bin/python3
+PYTEST := $(PYTHON) -m pytest --quiet --numprocesses $(TEST_JOBS) --timeout 600
+INSTALL_DEPENDENCIES := packaging/install-dependencies
+LIST_FILES := git ls-files --cached --others --exclude-standard
+
+.NOTPARALLEL:
+.PHONY: handoff configure demo test lint install package test-package clean
+
+handoff: configure
 	cmake --build $(BUILD_DIRECTORY) --target handoff
 
-$(BUILD_DIRECTORY)/build.ninja:
-	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja
+configure:
+	@$(INSTALL_DEPENDENCIES) build
+	@test -e $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja -DHANDOFF_SANITIZER=$(SANITIZER)
+
+demo: handoff
+	@$(INSTALL_DEPENDENCIES) demo
+	rm -rf $(BUILD_DIRECTORY)/demo
+	examples/variant_calling/run_demo.sh $(BUILD_DIRECTORY)/demo
+
+test: configure
+	@$(INSTALL_DEPENDENCIES) demo test
+	cmake --build $(BUILD_DIRECTORY)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --output-on-failure --timeout 900
+	$(PYTEST) --ignore tests/packaging tests $(wildcard python/tests)
+
+lint: configure
+	@$(INSTALL_DEPENDENCIES) lint test
+	$(LIST_FILES) '*.cc' '*.h' | xargs clang-format --dry-run --Werror
+	$(RUFF) check .
+	$(RUFF) format --check .
+	$(LIST_FILES) | xargs grep --files-with-matches '^#!/usr/bin/env bash' | xargs shellcheck
+	$(PYTHON) -m mypy $$($(LIST_FILES) 'python/handoff/*.py' 'examples/*.py') tests/integration/harness.py
+	$(PYTHON) -m mypy --config-file bench/mypy.ini bench/*.py bench/peers/*.py
+	cmake --build $(BUILD_DIRECTORY)
+	$(LIST_FILES) '*.cc' | xargs --max-procs $(CPU_COUNT) --max-args 1 clang-tidy-19 -p $(BUILD_DIRECTORY) --quiet
+
+install: handoff
+	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX) --strip
+
+package: handoff
+	@$(INSTALL_DEPENDENCIES) package
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B $(BUILD_DIRECTORY)/package
+	mkdir -p dist
+	cp $(BUILD_DIRECTORY)/package/*.deb dist/
+
+test-package: package
+	@$(INSTALL_DEPENDENCIES) demo test test-package
+	$(PYTEST) tests/packaging
+
+clean:
+	rm -rf $(BUILD_DIRECTORY) dist

@@ -1,12 +1,11 @@
 """Fixtures for tests on real processes. Each test has its own directories and ports, so tests can run in parallel."""
 
-import socket
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from harness import Argument, Cluster
+from harness import Argument, Cluster, reserve_port
 
 
 @pytest.fixture
@@ -50,6 +49,5 @@ def results(tmp_path: Path) -> Path:
 @pytest.fixture
 def closed_address() -> Iterator[str]:
     """HOST:PORT of a loopback socket of this test that refuses connections."""
-    with socket.socket() as bound_socket:
-        bound_socket.bind(("127.0.0.1", 0))
+    with reserve_port() as bound_socket:
         yield f"127.0.0.1:{bound_socket.getsockname()[1]}"

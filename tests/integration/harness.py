@@ -40,6 +40,14 @@ def run_handoff(
     return result
 
 
+def reserve_port() -> socket.socket:
+    """Binds a free loopback port without listening. Until it is closed, only a server that names it gets it."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return reservation
+
+
 def read_tree(directory: Path) -> dict[str, str]:
     """Returns the text of each file below `directory` by relative path, without hidden top-level entries."""
     paths = (path.relative_to(directory) for path in directory.rglob("*") if path.is_file())
@@ -84,10 +92,7 @@ class Cluster:
         self._processes: list[subprocess.Popen[bytes]] = []
         self._scheduler_arguments: tuple[Argument, ...] = ()
         self._job_file_count = 0
-        # A bound socket that never listens reserves the port, also while the scheduler is down.
-        self._port_reservation = socket.socket()
-        self._port_reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self._port_reservation.bind(("127.0.0.1", 0))
+        self._port_reservation = reserve_port()
         self.address = f"127.0.0.1:{self._port_reservation.getsockname()[1]}"
         run_handoff("access", "create", "--scheduler", self.address, "--output", self.access_file)
 

@@ -1,0 +1,68 @@
+"""The Debian package, `cmake --install` and a fresh clone, used outside the checkout. Run by `make test-package`."""
+
+import os
+import re
+import subprocess
+import sys
+
+import pytest
+from harness import BINARY, REPOSITORY
+
+# Nothing of the checkout may be found through the environment.
+ENVIRONMENT = {key: value for key, value in os.environ.items() if not key.startswith(("HANDOFF_", "PYTHON", "MAKE"))}
+DEMO_SUCCESS = re.compile(r"Found (\d+) of \1 planted genotypes")
+
+
+def run_command(*command, directory, **variables):
+    result = subprocess.run(command, cwd=directory, env={**ENVIRONMENT, **variables}, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout[-5000:] + result.stderr[-5000:]
+    return result.stdout + result.stderr
+
+
+def check_python_client(python, directory, **variables):
+    """Runs the example of the Python client's manual."""
+    (example,) = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/python.md").read_text(), re.DOTALL)
+    assert "finished 3" in run_command(python, "-c", example, directory=directory, **variables)
+
+
+@pytest.fixture(params=["package", "cmake-install"])
+def prefix(request, tmp_path):
+    root = tmp_path / "root"
+    if request.param == "package":
+        package = max((BINARY.parent / "package").glob("handoff_*.deb"), key=os.path.getmtime)
+        (tmp_path / "dpkg").mkdir()
+        root.mkdir()
+        options = [f"--instdir={root}", f"--admindir={tmp_path}/dpkg", f"--log={tmp_path}/dpkg.log"]
+        options += ["--force-script-chrootless", "--force-not-root", "--force-bad-path"]
+        run_command("dpkg", *options, "--install", package, directory=tmp_path)
+    else:
+        run_command("cmake", "--install", BINARY.parent, "--prefix", root / "usr", "--strip", directory=tmp_path)
+    return root / "usr"
+
+
+def test_installation_runs_example_and_python_client(prefix, tmp_path):
+    assert "statically linked" in run_command("file", prefix / "bin/handoff", directory=tmp_path)
+    path = f"{prefix}/bin:/usr/bin:/bin"
+    demo = prefix / "share/handoff/examples/variant_calling/run_demo.sh"
+    assert DEMO_SUCCESS.search(run_command(demo, tmp_path / "demo", directory=tmp_path, PATH=path))
+    check_python_client(sys.executable, tmp_path, PATH=path, PYTHONPATH=f"{prefix}/lib/python3/dist-packages")
+
+
+def test_systemd_accepts_units(prefix, tmp_path):
+    units = sorted((prefix / "lib/systemd/system").glob("handoff-*.service"))
+    assert len(units) == 2
+    for unit in units:
+        # systemd looks for the program in the machine's own directories.
+        unit.write_text(unit.read_text().replace("ExecStart=handoff", f"ExecStart={prefix}/bin/handoff"))
+    assert "handoff" not in run_command("systemd-analyze", "verify", *units, directory=tmp_path)
+    (prefix.parent / "etc").mkdir()
+    run_command("systemd-sysusers", "--dry-run", f"--root={prefix.parent}", "handoff.conf", directory=tmp_path)
+
+
+def test_clone_runs_example_and_installs_python_client(tmp_path):
+    clone, environment = tmp_path / "clone", tmp_path / "venv"
+    run_command("git", "clone", "--quiet", REPOSITORY.as_uri(), clone, directory=tmp_path)
+    assert DEMO_SUCCESS.search(run_command("make", "demo", directory=clone, HANDOFF_SKIP_INSTALL="1"))
+    run_command(sys.executable, "-m", "venv", "--system-site-packages", environment, directory=tmp_path)
+    run_command(environment / "bin/pip", "install", "--no-index", "--no-build-isolation", "./python", directory=clone)
+    check_python_client(environment / "bin/python", tmp_path, PATH=f"{clone}/build:/usr/bin:/bin")

@@ -1,0 +1,86 @@
+"""The Slurm script, on a Slurm of one node that the test starts on loopback."""
+
+import os
+import re
+import shutil
+import socket
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+from harness import BINARY, REPOSITORY, Cluster, reserve_port, wait_until
+
+pytestmark = pytest.mark.skipif(
+    os.geteuid() != 0 or not shutil.which("slurmctld"), reason="needs root and slurmctld, slurmd and slurm-client"
+)
+
+CONFIGURATION = """
+ClusterName=test
+SlurmctldHost={host}(127.0.0.1)
+SlurmctldPort={controller_port}
+SlurmdPort={node_port}
+CommunicationParameters=NoCtldInAddrAny,NoInAddrAny
+AuthType=auth/none
+CredType=cred/none
+SlurmUser=root
+StateSaveLocation={directory}/state
+SlurmdSpoolDir={directory}/spool
+SlurmctldPidFile={directory}/slurmctld.pid
+SlurmdPidFile={directory}/slurmd.pid
+MailProg=/bin/true
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU_Memory
+SlurmdParameters=config_overrides
+NodeName=node NodeAddr=127.0.0.1 CPUs=4 RealMemory=2000
+PartitionName=main Nodes=node Default=YES
+"""
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    cluster = Cluster(tmp_path / "cluster")
+    try:
+        cluster.start_scheduler()
+        yield cluster
+    finally:
+        cluster.close()
+
+
+@pytest.fixture
+def run_slurm_command(cluster, tmp_path):
+    (tmp_path / "scratch").mkdir()
+    environment = {**cluster.environment, "SLURM_CONF": str(tmp_path / "slurm.conf")}
+    environment |= {"PATH": f"{BINARY.parent}:{os.environ['PATH']}", "HANDOFF_SCRATCH": str(tmp_path / "scratch")}
+
+    def run(*command):
+        return subprocess.run(command, env=environment, cwd=tmp_path, stdout=subprocess.PIPE, text=True).stdout
+
+    with reserve_port() as controller, reserve_port() as node, ExitStack() as teardown:
+        ports = {"controller_port": controller.getsockname()[1], "node_port": node.getsockname()[1]}
+        host = socket.gethostname().split(".")[0]
+        (tmp_path / "slurm.conf").write_text(CONFIGURATION.format(host=host, directory=tmp_path, **ports))
+        for command in (["slurmctld", "-D"], ["slurmd", "-D", "-N", "node"]):
+            teardown.callback(teardown.enter_context(subprocess.Popen(command, env=environment)).terminate)
+        wait_until(lambda: "idle" in run("sinfo"), "the Slurm node is idle")
+        yield run
+        run("scancel", "--me")
+        wait_until(lambda: not run("squeue", "--noheader"), "every Slurm job has ended")
+
+
+def test_array_of_workers_runs_job_and_drains_on_cancel(cluster, run_slurm_command, tmp_path):
+    script = REPOSITORY / "packaging/slurm/handoff-worker.sbatch"
+    allocation = ["--array=1-2", "--cpus-per-task=2", "--mem=500M", "--time=10:00"]
+    run_slurm_command("sbatch", *allocation, script, "--listen", "127.0.0.1:0")
+    wait_until(
+        lambda: [row["state"] for row in cluster.get_json("workers")] == ["active"] * 2, "two workers are active"
+    )
+    assert {(row["cpus"], row["memory_bytes"]) for row in cluster.get_json("workers")} == {(2, 500 << 20)}
+    time_limit = re.search(r"--time-limit (\d+)s", next(tmp_path.glob("slurm-*.out")).read_text())
+    assert 400 < int(time_limit[1]) <= 585
+    cluster.run("run", "--array", "1-20", "--", "true")
+
+    run_slurm_command("scancel", "--me")
+    wait_until(lambda: [row["state"] for row in cluster.get_json("workers")] == ["drained"] * 2, "both are drained")
+    wait_until(lambda: not list((tmp_path / "scratch").iterdir()), "the workers' directories are removed")
