@@ -23,11 +23,19 @@ uint32_t count_slots(const TaskSettings& settings, const WorkerEntry& worker) {
   return std::max(settings.cpus, static_cast<uint32_t>(std::ceil(memory_share * worker.cpus)));
 }
 
+bool is_critical(const State& state, const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  constexpr uint64_t kMinHeight = 8;
+  const uint64_t height = job.tasks[task].height;
+  return height >= kMinHeight &&
+         5 * height * state.live_workers.size() * worker.cpus > 4 * uint64_t{job.counts.open_task_count};
+}
+
 void count_attempt_slots(const State& state, WorkerEntry& worker, const Attempt& attempt, int sign) {
   const bool is_fetching = attempt.absent_input_count > 0;
   if (!is_fetching && (sign < 0 || worker.runnable_slots < worker.cpus)) worker.last_progress_at = state.now;
   (is_fetching ? worker.fetching_slots : worker.runnable_slots) += sign * attempt.slot_count;
   worker.fetching_count += is_fetching ? sign : 0;
+  worker.critical_count += attempt.is_critical ? sign : 0;
 }
 
 void send_kill(State& state, const Job& job, TaskIndex task, bool only_if_queued) {
@@ -96,8 +104,10 @@ void handle_disk_full(State& state, Job& job, TaskIndex task, WorkerEntry& worke
 
 void register_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes) {
   const TaskSettings& settings = job.graph->get_settings(task);
-  Attempt attempt = {
-      .reserved_bytes = reserved_bytes, .assigned_at = state.now, .slot_count = count_slots(settings, worker)};
+  Attempt attempt = {.reserved_bytes = reserved_bytes,
+                     .assigned_at = state.now,
+                     .slot_count = count_slots(settings, worker),
+                     .is_critical = is_critical(state, job, task, worker)};
   for (const ObjectIndex input : job.graph->get_inputs(task)) {
     const Key key = make_key(job.get_id(), input);
     worker.input_users[key].push_back(task);
@@ -133,6 +143,7 @@ void assign_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker, ui
   ++state.metrics.attempt_count;
   worker.has_idle_claim = false;
   worker.disk_blocked_at = 0;
+  if (!worker.transfers.early_queue.empty()) state.request_transfers(worker);
 
   pb::Assign* assign = state.outbox.add_message(worker)->mutable_assign();
   to_proto(AttemptId{job.get_id(), task, row.attempt_count}, assign->mutable_id());

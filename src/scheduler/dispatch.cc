@@ -12,7 +12,7 @@ constexpr int kMaxStepsPerTurn = 4096;
 // Attempts beyond the CPUs that may wait for their inputs.
 constexpr uint32_t kExtraFetchingCount = 3;
 
-enum class Step : uint8_t { kProgress, kNoTask, kBlocked };
+enum class Step : uint8_t { kProgress, kNoTask, kWindowFull, kBlocked };
 
 // Queued attempts hide the time from an exit to the next assignment: a sync, a journal commit and a round trip.
 uint32_t get_lookahead_slots(const WorkerEntry& worker) {
@@ -35,14 +35,12 @@ bool can_fetch_more(const WorkerEntry& worker) {
          worker.fetching_count <= kExtraFetchingCount;
 }
 
-// Returns a task near the head of `queue` that the worker's window has room for, or kNone.
-TaskIndex pick_task(const Job& job, const RankQueue& queue, const WorkerEntry& worker) {
-  constexpr int kMaxCandidateCount = 4;
-  int candidate_count = 0;
-  for (const uint32_t rank : queue) {
+// Returns the head of `queue` if `may_fetch`, or else a task near the head whose inputs are local, or kNone.
+TaskIndex pick_task(const Job& job, const RankQueue& queue, const WorkerEntry& worker, bool may_fetch) {
+  constexpr int kMaxCandidateCount = 8;
+  for (const uint32_t rank : queue | std::views::take(kMaxCandidateCount)) {
     const TaskIndex task = job.plan->task_order[rank];
-    if (can_fetch_more(worker) || has_all_inputs(job, task, worker)) return task;
-    if (++candidate_count == kMaxCandidateCount) break;
+    if (may_fetch || has_all_inputs(job, task, worker)) return task;
   }
   return kNone;
 }
@@ -55,6 +53,10 @@ Step place_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
     move_task(state, job, task, kThrottledQueue);
   } else if (!is_eligible(state, job, task, worker)) {
     move_to_eligible_worker(state, job, task);
+  } else if (!estimate_disk_bytes(job, task) && job.tasks[task].is_queued_as_root &&
+             worker.runnable_slots + worker.fetching_slots >= worker.cpus) {
+    // Until the first sizes are known, the plan may change, and roots that ran ahead would pin their outputs.
+    return Step::kWindowFull;
   } else if (!try_assign_task(state, job, task, worker)) {
     return Step::kBlocked;
   }
@@ -69,12 +71,16 @@ uint32_t get_head_group(const Job& job, const RankQueue& queue) {
 // and the shared tasks.
 Step step_job(State& state, Job& job, WorkerEntry& worker) {
   const ReadyQueue& queue = get_ready_queue(job, worker.index);
-  if (const TaskIndex task = pick_task(job, queue.consumers, worker); task != kNone) {
-    return place_task(state, job, task, worker);
+  if (const TaskIndex task = pick_task(job, queue.consumers, worker, can_fetch_more(worker)); task != kNone) {
+    const Step step = place_task(state, job, task, worker);
+    // A consumer whose inputs are local needs less room, and may free some.
+    const TaskIndex local_task = step == Step::kBlocked ? pick_task(job, queue.consumers, worker, false) : kNone;
+    return local_task == kNone || local_task == task ? step : place_task(state, job, local_task, worker);
   }
-  // A worker that is merely looking ahead leaves shared work to the starving ones.
-  const bool may_share = queue.consumers.empty() && can_fetch_more(worker) &&
-                         (worker.runnable_slots < worker.cpus || state.starving_workers.empty());
+  // A worker that is merely looking ahead leaves shared work to the starving ones, and does not delay a critical path.
+  const bool may_share =
+      queue.consumers.empty() && can_fetch_more(worker) &&
+      (worker.runnable_slots < worker.cpus || (state.starving_workers.empty() && worker.critical_count == 0));
   const RankQueue& shared = job.placement.shared_queue;
   const bool prefers_shared =
       may_share && !shared.empty() && (queue.roots.empty() || *shared.begin() < *queue.roots.begin());
@@ -83,7 +89,7 @@ Step step_job(State& state, Job& job, WorkerEntry& worker) {
     if (group_limit == kNone || prefers_shared) open_groups(state, job);
     if (claim_next_part(state, job, worker, group_limit)) return Step::kProgress;
   }
-  const TaskIndex task = pick_task(job, prefers_shared ? shared : queue.roots, worker);
+  const TaskIndex task = pick_task(job, prefers_shared ? shared : queue.roots, worker, can_fetch_more(worker));
   return task == kNone ? Step::kNoTask : place_task(state, job, task, worker);
 }
 

@@ -3,29 +3,38 @@
 #include <cmath>
 
 #include "scheduler/queues.h"
+#include "scheduler/splitting.h"
 
 namespace handoff {
 namespace {
 
 // Share of a worker's disk that one part may need at its peak.
 constexpr double kPartDiskShare = 0.8;
-// A worker whose disk is fuller than this claims only a part whose whole peak fits.
-constexpr double kClaimDiskShare = 0.6;
+// A worker whose disk is fuller than this claims only a part whose whole peak fits, even if the group has started.
+constexpr double kClaimDiskShare = 0.45;
 // Other workers get this long to claim a part before a worker takes a second one of the same group.
 constexpr TimeUs kSecondClaimDelayUs = 100 * kMillisecond;
 
 struct ClusterSize {
   uint32_t worker_count = 0;
+  uint32_t cpu_count = 0;
   uint64_t part_budget_bytes = 0;
 };
 
-ClusterSize measure_cluster(const State& state) {
+// Leaves room for the reservations of a few tasks, which exceed their average size.
+uint64_t get_part_budget(const Job& job, const WorkerEntry& worker) {
+  const uint64_t reserve_bytes = std::min(3 * job.estimates.overall.max_disk_bytes, worker.capacity_bytes / 2);
+  return std::min(worker.get_capacity_share(kPartDiskShare), worker.capacity_bytes - reserve_bytes);
+}
+
+ClusterSize measure_cluster(const State& state, const Job& job) {
   ClusterSize size;
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
     if (!worker.accepts_work()) continue;
     ++size.worker_count;
-    size.part_budget_bytes += worker.get_capacity_share(kPartDiskShare);
+    size.cpu_count += worker.cpus;
+    size.part_budget_bytes += get_part_budget(job, worker);
   }
   size.part_budget_bytes /= std::max(size.worker_count, 1U);
   return size;
@@ -35,24 +44,6 @@ double estimate_output_bytes(const Job& job, std::span<const TaskIndex> tasks) {
   double bytes = 0;
   for (const TaskIndex task : tasks) bytes += estimate_object_bytes(job, task) * job.graph->get_output_count(task);
   return bytes;
-}
-
-// Returns the most tasks at one depth, which bounds how many workers the tasks can keep busy.
-uint32_t measure_width(const JobGraph& graph, std::span<const TaskIndex> tasks_by_rank) {
-  absl::flat_hash_map<TaskIndex, uint32_t> depths;
-  depths.reserve(tasks_by_rank.size());
-  std::vector<uint32_t> widths;
-  for (const TaskIndex task : tasks_by_rank) {
-    uint32_t depth = 0;
-    for (const ObjectIndex input : graph.get_inputs(task)) {
-      const auto producer = depths.find(graph.get_producer(input));
-      if (producer != depths.end()) depth = std::max(depth, producer->second + 1);
-    }
-    depths[task] = depth;
-    if (depth == widths.size()) widths.push_back(0);
-    ++widths[depth];
-  }
-  return std::ranges::max(widths);
 }
 
 bool has_part_in_group(Job& job, const WorkerEntry& worker, uint32_t group) {
@@ -103,29 +94,23 @@ void install_partition(State& state, Job& job, uint32_t group, std::span<const T
   }
 }
 
-void start_partitioning(State& state, Job& job, uint32_t group, PartitionRequest request) {
-  struct Work {
-    PartitionRequest request;
-    Partition partition;
+void start_partitioning(State& state, Job& job, uint32_t group, SplitRequest request, uint32_t expected_count) {
+  job.placement.planning_part_count += expected_count;
+  job.placement.group_states[group] = GroupState::kPlanning;
+  auto partition = std::make_shared<Partition>();
+  auto tasks = request.partition.tasks;
+  auto run = [partition, request = std::move(request), graph = job.graph, plan = job.plan] {
+    *partition = split_group(*graph, *plan, request);
   };
-  JobPlacement& placement = job.placement;
-  const uint32_t expected_count = std::max(request.min_part_count, placement.last_part_count);
-  placement.planning_part_count += expected_count;
-  placement.group_states[group] = GroupState::kPlanning;
-  auto work = std::make_shared<Work>(Work{std::move(request)});
-  const auto run = [work, graph = job.graph, plan = job.plan] {
-    PartitionRequest& request = work->request;
-    request.min_part_count = std::min(request.min_part_count, measure_width(*graph, request.tasks));
-    work->partition = partition_group(*graph, *plan, request);
-  };
-  const auto complete = [&state, work, group, expected_count, id = job.get_id(), generation = placement.generation] {
+  auto complete = [&state, partition, tasks = std::move(tasks), group, expected_count, id = job.get_id(),
+                   generation = job.placement.generation] {
     Job* job = state.find_live_job(id);
     if (job == nullptr || job->placement.generation != generation) return;
     job->placement.planning_part_count -= expected_count;
-    job->placement.last_part_count = work->partition.part_peak_bytes.size();
-    install_partition(state, *job, group, work->request.tasks, work->partition);
+    job->placement.last_part_count = partition->part_peak_bytes.size();
+    install_partition(state, *job, group, tasks, *partition);
   };
-  state.outbox.get_effects().background_work.push_back({run, complete});
+  state.outbox.get_effects().background_work.push_back({std::move(run), std::move(complete)});
 }
 
 void open_group(State& state, Job& job, uint32_t group, const ClusterSize& cluster) {
@@ -149,20 +134,48 @@ void open_group(State& state, Job& job, uint32_t group, const ClusterSize& clust
       std::clamp<uint32_t>(std::lround(std::max(placement.part_credit, 1.0)), 1, cluster.worker_count);
   placement.part_credit = std::clamp(placement.part_credit - request.min_part_count, -0.49, 0.49);
 
+  // Towards the end of the job, parts get smaller so that the workers finish together.
+  constexpr double kTailFactor = 1.6;
+  const bool is_tail = 3 * job.counts.open_task_count < 2 * placement.planned_task_count;
+  const double remaining_share = static_cast<double>(request.tasks.size()) / job.counts.open_task_count;
+  const auto balanced_count =
+      static_cast<uint32_t>(std::min(1.0, remaining_share * (is_tail ? kTailFactor : 1)) * cluster.worker_count);
+
   const auto output_bytes = static_cast<uint64_t>(estimate_output_bytes(job, request.tasks));
-  if (cluster.worker_count == 1 || (request.min_part_count == 1 && output_bytes <= cluster.part_budget_bytes)) {
-    install_partition(state, job, group, request.tasks, {std::vector<uint32_t>(request.tasks.size()), {output_bytes}});
-  } else {
-    request.estimates = get_class_estimates(job);
-    start_partitioning(state, job, group, std::move(request));
+  const bool is_sure_to_fit = output_bytes <= request.min_part_count * cluster.part_budget_bytes;
+  if (cluster.worker_count == 1 || (std::max(request.min_part_count, balanced_count) == 1 && is_sure_to_fit)) {
+    const Partition whole = {std::vector<uint32_t>(request.tasks.size()), {output_bytes}};
+    return install_partition(state, job, group, request.tasks, whole);
   }
+  // If the disks decide the number of parts, the first group shows it before further groups are opened.
+  const uint32_t last_count = placement.last_part_count == 0 ? cluster.worker_count : placement.last_part_count;
+  const uint32_t expected_count = std::max(request.min_part_count, is_sure_to_fit ? 1 : last_count);
+  request.estimates = get_class_estimates(job);
+  start_partitioning(state, job, group,
+                     {std::move(request), balanced_count, static_cast<double>(cluster.cpu_count) / cluster.worker_count,
+                      state.link_bytes_per_second},
+                     expected_count);
+}
+
+// Returns the peak of the part whose roots `worker` is still running, or 0.
+uint64_t get_growing_peak_bytes(Job& job, const WorkerEntry& worker) {
+  const RankQueue& roots = get_ready_queue(job, worker.index).roots;
+  const uint32_t part = roots.empty() ? kNone : job.tasks[job.plan->task_order[*roots.begin()]].part;
+  return part == kNone ? 0 : job.placement.parts[part].peak_bytes;
+}
+
+bool has_room_for_part(const State& state, const Job& job, const Part& part, const WorkerEntry& worker) {
+  uint64_t expected_bytes = worker.used_bytes;
+  for (Job* other : state.live_jobs) expected_bytes = std::max(expected_bytes, get_growing_peak_bytes(*other, worker));
+  const uint64_t peak_bytes = std::min(part.peak_bytes, get_part_budget(job, worker));
+  // The disks of the group's other workers stay full until this part has run.
+  return expected_bytes + peak_bytes <= worker.capacity_bytes ||
+         (job.placement.group_states[part.group] == GroupState::kClaimed &&
+          expected_bytes <= worker.get_capacity_share(kClaimDiskShare));
 }
 
 bool may_claim(const State& state, Job& job, const Part& part, const WorkerEntry& worker) {
-  if (!part.has_ready_task && worker.has_idle_claim) return false;
-  if (worker.used_bytes > worker.get_capacity_share(kClaimDiskShare) && part.peak_bytes > worker.get_free_bytes()) {
-    return false;
-  }
+  if ((!part.has_ready_task && worker.has_idle_claim) || !has_room_for_part(state, job, part, worker)) return false;
   return (part.has_ready_task && state.now - part.created_at >= kSecondClaimDelayUs) ||
          !has_part_in_group(job, worker, part.group);
 }
@@ -175,7 +188,7 @@ bool is_plan_outdated(const State& state, Job& job) {
   const bool has_cluster_grown = 2 * state.live_workers.size() >= 3 * placement.planned_worker_count &&
                                  !state.starving_workers.empty() && placement.queued_groups.empty();
   if (!have_objects_grown && !has_cluster_grown) return false;
-  const ClusterSize cluster = measure_cluster(state);
+  const ClusterSize cluster = measure_cluster(state, job);
   if (has_cluster_grown && 2 * cluster.worker_count >= 3 * placement.planned_worker_count) return true;
   if (!have_objects_grown || cluster.worker_count <= 1) return false;
   placement.planned_object_bytes = object_bytes;
@@ -196,7 +209,7 @@ bool open_groups(State& state, Job& job) {
                                                    std::max<size_t>(1, state.starving_workers.size());
   };
   if (!needs_parts()) return false;
-  const ClusterSize cluster = measure_cluster(state);
+  const ClusterSize cluster = measure_cluster(state, job);
   if (cluster.worker_count == 0) return false;
   for (int count = 0; count < kMaxGroupsPerCall && needs_parts(); ++count) {
     open_group(state, job, placement.queued_groups.extract(placement.queued_groups.begin()).value(), cluster);
@@ -211,6 +224,8 @@ bool claim_next_part(State& state, Job& job, WorkerEntry& worker, uint32_t group
   for (const auto& [group, index] : job.placement.unclaimed_parts) {
     const Part& part = job.placement.parts[index];
     if (group >= group_limit || ++candidate_count > kMaxCandidateCount) break;
+    // Groups start in order, so the oldest one never waits for disk space that a later one has taken.
+    if (part.has_ready_task) group_limit = group + 1;
     if (!may_claim(state, job, part, worker)) continue;
     if (best == kNone || part.has_ready_task) best = index;
     if (part.has_ready_task) break;
@@ -225,7 +240,10 @@ void claim_part(State& state, Job& job, uint32_t index, WorkerEntry& worker) {
   Part& part = job.placement.parts[index];
   job.placement.unclaimed_parts.erase({part.group, index});
   job.placement.worker_parts[worker.index].push_back(index);
+  job.placement.group_states[part.group] = GroupState::kClaimed;
   part.worker = worker.index;
+  worker.transfers.early_budget_bytes =
+      worker.capacity_bytes - std::min(worker.capacity_bytes, worker.used_bytes + part.peak_bytes);
   for (const TaskIndex task : part.tasks) {
     const Task& entry = job.tasks[task];
     if (entry.is_ready && entry.queue == kNone) queue_task(state, job, task);

@@ -116,6 +116,13 @@ void derive_job_tables(Job& job) {
     derive_references(job, task);
   }
   for (const TaskIndex task : graph.get_topological_order()) derive_task(job, task);
+  for (const TaskIndex task : graph.get_topological_order() | std::views::reverse) {
+    const uint32_t height = ++job.tasks[task].height;
+    for (const ObjectIndex input : graph.get_inputs(task)) {
+      Task& producer = job.tasks[graph.get_producer(input)];
+      producer.height = std::max(producer.height, height);
+    }
+  }
 }
 
 std::shared_ptr<Job> restore_job(std::shared_ptr<const JobGraph> graph, Ledger ledger) {

@@ -27,6 +27,7 @@ struct Task {
   uint64_t min_disk_bytes = 0;       // An attempt ran out of disk with less than this.
   uint32_t missing_input_count = 0;  // Inputs that are not available.
   uint32_t component = 0;
+  uint32_t height = 0;  // Tasks on the longest path from it to the end of the job.
   uint32_t part = kNone;
   uint32_t queue = kNone;                // Where the ready task waits.
   WorkerIndex preferred_worker = kNone;  // Overrides the worker of the part.
@@ -37,7 +38,7 @@ struct Task {
   bool is_suspect = false;  // Committed, and an ancestor is stale.
   bool is_root = false;     // Running it frees no disk space, so it is admitted last.
   bool is_queued_as_root = false;
-  bool is_preempted = false;  // Its outputs were dropped to make room for older tasks.
+
   bool is_displaced = false;  // Some input is not where the plan expects it.
   bool needs_input_copies = false;
 };
@@ -60,7 +61,7 @@ struct Component {
   TaskIndex first_task = kNone;  // The others follow in Job::next_component_task.
 };
 
-enum class GroupState : uint8_t { kClosed, kQueued, kPlanning, kOpen };
+enum class GroupState : uint8_t { kClosed, kQueued, kPlanning, kOpen, kClaimed };
 
 // The tasks of one group that are planned for one worker.
 struct Part {
@@ -116,7 +117,7 @@ struct JobPlacement {
   RankQueue unfit_queue;                 // Ready tasks that fit no usable worker.
   uint64_t generation = 0;               // Of the plan; results for an older one are dropped.
   uint32_t planning_part_count = 0;      // Expected from the partitions in progress.
-  uint32_t last_part_count = 1;
+  uint32_t last_part_count = 0;
   uint32_t planned_task_count = 0;    // Open tasks when the plan was started.
   uint32_t planned_worker_count = 0;  // 0 until a group is opened.
   double planned_object_bytes = 0;
@@ -152,7 +153,7 @@ struct Job {
   uint32_t exhausted_task_count = 0;  // Failed by their own commands.
   // Disk stalls that were resolved in each way since the last first-time commit.
   uint32_t spill_count = 0;
-  uint32_t preemption_count = 0;
+
   uint64_t assigned_cpus = 0;
   uint64_t bytes_stored = 0;
   TimeUs last_collect_at = 0;

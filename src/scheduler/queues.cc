@@ -75,7 +75,7 @@ void queue_task(State& state, Job& job, TaskIndex task) {
     placement.parts[entry.part].has_ready_task = true;
     placement.unclaimed_parts.emplace(group, entry.part);
     state.has_new_shared_work = true;
-  } else if (!state.options.use_partitioning || placement.group_states[group] == GroupState::kOpen ||
+  } else if (!state.options.use_partitioning || placement.group_states[group] >= GroupState::kOpen ||
              job.plan->get_group_tasks(group).size() == 1) {
     queue_by_locality(state, job, task);
   } else if (placement.group_states[group] == GroupState::kClosed) {
@@ -95,7 +95,7 @@ void move_task(State& state, Job& job, TaskIndex task, uint32_t queue) {
   Task& entry = job.tasks[task];
   entry.queue = queue;
   // A rerun is older work that others wait for, so it is admitted like a consumer.
-  entry.is_queued_as_root = entry.is_preempted || (entry.is_root && !job.ledger.tasks[task].has_committed());
+  entry.is_queued_as_root = entry.is_root && !job.ledger.tasks[task].has_committed();
   get_rank_queue(job, task, queue).insert(job.plan->task_ranks[task]);
   if (queue == kSharedQueue) state.has_new_shared_work = true;
   if (queue < state.workers.size()) state.request_dispatch(state.get_worker(queue));
@@ -132,7 +132,7 @@ void release_throttled_task(State& state, Job& job, uint32_t array) {
 void follow_producer(Job& job, TaskIndex task, const WorkerEntry& worker) {
   Task& entry = job.tasks[task];
   entry.preferred_worker = kNone;
-  entry.is_preempted = false;
+
   if (entry.part == kNone || get_home(job, task) == worker.index) return;
   for (const ObjectIndex output : job.get_outputs(task)) {
     if (job.is_hot(output)) continue;

@@ -111,7 +111,7 @@ void Scheduler::handle_tick() {
     state.last_slow_tick_at = state.now;
     handle_slow_tick(state);
   }
-  for (Job* job : state.live_jobs) replan_if_outdated(state, *job);
+
   state.has_new_shared_work = true;  // Some claims become possible with time.
   dispatch_tasks(state);
   resolve_stall(state);
@@ -156,6 +156,7 @@ Effects Scheduler::take_effects() {
   State& state = *state_;
   process_object_worklists(state);
   end_completed_jobs(state);
+  for (Job* job : state.live_jobs) replan_if_outdated(state, *job);
   dispatch_tasks(state);
   steal_tasks(state);
   dispatch_tasks(state);

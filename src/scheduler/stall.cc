@@ -13,9 +13,9 @@
 namespace handoff {
 namespace {
 
-// These many may happen without any task committing for the first time.
+// This many spills may happen without any task committing for the first time.
 constexpr uint32_t kMaxSpillCount = 32;
-constexpr uint32_t kMaxPreemptionCount = 8;
+
 constexpr size_t kMaxCandidateCount = 32;
 
 bool is_cluster_idle(const State& state) {
@@ -107,42 +107,6 @@ bool spill_replicas(State& state, WorkerEntry& worker, std::span<const Key> kept
   return spilled_bytes > 0;
 }
 
-// Drops objects that can be remade and that `kept_keys` does not list, the latest in the order first. Returns false
-// and drops nothing if that would free less than `min_bytes`.
-bool preempt_objects(State& state, const Job& job, TaskIndex task, WorkerEntry& worker, std::span<const Key> kept_keys,
-                     uint64_t min_bytes, uint64_t target_bytes) {
-  std::vector<std::tuple<ptrdiff_t, uint32_t, Key>> victims;
-  const auto get_position = [&](const Job& other) {
-    return std::ranges::find(state.live_jobs, &other) - state.live_jobs.begin();
-  };
-  uint64_t victim_bytes = 0;
-  for (const auto& [key, replica] : worker.replicas) {
-    const Job& owner = state.get_job(key);
-    if (get_position(owner) < get_position(job) || !owner.can_remake(get_index(key)) || replica.size_bytes == 0 ||
-        std::ranges::binary_search(kept_keys, key)) {
-      continue;
-    }
-    victims.emplace_back(get_position(owner), owner.plan->task_ranks[owner.graph->get_producer(get_index(key))], key);
-    victim_bytes += replica.size_bytes;
-  }
-  if (victims.empty() || victim_bytes < min_bytes) return false;
-  std::ranges::sort(victims, std::greater());
-  uint64_t dropped_bytes = 0;
-  for (const auto& [position, rank, key] : victims) {
-    if (dropped_bytes >= std::max(min_bytes, target_bytes)) break;
-    Job& owner = state.get_job(key);
-    const ObjectIndex object = get_index(key);
-    dropped_bytes += owner.get_size(object);
-    delete_replica(state, owner, object, worker);
-    if (owner.objects[object].present_count > 0) continue;
-    owner.tasks[owner.graph->get_producer(object)].is_preempted = true;
-    add_job_event(state, owner, "preempted", owner.graph->get_producer(object),
-                  fmt::format("output {} was dropped to make room for task {} of job {}",
-                              owner.graph->get_object_name(object), job.graph->get_task_name(task), job.get_id()));
-  }
-  return dropped_bytes > 0;
-}
-
 uint64_t get_shortfall_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker, uint64_t output_bytes) {
   const uint64_t needed_bytes = get_input_disk_bytes(job, task, worker) + output_bytes;
   return needed_bytes - std::min(needed_bytes, worker.get_free_bytes());
@@ -156,22 +120,6 @@ bool spill_for_task(State& state, Job& job, TaskIndex task) {
   if (!spill_replicas(state, worker, list_input_keys(job, task), shortfall_bytes)) return false;
   ++job.spill_count;
   return true;
-}
-
-// The task starts in the same step, because the reruns of the dropped objects would take the space otherwise.
-bool preempt_for_task(State& state, Job& job, TaskIndex task) {
-  if (job.preemption_count >= kMaxPreemptionCount) return false;
-  const std::vector<Key> input_keys = list_input_keys(job, task);
-  for (WorkerEntry* worker : list_possible_workers(state, job, task)) {
-    const uint64_t min_bytes = job.tasks[task].min_disk_bytes;
-    const uint64_t output_bytes = min_bytes > 0 ? 2 * min_bytes : estimate_disk_bytes(job, task).value_or(0);
-    if (preempt_objects(state, job, task, *worker, input_keys, get_shortfall_bytes(job, task, *worker, min_bytes),
-                        get_shortfall_bytes(job, task, *worker, output_bytes))) {
-      ++job.preemption_count;
-      return force_task(state, job, task, true);
-    }
-  }
-  return false;
 }
 
 // A collector will free the space of these results.
@@ -214,13 +162,13 @@ bool advance_job(State& state, Job& job) {
   for (const TaskIndex task : tasks) {
     if ((task == oldest || !job.tasks[task].is_queued_as_root) && force_task(state, job, task, false)) return true;
   }
-  // A gamble risks one attempt, and a preemption costs reruns.
+
   if (spill_for_task(state, job, oldest) || force_task(state, job, oldest, true)) return true;
   if (has_collectable_results(state)) return false;
   const auto gamble_consumer = [&](TaskIndex task) {
     return !job.tasks[task].is_queued_as_root && force_task(state, job, task, true);
   };
-  return std::ranges::any_of(tasks, gamble_consumer) || preempt_for_task(state, job, oldest) ||
+  return std::ranges::any_of(tasks, gamble_consumer) ||
          std::ranges::any_of(tasks, [&](TaskIndex task) { return force_task(state, job, task, true); });
 }
 

@@ -1,4 +1,4 @@
-// The last resort when full disks stop all progress: place a task anywhere, move or drop data, or fail the job.
+// The last resort when full disks stop all progress: place a task anywhere, move replicas, or fail the job.
 #pragma once
 
 #include "scheduler/state.h"

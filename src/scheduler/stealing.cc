@@ -103,6 +103,11 @@ bool try_steal(State& state, const Candidate& candidate, WorkerEntry& thief) {
   const TaskIndex task = candidate.task;
   WorkerEntry& victim = state.get_worker(candidate.victim);
   if (&thief == &victim || !is_eligible(state, job, task, thief)) return false;
+  // A thief that leaves parts unclaimed has no room for more roots.
+  const bool has_ready_part =
+      std::ranges::any_of(job.placement.unclaimed_parts | std::views::take(4),
+                          [&](const auto& entry) { return job.placement.parts[entry.second].has_ready_task; });
+  if (job.tasks[task].is_queued_as_root && has_ready_part) return false;
   const auto [input_bytes, output_bytes] = estimate_moved_bytes(candidate, thief);
   if (!victim.can_serve() && input_bytes > 0 && !job.tasks[task].is_root) return false;
   if (get_input_disk_bytes(job, task, thief) + get_output_disk_bytes(job, task, thief) > thief.get_free_bytes())

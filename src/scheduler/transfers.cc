@@ -67,6 +67,11 @@ bool admit_early_transfer(State& state, WorkerEntry& worker) {
     if (worker.used_bytes + job->get_size(get_index(key)) > worker.get_capacity_share(kEarlyTransferDiskShare)) {
       return false;
     }
+    // While roots still fill the disk, a copy beyond the budget would be evicted before its use.
+    if (!get_ready_queue(*job, worker.index).roots.empty()) {
+      if (transfers.early_budget_bytes < job->get_size(get_index(key))) return false;
+      transfers.early_budget_bytes -= job->get_size(get_index(key));
+    }
     request_download(state, *job, get_index(key), worker, false);
     return true;
   }

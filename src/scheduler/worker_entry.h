@@ -58,6 +58,7 @@ struct Attempt {
   TimeUs assigned_at = 0;
   uint32_t slot_count = 0;
   uint32_t absent_input_count = 0;  // Inputs without a complete replica on the worker.
+  bool is_critical = false;         // The rest of its path takes longer than the rest of the job would.
   bool is_retracting = false;
 };
 
@@ -78,8 +79,9 @@ struct WorkerTransfers {
   uint64_t download_weight = 0;
   uint64_t upload_weight = 0;
   uint32_t active_download_count = 0;
-  uint64_t incoming_bytes = 0;  // Of all downloads.
-  double bytes_per_second = 0;  // Measured while receiving. 0: unknown.
+  uint64_t incoming_bytes = 0;      // Of all downloads.
+  uint64_t early_budget_bytes = 0;  // Disk space that the last claimed part leaves for early transfers.
+  double bytes_per_second = 0;      // Measured while receiving. 0: unknown.
   bool is_dirty = false;
 
   struct FailurePeriod {
@@ -126,6 +128,7 @@ struct WorkerEntry {
   uint32_t runnable_slots = 0;                                              // Of attempts whose inputs are all present.
   uint32_t fetching_slots = 0;                                              // Of the others.
   uint32_t fetching_count = 0;
+  uint32_t critical_count = 0;
   std::optional<double> mean_run_seconds;  // Of recent attempts.
   double slowness = 1;                     // Recent run times divided by their estimates.
   TimeUs last_progress_at = 0;             // An attempt ended, or one became runnable while a slot was free.
