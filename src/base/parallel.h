@@ -1,12 +1,22 @@
 #pragma once
 
+#include <sched.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <thread>
 #include <vector>
 
 namespace handoff {
+
+// The CPUs in the affinity mask of this process.
+inline uint32_t count_usable_cpus() {
+  cpu_set_t cpus;
+  return ::sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : ::sysconf(_SC_NPROCESSORS_ONLN);
+}
 
 // Calls function(index) for each index below `count`, on at most `thread_count` threads including the caller's.
 template <typename Function>

@@ -1,9 +1,7 @@
 #include "cli/local_cluster.h"
 
 #include <fmt/format.h>
-#include <netdb.h>
 #include <poll.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -16,8 +14,10 @@
 
 #include "base/checksum.h"
 #include "base/file.h"
+#include "base/parallel.h"
 #include "cli/process.h"
 #include "client/scheduler_client.h"
+#include "net/socket.h"
 
 namespace handoff {
 namespace {
@@ -43,22 +43,11 @@ bool wait_until(const std::function<bool()>& condition, TimeUs timeout_us) {
 // Binds `address` without listening, and stores the actual port. The scheduler can still listen there, but the kernel
 // gives the port to no other socket. Fails if something listens there or if the host is another machine.
 absl::StatusOr<FileDescriptor> reserve_port(Address* address) {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* resolved = nullptr;
-  const std::string context = "cannot listen on " + format_address(*address);
-  if (const int error = getaddrinfo(address->host.c_str(), fmt::to_string(address->port).c_str(), &hints, &resolved)) {
-    return absl::UnavailableError(fmt::format("{}: {}", context, gai_strerror(error)));
-  }
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(resolved, &freeaddrinfo);
-  FileDescriptor reservation(socket(resolved->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const int enabled = 1;
-  if (setsockopt(reservation.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)) != 0 ||
-      bind(reservation.get(), resolved->ai_addr, resolved->ai_addrlen) != 0 ||
-      getsockname(reservation.get(), resolved->ai_addr, &resolved->ai_addrlen) != 0) {
-    return make_errno_status(errno, context);
-  }
-  // sockaddr_in6 has the port at the same offset.
-  address->port = ntohs(reinterpret_cast<const sockaddr_in*>(resolved->ai_addr)->sin_port);
+  asio::io_context io_context;
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, resolve_address(io_context, *address));
+  absl::StatusOr<FileDescriptor> reservation = open_bound_socket(endpoints.front());
+  HANDOFF_RETURN_IF_ERROR(add_context(reservation.status(), "cannot listen on " + format_address(*address)));
+  address->port = get_socket_address(reservation->get()).port;
   return reservation;
 }
 
@@ -239,11 +228,7 @@ fs::path get_cluster_access_path(const fs::path& cluster_directory) { return clu
 
 fs::path get_cluster_state_directory(const fs::path& cluster_directory) { return cluster_directory / "scheduler"; }
 
-uint32_t get_cpu_share(uint32_t worker_count) {
-  cpu_set_t cpus;
-  const uint32_t cpu_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
-  return std::max(1U, cpu_count / std::max(1U, worker_count));
-}
+uint32_t get_cpu_share(uint32_t worker_count) { return std::max(1U, count_usable_cpus() / std::max(1U, worker_count)); }
 
 absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, std::optional<Access> access) {
   if (!access) access = generate_loopback_access();

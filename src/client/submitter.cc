@@ -15,7 +15,7 @@ namespace handoff {
 namespace {
 
 // Covers a scheduler that was started just before the submit.
-constexpr TimeUs kFirstConnectDurationUs = 5 * kSecond;
+constexpr TimeUs kFirstConnectDurationUs = 10 * kSecond;
 constexpr size_t kPushThreadCount = 8;
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 constexpr TimeUs kFailureReportIntervalUs = 10 * kSecond;

@@ -81,10 +81,15 @@ absl::StatusOr<FileDescriptor> open_connecting_socket(const Endpoint& endpoint) 
   return socket;
 }
 
-absl::StatusOr<FileDescriptor> open_listening_socket(const Endpoint& endpoint) {
+absl::StatusOr<FileDescriptor> open_bound_socket(const Endpoint& endpoint) {
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor socket, open_socket(endpoint));
   set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   if (::bind(socket.get(), endpoint.data(), endpoint.size()) != 0) return make_errno_status(errno, "bind");
+  return socket;
+}
+
+absl::StatusOr<FileDescriptor> open_listening_socket(const Endpoint& endpoint) {
+  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor socket, open_bound_socket(endpoint));
   if (::listen(socket.get(), SOMAXCONN) != 0) return make_errno_status(errno, "listen");
   return socket;
 }

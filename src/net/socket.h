@@ -21,6 +21,7 @@ void resolve_address_async(asio::io_context& io_context, const Address& address,
 
 // These return non-blocking sockets. The connection is in progress until the socket is writable.
 absl::StatusOr<FileDescriptor> open_connecting_socket(const Endpoint& endpoint);
+absl::StatusOr<FileDescriptor> open_bound_socket(const Endpoint& endpoint);  // With SO_REUSEADDR.
 absl::StatusOr<FileDescriptor> open_listening_socket(const Endpoint& endpoint);
 
 // Returns the result of a connection attempt whose socket has become writable.

@@ -1,6 +1,5 @@
 #include "runtime/worker_main.h"
 
-#include <sched.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 
@@ -9,16 +8,12 @@
 
 #include "base/file.h"
 #include "base/log.h"
+#include "base/parallel.h"
 #include "base/random.h"
 #include "runtime/worker_host.h"
 
 namespace handoff::worker {
 namespace {
-
-uint32_t count_usable_cpus() {
-  cpu_set_t cpus;
-  return ::sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : ::sysconf(_SC_NPROCESSORS_ONLN);
-}
 
 Config make_config(const WorkerOptions& options, const WorkerResources& resources) {
   uint64_t capacity_bytes = std::min(measure_free_space(resources.directory.path / "jobs"), UINT64_MAX / 4);
