@@ -169,4 +169,28 @@ bool Selection::is_unique() const {
   });
 }
 
+RowGroups::RowGroups(const AxisSpace& space, AxisList key_axes) : key_axes_(std::move(key_axes)) {
+  constexpr StringId kDisagreement = kNoValue - 1;
+  const Relation& relation = space.get_relation(key_axes_[0]);
+  const std::vector<uint32_t> key_columns = relation.find_columns(key_axes_);
+  common_values_.axes = relation.axes;
+  std::vector<StringId>& cells = common_values_.cells;
+  for (size_t row = 0; row < relation.get_row_count(); ++row) {
+    const auto values = relation.get_cells(row);
+    const auto [group, is_new] = group_rows_.try_emplace(select_values(values, key_columns), group_rows_.size());
+    if (is_new) cells.resize(cells.size() + values.size(), kNoValue);
+    for (size_t column = 0; column < values.size(); ++column) {
+      StringId& common_value = cells[group->second * values.size() + column];
+      if (values[column] == kNoValue || values[column] == common_value) continue;
+      common_value = common_value == kNoValue ? values[column] : kDisagreement;
+    }
+  }
+  std::ranges::replace(cells, kDisagreement, kNoValue);
+}
+
+void RowGroups::assign_common_values(Assignment* assignment) const {
+  const auto values = common_values_.get_cells(group_rows_.at(select_values(*assignment, key_axes_)));
+  for (size_t column = 0; column < values.size(); ++column) (*assignment)[common_values_.axes[column]] = values[column];
+}
+
 }  // namespace handoff

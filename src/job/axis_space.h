@@ -121,4 +121,19 @@ class Selection {
   std::vector<Factor> factors_;
 };
 
+// The rows of one relation, grouped by the values of `key_axes`, which must be non-empty and belong to it.
+class RowGroups {
+ public:
+  RowGroups(const AxisSpace& space, AxisList key_axes);
+
+  // Sets each axis of the relation to the value on which the rows of the assignment's group agree, or to kNoValue.
+  // Requires that the group exists.
+  void assign_common_values(Assignment* assignment) const;
+
+ private:
+  AxisList key_axes_;
+  TupleMap<size_t> group_rows_;
+  Relation common_values_;  // One row per group.
+};
+
 }  // namespace handoff

@@ -82,7 +82,8 @@ class ArrayVariables {
       for (const std::string& name : {normalize_axis_name(space.get_name(axis)), space.get_name(axis)}) {
         if (add_variable(name, axis)) is_required |= requires_variable(keys.script, name);
       }
-      if (!contains_axis(axes, axis)) columns_.push_back({axis, Selection(space, axes, {axis}), is_required});
+      if (is_required) required_axes_.push_back(axis);
+      if (axis == space.get_relation(axis).axes[0]) groups_.emplace_back(space, space.select_related(axes, {axis}));
     }
   }
 
@@ -91,27 +92,18 @@ class ArrayVariables {
 
   // Returns one value per name.
   Tuple select_task_values(Assignment* assignment, const GraphData& data) const {
-    for (const auto& [axis, selection, is_required] : columns_) {
-      const uint64_t value_count = selection.count_matches(*assignment);
-      (*assignment)[axis] = kNoValue;
-      if (value_count == 1) {
-        selection.for_each_match(assignment, [] {});
-      } else if (is_required) {
-        reject_key({"command"}, "the command uses column {}, but the table rows with {} have {} distinct values for it",
-                   quote_text(space_.get_name(axis)),
-                   format_assignment(space_.select_related(axes_, {axis}), *assignment, space_, data), value_count);
-      }
+    for (const RowGroups& groups : groups_) groups.assign_common_values(assignment);
+    for (const AxisId axis : required_axes_) {
+      if ((*assignment)[axis] != kNoValue) continue;
+      reject_key({"command"}, "the command uses column {}, but the table rows with {} have {} distinct values for it",
+                 quote_text(space_.get_name(axis)),
+                 format_assignment(space_.select_related(axes_, {axis}), *assignment, space_, data),
+                 Selection(space_, axes_, {axis}).count_matches(*assignment));
     }
     return select_values(*assignment, slot_axes_);
   }
 
  private:
-  struct Column {
-    AxisId axis;
-    Selection selection;
-    bool is_required;
-  };
-
   bool add_variable(std::string_view name, AxisId axis) {
     const bool is_new =
         std::ranges::all_of(name, is_word_character) && !is_reserved_variable(name) && used_names_.emplace(name).second;
@@ -129,7 +121,8 @@ class ArrayVariables {
   std::set<std::string> used_names_;
   std::string names_;
   AxisList slot_axes_;
-  std::vector<Column> columns_;
+  AxisList required_axes_;
+  std::vector<RowGroups> groups_;
 };
 
 // The output lists of an array's tasks.

@@ -1,0 +1,30 @@
+# Matching tasks through sample sheets
+
+## Problem
+
+A TOML job enumerates tasks, expands outputs, matches inputs and sets variables, and all four depend on which values
+occur together in its sheets. Sandbox paths and fingerprints must not change when an unrelated row is added, or commands
+break and `--resume` realigns everything.
+
+## Choice
+
+Sheets that share a column form one relation, and an entry of `[axes]` is a relation with one column. One operation,
+`Selection`, lists the distinct values of some axes given values of others. A seeded test compares it with a brute-force
+list of all assignments. These alternatives were considered, not built:
+
+| Alternative | Why not |
+|---|---|
+| The product of all axes as one table | Its size is the product of axes that no array combines |
+| An inner join of sheets | A sample that is missing from a second sheet would be dropped without a message |
+| No directory for a gathered axis that has one value | `in/align/*/x.bam` would depend on whether a sample has a second lane. Only a file's column that is in no `for`, such as a path, is left out |
+| Set a column as a variable only if it is determined for the whole array | A new sample with two lanes would remove `$lane` from every other sample's merge, and outdate their results |
+| Set the columns of a one-row sheet for tasks without its axes | The second row would change the fingerprint of the reference index, and so of every task |
+
+Variables per task have a cost: a command could work for some samples and meet an unset variable for others. The
+compiler therefore refuses a command that expands a column on which the rows of one of its tasks disagree.
+
+## Found by trying 73 variants of one sheet
+
+An upper-case header added a second spelling of each variable and so changed every fingerprint; fingerprints now ignore
+the case of these names. A `Total` row was refused only because it lacked a lane, and would otherwise have become a sample;
+it is now an error of its own.
