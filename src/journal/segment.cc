@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <optional>
+#include <vector>
 
 #include "base/file.h"
 #include "base/random.h"
@@ -17,6 +18,8 @@ constexpr FileMagic kSegmentMagic = {'H', 'O', 'F', 'F', 'J', 'R', 'N', 'L'};
 // The file grows by zero-filled steps of this size, so that most syncs overwrite allocated blocks and need no
 // transaction of the file system.
 constexpr uint64_t kAllocationStepBytes = 1 << 20;
+// The alignment of direct I/O.
+constexpr uint64_t kBlockBytes = 4096;
 
 struct RecordHeader {
   uint32_t header_crc = 0;
@@ -48,6 +51,25 @@ bool has_later_group(std::string_view bytes, uint64_t invalid_offset, uint32_t s
   return false;
 }
 
+uint64_t round_up(uint64_t value, uint64_t step) { return (value + step - 1) / step * step; }
+
+// Direct I/O saves the CPU time of the page cache's writeback. Enabling it has no effect on a file system without it.
+void set_direct_io(int descriptor, bool is_enabled) { fcntl(descriptor, F_SETFL, is_enabled ? O_DIRECT : 0); }
+
+// Writes `bytes`, padded with zeros to `size_bytes`. Requires multiples of kBlockBytes.
+absl::Status write_blocks(int descriptor, std::string_view bytes, uint64_t offset, uint64_t size_bytes) {
+  struct alignas(kBlockBytes) Block {
+    char bytes[kBlockBytes];
+  };
+  std::vector<Block> blocks(size_bytes / kBlockBytes);
+  std::memcpy(blocks.data(), bytes.data(), bytes.size());
+  const std::string_view padded_bytes(reinterpret_cast<const char*>(blocks.data()), size_bytes);
+  const absl::Status status = write_all_at(descriptor, padded_bytes, offset);
+  if (get_errno(status) != EINVAL) return status;
+  set_direct_io(descriptor, false);  // The device needs a larger alignment, or a short write left an unaligned rest.
+  return write_all_at(descriptor, padded_bytes, offset);
+}
+
 }  // namespace
 
 absl::StatusOr<Segment> Segment::create(const std::filesystem::path& path, uint64_t first_position) {
@@ -59,6 +81,8 @@ absl::StatusOr<Segment> Segment::create(const std::filesystem::path& path, uint6
   const FileHeader header = make_file_header(kSegmentMagic, {first_position, segment.salt_});
   HANDOFF_RETURN_IF_ERROR(replace_file_durably(path, view_bytes(header), 0600));
   HANDOFF_ASSIGN_OR_RETURN(segment.file_, open_file(path, O_RDWR));
+  set_direct_io(segment.file_.get(), true);
+  segment.last_block_ = view_bytes(header);
   return segment;
 }
 
@@ -96,32 +120,37 @@ absl::StatusOr<Segment> Segment::read(const std::filesystem::path& path, uint64_
         path, offset, fmt::format("the record with position={} was synced and is invalid", segment.next_position_));
   }
   segment.end_offset_ = offset;
+  segment.last_block_ = bytes.substr(offset - offset % kBlockBytes, offset % kBlockBytes);
   return segment;
 }
 
 absl::Status Segment::truncate_tail() {
   if (ftruncate(file_.get(), end_offset_) != 0) return make_errno_status(errno, "cannot truncate " + path_.string());
   allocated_bytes_ = end_offset_;
-  return add_context(sync_file(file_.get()), path_.string());
+  HANDOFF_RETURN_IF_ERROR(add_context(sync_file(file_.get()), path_.string()));
+  set_direct_io(file_.get(), true);
+  return absl::OkStatus();
 }
 
 absl::Status Segment::commit_group(std::span<const std::string> payloads) {
-  buffer_.clear();
+  const uint64_t group_offset = end_offset_;
+  const uint64_t write_offset = group_offset - last_block_.size();
+  std::string bytes = std::move(last_block_);
   for (const std::string& payload : payloads) {
     RecordHeader header{.payload_crc = compute_crc(payload, salt_),
                         .payload_bytes = payload.size(),
                         .position = next_position_,
-                        .group_offset = end_offset_};
+                        .group_offset = group_offset};
     header.header_crc = compute_header_crc(header, salt_);
-    buffer_.append(view_bytes(header)).append(payload);
+    bytes.append(view_bytes(header)).append(payload);
     next_position_ += !payload.empty();
   }
-  const uint64_t group_offset = std::exchange(end_offset_, end_offset_ + buffer_.size());
-  if (end_offset_ > allocated_bytes_) {
-    allocated_bytes_ = (end_offset_ / kAllocationStepBytes + 1) * kAllocationStepBytes;
-    buffer_.resize(allocated_bytes_ - group_offset);
-  }
-  absl::Status status = write_all_at(file_.get(), buffer_, group_offset);
+  end_offset_ = write_offset + bytes.size();
+  last_block_ = bytes.substr(bytes.size() - end_offset_ % kBlockBytes);
+
+  const uint64_t write_end = round_up(end_offset_, end_offset_ > allocated_bytes_ ? kAllocationStepBytes : kBlockBytes);
+  allocated_bytes_ = std::max(allocated_bytes_, write_end);
+  absl::Status status = write_blocks(file_.get(), bytes, write_offset, write_end - write_offset);
   if (status.ok()) status = sync_file(file_.get());
   return status.ok() ? status : add_context(status, fmt::format("{} at offset={}", path_.string(), group_offset));
 }

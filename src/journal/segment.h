@@ -48,7 +48,7 @@ class Segment {
   uint64_t next_position_ = 0;
   uint64_t end_offset_ = 0;
   uint64_t allocated_bytes_ = 0;
-  std::string buffer_;
+  std::string last_block_;  // The bytes from the last block boundary to end_offset_, which the next group rewrites.
 };
 
 }  // namespace handoff
