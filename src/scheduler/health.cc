@@ -9,6 +9,8 @@ namespace handoff {
 namespace {
 
 constexpr uint32_t kMaxProvenFailures = 3;
+// Between one pair of workers, without a success in between, before either counts as unreachable.
+constexpr uint32_t kMinTransferFailures = 3;
 
 double blend(double mean, double sample, double weight) { return mean + weight * (sample - mean); }
 
@@ -57,9 +59,10 @@ void note_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& 
     return;
   }
   auto& period = failed_sources[source.index];
-  if (period.last_at == 0 || state.now - period.last_at > 3 * lease_us / 2 + 5 * kSecond) period.first_at = state.now;
+  if (period.last_at == 0 || state.now - period.last_at > 3 * lease_us / 2 + 5 * kSecond)
+    period = {.first_at = state.now};
   period.last_at = state.now;
-  if (state.now - period.first_at < 3 * lease_us / 2) return;
+  if (++period.count < kMinTransferFailures || state.now - period.first_at < 3 * lease_us / 2) return;
 
   const auto is_recent = [&](const WorkerTransfers::FailurePeriod& failure) {
     return state.now - failure.last_at < 20 * lease_us;

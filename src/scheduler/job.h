@@ -129,7 +129,6 @@ struct JobUploads {
   absl::btree_map<ObjectIndex, ConnectionId> in_flight;  // With the connection that was told the target.
   uint32_t open_task_count = 0;
   TimeUs last_activity_at = 0;
-  bool lacks_room = false;  // No worker had room for the next file.
 };
 
 struct Job {

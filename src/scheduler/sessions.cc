@@ -100,6 +100,8 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
     if (reported_ids.contains({get_job_id(key), get_index(key), worker.replicas.at(key).attempt})) continue;
     forget_replica(state, state.get_job(key), get_index(key), worker);
   }
+  // A loss that is not processed yet may reopen the consumers of an unreferenced object.
+  const bool may_need_any_object = state.is_in_grace_period() || !state.worklists.lost_objects.empty();
   for (const pb::InventoryEntry& entry : hello.replicas()) {
     const ObjectId id = from_proto(entry.id());
     Job* job = state.find_live_job(id.job);
@@ -113,8 +115,7 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
     if (const Replica* listed = worker.find_replica(key)) {
       is_kept |= listed->attempt == id.attempt;
     } else if (!is_kept && row.attempt != 0 && row.size_bytes == content.size_bytes &&
-               row.checksum == content.checksum &&
-               (job->objects[id.object].is_needed() || state.is_in_grace_period())) {
+               row.checksum == content.checksum && (job->objects[id.object].is_needed() || may_need_any_object)) {
       is_kept = true;
       add_present_replica(state, *job, id.object, worker, id.attempt);
       close_if_unneeded(state, *job, producer);
@@ -179,6 +180,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   worker.last_heard_at = state.now;
   worker.last_heartbeat.set_sent_at_us(hello.sent_at_us());
   worker.unreachable_until = 0;
+  worker.transfers.failed_sources.clear();
 
   pb::Welcome welcome;
   welcome.set_cluster_id(state.cluster.cluster_id());
@@ -232,6 +234,9 @@ void handle_replica_lost(State& state, WorkerEntry& worker, const pb::ReplicaLos
   state.log_line(fmt::format("worker {} dropped its corrupt or missing replica of {} (job {})", worker.get_name(),
                              job.graph->get_object_name(id.object), id.job));
   forget_replica(state, job, id.object, worker);
+  // That explains the failed downloads from this worker.
+  for (const WorkerIndex index : state.live_workers)
+    state.get_worker(index).transfers.failed_sources.erase(worker.index);
 }
 
 void disconnect_worker(State& state, WorkerEntry& worker) {

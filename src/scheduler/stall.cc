@@ -172,8 +172,16 @@ bool advance_job(State& state, Job& job) {
          std::ranges::any_of(tasks, [&](TaskIndex task) { return force_task(state, job, task, true); });
 }
 
+// Whether the next upload has room, and the submitter has yet to ask for it.
+bool waits_for_submitter(State& state, Job& job) {
+  const auto upload = std::ranges::find_if(job.uploads.unplaced, [&](ObjectIndex object) {
+    return job.objects[object].holders.empty() && job.objects[object].is_needed();
+  });
+  return upload != job.uploads.unplaced.end() && choose_copy_target(state, job, *upload, true) != nullptr;
+}
+
 // Returns why `job` can never go on, or nothing if it does not wait for disk space.
-std::optional<std::string> describe_shortage(const State& state, const Job& job) {
+std::optional<std::string> describe_shortage(State& state, Job& job) {
   uint64_t capacity_bytes = 0;
   uint64_t largest_bytes = 0;
   uint64_t used_bytes = 0;
@@ -189,8 +197,7 @@ std::optional<std::string> describe_shortage(const State& state, const Job& job)
     need =
         fmt::format("task {} needs {} for its inputs and more than {} for its outputs", job.graph->get_task_name(task),
                     format_size(count_input_bytes(job, task)), format_size(job.tasks[task].min_disk_bytes * 8 / 9));
-  } else if (!job.saving_tasks.empty() && (job.uploads.open_task_count == 0 || job.uploads.lacks_room ||
-                                           (job.uploads.unplaced.empty() && job.uploads.in_flight.empty()))) {
+  } else if (!job.saving_tasks.empty() && !waits_for_submitter(state, job)) {
     need = fmt::format("the outputs of {} cannot be remade and need two copies",
                        job.graph->get_task_name(*job.saving_tasks.begin()));
   } else {

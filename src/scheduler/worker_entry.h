@@ -87,6 +87,7 @@ struct WorkerTransfers {
   struct FailurePeriod {
     TimeUs first_at = 0;
     TimeUs last_at = 0;
+    uint32_t count = 0;
   };
   absl::btree_map<WorkerIndex, FailurePeriod> failed_sources;
 };
