@@ -81,6 +81,11 @@ void AttemptHost::apply_effect(const StartAttempt& effect) {
     replicas_.get_data_port().add_logs(id, sandbox->get_stdout_path(), sandbox->get_stderr_path());
     monitor_.add_sandbox(sandbox);
     pb::AttemptExit exit = runner_.run_task(*sandbox);
+    if (exit.outcome() == pb::OUTCOME_FAILED && linker_.has_seen_writer(sandbox->links)) {
+      // Opening a leased file with O_NONBLOCK, as truncate(1) does, fails instead of waiting for the copy.
+      exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
+      exit.set_message("the command failed after a linked input was opened for writing");
+    }
     sandbox->links.phase = Phase::kCollecting;
     monitor_.remove_sandbox(sandbox->id);
     replicas_.get_data_port().remove_logs(id);
@@ -158,7 +163,8 @@ void AttemptHost::apply_effect(const CollectOutputs& effect) {
 
 void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
   std::vector<ObjectId> stored_ids;
-  absl::StatusOr<std::vector<ObjectContent>> contents = store_outputs(*sandbox, store_, stored_ids);
+  absl::StatusOr<std::vector<ObjectContent>> contents = store_outputs(
+      *sandbox, store_, [&](uint64_t size_bytes) { return monitor_.claim_disk(*sandbox, size_bytes); }, stored_ids);
   sandbox->links.phase = Phase::kFinished;
   const SandboxId id = sandbox->id;
   if (!contents.ok()) {

@@ -36,11 +36,29 @@ std::string format_path_list(std::string_view prefix, const Strings& paths, int 
   return text;
 }
 
+uint64_t measure_tree(const Sandbox& sandbox, const std::string& path) {
+  char* const roots[] = {const_cast<char*>(path.c_str()), nullptr};
+  const std::unique_ptr<FTS, int (*)(FTS*)> walk(::fts_open(roots, FTS_PHYSICAL | FTS_NOCHDIR | FTS_XDEV, nullptr),
+                                                 ::fts_close);
+  uint64_t total_bytes = 0;
+  while (const FTSENT* entry = walk ? ::fts_read(walk.get()) : nullptr) {
+    if (entry->fts_info != FTS_F) continue;
+    const struct stat& status = *entry->fts_statp;
+    const bool is_replica = sandbox.links.inodes.contains(status.st_ino) &&
+                            (status.st_nlink > 1 || !sandbox.links.was_input_opened_for_writing);
+    if (is_replica) continue;
+    total_bytes +=
+        std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE) / std::max<nlink_t>(status.st_nlink, 1);
+  }
+  return total_bytes;
+}
+
 absl::StatusOr<ObjectContent> store_output(const Sandbox& sandbox, const ObjectId& id, const std::string& path,
-                                           ReplicaStore& store) {
+                                           ReplicaStore& store, const DiskClaim& claim_disk) {
   absl::StatusOr<FileDigest> digest = store.add_file(id, path);
   const bool is_directory = get_errno(digest.status()) == EISDIR;
   if (is_directory) {
+    HANDOFF_RETURN_IF_ERROR(claim_disk(measure_tree(sandbox, path)));
     const std::string archive_path = fmt::format("{}/{}.tar", sandbox.path, id.object);
     HANDOFF_ASSIGN_OR_RETURN(FileDescriptor archive, open_file(archive_path, O_WRONLY | O_CREAT | O_TRUNC));
     HANDOFF_RETURN_IF_ERROR(pack_directory(path, archive.get()));
@@ -107,6 +125,7 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& lin
 }
 
 absl::StatusOr<std::vector<ObjectContent>> store_outputs(const Sandbox& sandbox, ReplicaStore& store,
+                                                         const DiskClaim& claim_disk,
                                                          std::vector<ObjectId>& stored_ids) {
   const pb::TaskSpec& spec = sandbox.get_spec();
   const int declared_count = sandbox.get_declared_output_count();
@@ -120,7 +139,8 @@ absl::StatusOr<std::vector<ObjectContent>> store_outputs(const Sandbox& sandbox,
                                  ? sandbox.get_working_directory() + "/out/" + spec.output_names(index)
                              : index == declared_count ? sandbox.get_stdout_path()
                                                        : sandbox.get_stderr_path();
-    const absl::StatusOr<ObjectContent> content = store_output(sandbox, sandbox.get_output_id(index), path, store);
+    const absl::StatusOr<ObjectContent> content =
+        store_output(sandbox, sandbox.get_output_id(index), path, store, claim_disk);
     if (!content.ok()) return describe_output_error(content.status(), spec.output_names(index));
     contents.push_back(*content);
     stored_ids.push_back(sandbox.get_output_id(index));
@@ -128,22 +148,7 @@ absl::StatusOr<std::vector<ObjectContent>> store_outputs(const Sandbox& sandbox,
   return contents;
 }
 
-uint64_t measure_sandbox(const Sandbox& sandbox) {
-  char* const roots[] = {const_cast<char*>(sandbox.path.c_str()), nullptr};
-  const std::unique_ptr<FTS, int (*)(FTS*)> walk(::fts_open(roots, FTS_PHYSICAL | FTS_NOCHDIR | FTS_XDEV, nullptr),
-                                                 ::fts_close);
-  uint64_t total_bytes = 0;
-  while (const FTSENT* entry = walk ? ::fts_read(walk.get()) : nullptr) {
-    if (entry->fts_info != FTS_F) continue;
-    const struct stat& status = *entry->fts_statp;
-    const bool is_replica = sandbox.links.inodes.contains(status.st_ino) &&
-                            (status.st_nlink > 1 || !sandbox.links.was_input_opened_for_writing);
-    if (is_replica) continue;
-    total_bytes +=
-        std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE) / std::max<nlink_t>(status.st_nlink, 1);
-  }
-  return total_bytes;
-}
+uint64_t measure_sandbox(const Sandbox& sandbox) { return measure_tree(sandbox, sandbox.path); }
 
 std::string read_tail(const std::string& path, size_t max_bytes) {
   struct stat status;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -33,6 +34,7 @@ struct Sandbox {
   std::vector<ObjectId> inputs;
   std::string path;  // Empty until the pool has provided it.
   bool may_reuse_directory = false;
+  mutable std::atomic<uint64_t> reported_bytes = 0;  // In the last UsageMeasured.
   InputLinks links;
   ProcessHandle process;
   std::map<uint32_t, ObjectContent> puts;  // By output index.
@@ -43,9 +45,13 @@ struct Sandbox {
 absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& linker,
                            std::optional<ObjectId>& failed_input);
 
+// Announces that the worker is about to add this many bytes to a sandbox. An error refuses them.
+using DiskClaim = std::function<absl::Status(uint64_t size_bytes)>;
+
 // Stores every output that was not put, without a sync, and returns the contents of all outputs. `stored_ids` receives
 // the new replicas, also after an error. An output that is absent or has an unsupported type is kInvalidArgument.
 absl::StatusOr<std::vector<ObjectContent>> store_outputs(const Sandbox& sandbox, ReplicaStore& store,
+                                                         const DiskClaim& claim_disk,
                                                          std::vector<ObjectId>& stored_ids);
 
 // Returns the bytes that the sandbox adds to the disk.

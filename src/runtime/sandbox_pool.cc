@@ -114,8 +114,12 @@ std::optional<SandboxPool::IdleSandbox> SandboxPool::take_idle_sandbox(JobId job
 
 absl::Status SandboxPool::acquire_sandbox(JobId job, const std::set<std::string>& input_names, std::string& path) {
   if (const std::optional<IdleSandbox> idle = take_idle_sandbox(job, input_names.size())) {
-    path = idle->path;
-    return rename_directories(path + "/work/in/", idle->input_names, input_names);
+    if (::access(idle->path.c_str(), F_OK) == 0) {
+      path = idle->path;
+      return rename_directories(path + "/work/in/", idle->input_names, input_names);
+    }
+    const std::lock_guard lock(mutex_);
+    paths_.erase(idle->path);
   }
   HANDOFF_ASSIGN_OR_RETURN(const std::string job_directory, store_.make_job_directory(job));
   {

@@ -118,10 +118,7 @@ void TaskRunner::classify_failure(const Sandbox& sandbox, pb::AttemptExit& exit)
   if (free_bytes < (reports_no_space ? kNearlyFullFileSystemBytes : kFullFileSystemBytes)) {
     exit.set_outcome(pb::OUTCOME_DISK_FULL);
     exit.set_message(fmt::format("the command failed while the worker's file system had {} free bytes", free_bytes));
-  } else if (sandbox.links.was_input_opened_for_writing) {
-    // Opening a leased file with O_NONBLOCK, as truncate(1) does, fails instead of waiting for the copy.
-    exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
-    exit.set_message("the command failed after a linked input was opened for writing");
+
   } else if (was_killed && read_oom_kill_count() > older_oom_kill_count_) {
     exit.set_outcome(pb::OUTCOME_OUT_OF_MEMORY);
     exit.set_message("the kernel killed the command for lack of memory");

@@ -1,5 +1,7 @@
 #include "runtime/usage_monitor.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "runtime/process_tree.h"
@@ -44,6 +46,15 @@ void UsageMonitor::remove_sandbox(SandboxId id) {
   entries_.erase(id);
 }
 
+absl::Status UsageMonitor::claim_disk(const Sandbox& sandbox, uint64_t size_bytes) {
+  const uint64_t total_bytes = measure_sandbox(sandbox) + size_bytes;
+  const uint64_t allowed_bytes = free_disk_bytes_ + sandbox.reported_bytes.exchange(total_bytes);
+  loop_.post_event(UsageMeasured{sandbox.id, total_bytes});
+  if (total_bytes <= allowed_bytes) return absl::OkStatus();
+  return make_errno_status(
+      ENOSPC, fmt::format("the sandbox needs {} bytes and the disk limit leaves {}", total_bytes, allowed_bytes));
+}
+
 TimeUs UsageMonitor::get_due_time(const Entry& entry) const {
   const TimeUs max_interval_us = entry.sandbox->get_spec().memory_bytes() > 0 ? kMemoryIntervalUs : kTickIntervalUs;
   const auto fill_time_us = static_cast<TimeUs>(free_disk_bytes_ / kWriteBytesPerUs / entries_.size());
@@ -71,7 +82,8 @@ void UsageMonitor::run_measurements(const std::stop_token& stop_token) {
     const std::shared_ptr<const Sandbox> sandbox = next->second.sandbox;
     lock.unlock();
     const TimeUs cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
-    loop_.post_event(UsageMeasured{sandbox->id, measure_sandbox(*sandbox), measure_task_memory(*sandbox)});
+    sandbox->reported_bytes = measure_sandbox(*sandbox);
+    loop_.post_event(UsageMeasured{sandbox->id, sandbox->reported_bytes, measure_task_memory(*sandbox)});
     lock.lock();
     if (const auto entry = entries_.find(sandbox->id); entry != entries_.end()) {
       entry->second.measured_at_us = get_time_us();

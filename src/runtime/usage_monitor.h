@@ -24,6 +24,9 @@ class UsageMonitor {
   void remove_sandbox(SandboxId id);
   void set_free_disk_bytes(uint64_t free_bytes) { free_disk_bytes_ = free_bytes; }
 
+  // Measures the sandbox now, as if it had `size_bytes` more. Fails with ENOSPC if those exceed the disk limit.
+  absl::Status claim_disk(const Sandbox& sandbox, uint64_t size_bytes);
+
  private:
   struct Entry {
     std::shared_ptr<const Sandbox> sandbox;

@@ -131,17 +131,19 @@ void InputLinker::handle_lease_breaks() {
     const std::lock_guard lock(mutex_);
     for (const auto& [serial, file] : files_) files.push_back(file);
   }
-  for (const std::shared_ptr<LeasedFile>& file : files) {
-    const std::lock_guard lock(file->mutex);
-    // While a lease is being broken, F_GETLEASE returns the type that it must take.
-    if (file->descriptor.is_open() && !file->is_broken && ::fcntl(file->descriptor.get(), F_GETLEASE) != F_RDLCK) {
-      break_lease(*file);
-    }
-  }
+  for (const std::shared_ptr<LeasedFile>& file : files) break_lease_if_pending(*file);
 }
 
-void InputLinker::break_lease(LeasedFile& file) {
+bool InputLinker::has_seen_writer(const InputLinks& links) {
+  for (const std::shared_ptr<LeasedFile>& file : links.files) break_lease_if_pending(*file);
+  return links.was_input_opened_for_writing;
+}
+
+void InputLinker::break_lease_if_pending(LeasedFile& file) {
   using enum InputLinks::Phase;
+  const std::lock_guard lock(file.mutex);
+  // While a lease is being broken, F_GETLEASE returns the type that it must take.
+  if (!file.descriptor.is_open() || file.is_broken || ::fcntl(file.descriptor.get(), F_GETLEASE) == F_RDLCK) return;
   file.is_broken = true;
   const absl::Status status = store_.replace_file(file.id, file.serial, file.descriptor.get());
   if (!status.ok()) log_warning("cannot copy an input that a task opened for writing: {}", get_message(status));

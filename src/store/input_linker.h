@@ -50,9 +50,12 @@ class InputLinker {
   // that share the old inode with the writer, and lets the writer continue.
   void handle_lease_breaks();
 
+  // Whether a process has tried to open one of the linked inputs for writing, even if its SIGIO is still pending.
+  bool has_seen_writer(const InputLinks& links);
+
  private:
   std::shared_ptr<LeasedFile> find_or_add_file(const ObjectId& id, uint64_t serial);
-  void break_lease(LeasedFile& file);
+  void break_lease_if_pending(LeasedFile& file);
 
   ReplicaStore& store_;
   const size_t max_lease_count_;

@@ -35,7 +35,7 @@ absl::Status rename_file(const std::string& source, const std::string& target) {
 void spread_subdirectories(const std::string& path) {
   const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   int flags = 0;
-  if (::ioctl(directory.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
+  if (::ioctl(directory.get(), FS_IOC_GETFLAGS, &flags) != 0 || (flags & FS_TOPDIR_FL) != 0) return;
   flags |= FS_TOPDIR_FL;
   ::ioctl(directory.get(), FS_IOC_SETFLAGS, &flags);
 }
@@ -128,18 +128,22 @@ absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& re
 
 absl::StatusOr<std::string> ReplicaStore::make_job_directory(JobId job) {
   std::string path = get_job_path(job);
-  if (const std::lock_guard lock(mutex_); jobs_[job].exists) return path;
-  HANDOFF_RETURN_IF_ERROR(make_directories(path));
+  {
+    const std::lock_guard lock(mutex_);
+    is_job_durable_.try_emplace(job);
+  }
+  const bool is_new = ::mkdir(path.c_str(), 0755) == 0;
+  if (!is_new) HANDOFF_RETURN_IF_ERROR(make_directories(path));
   spread_subdirectories(path);
   const std::lock_guard lock(mutex_);
-  jobs_[job].exists = true;
+  if (is_new) is_job_durable_[job] = false;
   return path;
 }
 
 absl::Status ReplicaStore::remove_job_directory(JobId job) {
   HANDOFF_RETURN_IF_ERROR(remove_recursively(get_job_path(job)));
   const std::lock_guard lock(mutex_);
-  jobs_.erase(job);
+  is_job_durable_.erase(job);
   return absl::OkStatus();
 }
 
@@ -171,7 +175,7 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
 
 std::string ReplicaStore::begin_download(const ObjectId& id, const FileDigest& digest) {
   const std::lock_guard lock(mutex_);
-  jobs_.try_emplace(id.job);
+  is_job_durable_.try_emplace(id.job);
   entries_.try_emplace(id, Entry{digest});
   return get_path({id});
 }
@@ -218,10 +222,10 @@ std::vector<absl::Status> ReplicaStore::sync_replicas(std::span<const ObjectId> 
 
 absl::Status ReplicaStore::sync_job_directory(JobId job) {
   HANDOFF_RETURN_IF_ERROR(sync_directory(get_job_path(job)));
-  if (const std::lock_guard lock(mutex_); jobs_[job].is_durable) return absl::OkStatus();
+  if (const std::lock_guard lock(mutex_); is_job_durable_[job]) return absl::OkStatus();
   HANDOFF_RETURN_IF_ERROR(sync_directory(jobs_directory_));
   const std::lock_guard lock(mutex_);
-  jobs_[job].is_durable = true;
+  is_job_durable_[job] = true;
   return absl::OkStatus();
 }
 
@@ -283,7 +287,7 @@ bool ReplicaStore::remove_unknown_job(const std::string& name) {
     // The rename under the lock keeps the removal away from a job that starts at this moment.
     const std::lock_guard lock(mutex_);
     const std::string stray_path = fmt::format("{}.{}", path, generate_random_hex(4));
-    if (jobs_.contains(*job) || !rename_file(path, stray_path).ok()) return false;
+    if (is_job_durable_.contains(*job) || !rename_file(path, stray_path).ok()) return false;
     path = stray_path;
   }
   return remove_stray_entry(path);

@@ -37,7 +37,7 @@ class ReplicaStore {
   // other file. The result has no identity.
   absl::StatusOr<DirectoryState> reclaim_replicas();
 
-  // Returns jobs/JOB, which is created on the first call.
+  // Returns jobs/JOB, which is created if it is missing.
   absl::StatusOr<std::string> make_job_directory(JobId job);
   absl::Status remove_job_directory(JobId job);
   // Makes the directory and its entries durable.
@@ -78,11 +78,6 @@ class ReplicaStore {
     bool is_complete = false;
   };
 
-  struct JobDirectory {
-    bool exists = false;
-    bool is_durable = false;
-  };
-
   std::string get_job_path(JobId job) const;
   std::string get_path(const ReplicaName& name) const;
   void register_replica(const ObjectId& id, const FileDigest& digest);
@@ -95,7 +90,7 @@ class ReplicaStore {
   mutable std::mutex mutex_;
   absl::flat_hash_map<ObjectId, Entry> entries_;
   absl::flat_hash_map<ObjectId, ReplicaName> orphans_;
-  std::map<JobId, JobDirectory> jobs_;
+  std::map<JobId, bool> is_job_durable_;  // For each known job: whether its entry in jobs/ is synced.
   uint64_t last_serial_ = 0;
 };
 

@@ -94,10 +94,11 @@ void AttemptTable::update_disk_usage(Attempt& attempt) {
 
 void AttemptTable::handle_event(const UsageMeasured& event) {
   Attempt* attempt = find_attempt(event.sandbox);
-  if (attempt == nullptr || attempt->phase != Phase::kRunning) return;
+  if (attempt == nullptr || attempt->phase == Phase::kFinished) return;
   const uint64_t growth_bytes = subtract_saturating(event.disk_bytes, attempt->sandbox_bytes);
   attempt->sandbox_bytes = event.disk_bytes;
   update_disk_usage(*attempt);
+  if (attempt->phase != Phase::kRunning) return;
   const uint64_t memory_limit_bytes = attempt->assign->spec().memory_bytes();
   if (memory_limit_bytes > 0 && event.memory_bytes > memory_limit_bytes) {
     kill_attempt(*attempt, pb::OUTCOME_OUT_OF_MEMORY,

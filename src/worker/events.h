@@ -57,7 +57,7 @@ struct OutputsFailed {
   std::string message;
 };
 
-// Optional and periodic, while the attempt runs.
+// Optional, from PrepareAttempt until the outputs are stored.
 struct UsageMeasured {
   SandboxId sandbox = 0;
   uint64_t disk_bytes = 0;  // Without puts and linked inputs.

@@ -1,0 +1,137 @@
+"""Leases, the supervisor, and workers that die and return."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, wait_until
+
+PRODUCER = {"name": "p", "command": "echo bytes > out/x", "outputs": ["x"]}
+# It waits for a worker with 3 CPUs, which keeps its input alive.
+CONSUMER = {"name": "c", "command": "cp in/p/x out", "inputs": ["p/x"], "outputs": ["x"], "results": ["x"], "cpus": 3}
+
+
+def get_process_state(process_id):
+    """Returns the state letter of proc(5), or Z for a process that is gone."""
+    try:
+        return Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[0]
+    except (FileNotFoundError, ProcessLookupError):
+        return "Z"
+
+
+def wait_for_states(process_ids, states):
+    wait_until(lambda: all(get_process_state(process_id) in states for process_id in process_ids), f"states={states}")
+
+
+def start_process_tree(cluster, tmp_path, launchers=("env", "timeout 600", "setsid")):
+    """Submits a task that ends once `tmp_path`/release exists, and returns the ids of its shell and its children.
+
+    By default there is one child in the shell's process group, one in another group and one in another session.
+    """
+    path = tmp_path / "process-ids"
+    children = "".join(f"{launcher} sh -c 'echo $$ >> {path}; exec sleep 600' & " for launcher in launchers)
+    command = f"{children}echo $$ >> {path}; {make_wait_command(tmp_path / 'release')}"
+    cluster.submit([{"name": "t", "command": command}])
+    wait_until(lambda: path.exists() and len(path.read_text().split()) > len(launchers))
+    return path.read_text().split()
+
+
+def store_one_replica(cluster):
+    cluster.submit([PRODUCER, CONSUMER])
+    cluster.wait_for_task(1, "p", "finished")
+    return cluster.workers["worker-0"]
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_no_process_outlives_its_attempt(start_cluster, tmp_path, is_cancelled):
+    cluster = start_cluster(worker_count=1)
+    process_ids = start_process_tree(cluster, tmp_path)
+    if is_cancelled:
+        cluster.run("cancel", 1)
+    else:
+        (tmp_path / "release").touch()
+    wait_for_states(process_ids, "Z")
+
+
+def test_supervisor_kills_sessions_of_dead_worker(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1)
+    process_ids = start_process_tree(cluster, tmp_path, launchers=("env", "timeout 600"))
+    cluster.workers["worker-0"].kill()
+    wait_for_states(process_ids, "Z")
+
+
+def test_scheduler_outage_freezes_and_resumes_task(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1, scheduler_arguments=["--lease", "3s"])
+    process_ids = start_process_tree(cluster, tmp_path)
+    cluster.kill_scheduler()
+    wait_for_states(process_ids, "T")
+    cluster.start_scheduler()
+    wait_for_states(process_ids, "RS")
+    (tmp_path / "release").touch()
+    cluster.run("wait", 1)
+    assert cluster.get_status(1)["attempt_count"] == 1
+
+
+def test_supervisor_freezes_tasks_of_hung_worker(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1, scheduler_arguments=["--lease", "3s"])
+    process_ids = start_process_tree(cluster, tmp_path)
+    process = cluster.workers["worker-0"].process
+    process.send_signal(signal.SIGSTOP)
+    wait_for_states(process_ids, "T")
+    process.send_signal(signal.SIGCONT)
+
+
+def test_restarted_worker_keeps_replicas(start_cluster, results):
+    cluster = start_cluster(worker_count=1)
+    store_one_replica(cluster).kill()
+    cluster.start_worker(name="worker-0", cpus=3)
+    cluster.run("collect", 1, "--results", results)
+    assert read_tree(results) == {"c/x": "bytes\n"}
+    assert cluster.get_status(1)["rerun_count"] == 0
+
+
+@pytest.mark.parametrize("damage", ["changed_bytes", "removed_directory"])
+def test_damaged_replica_is_remade(start_cluster, results, damage):
+    cluster = start_cluster(worker_count=1)
+    job_directory = store_one_replica(cluster).directory / "jobs" / "1"
+    wait_until(lambda: not any(job_directory.glob("*.log")), "the write-ahead log is checkpointed")
+    if damage == "changed_bytes":
+        next(job_directory.glob("0.1.*")).write_text("bytez\n")
+    else:
+        shutil.rmtree(job_directory)
+    cluster.start_worker(cpus=3)
+    cluster.run("collect", 1, "--results", results)
+    assert read_tree(results) == {"c/x": "bytes\n"}
+    assert cluster.get_status(1)["rerun_count"] == 1
+
+
+def test_directory_of_running_worker_is_locked(start_cluster):
+    cluster = start_cluster(worker_count=1)
+    directory = cluster.workers["worker-0"].directory
+    assert str(directory) in cluster.run("worker", "--directory", directory, "--reset", exit_code=1).stderr
+    assert (directory / "identity").exists()
+
+
+def test_worker_of_other_cluster_keeps_data_until_reset(start_cluster):
+    cluster = start_cluster(worker_count=1)
+    worker = store_one_replica(cluster)
+    cluster.kill_scheduler()
+    shutil.rmtree(cluster.state_directory)
+    cluster.start_scheduler()
+    wait_until(lambda: "--reset" in cluster.read_log("worker-0"), "the worker logs the refusal")
+    worker.kill()
+    assert any(worker.directory.glob("jobs/1/0.1.*"))
+    assert cluster.start_worker("--reset", name="worker-0").list_job_entries() == []
+
+
+def test_sigterm_hands_over_replicas(start_cluster, results):
+    cluster = start_cluster(worker_count=1)
+    worker = store_one_replica(cluster)
+    cluster.start_worker()
+    worker.process.terminate()
+    assert worker.process.wait(TIMEOUT_SECONDS) == 0
+    assert worker.list_job_entries() == []
+    cluster.start_worker(cpus=3)
+    cluster.run("collect", 1, "--results", results)
+    assert cluster.get_status(1)["rerun_count"] == 0

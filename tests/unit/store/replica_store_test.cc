@@ -1,0 +1,123 @@
+#include "store/replica_log.h"
+#include "store/worker_directory.h"
+#include "store_fixture.h"
+
+namespace handoff::worker {
+namespace {
+
+namespace fs = std::filesystem;
+
+TEST(ReplicaNameTest, ParsesOnlyCanonicalNames) {
+  for (const ReplicaName& name :
+       {ReplicaName{{3, 4, 5}}, ReplicaName{{3, UINT32_MAX, 1}, FileDigest{7, {1, UINT64_MAX}}}}) {
+    EXPECT_EQ(parse_replica_name(3, format_replica_name(name)), name);
+  }
+  for (const char* text : {"", "sandbox-1", "4.5", "04.5.partial", "4.5.7.abc", "4.5.partial.copy", "-4.5.partial"}) {
+    EXPECT_EQ(parse_replica_name(3, text), std::nullopt) << text;
+  }
+}
+
+TEST_F(StoreTest, CopiesOutputThatCanStillChange) {
+  get_value(store_.make_job_directory(1));
+  for (const char* name : {"open", "linked", "target"}) ASSERT_OK(write_file(directory_ / name, "first"));
+  const FileDescriptor writer = get_value(open_file(directory_ / "open", O_WRONLY));
+  fs::create_hard_link(directory_ / "linked", directory_ / "hard-link");
+  fs::create_symlink("target", directory_ / "symbolic-link");
+  ObjectIndex object = 0;
+  for (const char* name : {"open", "hard-link", "symbolic-link"})
+    get_value(store_.add_file({1, object++, 1}, directory_ / name));
+
+  ASSERT_OK(write_all(writer.get(), "later"));
+  for (const char* name : {"linked", "target"}) ASSERT_OK(write_file(directory_ / name, "later"));
+  while (object > 0) EXPECT_EQ(read_replica({1, --object, 1}), "first");
+}
+
+TEST_F(StoreTest, DetectsChangedAndMissingReplica) {
+  const ObjectId id = add_replica(1, "bytes");
+  EXPECT_FALSE(store_.is_corrupt(id));
+  ASSERT_OK(write_file(get_replica_path(id), "bytez"));
+  EXPECT_TRUE(store_.is_corrupt(id));
+  fs::remove(get_replica_path(id));
+  EXPECT_TRUE(store_.is_corrupt(id));
+}
+
+TEST_F(StoreTest, ReclaimsOnlyCompleteReplicas) {
+  const ObjectId complete_id = add_replica(1, "bytes");
+  fs::resize_file(get_replica_path(add_replica(2, "bytes")), 2);
+  ASSERT_OK(write_file(store_.begin_download({1, 3, 1}, {}), "by"));
+  fs::create_directories(directory_ / "jobs/1/sandbox-1/work");
+
+  const DirectoryState state = get_value(ReplicaStore(directory_ / "jobs").reclaim_replicas());
+  ASSERT_EQ(state.replicas.size(), 1);
+  EXPECT_EQ(state.replicas[0].id, complete_id);
+  EXPECT_EQ(state.replicas[0].content, (ObjectContent{5, hash_bytes("bytes")}));
+  EXPECT_EQ(list_job_files().size(), 1);
+}
+
+TEST_F(StoreTest, ScanRemovesStrayEntriesAndListsOrphans) {
+  const ObjectId known_id = add_replica(1, "bytes");
+  const ReplicaName orphan{{1, 2, 1}, FileDigest{}};
+  ASSERT_OK(write_file(directory_ / "jobs/1" / format_replica_name(orphan), ""));
+  for (const char* name : {"1/sandbox-1", "1/sandbox-2", "9", "other"})
+    fs::create_directory(directory_ / "jobs" / name);
+
+  const DiskScanned scan = store_.scan_disk([](const std::string& path) { return path.ends_with("sandbox-1"); });
+  EXPECT_EQ(scan.replicas, (std::vector{known_id, orphan.id}));
+  EXPECT_EQ(scan.stray_file_count, 3);
+  for (const ObjectId& id : scan.replicas) ASSERT_OK(store_.delete_replica(id));
+  EXPECT_EQ(list_job_files(), std::vector<std::string>{"sandbox-1"});
+}
+
+TEST_F(StoreTest, LogRestoresEveryRecordBeforeTornTail) {
+  const std::vector<ObjectId> ids = {add_replica(1, "first\n"), add_replica(2, ""), add_replica(3, "third")};
+  ASSERT_EQ(ReplicaLog(store_).append_replicas(ids), std::vector<ObjectId>{});
+  for (const ObjectId& id : ids) fs::remove(get_replica_path(id));
+  const fs::path log_path = directory_ / "jobs/1" / list_job_files().at(0);
+  const std::string log = get_value(read_file(log_path));
+  const std::vector<size_t> record_ends = {log.find("1/2.1."), log.find("1/3.1."), log.size()};
+
+  for (size_t size_bytes = 0; size_bytes <= log.size(); ++size_bytes) {
+    SCOPED_TRACE(size_bytes);
+    ASSERT_OK(write_file(log_path, log.substr(0, size_bytes) + std::string(log.size() - size_bytes, '\0')));
+    ReplicaStore store(directory_ / "jobs");
+    const DirectoryState state = get_value(store.reclaim_replicas());
+    EXPECT_EQ(state.replicas.size(), std::ranges::upper_bound(record_ends, size_bytes) - record_ends.begin());
+    for (const StoredReplica& replica : state.replicas) {
+      EXPECT_FALSE(store.is_corrupt(replica.id));
+      ASSERT_OK(store.delete_replica(replica.id));
+    }
+    EXPECT_TRUE(list_job_files().empty());
+  }
+}
+
+TEST_F(StoreTest, LogSkipsLargeReplicasAndEndsWithCheckpoint) {
+  const std::vector<ObjectId> ids = {add_replica(1, "small"), add_replica(2, generate_bytes(1 << 20, 1))};
+  ReplicaLog log(store_);
+  EXPECT_EQ(log.append_replicas(ids), std::vector{ids[1]});
+  EXPECT_EQ(list_job_files().size(), 3);
+  log.checkpoint_segments(true);
+  EXPECT_EQ(list_job_files().size(), 2);
+}
+
+TEST_F(StoreTest, DirectoryKeepsIdentityUntilReset) {
+  const Identity identity{.worker_id = UINT64_MAX, .cluster_id = 2, .journal_position = 3};
+  get_value(open_worker_directory(directory_.get_path(), false));
+  ASSERT_OK(save_identity(directory_.get_path(), identity));
+  const std::string replica_path = get_replica_path(add_replica(1, "bytes"));
+  const Identity restored = get_value(open_worker_directory(directory_.get_path(), false)).identity;
+  EXPECT_EQ(restored.worker_id, identity.worker_id);
+  EXPECT_EQ(restored.journal_position, identity.journal_position);
+  EXPECT_EQ(get_value(open_worker_directory(directory_.get_path(), true)).identity.cluster_id, 0);
+  EXPECT_FALSE(fs::exists(replica_path));
+}
+
+TEST_F(StoreTest, DirectoryWithForeignFilesOrOtherVersionIsRefused) {
+  const std::string replica_path = get_replica_path(add_replica(1, "bytes"));
+  EXPECT_TRUE(absl::IsFailedPrecondition(open_worker_directory(directory_.get_path(), false).status()));
+  ASSERT_OK(write_file(directory_ / "identity", "version=2\n"));
+  EXPECT_TRUE(absl::IsFailedPrecondition(open_worker_directory(directory_.get_path(), false).status()));
+  EXPECT_TRUE(fs::exists(replica_path));
+}
+
+}  // namespace
+}  // namespace handoff::worker

@@ -1,0 +1,1 @@
+add_handoff_test(worker handoff_worker)

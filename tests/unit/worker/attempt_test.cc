@@ -1,0 +1,105 @@
+#include "worker_fixture.h"
+
+namespace handoff::worker {
+namespace {
+
+class AttemptTest : public WorkerTest {
+ protected:
+  void SetUp() override { start_session(); }
+
+  void finish_task(SandboxId sandbox) {
+    EXPECT_EQ(post_exit(sandbox, pb::OUTCOME_SUCCEEDED), Lines{fmt::format("CollectOutputs {}", sandbox)});
+    EXPECT_EQ(post_event(OutputsStored{sandbox, {ObjectContent{10}}}),
+              (Lines{fmt::format("RemoveSandbox {}", sandbox), "attempt_finished OUTCOME_SUCCEEDED"}));
+  }
+};
+
+TEST_F(AttemptTest, DeletesOutputsUnlessCommitted) {
+  for (SandboxId sandbox : {1, 2}) {
+    start_task(sandbox);
+    finish_task(sandbox);
+  }
+  EXPECT_EQ(send_message("attempt_ack { id { job: 1 task: 1 attempt: 1 } is_committed: true }"), Lines{});
+  EXPECT_EQ(send_message("attempt_ack { id { job: 1 task: 2 attempt: 1 } }"), Lines{"DeleteReplicas 102"});
+}
+
+TEST_F(AttemptTest, ReportsLostOutputOnlyAfterCommit) {
+  start_task(1);
+  finish_task(1);
+  EXPECT_EQ(post_event(ReplicaCorrupt{{1, 101, 1}}), Lines{"DeleteReplicas 101"});
+  EXPECT_EQ(send_message("attempt_ack { id { job: 1 task: 1 attempt: 1 } is_committed: true }"), Lines{"replica_lost"});
+}
+
+TEST_F(AttemptTest, WideAttemptIsNotOvertaken) {
+  start_task(1);
+  EXPECT_EQ(assign_task(2, "cpus: 2"), Lines{"PrepareAttempt 2"});
+  EXPECT_EQ(post_event(AttemptPrepared{2}), Lines{});
+  EXPECT_EQ(assign_task(3), Lines{});
+  EXPECT_THAT(post_exit(1, pb::OUTCOME_FAILED), testing::Contains("StartAttempt 2"));
+}
+
+TEST_F(AttemptTest, SkipsAttemptUntilItsInputIsVerified) {
+  EXPECT_EQ(assign_consumer(1, 4), Lines{});
+  start_task(2);
+  EXPECT_EQ(send_fetch(4), Lines{"StartDownload 4"});
+  EXPECT_EQ(post_event(DownloadVerified{{1, 4, 1}}), (Lines{"SyncReplica 4", "PrepareAttempt 1"}));
+  EXPECT_EQ(post_event(ReplicaSynced{{1, 4, 1}}), Lines{"fetch_finished"});
+  EXPECT_EQ(send_delete(4), Lines{}) << "the preparation pins the input";
+  EXPECT_EQ(post_event(AttemptPrepared{1}), (Lines{"StartAttempt 1", "DeleteReplicas 4"}));
+}
+
+TEST_F(AttemptTest, RetractsOnlyAttemptThatHasNotStarted) {
+  start_task(1);
+  assign_task(2);
+  EXPECT_EQ(send_message("kill_attempt { id { job: 1 task: 1 attempt: 1 } only_if_queued: true }"), Lines{});
+  EXPECT_EQ(send_message("kill_attempt { id { job: 1 task: 2 attempt: 1 } only_if_queued: true }"), Lines{});
+  EXPECT_EQ(post_event(AttemptPrepared{2}), (Lines{"RemoveSandbox 2", "attempt_finished OUTCOME_NOT_STARTED"}));
+}
+
+TEST_F(AttemptTest, DropJobDeletesOutputsThatAreStoredLater) {
+  start_task(1);
+  post_exit(1, pb::OUTCOME_SUCCEEDED);
+  EXPECT_EQ(send_message("drop_job { job: 1 }"), Lines{});
+  EXPECT_EQ(post_event(OutputsStored{1, {ObjectContent{10}}}), (Lines{"RemoveSandbox 1", "DeleteReplicas 101"}));
+  EXPECT_EQ(post_event(SandboxRemoved{1}), Lines{});
+  EXPECT_EQ(post_event(ReplicasDeleted{{{1, 101, 1}}}), Lines{"RemoveJobDirectory"});
+  EXPECT_EQ(worker_->get_free_disk_bytes(), config_.disk_limit_bytes);
+}
+
+TEST_F(AttemptTest, KillsAttemptFurthestOverItsReservationNearDiskLimit) {
+  start_task(1, "", "reserved_disk_bytes: 10");
+  start_task(2, "", "reserved_disk_bytes: 600");
+  EXPECT_EQ(post_event(UsageMeasured{1, 400}), Lines{});
+  EXPECT_EQ(post_event(UsageMeasured{2, 550}), Lines{"KillAttempt 1"});
+  EXPECT_EQ(post_exit(1, pb::OUTCOME_FAILED), (Lines{"RemoveSandbox 1", "attempt_finished OUTCOME_DISK_FULL"}));
+  EXPECT_EQ(last_frame_.messages(0).attempt_finished().peak_disk_bytes(), 400);
+}
+
+TEST_F(AttemptTest, DownloadWaitsForPendingDelete) {
+  send_fetch(4, 600);
+  EXPECT_EQ(send_delete(4), Lines{"DeleteReplicas 4"});
+  EXPECT_EQ(send_fetch(5, 600), Lines{});
+  EXPECT_EQ(post_event(ReplicasDeleted{{{1, 4, 1}}}), Lines{"StartDownload 5"});
+}
+
+TEST_F(AttemptTest, IgnoresFailureOfFormerSource) {
+  send_fetch(4);
+  EXPECT_EQ(send_fetch(4), Lines{"StartDownload 4"});
+  EXPECT_EQ(post_event(DownloadFailed{{1, 4, 1}, 1}), Lines{});
+  EXPECT_EQ(post_event(DownloadFailed{{1, 4, 1}, 2}), Lines{"fetch_failed"});
+}
+
+TEST_F(AttemptTest, ScanDeletesOrphansAndVerifiesMissingReplicas) {
+  send_fetch(4);
+  post_event(DownloadVerified{{1, 4, 1}});
+  post_event(ReplicaSynced{{1, 4, 1}});
+  start_task(1);
+  EXPECT_EQ(send_message(fmt::format("check_digest {{ digest: {} }}", get_digest_term({1, 4, 1}))),
+            (Lines{"ScanDisk", "digest_result"}));
+  EXPECT_TRUE(last_frame_.messages(0).digest_result().matches());
+  // Object 101 is an output of the running attempt.
+  EXPECT_EQ(post_event(DiskScanned{{{1, 9, 1}, {1, 101, 1}}}), (Lines{"VerifyReplica 4", "DeleteReplicas 9"}));
+}
+
+}  // namespace
+}  // namespace handoff::worker

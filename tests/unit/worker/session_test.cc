@@ -1,0 +1,100 @@
+#include "worker_fixture.h"
+
+namespace handoff::worker {
+namespace {
+
+using SessionTest = WorkerTest;
+
+TEST_F(SessionTest, IsReadyOnlyAfterDeletingUnlistedReplicas) {
+  directory_.replicas = {make_replica(1), make_replica(2)};
+  start_worker();
+  EXPECT_EQ(last_frame_.messages(0).hello().replicas_size(), 2);
+  EXPECT_EQ(send_welcome("live_jobs: 1 kept_replicas { job: 1 object: 2 attempt: 1 }"), Lines{"DeleteReplicas 1"});
+  EXPECT_EQ(assign_task(1), Lines{});
+  EXPECT_EQ(post_event(ReplicasDeleted{{{1, 1, 1}}}), (Lines{"SetLease", "PrepareAttempt 1", "ready"}));
+}
+
+TEST_F(SessionTest, SavesClusterIdBeforeFirstLease) {
+  directory_.identity.cluster_id = 0;
+  start_worker();
+  EXPECT_EQ(send_welcome(), Lines{"SaveIdentity"});
+  EXPECT_EQ(post_event(IdentitySaved{}), (Lines{"SetLease", "ready"}));
+}
+
+TEST_F(SessionTest, LeavesDataUntouchedForForeignCluster) {
+  directory_.identity.cluster_id = 8;
+  directory_.replicas = {make_replica(1)};
+  start_worker();
+  EXPECT_EQ(send_welcome(""), Lines{"Exit 1"});
+}
+
+TEST_F(SessionTest, IgnoresFrameOfOtherEpoch) {
+  start_session();
+  EXPECT_EQ(send_message("shutdown {}", kEpoch - 1), Lines{});
+}
+
+TEST_F(SessionTest, ReconnectsWithinOneSecond) {
+  start_worker();
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_EQ(post_event(Disconnected{}), Lines{});
+    const TimeUs delay_us = worker_->get_next_deadline() - now_us_;
+    EXPECT_LE(delay_us, kSecond);
+    EXPECT_EQ(advance_time(delay_us), Lines{"Connect"});
+  }
+}
+
+TEST_F(SessionTest, RepeatsUnacknowledgedReportsAfterReady) {
+  start_session();
+  start_task(1);
+  EXPECT_EQ(post_event(PutStored{1, 0, {}}), Lines{"put"});
+  post_event(Disconnected{});
+  EXPECT_EQ(post_exit(1, pb::OUTCOME_FAILED), Lines{"RemoveSandbox 1"});
+  advance_time(kSecond);
+  post_event(Connected{});
+  EXPECT_EQ(send_welcome("live_jobs: 1 resumed_attempts { job: 1 task: 1 attempt: 1 }"),
+            (Lines{"SetLease", "ready", "put", "attempt_finished OUTCOME_FAILED"}));
+}
+
+TEST_F(SessionTest, KillsAttemptThatIsNotResumedBeforeThawing) {
+  start_session();
+  start_task(1);
+  EXPECT_EQ(advance_time(kLeaseUs), Lines{"Disconnect"});
+  advance_time(kSecond);
+  post_event(Connected{});
+  EXPECT_EQ(send_welcome(), (Lines{"KillAttempt 1", "SetLease"}));
+  EXPECT_EQ(post_exit(1, pb::OUTCOME_FAILED), Lines{"RemoveSandbox 1"});
+  EXPECT_EQ(post_event(SandboxRemoved{1}), (Lines{"SetLease", "ready"}));
+}
+
+TEST_F(SessionTest, TimeoutExcludesFrozenTime) {
+  start_session();
+  start_task(1, "timeout_ms: 12000");
+  EXPECT_EQ(advance_time(100 * kSecond), Lines{"Disconnect"});
+  advance_time(kSecond);
+  post_event(Connected{});
+  send_welcome("live_jobs: 1 resumed_attempts { job: 1 task: 1 attempt: 1 }");
+  EXPECT_EQ(worker_->get_next_deadline(), now_us_ + 2 * kSecond);
+  EXPECT_EQ(advance_time(2 * kSecond), Lines{"KillAttempt 1"});
+  EXPECT_EQ(post_exit(1, pb::OUTCOME_FAILED), (Lines{"RemoveSandbox 1", "attempt_finished OUTCOME_TIMEOUT"}));
+}
+
+TEST_F(SessionTest, DrainKillsAttemptsAtHalfTimeAndExitsAtDeadline) {
+  config_.drain_timeout_us = 4 * kSecond;
+  start_session();
+  start_task(1);
+  EXPECT_EQ(post_event(DrainRequested{}), Lines{"drain_request"});
+  EXPECT_EQ(assign_task(2), Lines{"attempt_finished OUTCOME_NOT_STARTED"});
+  EXPECT_EQ(advance_time(2 * kSecond), Lines{"KillAttempt 1"});
+  EXPECT_EQ(advance_time(2 * kSecond), Lines{"Exit 1"});
+}
+
+TEST_F(SessionTest, ShutdownEmptiesDirectoryBeforeExit) {
+  directory_.replicas = {make_replica(1)};
+  start_session("live_jobs: 1 kept_replicas { job: 1 object: 1 attempt: 1 }");
+  EXPECT_EQ(send_message("shutdown {}"), (Lines{"Disconnect", "DeleteReplicas 1"}));
+  EXPECT_EQ(post_event(ReplicasDeleted{{{1, 1, 1}}}), Lines{"RemoveJobDirectory"});
+  EXPECT_EQ(post_event(JobDirectoryRemoved{1}), Lines{"Exit 0"});
+}
+
+}  // namespace
+}  // namespace handoff::worker
