@@ -105,12 +105,12 @@ pb::AttemptExit TaskRunner::run_task(Sandbox& sandbox) {
   if (process_exit.exec_error != 0) {
     exit.set_message(std::string(get_message(make_errno_status(process_exit.exec_error, "cannot execute " + program))));
   } else if (!succeeded) {
-    classify_failure(sandbox, exit);
+    classify_failure(exit);
   }
   return exit;
 }
 
-void TaskRunner::classify_failure(const Sandbox& sandbox, pb::AttemptExit& exit) const {
+void TaskRunner::classify_failure(pb::AttemptExit& exit) const {
   const uint64_t free_bytes = measure_free_space(worker_directory_ + "/jobs");
   const bool reports_no_space = exit.stderr_tail().find("No space left on device") != std::string::npos;
   // A shell reports the signal that killed its child as an exit code.

@@ -28,7 +28,7 @@ class TaskRunner {
   using Environment = std::map<std::string, std::string>;
 
   Environment make_environment(const Sandbox& sandbox) const;
-  void classify_failure(const Sandbox& sandbox, pb::AttemptExit& exit) const;
+  void classify_failure(pb::AttemptExit& exit) const;
 
   ProcessLauncher& launcher_;
   const std::string worker_directory_;
