@@ -43,7 +43,7 @@ int run_fleet(Fleet& fleet, uint32_t thread_count) {
         asio::post(io_contexts[index % thread_count], [&worker = workers.at(index)] { worker.kill(); });
       }
     }
-    std::cout << fleet.take_report() << std::endl;
+    std::cout << fleet.take_report() << "\n" << std::flush;
   }
   return 0;
 }

@@ -49,8 +49,8 @@ CLI::Option* add_text(CLI::App* command, const std::string& name, const std::str
 }
 
 template <typename Value>
-CLI::Option* add_choice(CLI::App* command, const std::string& name, Value& value, std::map<std::string, Value> choices,
-                        const std::string& description) {
+CLI::Option* add_choice(CLI::App* command, const std::string& name, Value& value,
+                        const std::map<std::string, Value>& choices, const std::string& description) {
   return command
       ->add_option_function<std::string>(
           name, [&value, choices](const std::string& text) { value = choices.at(text); }, description)

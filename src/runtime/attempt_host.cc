@@ -128,7 +128,7 @@ void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder
   }
   ++attempt.storing_put_count;
   asio::post(loop_.file_pool, [this, sandbox = attempt.sandbox, index, request] {
-    const auto finish = [this, sandbox_id = sandbox->id, index](absl::StatusOr<ObjectContent> content) {
+    const auto finish = [this, sandbox_id = sandbox->id, index](const absl::StatusOr<ObjectContent>& content) {
       asio::post(loop_.io_context, [=, this] { finish_put(sandbox_id, index, content); });
     };
     const ObjectId id = sandbox->get_output_id(index);

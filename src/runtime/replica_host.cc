@@ -83,7 +83,7 @@ void ReplicaHost::apply_effect(const VerifyReplica& effect) {
   asio::post(loop_.background_pool, [this, id = effect.id] { report_if_corrupt(id); });
 }
 
-void ReplicaHost::apply_effect(DeleteReplicas effect) {
+void ReplicaHost::apply_effect(const DeleteReplicas& effect) {
   for (const ObjectId& id : effect.ids) downloading_ids_.erase(id);
   data_port_->remove_replicas(effect.ids, [this, ids = std::make_shared<std::vector<ObjectId>>(effect.ids)] {
     loop_.retry_until_success(loop_.cleanup_pool, [this, ids] { return delete_files(*ids); });

@@ -38,7 +38,7 @@ class ReplicaHost {
   void apply_effect(const StartDownload& effect);
   void apply_effect(const SyncReplica& effect);
   void apply_effect(const VerifyReplica& effect);
-  void apply_effect(DeleteReplicas effect);
+  void apply_effect(const DeleteReplicas& effect);
 
  private:
   void finish_download(const ObjectId& id);

@@ -172,7 +172,7 @@ class Cluster:
         return {task["name"]: task for task in self.get_json("tasks", job_id)}
 
     def wait_for_task(self, job_id: int, name: str, state: str) -> None:
-        wait_until(lambda: self.get_tasks(job_id)[name]["state"] == state, f"task {name} has state={state}")
+        wait_until(lambda: bool(self.get_tasks(job_id)[name]["state"] == state), f"task {name} has state={state}")
 
     def check_cleanup(self) -> None:
         """Cancels the jobs that have not ended, then asserts that jobs/ of every live worker becomes empty."""
@@ -182,12 +182,12 @@ class Cluster:
         for job in self.get_json("jobs"):
             if job["state"] in ("running", "collecting"):
                 self.run("cancel", job["id"])
-        for worker in self.workers.values():
-            wait_until(
-                lambda worker=worker: worker.process.poll() is not None or not worker.list_job_entries(),
-                f"{worker.directory}/jobs is empty",
-                timeout=30,
-            )
+        workers = self.workers.values()
+        wait_until(
+            lambda: not any(worker.process.poll() is None and worker.list_job_entries() for worker in workers),
+            f"every {self.directory}/*/jobs is empty",
+            timeout=30,
+        )
 
     def close(self) -> None:
         """Kills every process that this object started, and asserts that none has logged a sanitizer report."""

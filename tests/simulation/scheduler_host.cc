@@ -160,10 +160,11 @@ void SchedulerHost::end_turn() {
 }
 
 void SchedulerHost::start_background_work(BackgroundWork work) {
-  process_->schedule_action(world_.draw_duration(scenario_.hardware.background_work_us), [this, work] {
-    work.run();
-    if (work.complete) handle_event(work.complete);
-  });
+  process_->schedule_action(world_.draw_duration(scenario_.hardware.background_work_us),
+                            [this, work = std::move(work)] {
+                              work.run();
+                              if (work.complete) handle_event(work.complete);
+                            });
 }
 
 void SchedulerHost::start_snapshot() {
