@@ -67,8 +67,10 @@ def summarize_process(cluster: EmulatedCluster) -> Figures:
     metrics = cluster.get_metrics()
     return {
         "cpu_s": metrics["process_cpu_seconds_total"],
+        "loop_cpu_s": metrics["loop_cpu_seconds_total"],
         "peak_memory_mib": metrics["process_peak_memory_bytes"] / MIB,
         "longest_turn_ms": 1000 * metrics["loop_longest_turn_seconds"],
+        "longest_turn_cpu_ms": 1000 * metrics["loop_longest_turn_cpu_seconds"],
         "snapshot_count": metrics["journal_snapshots_total"],
     }
 

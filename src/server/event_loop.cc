@@ -35,6 +35,7 @@ EventLoop::EventLoop(asio::io_context& io_context, Scheduler& scheduler, GraphSt
       journal_(std::move(segment), journal_options, [this] { notify_journal_progress(); }) {}
 
 absl::Status EventLoop::run() {
+  metrics_.cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
   schedule_tick();
   begin_event();  // Scheduler::start has effects.
   while (!is_stopping_ && status_.ok()) {
@@ -125,15 +126,20 @@ void EventLoop::run_turn() {
   }
   const TimeUs effects_time_us = get_time_us() - effects_start_us;
   release_durable_effects();
+  record_turn_times(start_us, effects_time_us);
+}
 
+void EventLoop::record_turn_times(TimeUs start_us, TimeUs effects_time_us) {
   const TimeUs duration_us = get_time_us() - start_us;
+  const TimeUs cpu_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - metrics_.cpu_time_us;
   metrics_.busy_time_us += duration_us;
+  metrics_.cpu_time_us += cpu_us;
   metrics_.longest_turn_us = std::max(metrics_.longest_turn_us, duration_us);
-  if (duration_us > kStallThresholdUs) {
-    ++metrics_.stall_count;
-    log_warning("the event loop stalled for {} (events {}, effects {})", format_duration(duration_us),
-                format_duration(effects_start_us - start_us), format_duration(effects_time_us));
-  }
+  metrics_.longest_turn_cpu_us = std::max(metrics_.longest_turn_cpu_us, cpu_us);
+  if (duration_us <= kStallThresholdUs) return;
+  ++metrics_.stall_count;
+  log_warning("the event loop stalled for {}: cpu_time={} effects_time={}", format_duration(duration_us),
+              format_duration(cpu_us), format_duration(effects_time_us));
 }
 
 void EventLoop::apply_effects() {

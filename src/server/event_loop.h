@@ -22,8 +22,10 @@ struct EventLoopMetrics {
   uint64_t turn_count = 0;
   uint64_t message_count = 0;
   TimeUs busy_time_us = 0;
+  TimeUs cpu_time_us = 0;  // Of the loop's thread.
   TimeUs longest_turn_us = 0;
-  uint64_t stall_count = 0;  // Turns longer than 100 ms.
+  TimeUs longest_turn_cpu_us = 0;  // Much less than longest_turn_us if the machine is overloaded.
+  uint64_t stall_count = 0;        // Turns longer than 100 ms.
 };
 
 // A turn handles the input of every readable connection, takes the effects once, and queues their record in the
@@ -61,6 +63,7 @@ class EventLoop final : private ConnectionHandler {
   void begin_event();
 
   void run_turn();
+  void record_turn_times(TimeUs start_us, TimeUs effects_time_us);
   void apply_effects();
   void start_background_work(BackgroundWork work);
   void release_durable_effects();

@@ -36,6 +36,9 @@ std::vector<Metric> collect_metrics(const SchedulerMetrics& scheduler, const Eve
   add_metric("loop_messages_total", "Messages from workers and clients.", turns.message_count);
   add_metric("loop_busy_seconds_total", "Time spent in turns.", convert_to_seconds(turns.busy_time_us));
   add_metric("loop_longest_turn_seconds", "The longest turn.", convert_to_seconds(turns.longest_turn_us));
+  add_metric("loop_cpu_seconds_total", "CPU time of the loop's thread.", convert_to_seconds(turns.cpu_time_us));
+  add_metric("loop_longest_turn_cpu_seconds", "The most CPU time in one turn.",
+             convert_to_seconds(turns.longest_turn_cpu_us));
   add_metric("loop_stalls_total", "Turns longer than 100 ms.", turns.stall_count);
 
   const ConnectionTable& connections = loop.get_connections();
