@@ -3,6 +3,7 @@
 #include "scheduler/disk.h"
 #include "scheduler/groups.h"
 #include "scheduler/queues.h"
+#include "scheduler/recovery.h"
 
 namespace handoff {
 namespace {
@@ -47,6 +48,7 @@ TaskIndex pick_task(const Job& job, const RankQueue& queue, const WorkerEntry& w
 
 // Assigns `task`, or moves it to a queue where it belongs.
 Step place_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
+  if (close_if_unneeded(state, job, task)) return Step::kProgress;
   const uint32_t array = job.graph->get_settings(task).array;
   const uint32_t max_concurrent = job.graph->get_array(array).max_concurrent;
   if (max_concurrent != 0 && job.arrays[array].running_count >= max_concurrent) {

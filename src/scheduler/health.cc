@@ -25,6 +25,14 @@ void quarantine_worker(State& state, WorkerEntry& worker) {
   evacuate_worker(state, worker);
 }
 
+bool has_irreplaceable_replica(const State& state, const WorkerEntry& worker) {
+  return std::ranges::any_of(worker.replicas, [&](const auto& entry) {
+    const Job& job = state.get_job(entry.first);
+    const ObjectIndex object = get_index(entry.first);
+    return entry.second.is_present && !job.can_remake(object) && job.objects[object].present_count == 1;
+  });
+}
+
 }  // namespace
 
 void learn_from_success(State& state, const Job& job, TaskIndex task, WorkerEntry& worker, double run_seconds) {
@@ -67,14 +75,21 @@ void note_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& 
   const auto is_recent = [&](const WorkerTransfers::FailurePeriod& failure) {
     return state.now - failure.last_at < 20 * lease_us;
   };
-  const auto source_count = std::ranges::count_if(failed_sources | std::views::values, is_recent);
+  // Failures before the destination's last success say nothing against it.
+  const auto source_count = std::ranges::count_if(failed_sources | std::views::values, [&](const auto& failure) {
+    return is_recent(failure) && failure.last_at > destination.transfers.last_success_at;
+  });
   const auto destination_count = std::ranges::count_if(state.live_workers, [&](WorkerIndex index) {
     const auto& failures = state.get_worker(index).transfers.failed_sources;
     const auto failure = failures.find(source.index);
     return failure != failures.end() && is_recent(failure->second);
   });
   period.first_at = state.now;
-  quarantine_worker(state, source_count > destination_count ? destination : source);
+  // In a tie, the source is the likelier cause. But if that guess has not helped, repeating it could fail a job.
+  const bool spares_source = source_count == destination_count &&
+                             source.quarantine_count > destination.quarantine_count &&
+                             has_irreplaceable_replica(state, source);
+  quarantine_worker(state, source_count > destination_count || spares_source ? destination : source);
 }
 
 void learn_link_rate(State& state, WorkerEntry& worker, const pb::Heartbeat& heartbeat) {

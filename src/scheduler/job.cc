@@ -91,6 +91,7 @@ void count_task(Job& job, TaskIndex task, int sign) {
   }
   add(job.counts.tasks_by_state[static_cast<int>(row.state)], 1);
   add(job.counts.stale_task_count, row.is_stale ? 1 : 0);
+  add(job.counts.open_stale_task_count, row.is_stale && is_open(row.state) ? 1 : 0);
   add(job.counts.attempt_count, row.attempt_count);
   add(job.counts.rerun_count, row.rerun_count);
   ArrayProgress& array = job.arrays[job.graph->get_settings(task).array];

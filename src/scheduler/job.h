@@ -100,6 +100,7 @@ struct JobCounts {
   uint32_t pending_result_count = 0;
   uint32_t delivered_result_count = 0;
   uint32_t stale_task_count = 0;
+  uint32_t open_stale_task_count = 0;  // Non-zero while a rollback is in progress.
   uint64_t attempt_count = 0;
   uint64_t rerun_count = 0;
 
@@ -128,7 +129,8 @@ struct JobUploads {
   std::deque<ObjectIndex> unplaced;
   absl::btree_map<ObjectIndex, ConnectionId> in_flight;  // With the connection that was told the target.
   uint32_t open_task_count = 0;
-  TimeUs last_activity_at = 0;
+  TimeUs last_request_at = 0;
+  TimeUs last_progress_at = 0;  // A target was listed, or received bytes.
 };
 
 struct Job {
@@ -147,6 +149,7 @@ struct Job {
   JobPlacement placement;
   JobUploads uploads;
   absl::btree_set<TaskIndex> saving_tasks;
+  std::vector<ObjectIndex> retained_objects;         // Unreferenced, and kept until the rollback ends.
   absl::btree_set<ObjectIndex> collectable_results;  // Available and not delivered.
   uint32_t ready_task_count = 0;
   uint32_t exhausted_task_count = 0;  // Failed by their own commands.

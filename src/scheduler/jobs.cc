@@ -50,7 +50,7 @@ absl::Status check_upload_size(const State& state, const Job& job) {
 
 void activate_job(State& state, Job& job) {
   state.live_jobs.push_back(&job);
-  job.uploads.last_activity_at = state.now;
+  job.uploads.last_request_at = state.now;
   for (const TaskIndex task : job.plan->task_order) update_readiness(state, job, task);
 }
 

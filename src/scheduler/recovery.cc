@@ -15,6 +15,12 @@ bool is_lost(const Job& job, ObjectIndex object) {
   return job.objects[object].reference_count > 0 && job.objects[object].present_count == 0;
 }
 
+bool is_rerun_unneeded(const Job& job, TaskIndex task) {
+  const TaskRow& row = job.ledger.tasks[task];
+  return row.state == TaskState::kPending && row.has_committed() && !row.is_stale &&
+         std::ranges::none_of(job.get_outputs(task), [&](ObjectIndex output) { return is_lost(job, output); });
+}
+
 // Fails what still waits for `object`. An attempt that is assigned may still succeed; if not, this is called again.
 void abandon_object(State& state, Job& job, ObjectIndex object, const std::string& reason) {
   const auto describe = [&](const char* role) {
@@ -85,7 +91,13 @@ bool process_worklist(State& state, std::deque<Key>& list, Handler handle_entry)
 }
 
 void release_object(State& state, Job& job, ObjectIndex object) {
-  close_if_unneeded(state, job, job.graph->get_producer(object));
+  const TaskIndex producer = job.graph->get_producer(object);
+  close_if_unneeded(state, job, producer);
+  // A later step of the rollback may need this object. Remaking it could change its producer's other outputs again,
+  // and so restart the rollback without end.
+  if (job.counts.open_stale_task_count > 0 && job.ledger.tasks[producer].rerun_count > 0) {
+    return job.retained_objects.push_back(object);
+  }
   collect_garbage(state, job, object);
 }
 
@@ -95,6 +107,12 @@ void process_object_worklists(State& state) {
   Worklists& lists = state.worklists;
   // A rerun may need an unreferenced object, so nothing is deleted while a loss is unprocessed.
   if (state.is_in_grace_period() || !process_worklist(state, lists.lost_objects, recover_object)) return;
+  for (Job* job : state.live_jobs) {
+    if (job->counts.open_stale_task_count > 0) continue;
+    for (const ObjectIndex object : std::exchange(job->retained_objects, {})) {
+      lists.unreferenced_objects.push_back(make_key(job->get_id(), object));
+    }
+  }
   process_worklist(state, lists.finished_components, release_holds);
   process_worklist(state, lists.unreferenced_objects, release_object);
 }
@@ -141,11 +159,16 @@ void expire_missing_objects(State& state) {
   }
 }
 
-void close_if_unneeded(State& state, Job& job, TaskIndex task) {
-  const TaskRow& row = job.ledger.tasks[task];
-  if (row.state != TaskState::kPending || !row.has_committed() || row.is_stale) return;
-  if (std::ranges::any_of(job.get_outputs(task), [&](ObjectIndex output) { return is_lost(job, output); })) return;
-  set_task_state(state, job, task, TaskState::kDone);
+bool close_if_unneeded(State& state, Job& job, TaskIndex task) {
+  if (!is_rerun_unneeded(job, task)) return false;
+  for (std::vector<TaskIndex> stack = {task}; !stack.empty();) {
+    const TaskIndex next = stack.back();
+    stack.pop_back();
+    if (!is_rerun_unneeded(job, next)) continue;
+    set_task_state(state, job, next, TaskState::kDone);
+    for (const ObjectIndex input : job.graph->get_inputs(next)) stack.push_back(job.graph->get_producer(input));
+  }
+  return true;
 }
 
 void fail_task(State& state, Job& job, TaskIndex task, TaskRow row, const std::string& cause) {

@@ -13,7 +13,8 @@ void review_all_objects(State& state);
 void expire_missing_objects(State& state);
 
 // Cancels the rerun of a pending task if none of its outputs is both needed and lost.
-void close_if_unneeded(State& state, Job& job, TaskIndex task);
+// Does the same for its ancestors, and returns whether it closed the task.
+bool close_if_unneeded(State& state, Job& job, TaskIndex task);
 // Fails `task` for good, with `row` as the rest of its row. An empty `cause` adds no error to the job.
 void fail_task(State& state, Job& job, TaskIndex task, TaskRow row, const std::string& cause);
 

@@ -67,15 +67,18 @@ void place_uploads(State& state, Job& job) {
 void handle_upload(State& state, Job& job, ConnectionId connection, const pb::UploadRequest& request,
                    pb::ClientReply* reply) {
   JobUploads& uploads = job.uploads;
-  uploads.last_activity_at = state.now;
+  uploads.last_request_at = state.now;
   for (const pb::ObjectId& id : request.failed()) {
     const auto upload = uploads.in_flight.find(id.object());
     if (upload == uploads.in_flight.end() || upload->second == 0) continue;
     delete_replica(state, job, id.object(), find_upload_target(state, job, id.object()));
   }
   place_uploads(state, job);
+  // A push that the submitter completed may have gone to an earlier Fetch, whose replica was then deleted.
+  const bool is_stalled = state.now - uploads.last_progress_at > state.options.lease_us;
   for (auto& [object, informed_connection] : uploads.in_flight) {
-    if (std::exchange(informed_connection, connection) == connection) continue;
+    if (std::exchange(informed_connection, connection) == connection && !is_stalled) continue;
+    uploads.last_progress_at = state.now;
     add_location(job, object, reply)->add_addresses(find_upload_target(state, job, object).data_address);
   }
   reply->set_remaining_upload_count(uploads.open_task_count);
@@ -212,7 +215,9 @@ void expire_uploads(State& state) {
         !uploads.in_flight.empty() || std::ranges::any_of(uploads.unplaced, [&](ObjectIndex object) {
           return job->objects[object].holders.empty() && job->objects[object].is_needed();
         });
-    if (!needs_submitter || state.now < std::max(uploads.last_activity_at, state.no_loss_before) + kUploadTimeoutUs)
+    if (!needs_submitter ||
+        state.now <
+            std::max({uploads.last_request_at, uploads.last_progress_at, state.no_loss_before}) + kUploadTimeoutUs)
       continue;
     add_job_error(state, *job,
                   fmt::format("{} input files were not uploaded: the submitter was silent for {}",

@@ -218,7 +218,7 @@ void handle_heartbeat(State& state, WorkerEntry& worker, const pb::Heartbeat& he
 }
 
 void handle_digest_result(State& state, WorkerEntry& worker, const pb::DigestResult& result) {
-  if (!std::exchange(worker.is_digest_comparable, false) || result.matches()) return;
+  if (!std::exchange(worker.is_digest_pending, false) || !worker.is_digest_comparable || result.matches()) return;
   ++state.metrics.digest_mismatch_count;
   state.log_line(
       fmt::format("the replicas of worker {} differ from the directory; repeating the handshake", worker.get_name()));
@@ -244,7 +244,7 @@ void disconnect_worker(State& state, WorkerEntry& worker) {
   state.workers_by_connection.erase(worker.connection);
   state.outbox.close_connection(worker);
   set_session(state, worker, SessionState::kDisconnected);
-  worker.is_digest_comparable = false;
+  worker.is_digest_pending = false;
   while (!worker.transfers.downloads.empty()) {
     const Key key = worker.transfers.downloads.begin()->first;
     forget_replica(state, state.get_job(key), get_index(key), worker);
@@ -287,7 +287,8 @@ void check_sessions(State& state) {
       admit_worker(state, worker);
     } else if (worker.session == SessionState::kActive && state.now >= worker.digest_due_at) {
       worker.digest_due_at = state.now + state.options.digest_interval_us;
-      if (std::exchange(worker.is_digest_comparable, true)) continue;  // The previous one is unanswered.
+      if (std::exchange(worker.is_digest_pending, true)) continue;
+      worker.is_digest_comparable = true;
       state.outbox.add_message(worker)->mutable_check_digest()->set_digest(worker.digest);
     }
   }

@@ -109,7 +109,7 @@ void handle_fetch_progress(State& state, WorkerEntry& worker, const pb::FetchPro
   const bool has_advanced =
       std::exchange(download->received_bytes, message.received_bytes()) < message.received_bytes();
   if (download->source == kClientSource) {
-    if (has_advanced) state.get_job(key).uploads.last_activity_at = state.now;
+    if (has_advanced) state.get_job(key).uploads.last_progress_at = state.now;
     return;
   }
   if (download->sampled_at != 0 && state.now - download->sampled_at < kSampleUs) return;

@@ -216,11 +216,12 @@ void handle_fetch_finished(State& state, WorkerEntry& worker, const pb::FetchFin
   Job& job = *state.find_live_job(message.id().job());
   const ObjectIndex object = message.id().object();
   const TaskIndex producer = job.graph->get_producer(object);
-  if (job.is_upload(producer)) job.uploads.last_activity_at = state.now;
+  if (job.is_upload(producer)) job.uploads.last_progress_at = state.now;
   if (download->source == kClientSource) {
     state.worklists.under_replicated.push_back(make_key(job.get_id(), object));
   } else {
     worker.transfers.failed_sources.erase(download->source);
+    worker.transfers.last_success_at = state.now;
     job.ledger.totals.set_bytes_transferred(job.ledger.totals.bytes_transferred() + job.get_size(object));
     job.are_totals_dirty = true;
     ++state.metrics.transfer_count;

@@ -90,6 +90,7 @@ struct WorkerTransfers {
     uint32_t count = 0;
   };
   absl::btree_map<WorkerIndex, FailurePeriod> failed_sources;
+  TimeUs last_success_at = 0;  // Of a download from a peer.
 };
 
 struct WorkerEntry {
@@ -116,6 +117,7 @@ struct WorkerEntry {
   uint32_t consecutive_failure_count = 0;
   uint32_t proven_failure_count = 0;  // Consecutive failures of tasks that then succeeded elsewhere.
   TimeUs digest_due_at = 0;
+  bool is_digest_pending = false;
   bool is_digest_comparable = false;  // No replica was reported lost since CheckDigest was sent.
 
   absl::flat_hash_map<Key, Replica> replicas;

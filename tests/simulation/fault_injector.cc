@@ -157,17 +157,11 @@ void FaultInjector::drain_worker(const Fault& fault) {
   host->process->schedule_action(fault.kind == FaultKind::kDrain ? 0 : world_.scenario.drain_timeout_us,
                                  [host] { host->deliver_event(worker::DrainRequested{}); });
   if (fault.kind == FaultKind::kDrain) return;
-  // The operator's command gives up soon, so that the drain has a known start.
-  const auto process = std::make_shared<Process>(world_.events);
-  SchedulerClient& client = operator_clients_.emplace_back(world_, process);
   pb::ClientRequest request;
+  request.set_protocol_version(kProtocolVersion);
   request.mutable_drain_worker()->set_name(machine.name);
   request.mutable_drain_worker()->set_kill_after_ms(world_.scenario.drain_timeout_us / 2 / kMillisecond);
-  client.send_request(request, [](const pb::ClientReply&) {});
-  process->schedule_action(100 * kMillisecond, [&client, &process = *process] {
-    client.close_socket();
-    process.mark_exited();
-  });
+  scheduler_.handle_local_request(request);
 }
 
 }  // namespace handoff::simulation

@@ -28,7 +28,6 @@ class FaultInjector {
   World& world_;
   SchedulerHost& scheduler_;
   std::deque<JobClient>& clients_;
-  std::deque<SchedulerClient> operator_clients_;
 };
 
 }  // namespace handoff::simulation

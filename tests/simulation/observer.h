@@ -17,7 +17,7 @@ struct SchedulerTurn {
   TimeUs time = 0;
   std::vector<std::pair<uint64_t, pb::WorkerFrame>> received_frames;
   std::string journal_batch;
-  std::vector<std::pair<uint64_t, pb::SchedulerFrame>> sent_frames;
+  std::vector<std::pair<uint64_t, pb::SchedulerFrame>> sent_frames;  // Whether or not they arrive.
 };
 
 // `worker` is an index into Scenario::workers. The default implementation checks nothing.

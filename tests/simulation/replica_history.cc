@@ -108,6 +108,14 @@ std::optional<uint32_t> ReplicaHistory::find_healthy_holder(JobId job, ObjectInd
   return std::nullopt;
 }
 
+// The scheduler cannot tell which end of a transfer damages it, nor two blocked sources from one faulty receiver.
+bool ReplicaHistory::is_cause_ambiguous(const Fault& fault) const {
+  if (fault.kind != FaultKind::kBlockedDataPort) return fault.kind == FaultKind::kCorruptTransfer;
+  return std::ranges::any_of(world_.scenario.faults, [&](const Fault& other) {
+    return other.kind == fault.kind && other.worker != fault.worker;
+  });
+}
+
 void ReplicaHistory::record_fault(const Fault& fault) {
   const TimeUs end_time = get_fault_end_time(world_.scenario, fault);
   const auto extend = [&](TimeUs& time) { time = std::max(time, end_time); };
@@ -131,11 +139,10 @@ void ReplicaHistory::record_fault(const Fault& fault) {
         extend(worker.fault_end_time);
       }
       return;
-    case FaultKind::kCorruptTransfer:
-      // The scheduler cannot tell which end of a transfer damages it.
-      for (WorkerHistory& worker : workers_) extend(worker.data_fault_end_time);
-      [[fallthrough]];
     default:
+      if (is_cause_ambiguous(fault)) {
+        for (WorkerHistory& worker : workers_) extend(worker.data_fault_end_time);
+      }
       extend(target.recovery_time);
       extend(target.fault_end_time);
       extend(target.data_fault_end_time);

@@ -5,6 +5,11 @@
 #include "simulation/worker_host.h"
 
 namespace handoff::simulation {
+namespace {
+
+constexpr TimeUs kProgressIntervalUs = 200 * kMillisecond;  // As in src/transfer.
+
+}  // namespace
 
 ReplicaStore::ReplicaStore(WorkerHost& host) : host_(host), world_(host.world), disk_(host.machine.disk) {
   for (const auto& [id, file] : disk_.files) stored_bytes_ += file.stored_bytes;
@@ -47,7 +52,7 @@ void ReplicaStore::run_effect(const worker::StartDownload& effect) {
   SIMULATION_EXPECT(file.content == effect.content, "{} resumes {} with another checksum", host_.machine.name, id);
   if (file.is_complete) return;
   cancel_download(id);
-  downloads_[id].token = effect.token;
+  downloads_[id] = {effect.token, world_.get_time() + kProgressIntervalUs};
   if (effect.source_address.empty()) return;
   const WorkerMachine& source = world_.get_worker(effect.source_address);
   start_transfer(id, source.node, [&source, node = host_.machine.node, id, content = effect.content] {
@@ -98,7 +103,8 @@ void ReplicaStore::store_chunk(const ObjectId& id, uint64_t size_bytes, bool is_
   file.is_corrupt |= is_corrupt || world_.get_time() < host_.machine.corrupt_transfers_until;
   stored_bytes_ += size_bytes;
   host_.check_disk_usage();
-  if (file.stored_bytes < file.content.size_bytes) {
+  if (TimeUs& due_time = downloads_.at(id).next_progress_time; world_.get_time() >= due_time) {
+    due_time = world_.get_time() + kProgressIntervalUs;
     host_.deliver_event(worker::DownloadProgressed{id, file.stored_bytes});
   }
 }

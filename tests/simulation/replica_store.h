@@ -46,6 +46,7 @@ class ReplicaStore {
  private:
   struct Download {
     uint64_t token = 0;
+    TimeUs next_progress_time = 0;
     std::shared_ptr<Transfer> transfer;  // Null while it waits for a push.
   };
 

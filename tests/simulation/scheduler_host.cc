@@ -11,6 +11,13 @@ void expect_ok(const absl::Status& status, std::string_view operation) {
   SIMULATION_EXPECT(status.ok(), "Scheduler::{} failed: {}", operation, status.ToString());
 }
 
+pb::SchedulerFrame parse_frame(const OutgoingFrame& frame) {
+  pb::SchedulerFrame message;
+  SIMULATION_EXPECT(message.ParseFromString(frame.payload), "a frame for connection={} does not parse",
+                    frame.connection);
+  return message;
+}
+
 }  // namespace
 
 SchedulerHost::SchedulerHost(World& world) : world_(world), scenario_(world.scenario) {}
@@ -70,6 +77,11 @@ void SchedulerHost::pause_process(TimeUs duration_us) {
 void SchedulerHost::delay_journal(TimeUs max_delay_us, TimeUs duration_us) {
   max_journal_delay_us_ = max_delay_us;
   slow_journal_until_ = world_.get_time() + duration_us;
+}
+
+void SchedulerHost::handle_local_request(const pb::ClientRequest& request) {
+  if (scheduler_ && process_->is_running())
+    handle_event([&] { scheduler_->handle_client_request(next_connection_++, request); });
 }
 
 void SchedulerHost::check_invariants() const { expect_ok(scheduler_->check_invariants(), "check_invariants"); }
@@ -147,7 +159,10 @@ void SchedulerHost::end_turn() {
     check_invariants();
   }
   for (const OutgoingFrame& frame : effects.frames) {
-    // The scheduler has forgotten this connection.
+    if (scenario_.is_checked && worker_ids_.contains(frame.connection)) {
+      turn_.sent_frames.emplace_back(worker_ids_.at(frame.connection), parse_frame(frame));
+    }
+    // The scheduler has forgotten a connection that it closes.
     const auto entry = frame.close ? sockets_.find(frame.connection) : sockets_.end();
     if (entry == sockets_.end()) continue;
     entry->second->on_frame = [](const std::string&) {};
@@ -202,25 +217,22 @@ void SchedulerHost::make_turn_durable(PendingTurn& pending) {
 void SchedulerHost::release_turns() {
   while (!pending_turns_.empty() && pending_turns_.front().effects.journal_position <= durable_position_) {
     PendingTurn& pending = pending_turns_.front();
-    for (OutgoingFrame& frame : pending.effects.frames) send_frame(std::move(frame), pending.turn);
+    for (OutgoingFrame& frame : pending.effects.frames) send_frame(std::move(frame));
     for (const std::string& token : pending.effects.released_graphs) graphs_.erase(token);
     make_turn_durable(pending);
     pending_turns_.pop_front();
   }
 }
 
-void SchedulerHost::send_frame(OutgoingFrame frame, SchedulerTurn& turn) {
+void SchedulerHost::send_frame(OutgoingFrame frame) {
   const auto entry = sockets_.find(frame.connection);
   if (entry == sockets_.end()) return;
   Socket& socket = *entry->second;
   if (!frame.payload.empty()) {
     world_.hash_bytes(frame.payload);
-    if (socket.get_peer_node() != kClientNode && (scenario_.is_checked || scenario_.is_traced)) {
-      auto& [worker_id, message] = turn.sent_frames.emplace_back();
-      worker_id = worker_ids_.at(frame.connection);
-      message.ParseFromString(frame.payload);
+    if (socket.get_peer_node() != kClientNode) {
       SIMULATION_TRACE(world_, kName, "-> w{} {}", socket.get_peer_node() - kFirstWorkerNode,
-                       message.ShortDebugString());
+                       parse_frame(frame).ShortDebugString());
     }
     socket.send_frame(std::move(frame.payload));
   }

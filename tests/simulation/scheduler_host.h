@@ -23,6 +23,9 @@ class SchedulerHost {
   void pause_process(TimeUs duration_us);
   void delay_journal(TimeUs max_delay_us, TimeUs duration_us);
 
+  // Handles `request` at once and discards the reply. No effect unless a process runs.
+  void handle_local_request(const pb::ClientRequest& request);
+
   // Null while no process runs.
   const Scheduler* get_scheduler() const { return scheduler_.get(); }
   uint64_t get_journal_bytes() const { return journal_bytes_; }
@@ -48,7 +51,7 @@ class SchedulerHost {
   void sync_journal();
   void make_turn_durable(PendingTurn& pending);
   void release_turns();
-  void send_frame(OutgoingFrame frame, SchedulerTurn& turn);
+  void send_frame(OutgoingFrame frame);
 
   World& world_;
   const Scenario& scenario_;
