@@ -63,7 +63,7 @@ std::vector<ObjectIndex> store_output_rows(State& state, Job& job, TaskIndex tas
   ObjectIndex output = job.graph->get_first_output(task);
   for (const pb::ObjectContent& message : report.outputs()) {
     const ObjectContent content = from_proto(message);
-    ObjectRow& row = job.ledger.objects[output];
+    ObjectRow& row = job.ledger.objects.get_mutable(output);
     written_bytes += content.size_bytes;
     if (row.attempt == 0 || row.get_content() != content) {
       delete_all_replicas(state, job, output);
@@ -154,7 +154,7 @@ void discard_unsaved_outputs(State& state, Job& job, TaskIndex task) {
   TaskRow row = job.ledger.tasks[task];
   for (const ObjectIndex output : job.get_outputs(task)) {
     delete_all_replicas(state, job, output);
-    job.ledger.objects[output].attempt = 0;
+    job.ledger.objects.get_mutable(output).attempt = 0;
   }
   row.state = TaskState::kPending;
   row.committed_attempt = 0;

@@ -138,7 +138,7 @@ std::shared_ptr<Job> restore_job(std::shared_ptr<const JobGraph> graph, Ledger l
     for (const ObjectIndex output : job->get_outputs(task)) {
       if (job->graph->get_consumers(output).empty()) continue;
       const ObjectContent content = job->graph->get_upload_content(output);
-      job->ledger.objects[output] = {content.size_bytes, content.checksum, 1, content.is_directory};
+      job->ledger.objects.get_mutable(output) = {content.size_bytes, content.checksum, 1, content.is_directory};
     }
   }
   job->plan = std::make_shared<const JobPlan>(build_job_plan(*job->graph));
@@ -149,7 +149,7 @@ std::shared_ptr<Job> restore_job(std::shared_ptr<const JobGraph> graph, Ledger l
 std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph) {
   Ledger ledger;
   ledger.tasks.resize(graph->get_task_count());
-  ledger.objects.resize(graph->get_object_count());
+  ledger.objects = ObjectRows(graph->get_object_count());
   return restore_job(std::move(graph), std::move(ledger));
 }
 

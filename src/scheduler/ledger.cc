@@ -86,7 +86,7 @@ bool Ledger::apply_task(const pb::TaskRecord& record) {
                           .is_stale = record.is_stale(),
                           .is_revoked = record.is_revoked()};
   for (int index = 0; index < output_count; ++index) {
-    objects[record.first_output() + index] = {
+    objects.get_mutable(record.first_output() + index) = {
         .size_bytes = record.output_sizes(index),
         .checksum = {record.output_checksums(2 * index), record.output_checksums(2 * index + 1)},
         .attempt = record.output_attempts(index),

@@ -11,6 +11,7 @@
 
 #include "protocol/ids.h"
 #include "protocol/journal.pb.h"
+#include "scheduler/copy_on_write_array.h"
 
 namespace handoff {
 
@@ -56,6 +57,8 @@ struct ObjectRow {
   ObjectContent get_content() const { return {size_bytes, checksum, is_directory}; }
 };
 
+using ObjectRows = CopyOnWriteArray<ObjectRow>;
+
 // The most recent reports within a budget of bytes.
 class ReportLog {
  public:
@@ -73,8 +76,8 @@ struct Ledger {
   JobId id = 0;
   std::string token;
   int64_t submitted_at_unix_ms = 0;
-  std::vector<TaskRow> tasks;      // Empty once the graph is released.
-  std::vector<ObjectRow> objects;  // Empty once the job has ended.
+  std::vector<TaskRow> tasks;  // Empty once the graph is released.
+  ObjectRows objects;          // Empty once the job has ended.
   pb::JobTotals totals;
   std::vector<std::string> errors;
   std::deque<pb::JobEvent> events;

@@ -69,7 +69,8 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
       return record.task().worker() <= state.workers.size() && ledger.apply_task(record.task());
     case pb::JournalRecord::kDelivery:
       if (record.delivery().object() >= ledger.objects.size()) return false;
-      ledger.objects[record.delivery().object()].delivery = static_cast<Delivery>(record.delivery().delivery());
+      ledger.objects.get_mutable(record.delivery().object()).delivery =
+          static_cast<Delivery>(record.delivery().delivery());
       break;
     case pb::JournalRecord::kTotals:
       ledger.totals = record.totals();
@@ -85,7 +86,7 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
       break;
     case pb::JournalRecord::kJobEnded:
       ledger.final_status = record.job_ended();
-      ledger.objects = std::vector<ObjectRow>();
+      ledger.objects = {};
       break;
     case pb::JournalRecord::kGraphReleased:
       ledger.release_graph();
@@ -118,7 +119,7 @@ absl::Status apply_record(State& state, const pb::JournalRecord& record) {
     job->ledger.token = record.job().token();
     job->ledger.submitted_at_unix_ms = record.job().submitted_at_unix_ms();
     job->ledger.tasks.resize(record.job().task_count());
-    job->ledger.objects.resize(record.job().object_count());
+    job->ledger.objects = ObjectRows(record.job().object_count());
     state.jobs[record.job().job()] = std::move(job);
   } else if (!apply_job_record(state, record)) {
     return absl::DataLossError("a journal record contradicts the earlier ones: " + record.ShortDebugString());

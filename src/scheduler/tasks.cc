@@ -62,7 +62,7 @@ void set_task_state(State& state, Job& job, TaskIndex task, TaskState task_state
 }
 
 void set_delivery(State& state, Job& job, ObjectIndex object, Delivery delivery) {
-  const Delivery previous = std::exchange(job.ledger.objects[object].delivery, delivery);
+  const Delivery previous = std::exchange(job.ledger.objects.get_mutable(object).delivery, delivery);
   if (previous == delivery) return;
   pb::DeliveryRecord* record = state.outbox.add_record()->mutable_delivery();
   record->set_job(job.get_id());

@@ -10,7 +10,7 @@ JobHistory::JobHistory(const JobScenario& scenario, JobId id)
     : scenario(scenario), graph(*scenario.graph), attempts(graph.get_task_count()) {
   ledger.id = id;
   ledger.tasks.resize(graph.get_task_count());
-  ledger.objects.resize(graph.get_object_count());
+  ledger.objects = ObjectRows(graph.get_object_count());
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (!graph.get_settings(task).is_upload) continue;
     AttemptHistory& upload = attempts[task][1] = {.outputs = ContentMap(), .has_processes = false};

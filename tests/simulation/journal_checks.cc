@@ -175,7 +175,7 @@ void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {
 void PromiseChecker::apply_delivery_record(const pb::DeliveryRecord& record) {
   JobHistory& job = get_job(record.job());
   const ObjectIndex object = record.object();
-  const auto delivery = job.ledger.objects[object].delivery = static_cast<Delivery>(record.delivery());
+  const auto delivery = job.ledger.objects.get_mutable(object).delivery = static_cast<Delivery>(record.delivery());
   SIMULATION_EXPECT(delivery != Delivery::kDelivered || job.collected_results.contains(object),
                     "job={} object={} is delivered, but the collector does not have it", record.job(), object);
   SIMULATION_EXPECT(delivery != Delivery::kAbandoned || may_be_unrecoverable(job, object),
@@ -192,8 +192,11 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
     return;
   }
   if (status.state() == "failed") {
+    const auto is_abandoned = [&](size_t object) {
+      return job.ledger.objects[object].delivery == Delivery::kAbandoned;
+    };
     const bool has_cause = std::ranges::count(job.ledger.tasks, TaskState::kFailed, &TaskRow::state) > 0 ||
-                           std::ranges::count(job.ledger.objects, Delivery::kAbandoned, &ObjectRow::delivery) > 0 ||
+                           std::ranges::any_of(std::views::iota(size_t{0}, job.ledger.objects.size()), is_abandoned) ||
                            job.scenario.may_exceed_disks;
     SIMULATION_EXPECT(has_cause, "job={} fails without a cause: {}", status.id(), fmt::join(status.errors(), "; "));
     SIMULATION_EXPECT(!status.errors().empty(), "promise 3: job={} fails without an error message", status.id());

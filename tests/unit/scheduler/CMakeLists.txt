@@ -1,0 +1,1 @@
+add_handoff_test(scheduler handoff_scheduler)
