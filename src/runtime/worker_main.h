@@ -27,7 +27,7 @@ struct WorkerOptions {
   // lose what cannot be remade; use it for scratch clusters. See journal/output-syncing.md.
   bool skip_sync = false;
   // --plaintext-data sends objects with sendfile, which saves the CPU time of encryption. It is off because genomes are
-  // personal data; use it on a trusted network whose links outrun AES-GCM. See journal/output-syncing.md.
+  // personal data; use it on a trusted network whose links outrun AES-GCM. See journal/tls-against-sendfile.md.
   bool plaintext_data = false;
 };
 

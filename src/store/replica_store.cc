@@ -117,11 +117,20 @@ absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& re
       continue;
     }
     register_replica(name->id, *name->digest);
-    replicas.push_back({name->id, {name->digest->size_bytes, name->digest->checksum}});
+
     ids.push_back(name->id);
   }
   // A process that was killed leaves complete replicas that are not synced.
-  for (const absl::Status& status : sync_replicas(ids)) HANDOFF_RETURN_IF_ERROR(status);
+  const std::vector<absl::Status> statuses = sync_replicas(ids);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (!statuses[index].ok() && is_corrupt(ids[index])) {
+      delete_replica(ids[index]).IgnoreError();
+      continue;
+    }
+    HANDOFF_RETURN_IF_ERROR(statuses[index]);
+    const FileDigest digest = find_replica(ids[index])->digest;
+    replicas.push_back({ids[index], {digest.size_bytes, digest.checksum}});
+  }
   for (const std::string& path : log_paths) HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
   return absl::OkStatus();
 }

@@ -111,7 +111,7 @@ void AttemptTable::enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_by
   const uint64_t limit_bytes = context_.config.disk_limit_bytes;
   const uint64_t retained_bytes = context_.disk.stored_bytes - context_.disk.releasing_bytes;
   // The margin covers the growth until the next measurement and the kill.
-  if (retained_bytes + std::min(2 * growth_bytes, limit_bytes / 8) <= limit_bytes) return;
+  if (retained_bytes + std::min(4 * growth_bytes, limit_bytes / 4) <= limit_bytes) return;
   Attempt* victim = retained_bytes > limit_bytes ? &grown_attempt : nullptr;
   uint64_t largest_excess_bytes = 0;
   for (const auto& [sandbox, attempt] : running_) {
