@@ -20,6 +20,7 @@ list(JOIN abseil_archives "," abseil_archives)
 
 if(HANDOFF_SANITIZER)
   add_compile_options(-O1 -fsanitize=${HANDOFF_SANITIZER} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_compile_options(-Wno-tsan)  # About the fences around each Asio handler.
   add_link_options(-fsanitize=${HANDOFF_SANITIZER})
 endif()
 

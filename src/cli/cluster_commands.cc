@@ -66,6 +66,7 @@ CommandResult run_cluster_start_command(const CommonArguments& common, const Loc
   // A directory keeps its address and secret, so copies of its access file stay valid after a restart.
   if (const fs::path& path = has_entry(own_path) ? own_path : named_path; has_entry(path)) {
     HANDOFF_ASSIGN_OR_RETURN(previous_access, read_access_file(path));
+    if (path != own_path) print_notice("using the address and the secret of the existing access file " + path.string());
   }
   HANDOFF_ASSIGN_OR_RETURN(const Access access, start_local_cluster(options, previous_access));
   if (!has_entry(named_path)) {

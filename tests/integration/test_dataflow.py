@@ -1,8 +1,13 @@
 """What tasks receive and produce, and when objects are deleted."""
 
+import contextlib
 import hashlib
 import os
 import random
+import select
+import socket
+import socketserver
+import threading
 from pathlib import Path
 
 from harness import make_wait_command, read_tree, wait_until
@@ -151,17 +156,16 @@ def test_intermediate_is_deleted_while_job_runs(cluster, tmp_path):
     cluster.run("wait", job_id)
 
 
-def test_large_object_is_streamed_and_bypasses_scheduler(start_cluster, results):
+def test_large_object_is_streamed(start_cluster, results, monkeypatch):
+    # By default, ASan keeps 256 MB of freed memory resident.
+    monkeypatch.setenv("ASAN_OPTIONS", os.environ.get("ASAN_OPTIONS", "") + ":quarantine_size_mb=16")
     cluster = start_cluster(worker_count=1, cpus=1)
     cluster.start_worker(cpus=2)
     size_bytes = 400_000_000
-    (cluster.directory / "input").write_bytes(bytes(20_000_000))
     job = f"""
-    files.input = "input"
     tasks.read = {{ inputs = ["make/x"], cpus = 2, command = "test $(wc -c < in/make/x) = {size_bytes}" }}
 
     [tasks.make]
-    inputs = ["files/input"]
     outputs = ["x"]
     results = ["x"]
     command = "truncate -s {size_bytes} out/x"
@@ -172,8 +176,45 @@ def test_large_object_is_streamed_and_bypasses_scheduler(start_cluster, results)
     (results / "make/x").unlink()
     for worker, peak_kib in zip(cluster.workers.values(), peaks_before, strict=True):
         assert (get_process_field(worker.process.pid, "status", "VmHWM") - peak_kib) * 1024 < size_bytes / 2
-    assert sum(path.stat().st_size for path in cluster.state_directory.rglob("*")) < 20_000_000
     wait_until(lambda: sum(worker["bytes_sent"] for worker in cluster.get_json("workers")) >= size_bytes)
+
+
+class CountingRelay(socketserver.BaseRequestHandler):
+    """Forwards a connection to server.target_address, and appends the size of each chunk to server.chunk_sizes."""
+
+    def handle(self):
+        with contextlib.suppress(OSError), socket.create_connection(self.server.target_address) as upstream:
+            peers = {self.request: upstream, upstream: self.request}
+            while True:
+                for source in select.select(peers, [], [])[0]:
+                    if not (chunk := source.recv(65536)):
+                        return
+                    self.server.chunk_sizes.append(len(chunk))
+                    peers[source].sendall(chunk)
+
+
+def test_object_bytes_bypass_scheduler(start_cluster, results):
+    cluster = start_cluster(worker_count=0)
+    relay = socketserver.ThreadingTCPServer(("127.0.0.1", 0), CountingRelay)
+    relay.daemon_threads = True
+    relay.target_address, relay.chunk_sizes = tuple(cluster.address.split(":")), []
+    threading.Thread(target=relay.serve_forever, daemon=True).start()
+    direct_access = cluster.access_file.read_text()
+    cluster.access_file.write_text(direct_access.replace(cluster.address, f"127.0.0.1:{relay.server_address[1]}"))
+    cluster.start_worker()
+    cluster.start_worker()
+    (cluster.directory / "input").write_bytes(random.Random(3).randbytes(30_000_000))
+    job = """
+    files.input = "input"
+    tasks.copy = { inputs = ["files/input"], outputs = ["x"], results = ["x"], command = "cp in/files/input out/x" }
+    """
+    cluster.run("run", cluster.write_job(job), "--results", results)
+    assert (results / "copy/x").stat().st_size == 30_000_000
+    assert 0 < sum(relay.chunk_sizes) < 3_000_000
+    cluster.check_cleanup()
+    cluster.access_file.write_text(direct_access)
+    relay.shutdown()
+    relay.server_close()
 
 
 def test_jobs_run_side_by_side_and_cancel_is_separate(cluster, results, tmp_path):
