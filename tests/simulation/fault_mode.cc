@@ -23,8 +23,8 @@ constexpr rlim_t kMaxCpuSecondsPerSeed = 300;
 
 // In memory that the processes share.
 struct Totals {
-  std::atomic<uint64_t> history_hash, step_count, fault_count, finished_count, failed_count, cancelled_count,
-      attempt_count, rerun_count;
+  std::atomic<uint64_t> history_hash, step_count, fault_count, finished_count, failed_count, disk_failure_count,
+      cancelled_count, attempt_count, rerun_count;
 };
 
 void print_scenario(const Scenario& scenario) {
@@ -60,6 +60,7 @@ int run_seed(uint64_t seed, bool is_traced, Totals& totals) {
   for (const pb::JobStatus& status : result.job_statuses) {
     totals.finished_count += status.state() == "finished";
     totals.failed_count += status.state() == "failed";
+    totals.disk_failure_count += !status.errors().empty() && status.errors(0).starts_with("the job does not fit");
     totals.cancelled_count += status.state() == "cancelled";
     totals.attempt_count += status.attempt_count();
     totals.rerun_count += status.rerun_count();
@@ -112,11 +113,12 @@ int run_fault_mode(const FaultModeOptions& options) {
     }
   }
   fmt::print(
-      "seed_count={} failure_count={} step_count={} fault_count={} finished_jobs={} failed_jobs={} cancelled_jobs={} "
+      "seed_count={} failure_count={} step_count={} fault_count={} finished_jobs={} failed_jobs={} disk_failures={} "
+      "cancelled_jobs={} "
       "attempt_count={} rerun_count={} history_hash={:016x}\n",
       started_count, failure_count, totals.step_count.load(), totals.fault_count.load(), totals.finished_count.load(),
-      totals.failed_count.load(), totals.cancelled_count.load(), totals.attempt_count.load(), totals.rerun_count.load(),
-      totals.history_hash.load());
+      totals.failed_count.load(), totals.disk_failure_count.load(), totals.cancelled_count.load(),
+      totals.attempt_count.load(), totals.rerun_count.load(), totals.history_hash.load());
   if (failure_count > 0 && !options.is_traced) fmt::print("Replay: handoff_simulator faults --seed SEED --trace\n");
   return failure_count > 0 ? 1 : 0;
 }

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "scheduler/ledger.h"
@@ -52,7 +51,6 @@ struct JobHistory {
   Ledger ledger;
   std::vector<std::map<uint32_t, AttemptHistory>> attempts;  // By task and attempt number.
   ContentMap collected_results;
-  std::set<TaskIndex> preempted_tasks;  // In the current turn.
   std::optional<TimeUs> end_time;
 
  private:

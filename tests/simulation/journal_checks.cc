@@ -43,8 +43,6 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
     const ObjectContent content = from_proto(record.put().content());
     SIMULATION_EXPECT(get_attempt(id).journaled_puts.try_emplace(object, content).first->second == content,
                       "promise 2: {} has two different puts of object={}", id, object);
-  } else if (record.has_event() && record.event().event().kind() == "preempted") {
-    apply_preemption(get_job(record.event().job()), record.event().event());
   } else if (record.has_job_ended()) {
     check_job_end(get_job(record.job_ended().id()), record.job_ended());
   }
@@ -81,19 +79,6 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   if (is_reopened || (row.state == TaskState::kAssigned && row.has_committed())) check_rerun(job, task);
 }
 
-// The one exception to promise 3: when full disks have stopped every task, the scheduler drops outputs that it can
-// remake, and says so in the job's events.
-void PromiseChecker::apply_preemption(JobHistory& job, const pb::JobEvent& event) {
-  const TaskIndex task = job.graph.find_task(event.task()).value();
-  const bool is_idle = std::ranges::none_of(jobs_ | std::views::values, [](const JobHistory& other) {
-    return other.is_live() && std::ranges::count(other.ledger.tasks, TaskState::kAssigned, &TaskRow::state) > 0;
-  });
-  SIMULATION_EXPECT(job.scenario.has_small_disks && is_idle && job.get_rerun_mode(task) != RerunMode::kNever,
-                    "promise 3: job={} task={} is preempted without a deadlock", job.ledger.id, task);
-  job.preempted_tasks.insert(task);
-  turn_end_updates_.push_back([&job] { job.preempted_tasks.clear(); });
-}
-
 void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous) {
   const AttemptId id = {job.ledger.id, task, job.ledger.tasks[task].committed_attempt};
   AttemptHistory& attempt = get_attempt(id);
@@ -122,7 +107,6 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
                         id);
     });
   }
-  if (job.preempted_tasks.contains(task)) return;
   const auto is_lost = [&](ObjectIndex output) { return job.is_needed(output) && !find_healthy_holder(job, output); };
   SIMULATION_EXPECT(std::ranges::any_of(job.list_outputs(task), is_lost),
                     "promise 5: {} reruns although no needed output is lost", id);
@@ -221,7 +205,6 @@ void PromiseChecker::check_delete_order(const ObjectId& id, const ObjectContent&
   const JobHistory& job = get_job(id.job);
   const TaskRow& producer = job.ledger.tasks[job.graph.get_producer(id.object)];
   if (!job.is_live() || !producer.has_committed() || producer.is_stale || job.get_content(id.object) != content) return;
-  if (job.preempted_tasks.contains(job.graph.get_producer(id.object))) return;
   SIMULATION_EXPECT(!job.is_needed(id.object) || replicas_.has_listed_copy(id.job, id.object, content),
                     "promise 3: the scheduler deletes {}, the last copy of a needed object", id);
 }

@@ -17,7 +17,7 @@ Scenario build_scenario(const PerformanceOptions& options, std::shared_ptr<const
                     .hardware = options.hardware,
                     .jobs = {{.graph = std::move(graph),
                               .submit_time = 50 * kMillisecond,
-                              .has_small_disks = true,
+
                               .may_exceed_disks = true}},
                     .event_batching_probability = 1,
                     .max_batching_delay_us = 200,

@@ -49,7 +49,6 @@ class PromiseChecker : public Observer {
   void apply_worker_record(const pb::WorkerRecord& record);
   void apply_task_record(const pb::TaskRecord& record);
   void apply_delivery_record(const pb::DeliveryRecord& record);
-  void apply_preemption(JobHistory& job, const pb::JobEvent& event);
   void check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous);
   void check_rerun(JobHistory& job, TaskIndex task);
   void check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number);

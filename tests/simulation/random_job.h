@@ -18,6 +18,7 @@ struct RandomJob {
 };
 
 // The graph has a few shared tasks and files, components that may read them, and sometimes a final barrier.
-RandomJob generate_random_job(Random& random, uint32_t max_cpus);
+// With `favors_rollback`, it is one long component in which many tasks are nondeterministic.
+RandomJob generate_random_job(Random& random, uint32_t max_cpus, bool favors_rollback);
 
 }  // namespace handoff::simulation

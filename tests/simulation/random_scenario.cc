@@ -8,6 +8,9 @@
 namespace handoff::simulation {
 namespace {
 
+// Rollbacks need a loss in the middle of a long nondeterministic job, which is otherwise rare.
+bool favors_rollback(const Scenario& scenario) { return scenario.seed % 4 == 1; }
+
 void draw_options(Random& random, Scenario& scenario) {
   SchedulerOptions& options = scenario.scheduler_options;
   options.lease_us = random.draw_choice({2 * kSecond, 4 * kSecond, 10 * kSecond});
@@ -53,7 +56,7 @@ TimeUs draw_jobs(Random& random, Scenario& scenario) {
   uint64_t working_set_bytes = 1;
   uint64_t largest_task_bytes = 1;
   for (int count = random.draw_choice({1, 1, 1, 2, 3}); count > 0; --count) {
-    RandomJob job = generate_random_job(random, max_cpus);
+    RandomJob job = generate_random_job(random, max_cpus, favors_rollback(scenario));
     const TimeUs job_time_us = job.total_sleep_us + job.total_bytes / link_bytes_per_second * kSecond +
                                job.scenario.graph->get_task_count() * 30 * kMillisecond;
     job.scenario.submit_time = random.draw_integer(0, serial_time_us / 2 + 300 * kMillisecond);
@@ -73,10 +76,7 @@ TimeUs draw_jobs(Random& random, Scenario& scenario) {
     if (size == kSufficient) worker.disk_limit_bytes = 2 * working_set_bytes;
     if (size == kTight) worker.disk_limit_bytes = random.draw_log_uniform(largest_task_bytes, 4 * largest_task_bytes);
   }
-  for (JobScenario& job : scenario.jobs) {
-    job.has_small_disks = size != kLarge;
-    job.may_exceed_disks = size == kTight;
-  }
+  for (JobScenario& job : scenario.jobs) job.may_exceed_disks = size == kTight;
   return serial_time_us;
 }
 
@@ -85,6 +85,7 @@ void draw_faults(Random& random, TimeUs horizon_us, Scenario& scenario) {
   for (int count = random.draw_choice({1, 2, 3, 6, 24}); count > 0; --count) {
     kinds.push_back(static_cast<FaultKind>(random.draw_integer(0, static_cast<int>(FaultKind::kCount) - 1)));
   }
+  if (favors_rollback(scenario)) kinds.insert(kinds.end(), kinds.size(), FaultKind::kEmptyDisk);
   const TimeUs lease_us = scenario.scheduler_options.lease_us;
   TimeUs time = 0;
   for (int count = random.draw_log_uniform(1, 24); count > 0; --count) {

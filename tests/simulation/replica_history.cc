@@ -108,12 +108,20 @@ std::optional<uint32_t> ReplicaHistory::find_healthy_holder(JobId job, ObjectInd
   return std::nullopt;
 }
 
-// The scheduler cannot tell which end of a transfer damages it, nor two blocked sources from one faulty receiver.
+// The scheduler cannot tell which end of a transfer damages it, nor two blocked sources from one faulty receiver. And
+// if a source of objects that cannot be remade is still blocked after one quarantine, it suspects the receiver next.
 bool ReplicaHistory::is_cause_ambiguous(const Fault& fault) const {
   if (fault.kind != FaultKind::kBlockedDataPort) return fault.kind == FaultKind::kCorruptTransfer;
-  return std::ranges::any_of(world_.scenario.faults, [&](const Fault& other) {
-    return other.kind == fault.kind && other.worker != fault.worker;
-  });
+  const Scenario& scenario = world_.scenario;
+  const auto is_second_block = [&](const Fault& other) { return other.kind == fault.kind && &other != &fault; };
+  const auto has_never_task = [](const JobScenario& job) {
+    return std::ranges::any_of(job.graph->get_topological_order(), [&](TaskIndex task) {
+      return job.graph->get_settings(task).rerun == RerunMode::kNever;
+    });
+  };
+  return std::ranges::any_of(scenario.faults, is_second_block) ||
+         (fault.duration_us > 3 * scenario.scheduler_options.lease_us &&
+          std::ranges::any_of(scenario.jobs, has_never_task));
 }
 
 void ReplicaHistory::record_fault(const Fault& fault) {

@@ -43,7 +43,6 @@ struct JobScenario {
   TimeUs collector_delay_us = 0;
   std::optional<TimeUs> cancel_time;
   double repeat_probability = 0;  // That a client discards a reply and repeats the request.
-  bool has_small_disks = false;   // Some order of the tasks may fill the disks.
   bool may_exceed_disks = false;  // A failure for lack of disk space is legitimate.
 };
 

@@ -95,11 +95,13 @@ class Simulation {
   void check_final_state() {
     TimeUs quiet_time = world_.get_time();
     for (const Fault& fault : scenario_.faults) quiet_time = std::max(quiet_time, get_fault_end_time(scenario_, fault));
-    run_until(quiet_time + PromiseChecker::kCleanupTimeoutUs + 2 * kSecond);
+    run_until(quiet_time);
+    do {
+      run_until(world_.get_time() + PromiseChecker::kCleanupTimeoutUs + 2 * kSecond);
+    } while (!std::ranges::all_of(world_.workers, &WorkerMachine::has_settled));
     scheduler_.check_invariants();
     for (const auto& machine : world_.workers) {
-      const WorkerHost* host = machine->get_host();
-      SIMULATION_EXPECT(machine->disk.files.empty() && !(host && host->runner.has_sandboxes()),
+      SIMULATION_EXPECT(machine->disk.files.empty() && !machine->get_host()->runner.has_sandboxes(),
                         "promise 4: {} holds files at the end", machine->name);
     }
     const SchedulerMetrics& metrics = scheduler_.get_scheduler()->get_metrics();

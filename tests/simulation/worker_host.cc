@@ -176,6 +176,9 @@ void WorkerHost::run_effect(const worker::Exit& effect) {
   SIMULATION_EXPECT(machine.restart_delay_after_drain_us, "{} exits without a drain: {}", machine.name, effect.message);
   SIMULATION_EXPECT(effect.exit_code != 0 || machine.disk.files.empty(), "{} exits with exit_code=0 and file_count={}",
                     machine.name, machine.disk.files.size());
+  // A pause can delay the exit beyond the end of the drain fault.
+  world.observer->observe_fault(
+      {world.get_time(), FaultKind::kWorkerCrash, machine.index, *machine.restart_delay_after_drain_us});
   machine.stop_process(/*is_power_loss=*/false);
   machine.schedule_start(*machine.restart_delay_after_drain_us);
 }

@@ -19,6 +19,7 @@ void WorkerMachine::schedule_start(TimeUs delay_us) {
     if (disk.identity.worker_id == 0) disk.identity.worker_id = world.random.draw_bits();
     SIMULATION_TRACE(world, name, "starts with worker_id={} file_count={}", disk.identity.worker_id, disk.files.size());
     is_powered_off_ = false;
+    start_time_ = world.get_time();
     host_ = std::make_unique<WorkerHost>(*this);
   });
 }
@@ -40,6 +41,8 @@ void WorkerMachine::stop_process(bool is_power_loss) {
 }
 
 WorkerHost* WorkerMachine::get_host() const { return host_ && host_->process->is_alive() ? host_.get() : nullptr; }
+
+bool WorkerMachine::has_settled() const { return get_host() && world.get_time() - start_time_ > 5 * kSecond; }
 
 SourceState WorkerMachine::get_source_state(NodeId client, const ObjectId& id, const ObjectContent& content) const {
   if (is_powered_off_ || !world.network.can_reach_data_port(client, node)) return {SourceState::kSilent};

@@ -35,6 +35,9 @@ class WorkerMachine {
   // Null while no process runs.
   WorkerHost* get_host() const;
 
+  // Whether a process has been running for long enough to have connected and cleaned up.
+  bool has_settled() const;
+
   // Whether and how far `client` could download these bytes from this machine now.
   SourceState get_source_state(NodeId client, const ObjectId& id, const ObjectContent& content) const;
   TimeUs draw_disk_duration(TimeUs base_us);
@@ -56,6 +59,7 @@ class WorkerMachine {
 
  private:
   std::unique_ptr<WorkerHost> host_;
+  TimeUs start_time_ = 0;
   bool is_powered_off_ = false;
 };
 

@@ -1,0 +1,3 @@
+add_handoff_test(simulation handoff_simulation)
+add_dependencies(simulation_test handoff_simulator)
+target_compile_definitions(simulation_test PRIVATE SIMULATOR_PATH="$<TARGET_FILE:handoff_simulator>")

@@ -1,0 +1,109 @@
+// Scenarios for bugs that few random seeds reach. A seed would not do: it changes meaning with every policy change.
+#include <gtest/gtest.h>
+
+#include "job/job_file.h"
+#include "simulation/simulation.h"
+
+namespace handoff::simulation {
+namespace {
+
+// `inputs` and `keys` are JSON fragments. The outputs are a and b, of 1 MB each.
+std::string make_task(const std::string& name, const std::string& inputs, const std::string& keys = "",
+                      int random_outputs = 0, int sleep_ms = 1000) {
+  return fmt::format(
+      R"({{"name":"{0}","inputs":[{1}],"outputs":["a","b"]{2},"command":["task","{0}","--sleep-ms","{4}",)"
+      R"("--random-outputs","{3}","a:1000000","b:1000000"]}})"
+      "\n",
+      name, inputs, keys, random_outputs, sleep_ms);
+}
+
+Scenario make_scenario(const std::string& job_text, size_t worker_count, std::vector<Fault> faults) {
+  const CompileOptions options = {.known_contents = {{"file", {1'000'000, {7, 1}}}}};
+  return {.scheduler_options = {.replication = ReplicationPolicy::kNone},
+          .workers = std::vector<WorkerSettings>(worker_count),
+          .jobs = {{.graph = compile_json_lines(job_text, options).value().graph}},
+          .faults = std::move(faults),
+          .invariant_check_period = 1,
+          .deadline = 1000 * kSecond};
+}
+
+pb::JobStatus run_job(const Scenario& scenario) {
+  const SimulationResult result = run_simulation(scenario);
+  EXPECT_EQ(result.violation, "");
+  return result.job_statuses.empty() ? pb::JobStatus() : result.job_statuses[0];
+}
+
+const std::string kResultKey = R"(,"results":["a"])";
+const std::string kUploadJob = R"({"files":{"file":"file"}})"
+                               "\n" +
+                               make_task("read", R"("files/file")", kResultKey);
+
+TEST(RegressionTest, JobWaitsWhileItsOnlyWorkerDrains) {
+  const std::string job = make_task("first", "") + make_task("second", R"("first/a")", kResultKey);
+  const Fault drain = {500 * kMillisecond, FaultKind::kDrainRequest, 0, kSecond};
+  EXPECT_EQ(run_job(make_scenario(job, 1, {drain})).state(), "finished");
+}
+
+TEST(RegressionTest, JobWaitsForASubmitterThatLeftBeforeAnyWorkerConnected) {
+  Scenario scenario = make_scenario(kUploadJob, 2, {{100 * kMillisecond, FaultKind::kClientCrash, 0, 30 * kSecond}});
+  for (WorkerSettings& worker : scenario.workers) worker.start_time = kSecond;
+  EXPECT_EQ(run_job(scenario).state(), "finished");
+}
+
+TEST(RegressionTest, ShortPartitionsAtAnyMomentOfAnUploadDoNotStopIt) {
+  for (TimeUs time = 0; time < 300 * kMillisecond; time += 3 * kMillisecond) {
+    SCOPED_TRACE(time);
+    EXPECT_EQ(run_job(make_scenario(kUploadJob, 1, {{time, FaultKind::kPartition, 0, kSecond}})).state(), "finished");
+  }
+}
+
+// Each step reads its own output of one root, and the root's first output differs in every rerun.
+TEST(RegressionTest, RollbackRerunsEachTaskABoundedNumberOfTimes) {
+  constexpr int kStepCount = 10;
+  std::string outputs = R"("o0")", sizes = R"("o0:1000")";
+  std::string job = make_task("step0", R"("root/o0")");
+  for (int step = 1; step < kStepCount; ++step) {
+    outputs += fmt::format(R"(,"o{}")", step);
+    sizes += fmt::format(R"(,"o{}:1000")", step);
+    job += make_task(fmt::format("step{}", step), fmt::format(R"("root/o{}","step{}/a")", step, step - 1));
+  }
+  job += fmt::format(R"({{"name":"root","outputs":[{}],"command":["task","root","--random-outputs","1",{}]}})"
+                     "\n",
+                     outputs, sizes);
+  // The last task's other input needs the root again.
+  job += make_task("side", R"("root/o0")");
+  job += make_task("last", fmt::format(R"("side/a","step{}/a")", kStepCount - 1), kResultKey);
+  int64_t max_rerun_count = 0;
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    const Fault corruption = {static_cast<TimeUs>(kStepCount * kSecond + seed * 20 * kMillisecond),
+                              FaultKind::kCorruptReplica};
+    Scenario scenario = make_scenario(job, 1, {corruption});
+    scenario.seed = seed;
+    const pb::JobStatus status = run_job(scenario);
+    EXPECT_EQ(status.state(), "finished");
+    max_rerun_count = std::max<int64_t>(max_rerun_count, status.rerun_count());
+  }
+  EXPECT_GT(max_rerun_count, kStepCount);
+  EXPECT_LE(max_rerun_count, 2 * kStepCount);
+}
+
+TEST(RegressionTest, SlowJournalLosesNoWorker) {
+  const std::string job = make_task("long", "", kResultKey, 0, 60'000) + make_task("other", "", kResultKey, 0, 60'000);
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Scenario scenario = make_scenario(job, 3, {{kSecond, FaultKind::kSlowJournal, 0, 40 * kSecond, 4 * kSecond}});
+    scenario.seed = seed;
+    scenario.scheduler_options.lease_us = 2 * kSecond;
+    EXPECT_EQ(run_job(scenario).attempt_count(), 2);
+  }
+}
+
+TEST(RegressionTest, SchedulerOutageOfManyLeasesRerunsNothing) {
+  const std::string job = make_task("first", "") + make_task("second", R"("first/a")", kResultKey, 0, 30'000);
+  for (const FaultKind kind :
+       {FaultKind::kSchedulerPause, FaultKind::kSchedulerCrash, FaultKind::kSchedulerPowerLoss}) {
+    EXPECT_EQ(run_job(make_scenario(job, 2, {{2 * kSecond, kind, 0, 100 * kSecond}})).attempt_count(), 2);
+  }
+}
+
+}  // namespace
+}  // namespace handoff::simulation
