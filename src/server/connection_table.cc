@@ -31,9 +31,33 @@ ConnectionTable::ConnectionTable(ConnectionHandler* handler, uint64_t cluster_id
 void ConnectionTable::add_connection(std::shared_ptr<Connection> connection) {
   if (connection->get_role() == PeerRole::kData) return;
   const ConnectionId id = ++last_id_;
-  connection->set_callbacks({.on_frame = [this, id](std::string_view frame) { receive_frame(id, frame); },
-                             .on_closed = [this, id](const absl::Status&) { remove_connection(id); }});
+  ConnectionCallbacks callbacks;
+  if (connection->get_role() == PeerRole::kWorker) {
+    callbacks.on_frame = [this, id](std::string_view frame) {
+      backlog_.push_back({id, std::string(frame)});
+      backlog_bytes_ += frame.size();
+    };
+    callbacks.on_closed = [this, id](const absl::Status&) { backlog_.push_back({id}); };
+  } else {
+    callbacks.on_frame = [this, id](std::string_view frame) { handle_frame(id, frame); };
+    callbacks.on_closed = [this, id](const absl::Status&) { remove_connection(id); };
+  }
+  connection->set_callbacks(std::move(callbacks));
   peers_[id].connection = std::move(connection);
+}
+
+void ConnectionTable::process_backlog(TimeUs deadline_us) {
+  while (!backlog_.empty()) {
+    const WorkerInput& input = backlog_.front();
+    if (input.frame) {
+      backlog_bytes_ -= input.frame->size();
+      handle_frame(input.id, *input.frame);
+    } else {
+      remove_connection(input.id);
+    }
+    backlog_.pop_front();
+    if (get_time_us() > deadline_us) return;
+  }
 }
 
 void ConnectionTable::stop_receiving(ConnectionId id) {
@@ -79,9 +103,10 @@ void ConnectionTable::flush_connections(TimeUs deadline_us) {
   }
 }
 
-void ConnectionTable::receive_frame(ConnectionId id, std::string_view frame) {
-  Peer& peer = peers_.at(id);
-  if (!peer.is_receiving) return;
+void ConnectionTable::handle_frame(ConnectionId id, std::string_view frame) {
+  const auto entry = peers_.find(id);
+  if (entry == peers_.end() || !entry->second.is_receiving) return;
+  Peer& peer = entry->second;
   received_bytes_ += frame.size();
   const std::shared_ptr<Connection> connection = peer.connection;
   const bool is_worker = connection->get_role() == PeerRole::kWorker;

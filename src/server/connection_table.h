@@ -30,7 +30,9 @@ class ConnectionHandler {
   virtual void handle_disconnect(ConnectionId id) = 0;
 };
 
-// Not thread-safe: belongs to the thread that runs the connections' io_context.
+// Client requests reach the handler at once. Input from workers waits in a backlog, so that handshakes and clients do
+// not queue behind it when the scheduler is saturated. Not thread-safe: belongs to the thread that runs the
+// connections' io_context.
 class ConnectionTable {
  public:
   static constexpr uint64_t kMaxGraphBytes = uint64_t{4} << 30;
@@ -41,6 +43,11 @@ class ConnectionTable {
 
   void add_connection(std::shared_ptr<Connection> connection);
   bool has_connection(ConnectionId id) const { return peers_.contains(id); }
+
+  // Passes the backlog to the handler, in order, until it is empty or `deadline_us` has passed.
+  void process_backlog(TimeUs deadline_us);
+  bool has_backlog() const { return !backlog_.empty(); }
+  size_t get_backlog_bytes() const { return backlog_bytes_; }
 
   // Calls for a connection that is gone have no effect.
   void stop_receiving(ConnectionId id);
@@ -65,7 +72,12 @@ class ConnectionTable {
     std::string graph_bytes;
   };
 
-  void receive_frame(ConnectionId id, std::string_view frame);
+  struct WorkerInput {
+    ConnectionId id = 0;
+    std::optional<std::string> frame;  // Empty: the connection has closed.
+  };
+
+  void handle_frame(ConnectionId id, std::string_view frame);
   absl::Status receive_worker_frame(ConnectionId id, std::string_view frame);
   absl::Status receive_client_request(ConnectionId id, Peer& peer, std::string_view frame);
   absl::Status receive_graph_bytes(ConnectionId id, Peer& peer, std::string_view frame);
@@ -75,6 +87,8 @@ class ConnectionTable {
   const uint64_t cluster_id_;
   ConnectionId last_id_ = 0;
   absl::node_hash_map<ConnectionId, Peer> peers_;
+  std::deque<WorkerInput> backlog_;
+  size_t backlog_bytes_ = 0;
   std::deque<ConnectionId> unflushed_ids_;
   std::vector<char> arena_block_;
   google::protobuf::Arena arena_;  // Holds one worker frame at a time.

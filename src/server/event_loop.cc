@@ -11,8 +11,12 @@
 namespace handoff {
 namespace {
 
-// A turn spends at most about this long on input, and as long on output; the next turn continues with the rest.
-constexpr TimeUs kIoBudgetUs = 5 * kMillisecond;
+// A turn spends about this long at most on each of reading, handling and sending; the next turn continues.
+constexpr TimeUs kPhaseBudgetUs = 5 * kMillisecond;
+// While there is a backlog, sockets are read and flushed only this often, so each system call moves more frames.
+constexpr TimeUs kSaturatedIoIntervalUs = Scheduler::kTickIntervalUs;
+// Sockets are not read while the backlog exceeds this.
+constexpr size_t kMaxBacklogBytes = size_t{256} << 20;
 constexpr TimeUs kStallThresholdUs = 100 * kMillisecond;
 
 uint64_t get_cluster_id(const Scheduler& scheduler) {
@@ -111,12 +115,14 @@ void EventLoop::begin_event() {
 
 void EventLoop::run_turn() {
   const uint64_t earlier_message_count = metrics_.message_count;
-  if (!first_event_us_ && !connections_.has_unflushed_connections()) io_context_.run_one();
+  if (!first_event_us_ && !connections_.has_backlog() && !connections_.has_unflushed_connections()) {
+    io_context_.run_one();
+    next_read_us_ = next_flush_us_ = 0;
+  }
   const TimeUs start_us = first_event_us_.value_or(get_time_us());
   release_durable_effects();
-  const TimeUs input_deadline_us = get_time_us() + kIoBudgetUs;
-  while (io_context_.poll_one() > 0 && get_time_us() < input_deadline_us) {
-  }
+  read_connections();
+  connections_.process_backlog(get_time_us() + kPhaseBudgetUs);
 
   const TimeUs effects_start_us = get_time_us();
   if (std::exchange(first_event_us_, std::nullopt)) {
@@ -127,6 +133,24 @@ void EventLoop::run_turn() {
   const TimeUs effects_time_us = get_time_us() - effects_start_us;
   release_durable_effects();
   record_turn_times(start_us, effects_time_us);
+}
+
+void EventLoop::read_connections() {
+  const TimeUs now = get_time_us();
+  if (connections_.has_backlog() && (now < next_read_us_ || connections_.get_backlog_bytes() > kMaxBacklogBytes))
+    return;
+  next_read_us_ = 0;
+  while (io_context_.poll_one() > 0) {
+    if (get_time_us() > now + kPhaseBudgetUs) return;
+  }
+  next_read_us_ = now + kSaturatedIoIntervalUs;
+}
+
+void EventLoop::flush_connections() {
+  const TimeUs now = get_time_us();
+  if (connections_.has_backlog() && now < next_flush_us_) return;
+  connections_.flush_connections(now + kPhaseBudgetUs);
+  next_flush_us_ = connections_.has_unflushed_connections() ? 0 : now + kSaturatedIoIntervalUs;
 }
 
 void EventLoop::record_turn_times(TimeUs start_us, TimeUs effects_time_us) {
@@ -189,7 +213,7 @@ void EventLoop::release_durable_effects() {
     }
     held_effects_.pop_front();
   }
-  if (connections_.has_unflushed_connections()) connections_.flush_connections(get_time_us() + kIoBudgetUs);
+  flush_connections();
 }
 
 void EventLoop::wait_for_next_turn() {

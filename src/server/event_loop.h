@@ -63,6 +63,8 @@ class EventLoop final : private ConnectionHandler {
   void begin_event();
 
   void run_turn();
+  void read_connections();
+  void flush_connections();
   void record_turn_times(TimeUs start_us, TimeUs effects_time_us);
   void apply_effects();
   void start_background_work(BackgroundWork work);
@@ -85,6 +87,8 @@ class EventLoop final : private ConnectionHandler {
 
   TurnPacer pacer_;
   TimeUs next_turn_us_ = 0;
+  TimeUs next_read_us_ = 0;  // This and the next apply only while there is a backlog.
+  TimeUs next_flush_us_ = 0;
   std::optional<TimeUs> first_event_us_;  // Set while the scheduler has handled events and has effects to take.
 
   std::mutex pause_mutex_;  // Guards the next two members.
