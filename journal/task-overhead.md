@@ -1,0 +1,51 @@
+# The worker's cost per task
+
+## Problem
+
+The first working version ran the control workload (4,001 tasks, 20,501 small objects, 8 workers with 2 CPUs) in 15.9 s.
+The goal is 2.7 s. That version already had the write-ahead log of [output-syncing.md](output-syncing.md), spawned with
+`clone(CLONE_VM | CLONE_VFORK)`, and did its hashing, syncing and cleanup off the slot.
+
+Every figure here is from a 32-core machine that other builds and benchmarks kept at a load average of 28 to 72. The file
+system is ext4 without a journal, mounted with `discard`.
+
+## Profiles
+
+1. I expected spawning and syncing to dominate. `perf` showed 80% of 142 CPU seconds in `mkdir` and `openat`, and half of
+   all samples in one spin lock. ext4 puts a new inode near its parent, so all sandboxes shared a block group. Without a
+   journal, the allocator also skips recently deleted inodes, one by one, under that group's lock.
+2. With `FS_TOPDIR_FL` on the job directory, ext4 spreads the sandboxes over its groups: 28 CPU seconds, and 7.3 to 8.9 s.
+   `mkdir`, `unlinkat` and `close` now led. A task needs four directories and one per producer, and each allocates a block.
+3. Emptied sandboxes are now kept, and their `in/PRODUCER` directories are renamed for the next attempt: 20 CPU seconds,
+   and 1.8 to 2.7 s. No system call has more than 7% of the samples. A sandbox is reused only within its job, after a
+   success in under a second that left no process behind.
+
+## Each change by itself
+
+One change at a time was switched off in the final code. `bench/run_benchmark.py control --workers 8`, five alternating
+runs, load average 40 to 57:
+
+| Variant | Median s | Runs | Runs of an earlier series, load average 51 to 72 |
+|---|--:|---|---|
+| **Everything** | 1.55 | 1.55, 1.50, 1.17, 1.98, 2.49 | 3.26, 3.46, 13.41 |
+| Without `FS_TOPDIR_FL` | 6.51 | 8.06, 6.21, 6.51, 4.21, 7.97 | 6.87, 8.17, 9.03 |
+| Without the write-ahead log | 4.33 | 3.82, 7.03, 4.33, 3.64, 4.52 | 6.09, 5.70, 12.71 |
+| Without sandbox reuse | 2.17 | 2.68, 5.05, 1.95, 1.68, 2.17 | 20.04, 7.46, 1.96 |
+| Without holding reports | 2.02 | 7.35, 13.11, 1.60, 2.02, 1.74 | 3.50, 3.86, 8.24 |
+| Without preparing sandboxes before their slots are free | 1.71 | 3.12, 1.62, 1.65, 1.71, 2.23 | 6.86, 3.02, 9.01 |
+
+The first two gains are clear. The other three are no larger than the noise. Outliers hit every variant; other users of
+the disk are the likely cause, which I did not confirm. Step 3 above suggested a factor of four for reuse, and this
+comparison supports only 1.4.
+
+A worker with a backlog of short attempts holds its reports for up to 12 ms, so that the scheduler reads fewer frames. I
+expected a large cut in the scheduler's CPU time. In four alternating runs it went from 72, 99, 100 and 113 to 95, 92, 96
+and 91 microseconds per task, which shows no clear gain. The makespan was lower in all four (median 2.54 against 2.04 s),
+so it stays.
+
+## Large objects
+
+In a profile of `independent --workers 4 --size-scale 1 --scale 0.75`, the workers' threads other than the data port took
+8.5 CPU seconds and the tasks 8.0. The workers' largest known items were `unlink` (1.8 s), starting writeback (1.4 s) and
+XXH3 itself (0.7 s). Each byte is read once for its checksum and once per consumer. `mmap` does not make that cheaper; see
+[task-inputs.md](task-inputs.md). A put of 5 GB and its consumer left the worker with a peak RSS of 11 MB.
