@@ -47,8 +47,8 @@ void AttemptHost::run_periodic_work() {
   launcher_.collect_orphans();
   runner_.age_oom_kills();
   const TransferCounters counters = replicas_.get_data_port().get_counters();
-  loop_.post_event(
-      StatisticsUpdated{counters.bytes_sent, counters.bytes_received, measure_free_space(jobs_directory_)});
+  loop_.post_event(StatisticsUpdated{counters.bytes_sent, counters.bytes_received, measure_free_space(jobs_directory_),
+                                     cpu_meter_.measure_saturation()});
 }
 
 void AttemptHost::apply_effect(PrepareAttempt effect) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "runtime/cpu_meter.h"
 #include "runtime/event_loop.h"
 #include "runtime/put_socket.h"
 #include "runtime/replica_host.h"
@@ -61,6 +62,7 @@ class AttemptHost {
   InputLinker linker_;
   TaskRunner runner_;
   PutServer put_server_;
+  CpuMeter cpu_meter_;
   UsageMonitor monitor_;
 };
 

@@ -143,7 +143,6 @@ void assign_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker, ui
   ++state.metrics.attempt_count;
   worker.has_idle_claim = false;
   worker.disk_blocked_at = 0;
-  if (!worker.transfers.early_queue.empty()) state.request_transfers(worker);
 
   pb::Assign* assign = state.outbox.add_message(worker)->mutable_assign();
   to_proto(AttemptId{job.get_id(), task, row.attempt_count}, assign->mutable_id());

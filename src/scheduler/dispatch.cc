@@ -118,6 +118,7 @@ void step_worker(State& state, WorkerEntry& worker) {
     }
   }
   if (result == Step::kProgress) state.request_dispatch(worker);
+  if (!worker.transfers.early_queue.empty()) state.request_transfers(worker);
   if (result != Step::kBlocked) worker.disk_blocked_at = 0;
   if (result == Step::kBlocked && worker.disk_blocked_at == 0) worker.disk_blocked_at = state.now;
   if (is_usable && result == Step::kNoTask && worker.runnable_slots < worker.cpus && can_fetch_more(worker)) {

@@ -58,6 +58,8 @@ bool admit_early_transfer(State& state, WorkerEntry& worker) {
   if (!worker.accepts_work() || transfers.downloads.size() >= transfers.active_download_count + kMaxWaitingDownloads) {
     return false;
   }
+  // Transfers need CPU time. Without any to spare, an early one would only delay the tasks that others wait for.
+  if (worker.last_heartbeat.are_cpus_saturated() && worker.runnable_slots >= worker.cpus) return false;
   for (; !transfers.early_queue.empty(); transfers.early_queue.pop()) {
     const auto [rank, key] = transfers.early_queue.top();
     Job* job = state.find_live_job(get_job_id(key));
