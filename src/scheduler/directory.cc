@@ -161,6 +161,12 @@ uint32_t count_safe_copies(const State& state, const Job& job, ObjectIndex objec
   });
 }
 
+bool has_all_inputs(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  return std::ranges::all_of(job.graph->get_inputs(task), [&](ObjectIndex input) {
+    return worker.has_present_replica(make_key(job.get_id(), input));
+  });
+}
+
 uint64_t count_absent_input_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
   uint64_t absent_bytes = 0;
   for (const ObjectIndex input : job.graph->get_inputs(task)) {

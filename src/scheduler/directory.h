@@ -28,6 +28,7 @@ void collect_garbage(State& state, Job& job, ObjectIndex object);
 // Returns the complete replicas of `object` on workers that keep their replicas.
 uint32_t count_safe_copies(const State& state, const Job& job, ObjectIndex object);
 
+bool has_all_inputs(const Job& job, TaskIndex task, const WorkerEntry& worker);
 // Returns the bytes of the inputs of `task` that `worker` neither has nor is downloading.
 uint64_t count_absent_input_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker);
 

@@ -64,7 +64,7 @@ bool try_assign_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker
   const uint64_t output_bytes = get_output_disk_bytes(job, task, worker);
   const uint64_t needed_bytes = get_input_disk_bytes(job, task, worker) + output_bytes;
   uint64_t limit_bytes = worker.capacity_bytes;
-  if (!job.tasks[task].is_queued_as_root) {
+  if (job.tasks[task].lane != Lane::kRoot) {
     if (estimate_disk_bytes(job, task)) {
       job.estimates.max_consumer_bytes = std::max(job.estimates.max_consumer_bytes, needed_bytes);
     }

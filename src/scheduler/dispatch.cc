@@ -1,5 +1,6 @@
 #include "scheduler/dispatch.h"
 
+#include "scheduler/directory.h"
 #include "scheduler/disk.h"
 #include "scheduler/groups.h"
 #include "scheduler/queues.h"
@@ -25,23 +26,18 @@ uint32_t get_lookahead_slots(const WorkerEntry& worker) {
   return static_cast<uint32_t>(worker.cpus * tasks_per_slot) + 1;
 }
 
-bool has_all_inputs(const Job& job, TaskIndex task, const WorkerEntry& worker) {
-  return std::ranges::all_of(job.graph->get_inputs(task), [&](ObjectIndex input) {
-    return worker.has_present_replica(make_key(job.get_id(), input));
-  });
-}
-
 bool can_fetch_more(const WorkerEntry& worker) {
   return worker.fetching_slots < worker.cpus + get_lookahead_slots(worker) / 2 ||
          worker.fetching_count <= kExtraFetchingCount;
 }
 
-// Returns the head of `queue` if `may_fetch`, or else a task near the head whose inputs are local, or kNone.
-TaskIndex pick_task(const Job& job, const RankQueue& queue, const WorkerEntry& worker, bool may_fetch) {
-  constexpr int kMaxCandidateCount = 8;
+// Returns the head of `queue` if the worker may fetch more, or else a task near the head whose inputs are local, or
+// kNone.
+TaskIndex pick_task(const Job& job, const RankQueue& queue, const WorkerEntry& worker) {
+  constexpr int kMaxCandidateCount = 4;
   for (const uint32_t rank : queue | std::views::take(kMaxCandidateCount)) {
     const TaskIndex task = job.plan->task_order[rank];
-    if (may_fetch || has_all_inputs(job, task, worker)) return task;
+    if (can_fetch_more(worker) || has_all_inputs(job, task, worker)) return task;
   }
   return kNone;
 }
@@ -55,7 +51,7 @@ Step place_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
     move_task(state, job, task, kThrottledQueue);
   } else if (!is_eligible(state, job, task, worker)) {
     move_to_eligible_worker(state, job, task);
-  } else if (!estimate_disk_bytes(job, task) && job.tasks[task].is_queued_as_root &&
+  } else if (!estimate_disk_bytes(job, task) && job.tasks[task].lane == Lane::kRoot &&
              worker.runnable_slots + worker.fetching_slots >= worker.cpus) {
     // Until the first sizes are known, the plan may change, and roots that ran ahead would pin their outputs.
     return Step::kWindowFull;
@@ -72,26 +68,30 @@ uint32_t get_head_group(const Job& job, const RankQueue& queue) {
 // Consumers go first because they free disk space. Then comes the oldest of the worker's roots, the unclaimed parts
 // and the shared tasks.
 Step step_job(State& state, Job& job, WorkerEntry& worker) {
-  const ReadyQueue& queue = get_ready_queue(job, worker.index);
-  if (const TaskIndex task = pick_task(job, queue.consumers, worker, can_fetch_more(worker)); task != kNone) {
-    const Step step = place_task(state, job, task, worker);
-    // A consumer whose inputs are local needs less room, and may free some.
-    const TaskIndex local_task = step == Step::kBlocked ? pick_task(job, queue.consumers, worker, false) : kNone;
-    return local_task == kNone || local_task == task ? step : place_task(state, job, local_task, worker);
+  auto& [local, remote, roots] = get_ready_queue(job, worker.index).lanes;
+  // Local consumers do not wait behind downloads, except that one download is kept going to overlap with them.
+  const bool is_remote_first =
+      local.empty() || (worker.fetching_count == 0 && !remote.empty() && *remote.begin() < *local.begin());
+  Step step = Step::kNoTask;
+  for (const RankQueue* lane : is_remote_first ? std::array{&remote, &local} : std::array{&local, &remote}) {
+    const TaskIndex task = pick_task(job, *lane, worker);
+    if (task == kNone) continue;
+    step = place_task(state, job, task, worker);
+    if (step == Step::kProgress) break;
   }
+  if (step != Step::kNoTask) return step;
   // A worker that is merely looking ahead leaves shared work to the starving ones, and does not delay a critical path.
   const bool may_share =
-      queue.consumers.empty() && can_fetch_more(worker) &&
+      local.empty() && remote.empty() && can_fetch_more(worker) &&
       (worker.runnable_slots < worker.cpus || (state.starving_workers.empty() && worker.critical_count == 0));
   const RankQueue& shared = job.placement.shared_queue;
-  const bool prefers_shared =
-      may_share && !shared.empty() && (queue.roots.empty() || *shared.begin() < *queue.roots.begin());
+  const bool prefers_shared = may_share && !shared.empty() && (roots.empty() || *shared.begin() < *roots.begin());
   if (may_share) {
-    const uint32_t group_limit = get_head_group(job, prefers_shared ? shared : queue.roots);
+    const uint32_t group_limit = get_head_group(job, prefers_shared ? shared : roots);
     if (group_limit == kNone || prefers_shared) open_groups(state, job);
     if (claim_next_part(state, job, worker, group_limit)) return Step::kProgress;
   }
-  const TaskIndex task = pick_task(job, prefers_shared ? shared : queue.roots, worker, can_fetch_more(worker));
+  const TaskIndex task = pick_task(job, prefers_shared ? shared : roots, worker);
   return task == kNone ? Step::kNoTask : place_task(state, job, task, worker);
 }
 

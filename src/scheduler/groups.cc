@@ -159,7 +159,7 @@ void open_group(State& state, Job& job, uint32_t group, const ClusterSize& clust
 
 // Returns the peak of the part whose roots `worker` is still running, or 0.
 uint64_t get_growing_peak_bytes(Job& job, const WorkerEntry& worker) {
-  const RankQueue& roots = get_ready_queue(job, worker.index).roots;
+  const RankQueue& roots = get_ready_queue(job, worker.index).get_lane(Lane::kRoot);
   const uint32_t part = roots.empty() ? kNone : job.tasks[job.plan->task_order[*roots.begin()]].part;
   return part == kNone ? 0 : job.placement.parts[part].peak_bytes;
 }
@@ -287,8 +287,7 @@ void evacuate_worker(State& state, WorkerEntry& worker) {
         if (is_open(job->ledger.tasks[task].state)) placement.unclaimed_parts.emplace(part.group, index);
       }
     }
-    requeue_tasks(state, *job, get_ready_queue(*job, worker.index).consumers);
-    requeue_tasks(state, *job, get_ready_queue(*job, worker.index).roots);
+    for (const RankQueue& lane : get_ready_queue(*job, worker.index).lanes) requeue_tasks(state, *job, lane);
   }
   state.has_new_shared_work = true;
 }

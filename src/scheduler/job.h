@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <deque>
 #include <memory>
 #include <ranges>
@@ -23,6 +24,13 @@ inline constexpr uint32_t kSharedQueue = kNone - 1;
 inline constexpr uint32_t kThrottledQueue = kNone - 2;
 inline constexpr uint32_t kUnfitQueue = kNone - 3;
 
+// How a ready task relates to the worker where it waits.
+enum class Lane : uint8_t {
+  kLocal,   // A consumer whose inputs are there.
+  kRemote,  // A consumer that needs downloads.
+  kRoot,
+};
+
 struct Task {
   uint64_t min_disk_bytes = 0;       // An attempt ran out of disk with less than this.
   uint32_t missing_input_count = 0;  // Inputs that are not available.
@@ -34,10 +42,10 @@ struct Task {
   WorkerIndex failed_worker = kNone;     // Where the last failed attempt ran.
   float recompute_seconds = 0;           // Run time of the task and of the ancestors that a rerun would need.
   uint8_t worker_error_count = 0;
-  bool is_ready = false;    // Pending, and every input is available.
-  bool is_suspect = false;  // Committed, and an ancestor is stale.
-  bool is_root = false;     // Running it frees no disk space, so it is admitted last.
-  bool is_queued_as_root = false;
+  bool is_ready = false;      // Pending, and every input is available.
+  bool is_suspect = false;    // Committed, and an ancestor is stale.
+  bool is_root = false;       // Running it frees no disk space, so it is admitted last.
+  Lane lane = Lane::kRemote;  // While it is queued.
 
   bool is_displaced = false;  // Some input is not where the plan expects it.
   bool needs_input_copies = false;
@@ -77,10 +85,10 @@ struct Part {
 using RankQueue = absl::btree_set<uint32_t>;
 
 struct ReadyQueue {
-  RankQueue consumers;
-  RankQueue roots;
+  std::array<RankQueue, 3> lanes;
 
-  size_t size() const { return consumers.size() + roots.size(); }
+  RankQueue& get_lane(Lane lane) { return lanes[static_cast<size_t>(lane)]; }
+  size_t size() const { return lanes[0].size() + lanes[1].size() + lanes[2].size(); }
 };
 
 struct ArrayProgress {

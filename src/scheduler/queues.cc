@@ -1,5 +1,7 @@
 #include "scheduler/queues.h"
 
+#include "scheduler/directory.h"
+
 namespace handoff {
 namespace {
 
@@ -10,8 +12,7 @@ RankQueue& get_rank_queue(Job& job, TaskIndex task, uint32_t queue) {
   if (queue == kSharedQueue) return job.placement.shared_queue;
   if (queue == kUnfitQueue) return job.placement.unfit_queue;
   if (queue == kThrottledQueue) return job.arrays[job.graph->get_settings(task).array].throttled;
-  ReadyQueue& ready_queue = get_ready_queue(job, queue);
-  return job.tasks[task].is_queued_as_root ? ready_queue.roots : ready_queue.consumers;
+  return get_ready_queue(job, queue).get_lane(job.tasks[task].lane);
 }
 
 bool is_usable(const Job& job, TaskIndex task, const WorkerEntry& worker) {
@@ -95,7 +96,12 @@ void move_task(State& state, Job& job, TaskIndex task, uint32_t queue) {
   Task& entry = job.tasks[task];
   entry.queue = queue;
   // A rerun is older work that others wait for, so it is admitted like a consumer.
-  entry.is_queued_as_root = entry.is_root && !job.ledger.tasks[task].has_committed();
+  if (entry.is_root && !job.ledger.tasks[task].has_committed()) {
+    entry.lane = Lane::kRoot;
+  } else {
+    const bool is_local = queue < state.workers.size() && has_all_inputs(job, task, state.get_worker(queue));
+    entry.lane = is_local ? Lane::kLocal : Lane::kRemote;
+  }
   get_rank_queue(job, task, queue).insert(job.plan->task_ranks[task]);
   if (queue == kSharedQueue) state.has_new_shared_work = true;
   if (queue < state.workers.size()) state.request_dispatch(state.get_worker(queue));

@@ -33,13 +33,12 @@ bool is_cluster_idle(const State& state) {
 // Returns the heads of the job's queues: consumers before roots, and then by rank.
 std::vector<TaskIndex> list_blocked_tasks(const Job& job) {
   std::vector<std::pair<bool, uint32_t>> heads;
-  for (const ReadyQueue& queue : job.placement.worker_queues) {
-    if (!queue.consumers.empty()) heads.emplace_back(false, *queue.consumers.begin());
-    if (!queue.roots.empty()) heads.emplace_back(true, *queue.roots.begin());
-  }
-  if (const RankQueue& shared = job.placement.shared_queue; !shared.empty()) {
-    heads.emplace_back(job.tasks[job.plan->task_order[*shared.begin()]].is_queued_as_root, *shared.begin());
-  }
+  const auto add_head = [&](const RankQueue& queue) {
+    if (queue.empty()) return;
+    heads.emplace_back(job.tasks[job.plan->task_order[*queue.begin()]].lane == Lane::kRoot, *queue.begin());
+  };
+  for (const ReadyQueue& queue : job.placement.worker_queues) std::ranges::for_each(queue.lanes, add_head);
+  add_head(job.placement.shared_queue);
   std::ranges::sort(heads);
   std::vector<TaskIndex> tasks;
   for (const auto& [is_root, rank] : heads | std::views::take(kMaxCandidateCount)) {
@@ -160,13 +159,13 @@ bool advance_job(State& state, Job& job) {
   }
   // A later root would only fill the disks further.
   for (const TaskIndex task : tasks) {
-    if ((task == oldest || !job.tasks[task].is_queued_as_root) && force_task(state, job, task, false)) return true;
+    if ((task == oldest || job.tasks[task].lane != Lane::kRoot) && force_task(state, job, task, false)) return true;
   }
 
   if (spill_for_task(state, job, oldest) || force_task(state, job, oldest, true)) return true;
   if (has_collectable_results(state)) return false;
   const auto gamble_consumer = [&](TaskIndex task) {
-    return !job.tasks[task].is_queued_as_root && force_task(state, job, task, true);
+    return job.tasks[task].lane != Lane::kRoot && force_task(state, job, task, true);
   };
   return std::ranges::any_of(tasks, gamble_consumer) ||
          std::ranges::any_of(tasks, [&](TaskIndex task) { return force_task(state, job, task, true); });

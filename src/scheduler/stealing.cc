@@ -54,7 +54,9 @@ std::optional<Candidate> find_candidate(State& state, const WorkerEntry& worker)
     if (queue.size() == 0) continue;
     ahead_count += queue.size();
     candidate.job = job;
-    candidate.task = job->plan->task_order[*(queue.roots.empty() ? queue.consumers : queue.roots).rbegin()];
+    for (const RankQueue& lane : queue.lanes) {
+      if (!lane.empty()) candidate.task = job->plan->task_order[*lane.rbegin()];
+    }
   }
   if (candidate.job == nullptr && worker.can_serve()) {
     TimeUs latest = -1;
@@ -107,7 +109,7 @@ bool try_steal(State& state, const Candidate& candidate, WorkerEntry& thief) {
   const bool has_ready_part =
       std::ranges::any_of(job.placement.unclaimed_parts | std::views::take(4),
                           [&](const auto& entry) { return job.placement.parts[entry.second].has_ready_task; });
-  if (job.tasks[task].is_queued_as_root && has_ready_part) return false;
+  if (job.tasks[task].lane == Lane::kRoot && has_ready_part) return false;
   const auto [input_bytes, output_bytes] = estimate_moved_bytes(candidate, thief);
   if (!victim.can_serve() && input_bytes > 0 && !job.tasks[task].is_root) return false;
   if (get_input_disk_bytes(job, task, thief) + get_output_disk_bytes(job, task, thief) > thief.get_free_bytes())

@@ -70,7 +70,7 @@ bool admit_early_transfer(State& state, WorkerEntry& worker) {
       return false;
     }
     // While roots still fill the disk, a copy beyond the budget would be evicted before its use.
-    if (!get_ready_queue(*job, worker.index).roots.empty()) {
+    if (!get_ready_queue(*job, worker.index).get_lane(Lane::kRoot).empty()) {
       if (transfers.early_budget_bytes < job->get_size(get_index(key))) return false;
       transfers.early_budget_bytes -= job->get_size(get_index(key));
     }
