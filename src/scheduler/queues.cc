@@ -21,9 +21,11 @@ bool is_usable(const Job& job, TaskIndex task, const WorkerEntry& worker) {
 
 bool is_avoided(const State& state, const Job& job, TaskIndex task, const WorkerEntry& worker) {
   const TaskRow& row = job.ledger.tasks[task];
-  if (job.tasks[task].failed_worker == worker.index &&
-      (worker.consecutive_failure_count > 1 || row.failure_count == job.graph->get_settings(task).retries)) {
-    return true;
+  if (row.failure_count > 0) {
+    // Several workers may be broken alike, so a retry also avoids those on which other tasks keep failing.
+    const bool is_last_retry = row.failure_count == job.graph->get_settings(task).retries;
+    if (worker.consecutive_failure_count > (is_last_retry ? 0 : 1)) return true;
+    if (is_last_retry && job.tasks[task].failed_worker == worker.index) return true;
   }
   return row.loss_count >= kSuspectLossCount && std::ranges::any_of(worker.attempts | std::views::keys, [&](Key key) {
            return state.get_job(key).ledger.tasks[get_index(key)].loss_count >= kSuspectLossCount;

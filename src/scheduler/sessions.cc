@@ -28,8 +28,10 @@ void set_session(State& state, WorkerEntry& worker, SessionState session) {
 
 // Returns whether `hello` may start a session, and refuses it otherwise.
 bool check_hello(State& state, ConnectionId connection, const pb::Hello& hello) {
+  const bool is_foreign = hello.cluster_id() != 0 && hello.cluster_id() != state.cluster.cluster_id();
+  const bool is_newly_foreign = is_foreign && state.foreign_worker_ids.insert(hello.worker_id()).second;
   const auto refuse = [&](const std::string& message, bool is_permanent) {
-    if (is_permanent) state.log_line(message);
+    if (is_permanent || is_newly_foreign) state.log_line(message);
     state.outbox.add_refusal(connection, message, is_permanent);
     return false;
   };
@@ -38,22 +40,25 @@ bool check_hello(State& state, ConnectionId connection, const pb::Hello& hello) 
                               hello.protocol_version(), kProtocolVersion),
                   true);
   }
-  if (hello.cluster_id() != 0 && hello.cluster_id() != state.cluster.cluster_id()) {
+  if (is_foreign) {
     return refuse(fmt::format("worker {} belongs to cluster_id={:016x}, and this scheduler's journal has "
                               "cluster_id={:016x}. The worker's data is untouched. Start the scheduler with the "
                               "original --state-directory, or discard the worker's data with `handoff worker --reset`",
                               hello.name(), hello.cluster_id(), state.cluster.cluster_id()),
                   false);
   }
-  if (hello.cluster_id() != 0 && hello.journal_position() > state.outbox.get_position()) {
+  // Records that this process has added do not cover what a worker saw from an earlier one.
+  const auto known = state.workers_by_id.find(hello.worker_id());
+  const bool has_connected = known != state.workers_by_id.end() && state.get_worker(known->second).has_connected;
+  const uint64_t position = has_connected ? state.outbox.get_position() : state.restored_position;
+  if (hello.cluster_id() != 0 && hello.journal_position() > position) {
     state.outbox.get_effects().fatal_error = fmt::format(
         "worker {} has seen journal_position={}, and this journal ends at {}, so --state-directory is an outdated "
         "copy. Nothing was deleted. Start the scheduler with the current state directory, or start it with an empty "
         "one and each worker with --reset",
-        hello.name(), hello.journal_position(), state.outbox.get_position());
+        hello.name(), hello.journal_position(), position);
     return false;
   }
-  const auto known = state.workers_by_id.find(hello.worker_id());
   if (known == state.workers_by_id.end()) return true;
   // A delayed Hello must not replace a newer session.
   const WorkerEntry& worker = state.get_worker(known->second);
@@ -142,6 +147,7 @@ void extend_loss_deadline(State& state) {
 }  // namespace
 
 void restore_sessions(State& state) {
+  state.restored_position = state.outbox.get_position();
   for (const auto& worker : state.workers) {
     state.workers_by_id[worker->record.worker_id()] = worker->index;
     worker->last_heard_at = state.now;
@@ -173,6 +179,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   worker.record.set_session_epoch(worker.record.session_epoch() + 1);
   worker.record.set_is_live(true);
   record_worker(state, worker);
+  worker.has_connected = true;
   worker.data_address = hello.data_address();
   worker.cpus = hello.cpus();
   worker.memory_bytes = hello.memory_bytes();

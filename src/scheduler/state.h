@@ -70,6 +70,8 @@ struct State {
   absl::flat_hash_map<uint64_t, WorkerIndex> workers_by_id;
   absl::flat_hash_map<ConnectionId, WorkerIndex> workers_by_connection;
   absl::btree_set<WorkerIndex> starving_workers;  // They have a free slot and found nothing to run.
+  absl::btree_set<uint64_t> foreign_worker_ids;   // Refused for their cluster id, which is logged once.
+  uint64_t restored_position = 0;                 // Of the journal when this process started.
   uint32_t awaited_worker_count = 0;
   uint64_t next_fetch_id = 1;
   double link_bytes_per_second = 100e6;  // Typical for the cluster; learned from heartbeats.

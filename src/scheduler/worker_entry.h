@@ -106,6 +106,7 @@ struct WorkerEntry {
   ConnectionId connection = 0;
   pb::SchedulerFrame* frame = nullptr;  // Owned by the Outbox.
   TimeUs last_heard_at = 0;
+  bool has_connected = false;  // To this scheduler process.
   pb::Heartbeat last_heartbeat;
   pb::Heartbeat rate_sample;  // The heartbeat at which the current sample of the link rate began.
   uint64_t peak_bytes_stored = 0;
