@@ -64,7 +64,7 @@ void Supervisor::set_deadline(TimeUs deadline_us) {
 void Supervisor::supervise(int socket, pid_t worker) const {
   // In a session of its own, it is out of reach of signals for the worker's process group or terminal.
   ::setsid();
-  ::prctl(PR_SET_NAME, "handoff-lease");
+  ::prctl(PR_SET_NAME, "task-supervisor");  // Without "handoff", so that `pkill -KILL handoff` ends the tasks too.
   sigset_t all_signals;
   sigfillset(&all_signals);
   ::sigprocmask(SIG_BLOCK, &all_signals, nullptr);

@@ -103,6 +103,7 @@ SourceChoice choose_source(const State& state, const WorkerEntry& destination, K
 void handle_fetch_progress(State& state, WorkerEntry& worker, const pb::FetchProgress& message) {
   constexpr TimeUs kSampleUs = 350 * kMillisecond;
   constexpr double kSlowShare = 0.35;
+  constexpr double kMinRemainingSamples = 8;
   Download* download = find_download(worker, message.id(), message.fetch_id());
   if (download == nullptr || download->source == kNone) return;
   const Key key = make_key(message.id().job(), message.id().object());
@@ -125,8 +126,13 @@ void handle_fetch_progress(State& state, WorkerEntry& worker, const pb::FetchPro
   const double sharer_count = std::max(worker.transfers.active_download_count, source.replicas.at(key).upload_count);
   const double expected_bytes = state.link_bytes_per_second * to_seconds(state.now - sampled_at) / sharer_count;
   const auto received_bytes = static_cast<double>(download->received_bytes);
-  if (received_bytes - static_cast<double>(sampled_bytes) < kSlowShare * expected_bytes &&
-      static_cast<double>(offered_bytes) > received_bytes + expected_bytes) {
+  const double progress_bytes = received_bytes - static_cast<double>(sampled_bytes);
+  // A complete source always has bytes to send, so it only matters that the rest would take long at this rate.
+  const double min_backlog_bytes = relay == source.transfers.downloads.end()
+                                       ? std::min(expected_bytes, kMinRemainingSamples * progress_bytes)
+                                       : expected_bytes;
+  if (progress_bytes<kSlowShare * expected_bytes&& static_cast<double>(offered_bytes)> received_bytes +
+      min_backlog_bytes) {
     handle_slow_download(state, worker, key, *download);
   }
 }
