@@ -53,6 +53,7 @@ lint: configure
 	$(RUFF) format --check .
 	$(LIST_FILES) | xargs grep --files-with-matches '^#!/usr/bin/env bash' | xargs shellcheck
 	$(PYTHON) -m mypy $$($(LIST_FILES) 'python/handoff/*.py' 'examples/*.py') tests/integration/harness.py
+	MYPYPATH=tests/integration $(PYTHON) -m mypy $$($(LIST_FILES) 'tests/faults/*.py' ':!tests/faults/test_*')
 	$(PYTHON) -m mypy --config-file bench/mypy.ini bench/*.py bench/peers/*.py
 	cmake --build $(BUILD_DIRECTORY)
 	$(LIST_FILES) '*.cc' | xargs --max-procs $(CPU_COUNT) --max-args 1 clang-tidy-19 -p $(BUILD_DIRECTORY) --quiet

@@ -89,6 +89,7 @@ class Cluster:
         self.environment = {**os.environ, "HANDOFF_ACCESS": str(self.access_file)}
         self.scheduler: subprocess.Popen[bytes] | None = None
         self.workers: dict[str, Worker] = {}
+        self.launchers: dict[str, list[Argument]] = {}  # By log name: a command that executes its further arguments.
         self._processes: list[subprocess.Popen[bytes]] = []
         self._scheduler_arguments: tuple[Argument, ...] = ()
         self._job_file_count = 0
@@ -100,7 +101,7 @@ class Cluster:
         """Starts a command in the background. close() ends it."""
         with (self.directory / f"{log_name}.log").open("ab") as log:
             process = subprocess.Popen(
-                [str(BINARY), *map(str, arguments)],
+                [*map(str, self.launchers.get(log_name, [])), str(BINARY), *map(str, arguments)],
                 env=self.environment,
                 stdin=subprocess.DEVNULL,
                 stdout=log,

@@ -1,0 +1,136 @@
+"""Runs random jobs on a local cluster under seeded random faults, and checks the history. A long run is a soak test.
+
+Usage: PYTHONPATH=tests/integration python3 tests/faults/chaos.py DIRECTORY --duration 1800
+"""
+
+import argparse
+import contextlib
+import random
+import shutil
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from check_history import report_history
+from fault_cluster import LEASE_SECONDS, FaultCluster
+from harness import BINARY
+from history import SCHEDULER, History
+from load import Client, add_load_arguments
+from monitor import measure_process, record_usage
+
+SCHEDULER_ARGUMENTS = (f"--lease={LEASE_SECONDS}s", "--snapshot-interval=64KB", "--digest-interval=2s")
+# This worker gets no faults, so that a leak in a long-lived worker shows.
+STABLE_WORKER = "w0"
+
+
+class Chaos:
+    def __init__(self, cluster: FaultCluster, options: argparse.Namespace) -> None:
+        self._cluster = cluster
+        self._options = options
+        self._is_load_finished = threading.Event()
+
+    def run(self) -> History:
+        cluster, options = self._cluster, self._options
+        cluster.start_scheduler(*SCHEDULER_ARGUMENTS)
+        names = [f"w{index}" for index in range(options.worker_count)]
+        for name in names:
+            self._start_worker(name)
+        cluster.wait_for_workers(names)
+        # Each set of targets has one fault at a time, and the faults of different sets overlap.
+        target_sets = {"scheduler": [[SCHEDULER]], "workers": [names[1::2], names[2::2]]}
+        selected = [targets for kind in options.targets for targets in target_sets[kind]]
+        with ThreadPoolExecutor() as pool:
+            futures = [pool.submit(self._inject_faults, targets) for targets in selected]
+            futures.append(pool.submit(self._sample_usage))
+            try:
+                Client(BINARY, cluster.history_directory, options, cluster.environment).run_jobs()
+            finally:
+                self._is_load_finished.set()
+            for future in futures:
+                future.result()
+        return cluster.finish_history()
+
+    def _start_worker(self, name: str) -> None:
+        self._cluster.add_worker(name, "--drain-timeout=20s", shape=1, disk_limit=self._options.disk_limit, wait=False)
+
+    def _inject_faults(self, targets: list[str]) -> None:
+        generator = random.Random(f"{self._options.seed} {targets}")
+        deadline = time.monotonic() + self._options.duration
+        gap_seconds = self._options.gap_seconds * (self._options.scheduler_gap_factor if SCHEDULER in targets else 1)
+        while not self._is_load_finished.wait(generator.uniform(0, 2 * gap_seconds)) and time.monotonic() < deadline:
+            target = generator.choice(targets)
+            seconds = generator.choice([0.05, 0.3, 1, 1.3, 2.5]) * LEASE_SECONDS * generator.uniform(0.8, 1.2)
+            if target == SCHEDULER:
+                self._inject_scheduler_fault(generator.choice(["kill", "kill", "hang"]), seconds)
+            else:
+                kinds = ["kill", "wipe", "hang", "both", "inbound", "outbound", "cut", "drain"]
+                self._inject_worker_fault(generator.choice(kinds), target, seconds)
+
+    def _inject_scheduler_fault(self, kind: str, seconds: float) -> None:
+        if kind == "hang":
+            with self._cluster.hang_process(SCHEDULER):
+                time.sleep(seconds)
+        else:
+            self._cluster.kill_scheduler()
+            time.sleep(seconds)
+            self._cluster.start_scheduler()
+
+    def _inject_worker_fault(self, kind: str, name: str, seconds: float) -> None:
+        cluster = self._cluster
+        assert cluster.get_process(name).poll() is None, cluster.read_log(name)
+        if kind in ("kill", "wipe"):
+            cluster.kill_worker(name)
+            time.sleep(seconds)
+            if kind == "wipe":
+                shutil.rmtree(cluster.workers[name].directory, ignore_errors=True)
+            self._start_worker(name)
+        elif kind == "drain":
+            cluster.begin_fault("drain", name)
+            cluster.get_process(name).terminate()
+            cluster.wait_for_exit(name)
+            self._start_worker(name)
+        elif kind == "cut":
+            cluster.control_links[name].cut_connections()
+            cluster.data_links[name].cut_connections()
+        else:
+            with cluster.hang_process(name) if kind == "hang" else cluster.partition_worker(name, kind):
+                time.sleep(seconds)
+
+    def _sample_usage(self) -> None:
+        cluster = self._cluster
+        while not self._is_load_finished.wait(1):
+            record_usage(cluster.history_directory, "cluster", process_count=len(cluster.list_process_ids()))
+            directories = {SCHEDULER: cluster.state_directory, STABLE_WORKER: cluster.workers[STABLE_WORKER].directory}
+            for name, process in ((SCHEDULER, cluster.scheduler), (STABLE_WORKER, cluster.get_process(STABLE_WORKER))):
+                if process is not None:
+                    record_usage(cluster.history_directory, name, **measure_process(process.pid, directories[name]))
+
+
+def parse_arguments(arguments: list[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("directory", type=Path, help="a new directory for the cluster and its history")
+    parser.add_argument("--worker-count", type=int, default=5, help="at least 3")
+    parser.add_argument("--disk-limit", type=int, default=200_000_000, help="bytes per worker")
+    parser.add_argument("--targets", nargs="+", choices=["scheduler", "workers"], default=["scheduler", "workers"])
+    parser.add_argument("--gap-seconds", type=float, default=2, help="mean time between the faults of a set of workers")
+    parser.add_argument(
+        "--scheduler-gap-factor", type=float, default=3, help="the same for the scheduler, as a multiple"
+    )
+    add_load_arguments(parser)
+    return parser.parse_args(arguments)
+
+
+def main() -> int:
+    options = parse_arguments(sys.argv[1:])
+    cluster = FaultCluster(options.directory.resolve())
+    try:
+        return report_history(Chaos(cluster, options).run())
+    finally:
+        with open(options.directory / "log-ends.txt", "w") as log_ends, contextlib.redirect_stdout(log_ends):
+            cluster.close()
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,86 @@
+"""Clients that die, lose a reply, or lack the secret."""
+
+import contextlib
+import random
+import resource
+import socket
+
+import pytest
+from fault_cluster import MEGABYTE, pin_task
+from harness import TIMEOUT_SECONDS, run_handoff, wait_until
+from load import record_outcome, record_submit
+
+
+@pytest.mark.parametrize("name", ["x", "x.d"])
+@pytest.mark.parametrize("victim", ["collector", "holder"])
+def test_interrupted_collection_shows_no_partial_result(cluster, workload, victim, name):
+    cluster.add_worker("holder")
+    workload.add_task("producer", outputs={name: 8 * MEGABYTE}, is_result=True, is_random=True)
+    cluster.submit_workload(workload)
+    stream = cluster.data_links["holder"].to_client
+    stream.hold_at_bytes = 4 * MEGABYTE
+    collector = cluster.start_collector(workload)
+    wait_until(stream.is_blocked, "half of the result is sent")
+    if victim == "collector":
+        collector.kill()
+    else:
+        cluster.kill_worker("holder")
+    assert not (cluster.get_results_directory(workload) / "producer" / name).exists()
+    cluster.data_links["holder"].cut_connections()
+    stream.release()
+    cluster.add_worker("other")
+    cluster.finish_workload(workload)
+    files = [path for path in cluster.get_results_directory(workload).rglob("*") if path.is_file()]
+    assert sum(path.stat().st_size > MEGABYTE for path in files) == (1 if name == "x" else 2)
+    cluster.check_promises()
+
+
+@pytest.mark.parametrize("restarts_scheduler", [False, True])
+def test_submit_whose_reply_is_lost_creates_one_job(cluster, workload, restarts_scheduler):
+    cluster.add_worker("worker")
+    workload.add_task("task", [workload.add_file("x", 1000)], is_result=True)
+    record_submit(cluster.history_directory, workload)
+    access_file = cluster.create_control_link("client")
+    link = cluster.control_links["client"]
+    link.to_client.hold_at_bytes = 1  # Passes the TLS handshake, which is one flight.
+    results = cluster.get_results_directory(workload)
+    job_file = workload.write_job(cluster.directory)
+    client = cluster.spawn("client", "run", job_file, "--results", results, "--access", access_file)
+    wait_until(lambda: cluster.get_json("jobs"), "the job is created")
+    if restarts_scheduler:
+        cluster.kill_scheduler()
+        cluster.start_scheduler()
+    link.cut_connections()
+    link.release()
+    assert client.wait(TIMEOUT_SECONDS) == 0
+    [status] = cluster.get_json("jobs")
+    record_outcome(cluster.history_directory, workload, status, results)
+    cluster.check_promises()
+
+
+def test_peers_without_the_secret_get_nothing_and_block_nothing(cluster, workload, gate):
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    cluster.launchers = {name: ["prlimit", "--nofile=1024"] for name in ("scheduler", "source")}
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    cluster.add_worker("source")
+    outputs = workload.add_task("producer", outputs={"x": MEGABYTE}, gate=gate, retries=0, **pin_task(0))
+    workload.add_task("consumer", outputs, is_result=True, **pin_task(1))
+    cluster.submit_workload(workload)
+    with contextlib.ExitStack() as idle_connections:
+        for port in (int(cluster.address.rpartition(":")[2]), cluster.data_ports["source"]):
+            access_file = cluster.directory / f"other-secret-{port}"
+            run_handoff("access", "create", "--scheduler", f"127.0.0.1:{port}", "--output", access_file)
+            assert run_handoff("jobs", "--access", access_file, exit_code=1).stdout == ""
+            for request in (b"GET / HTTP/1.0\r\n\r\n", b"\xff" * MEGABYTE, random.Random(1).randbytes(MEGABYTE)):
+                connection = socket.create_connection(("127.0.0.1", port), TIMEOUT_SECONDS)
+                with connection, contextlib.suppress(ConnectionError):
+                    connection.sendall(request)
+                    assert len(connection.recv(100)) <= 7  # At most a TLS alert.
+            for _ in range(1500):
+                idle_connections.enter_context(socket.create_connection(("127.0.0.1", port), TIMEOUT_SECONDS))
+        gate.touch()
+        cluster.add_worker("destination", shape=1)
+        assert cluster.finish_workload(workload)["attempt_count"] == 2
+    cluster.check_promises()

@@ -1,0 +1,105 @@
+"""Data links that are blocked, slow or corrupting."""
+
+import pytest
+from fault_cluster import LEASE_SECONDS, MEGABYTE, pin_task
+from harness import wait_until
+
+
+def submit_pair(cluster, workload, size, *worker_arguments, **consumer_keys):
+    """Leaves the producer's only copy on `source`. The consumer fits only a worker of shape 1."""
+    cluster.add_worker("source", *worker_arguments)
+    outputs = workload.add_task("producer", outputs={"x": size}, is_random=True)
+    workload.add_task("consumer", outputs, is_result=True, **pin_task(1), **consumer_keys)
+    cluster.wait_for_task(cluster.submit_workload(workload), "producer", "finished")
+
+
+@pytest.mark.parametrize("is_refusing", [False, True])
+def test_holder_that_no_peer_reaches_is_replaced(cluster, workload, is_refusing):
+    submit_pair(cluster, workload, MEGABYTE)
+    cluster.begin_fault("partition", "source")
+    cluster.data_links["source"].is_refusing = is_refusing
+    cluster.data_links["source"].hold()
+    cluster.add_worker("destination", shape=1)
+    cluster.finish_workload(workload)
+    cluster.end_fault("source")
+    cluster.check_promises()
+
+
+def test_busy_holder_is_not_lost(cluster, workload):
+    cluster.add_worker("source")
+    outputs = workload.add_task("producer", outputs={f"o{index}": MEGABYTE for index in range(24)})
+    for index, output in enumerate(outputs):
+        workload.add_task(f"consumer-{index}", [output], is_result=True, cpus=2)
+    cluster.wait_for_task(cluster.submit_workload(workload), "producer", "finished")
+    cluster.data_links["source"].to_client.bytes_per_second = 24 * MEGABYTE / (5 * LEASE_SECONDS)
+    for index in range(6):
+        cluster.add_worker(f"destination-{index}", shape=7, wait=False)
+    cluster.finish_workload(workload)
+    assert set(cluster.count_attempts().values()) == {1}
+    cluster.check_promises()
+
+
+def test_hot_object_is_fetched_once_per_worker_although_a_relay_dies(cluster, workload):
+    size, relays = 2 * MEGABYTE, [f"relay-{index}" for index in range(8)]
+    cluster.add_worker("source")
+    for name in relays:
+        cluster.add_worker(name, shape=3, wait=False)
+    cluster.wait_for_workers(relays)
+    for link in cluster.data_links.values():
+        link.to_client.bytes_per_second = MEGABYTE
+    outputs = workload.add_task("producer", outputs={"x": size}, **pin_task(0))
+    for index in range(5000):
+        workload.add_task(f"reader-{index}", outputs, {}, command=["test", "-s", "in/producer/x"], cpus=2)
+    cluster.submit_workload(workload)
+
+    def count_copies(names):
+        return sum(cluster.data_links[name].to_client.byte_count for name in names) / size
+
+    cluster.kill_worker(wait_until(lambda: [name for name in relays if count_copies([name]) > 0.1])[0])
+    cluster.finish_workload(workload)
+    assert cluster.count_attempts() == {"producer": 1}
+    assert max(count_copies([name]) for name in cluster.workers) <= 4.1
+    assert count_copies(cluster.workers) <= len(relays) * 1.05
+    cluster.check_promises()
+
+
+def test_fetching_worker_reruns_the_producer_and_discards_late_bytes(cluster, workload, gate):
+    submit_pair(cluster, workload, 8 * MEGABYTE, gate=gate)
+    cluster.data_links["source"].to_client.hold_at_bytes = 2 * MEGABYTE
+    cluster.add_worker("destination", shape=1)
+    wait_until(lambda: cluster.find_files("destination", MEGABYTE), "the download starts")
+    with cluster.partition_worker("source"):
+        assert cluster.wait_for_start("producer", 2).worker == "destination"
+        cluster.wait_for_start("consumer")
+    wait_until(lambda: not cluster.find_files("source", MEGABYTE), "the superseded replica is deleted")
+    assert len(cluster.find_files("destination", MEGABYTE)) == 1
+    gate.touch()
+    cluster.finish_workload(workload)
+    assert cluster.read_result(workload, "consumer/x")["versions"] == {"producer": 2}
+    cluster.check_promises()
+
+
+@pytest.mark.parametrize("arguments", [[], ["--plaintext-data"]], ids=["tls", "plaintext"])
+def test_flipped_bit_in_transit_costs_only_a_download(cluster, workload, arguments):
+    submit_pair(cluster, workload, 4 * MEGABYTE, *arguments)
+    stream = cluster.data_links["source"].to_client
+    stream.flip_at_bytes = 2 * MEGABYTE
+    cluster.add_worker("destination", *arguments, shape=1)
+    cluster.finish_workload(workload)
+    assert stream.byte_count > 4 * MEGABYTE
+    assert cluster.count_attempts() == {"producer": 1, "consumer": 1}
+    cluster.check_promises()
+
+
+@pytest.mark.parametrize("slow_holder", ["first", "second"])
+def test_download_moves_from_a_slow_holder_to_another(cluster, workload, slow_holder):
+    size = 30 * MEGABYTE
+    cluster.add_worker("first")
+    cluster.add_worker("second", shape=1)
+    outputs = workload.add_task("producer", outputs={"x": size}, rerun="never", **pin_task(0))
+    workload.add_task("consumer", outputs, is_result=True, **pin_task(2))
+    cluster.wait_for_task(cluster.submit_workload(workload), "producer", "finished")
+    cluster.data_links[slow_holder].to_client.bytes_per_second = size / 600
+    cluster.add_worker("destination", shape=2)
+    cluster.finish_workload(workload)
+    cluster.check_promises()
