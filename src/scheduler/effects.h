@@ -34,6 +34,7 @@ struct Effects {
 
   std::vector<BackgroundWork> background_work;
   std::vector<std::string> log_lines;  // For the operator.
+  bool has_starving_workers = false;   // If not, a delay of the next turn leaves no worker idle.
   std::string fatal_error;             // If not empty: apply nothing else, print it and exit with a failure.
 };
 

@@ -165,6 +165,7 @@ Effects Scheduler::take_effects() {
   answer_pending_requests(state);
   if (state.outbox.has_records()) record_dirty_totals(state);
   Effects effects = state.outbox.take_effects();
+  effects.has_starving_workers = !state.starving_workers.empty();
   state.bytes_since_snapshot += effects.journal_batch.size();
   return effects;
 }

@@ -128,7 +128,7 @@ void EventLoop::run_turn() {
   if (std::exchange(first_event_us_, std::nullopt)) {
     apply_effects();
     ++metrics_.turn_count;
-    next_turn_us_ = pacer_.record_turn(start_us, metrics_.message_count - earlier_message_count);
+    next_turn_us_ = pacer_.record_turn(start_us, metrics_.message_count - earlier_message_count, has_starving_workers_);
   }
   const TimeUs effects_time_us = get_time_us() - effects_start_us;
   release_durable_effects();
@@ -170,6 +170,7 @@ void EventLoop::apply_effects() {
   Effects effects = scheduler_.take_effects();
   if (!effects.fatal_error.empty()) status_.Update(absl::FailedPreconditionError(effects.fatal_error));
   if (!status_.ok()) return;
+  has_starving_workers_ = effects.has_starving_workers;
 
   if (!effects.journal_batch.empty()) {
     const uint64_t position = journal_.append_record(std::move(effects.journal_batch));

@@ -86,6 +86,7 @@ class EventLoop final : private ConnectionHandler {
   EventLoopMetrics metrics_;
 
   TurnPacer pacer_;
+  bool has_starving_workers_ = false;
   TimeUs next_turn_us_ = 0;
   TimeUs next_read_us_ = 0;  // This and the next apply only while there is a backlog.
   TimeUs next_flush_us_ = 0;

@@ -13,20 +13,24 @@ namespace handoff {
 // interval is proportional to the recent message rate, which keeps it below the round trip of a serial chain of tasks.
 class TurnPacer {
  public:
-  static constexpr TimeUs kMaxIntervalUs = 3 * kMillisecond;
+  // While every worker has work. The attempts that are queued on the workers hide this delay.
+  static constexpr TimeUs kMaxIntervalUs = 10 * kMillisecond;
+  static constexpr TimeUs kMaxStarvingIntervalUs = 2 * kMillisecond;
 
   // Returns the earliest start of the next turn.
-  TimeUs record_turn(TimeUs start_us, uint64_t message_count) {
+  TimeUs record_turn(TimeUs start_us, uint64_t message_count, bool has_starving_workers) {
     recent_message_count_ *= std::exp(static_cast<double>(last_start_us_ - start_us) / kWindowUs);
     recent_message_count_ += message_count;
     last_start_us_ = start_us;
     const double messages_per_second = recent_message_count_ * kSecond / kWindowUs;
-    return start_us + static_cast<TimeUs>(kMaxIntervalUs * std::min(1.0, messages_per_second / kBusyMessagesPerSecond));
+    const TimeUs max_interval_us = has_starving_workers ? kMaxStarvingIntervalUs : kMaxIntervalUs;
+    return start_us +
+           static_cast<TimeUs>(max_interval_us * std::min(1.0, messages_per_second / kBusyMessagesPerSecond));
   }
 
  private:
   static constexpr TimeUs kWindowUs = 50 * kMillisecond;
-  static constexpr double kBusyMessagesPerSecond = 4000;
+  static constexpr double kBusyMessagesPerSecond = 3000;
 
   TimeUs last_start_us_ = 0;
   double recent_message_count_ = 0;
