@@ -111,10 +111,8 @@ void forget_job_replicas(State& state, const Job& job) {
   const JobId id = job.get_id();
   for (const WorkerIndex index : state.live_workers) {
     WorkerEntry& worker = state.get_worker(index);
-    const auto& downloads = worker.transfers.downloads;
-    for (auto entry = downloads.lower_bound(make_key(id, 0));
-         entry != downloads.end() && get_job_id(entry->first) == id; ++entry) {
-      detach_download(state, worker, entry->first);
+    for (const Key key : worker.list_downloads()) {
+      if (get_job_id(key) == id) detach_download(state, worker, key);
     }
   }
   for (const WorkerIndex index : state.live_workers) {

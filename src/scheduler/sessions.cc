@@ -252,10 +252,7 @@ void disconnect_worker(State& state, WorkerEntry& worker) {
   state.outbox.close_connection(worker);
   set_session(state, worker, SessionState::kDisconnected);
   worker.is_digest_pending = false;
-  while (!worker.transfers.downloads.empty()) {
-    const Key key = worker.transfers.downloads.begin()->first;
-    forget_replica(state, state.get_job(key), get_index(key), worker);
-  }
+  for (const Key key : worker.list_downloads()) forget_replica(state, state.get_job(key), get_index(key), worker);
 }
 
 void remove_worker(State& state, WorkerEntry& worker, bool may_blame_tasks) {

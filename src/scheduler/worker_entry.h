@@ -25,6 +25,16 @@ inline Key make_key(JobId job, uint32_t index) { return uint64_t{job} << 32 | in
 inline JobId get_job_id(Key key) { return key >> 32; }
 inline uint32_t get_index(Key key) { return static_cast<uint32_t>(key); }
 
+// Sorted, so that behaviour does not depend on the hash order.
+template <typename Map>
+std::vector<Key> list_sorted_keys(const Map& map) {
+  std::vector<Key> keys;
+  keys.reserve(map.size());
+  for (const auto& [key, value] : map) keys.push_back(key);
+  std::sort(keys.begin(), keys.end());
+  return keys;
+}
+
 template <typename Value>
 using MinHeap = std::priority_queue<Value, std::vector<Value>, std::greater<>>;
 
@@ -71,7 +81,7 @@ enum class SessionState : uint8_t {
 };
 
 struct WorkerTransfers {
-  absl::btree_map<Key, Download> downloads;
+  absl::flat_hash_map<Key, Download> downloads;
   std::deque<Key> urgent_queue;                     // Downloads without a source that attempts wait for.
   std::deque<Key> background_queue;                 // The other downloads without a source.
   MinHeap<std::pair<uint32_t, Key>> early_queue;    // Rank of a planned consumer, and its input.
@@ -163,19 +173,9 @@ struct WorkerEntry {
     const auto entry = replicas.find(key);
     return entry != replicas.end() && entry->second.is_present;
   }
-  // Sorted, so that behaviour does not depend on the hash order.
-  std::vector<Key> list_replicas() const {
-    std::vector<Key> keys;
-    keys.reserve(replicas.size());
-    for (const auto& [key, replica] : replicas) keys.push_back(key);
-    std::sort(keys.begin(), keys.end());
-    return keys;
-  }
-  std::vector<Key> list_attempts() const {
-    std::vector<Key> keys;
-    for (const auto& [key, attempt] : attempts) keys.push_back(key);
-    return keys;
-  }
+  std::vector<Key> list_replicas() const { return list_sorted_keys(replicas); }
+  std::vector<Key> list_downloads() const { return list_sorted_keys(transfers.downloads); }
+  std::vector<Key> list_attempts() const { return list_sorted_keys(attempts); }
 };
 
 }  // namespace handoff
