@@ -22,7 +22,7 @@ float estimate_recompute_seconds(const Job& job, TaskIndex task, double run_seco
   for (const ObjectIndex input : job.graph->get_inputs(task)) {
     const TaskIndex producer = job.graph->get_producer(input);
     if (std::exchange(previous, producer) == producer || job.is_held_for_reruns(input)) continue;
-    if (!job.objects[input].is_insured) ancestor_seconds += job.tasks[producer].recompute_seconds;
+    ancestor_seconds += job.tasks[producer].recompute_seconds;
   }
   const TaskSamples& overall = job.estimates.overall;
   const auto group_size = static_cast<double>(job.plan->get_group_tasks(job.plan->task_groups[task]).size());

@@ -1,5 +1,7 @@
 #include "scheduler/replication.h"
 
+#include <cmath>
+
 #include "scheduler/directory.h"
 #include "scheduler/disk.h"
 #include "scheduler/queues.h"
@@ -8,8 +10,10 @@
 namespace handoff {
 namespace {
 
-// The assumed loss rate of a worker before any loss is observed: 2% per hour.
-constexpr double kPriorHazardPerSecond = 0.02 / 3600;
+// The loss rate of a worker is the observed one over about the last hour, and at least 2% per hour.
+constexpr double kMinHazardPerSecond = 0.02 / 3600;
+constexpr double kLossMemorySeconds = 3600;
+constexpr double kPriorWorkerSeconds = 300;  // Limits the rate that one early loss implies.
 // A result that no collector has taken after this long gets a second copy.
 constexpr TimeUs kResultWaitUs = 3 * kSecond;
 // Optional copies fill a disk only up to this share.
@@ -69,8 +73,9 @@ void plan_replication(State& state, Job& job, ObjectIndex object, const WorkerEn
   // As in ski rental: copy once the expected cost of the risk borne so far equals the cost of the copy.
   constexpr double kCopyOverheadSeconds = 1e-3;
   constexpr double kMaxHazard = 0.25;
+  // A copy occupies two links.
   const double copy_seconds =
-      static_cast<double>(job.get_size(object)) / state.link_bytes_per_second + kCopyOverheadSeconds;
+      2 * static_cast<double>(job.get_size(object)) / state.link_bytes_per_second + kCopyOverheadSeconds;
   const double recompute_seconds = job.tasks[job.graph->get_producer(object)].recompute_seconds;
   if (copy_seconds > kMaxHazard * recompute_seconds) return;
   replication.insurance_queue.emplace_back(replication.cumulative_hazard + copy_seconds / recompute_seconds, key);
@@ -89,7 +94,14 @@ void start_replication(State& state) {
 
 void advance_replication(State& state, TimeUs elapsed_us) {
   ReplicationState& replication = state.replication;
-  replication.cumulative_hazard += kPriorHazardPerSecond * to_seconds(elapsed_us);
+  const double elapsed_seconds = to_seconds(elapsed_us);
+  const double decay = std::exp(-elapsed_seconds / kLossMemorySeconds);
+  replication.recent_loss_count *= decay;
+  replication.recent_worker_seconds =
+      replication.recent_worker_seconds * decay + elapsed_seconds * static_cast<double>(state.live_workers.size());
+  const double observed_rate =
+      replication.recent_loss_count / (replication.recent_worker_seconds + kPriorWorkerSeconds);
+  replication.cumulative_hazard += std::max(kMinHazardPerSecond, observed_rate) * elapsed_seconds;
   for (auto& queue = replication.insurance_queue;
        !queue.empty() && queue.front().first <= replication.cumulative_hazard; queue.pop_back()) {
     insure_object(state, queue.front().second);
@@ -107,9 +119,7 @@ void advance_replication(State& state, TimeUs elapsed_us) {
   std::ranges::unique_copy(retries, std::back_inserter(state.worklists.under_replicated));
 }
 
-void note_worker_loss(State& state) {
-  state.replication.cumulative_hazard += 1.0 / static_cast<double>(state.live_workers.size());
-}
+void note_worker_loss(State& state) { ++state.replication.recent_loss_count; }
 
 uint32_t get_min_copy_count(const Job& job, ObjectIndex object) { return job.can_remake(object) ? 1 : 2; }
 

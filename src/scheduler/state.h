@@ -34,8 +34,10 @@ struct Worklists {
 };
 
 struct ReplicationState {
-  // The expected number of losses of one worker so far: a prior rate, plus the observed losses per worker.
-  double cumulative_hazard = 0;
+  double cumulative_hazard = 0;  // The expected number of losses of one worker so far.
+  // Both decay exponentially.
+  double recent_loss_count = 0;
+  double recent_worker_seconds = 0;
   std::vector<std::pair<double, Key>> insurance_queue;  // A min-heap by the hazard at which a copy pays off.
   size_t insurance_prune_size = 0;
   std::deque<std::pair<TimeUs, Key>> waiting_results;

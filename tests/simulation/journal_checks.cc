@@ -56,6 +56,9 @@ void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
   SIMULATION_EXPECT(replicas_.get_worker_id(worker) != worker_id || !has_had_lease_[worker] ||
                         !replicas_.is_healthy(worker, turn_time_),
                     "promise 5: the healthy worker w{} is declared lost", worker);
+  SIMULATION_EXPECT(
+      replicas_.get_worker_id(worker) != worker_id || record.is_draining() || lease_deadlines_[worker] <= turn_time_,
+      "promise 5: w{} is declared lost during its lease", worker);
   turn_end_updates_.push_back([this, worker_id, epoch = record.session_epoch()] {
     if (session_epochs_[worker_id] == epoch) replicas_.unlist_worker(worker_id);
   });
