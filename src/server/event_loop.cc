@@ -5,14 +5,16 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "base/parallel.h"
 #include "base/units.h"
 #include "server/state_directory.h"
 
 namespace handoff {
 namespace {
 
-// A turn spends about this long at most on each of reading, handling and sending; the next turn continues.
-constexpr TimeUs kPhaseBudgetUs = 5 * kMillisecond;
+// A turn spends about this long at most on the backlog, and on reading or flushing sockets; the next turn continues.
+constexpr TimeUs kBacklogBudgetUs = 5 * kMillisecond;
+constexpr TimeUs kIoBudgetUs = 10 * kMillisecond;
 // While there is a backlog, sockets are read and flushed only this often, so each system call moves more frames.
 constexpr TimeUs kSaturatedIoIntervalUs = Scheduler::kTickIntervalUs;
 // Sockets are not read while the backlog exceeds this.
@@ -36,12 +38,12 @@ EventLoop::EventLoop(asio::io_context& io_context, Scheduler& scheduler, GraphSt
       has_record_per_message_(journal_options.sync_each_record),
       connections_(this, get_cluster_id(scheduler)),
       tick_timer_(io_context),
-      journal_(std::move(segment), journal_options, [this] { notify_journal_progress(); }) {}
+      journal_(std::move(segment), journal_options, [this] { notify_journal_progress(); }),
+      background_pool_(std::clamp(count_usable_cpus() / 2, 2U, 8U)) {}
 
 absl::Status EventLoop::run() {
   metrics_.cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
-  schedule_tick();
-  begin_event();  // Scheduler::start has effects.
+  run_tick();
   while (!is_stopping_ && status_.ok()) {
     run_turn();
     wait_for_next_turn();
@@ -96,15 +98,14 @@ void EventLoop::handle_disconnect(ConnectionId id) {
   scheduler_.handle_disconnect(id);
 }
 
-void EventLoop::schedule_tick() {
+void EventLoop::run_tick() {
+  status_.Update(journal_.get_status());
+  begin_event();
+  scheduler_.handle_tick();
+  // Counted from the end, so that slow ticks leave time for the connections.
+  next_tick_us_ = get_time_us() + Scheduler::kTickIntervalUs;
   tick_timer_.expires_after(std::chrono::microseconds(Scheduler::kTickIntervalUs));
-  tick_timer_.async_wait([this](const asio::error_code& error) {
-    if (error) return;
-    status_.Update(journal_.get_status());
-    schedule_tick();
-    begin_event();
-    scheduler_.handle_tick();
-  });
+  tick_timer_.async_wait([](const asio::error_code&) {});  // Ends the wait in run_turn.
 }
 
 void EventLoop::begin_event() {
@@ -122,7 +123,8 @@ void EventLoop::run_turn() {
   const TimeUs start_us = first_event_us_.value_or(get_time_us());
   release_durable_effects();
   read_connections();
-  connections_.process_backlog(get_time_us() + kPhaseBudgetUs);
+  connections_.process_backlog(get_time_us() + kBacklogBudgetUs);
+  if (get_time_us() >= next_tick_us_) run_tick();
 
   const TimeUs effects_start_us = get_time_us();
   if (std::exchange(first_event_us_, std::nullopt)) {
@@ -141,7 +143,7 @@ void EventLoop::read_connections() {
     return;
   next_read_us_ = 0;
   while (io_context_.poll_one() > 0) {
-    if (get_time_us() > now + kPhaseBudgetUs) return;
+    if (get_time_us() > now + kIoBudgetUs) return;
   }
   next_read_us_ = now + kSaturatedIoIntervalUs;
 }
@@ -149,7 +151,7 @@ void EventLoop::read_connections() {
 void EventLoop::flush_connections() {
   const TimeUs now = get_time_us();
   if (connections_.has_backlog() && now < next_flush_us_) return;
-  connections_.flush_connections(now + kPhaseBudgetUs);
+  connections_.flush_connections(now + kIoBudgetUs);
   next_flush_us_ = connections_.has_unflushed_connections() ? 0 : now + kSaturatedIoIntervalUs;
 }
 

@@ -58,7 +58,7 @@ class EventLoop final : private ConnectionHandler {
   void handle_graph(ConnectionId id, std::string token, std::string graph_bytes) override;
   void handle_disconnect(ConnectionId id) override;
   void finish_submit(ConnectionId id, const std::string& token, absl::StatusOr<std::shared_ptr<Job>> job);
-  void schedule_tick();
+  void run_tick();
   // Precedes every call of one of the scheduler's event handlers.
   void begin_event();
 
@@ -80,6 +80,7 @@ class EventLoop final : private ConnectionHandler {
   const bool has_record_per_message_;
   ConnectionTable connections_;
   asio::steady_timer tick_timer_;
+  TimeUs next_tick_us_ = 0;
   std::deque<HeldEffects> held_effects_;
   absl::Status status_;
   bool is_stopping_ = false;
@@ -99,7 +100,7 @@ class EventLoop final : private ConnectionHandler {
 
   // The members with threads come last, so that they stop first.
   Journal journal_;
-  asio::thread_pool background_pool_{2};
+  asio::thread_pool background_pool_;
   asio::thread_pool graph_pool_{4};
 };
 
