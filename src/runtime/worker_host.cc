@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "runtime/disk_probe.h"
 
 namespace handoff::worker {
 namespace {
@@ -43,6 +44,7 @@ absl::StatusOr<int> WorkerHost::run_until_exit() {
            resources_.config.cpus, resources_.config.disk_limit_bytes,
            format_address(replicas_.get_data_port().get_address()));
 
+  disk_probe_ = start_disk_probe(loop_, resources_.directory.path / "probe");
   wait_for_signals();
   supervisor_socket_.async_wait(asio::posix::descriptor_base::wait_read, [this](std::error_code error) {
     if (!error) apply_effect(Exit{1, "the supervisor process has died"});

@@ -5,6 +5,7 @@
 #include <asio/steady_timer.hpp>
 #include <memory>
 #include <optional>
+#include <thread>
 
 #include "net/access_file.h"
 #include "net/connection.h"
@@ -69,6 +70,7 @@ class WorkerHost {
   TimeUs timer_deadline_us_ = kNever;
   bool are_effects_scheduled_ = false;
   int exit_code_ = 0;
+  std::jthread disk_probe_;
 };
 
 }  // namespace handoff::worker

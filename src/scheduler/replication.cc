@@ -143,18 +143,24 @@ WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object, bool
   const auto has_room = [&](const WorkerEntry& worker) {
     return worker.used_bytes + size_bytes <= worker.get_capacity_share(kOptionalCopyDiskShare);
   };
+  // Room comes first, then the absence or the age of a failed push, and then free space.
+  const auto get_merit = [&](const WorkerEntry& worker) {
+    const TimeUs avoided_until = std::max(worker.transfers.avoided_until, state.now);
+    return std::tuple(worker.get_free_bytes() >= size_bytes, -avoided_until, worker.get_free_bytes());
+  };
   // A copy on a consumer's worker costs no extra transfer.
   for (const TaskIndex consumer : job.graph->get_consumers(object) | std::views::take(kSampleCount)) {
     const WorkerIndex home = get_home(job, consumer);
     if (home == kNone || job.ledger.tasks[consumer].state != TaskState::kPending) continue;
-    if (WorkerEntry& worker = state.get_worker(home); is_candidate(worker) && has_room(worker)) return &worker;
+    WorkerEntry& worker = state.get_worker(home);
+    if (is_candidate(worker) && has_room(worker) && state.now >= worker.transfers.avoided_until) return &worker;
   }
   WorkerEntry* best = nullptr;
   const size_t worker_count = state.live_workers.size();
   const size_t start = mix_bits(++state.replication.target_choice_count);
   for (size_t step = 0; step < worker_count; ++step) {
     WorkerEntry& worker = state.get_worker(state.live_workers[(start % worker_count + step) % worker_count]);
-    if (is_candidate(worker) && (best == nullptr || worker.get_free_bytes() > best->get_free_bytes())) best = &worker;
+    if (is_candidate(worker) && (best == nullptr || get_merit(worker) > get_merit(*best))) best = &worker;
     if (step >= kSampleCount && (!may_evict || (best != nullptr && has_room(*best)))) break;
   }
   if (best == nullptr) return nullptr;

@@ -71,7 +71,9 @@ void handle_upload(State& state, Job& job, ConnectionId connection, const pb::Up
   for (const pb::ObjectId& id : request.failed()) {
     const auto upload = uploads.in_flight.find(id.object());
     if (upload == uploads.in_flight.end() || upload->second == 0) continue;
-    delete_replica(state, job, id.object(), find_upload_target(state, job, id.object()));
+    WorkerEntry& target = find_upload_target(state, job, id.object());
+    target.transfers.avoided_until = state.now + 6 * state.options.lease_us;
+    delete_replica(state, job, id.object(), target);
   }
   place_uploads(state, job);
   // A push that the submitter completed may have gone to an earlier Fetch, whose replica was then deleted.

@@ -86,6 +86,7 @@ struct WorkerTransfers {
   std::deque<Key> background_queue;                 // The other downloads without a source.
   MinHeap<std::pair<uint32_t, Key>> early_queue;    // Rank of a planned consumer, and its input.
   std::deque<std::pair<WorkerIndex, Key>> waiters;  // Downloads that wait for this worker's upload window.
+  TimeUs avoided_until = 0;  // After a failed push from a client, uploads and copies go elsewhere until then.
   uint64_t download_weight = 0;
   uint64_t upload_weight = 0;
   uint32_t active_download_count = 0;

@@ -122,12 +122,18 @@ struct StatisticsUpdated {
   bool are_cpus_saturated = false;
 };
 
+// Optional. A periodic sync of a small file has started or returned.
+struct DiskProbed {
+  bool is_pending = false;
+};
+
 // SIGTERM.
 struct DrainRequested {};
 
-using Event = std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited,
-                           PutStored, OutputsStored, OutputsFailed, UsageMeasured, SharedInputWritten, SandboxRemoved,
-                           DownloadProgressed, DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaCorrupt,
-                           ReplicasDeleted, JobDirectoryRemoved, DiskScanned, StatisticsUpdated, DrainRequested>;
+using Event =
+    std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited, PutStored,
+                 OutputsStored, OutputsFailed, UsageMeasured, SharedInputWritten, SandboxRemoved, DownloadProgressed,
+                 DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaCorrupt, ReplicasDeleted, JobDirectoryRemoved,
+                 DiskScanned, StatisticsUpdated, DiskProbed, DrainRequested>;
 
 }  // namespace handoff::worker

@@ -15,6 +15,7 @@ constexpr TimeUs kMinBackoffUs = 20 * kMillisecond;
 constexpr TimeUs kMaxBackoffUs = kSecond;
 constexpr TimeUs kConnectTimeoutUs = 5 * kSecond;
 constexpr TimeUs kWelcomeTimeoutUs = 10 * kSecond;
+constexpr int kHungDiskLeaseCount = 6;
 
 template <typename Id, typename Messages>
 std::set<Id> collect_ids(const Messages& messages) {
@@ -106,7 +107,18 @@ void Worker::handle_refusal(const pb::Refusal& refusal) {
   close_session(message);
 }
 
+void Worker::dispatch_event(DiskProbed event) { disk_probe_start_us_ = event.is_pending ? context_.now_us : kNever; }
+
+bool Worker::is_disk_hung() const {
+  return lease_us_ > 0 && context_.now_us - kHungDiskLeaseCount * lease_us_ > disk_probe_start_us_;
+}
+
 void Worker::advance_session() {
+  // Heartbeats would keep attempts here that cannot finish, so the worker stays away until the disk answers.
+  if (is_disk_hung() && (session_state_ != SessionState::kDisconnected || context_.now_us >= session_deadline_us_)) {
+    context_.effects.emplace_back(Disconnect{});
+    close_session(fmt::format("a sync in the worker directory has not returned for {} leases", kHungDiskLeaseCount));
+  }
   if (session_state_ == SessionState::kDisconnected && context_.now_us >= session_deadline_us_) {
     session_state_ = SessionState::kConnecting;
     session_deadline_us_ = context_.now_us + kConnectTimeoutUs;

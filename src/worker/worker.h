@@ -62,6 +62,8 @@ class Worker {
   void dispatch_event(const Connected& event);
   void dispatch_event(Disconnected event);
   void dispatch_event(const StatisticsUpdated& event);
+  void dispatch_event(DiskProbed event);
+  bool is_disk_hung() const;
   void handle_welcome(const pb::Welcome& welcome, uint64_t session_epoch);
   void handle_refusal(const pb::Refusal& refusal);
   void close_session(const std::string& reason);
@@ -95,6 +97,7 @@ class Worker {
   bool is_cleaning_ = false;        // The cleanup of the last Welcome is incomplete.
 
   StatisticsUpdated statistics_;
+  TimeUs disk_probe_start_us_ = kNever;  // Of the probe that has not returned.
   uint64_t file_system_capacity_bytes_ = UINT64_MAX;
   uint64_t receive_busy_us_ = 0;
   uint64_t orphan_count_ = 0;

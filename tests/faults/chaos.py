@@ -23,6 +23,7 @@ from monitor import measure_process, record_usage
 SCHEDULER_ARGUMENTS = (f"--lease={LEASE_SECONDS}s", "--snapshot-interval=64KB", "--digest-interval=2s")
 # This worker gets no faults, so that a leak in a long-lived worker shows.
 STABLE_WORKER = "w0"
+DEFAULT_DISK_LIMIT = 200_000_000
 
 
 class Chaos:
@@ -50,7 +51,9 @@ class Chaos:
                 self._is_load_finished.set()
             for future in futures:
                 future.result()
-        return cluster.finish_history()
+        history = cluster.finish_history()
+        history.has_tight_disks = options.disk_limit < DEFAULT_DISK_LIMIT
+        return history
 
     def _start_worker(self, name: str) -> None:
         self._cluster.add_worker(name, "--drain-timeout=20s", shape=1, disk_limit=self._options.disk_limit, wait=False)
@@ -112,7 +115,7 @@ def parse_arguments(arguments: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("directory", type=Path, help="a new directory for the cluster and its history")
     parser.add_argument("--worker-count", type=int, default=5, help="at least 3")
-    parser.add_argument("--disk-limit", type=int, default=200_000_000, help="bytes per worker")
+    parser.add_argument("--disk-limit", type=int, default=DEFAULT_DISK_LIMIT, help="bytes per worker")
     parser.add_argument("--targets", nargs="+", choices=["scheduler", "workers"], default=["scheduler", "workers"])
     parser.add_argument("--gap-seconds", type=float, default=2, help="mean time between the faults of a set of workers")
     parser.add_argument(

@@ -172,8 +172,11 @@ def main() -> int:
     parser.add_argument("directory", type=Path, help="searched recursively for *.history, *.history.gz and *.faults")
     parser.add_argument("--lease", type=float, default=10, help="the scheduler's --lease in seconds")
     parser.add_argument("--clock-tolerance", type=float, default=0, help="seconds by which the machines' clocks differ")
+    parser.add_argument("--tight-disks", action="store_true", help="accept reruns of tasks whose disk was half full")
     options = parser.parse_args()
-    return report_history(load_history(options.directory, options.lease, options.clock_tolerance))
+    history = load_history(options.directory, options.lease, options.clock_tolerance)
+    history.has_tight_disks = options.tight_disks
+    return report_history(history)
 
 
 if __name__ == "__main__":

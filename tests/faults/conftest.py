@@ -69,15 +69,15 @@ def mounts(require_namespaces: None) -> Iterator[MountNamespace]:
 
 
 @pytest.fixture
-def inject_errors(tmp_path: Path) -> Iterator[Callable[[int, str], subprocess.Popen[bytes]]]:
+def inject_errors(tmp_path: Path) -> Iterator[Callable[..., subprocess.Popen[bytes]]]:
     """Returns a function that makes system calls of a process fail with EIO, until the returned tracer is ended."""
     if os.geteuid() != 0:
         pytest.skip("tracing a process that is not a descendant needs root")
     tracers: list[subprocess.Popen[bytes]] = []
 
-    def inject(process_id: int, system_calls: str) -> subprocess.Popen[bytes]:
+    def inject(process_id: int, system_calls: str, effect: str = "error=EIO") -> subprocess.Popen[bytes]:
         log_path = tmp_path / f"strace-{len(tracers)}.txt"
-        options = ["-f", "-b", "execve", "-e", f"trace={system_calls}", "-e", f"inject={system_calls}:error=EIO"]
+        options = ["-f", "-b", "execve", "-e", f"trace={system_calls}", "-e", f"inject={system_calls}:{effect}"]
         with log_path.open("wb") as log:
             tracers.append(subprocess.Popen(["strace", *options, "-p", str(process_id)], stderr=log))
         wait_until(lambda: "attached" in log_path.read_text(), "strace attaches")

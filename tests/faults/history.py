@@ -63,6 +63,7 @@ class Job:
 class History:
     lease: float
     clock_tolerance: float
+    has_tight_disks: bool = False  # Whether a worker's nearly full disk excuses a rerun.
     jobs: dict[str, Job] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
     scans: dict[str, list[Record]] = field(default_factory=lambda: defaultdict(list))
@@ -80,6 +81,12 @@ class History:
             if fault.target != SCHEDULER
             and (fault.kind in LOSS_KINDS or fault.kind in SILENCE_KINDS and fault.end - fault.start >= self.lease / 2)
         ]
+
+    def has_disk_pressure(self, worker: str, start: float, end: float) -> bool:
+        return self.has_tight_disks and any(
+            start <= scan["time"] <= end and 2 * sum(scan["jobs"].values()) > (scan["limit_bytes"] or math.inf)
+            for scan in self.scans[worker]
+        )
 
     def add_records(self, records: list[Record]) -> None:
         attempts: dict[str, Attempt] = {}

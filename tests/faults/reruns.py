@@ -47,6 +47,9 @@ class RerunJudge:
         history = self._history
         if self._may_be_stale(attempt, time):
             return True
+        # An attempt that outgrows the free space starts again, and a spare copy is evicted.
+        if history.has_disk_pressure(attempt.worker, attempt.start - history.lease, time + history.lease):
+            return True
         # A worker that returns from a fault may take a lease to learn of it.
         losses = history.find_losses(attempt.start - history.lease, time, attempt.worker)
         for drain in history.find_faults(attempt.start, time, attempt.worker):

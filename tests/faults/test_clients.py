@@ -58,6 +58,33 @@ def test_submit_whose_reply_is_lost_creates_one_job(cluster, workload, restarts_
     cluster.check_promises()
 
 
+@pytest.mark.parametrize("victim", ["worker", "scheduler"])
+def test_upload_and_resume_continue_after_a_crash(cluster, workload, victim):
+    size = 8 * MEGABYTE
+    cluster.add_worker("first")
+    [output] = workload.add_task("producer", outputs={"x": size}, is_random=True, is_result=True)
+    workload.add_task("consumer", [output, workload.add_file("x", 1000)], is_result=True)
+    cluster.submit_workload(workload)
+    cluster.finish_workload(workload)
+    results = cluster.get_results_directory(workload)
+    (results / "consumer/x").unlink()
+    stream = cluster.data_links["first"].to_server
+    stream.hold_at_bytes = size / 2
+    client = cluster.spawn("client", "run", workload.write_job(cluster.directory), "--results", results, "--resume")
+    wait_until(stream.is_blocked, "half of the producer's result is uploaded")
+    if victim == "worker":
+        cluster.kill_worker("first")
+    else:
+        cluster.kill_scheduler()
+        cluster.start_scheduler()
+    stream.release()
+    cluster.add_worker("second")
+    assert client.wait(TIMEOUT_SECONDS) == 0
+    assert cluster.read_result(workload, "consumer/x")["errors"] == []
+    assert cluster.count_attempts() == {"producer": 1, "consumer": 2}
+    cluster.check_promises("duplicate")  # Both jobs have the workload's name.
+
+
 def test_peers_without_the_secret_get_nothing_and_block_nothing(cluster, workload, gate):
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

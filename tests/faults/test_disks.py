@@ -1,6 +1,7 @@
 """Disks that are too small, full, failing or corrupting."""
 
 import contextlib
+import shutil
 import time
 
 import pytest
@@ -114,15 +115,19 @@ def test_full_worker_disk_delays_work_and_uses_no_retry(cluster, workload, mount
     cluster.check_promises()
 
 
-@pytest.mark.parametrize("system_calls", [SYNC_CALLS, "pread64,pwrite64", "rename,renameat,renameat2,link,linkat"])
-def test_failing_worker_disk_costs_only_time(cluster, workload, inject_errors, system_calls):
+@pytest.mark.parametrize(
+    "injection",
+    [[SYNC_CALLS], [SYNC_CALLS, "delay_enter=1000s"], ["pread64,pwrite64"], ["rename,renameat,renameat2,link,linkat"]],
+    ids=["sync", "hung-sync", "read-write", "rename"],
+)
+def test_failing_worker_disk_costs_only_time(cluster, workload, inject_errors, injection):
     failing = cluster.add_worker("failing", shape=1)
     cluster.add_worker("healthy", shape=1)
     add_chains(workload, 30, MEGABYTE, seconds=0.1)
     cluster.submit_workload(workload)
     wait_until(lambda: len(cluster.count_attempts()) > 8)
     cluster.begin_fault("disk", "failing")
-    tracer = inject_errors(failing.process.pid, system_calls)
+    tracer = inject_errors(failing.process.pid, *injection)
     cluster.finish_workload(workload)
     tracer.terminate()
     if failing.process.poll() is None:
@@ -182,4 +187,44 @@ def test_flipped_bit_in_one_of_two_replicas_reruns_nothing(cluster, workload):
     flip_bit(*cluster.find_files("first", MEGABYTE))
     cluster.add_worker("third", shape=2)
     cluster.finish_workload(workload)
+    cluster.check_promises()
+
+
+@pytest.mark.parametrize("removed", ["jobs/1", "jobs", ""], ids=["job", "jobs", "directory"])
+def test_files_removed_under_an_idle_worker_cost_only_time(cluster, workload, removed):
+    victim = cluster.add_worker("victim", shape=1)
+    signal = workload.add_task("delay", **pin_task(2))
+    for index in range(10):
+        outputs = workload.add_task(f"producer-{index}", outputs={"x": MEGABYTE}, is_random=True, retries=0)
+        workload.add_task(f"consumer-{index}", outputs + signal, is_result=True, retries=0)
+    job_id = cluster.submit_workload(workload)
+    wait_until(lambda: cluster.get_status(job_id)["task_counts"]["finished"] == 10)
+    cluster.begin_fault("disk", "victim")
+    shutil.rmtree(victim.directory / removed, ignore_errors=True)
+    cluster.add_worker("other", shape=2)
+    cluster.finish_workload(workload)
+    if victim.process.poll() is None:
+        cluster.end_fault("victim")
+    cluster.check_promises()
+
+
+def test_worker_that_returns_with_an_old_disk_serves_no_superseded_bytes(cluster, workload, tmp_path):
+    worker = cluster.add_worker("worker")
+    outputs = workload.add_task("producer", outputs={"x": MEGABYTE}, is_random=True)
+    workload.add_task("consumer", outputs, is_result=True, **pin_task(1))
+    job_id = cluster.submit_workload(workload)
+    cluster.wait_for_task(job_id, "producer", "finished")
+    cluster.kill_worker("worker")
+    shutil.copytree(worker.directory / "jobs", tmp_path / "old")
+    for replica in cluster.find_files("worker", MEGABYTE):
+        replica.unlink()
+    cluster.add_worker("worker")
+    cluster.wait_for_start("producer", 2)
+    cluster.wait_for_task(job_id, "producer", "finished")
+    cluster.kill_worker("worker")
+    shutil.rmtree(worker.directory / "jobs")
+    (tmp_path / "old").rename(worker.directory / "jobs")
+    cluster.add_worker("worker", shape=1)
+    cluster.finish_workload(workload)
+    assert cluster.read_result(workload, "consumer/x")["versions"] == {"producer": 3}
     cluster.check_promises()

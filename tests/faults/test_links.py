@@ -103,3 +103,19 @@ def test_download_moves_from_a_slow_holder_to_another(cluster, workload, slow_ho
     cluster.add_worker("destination", shape=2)
     cluster.finish_workload(workload)
     cluster.check_promises()
+
+
+@pytest.mark.parametrize("kind", ["result", "upload"])
+def test_worker_that_no_client_or_peer_reaches_blocks_no_job(cluster, workload, kind):
+    cluster.add_worker("blocked")
+    cluster.add_worker("first")
+    cluster.add_worker("second")
+    cluster.begin_fault("partition", "blocked")
+    cluster.data_links["blocked"].is_refusing = True
+    for index in range(6):
+        inputs = [workload.add_file(f"f{index}", MEGABYTE)] if kind == "upload" else []
+        workload.add_task(f"task-{index}", inputs, is_result=True, seconds=0.3)
+    cluster.submit_workload(workload)
+    cluster.finish_workload(workload)
+    cluster.end_fault("blocked")
+    cluster.check_promises()
