@@ -37,6 +37,7 @@ WorkerIndex try_download(State& state, WorkerEntry& worker, Key key) {
     queue_download(state, worker, key);
     return kNone;
   }
+  state.worklists.source_search_budget -= std::ssize(state.get_job(key).objects[get_index(key)].holders);
   const SourceChoice choice = entry->second.retry_at > state.now ? SourceChoice{} : choose_source(state, worker, key);
   if (choice.source == kNone) {
     state.worklists.download_retries.emplace_back(worker.index, key);
@@ -84,6 +85,7 @@ void start_worker_transfers(State& state, WorkerEntry& worker) {
   WorkerTransfers& transfers = worker.transfers;
   for (size_t count = transfers.waiters.size(); count > 0 && (has_upload_room(worker) || !worker.can_serve());
        --count) {
+    if (state.worklists.source_search_budget <= 0) return;
     const auto [destination, key] = transfers.waiters.front();
     transfers.waiters.pop_front();
     if (try_download(state, state.get_worker(destination), key) == worker.index) break;
@@ -112,9 +114,13 @@ void request_download(State& state, Job& job, ObjectIndex object, WorkerEntry& w
 }
 
 void start_transfers(State& state) {
+  // A broadcast compares every holder for each of its receivers. On thousands of workers that takes several turns.
+  constexpr int64_t kMaxHoldersPerTurn = 200'000;
+  state.worklists.source_search_budget = kMaxHoldersPerTurn;
   for (auto& list = state.worklists.transfer_workers; !list.empty(); list.pop_front()) {
     WorkerEntry& worker = state.get_worker(list.front());
     start_worker_transfers(state, worker);
+    if (state.worklists.source_search_budget <= 0) return;
     worker.transfers.is_dirty = false;
   }
 }
