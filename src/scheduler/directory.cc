@@ -29,10 +29,9 @@ void mark_present(State& state, Job& job, ObjectIndex object, WorkerEntry& worke
   update_availability(state, job, object);
 }
 
-void erase_download(State& state, WorkerEntry& worker, Key key, uint64_t size_bytes) {
+void erase_download(State& state, WorkerEntry& worker, Key key) {
   detach_download(state, worker, key);
   worker.transfers.downloads.erase(key);
-  worker.transfers.incoming_bytes -= size_bytes;
 }
 
 // Whether the worker knows about the replica, which is what its digest covers.
@@ -49,13 +48,13 @@ void add_present_replica(State& state, Job& job, ObjectIndex object, WorkerEntry
 
 Download& add_incoming_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker) {
   insert_replica(state, job, object, worker, job.ledger.objects[object].attempt);
-  worker.transfers.incoming_bytes += job.get_size(object);
+
   return worker.transfers.downloads[make_key(job.get_id(), object)];
 }
 
 void complete_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker) {
   const Key key = make_key(job.get_id(), object);
-  erase_download(state, worker, key, job.get_size(object));
+  erase_download(state, worker, key);
   mark_present(state, job, object, worker, worker.replicas.at(key));
 }
 
@@ -67,7 +66,7 @@ void forget_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
   Object& entry = job.objects[object];
   if (replica.upload_count > 0) reroute_children(state, job, object, worker);
   if (is_announced(worker, key, replica)) worker.digest -= get_digest_term({job.get_id(), object, replica.attempt});
-  if (!replica.is_present) erase_download(state, worker, key, replica.size_bytes);
+  if (!replica.is_present) erase_download(state, worker, key);
   worker.replicas.erase(position);
   worker.used_bytes -= replica.size_bytes;
   // Deleting every replica starts at the back, so it takes linear time.
@@ -121,7 +120,7 @@ void forget_job_replicas(State& state, const Job& job) {
       const auto& [key, replica] = entry;
       if (get_job_id(key) != id) return false;
       if (is_announced(worker, key, replica)) worker.digest -= get_digest_term({id, get_index(key), replica.attempt});
-      if (!replica.is_present) erase_download(state, worker, key, replica.size_bytes);
+      if (!replica.is_present) erase_download(state, worker, key);
       worker.used_bytes -= replica.size_bytes;
       return true;
     });

@@ -172,6 +172,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   if (is_restarted) {
     worker.record.set_is_draining(false);
     worker.drain_deadline = 0;
+    worker.transfers.sent_bytes = worker.transfers.received_bytes = 0;
     worker.last_heartbeat = worker.rate_sample = {};
   }
   worker.record.set_incarnation(hello.incarnation());

@@ -128,8 +128,8 @@ void list_workers(const State& state, pb::ClientReply* reply) {
     status.set_name(worker->get_name());
     status.set_state(get_worker_state(*worker));
     status.set_bytes_stored(worker->last_heartbeat.bytes_stored());
-    status.set_bytes_sent(worker->last_heartbeat.bytes_sent());
-    status.set_bytes_received(worker->last_heartbeat.bytes_received());
+    status.set_bytes_sent(std::max(worker->last_heartbeat.bytes_sent(), worker->transfers.sent_bytes));
+    status.set_bytes_received(std::max(worker->last_heartbeat.bytes_received(), worker->transfers.received_bytes));
     status.set_orphan_count(worker->last_heartbeat.orphan_count());
     status.set_address(worker->data_address);
     status.set_cpus(worker->cpus);

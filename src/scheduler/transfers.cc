@@ -233,6 +233,10 @@ void handle_fetch_finished(State& state, WorkerEntry& worker, const pb::FetchFin
     job.ledger.totals.set_bytes_transferred(job.ledger.totals.bytes_transferred() + job.get_size(object));
     job.are_totals_dirty = true;
     ++state.metrics.transfer_count;
+    worker.transfers.received_bytes += job.get_size(object);
+    const bool had_one_source =
+        download->source != kNone && download->avoided_source == kNone && download->received_bytes == 0;
+    if (had_one_source) state.get_worker(download->source).transfers.sent_bytes += job.get_size(object);
   }
   complete_replica(state, job, object, worker);
   finish_saving(state, job, producer);

@@ -90,7 +90,10 @@ struct WorkerTransfers {
   uint64_t download_weight = 0;
   uint64_t upload_weight = 0;
   uint32_t active_download_count = 0;
-  uint64_t incoming_bytes = 0;      // Of all downloads.
+  // Lower bounds from finished downloads. Unlike the heartbeat's counters, they are current when a job ends.
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+
   uint64_t early_budget_bytes = 0;  // Disk space that the last claimed part leaves for early transfers.
   double bytes_per_second = 0;      // Measured while receiving. 0: unknown.
   bool is_dirty = false;
