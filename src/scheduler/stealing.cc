@@ -20,6 +20,7 @@ struct Candidate {
   WorkerIndex victim = kNone;
   Job* job = nullptr;
   TaskIndex task = kNone;
+  bool is_fallback = false;
 
   bool operator<(const Candidate& other) const {
     return std::pair(wait_seconds, victim) < std::pair(other.wait_seconds, other.victim);
@@ -46,8 +47,10 @@ double estimate_service_seconds(const State& state, const Job& job, TaskIndex ta
 }
 
 // Returns the task that would start last on `worker`: in its queues, or else assigned and probably not started.
-std::optional<Candidate> find_candidate(State& state, const WorkerEntry& worker) {
-  Candidate candidate = {.victim = worker.index};
+// With `is_fallback`, returns instead the one near the head of its queue that waits for the most downloads.
+std::optional<Candidate> find_candidate(State& state, const WorkerEntry& worker, bool is_fallback = false) {
+  constexpr size_t kFallbackSampleCount = 8;
+  Candidate candidate = {.victim = worker.index, .is_fallback = is_fallback};
   size_t ahead_count = worker.attempts.size();
   for (Job* job : state.live_jobs) {
     const ReadyQueue& queue = get_ready_queue(*job, worker.index);
@@ -57,6 +60,15 @@ std::optional<Candidate> find_candidate(State& state, const WorkerEntry& worker)
     for (const RankQueue& lane : queue.lanes) {
       if (!lane.empty()) candidate.task = job->plan->task_order[*lane.rbegin()];
     }
+  }
+  if (is_fallback) {
+    if (candidate.job == nullptr) return std::nullopt;
+    const RankQueue& lane = get_ready_queue(*candidate.job, worker.index).get_lane(Lane::kRemote);
+    if (lane.size() < 2) return std::nullopt;
+    const std::vector<TaskIndex>& order = candidate.job->plan->task_order;
+    candidate.task = order[std::ranges::max(lane | std::views::take(kFallbackSampleCount), {}, [&](uint32_t rank) {
+      return estimate_service_seconds(state, *candidate.job, order[rank], worker);
+    })];
   }
   if (candidate.job == nullptr && worker.can_serve()) {
     TimeUs latest = -1;
@@ -170,15 +182,16 @@ void steal_tasks(State& state) {
   while (!candidates.empty() && !thieves.empty()) {
     const Candidate candidate = candidates.top();
     candidates.pop();
-    for (size_t count = std::min(thieves.size(), kThievesPerCandidate); count > 0; --count) {
+    bool is_stolen = false;
+    for (size_t count = std::min(thieves.size(), kThievesPerCandidate); count > 0 && !is_stolen; --count) {
       WorkerEntry* thief = thieves.front();
       thieves.pop_front();
-      if (try_steal(state, candidate, *thief)) {
-        if (const auto next = find_candidate(state, state.get_worker(candidate.victim))) candidates.push(*next);
-        break;
-      }
-      thieves.push_back(thief);
+      is_stolen = try_steal(state, candidate, *thief);
+      if (!is_stolen) thieves.push_back(thief);
     }
+    // One task that is not worth moving must not pin the whole queue before it.
+    if (!is_stolen && candidate.is_fallback) continue;
+    if (const auto next = find_candidate(state, state.get_worker(candidate.victim), !is_stolen)) candidates.push(*next);
   }
 }
 
