@@ -129,6 +129,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   ++state.metrics.commit_count;
   state.metrics.rerun_count += is_rerun ? 1 : 0;
   if (!is_rerun) job.spill_count = 0;
+  job.estimates.link_bytes_per_second = state.link_bytes_per_second;
   learn_from_commit(job, task, to_seconds(static_cast<TimeUs>(report.run_time_us())), report.peak_disk_bytes());
   for (const ObjectIndex output : job.get_outputs(task)) {
     if (!job.objects[output].is_needed()) continue;

@@ -16,7 +16,10 @@ const TaskSamples& get_samples_or_overall(const Job& job, const TaskSamples& sam
 }
 
 // Ancestors that several inputs share are counted repeatedly, so the sum is limited by the work of the whole group.
-float estimate_recompute_seconds(const Job& job, TaskIndex task, double run_seconds) {
+float estimate_recompute_seconds(const Job& job, TaskIndex task, double run_seconds, double output_bytes) {
+  // The outputs of a rerun cross the network about once.
+
+  const double seconds_per_byte = 1 / job.estimates.link_bytes_per_second;
   double ancestor_seconds = 0;
   TaskIndex previous = kNone;
   for (const ObjectIndex input : job.graph->get_inputs(task)) {
@@ -26,9 +29,10 @@ float estimate_recompute_seconds(const Job& job, TaskIndex task, double run_seco
   }
   const TaskSamples& overall = job.estimates.overall;
   const auto group_size = static_cast<double>(job.plan->get_group_tasks(job.plan->task_groups[task]).size());
+  const double job_seconds = overall.run_seconds + overall.output_bytes * seconds_per_byte;
   const double limit_seconds =
-      group_size > 1 ? group_size * overall.run_seconds / std::max(overall.task_count, 1U) : overall.run_seconds;
-  return static_cast<float>(run_seconds * job.graph->get_settings(task).cpus +
+      group_size > 1 ? group_size * job_seconds / std::max(overall.task_count, 1U) : job_seconds;
+  return static_cast<float>(run_seconds * job.graph->get_settings(task).cpus + output_bytes * seconds_per_byte +
                             std::min(ancestor_seconds, limit_seconds));
 }
 
@@ -50,7 +54,8 @@ void learn_from_commit(Job& job, TaskIndex task, double run_seconds, uint64_t pe
   };
   add_sample(job.estimates.classes[job.plan->task_classes[task]]);
   if (!has_hot_output) add_sample(job.estimates.overall);
-  job.tasks[task].recompute_seconds = estimate_recompute_seconds(job, task, run_seconds);
+  job.tasks[task].recompute_seconds =
+      estimate_recompute_seconds(job, task, run_seconds, static_cast<double>(output_bytes));
 }
 
 std::optional<double> estimate_run_seconds(const Job& job, TaskIndex task) {

@@ -24,7 +24,8 @@ struct TaskSamples {
 
 struct Estimates {
   std::vector<TaskSamples> classes;
-  TaskSamples overall;              // Without producers of hot objects, which are not typical.
+  TaskSamples overall;  // Without producers of hot objects, which are not typical.
+  double link_bytes_per_second = 100e6;
   uint64_t max_consumer_bytes = 0;  // The most disk space that assigning one consumer has needed.
 };
 

@@ -73,10 +73,12 @@ void plan_replication(State& state, Job& job, ObjectIndex object, const WorkerEn
   // As in ski rental: copy once the expected cost of the risk borne so far equals the cost of the copy.
   constexpr double kCopyOverheadSeconds = 1e-3;
   constexpr double kMaxHazard = 0.25;
-  // A copy occupies two links.
+  // A rerun is avoided only if all outputs have a copy, so each accounts for an equal share of it.
+  const TaskIndex producer = job.graph->get_producer(object);
+
   const double copy_seconds =
-      2 * static_cast<double>(job.get_size(object)) / state.link_bytes_per_second + kCopyOverheadSeconds;
-  const double recompute_seconds = job.tasks[job.graph->get_producer(object)].recompute_seconds;
+      static_cast<double>(job.get_size(object)) / state.link_bytes_per_second + kCopyOverheadSeconds;
+  const double recompute_seconds = job.tasks[producer].recompute_seconds / job.graph->get_output_count(producer);
   if (copy_seconds > kMaxHazard * recompute_seconds) return;
   replication.insurance_queue.emplace_back(replication.cumulative_hazard + copy_seconds / recompute_seconds, key);
   std::ranges::push_heap(replication.insurance_queue, std::greater());

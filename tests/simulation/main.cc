@@ -69,6 +69,7 @@ void add_performance_options(CLI::App& command, PerformanceOptions& options) {
   command.add_option("--scheduler-crash-s", options.scheduler_crash_seconds, "Time of one scheduler power loss");
   command.add_option("--scheduler-outage-s", options.scheduler_outage_seconds);
   command.add_option("--timeout-s", options.timeout_seconds, "In simulated time");
+  command.add_option("--status-interval-s", options.status_interval_seconds, "Print the job's progress this often");
   command.add_flag("--check", options.is_checked, "Check the promises as fault mode does; slow with many workers");
   command.add_flag("--trace", options.is_traced);
 }

@@ -23,7 +23,8 @@ Scenario build_scenario(const PerformanceOptions& options, std::shared_ptr<const
                     .max_batching_delay_us = 200,
                     .deadline = convert_seconds(options.timeout_seconds),
                     .is_checked = options.is_checked,
-                    .is_traced = options.is_traced};
+                    .is_traced = options.is_traced,
+                    .status_interval_us = convert_seconds(options.status_interval_seconds)};
   Random random(~options.seed);
   for (uint32_t index = 0; index < options.worker_count; ++index) {
     WorkerSettings& worker = scenario.workers.emplace_back(options.worker);

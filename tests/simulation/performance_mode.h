@@ -30,6 +30,7 @@ struct PerformanceOptions {
   std::optional<double> scheduler_crash_seconds;
   double scheduler_outage_seconds = 5;
   double timeout_seconds = 100'000;
+  double status_interval_seconds = 0;
   bool is_checked = false;
   bool is_traced = false;
 };

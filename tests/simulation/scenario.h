@@ -99,6 +99,7 @@ struct Scenario {
   TimeUs deadline = 0;                  // Every job must have ended by then.
   bool is_checked = true;  // Whether PromiseChecker observes the run. Its cost grows with the number of workers.
   bool is_traced = false;
+  TimeUs status_interval_us = 0;  // How often to print the status of the running job. 0: never.
 };
 
 }  // namespace handoff::simulation

@@ -67,27 +67,44 @@ class Simulation {
                           describe_state(client.get_job_id()));
         run_until(world_.get_time() + std::max(kMillisecond, world_.get_time() / 2000));
         result_.peak_cluster_bytes = std::max(result_.peak_cluster_bytes, count_stored_bytes());
+        print_status_if_due(client.get_job_id());
       }
       result_.job_statuses.push_back(*client.get_final_status());
       result_.makespan_us = std::max(result_.makespan_us, client.get_end_time());
     }
   }
 
+  // Requires a running scheduler.
+  pb::ClientReply send_query(const std::function<void(pb::ClientRequest&)>& fill_request) const {
+    pb::ClientRequest request;
+    request.set_protocol_version(kProtocolVersion);
+    fill_request(request);
+    return scheduler_.get_scheduler()->answer_query(request);
+  }
+
+  void print_status_if_due(JobId job) {
+    if (scenario_.status_interval_us == 0 || world_.get_time() < next_status_time_ || !scheduler_.get_scheduler())
+      return;
+    next_status_time_ = world_.get_time() + scenario_.status_interval_us;
+    const pb::JobStatus status =
+        send_query([&](auto& request) { request.mutable_status()->set_job(job); }).job_status();
+    fmt::print("time_s={:.1f} {} rerun_count={} moved_gb={:.1f} stored_gb={:.1f} {}\n", world_.get_time() / 1e6,
+               status.task_counts().ShortDebugString(), status.rerun_count(), status.bytes_transferred() / 1e9,
+               count_stored_bytes() / 1e9, fmt::join(status.notes(), "; "));
+    std::fflush(stdout);
+  }
+
   std::string describe_state(JobId job) const {
     if (!scheduler_.get_scheduler()) return "no scheduler runs";
-    const auto query = [&](const auto& fill_request) {
-      pb::ClientRequest request;
-      request.set_protocol_version(kProtocolVersion);
-      fill_request(request);
-      return scheduler_.get_scheduler()->answer_query(request);
-    };
+
     const auto trace_rows = [&](const auto& rows) {
       for (const auto& row : rows) SIMULATION_TRACE(world_, "state", "{}", row.ShortDebugString());
     };
-    trace_rows(query([](auto& request) { request.mutable_workers(); }).workers());
-    trace_rows(query([&](auto& request) { request.mutable_tasks()->set_job(job); }).tasks());
-    trace_rows(query([&](auto& request) { request.mutable_objects()->set_job(job); }).objects());
-    const pb::JobStatus status = query([&](auto& request) { request.mutable_status()->set_job(job); }).job_status();
+    trace_rows(send_query([](auto& request) { request.mutable_workers(); }).workers());
+    trace_rows(send_query([&](auto& request) { request.mutable_tasks()->set_job(job); }).tasks());
+    trace_rows(send_query([&](auto& request) { request.mutable_objects()->set_job(job); }).objects());
+    const pb::JobStatus status =
+        send_query([&](auto& request) { request.mutable_status()->set_job(job); }).job_status();
     return fmt::format("{} {}", status.task_counts().ShortDebugString(), fmt::join(status.notes(), "; "));
   }
 
@@ -114,6 +131,7 @@ class Simulation {
   std::deque<JobClient> clients_;
   FaultInjector injector_{world_, scheduler_, clients_};
   SimulationResult result_;
+  TimeUs next_status_time_ = 0;
 };
 
 }  // namespace
