@@ -11,7 +11,10 @@ Replica& insert_replica(State& state, Job& job, ObjectIndex object, WorkerEntry&
   const uint64_t size_bytes = job.get_size(object);
   const auto [entry, is_new] = worker.replicas.insert({make_key(job.get_id(), object), {size_bytes, attempt}});
   HANDOFF_CHECK(is_new, "worker={} already has object={}", worker.get_name(), object);
-  job.objects[object].holders.push_back(worker.index);
+  auto& holders = job.objects[object].holders;
+  entry->second.is_only_copy = holders.empty() && job.objects[object].reference_count > 0;
+  if (holders.size() == 1) state.get_worker(holders[0]).replicas.at(entry->first).is_only_copy = false;
+  holders.push_back(worker.index);
   worker.used_bytes += size_bytes;
   ++state.metrics.location_update_count;
   return entry->second;
@@ -132,6 +135,9 @@ void collect_garbage(State& state, Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   if (entry.reference_count > 0) return;
   if (entry.hold_count == 0) return delete_all_replicas(state, job, object);
+  if (entry.holders.size() == 1) {
+    state.get_worker(entry.holders[0]).replicas.at(make_key(job.get_id(), object)).is_only_copy = false;
+  }
   constexpr uint32_t kHeldCopyCount = 2;
   uint32_t safe_count = 0;
   std::vector<WorkerIndex> spare_holders;

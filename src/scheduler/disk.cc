@@ -94,12 +94,10 @@ bool make_room(State& state, WorkerEntry& worker, uint64_t needed_bytes, uint64_
   if (state.is_in_grace_period() || needed_bytes > limit_bytes) return false;
   std::vector<std::pair<Spare, Key>> spares;
   uint64_t spare_bytes = 0;
-  const Job* job = nullptr;
-  for (const auto& [key, replica] : worker.replicas) {
-    // Most replicas are the only copy of a referenced object, and this test costs them one cache miss.
-    if (job == nullptr || job->get_id() != get_job_id(key)) job = &state.get_job(key);
-    const Object& entry = job->objects[get_index(key)];
-    if (entry.reference_count > 0 && entry.holders.size() == 1) continue;
+  for (auto& [key, replica] : worker.replicas) {
+    if (replica.is_only_copy) continue;
+    const Object& entry = state.get_job(key).objects[get_index(key)];
+    replica.is_only_copy = entry.holders.size() == 1 && entry.reference_count > 0;
     const Spare spare = classify_replica(state, worker, key, replica);
     if (spare == Spare::kNo || std::ranges::binary_search(kept_keys, key)) continue;
     spares.emplace_back(spare, key);

@@ -44,6 +44,7 @@ struct Replica {
   uint32_t upload_count = 0;  // Downloads that use it as their source now.
   uint32_t sent_count = 0;    // Downloads that ever did.
   bool is_present = false;    // Otherwise it has a Download.
+  bool is_only_copy = false;  // Of a referenced object, so eviction skips it without a cache miss on the object.
 };
 
 // Download::source of an input file that the submitter pushes.
