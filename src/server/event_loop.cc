@@ -12,8 +12,11 @@
 namespace handoff {
 namespace {
 
-// A turn spends about this long at most on the backlog, and on reading or flushing sockets; the next turn continues.
-constexpr TimeUs kBacklogBudgetUs = 5 * kMillisecond;
+// A turn spends as long on the backlog as the previous one spent on everything else, within these bounds. Placement
+// has a cost per turn that grows with the cluster, and would otherwise crowd out the backlog.
+constexpr TimeUs kMinBacklogBudgetUs = 5 * kMillisecond;
+constexpr TimeUs kMaxBacklogBudgetUs = 40 * kMillisecond;
+// A turn spends about this long at most on reading sockets, and on flushing them; the next turn continues.
 constexpr TimeUs kIoBudgetUs = 10 * kMillisecond;
 // While there is a backlog, sockets are read and flushed only this often, so each system call moves more frames.
 constexpr TimeUs kSaturatedIoIntervalUs = Scheduler::kTickIntervalUs;
@@ -123,7 +126,9 @@ void EventLoop::run_turn() {
   const TimeUs start_us = first_event_us_.value_or(get_time_us());
   release_durable_effects();
   read_connections();
-  connections_.process_backlog(get_time_us() + kBacklogBudgetUs);
+  const TimeUs backlog_start_us = get_time_us();
+  connections_.process_backlog(backlog_start_us + std::clamp(overhead_us_, kMinBacklogBudgetUs, kMaxBacklogBudgetUs));
+  const TimeUs backlog_time_us = get_time_us() - backlog_start_us;
   if (get_time_us() >= next_tick_us_) run_tick();
 
   const TimeUs effects_start_us = get_time_us();
@@ -134,6 +139,7 @@ void EventLoop::run_turn() {
   }
   const TimeUs effects_time_us = get_time_us() - effects_start_us;
   release_durable_effects();
+  overhead_us_ = get_time_us() - start_us - backlog_time_us;
   record_turn_times(start_us, effects_time_us);
 }
 
