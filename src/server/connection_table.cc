@@ -80,6 +80,8 @@ void ConnectionTable::queue_frame(const OutgoingFrame& frame) {
   if (frame.close) {
     peer.connection->close_after_flush();
     peers_.erase(entry);
+  } else if (peer.connection->get_role() == PeerRole::kClient) {
+    peer.connection->flush();
   } else if (!std::exchange(peer.is_unflushed, true)) {
     unflushed_ids_.push_back(frame.connection);
   }

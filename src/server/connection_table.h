@@ -54,7 +54,8 @@ class ConnectionTable {
   void queue_frame(const OutgoingFrame& frame);
   void send_client_error(ConnectionId id, std::string_view message);
 
-  // Flushes connections with queued frames until none is left or `deadline_us` has passed.
+  // Replies to clients leave at once. This flushes workers with queued frames until none is left or `deadline_us` has
+  // passed.
   void flush_connections(TimeUs deadline_us);
   bool has_unflushed_connections() const { return !unflushed_ids_.empty(); }
 

@@ -17,7 +17,7 @@ namespace {
 constexpr TimeUs kMinBacklogBudgetUs = 5 * kMillisecond;
 constexpr TimeUs kMaxBacklogBudgetUs = 40 * kMillisecond;
 // A turn spends about this long at most on reading sockets, and on flushing them; the next turn continues.
-constexpr TimeUs kIoBudgetUs = 10 * kMillisecond;
+constexpr TimeUs kIoBudgetUs = 25 * kMillisecond;
 // While there is a backlog, sockets are read and flushed only this often, so each system call moves more frames.
 constexpr TimeUs kSaturatedIoIntervalUs = Scheduler::kTickIntervalUs;
 // Sockets are not read while the backlog exceeds this.
