@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "scheduler/persistence.h"
 #include "scheduler/queues.h"
 #include "scheduler/splitting.h"
 
@@ -86,7 +87,10 @@ void install_partition(State& state, Job& job, uint32_t group, std::span<const T
     placement.parts[job.tasks[tasks[index]].part].tasks.push_back(tasks[index]);
   }
   placement.group_states[group] = GroupState::kOpen;
-  for (uint32_t part = first_part; part < placement.parts.size(); ++part) offer_part(state, job, part);
+  for (uint32_t part = first_part; part < placement.parts.size(); ++part) {
+    record_part(state, job, part, true);
+    offer_part(state, job, part);
+  }
   // Tasks that were reopened during the planning have no part.
   for (const TaskIndex task : job.plan->get_group_tasks(group)) {
     const Task& entry = job.tasks[task];
@@ -242,6 +246,7 @@ void claim_part(State& state, Job& job, uint32_t index, WorkerEntry& worker) {
   job.placement.worker_parts[worker.index].push_back(index);
   job.placement.group_states[part.group] = GroupState::kClaimed;
   part.worker = worker.index;
+  record_part(state, job, index, false);
   worker.transfers.early_budget_bytes =
       worker.capacity_bytes - std::min(worker.capacity_bytes, worker.used_bytes + part.peak_bytes);
   for (const TaskIndex task : part.tasks) {
@@ -250,6 +255,27 @@ void claim_part(State& state, Job& job, uint32_t index, WorkerEntry& worker) {
     if (entry.missing_input_count == job.graph->get_inputs(task).size()) continue;
     for (const ObjectIndex input : job.graph->get_inputs(task)) {
       if (job.objects[input].is_available) queue_early_transfer(state, job, input, task);
+    }
+  }
+}
+
+void restore_parts(State& state, Job& job) {
+  JobPlacement& placement = job.placement;
+  for (const pb::PartRecord& record : job.ledger.parts) {
+    const uint32_t group = job.plan->task_groups[record.tasks(0)];
+    Part& part = placement.parts.emplace_back(Part{.tasks = {record.tasks().begin(), record.tasks().end()},
+                                                   .group = group,
+                                                   .peak_bytes = record.peak_bytes(),
+                                                   .created_at = state.now});
+    for (const TaskIndex task : part.tasks) job.tasks[task].part = record.index();
+    const bool was_claimed = record.worker() != 0;
+    GroupState& group_state = placement.group_states[group];
+    group_state = std::max(group_state, was_claimed ? GroupState::kClaimed : GroupState::kOpen);
+    if (was_claimed && state.get_worker(record.worker() - 1).record.is_live()) {
+      part.worker = record.worker() - 1;
+      placement.worker_parts[part.worker].push_back(record.index());
+    } else if (std::ranges::any_of(part.tasks, [&](TaskIndex task) { return is_open(job.ledger.tasks[task].state); })) {
+      placement.unclaimed_parts.emplace(group, record.index());
     }
   }
 }

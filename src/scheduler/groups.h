@@ -18,4 +18,7 @@ void replan_if_outdated(State& state, Job& job);
 void admit_worker(State& state, WorkerEntry& worker);
 void evacuate_worker(State& state, WorkerEntry& worker);
 
+// Rebuilds the journaled plan, so that a restart leaves tasks with their inputs. Call before any task is queued.
+void restore_parts(State& state, Job& job);
+
 }  // namespace handoff

@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "scheduler/attempts.h"
 #include "scheduler/directory.h"
+#include "scheduler/groups.h"
 #include "scheduler/persistence.h"
 #include "scheduler/status.h"
 #include "scheduler/tasks.h"
@@ -51,6 +52,7 @@ absl::Status check_upload_size(const State& state, const Job& job) {
 void activate_job(State& state, Job& job) {
   state.live_jobs.push_back(&job);
   job.uploads.last_request_at = state.now;
+  restore_parts(state, job);
   for (const TaskIndex task : job.plan->task_order) update_readiness(state, job, task);
 }
 
@@ -151,6 +153,7 @@ void end_job(State& state, Job& job, const char* final_state) {
   ended->ledger = std::move(job.ledger);
   ended->ledger.final_status = std::move(status);
   job.ledger.objects = std::exchange(ended->ledger.objects, {});
+  job.ledger.parts = std::exchange(ended->ledger.parts, {});
   free_in_background(state, std::exchange(state.jobs.at(id), ended));
   limit_retention(state, id);
 }

@@ -1,5 +1,7 @@
 #include "scheduler/ledger.h"
 
+#include <algorithm>
+
 namespace handoff {
 namespace {
 
@@ -93,6 +95,18 @@ bool Ledger::apply_task(const pb::TaskRecord& record) {
         .is_directory = (record.output_flags(index) & 1) != 0,
         .delivery = static_cast<Delivery>(record.output_flags(index) >> 1)};
   }
+  return true;
+}
+
+bool Ledger::apply_part(const pb::PartRecord& record) {
+  if (record.tasks().empty()) {
+    if (record.index() >= parts.size()) return false;
+    parts[record.index()].set_worker(record.worker());
+    return true;
+  }
+  if (record.index() > parts.size() || std::ranges::max(record.tasks()) >= tasks.size()) return false;
+  parts.resize(record.index());
+  parts.push_back(record);
   return true;
 }
 

@@ -76,8 +76,9 @@ struct Ledger {
   JobId id = 0;
   std::string token;
   int64_t submitted_at_unix_ms = 0;
-  std::vector<TaskRow> tasks;  // Empty once the graph is released.
-  ObjectRows objects;          // Empty once the job has ended.
+  std::vector<TaskRow> tasks;         // Empty once the graph is released.
+  ObjectRows objects;                 // Empty once the job has ended.
+  std::vector<pb::PartRecord> parts;  // Likewise.
   pb::JobTotals totals;
   std::vector<std::string> errors;
   std::deque<pb::JobEvent> events;
@@ -90,6 +91,7 @@ struct Ledger {
   void encode_task(TaskIndex task, ObjectIndex first_output, uint32_t output_count, pb::TaskRecord* record) const;
   // Returns false if `record` does not fit the job's tables.
   bool apply_task(const pb::TaskRecord& record);
+  bool apply_part(const pb::PartRecord& record);
 
   // These keep a bounded number of entries.
   void add_error(const std::string& message);

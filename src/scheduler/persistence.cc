@@ -38,6 +38,8 @@ JobId get_record_job(const pb::JournalRecord& record) {
   switch (record.kind_case()) {
     case pb::JournalRecord::kTask:
       return record.task().job();
+    case pb::JournalRecord::kPart:
+      return record.part().job();
     case pb::JournalRecord::kPut:
       return record.put().id().job();
     case pb::JournalRecord::kDelivery:
@@ -67,6 +69,8 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
   switch (record.kind_case()) {
     case pb::JournalRecord::kTask:
       return record.task().worker() <= state.workers.size() && ledger.apply_task(record.task());
+    case pb::JournalRecord::kPart:
+      return record.part().worker() <= state.workers.size() && ledger.apply_part(record.part());
     case pb::JournalRecord::kDelivery:
       if (record.delivery().object() >= ledger.objects.size()) return false;
       ledger.objects.get_mutable(record.delivery().object()).delivery =
@@ -86,6 +90,7 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
       break;
     case pb::JournalRecord::kJobEnded:
       ledger.final_status = record.job_ended();
+      ledger.parts = std::vector<pb::PartRecord>();
       ledger.objects = {};
       break;
     case pb::JournalRecord::kGraphReleased:
@@ -148,6 +153,7 @@ void encode_job(const JobCopy& job, std::string* snapshot) {
     batch.AppendToString(snapshot);
     batch.Clear();
   }
+  for (const pb::PartRecord& part : ledger.parts) *batch.add_records()->mutable_part() = part;
   pb::JobTotals* totals = batch.add_records()->mutable_totals();
   *totals = ledger.totals;
   totals->set_job(ledger.id);
@@ -183,6 +189,19 @@ void record_worker(State& state, const WorkerEntry& worker) {
 void record_task(State& state, const Job& job, TaskIndex task, bool with_outputs) {
   job.ledger.encode_task(task, job.graph->get_first_output(task), with_outputs ? job.graph->get_output_count(task) : 0,
                          state.outbox.add_record()->mutable_task());
+}
+
+void record_part(State& state, Job& job, uint32_t index, bool with_tasks) {
+  const Part& part = job.placement.parts[index];
+  pb::PartRecord* record = state.outbox.add_record()->mutable_part();
+  record->set_job(job.get_id());
+  record->set_index(index);
+  record->set_worker(part.worker + 1);
+  if (with_tasks) {
+    record->mutable_tasks()->Add(part.tasks.begin(), part.tasks.end());
+    record->set_peak_bytes(part.peak_bytes);
+  }
+  HANDOFF_CHECK(job.ledger.apply_part(*record), "part={} task_count={}", index, part.tasks.size());
 }
 
 void record_dirty_totals(State& state) {

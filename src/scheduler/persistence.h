@@ -13,6 +13,7 @@ inline constexpr uint32_t kJournalRecordVersion = 1;
 void record_cluster(State& state);
 void record_worker(State& state, const WorkerEntry& worker);
 void record_task(State& state, const Job& job, TaskIndex task, bool with_outputs);
+void record_part(State& state, Job& job, uint32_t index, bool with_tasks);
 void record_dirty_totals(State& state);
 
 // Each of these changes the ledger and journals the change. `task` may be kNone.

@@ -8,6 +8,7 @@
 #include "scheduler/groups.h"
 #include "scheduler/health.h"
 #include "scheduler/persistence.h"
+#include "scheduler/queues.h"
 #include "scheduler/recovery.h"
 #include "scheduler/replication.h"
 
@@ -125,6 +126,7 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
       add_present_replica(state, *job, id.object, worker, id.attempt);
       close_if_unneeded(state, *job, producer);
       if (job->objects[id.object].reference_count == 0) state.worklists.unreferenced_objects.push_back(key);
+      if (job->objects[id.object].present_count == 1) send_to_planned_consumers(state, *job, id.object);
       plan_replication(state, *job, id.object, worker);
     }
     if (is_kept) *welcome->add_kept_replicas() = entry.id();
