@@ -35,7 +35,6 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
       store_(store),
       replicas_(replicas),
       launcher_(launcher),
-      jobs_directory_((worker_directory / "jobs").string()),
       incarnation_(config.incarnation),
       pool_(store, kIdleSandboxesPerCpu * config.cpus),
       linker_(store, get_max_lease_count(), [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); }),
@@ -47,7 +46,7 @@ void AttemptHost::run_periodic_work() {
   launcher_.collect_orphans();
   runner_.age_oom_kills();
   const TransferCounters counters = replicas_.get_data_port().get_counters();
-  loop_.post_event(StatisticsUpdated{counters.bytes_sent, counters.bytes_received, measure_free_space(jobs_directory_),
+  loop_.post_event(StatisticsUpdated{counters.bytes_sent, counters.bytes_received, runner_.sample_free_space(),
                                      cpu_meter_.measure_saturation()});
 }
 

@@ -55,7 +55,6 @@ class AttemptHost {
   ReplicaStore& store_;
   ReplicaHost& replicas_;
   ProcessLauncher& launcher_;
-  const std::string jobs_directory_;
   const uint64_t incarnation_;
   std::map<SandboxId, Attempt> attempts_;
   SandboxPool pool_;

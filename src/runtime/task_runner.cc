@@ -21,6 +21,7 @@ constexpr size_t kSuccessTailBytes = 1 << 10;
 // partial output, so the second figure applies to it.
 constexpr uint64_t kFullFileSystemBytes = 256 << 10;
 constexpr uint64_t kNearlyFullFileSystemBytes = 1 << 30;
+constexpr TimeUs kFullDiskMemoryUs = 5 * kSecond;
 
 void add_variable(std::map<std::string, std::string>& environment, std::string_view assignment) {
   const size_t separator = assignment.find('=');
@@ -110,15 +111,21 @@ pb::AttemptExit TaskRunner::run_task(Sandbox& sandbox) {
   return exit;
 }
 
-void TaskRunner::classify_failure(pb::AttemptExit& exit) const {
+uint64_t TaskRunner::sample_free_space() {
   const uint64_t free_bytes = measure_free_space(worker_directory_ + "/jobs");
+  if (free_bytes < kFullFileSystemBytes) full_disk_deadline_us_ = get_time_us() + kFullDiskMemoryUs;
+  return free_bytes;
+}
+
+void TaskRunner::classify_failure(pb::AttemptExit& exit) {
+  const uint64_t free_bytes = sample_free_space();
   const bool reports_no_space = exit.stderr_tail().find("No space left on device") != std::string::npos;
   // A shell reports the signal that killed its child as an exit code.
   const bool was_killed = exit.signal() == SIGKILL || exit.exit_code() == 128 + SIGKILL;
-  if (free_bytes < (reports_no_space ? kNearlyFullFileSystemBytes : kFullFileSystemBytes)) {
+  if (get_time_us() < full_disk_deadline_us_ || (reports_no_space && free_bytes < kNearlyFullFileSystemBytes)) {
     exit.set_outcome(pb::OUTCOME_DISK_FULL);
-    exit.set_message(fmt::format("the command failed while the worker's file system had {} free bytes", free_bytes));
-
+    exit.set_message(
+        fmt::format("the command failed while the worker's file system was full; {} bytes are free now", free_bytes));
   } else if (was_killed && read_oom_kill_count() > older_oom_kill_count_) {
     exit.set_outcome(pb::OUTCOME_OUT_OF_MEMORY);
     exit.set_message("the kernel killed the command for lack of memory");

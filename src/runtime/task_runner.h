@@ -24,11 +24,15 @@ class TaskRunner {
   // periodically.
   void age_oom_kills();
 
+  // Returns the file system's free bytes. If it is full, failures in the next seconds are attributed to that, because
+  // other attempts may free space before a command exits. To be called periodically.
+  uint64_t sample_free_space();
+
  private:
   using Environment = std::map<std::string, std::string>;
 
   Environment make_environment(const Sandbox& sandbox) const;
-  void classify_failure(pb::AttemptExit& exit) const;
+  void classify_failure(pb::AttemptExit& exit);
 
   ProcessLauncher& launcher_;
   const std::string worker_directory_;
@@ -36,6 +40,7 @@ class TaskRunner {
   Environment base_environment_;
   std::atomic<uint64_t> older_oom_kill_count_;
   std::atomic<uint64_t> recent_oom_kill_count_;
+  std::atomic<TimeUs> full_disk_deadline_us_ = 0;
 };
 
 // Creates DIRECTORY/bin/handoff, which tasks find on their PATH.

@@ -36,7 +36,7 @@ absl::StatusOr<Segment> restore_scheduler(const std::filesystem::path& journal_d
   scheduler.set_time(get_time_us(), get_unix_time_ms());
   HANDOFF_RETURN_IF_ERROR(scheduler.start(generate_random_id(), load_graph));
   HANDOFF_RETURN_IF_ERROR(graphs.remove_garbage(live_tokens));
-  log_info("restored journal_position={} and live_job_count={} in {} (replay {})", segment.get_next_position() - 1,
+  log_info("restored journal_position={} and graph_count={} in {} (replay {})", segment.get_next_position() - 1,
            live_tokens.size(), format_duration(get_time_us() - start_us), format_duration(replay_time_us));
   return segment;
 }

@@ -82,7 +82,7 @@ class Chaos:
 
     def _inject_worker_fault(self, kind: str, name: str, seconds: float) -> None:
         cluster = self._cluster
-        assert cluster.get_process(name).poll() is None, cluster.read_log(name)
+        cluster.check_running(name)
         if kind in ("kill", "wipe"):
             cluster.kill_worker(name)
             time.sleep(seconds)

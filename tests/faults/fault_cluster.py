@@ -198,10 +198,14 @@ class FaultCluster(Cluster):
                         references.append(f"{process_id}: {os.readlink(link)}")
         return [reference for reference in references if "/jobs/" in reference]
 
+    def check_running(self, name: str) -> None:
+        exit_code = self.get_process(name).poll()
+        assert exit_code is None, f"worker {name} ended with exit_code={exit_code}\n{self.read_log(name)}"
+
     def finish_history(self) -> History:
         """Asserts that no worker has crashed and that the jobs leave nothing behind, and returns the history."""
-        for name, worker in self.workers.items():
-            assert worker.process.poll() is None or name in self._open_faults, self.read_log(name)
+        for name in self.workers.keys() - self._open_faults.keys():
+            self.check_running(name)
         self.check_cleanup()
         wait_until(lambda: not self.list_job_references(), "no process uses a job's files", CLEANUP_SECONDS)
         self._stop_scanner()

@@ -63,7 +63,7 @@ def test_upload_and_resume_continue_after_a_crash(cluster, workload, victim):
     size = 8 * MEGABYTE
     cluster.add_worker("first")
     [output] = workload.add_task("producer", outputs={"x": size}, is_random=True, is_result=True)
-    workload.add_task("consumer", [output, workload.add_file("x", 1000)], is_result=True)
+    workload.add_task("consumer", [output], is_result=True)
     cluster.submit_workload(workload)
     cluster.finish_workload(workload)
     results = cluster.get_results_directory(workload)

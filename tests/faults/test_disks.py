@@ -76,8 +76,11 @@ def test_producers_wait_for_slow_consumers(cluster, workload):
         cluster.add_worker(f"worker-{index}", shape=3, disk_limit=10 * MEGABYTE)
     add_chains(workload, 100, 2 * MEGABYTE, seconds=0.2)
     cluster.submit_workload(workload)
-    cluster.finish_workload(workload)
-    cluster.check_promises()
+    assert cluster.finish_workload(workload)["rerun_count"] == 0
+    # Only the first producer of each of the 8 slots starts before any output size is known, and may have to yield.
+    attempts = sorted(cluster.load_history().jobs["job"].list_attempts(), key=lambda attempt: attempt.start)
+    assert {attempt.task for attempt in attempts if attempt.number > 1} <= {attempt.task for attempt in attempts[:8]}
+    cluster.check_promises("needless_rerun")
 
 
 def test_job_that_cannot_fit_fails_with_the_numbers(cluster, workload):
