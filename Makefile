@@ -1,6 +1,7 @@
 # Each target first installs the Debian packages that it needs, unless HANDOFF_SKIP_INSTALL=1.
 #
 #   make               build/handoff
+#   make all           also the test and benchmark programs
 #   make demo          the variant-calling example on a temporary local cluster
 #   make test          unit, simulation and process-level tests; SANITIZER=address,undefined or thread selects a build
 #   make lint          formatting and static checks
@@ -26,10 +27,13 @@ INSTALL_DEPENDENCIES := packaging/install-dependencies
 LIST_FILES := git ls-files --cached --others --exclude-standard
 
 .NOTPARALLEL:
-.PHONY: handoff configure demo test lint install package test-package clean
+.PHONY: handoff all configure demo test lint install package test-package clean
 
 handoff: configure
 	cmake --build $(BUILD_DIRECTORY) --target handoff
+
+all: configure
+	cmake --build $(BUILD_DIRECTORY)
 
 configure:
 	@$(INSTALL_DEPENDENCIES) build
@@ -40,13 +44,12 @@ demo: handoff
 	rm -rf $(BUILD_DIRECTORY)/demo
 	examples/variant_calling/run_demo.sh $(BUILD_DIRECTORY)/demo
 
-test: configure
+test: all
 	@$(INSTALL_DEPENDENCIES) demo test
-	cmake --build $(BUILD_DIRECTORY)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --output-on-failure --timeout 900
-	$(PYTEST) --ignore tests/packaging tests $(wildcard python/tests)
+	$(PYTEST) --ignore tests/packaging tests
 
-lint: configure
+lint: all
 	@$(INSTALL_DEPENDENCIES) lint test
 	$(LIST_FILES) '*.cc' '*.h' | xargs clang-format --dry-run --Werror
 	$(RUFF) check .
@@ -55,7 +58,6 @@ lint: configure
 	$(PYTHON) -m mypy $$($(LIST_FILES) 'python/handoff/*.py' 'examples/*.py') tests/integration/harness.py
 	MYPYPATH=tests/integration $(PYTHON) -m mypy $$($(LIST_FILES) 'tests/faults/*.py' ':!tests/faults/test_*')
 	$(PYTHON) -m mypy --config-file bench/mypy.ini bench/*.py bench/peers/*.py
-	cmake --build $(BUILD_DIRECTORY)
 	$(LIST_FILES) '*.cc' | xargs --max-procs $(CPU_COUNT) --max-args 1 clang-tidy-19 -p $(BUILD_DIRECTORY) --quiet
 
 install: handoff
