@@ -79,7 +79,7 @@ absl::StatusOr<std::unique_ptr<Dashboard>> Dashboard::start(const std::string& h
 
   Address address = dashboard->server_->get_address();
   if (is_wildcard_host(address.host)) address.host = "localhost";
-  const std::filesystem::path url_path = state_directory / "dashboard-url";
+  const std::filesystem::path url_path = state_directory / kUrlFileName;
   const std::string url = fmt::format("http://{}/", format_address(address));
   HANDOFF_RETURN_IF_ERROR(replace_file_durably(url_path, fmt::format("{}?token={}\n", url, token), 0600));
   log_info("the dashboard is at {}; the URL with its token is in {}", url, url_path.string());

@@ -17,6 +17,8 @@ namespace handoff {
 // Serves on its own thread until it is destroyed.
 class Dashboard {
  public:
+  static constexpr char kUrlFileName[] = "dashboard-url";
+
   // Called on the dashboard's thread. The future may never become ready.
   using SampleRequester = std::function<std::future<Sample>()>;
 

@@ -51,7 +51,9 @@ absl::Status run_scheduler(const ServerOptions& options) {
                JournalOptions{.fsync_delay_us = options.fsync_delay_us, .sync_each_record = options.sync_each_record});
 
   std::unique_ptr<Dashboard> dashboard;
-  if (options.http_address != "off") {
+  if (options.http_address == "off") {
+    HANDOFF_RETURN_IF_ERROR(remove_recursively(options.state_directory / Dashboard::kUrlFileName));
+  } else {
     const auto request_sample = [&] {
       return asio::post(io_context, std::packaged_task<Sample()>([&] { return take_sample(scheduler, *loop); }));
     };

@@ -12,6 +12,7 @@ from emulated_cluster import EmulatedCluster
 
 WORKER_COUNT = 1000
 OUTPUT_COUNT = 100
+OUTPUT_BYTES = 1000
 # Past the TLS handshake and inside a Hello, which lists each of a task's outputs with more than 30 bytes.
 CUT_OFFSET_BYTES = 2000
 
@@ -63,29 +64,29 @@ def run_proxy(scheduler_port: int) -> Iterator[CuttingProxy]:
             server.close()
 
 
-def write_job(path: Path) -> int:
-    """Writes producers whose outputs stay stored until a slow task ends, and returns the task count."""
+def write_job(path: Path) -> None:
+    """Writes producers whose outputs stay stored, because their consumers also wait for a task of an hour."""
     outputs = [f"part{index}" for index in range(OUTPUT_COUNT)]
-    tasks = [{"name": "slow", "command": ["task", "--sleep-ms", "8000"], "outputs": ["done"]}]
+    tasks = [{"name": "slow", "command": ["task", "--sleep-ms", "3600000"], "outputs": ["done"]}]
     for index in range(WORKER_COUNT):
         tasks.append({"name": f"producer-{index}", "command": ["task", "--sleep-ms", "500"], "outputs": outputs})
         tasks.append({"name": f"consumer-{index}", "command": ["task"], "inputs": [f"producer-{index}/*", "slow/done"]})
     path.write_text("".join(json.dumps(task) + "\n" for task in tasks))
-    return len(tasks)
 
 
 def test_retries_complete_cut_inventories_and_no_task_reruns(tmp_path: Path) -> None:
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    task_count = write_job(tmp_path / "job.jsonl")
+    write_job(tmp_path / "job.jsonl")
     with EmulatedCluster(tmp_path, timeout_seconds=120) as cluster, run_proxy(cluster.port) as proxy:
         proxy_access_file = tmp_path / "proxy-access"
         proxy_access_file.touch(0o600)
         proxy_access_file.write_text(cluster.access_file.read_text().replace(f":{cluster.port}", f":{proxy.port}"))
         cluster.start_scheduler()
-        cluster.start_workers(WORKER_COUNT, "--output-bytes", 1000, access_file=proxy_access_file)
+        cluster.start_workers(WORKER_COUNT, "--output-bytes", OUTPUT_BYTES, access_file=proxy_access_file)
         job_id = cluster.submit(tmp_path / "job.jsonl")
         cluster.wait_for_finished_tasks(job_id, WORKER_COUNT)
+        before = cluster.get_status(job_id)
 
         cluster.kill_scheduler()
         proxy.remaining_cut_count = 300
@@ -93,6 +94,10 @@ def test_retries_complete_cut_inventories_and_no_task_reruns(tmp_path: Path) -> 
         cluster.wait_for_active_workers(WORKER_COUNT)
         assert proxy.remaining_cut_count == 0
 
-        assert cluster.wait_for_job(job_id)["rerun_count"] == 0
-        assert cluster.take_worker_report()["started_attempt_count"] == task_count
+        after = cluster.get_status(job_id)
+        assert after["task_counts"] == before["task_counts"]
+        assert after["bytes_stored"] >= WORKER_COUNT * OUTPUT_COUNT * OUTPUT_BYTES
+        assert cluster.take_worker_report()["started_attempt_count"] == WORKER_COUNT + 1
         assert cluster.get_metrics()["lost_workers_total"] == 0
+        cluster.run("cancel", job_id)
+        cluster.wait_for_job(job_id, "cancelled")
