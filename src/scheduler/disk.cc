@@ -70,14 +70,16 @@ bool try_assign_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker
     }
   } else if (worker.used_bytes > worker.get_capacity_share(0.1)) {
     limit_bytes -=
-        std::clamp(job.estimates.max_consumer_bytes, worker.get_capacity_share(0.08), worker.get_capacity_share(0.25));
+        std::clamp(job.estimates.max_consumer_bytes, worker.get_capacity_share(0.08), worker.get_capacity_share(0.15));
   }
   if (worker.used_bytes + needed_bytes > limit_bytes) {
-    // Eviction scans the worker's replicas, so a failed one is not repeated at once.
-    constexpr TimeUs kEvictionPauseUs = 40 * kMillisecond;
+    // Eviction scans the worker's replicas, so a failed one is followed by a pause in proportion to their number.
+    constexpr size_t kMaxReplicasWithoutPause = 256;
+    constexpr TimeUs kPausePerReplicaUs = 20;
     if (state.now < worker.next_eviction_at) return false;
     if (!make_room(state, worker, needed_bytes, limit_bytes, list_input_keys(job, task))) {
-      worker.next_eviction_at = state.now + kEvictionPauseUs;
+      if (worker.replicas.size() > kMaxReplicasWithoutPause)
+        worker.next_eviction_at = state.now + kPausePerReplicaUs * static_cast<TimeUs>(worker.replicas.size());
       return false;
     }
   }

@@ -5,6 +5,7 @@
 #include "scheduler/groups.h"
 #include "scheduler/queues.h"
 #include "scheduler/recovery.h"
+#include "scheduler/stragglers.h"
 
 namespace handoff {
 namespace {
@@ -49,6 +50,8 @@ Step place_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
   const uint32_t max_concurrent = job.graph->get_array(array).max_concurrent;
   if (max_concurrent != 0 && job.arrays[array].running_count >= max_concurrent) {
     move_task(state, job, task, kThrottledQueue);
+  } else if (has_unreachable_input(state, job, task, worker)) {
+    move_task(state, job, task, kUnreachableQueue);
   } else if (!is_eligible(state, job, task, worker)) {
     move_to_eligible_worker(state, job, task);
   } else if (!estimate_disk_bytes(job, task) && job.tasks[task].lane == Lane::kRoot &&
@@ -82,7 +85,7 @@ Step step_job(State& state, Job& job, WorkerEntry& worker) {
   if (step != Step::kNoTask) return step;
   // A worker that is merely looking ahead leaves shared work to the starving ones, and does not delay a critical path.
   const bool may_share =
-      local.empty() && remote.empty() && can_fetch_more(worker) &&
+      local.empty() && remote.empty() && can_fetch_more(worker) && !state.is_straggler(worker) &&
       (worker.runnable_slots < worker.cpus || (state.starving_workers.empty() && worker.critical_count == 0));
   const RankQueue& shared = job.placement.shared_queue;
   const bool prefers_shared = may_share && !shared.empty() && (roots.empty() || *shared.begin() < *roots.begin());

@@ -1,7 +1,10 @@
 #include "scheduler/groups.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <cmath>
 
+#include "scheduler/locality.h"
 #include "scheduler/persistence.h"
 #include "scheduler/queues.h"
 #include "scheduler/splitting.h"
@@ -24,7 +27,7 @@ struct ClusterSize {
 
 // Leaves room for the reservations of a few tasks, which exceed their average size.
 uint64_t get_part_budget(const Job& job, const WorkerEntry& worker) {
-  const uint64_t reserve_bytes = std::min(3 * job.estimates.overall.max_disk_bytes, worker.capacity_bytes / 2);
+  const uint64_t reserve_bytes = std::min(2 * job.estimates.overall.max_disk_bytes, worker.capacity_bytes / 2);
   return std::min(worker.get_capacity_share(kPartDiskShare), worker.capacity_bytes - reserve_bytes);
 }
 
@@ -32,7 +35,7 @@ ClusterSize measure_cluster(const State& state, const Job& job) {
   ClusterSize size;
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
-    if (!worker.accepts_work()) continue;
+    if (!worker.accepts_work() || state.is_straggler(worker)) continue;
     ++size.worker_count;
     size.cpu_count += worker.cpus;
     size.part_budget_bytes += get_part_budget(job, worker);
@@ -47,11 +50,34 @@ double estimate_output_bytes(const Job& job, std::span<const TaskIndex> tasks) {
   return bytes;
 }
 
-bool has_part_in_group(Job& job, const WorkerEntry& worker, uint32_t group) {
+auto list_recent_parts(Job& job, const WorkerEntry& worker) {
   constexpr int kRecentPartCount = 8;
-  return std::ranges::any_of(
-      job.placement.worker_parts[worker.index] | std::views::reverse | std::views::take(kRecentPartCount),
-      [&](uint32_t part) { return job.placement.parts[part].group == group; });
+  return job.placement.worker_parts[worker.index] | std::views::reverse | std::views::take(kRecentPartCount);
+}
+
+bool has_part_in_group(Job& job, const WorkerEntry& worker, uint32_t group) {
+  return std::ranges::any_of(list_recent_parts(job, worker),
+                             [&](uint32_t part) { return job.placement.parts[part].group == group; });
+}
+
+size_t count_open_tasks(const Job& job, const Part& part) {
+  return std::ranges::count_if(part.tasks, [&](TaskIndex task) { return is_open(job.ledger.tasks[task].state); });
+}
+
+// Takes the parts that satisfy `predicate` from `worker`, and queues its ready tasks anew.
+void release_parts(State& state, Job& job, const WorkerEntry& worker, absl::FunctionRef<bool(const Part&)> predicate) {
+  JobPlacement& placement = job.placement;
+  std::erase_if(placement.worker_parts[worker.index], [&](uint32_t index) {
+    Part& part = placement.parts[index];
+    if (!predicate(part)) return false;
+    part.worker = kNone;
+    part.has_ready_task = false;
+    for (const TaskIndex task : part.tasks) job.tasks[task].is_displaced = true;
+    if (count_open_tasks(job, part) > 0) placement.unclaimed_parts.emplace(part.group, index);
+    return true;
+  });
+  for (const RankQueue& lane : get_ready_queue(job, worker.index).lanes) requeue_tasks(state, job, lane);
+  state.has_new_shared_work = true;
 }
 
 // A part whose inputs already lie on one worker, as after a restart, goes to that worker.
@@ -302,20 +328,33 @@ void admit_worker(State& state, WorkerEntry& worker) {
 void evacuate_worker(State& state, WorkerEntry& worker) {
   state.starving_workers.erase(worker.index);
   worker.disk_blocked_at = 0;
+  for (Job* job : state.live_jobs) release_parts(state, *job, worker, [](const Part&) { return true; });
+}
+
+void release_unstarted_parts(State& state, WorkerEntry& worker) {
   for (Job* job : state.live_jobs) {
-    JobPlacement& placement = job->placement;
-    for (const uint32_t index : std::exchange(placement.worker_parts[worker.index], {})) {
-      Part& part = placement.parts[index];
-      part.worker = kNone;
-      part.has_ready_task = false;
-      for (const TaskIndex task : part.tasks) {
-        job->tasks[task].is_displaced = true;
-        if (is_open(job->ledger.tasks[task].state)) placement.unclaimed_parts.emplace(part.group, index);
-      }
-    }
-    for (const RankQueue& lane : get_ready_queue(*job, worker.index).lanes) requeue_tasks(state, *job, lane);
+    release_parts(state, *job, worker,
+                  [&](const Part& part) { return 4 * count_open_tasks(*job, part) >= 3 * part.tasks.size(); });
   }
-  state.has_new_shared_work = true;
+}
+
+void share_blocked_root(State& state, const WorkerEntry& worker) {
+  constexpr double kMinBlockedRuns = 2;
+  if (!worker.attempts.empty() ||
+      to_seconds(state.now - worker.disk_blocked_at) < kMinBlockedRuns * worker.mean_run_seconds.value_or(0)) {
+    return;
+  }
+  for (Job* job : state.live_jobs) {
+    const RankQueue& roots = get_ready_queue(*job, worker.index).get_lane(Lane::kRoot);
+    if (roots.empty()) continue;
+    const TaskIndex task = job->plan->task_order[*roots.begin()];
+    const auto is_older_and_open = [&](uint32_t index) {
+      const Part& part = job->placement.parts[index];
+      return part.group < job->plan->task_groups[task] && count_open_tasks(*job, part) > 0;
+    };
+    if (std::ranges::none_of(list_recent_parts(*job, worker), is_older_and_open))
+      move_task(state, *job, task, kSharedQueue);
+  }
 }
 
 }  // namespace handoff

@@ -17,6 +17,10 @@ void replan_if_outdated(State& state, Job& job);
 // Call when `worker` starts or stops accepting work.
 void admit_worker(State& state, WorkerEntry& worker);
 void evacuate_worker(State& state, WorkerEntry& worker);
+// Offers the parts of `worker` to the others, except those whose outputs would be costly to move.
+void release_unstarted_parts(State& state, WorkerEntry& worker);
+// Offers the next root of a worker to the others if its disk is full and no older part will free it.
+void share_blocked_root(State& state, const WorkerEntry& worker);
 
 // Rebuilds the journaled plan, so that a restart leaves tasks with their inputs. Call before any task is queued.
 void restore_parts(State& state, Job& job);

@@ -4,6 +4,7 @@
 #include "scheduler/attempts.h"
 #include "scheduler/directory.h"
 #include "scheduler/groups.h"
+#include "scheduler/stragglers.h"
 
 namespace handoff {
 namespace {
@@ -36,6 +37,7 @@ bool has_irreplaceable_replica(const State& state, const WorkerEntry& worker) {
 }  // namespace
 
 void learn_from_success(State& state, const Job& job, TaskIndex task, WorkerEntry& worker, double run_seconds) {
+  check_run_time(state, job, task, worker, run_seconds);
   worker.mean_run_seconds = blend(worker.mean_run_seconds.value_or(run_seconds), run_seconds, 0.25);
   if (const auto expected_seconds = estimate_run_seconds(job, task); expected_seconds > 0) {
     worker.slowness = blend(worker.slowness, std::min(run_seconds / *expected_seconds, 100.0), 0.1);
@@ -107,6 +109,7 @@ void learn_link_rate(State& state, WorkerEntry& worker, const pb::Heartbeat& hea
   worker_rate = worker_rate == 0 ? rate : blend(worker_rate, rate, 0.5);
   state.link_bytes_per_second =
       blend(state.link_bytes_per_second, rate, 0.5 / static_cast<double>(state.live_workers.size()));
+  check_receive_rate(state, worker);
 }
 
 double get_link_rate(const State& state, const WorkerEntry& worker) {

@@ -23,6 +23,7 @@ namespace handoff {
 inline constexpr uint32_t kSharedQueue = kNone - 1;
 inline constexpr uint32_t kThrottledQueue = kNone - 2;
 inline constexpr uint32_t kUnfitQueue = kNone - 3;
+inline constexpr uint32_t kUnreachableQueue = kNone - 4;
 
 // How a ready task relates to the worker where it waits.
 enum class Lane : uint8_t {
@@ -124,6 +125,7 @@ struct JobPlacement {
   std::deque<ReadyQueue> worker_queues;  // By worker index; grown on demand, which keeps references valid.
   RankQueue shared_queue;                // Ready tasks that any worker may take.
   RankQueue unfit_queue;                 // Ready tasks that fit no usable worker.
+  RankQueue unreachable_queue;           // Ready tasks with an input that only absent workers have.
   uint64_t generation = 0;               // Of the plan; results for an older one are dropped.
   uint32_t planning_part_count = 0;      // Expected from the partitions in progress.
   uint32_t last_part_count = 0;

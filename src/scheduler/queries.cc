@@ -75,6 +75,7 @@ void list_page(const pb::ListRequest& request, uint64_t count, pb::ClientReply* 
 std::string explain_ready_task(const State& state, const Job& job, TaskIndex task) {
   const uint32_t queue = job.tasks[task].queue;
   if (queue == kUnfitQueue) return describe_unfit_task(state, job, task);
+  if (queue == kUnreachableQueue) return "the holders of one of its inputs do not respond";
   if (queue == kThrottledQueue) {
     return fmt::format("its array runs max_concurrent={} tasks already",
                        job.graph->get_array(job.graph->get_settings(task).array).max_concurrent);

@@ -1,6 +1,7 @@
 #include "scheduler/queues.h"
 
 #include "scheduler/directory.h"
+#include "scheduler/locality.h"
 
 namespace handoff {
 namespace {
@@ -10,6 +11,7 @@ constexpr uint32_t kSuspectLossCount = 2;
 
 RankQueue& get_rank_queue(Job& job, TaskIndex task, uint32_t queue) {
   if (queue == kSharedQueue) return job.placement.shared_queue;
+  if (queue == kUnreachableQueue) return job.placement.unreachable_queue;
   if (queue == kUnfitQueue) return job.placement.unfit_queue;
   if (queue == kThrottledQueue) return job.arrays[job.graph->get_settings(task).array].throttled;
   return get_ready_queue(job, queue).get_lane(job.tasks[task].lane);
@@ -35,6 +37,7 @@ bool is_avoided(const State& state, const Job& job, TaskIndex task, const Worker
 void queue_by_locality(State& state, Job& job, TaskIndex task) {
   const WorkerIndex best = find_best_locality(state, job, {&task, 1}).worker;
   const bool is_local = best != kNone && is_eligible(state, job, task, state.get_worker(best));
+  if (is_local) job.tasks[task].preferred_worker = best;
   move_task(state, job, task, is_local ? best : kSharedQueue);
 }
 
@@ -73,7 +76,9 @@ void queue_task(State& state, Job& job, TaskIndex task) {
       const InputLocality best = find_best_locality(state, job, {&task, 1});
       if (3 * best.local_bytes > 2 * best.total_bytes) return queue_by_locality(state, job, task);
     }
-    move_task(state, job, task, home);
+    if (entry.preferred_worker == kNone)
+      entry.preferred_worker = find_faster_holder(state, job, task, state.get_worker(home));
+    move_task(state, job, task, get_home(job, task));
   } else if (entry.part != kNone) {
     placement.parts[entry.part].has_ready_task = true;
     placement.unclaimed_parts.emplace(group, entry.part);
@@ -154,31 +159,13 @@ void queue_early_transfer(State& state, Job& job, ObjectIndex object, TaskIndex 
   if (job.ledger.tasks[consumer].state != TaskState::kPending) return;
   WorkerEntry& worker = state.get_worker(home);
   const Key key = make_key(job.get_id(), object);
-  if (worker.replicas.contains(key)) return;
+  if (worker.replicas.contains(key) || is_dominant_input(state, job, object, consumer)) return;
   worker.transfers.early_queue.emplace(job.plan->task_ranks[consumer], key);
   state.request_transfers(worker);
 }
 
 void send_to_planned_consumers(State& state, Job& job, ObjectIndex object) {
   for (const TaskIndex consumer : job.graph->get_consumers(object)) queue_early_transfer(state, job, object, consumer);
-}
-
-InputLocality find_best_locality(const State& state, const Job& job, std::span<const TaskIndex> tasks) {
-  InputLocality best;
-  absl::flat_hash_map<WorkerIndex, uint64_t> local_bytes;
-  for (const TaskIndex task : tasks) {
-    for (const ObjectIndex input : job.graph->get_inputs(task)) {
-      if (job.is_hot(input) || job.objects[input].holders.empty()) continue;
-      const uint64_t weight = job.get_size(input) + 1;
-      best.total_bytes += weight;
-      for (const WorkerIndex holder : job.objects[input].holders) {
-        if (!state.get_worker(holder).accepts_work()) continue;
-        const uint64_t sum = local_bytes[holder] += weight;
-        if (sum > best.local_bytes) std::tie(best.worker, best.local_bytes) = std::pair(holder, sum);
-      }
-    }
-  }
-  return best;
 }
 
 }  // namespace handoff

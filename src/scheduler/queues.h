@@ -29,12 +29,4 @@ void follow_producer(Job& job, TaskIndex task, const WorkerEntry& worker);
 void send_to_planned_consumers(State& state, Job& job, ObjectIndex object);
 void queue_early_transfer(State& state, Job& job, ObjectIndex object, TaskIndex consumer);
 
-struct InputLocality {
-  WorkerIndex worker = kNone;  // Holds the most input bytes among those that accept work.
-  uint64_t local_bytes = 0;
-  uint64_t total_bytes = 0;
-};
-// Sums over the stored inputs of `tasks`, without hot objects.
-InputLocality find_best_locality(const State& state, const Job& job, std::span<const TaskIndex> tasks);
-
 }  // namespace handoff

@@ -140,7 +140,8 @@ WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object, bool
   const Key key = make_key(job.get_id(), object);
   const uint64_t size_bytes = job.get_size(object);
   const auto is_candidate = [&](const WorkerEntry& worker) {
-    return worker.accepts_work() && state.is_responsive(worker) && !worker.replicas.contains(key);
+    return worker.accepts_work() && state.is_responsive(worker) && (may_evict || !state.is_straggler(worker)) &&
+           !worker.replicas.contains(key);
   };
   const auto has_room = [&](const WorkerEntry& worker) {
     return worker.used_bytes + size_bytes <= worker.get_capacity_share(kOptionalCopyDiskShare);

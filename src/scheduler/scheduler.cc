@@ -18,6 +18,7 @@
 #include "scheduler/sources.h"
 #include "scheduler/stall.h"
 #include "scheduler/stealing.h"
+#include "scheduler/stragglers.h"
 #include "scheduler/transfers.h"
 
 namespace handoff {
@@ -60,6 +61,7 @@ void handle_slow_tick(State& state) {
   }
   for (const WorkerIndex index : state.live_workers) state.request_dispatch(state.get_worker(index));
   expire_missing_objects(state);
+  check_absent_workers(state);
   expire_uploads(state);
   check_drains(state);
   retry_downloads(state);
@@ -112,6 +114,12 @@ void Scheduler::handle_tick() {
     handle_slow_tick(state);
   }
 
+  for (const WorkerIndex index : state.live_workers) {
+    WorkerEntry& worker = state.get_worker(index);
+    if (worker.disk_blocked_at == 0) continue;
+    share_blocked_root(state, worker);
+    state.request_dispatch(worker);
+  }
   state.has_new_shared_work = true;  // Some claims become possible with time.
   dispatch_tasks(state);
   resolve_stall(state);
@@ -127,7 +135,7 @@ void Scheduler::handle_worker_frame(ConnectionId connection, const pb::WorkerFra
   }
   WorkerEntry& worker = state.get_worker(known->second);
   if (frame.session_epoch() != worker.record.session_epoch()) return;
-  worker.last_heard_at = state.now;
+  note_presence(state, worker);
   for (const pb::WorkerMessage& message : frame.messages()) {
     if (worker.connection != connection) break;
     handle_worker_message(state, worker, message);
@@ -160,6 +168,7 @@ Effects Scheduler::take_effects() {
   dispatch_tasks(state);
   steal_tasks(state);
   dispatch_tasks(state);
+  advance_stalled_jobs(state);
   start_replication(state);
   start_transfers(state);
   answer_pending_requests(state);

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "scheduler/stragglers.h"
 #include "scheduler/transfers.h"
 
 namespace handoff {
@@ -63,6 +64,32 @@ void handle_slow_download(State& state, WorkerEntry& worker, Key key, Download& 
   }
 }
 
+// A hot object reaches a worker before it has run any task, which is the time to learn that its link is slow: later,
+// the outputs have to leave through that link. The source has received the same bytes, so its own link is faster.
+void check_link(State& state, WorkerEntry& worker, Key key, const Download& download) {
+  constexpr double kMinSeconds = 0.25;
+  const Job& job = state.get_job(key);
+  const WorkerEntry& source = state.get_worker(download.source);
+  const Replica& replica = source.replicas.at(key);
+  // A healthy child finishes right after its relay, before the relay's other uploads begin.
+  const bool is_source_busy =
+      download.depth == 0 && source.transfers.upload_weight > get_transfer_weight(replica) * replica.upload_count;
+  const bool has_other_transfers = worker.transfers.active_download_count > 1 || is_source_busy;
+  if (!job.is_hot(get_index(key)) || !replica.is_present || job.objects[get_index(key)].present_count < 2 ||
+      has_other_transfers || worker.runnable_slots > 0) {
+    return;
+  }
+  const double seconds = to_seconds(state.now - download.offered_at);
+  const double expected_seconds = static_cast<double>(replica.size_bytes - download.offered_offset) *
+                                  replica.upload_count / state.link_bytes_per_second;
+  if (seconds < std::max(kMinSeconds, kStragglerFactor * expected_seconds)) return;
+  // A slow relay delays other downloads too.
+  if (count_stragglers(state) > 0) return;
+  worker.transfers.bytes_per_second = state.link_bytes_per_second * expected_seconds / seconds;
+  mark_straggler(state, worker, 3 * state.options.lease_us,
+                 fmt::format("a download takes over {:.0f} times as long as expected", kStragglerFactor));
+}
+
 }  // namespace
 
 SourceChoice choose_source(const State& state, const WorkerEntry& destination, Key key) {
@@ -81,7 +108,8 @@ SourceChoice choose_source(const State& state, const WorkerEntry& destination, K
     const Replica& replica = holder.replicas.at(key);
     const Download* relay = replica.is_present ? nullptr : &holder.transfers.downloads.at(key);
     if (relay != nullptr && (fanout == kNone || relay->source == kNone)) continue;
-    const bool is_doubtful = holder.index == download.avoided_source || !state.is_responsive(holder);
+    const bool is_doubtful =
+        holder.index == download.avoided_source || !state.is_responsive(holder) || state.is_straggler(holder);
     const bool is_saturated = replica.upload_count >= fanout;
     const std::tuple cost = {is_doubtful,
                              is_saturated,
@@ -113,6 +141,7 @@ void handle_fetch_progress(State& state, WorkerEntry& worker, const pb::FetchPro
     if (has_advanced) state.get_job(key).uploads.last_progress_at = state.now;
     return;
   }
+  check_link(state, worker, key, *download);
   if (download->sampled_at != 0 && state.now - download->sampled_at < kSampleUs) return;
   const TimeUs sampled_at = std::exchange(download->sampled_at, state.now);
   const uint64_t sampled_bytes = std::exchange(download->sampled_bytes, download->received_bytes);

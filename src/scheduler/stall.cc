@@ -149,7 +149,7 @@ TaskIndex find_oldest(const Job& job, std::span<const TaskIndex> tasks) {
   return std::ranges::min(tasks, {}, [&](TaskIndex task) { return job.plan->task_ranks[task]; });
 }
 
-bool advance_job(State& state, Job& job) {
+bool start_fitting_task(State& state, Job& job) {
   const std::vector<TaskIndex> tasks = list_blocked_tasks(job);
   if (tasks.empty()) return force_claim(state, job);
   const TaskIndex oldest = find_oldest(job, tasks);
@@ -158,9 +158,16 @@ bool advance_job(State& state, Job& job) {
     return true;
   }
   // A later root would only fill the disks further.
-  for (const TaskIndex task : tasks) {
-    if ((task == oldest || job.tasks[task].lane != Lane::kRoot) && force_task(state, job, task, false)) return true;
-  }
+  return std::ranges::any_of(tasks, [&](TaskIndex task) {
+    return (task == oldest || job.tasks[task].lane != Lane::kRoot) && force_task(state, job, task, false);
+  });
+}
+
+bool advance_job(State& state, Job& job) {
+  if (start_fitting_task(state, job)) return true;
+  const std::vector<TaskIndex> tasks = list_blocked_tasks(job);
+  if (tasks.empty()) return false;
+  const TaskIndex oldest = find_oldest(job, tasks);
 
   if (spill_for_task(state, job, oldest) || force_task(state, job, oldest, true)) return true;
   if (has_collectable_results(state)) return false;
@@ -226,6 +233,15 @@ std::optional<TimeUs> get_stall_timeout(const State& state) {
 }
 
 }  // namespace
+
+void advance_stalled_jobs(State& state) {
+  const auto has_ready_task = [](const Job* job) { return job->ready_task_count > 0; };
+  if (!state.worklists.dispatch_workers.empty() || std::ranges::none_of(state.live_jobs, has_ready_task)) return;
+  if (!is_cluster_idle(state) || !get_stall_timeout(state)) return;
+  for (Job* job : state.live_jobs) {
+    if (has_ready_task(job) && start_fitting_task(state, *job)) return;
+  }
+}
 
 void resolve_stall(State& state) {
   const auto advance = [&](Job* job) { return job->ready_task_count > 0 && advance_job(state, *job); };

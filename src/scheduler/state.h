@@ -103,6 +103,8 @@ struct State {
   bool is_in_grace_period() const { return awaited_worker_count > 0; }
   bool is_responsive(const WorkerEntry& worker) const { return now - worker.last_heard_at < options.lease_us / 3; }
 
+  bool is_straggler(const WorkerEntry& worker) const { return now < worker.straggler_until; }
+
   void request_dispatch(WorkerEntry& worker) {
     if (!std::exchange(worker.is_dirty, true)) worklists.dispatch_workers.push_back(worker.index);
   }

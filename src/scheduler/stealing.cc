@@ -15,8 +15,9 @@ constexpr double kMinReliefShare = 0.5;
 constexpr double kMoveOverheadSeconds = 0.005;
 
 struct Candidate {
-  double wait_seconds = 0;    // Until the task would start on the victim.
-  double relief_seconds = 0;  // What the victim saves without it.
+  double wait_seconds = 0;        // Until the task would start on the victim.
+  double relief_seconds = 0;      // What the victim saves without it.
+  double run_relief_seconds = 0;  // The same without its downloads.
   WorkerIndex victim = kNone;
   Job* job = nullptr;
   TaskIndex task = kNone;
@@ -27,10 +28,12 @@ struct Candidate {
   }
 };
 
+bool is_stuck(const WorkerEntry& worker) { return worker.disk_blocked_at != 0 && worker.attempts.empty(); }
+
 // An attempt that has run far beyond its estimate is expected to need as long again.
 double estimate_overdue_seconds(const State& state, const WorkerEntry& worker) {
   if (!worker.accepts_work() || !state.is_responsive(worker)) return to_seconds(state.now - worker.last_heard_at);
-  if (worker.disk_blocked_at != 0 && worker.attempts.empty()) return to_seconds(state.now - worker.disk_blocked_at) / 4;
+  if (is_stuck(worker)) return to_seconds(state.now - worker.disk_blocked_at);
   if (worker.runnable_slots < worker.cpus) return 0;
   return to_seconds(state.now - worker.last_progress_at) - 3 * worker.mean_run_seconds.value_or(0);
 }
@@ -88,6 +91,10 @@ std::optional<Candidate> find_candidate(State& state, const WorkerEntry& worker,
   const double service_seconds = estimate_service_seconds(state, *candidate.job, candidate.task, worker);
   candidate.wait_seconds = overdue_seconds + service_seconds * static_cast<double>(ahead_count);
   candidate.relief_seconds = overdue_seconds + service_seconds * worker.cpus;
+  candidate.run_relief_seconds =
+      overdue_seconds +
+      estimate_run_seconds(*candidate.job, candidate.task).value_or(worker.mean_run_seconds.value_or(0)) *
+          worker.slowness;
   return candidate;
 }
 
@@ -112,15 +119,33 @@ std::pair<double, double> estimate_moved_bytes(const Candidate& candidate, const
   return {input_bytes, static_cast<double>(output_count) * estimate_object_bytes(job, candidate.task)};
 }
 
+// Returns the input bytes that the victim would not have to download without the task.
+double count_spared_bytes(const Candidate& candidate, const WorkerEntry& victim) {
+  const Job& job = *candidate.job;
+  double bytes = 0;
+  for (const ObjectIndex input : job.graph->get_inputs(candidate.task)) {
+    const Key key = make_key(job.get_id(), input);
+    if (job.is_hot(input) || victim.replicas.contains(key)) continue;
+    const bool is_shared = std::ranges::any_of(job.graph->get_consumers(input), [&](TaskIndex consumer) {
+      return consumer != candidate.task && is_open(job.ledger.tasks[consumer].state) &&
+             get_home(job, consumer) == victim.index;
+    });
+    if (!is_shared) bytes += static_cast<double>(job.get_size(input));
+  }
+  return bytes;
+}
+
 bool try_steal(State& state, const Candidate& candidate, WorkerEntry& thief) {
   Job& job = *candidate.job;
   const TaskIndex task = candidate.task;
   WorkerEntry& victim = state.get_worker(candidate.victim);
   if (&thief == &victim || !is_eligible(state, job, task, thief)) return false;
-  // A thief that leaves parts unclaimed has no room for more roots.
+  // A thief that leaves parts unclaimed has no room for more roots, except older ones that fit nowhere else.
   const bool has_ready_part =
-      std::ranges::any_of(job.placement.unclaimed_parts | std::views::take(4),
-                          [&](const auto& entry) { return job.placement.parts[entry.second].has_ready_task; });
+      std::ranges::any_of(job.placement.unclaimed_parts | std::views::take(4), [&](const auto& entry) {
+        return job.placement.parts[entry.second].has_ready_task &&
+               (!is_stuck(victim) || entry.first <= job.plan->task_groups[task]);
+      });
   if (job.tasks[task].lane == Lane::kRoot && has_ready_part) return false;
   const auto [input_bytes, output_bytes] = estimate_moved_bytes(candidate, thief);
   if (!victim.can_serve() && input_bytes > 0 && !job.tasks[task].is_root) return false;
@@ -143,6 +168,11 @@ bool try_steal(State& state, const Candidate& candidate, WorkerEntry& thief) {
       kMoveOverheadSeconds + std::max((input_bytes + output_bytes) / rate, booked_seconds + link_seconds) + run_seconds;
   if (finish_seconds >= candidate.wait_seconds || candidate.relief_seconds < kMinReliefShare * link_seconds)
     return false;
+
+  // The steal must also repay the link time that it adds to the cluster.
+  const double spared_bytes = count_spared_bytes(candidate, victim);
+  const double saved_seconds = candidate.run_relief_seconds + spared_bytes / get_link_rate(state, victim);
+  if (saved_seconds < (input_bytes + output_bytes - spared_bytes) / state.link_bytes_per_second) return false;
 
   if (victim_bytes > 0) victim.link_booked_until = state.now + to_microseconds(booked_seconds + link_seconds);
   job.tasks[task].preferred_worker = thief.index;

@@ -16,9 +16,8 @@ constexpr uint64_t kMaxWeight = kWindowWeight / 4;
 // Early transfers wait for a source in this number per worker, which lets the worker use whichever source is free.
 constexpr size_t kMaxWaitingDownloads = 16;
 // Early transfers fill a disk only up to this share.
-constexpr double kEarlyTransferDiskShare = 0.6;
+constexpr double kEarlyTransferDiskShare = 0.75;
 
-uint64_t get_weight(const Replica& replica) { return std::clamp(replica.size_bytes, kMinWeight, kMaxWeight); }
 bool has_download_room(const WorkerEntry& worker) { return worker.transfers.download_weight < kWindowWeight; }
 bool has_upload_room(const WorkerEntry& worker) { return worker.transfers.upload_weight < kWindowWeight; }
 
@@ -58,6 +57,11 @@ bool admit_early_transfer(State& state, WorkerEntry& worker) {
   WorkerTransfers& transfers = worker.transfers;
   if (!worker.accepts_work() || transfers.downloads.size() >= transfers.active_download_count + kMaxWaitingDownloads) {
     return false;
+  }
+  // A hot object that an idle worker waits for has the link to itself.
+  if (worker.runnable_slots == 0 && worker.fetching_count > 0 && transfers.downloads.size() == 1) {
+    const Key key = transfers.downloads.begin()->first;
+    if (state.get_job(key).is_hot(get_index(key))) return false;
   }
   // Transfers need CPU time. Without any to spare, an early one would only delay the tasks that others wait for.
   if (worker.last_heartbeat.are_cpus_saturated() && worker.runnable_slots >= worker.cpus) return false;
@@ -104,6 +108,8 @@ void start_worker_transfers(State& state, WorkerEntry& worker) {
 
 }  // namespace
 
+uint64_t get_transfer_weight(const Replica& replica) { return std::clamp(replica.size_bytes, kMinWeight, kMaxWeight); }
+
 void request_download(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, bool is_urgent) {
   const Key key = make_key(job.get_id(), object);
   const Replica* replica = worker.find_replica(key);
@@ -142,9 +148,10 @@ void attach_download(State& state, WorkerEntry& worker, Key key, WorkerIndex sou
     worker.digest += get_digest_term(id);
   }
   download.source = source;
+  download.note_offer(state.now);
   download.sampled_at = 0;
   download.depth = 0;
-  worker.transfers.download_weight += get_weight(replica);
+  worker.transfers.download_weight += get_transfer_weight(replica);
   ++worker.transfers.active_download_count;
 
   pb::Fetch* fetch = state.outbox.add_message(worker)->mutable_fetch();
@@ -156,7 +163,7 @@ void attach_download(State& state, WorkerEntry& worker, Key key, WorkerIndex sou
   Replica& source_replica = holder.replicas.at(key);
   ++source_replica.upload_count;
   ++source_replica.sent_count;
-  holder.transfers.upload_weight += get_weight(replica);
+  holder.transfers.upload_weight += get_transfer_weight(replica);
   if (!source_replica.is_present) download.depth = holder.transfers.downloads.at(key).depth + 1;
   fetch->set_source_address(holder.data_address);
   fetch->set_source_worker_id(holder.record.worker_id());
@@ -165,7 +172,7 @@ void attach_download(State& state, WorkerEntry& worker, Key key, WorkerIndex sou
 void detach_download(State& state, WorkerEntry& worker, Key key) {
   const WorkerIndex source = std::exchange(worker.transfers.downloads.at(key).source, kNone);
   if (source == kNone) return;
-  const uint64_t weight = get_weight(worker.replicas.at(key));
+  const uint64_t weight = get_transfer_weight(worker.replicas.at(key));
   worker.transfers.download_weight -= weight;
   --worker.transfers.active_download_count;
   state.request_transfers(worker);
@@ -237,6 +244,9 @@ void handle_fetch_finished(State& state, WorkerEntry& worker, const pb::FetchFin
     const bool had_one_source =
         download->source != kNone && download->avoided_source == kNone && download->received_bytes == 0;
     if (had_one_source) state.get_worker(download->source).transfers.sent_bytes += job.get_size(object);
+  }
+  for (const WorkerIndex child : list_children(state, job, object, worker.index)) {
+    state.get_worker(child).transfers.downloads.at(make_key(job.get_id(), object)).note_offer(state.now);
   }
   complete_replica(state, job, object, worker);
   finish_saving(state, job, producer);

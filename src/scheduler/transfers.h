@@ -5,6 +5,9 @@
 
 namespace handoff {
 
+// Returns the share of a window that one transfer of `replica` takes.
+uint64_t get_transfer_weight(const Replica& replica);
+
 // Makes sure that `worker` has or gets a replica of `object`. The caller has checked that it fits.
 void request_download(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, bool is_urgent);
 // Starts the downloads that the windows allow.

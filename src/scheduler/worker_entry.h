@@ -58,10 +58,17 @@ struct Download {
   uint32_t slow_child_count = 0;
   uint32_t switch_count = 0;  // Source changes because of a low rate.
   uint64_t received_bytes = 0;
+  TimeUs offered_at = 0;        // When it got its source or, if later, when that source became complete.
+  uint64_t offered_offset = 0;  // received_bytes at that time.
   TimeUs retry_at = 0;
   TimeUs sampled_at = 0;  // Start of the current rate sample.
   uint64_t sampled_bytes = 0;
   bool is_slow = false;  // A poor source for others.
+
+  void note_offer(TimeUs now) {
+    offered_at = now;
+    offered_offset = received_bytes;
+  }
 };
 
 struct Attempt {
@@ -128,6 +135,9 @@ struct WorkerEntry {
   TimeUs drain_deadline = 0;     // 0: running attempts may take any time.
   TimeUs suspended_until = 0;    // Non-zero: takes no tasks, because they fail here.
   TimeUs unreachable_until = 0;  // Non-zero: peers cannot reach it, so its replicas count as lost.
+  TimeUs straggler_until = 0;    // Until then it claims no parts, because it is far slower than its peers.
+  uint32_t slow_run_count = 0;   // Consecutive roots that took far longer than their estimates.
+  bool is_absent = false;        // Silent or disconnected, and not yet lost.
   uint32_t suspension_count = 0;
   uint32_t quarantine_count = 0;
   uint32_t consecutive_failure_count = 0;
@@ -161,7 +171,7 @@ struct WorkerEntry {
   bool can_serve() const { return session == SessionState::kActive && unreachable_until == 0; }
   // Whether its replicas are expected to stay, even if it is disconnected at the moment.
   bool keeps_replicas() const { return is_live() && unreachable_until == 0 && !record.is_draining(); }
-  bool accepts_work() const { return can_serve() && !record.is_draining() && suspended_until == 0; }
+  bool accepts_work() const { return can_serve() && !record.is_draining() && suspended_until == 0 && !is_absent; }
   bool can_fit(const TaskSettings& settings) const {
     return settings.cpus <= cpus && settings.memory_bytes <= memory_bytes;
   }

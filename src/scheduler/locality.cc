@@ -1,0 +1,90 @@
+#include "scheduler/locality.h"
+
+#include "scheduler/health.h"
+#include "scheduler/queues.h"
+
+namespace handoff {
+namespace {
+
+// With more inputs, single sizes average out and the plan holds.
+constexpr size_t kMaxUnevenInputCount = 4;
+
+// Returns the input bytes that `worker` has yet to receive.
+double count_unreceived_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  uint64_t bytes = 0;
+  for (const ObjectIndex input : job.graph->get_inputs(task)) {
+    const Key key = make_key(job.get_id(), input);
+    if (job.is_hot(input) || worker.has_present_replica(key)) continue;
+    const auto download = worker.transfers.downloads.find(key);
+    bytes += job.get_size(input) - (download == worker.transfers.downloads.end() ? 0 : download->second.received_bytes);
+  }
+  return static_cast<double>(bytes);
+}
+
+double estimate_finish_seconds(const State& state, Job& job, TaskIndex task, const WorkerEntry& worker) {
+  const size_t ahead_count = worker.attempts.size() + get_ready_queue(job, worker.index).size();
+  return worker.mean_run_seconds.value_or(0) * static_cast<double>(ahead_count) / worker.cpus +
+         count_unreceived_bytes(job, task, worker) / get_link_rate(state, worker) +
+         estimate_run_seconds(job, task).value_or(0) * worker.slowness;
+}
+
+}  // namespace
+
+InputLocality find_best_locality(const State& state, const Job& job, std::span<const TaskIndex> tasks) {
+  InputLocality best;
+  absl::flat_hash_map<WorkerIndex, uint64_t> local_bytes;
+  for (const TaskIndex task : tasks) {
+    for (const ObjectIndex input : job.graph->get_inputs(task)) {
+      if (job.is_hot(input) || job.objects[input].holders.empty()) continue;
+      const uint64_t weight = job.get_size(input) + 1;
+      best.total_bytes += weight;
+      for (const WorkerIndex holder : job.objects[input].holders) {
+        if (!state.get_worker(holder).accepts_work()) continue;
+        const uint64_t sum = local_bytes[holder] += weight;
+        if (sum > best.local_bytes) std::tie(best.worker, best.local_bytes) = std::pair(holder, sum);
+      }
+    }
+  }
+  return best;
+}
+
+WorkerIndex find_faster_holder(const State& state, Job& job, TaskIndex task, const WorkerEntry& home) {
+  if (job.graph->get_inputs(task).size() > kMaxUnevenInputCount || count_unreceived_bytes(job, task, home) == 0) {
+    return kNone;
+  }
+  WorkerIndex best = kNone;
+  double best_seconds = estimate_finish_seconds(state, job, task, home);
+  // The outputs may have to return to a consumer that stays with its many other inputs.
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    const bool must_return = std::ranges::any_of(job.graph->get_consumers(output), [&](TaskIndex consumer) {
+      return job.graph->get_inputs(consumer).size() > kMaxUnevenInputCount && get_home(job, consumer) == home.index;
+    });
+    if (must_return) best_seconds -= estimate_object_bytes(job, task) / get_link_rate(state, home);
+  }
+  for (const ObjectIndex input : job.graph->get_inputs(task)) {
+    if (job.is_hot(input)) continue;
+    for (const WorkerIndex index : job.objects[input].holders | std::views::take(2)) {
+      const WorkerEntry& holder = state.get_worker(index);
+      if (&holder == &home || !is_eligible(state, job, task, holder)) continue;
+      if (count_unreceived_bytes(job, task, holder) >= count_unreceived_bytes(job, task, home)) continue;
+      const double seconds = estimate_finish_seconds(state, job, task, holder);
+      if (seconds < best_seconds) std::tie(best, best_seconds) = std::pair(index, seconds);
+    }
+  }
+  return best;
+}
+
+bool is_dominant_input(const State& state, const Job& job, ObjectIndex input, TaskIndex consumer) {
+  const auto inputs = job.graph->get_inputs(consumer);
+  if (inputs.size() > kMaxUnevenInputCount || job.is_hot(input) || job.tasks[consumer].is_ready) return false;
+  auto excess_bytes = static_cast<double>(job.get_size(input));
+  for (const ObjectIndex other : inputs) {
+    if (other == input || job.is_hot(other)) continue;
+    excess_bytes -= job.objects[other].is_available ? static_cast<double>(job.get_size(other))
+                                                    : estimate_object_bytes(job, job.graph->get_producer(other));
+  }
+  const double run_seconds = estimate_run_seconds(job, consumer).value_or(0);
+  return excess_bytes > (job.tasks[consumer].is_displaced ? 0 : run_seconds * state.link_bytes_per_second);
+}
+
+}  // namespace handoff
