@@ -30,8 +30,97 @@ absl::Status check_result(archive* handle, la_ssize_t result) {
 
 mode_t normalize_permissions(mode_t mode) { return S_ISREG(mode) && (mode & S_IXUSR) == 0 ? 0644 : 0755; }
 
+struct PackedEntry {
+  std::string relative_path;
+  mode_t mode = 0;
+  uint64_t size_bytes = 0;
+  std::string link_target;
+};
+
+// Whether a link that is `depth` directories below the root of a tree resolves within that tree. A ".." after a name
+// does not count as doing so, because that name may be another link.
+bool is_internal_link(const fs::path& target, size_t depth) {
+  bool has_name = false;
+  for (const fs::path& component : target) {
+    if (component != "..") {
+      has_name |= component != ".";
+    } else if (has_name || depth-- == 0) {
+      return false;
+    }
+  }
+  return target.is_relative();
+}
+
+// Lists a directory in the order of its archive, with the targets in place of the links that leave it.
+class TreeLister {
+ public:
+  explicit TreeLister(fs::path root) : root_(std::move(root)) {}
+
+  absl::StatusOr<std::vector<PackedEntry>> list_entries() && {
+    struct stat attributes;
+    if (::stat(root_.c_str(), &attributes) != 0) return make_errno_status(errno, root_.native());
+    HANDOFF_RETURN_IF_ERROR(add_children("", attributes, 0));
+    return std::move(entries_);
+  }
+
+ private:
+  // `depth` counts from the root, or from the last link that was followed.
+  absl::Status add_children(const fs::path& parent, const struct stat& attributes, size_t depth) {
+    const std::pair inode(attributes.st_dev, attributes.st_ino);
+    if (!ancestors_.insert(inode).second) {
+      return absl::InvalidArgumentError(
+          fmt::format("symbolic links make {} a subdirectory of itself", (root_ / parent).native()));
+    }
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(root_ / parent));
+    for (const std::string& name : names) HANDOFF_RETURN_IF_ERROR(add_entry(parent / name, depth));
+    ancestors_.erase(inode);
+    return absl::OkStatus();
+  }
+
+  absl::Status add_entry(const fs::path& relative_path, size_t depth) {
+    const fs::path path = root_ / relative_path;
+    struct stat attributes;
+    if (::lstat(path.c_str(), &attributes) != 0) return make_errno_status(errno, path.native());
+    const bool is_link = S_ISLNK(attributes.st_mode);
+    if (is_link) {
+      std::error_code error;
+      const fs::path target = fs::read_symlink(path, error);
+      if (error) return make_errno_status(error.value(), path.native());
+      if (is_internal_link(target, depth)) {
+        entries_.push_back({relative_path, attributes.st_mode, 0, target});
+        return absl::OkStatus();
+      }
+      if (::stat(path.c_str(), &attributes) != 0) {
+        const absl::Status cause = make_errno_status(errno, target.native());
+        return absl::InvalidArgumentError(
+            fmt::format("cannot follow the symbolic link {} to {}", path.native(), get_message(cause)));
+      }
+    }
+    const mode_t mode = attributes.st_mode;
+    if (!S_ISREG(mode) && !S_ISDIR(mode)) {
+      return absl::InvalidArgumentError(fmt::format("{} is not a regular file or a directory", path.native()));
+    }
+    entries_.push_back({relative_path, mode, S_ISREG(mode) ? static_cast<uint64_t>(attributes.st_size) : 0});
+    return S_ISDIR(mode) ? add_children(relative_path, attributes, is_link ? 0 : depth + 1) : absl::OkStatus();
+  }
+
+  const fs::path root_;
+  std::vector<PackedEntry> entries_;
+  absl::flat_hash_set<std::pair<dev_t, ino_t>> ancestors_;
+};
+
+// Ignores the extra headers of names that are longer than 100 bytes.
+uint64_t estimate_archive_bytes(const std::vector<PackedEntry>& entries) {
+  constexpr uint64_t kTarRecordBytes = 512;
+  uint64_t record_count = 2;
+  for (const PackedEntry& entry : entries) {
+    record_count += 1 + (entry.size_bytes + kTarRecordBytes - 1) / kTarRecordBytes;
+  }
+  return record_count * kTarRecordBytes;
+}
+
 absl::Status pack_file_contents(archive* writer, const fs::path& path, uint64_t size_bytes, std::span<char> buffer) {
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY | O_NONBLOCK));
   while (size_bytes > 0) {
     HANDOFF_ASSIGN_OR_RETURN(const size_t count,
                              read_all(file.get(), buffer.first(std::min<uint64_t>(buffer.size(), size_bytes))));
@@ -42,31 +131,15 @@ absl::Status pack_file_contents(archive* writer, const fs::path& path, uint64_t 
   return absl::OkStatus();
 }
 
-absl::Status pack_children(archive* writer, const fs::path& root, const fs::path& parent, std::span<char> buffer) {
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(root / parent));
-  for (const std::string& name : names) {
-    const fs::path relative_path = parent / name;
-    const fs::path path = root / relative_path;
-    struct stat attributes;
-    if (::lstat(path.c_str(), &attributes) != 0) return make_errno_status(errno, path.native());
-    const mode_t mode = attributes.st_mode;
-    const std::unique_ptr<archive_entry, decltype(&archive_entry_free)> entry(archive_entry_new(), archive_entry_free);
-    archive_entry_copy_pathname(entry.get(), relative_path.c_str());
-    archive_entry_set_mode(entry.get(), (mode & S_IFMT) | normalize_permissions(mode));
-    archive_entry_set_size(entry.get(), S_ISREG(mode) ? attributes.st_size : 0);
-    if (S_ISLNK(mode)) {
-      std::error_code error;
-      archive_entry_copy_symlink(entry.get(), fs::read_symlink(path, error).c_str());
-      if (error) return make_errno_status(error.value(), path.native());
-    } else if (!S_ISREG(mode) && !S_ISDIR(mode)) {
-      return absl::InvalidArgumentError(
-          fmt::format("{} is not a regular file, a directory or a symbolic link", path.native()));
-    }
-    HANDOFF_RETURN_IF_ERROR(check_result(writer, archive_write_header(writer, entry.get())));
-    if (S_ISREG(mode)) HANDOFF_RETURN_IF_ERROR(pack_file_contents(writer, path, attributes.st_size, buffer));
-    if (S_ISDIR(mode)) HANDOFF_RETURN_IF_ERROR(pack_children(writer, root, relative_path, buffer));
-  }
-  return absl::OkStatus();
+absl::Status pack_entry(archive* writer, const fs::path& root, const PackedEntry& entry, std::span<char> buffer) {
+  const std::unique_ptr<archive_entry, decltype(&archive_entry_free)> header(archive_entry_new(), archive_entry_free);
+  archive_entry_copy_pathname(header.get(), entry.relative_path.c_str());
+  archive_entry_set_mode(header.get(), (entry.mode & S_IFMT) | normalize_permissions(entry.mode));
+  archive_entry_set_size(header.get(), entry.size_bytes);
+  if (S_ISLNK(entry.mode)) archive_entry_copy_symlink(header.get(), entry.link_target.c_str());
+  HANDOFF_RETURN_IF_ERROR(check_result(writer, archive_write_header(writer, header.get())));
+  if (!S_ISREG(entry.mode)) return absl::OkStatus();
+  return pack_file_contents(writer, root / entry.relative_path, entry.size_bytes, buffer);
 }
 
 // `directories` holds the relative paths of the directories created so far. Each entry must be a new child of one.
@@ -101,14 +174,16 @@ absl::Status unpack_entry(archive* reader, archive_entry* entry, const fs::path&
 
 }  // namespace
 
-absl::Status pack_directory(const fs::path& directory, int archive_descriptor) {
+absl::Status pack_directory(const fs::path& directory, int archive_descriptor, const DiskClaim& claim_disk) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<PackedEntry> entries, TreeLister(directory).list_entries());
+  if (claim_disk) HANDOFF_RETURN_IF_ERROR(claim_disk(estimate_archive_bytes(entries)));
   const ArchiveHandle writer(archive_write_new(), archive_free);
   archive_write_set_format_gnutar(writer.get());
   archive_write_set_bytes_per_block(writer.get(), kBlockBytes);
   archive_write_set_bytes_in_last_block(writer.get(), 1);
   HANDOFF_RETURN_IF_ERROR(check_result(writer.get(), archive_write_open_fd(writer.get(), archive_descriptor)));
   std::vector<char> buffer(kBlockBytes);
-  HANDOFF_RETURN_IF_ERROR(pack_children(writer.get(), directory, "", buffer));
+  for (const PackedEntry& entry : entries) HANDOFF_RETURN_IF_ERROR(pack_entry(writer.get(), directory, entry, buffer));
   return check_result(writer.get(), archive_write_close(writer.get()));
 }
 

@@ -3,13 +3,15 @@
 
 #include <filesystem>
 
-#include "base/status.h"
+#include "base/file.h"
 
 namespace handoff {
 
 // Writes the contents of `directory` to the descriptor. The bytes depend only on names, file contents, the owner's
-// executable bit and the targets of symbolic links. Any other file type, such as a socket, is kInvalidArgument.
-absl::Status pack_directory(const std::filesystem::path& directory, int archive_descriptor);
+// executable bit and symbolic links. A relative link that stays within `directory` is stored as a link, and any other
+// is replaced by its target. A missing target, a cycle and a file type such as a socket are kInvalidArgument.
+absl::Status pack_directory(const std::filesystem::path& directory, int archive_descriptor,
+                            const DiskClaim& claim_disk = {});
 
 // Creates `directory`, which must not exist, from the archive at the descriptor's current offset. Does not sync.
 // An entry that would be created outside `directory` or through a symbolic link is kInvalidArgument. After an error,

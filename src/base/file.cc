@@ -14,6 +14,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kTemporaryPrefix = ".handoff-";
+constexpr std::string_view kTemporarySuffix = ".tmp";
+
 // Calls `transfer(done_bytes)` until `size_bytes` are transferred or it returns 0.
 template <typename Transfer>
 absl::StatusOr<size_t> transfer_all(size_t size_bytes, const char* operation, Transfer transfer) {
@@ -100,10 +103,20 @@ absl::Status write_file(const fs::path& path, std::string_view contents, mode_t 
 }
 
 absl::Status replace_file_durably(const fs::path& path, std::string_view contents, mode_t mode) {
-  const fs::path temporary_path = path.parent_path() / fmt::format(".handoff-{}.tmp", generate_random_hex(8));
+  const fs::path temporary_path =
+      path.parent_path() / fmt::format("{}{}{}", kTemporaryPrefix, generate_random_hex(8), kTemporarySuffix);
   const absl::Status status = write_and_rename(temporary_path, path, contents, mode);
   if (!status.ok()) ::unlink(temporary_path.c_str());
   return add_context(status, "replace " + path.string());
+}
+
+absl::Status remove_temporary_files(const fs::path& directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory));
+  for (const std::string& name : names) {
+    if (!name.starts_with(kTemporaryPrefix) || !name.ends_with(kTemporarySuffix)) continue;
+    HANDOFF_RETURN_IF_ERROR(remove_recursively(directory / name));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status sync_file(int descriptor) {
@@ -121,6 +134,19 @@ absl::Status make_directories(const fs::path& directory) {
   std::error_code error;
   fs::create_directories(directory, error);
   return error ? make_errno_status(error.value(), "create directory " + directory.string()) : absl::OkStatus();
+}
+
+absl::Status make_directory_durably(const fs::path& directory) {
+  std::error_code error;
+  const fs::path parent = directory.parent_path();
+  if (parent.has_relative_path() && !fs::exists(parent, error)) {
+    HANDOFF_RETURN_IF_ERROR(make_directory_durably(parent));
+  }
+  HANDOFF_RETURN_IF_ERROR(make_directories(directory));
+  HANDOFF_RETURN_IF_ERROR(sync_directory(directory));
+  // A parent that another user created may be unreadable, and then its entries are not ours to sync.
+  const absl::Status status = sync_directory(directory / "..");
+  return get_errno(status) == EACCES ? absl::OkStatus() : status;
 }
 
 absl::StatusOr<std::vector<std::string>> list_directory(const fs::path& directory) {

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -14,6 +15,9 @@
 #include "base/status.h"
 
 namespace handoff {
+
+// Is called before `size_bytes` are written, and refuses them with an error. An empty one refuses nothing.
+using DiskClaim = std::function<absl::Status(uint64_t size_bytes)>;
 
 // open(2) with O_CLOEXEC added to `flags`.
 absl::StatusOr<FileDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode = 0644);
@@ -35,6 +39,9 @@ absl::Status write_file(const std::filesystem::path& path, std::string_view cont
 // Writes a temporary file beside `path`, syncs it, renames it to `path` and syncs the directory.
 absl::Status replace_file_durably(const std::filesystem::path& path, std::string_view contents, mode_t mode = 0644);
 
+// Removes the files that an interrupted replace_file_durably has left in `directory`.
+absl::Status remove_temporary_files(const std::filesystem::path& directory);
+
 // fdatasync(2).
 absl::Status sync_file(int descriptor);
 
@@ -43,6 +50,9 @@ absl::Status sync_directory(const std::filesystem::path& directory);
 
 // Creates `directory` and its missing ancestors, without a sync.
 absl::Status make_directories(const std::filesystem::path& directory);
+
+// Like make_directories, but syncs `directory` and the entries that lead to it.
+absl::Status make_directory_durably(const std::filesystem::path& directory);
 
 // Returns the sorted names in `directory`, without "." and "..".
 absl::StatusOr<std::vector<std::string>> list_directory(const std::filesystem::path& directory);

@@ -23,7 +23,7 @@ constexpr Unit kSizeUnits[] = {{"", 1},         {"b", 1},        {"kb", 1e3},   
                                {"t", 0x1p40},   {"p", 0x1p50}};
 constexpr Unit kDurationUnits[] = {{"", 1e6},     {"ms", 1e3},   {"s", 1e6},    {"m", 60e6},
                                    {"min", 60e6}, {"h", 3600e6}, {"d", 86400e6}};
-// Leaves room to add a few values without overflow.
+// A sum of a few such values does not overflow.
 constexpr double kMaxQuantity = 0x1p60;
 
 // Sums up to `max_term_count` terms of the form NUMBER UNIT. Only a sole term may omit its unit.

@@ -7,6 +7,7 @@
 #include "job/job_limits.h"
 #include "job/local_files.h"
 #include "job/names.h"
+#include "job/task_size.h"
 
 namespace handoff {
 namespace {
@@ -261,6 +262,9 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   if (const std::vector<TaskIndex> cycle = graph->sort_topologically(); !cycle.empty()) {
     reject_at(get_location(cycle.front()), "dependency cycle, in which each task reads an output of the next: {}",
               describe_cycle(*graph, cycle));
+  }
+  if (const std::optional<OversizedTask> oversized = find_oversized_task(*graph)) {
+    reject_at(get_location(oversized->task), "{}", oversized->message);
   }
   CompiledJob job{graph};
   add_uploads(graph.get(), &job);

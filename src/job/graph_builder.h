@@ -61,7 +61,7 @@ class GraphBuilder {
   void add_input(ObjectIndex object, AxisMask mask, bool is_distinct_path = false);
   void finish_inputs();
 
-  // get_location(task) is the location of a dependency cycle that includes `task`.
+  // get_location(task) is the location of an error in the inputs of `task`.
   CompiledJob finish_graph(const std::function<std::string(TaskIndex)>& get_location) &&;
 
  private:

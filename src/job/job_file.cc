@@ -56,7 +56,7 @@ CompiledJob build_plain_array(std::string_view ranges, const std::vector<std::st
   for (const uint32_t index : indexes) {
     builder.add_task(template_index, output_list, {{builder.intern_string(std::to_string(index))}}, index);
   }
-  return std::move(builder).finish_graph(nullptr);
+  return std::move(builder).finish_graph([](TaskIndex) { return "--array"; });
 }
 
 }  // namespace

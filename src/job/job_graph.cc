@@ -11,6 +11,7 @@
 #include "base/checksum.h"
 #include "base/status.h"
 #include "job/names.h"
+#include "job/task_size.h"
 
 namespace handoff {
 namespace {
@@ -55,6 +56,9 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> JobGraph::create(GraphData data)
   std::shared_ptr<JobGraph> graph(new JobGraph(std::move(data)));
   HANDOFF_RETURN_IF_ERROR(graph->check_uploads());
   if (!graph->sort_topologically().empty()) return absl::InvalidArgumentError("job graph has a dependency cycle");
+  if (const std::optional<OversizedTask> oversized = find_oversized_task(*graph)) {
+    return absl::InvalidArgumentError(oversized->message);
+  }
   return graph;
 }
 

@@ -4,7 +4,6 @@
 
 #include "base/file.h"
 #include "journal/encoding.h"
-#include "journal/journal_directory.h"
 
 namespace handoff {
 namespace {

@@ -90,10 +90,7 @@ absl::StatusOr<Segment> recover_journal(const std::filesystem::path& directory, 
 
   HANDOFF_RETURN_IF_ERROR(segment.truncate_tail());
   HANDOFF_RETURN_IF_ERROR(remove_obsolete_files(directory, snapshot_position));
-  for (const std::string& name : names) {
-    // Left by an interrupted replace_file_durably.
-    if (name.find(".tmp") != std::string::npos) HANDOFF_RETURN_IF_ERROR(remove_recursively(directory / name));
-  }
+  HANDOFF_RETURN_IF_ERROR(remove_temporary_files(directory));
   return segment;
 }
 
@@ -105,19 +102,6 @@ absl::Status store_snapshot(const std::filesystem::path& directory, uint64_t pos
   HANDOFF_RETURN_IF_ERROR(
       write_checksummed_file(directory / format_file_name(kSnapshotPrefix, position), kSnapshotMagic, snapshot));
   return remove_obsolete_files(directory, position);
-}
-
-absl::Status make_directory_durably(const std::filesystem::path& directory) {
-  std::error_code error;
-  const std::filesystem::path parent = directory.parent_path();
-  if (parent.has_relative_path() && !std::filesystem::exists(parent, error)) {
-    HANDOFF_RETURN_IF_ERROR(make_directory_durably(parent));
-  }
-  HANDOFF_RETURN_IF_ERROR(make_directories(directory));
-  HANDOFF_RETURN_IF_ERROR(sync_directory(directory));
-  // A parent that another user created may be unreadable, and then its entries are not ours to sync.
-  const absl::Status status = sync_directory(directory / "..");
-  return get_errno(status) == EACCES ? absl::OkStatus() : status;
 }
 
 }  // namespace handoff

@@ -24,7 +24,4 @@ absl::StatusOr<Segment> create_segment(const std::filesystem::path& directory, u
 // that starts at position + 1.
 absl::Status store_snapshot(const std::filesystem::path& directory, uint64_t position, std::string_view snapshot);
 
-// Creates `directory` if it is missing, and syncs it and its entry in its parent.
-absl::Status make_directory_durably(const std::filesystem::path& directory);
-
 }  // namespace handoff

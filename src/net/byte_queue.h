@@ -13,9 +13,9 @@ class ByteQueue {
   bool empty() const { return begin_ == end_; }
   std::string_view get_bytes() const { return {block_.bytes.get() + begin_, size()}; }
 
-  // Returns room for `size_bytes` after the queued bytes, and invalidates earlier pointers and views.
+  // Returns a buffer for `size_bytes` after the queued bytes, and invalidates earlier pointers and views.
   char* reserve_bytes(size_t size_bytes);
-  // Adds the first `size_bytes` of the reserved room to the queue.
+  // Adds the first `size_bytes` of the reserved buffer to the queue.
   void commit_bytes(size_t size_bytes) { end_ += size_bytes; }
   void append_bytes(std::string_view bytes);
   // Removes bytes from the front. Views of them stay valid.

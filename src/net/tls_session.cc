@@ -185,7 +185,7 @@ absl::Status TlsSession::process_input(std::string_view input, ByteQueue& plaint
     plaintext.append_bytes(input_);
     return absl::OkStatus();
   }
-  // Without read-ahead, OpenSSL holds at most one incomplete record, so this much room takes everything.
+  // Without read-ahead, OpenSSL holds at most one incomplete record, so this capacity takes everything.
   size_t capacity = input_.size() + SSL3_RT_MAX_PLAIN_LENGTH;
   char* destination = plaintext.reserve_bytes(capacity);
   while (!input_.empty()) {

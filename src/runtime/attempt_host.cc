@@ -56,7 +56,6 @@ void AttemptHost::apply_effect(PrepareAttempt effect) {
   sandbox->assign = std::move(effect.assign);
   sandbox->inputs = std::move(effect.inputs);
   attempts_[effect.sandbox].sandbox = sandbox;
-
   asio::post(loop_.file_pool, [this, sandbox] { prepare_sandbox(*sandbox); });
 }
 
@@ -80,7 +79,8 @@ void AttemptHost::apply_effect(const StartAttempt& effect) {
     replicas_.get_data_port().add_logs(id, sandbox->get_stdout_path(), sandbox->get_stderr_path());
     monitor_.add_sandbox(sandbox);
     pb::AttemptExit exit = runner_.run_task(*sandbox);
-    if (exit.outcome() == pb::OUTCOME_FAILED && linker_.has_seen_writer(sandbox->links)) {
+    // The query also precedes a success, which must not overtake a pending invalidation.
+    if (linker_.has_seen_writer(sandbox->links) && exit.outcome() == pb::OUTCOME_FAILED) {
       // Opening a leased file with O_NONBLOCK, as truncate(1) does, fails instead of waiting for the copy.
       exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
       exit.set_message("the command failed after a linked input was opened for writing");
@@ -162,8 +162,8 @@ void AttemptHost::apply_effect(const CollectOutputs& effect) {
 
 void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
   std::vector<ObjectId> stored_ids;
-  absl::StatusOr<std::vector<ObjectContent>> contents = store_outputs(
-      *sandbox, store_, [&](uint64_t size_bytes) { return monitor_.claim_disk(*sandbox, size_bytes); }, stored_ids);
+  absl::StatusOr<std::vector<ObjectContent>> contents =
+      store_outputs(*sandbox, store_, monitor_.make_disk_claim(*sandbox), stored_ids);
   sandbox->links.phase = Phase::kFinished;
   const SandboxId id = sandbox->id;
   if (!contents.ok()) {
@@ -191,7 +191,6 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
           pool_.release_sandbox(sandbox->assign->id().job(), sandbox->path, sandbox->may_reuse_directory));
     }
     linker_.release_links(sandbox->links);
-
     loop_.post_event(SandboxRemoved{sandbox->id});
     return absl::OkStatus();
   });

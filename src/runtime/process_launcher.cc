@@ -67,14 +67,15 @@ struct ProcessLauncher::ChildContext {
   const Command& command;
   ProcessHandle& handle;
   std::atomic<pid_t>& slot;
+  const rlimit tag_limit;
   ProcessExit exit;
 };
 
 void ProcessHandle::kill_processes() {
   is_killed_ = true;
   const std::lock_guard lock(mutex_);
-  // run_command kills the rest of the session once the leader is dead.
-  if (const pid_t leader = leader_; leader != 0) ::kill(leader, SIGKILL);
+  // run_command kills the processes outside the leader's group once the leader is dead.
+  if (const pid_t leader = leader_; leader != 0) ::kill(-leader, SIGKILL);
 }
 
 ProcessLauncher::ProcessLauncher(Supervisor& supervisor, rlimit descriptor_limit)
@@ -93,6 +94,7 @@ __attribute__((no_sanitize("address", "thread"))) int ProcessLauncher::run_child
   const auto leader = static_cast<pid_t>(::syscall(SYS_setsid));
   context.slot = leader;
   context.handle.leader_ = leader;
+  ::syscall(SYS_prlimit64, 0, kTagResource, &context.tag_limit, nullptr);
   ::syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
   if (context.handle.is_killed_) ::syscall(SYS_kill, leader, SIGKILL);
   constexpr int kLogFlags = O_WRONLY | O_CREAT | O_APPEND;
@@ -121,7 +123,8 @@ size_t ProcessLauncher::acquire_slot() {
 
 ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& handle) {
   const size_t slot_index = acquire_slot();
-  ChildContext context{*this, command, handle, supervisor_.get_slots()[slot_index], {}};
+  ChildContext context{
+      *this, command, handle, supervisor_.get_slots()[slot_index], supervisor_.get_tags().make_limit(slot_index), {}};
   thread_local const auto stack = std::make_unique_for_overwrite<std::byte[]>(kChildStackBytes);
   const pid_t leader =
       __clone(run_child, stack.get() + kChildStackBytes, CLONE_VM | CLONE_VFORK | CLONE_FILES | SIGCHLD, &context);
@@ -135,8 +138,9 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
     // The leader stays a zombie meanwhile, which reserves the id of its session and group.
     ::kill(-leader, SIGKILL);
     OrphanCounts orphans;
-    while ((orphans = collect_orphans_of(leader)).session_count > 0)
+    while ((orphans = collect_orphans_of(EndedRun{leader, slot_index})).member_count > 0) {
       std::this_thread::sleep_for(std::chrono::microseconds(200));
+    }
     context.exit.may_have_left_processes = orphans.total_count > 0 || !children_file_.is_open();
     const std::lock_guard lock(handle.mutex_);
     handle.leader_ = 0;
@@ -148,7 +152,7 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
   return context.exit;
 }
 
-ProcessLauncher::OrphanCounts ProcessLauncher::collect_orphans_of(pid_t session) {
+ProcessLauncher::OrphanCounts ProcessLauncher::collect_orphans_of(std::optional<EndedRun> run) {
   const std::lock_guard lock(mutex_);
   ::lseek(children_file_.get(), 0, SEEK_SET);
   std::string text;
@@ -158,15 +162,16 @@ ProcessLauncher::OrphanCounts ProcessLauncher::collect_orphans_of(pid_t session)
   OrphanCounts counts;
   for (pid_t orphan : parse_process_ids(text)) {
     if (orphan == supervisor_.get_process_id()) continue;
-    const bool is_session_member = ::getsid(orphan) == session;
+    const bool is_member =
+        run && (::getsid(orphan) == run->session || supervisor_.get_tags().has_tag(orphan, run->slot_index));
     // The children of a member that is reaped now appear in the next listing.
     ++counts.total_count;
-    counts.session_count += is_session_member;
+    counts.member_count += is_member;
     if (::waitpid(orphan, nullptr, WNOHANG) != 0) continue;
     const auto may_own_orphan = [started_at_us = read_start_time(orphan)](TimeUs slot_start_us) {
       return slot_start_us != 0 && slot_start_us <= started_at_us.value_or(slot_start_us);
     };
-    if (is_session_member || std::ranges::none_of(slot_start_times_, may_own_orphan)) ::kill(orphan, SIGKILL);
+    if (is_member || std::ranges::none_of(slot_start_times_, may_own_orphan)) ::kill(orphan, SIGKILL);
   }
   return counts;
 }

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,7 +29,7 @@ struct ProcessExit {
   int exec_error = 0;   // An errno: no program path could be executed.
   int exit_code = 0;
   int signal_number = 0;
-  bool may_have_left_processes = true;  // Outside its session.
+  bool may_have_left_processes = true;  // Without its session and its tag.
 };
 
 // Lets other threads observe and kill one run of a command.
@@ -55,24 +56,28 @@ class ProcessLauncher {
   // Tasks get `descriptor_limit` as their RLIMIT_NOFILE.
   ProcessLauncher(Supervisor& supervisor, rlimit descriptor_limit);
 
-  // Returns once the command has exited and the rest of its session is dead. At most as many calls may run at once as
-  // the supervisor has slots. The calling thread must live as long as the command.
+  // Returns once the command has exited and the processes with its session or its tag are dead. At most as many calls
+  // may run at once as the supervisor has slots. The calling thread must live as long as the command.
   ProcessExit run_command(const Command& command, ProcessHandle& handle);
 
   // Reaps adopted orphans that have exited, and kills those that are older than every running command.
-  void collect_orphans() { collect_orphans_of(0); }
+  void collect_orphans() { collect_orphans_of(std::nullopt); }
 
  private:
   struct ChildContext;
   struct OrphanCounts {
     size_t total_count = 0;
-    size_t session_count = 0;
+    size_t member_count = 0;  // Of the run that has ended.
+  };
+  struct EndedRun {
+    pid_t session = 0;
+    size_t slot_index = 0;
   };
 
   static int run_child(void* argument);
   size_t acquire_slot();
-  // Also kills the orphans of `session`.
-  OrphanCounts collect_orphans_of(pid_t session);
+  // Also kills the orphans of `run`.
+  OrphanCounts collect_orphans_of(std::optional<EndedRun> run);
 
   Supervisor& supervisor_;
   const rlimit descriptor_limit_;

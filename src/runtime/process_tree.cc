@@ -39,8 +39,10 @@ std::vector<pid_t> parse_process_ids(std::string_view text) {
   return ids;
 }
 
+std::vector<pid_t> list_all_processes() { return list_numeric_entries("/proc"); }
+
 std::vector<pid_t> list_session_members(const std::set<pid_t>& sessions) {
-  std::vector<pid_t> processes = list_numeric_entries("/proc");
+  std::vector<pid_t> processes = list_all_processes();
   std::erase_if(processes, [&](pid_t process) { return !sessions.contains(::getsid(process)); });
   return processes;
 }

@@ -16,6 +16,8 @@ namespace handoff::worker {
 // Parses the contents of /proc/PID/task/TID/children.
 std::vector<pid_t> parse_process_ids(std::string_view text);
 
+std::vector<pid_t> list_all_processes();
+
 // Returns the members of these sessions.
 std::vector<pid_t> list_session_members(const std::set<pid_t>& sessions);
 

@@ -36,34 +36,55 @@ std::string format_path_list(std::string_view prefix, const Strings& paths, int 
   return text;
 }
 
-uint64_t measure_tree(const Sandbox& sandbox, const std::string& path) {
-  char* const roots[] = {const_cast<char*>(path.c_str()), nullptr};
-  const std::unique_ptr<FTS, int (*)(FTS*)> walk(::fts_open(roots, FTS_PHYSICAL | FTS_NOCHDIR | FTS_XDEV, nullptr),
-                                                 ::fts_close);
-  uint64_t total_bytes = 0;
-  while (const FTSENT* entry = walk ? ::fts_read(walk.get()) : nullptr) {
-    if (entry->fts_info != FTS_F) continue;
-    const struct stat& status = *entry->fts_statp;
-    const bool is_replica = sandbox.links.inodes.contains(status.st_ino) &&
-                            (status.st_nlink > 1 || !sandbox.links.was_input_opened_for_writing);
-    if (is_replica) continue;
-    total_bytes +=
-        std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE) / std::max<nlink_t>(status.st_nlink, 1);
+struct PendingOutput {
+  int index = 0;
+  std::string path;
+  bool is_movable = false;
+};
+
+// Whether `path` is a regular file with one link, and the directories after its first `sandbox_size` characters are not
+// symbolic links, which could lead to a file of the user's. `checked_directories` caches the latter.
+bool is_movable_file(const std::string& path, size_t sandbox_size,
+                     absl::flat_hash_set<std::string>& checked_directories) {
+  struct stat status;
+  for (size_t end = sandbox_size; (end = path.find('/', end + 1)) != std::string::npos;) {
+    std::string directory = path.substr(0, end);
+    if (checked_directories.contains(directory)) continue;
+    if (::lstat(directory.c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) return false;
+    checked_directories.insert(std::move(directory));
   }
-  return total_bytes;
+  return ::lstat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 1;
 }
 
-absl::StatusOr<ObjectContent> store_output(const Sandbox& sandbox, const ObjectId& id, const std::string& path,
-                                           ReplicaStore& store, const DiskClaim& claim_disk) {
-  absl::StatusOr<FileDigest> digest = store.add_file(id, path);
+// Lists the outputs that were not put. The movable ones are last, because the others may be links to them.
+std::vector<PendingOutput> list_pending_outputs(const Sandbox& sandbox) {
+  const pb::TaskSpec& spec = sandbox.get_spec();
+  const int declared_count = sandbox.get_declared_output_count();
+  absl::flat_hash_set<std::string> checked_directories;
+  std::vector<PendingOutput> outputs;
+  for (int index = 0; index < spec.output_names_size(); ++index) {
+    if (sandbox.puts.contains(index)) continue;
+    std::string path = index < declared_count    ? sandbox.get_working_directory() + "/out/" + spec.output_names(index)
+                       : index == declared_count ? sandbox.get_stdout_path()
+                                                 : sandbox.get_stderr_path();
+    const bool is_movable = is_movable_file(path, sandbox.path.size(), checked_directories);
+    outputs.push_back({index, std::move(path), is_movable});
+  }
+  std::ranges::stable_partition(outputs, std::logical_not(), &PendingOutput::is_movable);
+  return outputs;
+}
+
+absl::StatusOr<ObjectContent> store_output(const Sandbox& sandbox, const PendingOutput& output, ReplicaStore& store,
+                                           const DiskClaim& claim_disk) {
+  const ObjectId id = sandbox.get_output_id(output.index);
+  absl::StatusOr<FileDigest> digest = store.add_file(id, output.path, !output.is_movable, claim_disk);
   const bool is_directory = get_errno(digest.status()) == EISDIR;
   if (is_directory) {
-    HANDOFF_RETURN_IF_ERROR(claim_disk(measure_tree(sandbox, path)));
     const std::string archive_path = fmt::format("{}/{}.tar", sandbox.path, id.object);
     HANDOFF_ASSIGN_OR_RETURN(FileDescriptor archive, open_file(archive_path, O_WRONLY | O_CREAT | O_TRUNC));
-    HANDOFF_RETURN_IF_ERROR(pack_directory(path, archive.get()));
+    HANDOFF_RETURN_IF_ERROR(pack_directory(output.path, archive.get(), claim_disk));
     archive.reset();
-    digest = store.add_file(id, archive_path);
+    digest = store.add_file(id, archive_path, false, claim_disk);
   }
   if (!digest.ok()) return digest.status();
   return ObjectContent{digest->size_bytes, digest->checksum, is_directory};
@@ -128,27 +149,33 @@ absl::StatusOr<std::vector<ObjectContent>> store_outputs(const Sandbox& sandbox,
                                                          const DiskClaim& claim_disk,
                                                          std::vector<ObjectId>& stored_ids) {
   const pb::TaskSpec& spec = sandbox.get_spec();
-  const int declared_count = sandbox.get_declared_output_count();
-  std::vector<ObjectContent> contents;
-  for (int index = 0; index < spec.output_names_size(); ++index) {
-    if (const auto put = sandbox.puts.find(index); put != sandbox.puts.end()) {
-      contents.push_back(put->second);
-      continue;
-    }
-    const std::string path = index < declared_count
-                                 ? sandbox.get_working_directory() + "/out/" + spec.output_names(index)
-                             : index == declared_count ? sandbox.get_stdout_path()
-                                                       : sandbox.get_stderr_path();
-    const absl::StatusOr<ObjectContent> content =
-        store_output(sandbox, sandbox.get_output_id(index), path, store, claim_disk);
-    if (!content.ok()) return describe_output_error(content.status(), spec.output_names(index));
-    contents.push_back(*content);
-    stored_ids.push_back(sandbox.get_output_id(index));
+  std::vector<ObjectContent> contents(spec.output_names_size());
+  for (const auto& [index, content] : sandbox.puts) contents[index] = content;
+  for (const PendingOutput& output : list_pending_outputs(sandbox)) {
+    const absl::StatusOr<ObjectContent> content = store_output(sandbox, output, store, claim_disk);
+    if (!content.ok()) return describe_output_error(content.status(), spec.output_names(output.index));
+    contents[output.index] = *content;
+    stored_ids.push_back(sandbox.get_output_id(output.index));
   }
   return contents;
 }
 
-uint64_t measure_sandbox(const Sandbox& sandbox) { return measure_tree(sandbox, sandbox.path); }
+uint64_t measure_sandbox(const Sandbox& sandbox) {
+  char* const roots[] = {const_cast<char*>(sandbox.path.c_str()), nullptr};
+  const std::unique_ptr<FTS, int (*)(FTS*)> walk(::fts_open(roots, FTS_PHYSICAL | FTS_NOCHDIR | FTS_XDEV, nullptr),
+                                                 ::fts_close);
+  uint64_t total_bytes = 0;
+  while (const FTSENT* entry = walk ? ::fts_read(walk.get()) : nullptr) {
+    if (entry->fts_info != FTS_F) continue;
+    const struct stat& status = *entry->fts_statp;
+    const bool is_replica = sandbox.links.inodes.contains(status.st_ino) &&
+                            (status.st_nlink > 1 || !sandbox.links.was_input_opened_for_writing);
+    if (is_replica) continue;
+    total_bytes +=
+        std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE) / std::max<nlink_t>(status.st_nlink, 1);
+  }
+  return total_bytes;
+}
 
 std::string read_tail(const std::string& path, size_t max_bytes) {
   struct stat status;

@@ -45,9 +45,6 @@ struct Sandbox {
 absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& linker,
                            std::optional<ObjectId>& failed_input);
 
-// Announces that the worker is about to add this many bytes to a sandbox. An error refuses them.
-using DiskClaim = std::function<absl::Status(uint64_t size_bytes)>;
-
 // Stores every output that was not put, without a sync, and returns the contents of all outputs. `stored_ids` receives
 // the new replicas, also after an error. An output that is absent or has an unsupported type is kInvalidArgument.
 absl::StatusOr<std::vector<ObjectContent>> store_outputs(const Sandbox& sandbox, ReplicaStore& store,

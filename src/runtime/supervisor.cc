@@ -7,6 +7,7 @@
 #include <sys/timerfd.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "runtime/process_tree.h"
@@ -20,11 +21,11 @@ constexpr int kKillRoundCount = 3;
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count) {
+absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count, const ProcessTags& tags) {
   const size_t size_bytes = sizeof(std::atomic<TimeUs>) + slot_count * sizeof(std::atomic<pid_t>);
   void* memory = ::mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return make_errno_status(errno, "cannot map the supervisor's table");
-  std::unique_ptr<Supervisor> supervisor(new Supervisor());
+  std::unique_ptr<Supervisor> supervisor(new Supervisor(tags));
   supervisor->shared_memory_ = {static_cast<std::byte*>(memory), size_bytes};
   supervisor->deadline_us_ = new (memory) std::atomic<TimeUs>(0);
   supervisor->slots_ = {new (supervisor->deadline_us_ + 1) std::atomic<pid_t>[slot_count], slot_count};
@@ -44,6 +45,12 @@ absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count)
   }
   supervisor->process_id_ = process_id;
   return supervisor;
+}
+
+void Supervisor::kill_abandoned_tasks(const ProcessTags& tags) {
+  for (int round = 0; round < kKillRoundCount; ++round) {
+    for (pid_t process : list_process_trees(tags.list_processes())) ::kill(process, SIGKILL);
+  }
 }
 
 Supervisor::~Supervisor() {
@@ -91,11 +98,11 @@ void Supervisor::signal_tasks(int signal_number, pid_t worker) const {
   for (const std::atomic<pid_t>& slot : slots_) {
     if (const pid_t leader = slot.load(); leader != 0) sessions.insert(leader);
   }
-  if (sessions.empty()) return;
   // Stopping the groups first keeps the trees intact while they are listed.
   for (pid_t leader : sessions) ::kill(-leader, signal_number == SIGKILL ? SIGSTOP : signal_number);
   std::vector<pid_t> roots = list_session_members(sessions);
-  // The worker adopts the orphans of its tasks, including those that have left their sessions.
+  std::ranges::copy(tags_.list_processes(), std::back_inserter(roots));
+  // The worker adopts the orphans of its tasks, including those that have changed both their session and their tag.
   if (::getppid() == worker) roots.push_back(worker);
   for (pid_t process : list_process_trees(std::move(roots))) {
     if (process != worker && process != ::getpid()) ::kill(process, signal_number);

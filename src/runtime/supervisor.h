@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "base/status.h"
+#include "runtime/process_tag.h"
 
 namespace handoff::worker {
 
@@ -19,7 +20,10 @@ class Supervisor {
  public:
   // Forks, so the process must have only one thread. The supervisor keeps the inherited descriptors, and with them the
   // directory lock, until the tasks are dead.
-  static absl::StatusOr<std::unique_ptr<Supervisor>> start(size_t slot_count);
+  static absl::StatusOr<std::unique_ptr<Supervisor>> start(size_t slot_count, const ProcessTags& tags);
+
+  // Kills the tasks that an earlier worker has left because it died together with its supervisor.
+  static void kill_abandoned_tasks(const ProcessTags& tags);
 
   // Waits until the supervisor has killed the tasks and exited.
   ~Supervisor();
@@ -31,15 +35,17 @@ class Supervisor {
   // A task's first process stores its id in a slot and then checks has_lease(), before it runs the command. 0: free.
   std::span<std::atomic<pid_t>> get_slots() const { return slots_; }
 
+  const ProcessTags& get_tags() const { return tags_; }
   pid_t get_process_id() const { return process_id_; }
   // Becomes readable if the supervisor dies.
   int get_descriptor() const { return socket_.get(); }
 
  private:
-  Supervisor() = default;
+  explicit Supervisor(const ProcessTags& tags) : tags_(tags) {}
   [[noreturn]] void supervise(int socket, pid_t worker) const;
   void signal_tasks(int signal_number, pid_t worker) const;
 
+  const ProcessTags tags_;
   std::span<std::byte> shared_memory_;
   std::atomic<TimeUs>* deadline_us_ = nullptr;
   std::span<std::atomic<pid_t>> slots_;

@@ -17,8 +17,8 @@ namespace {
 constexpr TimeUs kMaxRunTimeForReuseUs = kSecond;
 constexpr size_t kFailureTailBytes = 4 << 10;
 constexpr size_t kSuccessTailBytes = 1 << 10;
-// A failure is blamed on the file system below the first figure. A command that reports ENOSPC may have removed its
-// partial output, so the second figure applies to it.
+// A failure is attributed to the file system below the first threshold. A command that reports ENOSPC may have removed
+// its partial output, so the second threshold applies to it.
 constexpr uint64_t kFullFileSystemBytes = 256 << 10;
 constexpr uint64_t kNearlyFullFileSystemBytes = 1 << 30;
 constexpr TimeUs kFullDiskMemoryUs = 5 * kSecond;

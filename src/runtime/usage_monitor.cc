@@ -1,22 +1,37 @@
 #include "runtime/usage_monitor.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 
 #include "runtime/process_tree.h"
+#include "worker/context.h"
 
 namespace handoff::worker {
 namespace {
 
 constexpr TimeUs kTickIntervalUs = 250 * kMillisecond;
 constexpr TimeUs kMemoryIntervalUs = 50 * kMillisecond;
-constexpr TimeUs kMinIntervalUs = 2 * kMillisecond;
+constexpr TimeUs kMinIntervalUs = 250;
 // Twice the rate at which one task can fill the page cache, so that it uses at most half of the free space between
 // two measurements.
 constexpr uint64_t kWriteBytesPerUs = 8000;
 // A sandbox is measured at most this fraction of the time.
 constexpr int kMaxDutyDivisor = 10;
+
+// Lets the calling thread preempt a task when it wakes. It needs no privilege, and has no effect before Linux 6.12.
+void request_short_time_slice() {
+  struct {  // The first version of sched_attr, which glibc 2.36 does not declare.
+    uint32_t size = 48, policy = SCHED_OTHER;
+    uint64_t flags = 0;
+    int32_t nice = ::getpriority(PRIO_PROCESS, 0);
+    uint32_t priority = 0;
+    uint64_t runtime_ns = 100'000, deadline_ns = 0, period_ns = 0;
+  } attributes;
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
 
 uint64_t measure_task_memory(const Sandbox& sandbox) {
   const uint64_t limit_bytes = sandbox.get_spec().memory_bytes();
@@ -36,7 +51,18 @@ void UsageMonitor::add_sandbox(std::shared_ptr<const Sandbox> sandbox) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[sandbox->id];
   entry = {std::move(sandbox), get_time_us()};
-  if (get_due_time(entry) >= wakeup_us_) return;
+  assumed_free_disk_bytes_ = std::max<uint64_t>(assumed_free_disk_bytes_, free_disk_bytes_);
+  if (get_due_time(entry) < wakeup_us_) wake_thread();
+}
+
+void UsageMonitor::set_free_disk_bytes(uint64_t free_bytes) {
+  free_disk_bytes_ = free_bytes;
+  if (free_bytes >= assumed_free_disk_bytes_ / 2) return;
+  const std::lock_guard lock(mutex_);
+  wake_thread();
+}
+
+void UsageMonitor::wake_thread() {
   wakeup_us_ = 0;
   wakeup_.notify_one();
 }
@@ -46,13 +72,25 @@ void UsageMonitor::remove_sandbox(SandboxId id) {
   entries_.erase(id);
 }
 
-absl::Status UsageMonitor::claim_disk(const Sandbox& sandbox, uint64_t size_bytes) {
-  const uint64_t total_bytes = measure_sandbox(sandbox) + size_bytes;
-  const uint64_t allowed_bytes = free_disk_bytes_ + sandbox.reported_bytes.exchange(total_bytes);
-  loop_.post_event(UsageMeasured{sandbox.id, total_bytes});
-  if (total_bytes <= allowed_bytes) return absl::OkStatus();
-  return make_errno_status(
-      ENOSPC, fmt::format("the sandbox needs {} bytes and the disk limit leaves {}", total_bytes, allowed_bytes));
+DiskClaim UsageMonitor::make_disk_claim(const Sandbox& sandbox) {
+  return [this, &sandbox, total_bytes = std::optional<uint64_t>(),
+          allowed_bytes = UINT64_MAX](uint64_t size_bytes) mutable {
+    total_bytes = (total_bytes ? *total_bytes : measure_sandbox(sandbox)) + size_bytes;
+    // The free bytes may not reflect the previous claim yet, so the allowance never grows.
+    allowed_bytes = std::min(allowed_bytes, free_disk_bytes_ + sandbox.reported_bytes.exchange(*total_bytes));
+    loop_.post_event(UsageMeasured{sandbox.id, *total_bytes});
+    if (*total_bytes <= allowed_bytes) return absl::OkStatus();
+    return make_errno_status(
+        ENOSPC, fmt::format("the sandbox needs {} bytes and the disk limit leaves {}", *total_bytes, allowed_bytes));
+  };
+}
+
+void UsageMonitor::measure_usage(const Sandbox& sandbox, bool includes_memory) {
+  const uint64_t disk_bytes = measure_sandbox(sandbox);
+  const uint64_t previous_bytes = sandbox.reported_bytes.exchange(disk_bytes);
+  // The next measurement is scheduled before the state machine has seen this one.
+  free_disk_bytes_ = subtract_saturating(free_disk_bytes_, subtract_saturating(disk_bytes, previous_bytes));
+  loop_.post_event(UsageMeasured{sandbox.id, disk_bytes, includes_memory ? measure_task_memory(sandbox) : 0});
 }
 
 TimeUs UsageMonitor::get_due_time(const Entry& entry) const {
@@ -63,6 +101,7 @@ TimeUs UsageMonitor::get_due_time(const Entry& entry) const {
 }
 
 void UsageMonitor::run_measurements(const std::stop_token& stop_token) {
+  request_short_time_slice();
   TimeUs next_tick_us = 0;
   while (!stop_token.stop_requested()) {
     if (get_time_us() >= next_tick_us) {
@@ -70,6 +109,7 @@ void UsageMonitor::run_measurements(const std::stop_token& stop_token) {
       next_tick_us = get_time_us() + kTickIntervalUs;
     }
     std::unique_lock lock(mutex_);
+    assumed_free_disk_bytes_ = entries_.empty() ? 0 : free_disk_bytes_.load();
     const auto next =
         std::ranges::min_element(entries_, {}, [this](const auto& pair) { return get_due_time(pair.second); });
     wakeup_us_ = next == entries_.end() ? next_tick_us : std::min(next_tick_us, get_due_time(next->second));
@@ -80,10 +120,11 @@ void UsageMonitor::run_measurements(const std::stop_token& stop_token) {
       continue;
     }
     const std::shared_ptr<const Sandbox> sandbox = next->second.sandbox;
+    const bool includes_memory = now_us - next->second.memory_measured_at_us >= kMemoryIntervalUs / 2;
+    if (includes_memory) next->second.memory_measured_at_us = now_us;
     lock.unlock();
     const TimeUs cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
-    sandbox->reported_bytes = measure_sandbox(*sandbox);
-    loop_.post_event(UsageMeasured{sandbox->id, sandbox->reported_bytes, measure_task_memory(*sandbox)});
+    measure_usage(*sandbox, includes_memory);
     lock.lock();
     if (const auto entry = entries_.find(sandbox->id); entry != entries_.end()) {
       entry->second.measured_at_us = get_time_us();

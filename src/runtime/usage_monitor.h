@@ -22,24 +22,29 @@ class UsageMonitor {
 
   void add_sandbox(std::shared_ptr<const Sandbox> sandbox);
   void remove_sandbox(SandboxId id);
-  void set_free_disk_bytes(uint64_t free_bytes) { free_disk_bytes_ = free_bytes; }
+  void set_free_disk_bytes(uint64_t free_bytes);
 
-  // Measures the sandbox now, as if it had `size_bytes` more. Fails with ENOSPC if those exceed the disk limit.
-  absl::Status claim_disk(const Sandbox& sandbox, uint64_t size_bytes);
+  // Returns a function that charges further bytes to a sandbox whose command has exited, or fails with ENOSPC if they
+  // exceed the disk limit. It must not outlive `sandbox`.
+  DiskClaim make_disk_claim(const Sandbox& sandbox);
 
  private:
   struct Entry {
     std::shared_ptr<const Sandbox> sandbox;
     TimeUs measured_at_us = 0;  // Or added.
     TimeUs measurement_time_us = 0;
+    TimeUs memory_measured_at_us = 0;
   };
 
   void run_measurements(const std::stop_token& stop_token);
+  void measure_usage(const Sandbox& sandbox, bool includes_memory);
+  void wake_thread();
   TimeUs get_due_time(const Entry& entry) const;
 
   EventLoop& loop_;
   const std::function<void()> on_tick_;
   std::atomic<uint64_t> free_disk_bytes_ = 0;
+  std::atomic<uint64_t> assumed_free_disk_bytes_ = 0;  // When the thread chose its wakeup.
   std::mutex mutex_;
   std::condition_variable_any wakeup_;
   std::map<SandboxId, Entry> entries_;

@@ -67,12 +67,14 @@ absl::StatusOr<int> host_worker(const WorkerOptions& options) {
   raise_descriptor_limit();
 
   HANDOFF_ASSIGN_OR_RETURN(resources.directory, open_worker_directory(options.directory, options.reset));
+  const ProcessTags tags(resources.directory.lock.get());
+  Supervisor::kill_abandoned_tasks(tags);
   resources.store = std::make_unique<ReplicaStore>(resources.directory.path / "jobs");
   HANDOFF_ASSIGN_OR_RETURN(resources.directory_state, resources.store->reclaim_replicas());
   resources.directory_state.identity = resources.directory.identity;
   HANDOFF_RETURN_IF_ERROR(link_own_program(resources.directory.path));
   resources.config = make_config(options, resources);
-  HANDOFF_ASSIGN_OR_RETURN(resources.supervisor, Supervisor::start(resources.config.cpus));
+  HANDOFF_ASSIGN_OR_RETURN(resources.supervisor, Supervisor::start(resources.config.cpus, tags));
   resources.launcher = std::make_unique<ProcessLauncher>(*resources.supervisor, descriptor_limit);
   return WorkerHost(resources).run_until_exit();
 }

@@ -42,6 +42,9 @@ absl::Status check_digest(const absl::StatusOr<FileDigest>& digest, const Replic
   return absl::DataLossError(fmt::format("{} fails its checksum", replica.path));
 }
 
+// False from the moment that a writer arrives: F_GETLEASE then returns the type that the lease must take.
+bool has_lease(const LeasedFile& file) { return ::fcntl(file.descriptor.get(), F_GETLEASE) == F_RDLCK; }
+
 // Links the replica at `path` and makes sure that `file` holds a lease on that inode. On failure `path` is absent.
 bool link_with_lease(const ReplicaFile& replica, const std::string& path, LeasedFile& file) {
   if (::link(replica.path.c_str(), path.c_str()) != 0) return false;
@@ -91,7 +94,8 @@ absl::Status InputLinker::link_input(const ObjectId& id, const std::string& path
   }
   file->users.push_back(&links);
   links.inodes.insert(file->inode);
-  if (file->verified_at_us != 0 && get_time_us() - file->verified_at_us < kVerificationLifetimeUs) {
+  // The kernel revokes a lease whose break is not handled within /proc/sys/fs/lease-break-time.
+  if (file->verified_at_us != 0 && get_time_us() - file->verified_at_us < kVerificationLifetimeUs && has_lease(*file)) {
     return absl::OkStatus();
   }
   ::lseek(file->descriptor.get(), 0, SEEK_SET);
@@ -142,8 +146,7 @@ bool InputLinker::has_seen_writer(const InputLinks& links) {
 void InputLinker::break_lease_if_pending(LeasedFile& file) {
   using enum InputLinks::Phase;
   const std::lock_guard lock(file.mutex);
-  // While a lease is being broken, F_GETLEASE returns the type that it must take.
-  if (!file.descriptor.is_open() || file.is_broken || ::fcntl(file.descriptor.get(), F_GETLEASE) == F_RDLCK) return;
+  if (!file.descriptor.is_open() || file.is_broken || has_lease(file)) return;
   file.is_broken = true;
   const absl::Status status = store_.replace_file(file.id, file.serial, file.descriptor.get());
   if (!status.ok()) log_warning("cannot copy an input that a task opened for writing: {}", get_message(status));

@@ -82,17 +82,27 @@ absl::Status ReplicaLog::append_records(JobId job, const std::string& records, s
   return status;
 }
 
+bool ReplicaLog::sync_segment_replicas(Segment& segment) {
+  std::erase_if(segment.ids, [&](const ObjectId& id) { return !store_.find_replica(id); });
+  // Linux reports a failed writeback once and marks its pages clean, so a second sync would succeed without the bytes.
+  if (!segment.has_failed_sync) {
+    const std::vector<ObjectId> ids = std::exchange(segment.ids, {});
+    const std::vector<absl::Status> statuses = store_.sync_replicas(ids);
+    for (size_t index = 0; index < ids.size(); ++index) {
+      if (!statuses[index].ok() && store_.find_replica(ids[index])) segment.ids.push_back(ids[index]);
+    }
+    segment.has_failed_sync = !segment.ids.empty();
+  }
+  return segment.ids.empty();
+}
+
 void ReplicaLog::checkpoint_segments(bool includes_all) {
   const TimeUs now_us = get_time_us();
   for (size_t count = segments_.size(); count > 0; --count) {
     Segment& segment = segments_.front();
     if (!includes_all && count < kMaxSegmentCount && now_us - segment.created_at_us < kSegmentLifetimeUs) return;
     segment.file.reset();
-    std::erase_if(segment.ids, [&](const ObjectId& id) { return !store_.find_replica(id); });
-    const bool is_synced = std::ranges::all_of(store_.sync_replicas(segment.ids), [](const absl::Status& status) {
-      return status.ok() || absl::IsNotFound(status);
-    });
-    if (is_synced && remove_recursively(segment.path).ok()) {
+    if (sync_segment_replicas(segment) && remove_recursively(segment.path).ok()) {
       segments_.pop_front();
     } else {
       segment.created_at_us = now_us;

@@ -24,6 +24,7 @@ class ReplicaLog {
   std::vector<ObjectId> append_replicas(std::span<const ObjectId> ids);
 
   // Removes the segments that are old or in excess, or all of them, after syncing the replicas that still exist.
+  // If that sync fails for a replica, its segment stays until the replica is deleted.
   void checkpoint_segments(bool includes_all);
 
   bool is_empty() const { return segments_.empty(); }
@@ -36,9 +37,12 @@ class ReplicaLog {
     TimeUs created_at_us = 0;
     uint64_t size_bytes = 0;
     std::vector<ObjectId> ids;
+    bool has_failed_sync = false;  // Of `ids`, which then lists only the replicas that the segment must outlive.
   };
 
   bool encode_record(const ObjectId& id, std::string& records) const;
+  // Returns whether every replica of the segment is synced or deleted.
+  bool sync_segment_replicas(Segment& segment);
   absl::StatusOr<Segment*> get_open_segment(JobId job);
   absl::Status append_records(JobId job, const std::string& records, std::span<const ObjectId> ids);
 

@@ -117,7 +117,6 @@ absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& re
       continue;
     }
     register_replica(name->id, *name->digest);
-
     ids.push_back(name->id);
   }
   // A process that was killed leaves complete replicas that are not synced.
@@ -153,10 +152,12 @@ absl::Status ReplicaStore::remove_job_directory(JobId job) {
   HANDOFF_RETURN_IF_ERROR(remove_recursively(get_job_path(job)));
   const std::lock_guard lock(mutex_);
   is_job_durable_.erase(job);
+  absl::erase_if(orphans_, [&](const auto& orphan) { return orphan.first.job == job; });
   return absl::OkStatus();
 }
 
-absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std::string& path) {
+absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std::string& path, bool must_copy,
+                                                  const DiskClaim& claim_disk) {
   // O_NONBLOCK keeps a FIFO from blocking the open.
   absl::StatusOr<FileDescriptor> opened = open_file(path, O_RDONLY | O_NONBLOCK | O_NOFOLLOW);
   const bool is_symbolic_link = get_errno(opened.status()) == ELOOP;
@@ -169,13 +170,19 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
 
   FileDigest digest;
   // A read lease is granted only while no process has the file open for writing.
-  if (!is_symbolic_link && status.st_nlink == 1 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0) {
+  if (!must_copy && !is_symbolic_link && status.st_nlink == 1 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0) {
     HANDOFF_ASSIGN_OR_RETURN(digest, hash_file(file.get()));
-    if (rename_file(path, get_path({id, digest})).ok()) {
-      register_replica(id, digest);
-      return digest;
+    const std::string replica_path = get_path({id, digest});
+    if (rename_file(path, replica_path).ok()) {
+      if (::fcntl(file.get(), F_GETLEASE) == F_RDLCK) {
+        register_replica(id, digest);
+        return digest;
+      }
+      // A writer arrived during the hashing, and gets this inode as soon as the lease ends.
+      ::unlink(replica_path.c_str());
     }
   }
+  if (claim_disk) HANDOFF_RETURN_IF_ERROR(claim_disk(status.st_size));
   HANDOFF_ASSIGN_OR_RETURN(digest, copy_to_file(file.get(), get_path({id})));
   HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path({id, digest})));
   register_replica(id, digest);

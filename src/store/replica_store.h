@@ -12,8 +12,7 @@
 #include <string>
 #include <vector>
 
-#include "base/file_descriptor.h"
-#include "base/status.h"
+#include "base/file.h"
 #include "store/replica_name.h"
 #include "worker/config.h"
 
@@ -43,10 +42,11 @@ class ReplicaStore {
   // Makes the directory and its entries durable.
   absl::Status sync_job_directory(JobId job);
 
-  // Turns the regular file at `path` into a replica. The file is moved, unless its bytes could still change through a
-  // symbolic link, another hard link or an open descriptor; then it is copied. A directory is EISDIR, and
-  // any other type is kInvalidArgument.
-  absl::StatusOr<FileDigest> add_file(const ObjectId& id, const std::string& path);
+  // Turns the regular file at `path` into a replica. The file is moved, unless `must_copy` is set or its bytes could
+  // still change through a symbolic link, another hard link or an open descriptor. `claim_disk` precedes a copy.
+  // A directory is EISDIR, and any other type is kInvalidArgument.
+  absl::StatusOr<FileDigest> add_file(const ObjectId& id, const std::string& path, bool must_copy = false,
+                                      const DiskClaim& claim_disk = {});
 
   // Registers a partial replica unless the id is known, and returns its path. No I/O.
   std::string begin_download(const ObjectId& id, const FileDigest& digest);

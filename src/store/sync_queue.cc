@@ -24,7 +24,7 @@ void SyncQueue::sync_replicas(std::vector<ObjectId> ids, Callback on_synced) {
   has_requests_.notify_one();
 }
 
-void SyncQueue::set_free_disk_bytes(uint64_t free_bytes) { has_room_for_log_ = free_bytes >= kMinFreeBytesForLog; }
+void SyncQueue::set_free_disk_bytes(uint64_t free_bytes) { is_log_enabled_ = free_bytes >= kMinFreeBytesForLog; }
 
 void SyncQueue::run_batches(const std::stop_token& stop_token) {
   while (true) {
@@ -35,14 +35,14 @@ void SyncQueue::run_batches(const std::stop_token& stop_token) {
     const std::vector<Request> batch = std::exchange(requests_, {});
     lock.unlock();
     sync_batch(batch);
-    log_.checkpoint_segments(!has_room_for_log_);
+    log_.checkpoint_segments(!is_log_enabled_);
   }
 }
 
 void SyncQueue::sync_batch(const std::vector<Request>& batch) {
   std::vector<ObjectId> ids;
   for (const Request& request : batch) ids.insert(ids.end(), request.ids.begin(), request.ids.end());
-  if (has_room_for_log_) ids = log_.append_replicas(ids);
+  if (is_log_enabled_) ids = log_.append_replicas(ids);
   const std::vector<absl::Status> statuses = store_.sync_replicas(ids);
   std::map<ObjectId, absl::Status> errors;
   for (size_t index = 0; index < ids.size(); ++index) {

@@ -23,7 +23,7 @@ class SyncQueue {
   // `on_synced` runs on the queue's thread, or at once if there is nothing to sync.
   void sync_replicas(std::vector<ObjectId> ids, Callback on_synced);
 
-  // The log does not count towards the disk limit, so it is used only while that limit is far away.
+  // The log does not count towards the disk limit, so it is used only while much of that limit is free.
   void set_free_disk_bytes(uint64_t free_bytes);
 
  private:
@@ -38,7 +38,7 @@ class SyncQueue {
   ReplicaStore& store_;
   const bool skip_sync_;
   ReplicaLog log_{store_};
-  std::atomic<bool> has_room_for_log_ = false;
+  std::atomic<bool> is_log_enabled_ = false;
   std::mutex mutex_;
   std::condition_variable_any has_requests_;
   std::vector<Request> requests_;

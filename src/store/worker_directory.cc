@@ -59,14 +59,13 @@ absl::StatusOr<Identity> create_identity(const fs::path& directory) {
   }
   const Identity identity{.worker_id = generate_random_id()};
   HANDOFF_RETURN_IF_ERROR(save_identity(directory, identity));
-  HANDOFF_RETURN_IF_ERROR(sync_directory(directory.parent_path()));
   return identity;
 }
 
 }  // namespace
 
 absl::StatusOr<WorkerDirectory> open_worker_directory(const fs::path& path, bool reset) {
-  HANDOFF_RETURN_IF_ERROR(make_directories(path));
+  HANDOFF_RETURN_IF_ERROR(make_directory_durably(path));
   std::error_code error;
   WorkerDirectory directory{.path = fs::canonical(path, error)};
   if (error) return make_errno_status(error.value(), path.string());
@@ -75,7 +74,8 @@ absl::StatusOr<WorkerDirectory> open_worker_directory(const fs::path& path, bool
     HANDOFF_RETURN_IF_ERROR(remove_recursively(directory.path / "jobs"));
     HANDOFF_RETURN_IF_ERROR(remove_recursively(directory.path / "identity"));
   }
-  HANDOFF_RETURN_IF_ERROR(make_directories(directory.path / "jobs"));
+  HANDOFF_RETURN_IF_ERROR(remove_temporary_files(directory.path));
+  HANDOFF_RETURN_IF_ERROR(make_directory_durably(directory.path / "jobs"));
   absl::StatusOr<Identity> identity = read_identity(directory.path / "identity");
   if (absl::IsNotFound(identity.status())) identity = create_identity(directory.path);
   HANDOFF_ASSIGN_OR_RETURN(directory.identity, std::move(identity));

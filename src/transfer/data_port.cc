@@ -37,9 +37,7 @@ class ThreadedDataPort final : public DataPort {
 
   const Address& get_address() const override { return listener_->get_address(); }
 
-  TransferCounters get_counters() const override {
-    return {state_.bytes_sent, state_.downloads.get_bytes_received(), state_.downloads.get_busy_us()};
-  }
+  TransferCounters get_counters() const override { return {state_.bytes_sent, state_.downloads.get_bytes_received()}; }
 
   void set_serving_deadline(TimeUs deadline_us) override {
     const bool was_serving = state_.serving_deadline_us.exchange(deadline_us) > get_time_us();
@@ -64,14 +62,12 @@ class ThreadedDataPort final : public DataPort {
   }
 
   void remove_replicas(std::vector<ObjectId> ids, std::function<void()> on_removed) override {
-    asio::post(io_context_,
-               [this, ids = std::move(ids), on_removed = std::move(on_removed)] { erase_replicas(ids, on_removed); });
-  }
-
-  void remove_job(JobId job, std::function<void()> on_removed) override {
-    asio::post(io_context_, [this, job, on_removed = std::move(on_removed)] {
-      std::erase_if(state_.log_paths, [&](const auto& entry) { return entry.first.job == job; });
-      erase_replicas(state_.replicas.list_replicas(job), on_removed);
+    asio::post(io_context_, [this, ids = std::move(ids), on_removed = std::move(on_removed)] {
+      for (const ObjectId& id : ids) {
+        state_.downloads.cancel_download(id);
+        state_.replicas.erase_replica(id);
+      }
+      if (on_removed) on_removed();
     });
   }
 
@@ -91,14 +87,6 @@ class ThreadedDataPort final : public DataPort {
     const auto session = std::make_shared<PortSession>(io_context_, state_, std::move(connection),
                                                        [this](PortSession* closed) { sessions_.erase(closed); });
     sessions_.emplace(session.get(), session);
-  }
-
-  void erase_replicas(const std::vector<ObjectId>& ids, const std::function<void()>& on_removed) {
-    for (const ObjectId& id : ids) {
-      state_.downloads.cancel_download(id);
-      state_.replicas.erase_replica(id);
-    }
-    if (on_removed) on_removed();
   }
 
   void schedule_check() {

@@ -52,7 +52,6 @@ struct DataPortCallbacks {
 struct TransferCounters {
   uint64_t bytes_sent = 0;
   uint64_t bytes_received = 0;
-  uint64_t receive_busy_us = 0;
 };
 
 // Runs on its own thread, which the destructor joins. Every method is thread-safe and returns without blocking;
@@ -81,8 +80,6 @@ class DataPort {
   // ignored. `on_removed` runs on the port's thread once the port has closed their files and will not create them:
   // unlink a partial replica only after it.
   virtual void remove_replicas(std::vector<ObjectId> ids, std::function<void()> on_removed = {}) = 0;
-  // Likewise for all replicas and logs of a job.
-  virtual void remove_job(JobId job, std::function<void()> on_removed = {}) = 0;
 
   // Offers the log files of a running attempt to `handoff logs`.
   virtual void add_logs(const AttemptId& id, std::filesystem::path stdout_path, std::filesystem::path stderr_path) = 0;

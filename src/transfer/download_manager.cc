@@ -50,11 +50,9 @@ void DownloadManager::request_bytes(ActiveDownload& download) {
                          .on_end = [this, id](const absl::Status& status) { end_download(id, status).IgnoreError(); }});
   if (!stream.ok()) return end_download(id, stream.status()).IgnoreError();
   download.stream = *stream;
-  change_source_count(1);
 }
 
 void DownloadManager::detach_source(ActiveDownload& download) {
-  if (download.has_source()) change_source_count(-1);
   pool_.cancel_stream(std::exchange(download.stream, 0));
   download.push_serial = 0;
 }
@@ -80,6 +78,7 @@ absl::Status DownloadManager::end_download(ObjectId id, absl::Status status) {
   if (status.ok()) status = replica.incoming->verify_content();
   if (status.ok()) {
     replica.is_complete = true;
+    replica.incoming->reopen_read_only();
     callbacks_.on_download_finished(id, request.fetch_id);
     return status;
   }
@@ -98,7 +97,6 @@ absl::Status DownloadManager::end_download(ObjectId id, absl::Status status) {
 }
 
 void DownloadManager::report_progress() {
-  change_source_count(0);
   if (!callbacks_.on_download_progress) return;
   const TimeUs now_us = get_time_us();
   for (const auto& [id, download] : downloads_) {
@@ -112,7 +110,6 @@ std::optional<DownloadManager::PushHandle> DownloadManager::begin_push(const Obj
   if (position == downloads_.end() || !position->second.request.source_address.empty()) return std::nullopt;
   detach_source(position->second);
   position->second.push_serial = ++last_push_serial_;
-  change_source_count(1);
   return PushHandle{id, last_push_serial_};
 }
 
@@ -129,13 +126,6 @@ absl::Status DownloadManager::end_push(const PushHandle& push, const absl::Statu
 bool DownloadManager::is_current(const PushHandle& push) const {
   const auto position = downloads_.find(push.id);
   return position != downloads_.end() && position->second.push_serial == push.serial;
-}
-
-void DownloadManager::change_source_count(int difference) {
-  const TimeUs now_us = get_time_us();
-  if (source_count_ > 0) busy_us_ += now_us - busy_updated_at_us_;
-  busy_updated_at_us_ = now_us;
-  source_count_ += difference;
 }
 
 }  // namespace handoff

@@ -8,7 +8,7 @@
 
 namespace handoff {
 
-// Fills partial replicas, from peers or from pushes, and reports the outcomes. Only the counters are thread-safe.
+// Fills partial replicas, from peers or from pushes, and reports the outcomes. Only the counter is thread-safe.
 class DownloadManager {
  public:
   // Identifies one push. A later push, a change of source or a removal invalidates it.
@@ -23,7 +23,7 @@ class DownloadManager {
   void start_download(Download download);
   // Runs no callback. Ignores a replica that has no download.
   void cancel_download(const ObjectId& id);
-  // Reports progress and updates the busy time. Call once per progress interval.
+  // Call once per progress interval.
   void report_progress();
 
   // Returns nullopt unless the replica's download expects a push.
@@ -34,7 +34,6 @@ class DownloadManager {
   absl::Status end_push(const PushHandle& push, const absl::Status& status);
 
   uint64_t get_bytes_received() const { return bytes_received_; }
-  uint64_t get_busy_us() const { return busy_us_; }
 
  private:
   struct ActiveDownload {
@@ -42,8 +41,6 @@ class DownloadManager {
     TimeUs started_at_us = 0;
     StreamId stream = 0;       // Non-zero while a peer is the source.
     uint64_t push_serial = 0;  // Non-zero once a push has begun.
-
-    bool has_source() const { return stream != 0 || push_serial != 0; }
   };
 
   void request_bytes(ActiveDownload& download);
@@ -51,7 +48,6 @@ class DownloadManager {
   absl::Status append_bytes(const ObjectId& id, std::string_view bytes);
   absl::Status end_download(ObjectId id, absl::Status status);
   bool is_current(const PushHandle& push) const;
-  void change_source_count(int difference);
 
   const DataPortOptions& options_;
   const DataPortCallbacks& callbacks_;
@@ -59,10 +55,7 @@ class DownloadManager {
   PeerPool pool_;
   std::map<ObjectId, ActiveDownload> downloads_;  // The replicas with is_downloading.
   uint64_t last_push_serial_ = 0;
-  int source_count_ = 0;  // Downloads with has_source().
-  TimeUs busy_updated_at_us_ = 0;
   std::atomic<uint64_t> bytes_received_ = 0;
-  std::atomic<uint64_t> busy_us_ = 0;
 };
 
 }  // namespace handoff

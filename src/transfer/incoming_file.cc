@@ -44,6 +44,10 @@ absl::Status IncomingFile::verify_content() {
   return append_bytes({});  // Creates the file of an empty object.
 }
 
+void IncomingFile::reopen_read_only() {
+  if (absl::StatusOr<FileDescriptor> file = open_file(path_, O_RDONLY); file.ok()) file_ = *std::move(file);
+}
+
 pb::DataMessage IncomingFile::make_request(const ObjectId& id) const {
   pb::DataMessage message;
   pb::ReadReplica* const request = message.mutable_read_replica();

@@ -19,6 +19,9 @@ class IncomingFile {
   absl::Status append_bytes(std::string_view bytes);
   // Checks the size and the checksum.
   absl::Status verify_content();
+  // Exchanges the descriptor for a read-only one if it can. A writable one prevents a lease on the file and its
+  // execution.
+  void reopen_read_only();
   // Continues at offset 0, in a new file.
   void discard_bytes() { *this = IncomingFile(std::move(path_), content_); }
 

@@ -41,15 +41,6 @@ void ReplicaTable::erase_replica(const ObjectId& id) {
   replicas_.erase(id);
 }
 
-std::vector<ObjectId> ReplicaTable::list_replicas(JobId job) const {
-  std::vector<ObjectId> ids;
-  for (auto position = replicas_.lower_bound({job, 0, 0}); position != replicas_.end() && position->first.job == job;
-       ++position) {
-    ids.push_back(position->first);
-  }
-  return ids;
-}
-
 void ReplicaTable::add_waiter(const ObjectId& id, std::function<void()> wake) {
   waiters_[{id.job, id.object}].push_back(std::move(wake));
 }

@@ -40,7 +40,6 @@ class ReplicaTable {
   // Replaces any replica with that id.
   ServedReplica& put_replica(const ObjectId& id, ServedReplica replica);
   void erase_replica(const ObjectId& id);
-  std::vector<ObjectId> list_replicas(JobId job) const;
 
   // Calls `wake` once, at the next wake_waiters for any attempt of `id`'s object or the next wake_all_waiters.
   // `wake` must not use the table.

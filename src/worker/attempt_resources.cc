@@ -1,4 +1,4 @@
-// The part of AttemptTable that hands out CPUs, memory and disk, and enforces the limits of running attempts.
+// The part of AttemptTable that allocates CPUs, memory and disk, and enforces the limits of running attempts.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -35,8 +35,8 @@ void AttemptTable::start_attempts() {
     if (attempt.phase == Phase::kQueued) {
       if (context_.is_removing_directory(attempt.id.job) || !has_local_inputs(attempt)) continue;
       if (waits_for_disk) continue;
-      if (!context_.has_disk_room(attempt.assign->reserved_disk_bytes())) {
-        waits_for_disk = context_.may_gain_disk_room();
+      if (!context_.has_disk_space(attempt.assign->reserved_disk_bytes())) {
+        waits_for_disk = context_.may_gain_disk_space();
         if (!waits_for_disk) finish_attempt(attempt, pb::OUTCOME_NOT_STARTED, "");
         continue;
       }

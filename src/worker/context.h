@@ -27,12 +27,12 @@ struct Context {
   // Returns a message that is sent once the session is ready. Welcome discards the earlier ones.
   pb::WorkerMessage* add_report() { return reports.add_messages(); }
 
-  bool has_disk_room(uint64_t size_bytes) const {
+  bool has_disk_space(uint64_t size_bytes) const {
     return size_bytes == 0 || disk.stored_bytes + disk.reserved_bytes + size_bytes <= config.disk_limit_bytes;
   }
   // The scheduler's reservations exceed the limit while deletes are pending, and after an attempt has written more
   // than was reserved for it. It learns of the latter only when that attempt ends.
-  bool may_gain_disk_room() const { return disk.releasing_bytes > 0 || admitted_attempt_count > 0; }
+  bool may_gain_disk_space() const { return disk.releasing_bytes > 0 || admitted_attempt_count > 0; }
 
   bool is_removing_directory(JobId job) const {
     const auto entry = jobs.find(job);
@@ -41,7 +41,7 @@ struct Context {
 
   Config config;
   TimeUs now_us = 0;
-  TimeUs leased_time_us = 0;  // A clock that stands still while tasks are frozen.
+  TimeUs leased_time_us = 0;  // A clock that stops while tasks are frozen.
   DiskUsage disk;
   uint32_t admitted_attempt_count = 0;  // From PrepareAttempt until acknowledged and without a sandbox.
   std::map<JobId, JobDirectoryState> jobs;

@@ -138,12 +138,12 @@ void ReplicaTable::admit_downloads() {
   std::erase_if(waiting_ids_, [&](const ObjectId& id) {
     Replica* replica = find_value(replicas_, id);
     if (replica == nullptr || replica->state != State::kWaiting) return true;
-    const bool has_room = context_.has_disk_room(replica->content.size_bytes);
+    const bool has_space = context_.has_disk_space(replica->content.size_bytes);
     if (deletions_.contains(id) || context_.is_removing_directory(id.job) ||
-        (!has_room && context_.may_gain_disk_room())) {
+        (!has_space && context_.may_gain_disk_space())) {
       return false;
     }
-    if (!has_room) {
+    if (!has_space) {
       fail_download(id, *replica, pb::FetchFailed::CAUSE_LOCAL_DISK);
     } else {
       start_download(id, *replica);

@@ -1,4 +1,4 @@
-// The part of Worker that connects to the scheduler, shakes hands and keeps the lease.
+// The part of Worker that connects to the scheduler, performs the handshake and renews the lease.
 #include <fmt/format.h>
 
 #include <algorithm>

@@ -82,7 +82,7 @@ class Worker {
   TimeUs next_identity_save_us_ = 0;
 
   SessionState session_state_ = SessionState::kDisconnected;
-  TimeUs session_deadline_us_ = 0;  // When to connect, or when to give up the connection.
+  TimeUs session_deadline_us_ = 0;  // When to connect, or when to close the connection.
   TimeUs backoff_us_ = 0;
   uint64_t connect_count_ = 0;
   std::string last_close_reason_;

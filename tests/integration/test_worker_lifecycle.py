@@ -1,5 +1,6 @@
 """Leases, the supervisor, and workers that die and return."""
 
+import os
 import shutil
 import signal
 from pathlib import Path
@@ -24,11 +25,12 @@ def wait_for_states(process_ids, states):
     wait_until(lambda: all(get_process_state(process_id) in states for process_id in process_ids), f"states={states}")
 
 
-def start_process_tree(cluster, tmp_path, launchers=("env", "timeout 600", "setsid")):
+def start_process_tree(cluster, tmp_path):
     """Submits a task that ends once `tmp_path`/release exists, and returns the ids of its shell and its children.
 
-    By default there is one child in the shell's process group, one in another group and one in another session.
+    The children are in the shell's process group, in another group, in another session, and detached as a daemon is.
     """
+    launchers = ("env", "timeout 600", "setsid", "env -i setsid --fork")
     path = tmp_path / "process-ids"
     children = "".join(f"{launcher} sh -c 'echo $$ >> {path}; exec sleep 600' & " for launcher in launchers)
     command = f"{children}echo $$ >> {path}; {make_wait_command(tmp_path / 'release')}"
@@ -54,10 +56,34 @@ def test_no_process_outlives_its_attempt(start_cluster, tmp_path, is_cancelled):
     wait_for_states(process_ids, "Z")
 
 
-def test_supervisor_kills_sessions_of_dead_worker(start_cluster, tmp_path):
+def test_daemon_ends_with_its_attempt_while_an_older_one_runs(start_cluster, tmp_path):
     cluster = start_cluster(worker_count=1)
-    process_ids = start_process_tree(cluster, tmp_path, launchers=("env", "timeout 600"))
+    cluster.submit([{"name": "older", "command": f"touch {tmp_path}/started; sleep 600"}])
+    wait_until((tmp_path / "started").exists)
+    process_ids = start_process_tree(cluster, tmp_path)
+    (tmp_path / "release").touch()
+    wait_for_states(process_ids, "Z")
+
+
+def test_supervisor_kills_tasks_of_dead_worker(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1)
+    process_ids = start_process_tree(cluster, tmp_path)
     cluster.workers["worker-0"].kill()
+    wait_for_states(process_ids, "Z")
+
+
+def test_next_worker_kills_tasks_that_outlived_worker_and_supervisor(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1)
+    worker = cluster.workers["worker-0"]
+    supervisor_id = int(Path(f"/proc/{worker.process.pid}/task/{worker.process.pid}/children").read_text())
+    process_ids = start_process_tree(cluster, tmp_path)
+    worker.process.send_signal(signal.SIGSTOP)
+    wait_for_states([worker.process.pid], "T")
+    os.kill(supervisor_id, signal.SIGKILL)
+    worker.kill()
+    cluster.run("cancel", 1)
+    assert any(get_process_state(process_id) != "Z" for process_id in process_ids)
+    cluster.start_worker(name="worker-0")
     wait_for_states(process_ids, "Z")
 
 

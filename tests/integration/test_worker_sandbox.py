@@ -90,14 +90,38 @@ def test_input_can_become_output(run_job, command):
     assert outputs == {"c": "a\n", "later": "a\na\n"}
 
 
+def test_outputs_can_link_to_inputs_and_to_each_other(run_job):
+    command = "echo b > out/file; ln -s file out/link; mkdir out/d; ln -s ../file ../../in/p/x out/d"
+    linker = {"name": "l", "command": command, "inputs": ["p/x"], "outputs": ["file", "link", "d"], "retries": 0}
+    consumer = make_task("c", "cat in/l/link in/l/d/file in/l/d/x > out/x", inputs=["l/link", "l/d"])
+    assert run_job(make_producer("echo a > out/x"), linker, consumer) == {"c": "b\nb\na\n"}
+
+
+def test_output_behind_linked_directory_stays_with_its_owner(run_job, tmp_path):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data" / "x").write_text("original")
+    assert run_job(make_task("t", f"rmdir out; ln -s {tmp_path}/data out")) == {"t": "original"}
+    assert (tmp_path / "data" / "x").read_text() == "original"
+
+
+@pytest.mark.parametrize("command", ["ln -s {} out/x", "mkdir out/x; ln -s {} out/x/link"])
+def test_link_target_beyond_disk_limit_is_not_copied(start_cluster, tmp_path, command):
+    with (tmp_path / "sparse").open("w") as file:
+        file.truncate(200_000_000)
+    cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit", "50MB"])
+    cluster.run("run", cluster.write_job([make_producer(command.format(tmp_path / "sparse"))]), exit_code=1)
+    assert "the sandbox needs 2000" in cluster.get_json("logs", 1, "p")["last_report"]["exit"]["message"]
+
+
 def test_leftover_process_cannot_change_output(run_job, tmp_path):
-    # The writer has its own session, and the overlapping task keeps the worker from killing it.
+    # The writer has its own session and no tag, and the overlapping task keeps the worker from killing it.
     writer = (
         f"touch {tmp_path}/detached; {make_wait_command(tmp_path / 'consuming')}; echo late; touch {tmp_path}/written"
     )
     overlap = make_task("overlap", f"touch out/x {tmp_path}/started; {make_wait_command(tmp_path / 'written')}")
     producer = make_producer(
-        f'{make_wait_command(tmp_path / "started")}; exec > out/x; echo early; setsid bash -c "{writer}" & '
+        f"{make_wait_command(tmp_path / 'started')}; exec > out/x; echo early; "
+        + f'ulimit -x unlimited; setsid bash -c "{writer}" & '
         + make_wait_command(tmp_path / "detached")
     )
     consume = f"touch {tmp_path}/consuming; {make_wait_command(tmp_path / 'written')}; cat in/p/x > out/x"

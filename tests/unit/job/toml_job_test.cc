@@ -213,6 +213,17 @@ TEST_F(TomlJobTest, DescribesArraysAndSandboxes) {
               testing::AllOf(HasSubstr("\"task_count\": 13"), HasSubstr("\"in/align/L2/chr2.bam\"")));
 }
 
+TEST_F(TomlJobTest, RefusesTaskThatExceedsOneMessage) {
+  const auto make_job = [](int input_count) {
+    return fmt::format(
+        "axes.i = {}\n[tasks.{}]\nfor = 'i'\ncommand = 'x'\noutputs = '{}'\n[tasks.b]\ncommand = 'x'\ninputs = '{}/*'",
+        input_count, std::string(250, 'p'), std::string(250, 'o'), std::string(250, 'p'));
+  };
+  load_job("job.toml", make_job(110'000));
+  EXPECT_THAT(get_spec("b").ByteSizeLong(), testing::AllOf(testing::Gt(50 << 20), testing::Lt(64 << 20)));
+  expect_errors("job.toml", {{make_job(130'000), "job.toml:8", "task \"b\", which has 130000 inputs"}});
+}
+
 TEST_F(TomlJobTest, ReportsLineAndCause) {
   // The keys of array "b" start on line 10.
   const std::string start =

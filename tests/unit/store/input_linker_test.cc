@@ -68,6 +68,23 @@ TEST_F(InputLinkerTest, CopiesSmallSharedInputAndInputsBeyondLeaseLimit) {
   EXPECT_EQ(fs::hard_link_count(get_input_path(4)), 2);
 }
 
+TEST_F(InputLinkerTest, UserThatLinksDuringPendingBreakIsInvalidated) {
+  const ObjectId id = add_replica(1, large_bytes_);
+  link_input(id, 1, kRunning);
+  ASSERT_FALSE(open_file(get_input_path(1), O_WRONLY | O_NONBLOCK).ok());
+  link_input(id, 2, kNotStarted);
+  overwrite_input(1);
+  EXPECT_EQ(invalidated_, std::vector<SandboxId>{2});
+}
+
+TEST_F(InputLinkerTest, VerificationEndsWithItsLease) {
+  const ObjectId id = add_replica(1, large_bytes_);
+  link_input(id, 1, kFinished);
+  linker_.release_links(links_[1]);
+  ASSERT_OK(write_file(get_replica_path(id), generate_bytes(large_bytes_.size(), 2)));
+  EXPECT_TRUE(absl::IsDataLoss(linker_.link_input(id, get_input_path(2), links_[2])));
+}
+
 TEST_F(InputLinkerTest, RejectsCorruptReplica) {
   const ObjectId id = add_replica(1, "bytes");
   ASSERT_OK(write_file(get_replica_path(id), "bytez"));

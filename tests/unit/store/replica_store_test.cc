@@ -1,3 +1,8 @@
+#include <sys/stat.h>
+
+#include <csignal>
+#include <future>
+
 #include "store/replica_log.h"
 #include "store/worker_directory.h"
 #include "store_fixture.h"
@@ -97,6 +102,51 @@ TEST_F(StoreTest, LogSkipsLargeReplicasAndEndsWithCheckpoint) {
   EXPECT_EQ(list_job_files().size(), 3);
   log.checkpoint_segments(true);
   EXPECT_EQ(list_job_files().size(), 2);
+}
+
+TEST_F(StoreTest, LogOutlivesReplicaWhoseSyncFailedOnce) {
+  const ObjectId id = add_replica(1, "small");
+  ReplicaLog log(store_);
+  ASSERT_EQ(log.append_replicas({{id}}), std::vector<ObjectId>{});
+  // fdatasync fails on a FIFO.
+  fs::rename(get_replica_path(id), directory_ / "saved");
+  ASSERT_EQ(::mkfifo(get_replica_path(id).c_str(), 0600), 0);
+  log.checkpoint_segments(true);
+  fs::rename(directory_ / "saved", get_replica_path(id));
+  log.checkpoint_segments(true);
+  EXPECT_FALSE(log.is_empty());
+  ASSERT_OK(store_.delete_replica(id));
+  log.checkpoint_segments(true);
+  EXPECT_TRUE(list_job_files().empty());
+}
+
+TEST_F(StoreTest, WriterThatArrivesDuringHashingDoesNotChangeReplica) {
+  std::signal(SIGIO, SIG_IGN);
+  get_value(store_.make_job_directory(1));
+  ASSERT_OK(write_file(directory_ / "output", ""));
+  fs::resize_file(directory_ / "output", 128 << 20);
+  const FileDescriptor inode = get_value(open_file(directory_ / "output", O_PATH));
+  const std::string inode_path = fmt::format("/proc/self/fd/{}", inode.get());
+  std::future<FileDigest> digest = std::async(std::launch::async, [&] {
+    return get_value(store_.add_file({1, 1, 1}, directory_ / "output"));
+  });
+  // A non-blocking open fails once the lease is held, and starts to break it.
+  bool has_broken_lease = false;
+  while (!has_broken_lease && fs::exists(directory_ / "output") &&
+         digest.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready) {
+    has_broken_lease =
+        !open_file(directory_ / "output", O_WRONLY | O_NONBLOCK).ok() && fs::exists(directory_ / "output");
+  }
+  digest.wait();
+  if (!has_broken_lease) GTEST_SKIP() << "the hashing ended before the writer arrived";
+  ASSERT_OK(write_file(inode_path, "later"));
+  EXPECT_FALSE(store_.is_corrupt({1, 1, 1}));
+}
+
+TEST_F(StoreTest, OpeningDirectoryRemovesInterruptedIdentityFile) {
+  ASSERT_OK(write_file(directory_ / ".handoff-0.tmp", "version="));
+  get_value(open_worker_directory(directory_.get_path(), false));
+  EXPECT_FALSE(fs::exists(directory_ / ".handoff-0.tmp"));
 }
 
 TEST_F(StoreTest, DirectoryKeepsIdentityUntilReset) {

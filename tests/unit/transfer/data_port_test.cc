@@ -37,7 +37,6 @@ TEST(DataPortTest, DownloadsObjectsWithEveryCombinationOfPlaintextSwitches) {
     }
     EXPECT_EQ(source->get_counters().bytes_sent, total_bytes);
     EXPECT_EQ(target->get_counters().bytes_received, total_bytes);
-    EXPECT_GT(target->get_counters().receive_busy_us, 0);
   }
 }
 
@@ -199,8 +198,17 @@ TEST(DataPortTest, RemovalClosesTheFileAndEndsRelayedStreams) {
   relay.remove_object(object);
   EXPECT_EQ(count_descriptors_of(relay.get_path(object)), 0);
   EXPECT_EQ(child.take_event(), "CAUSE_NOT_FOUND 1");
-  child->remove_job(object.id.job);
-  wait_until([&] { return count_descriptors_of(child.get_path(object)) == 0; });
+  child.remove_object(object);
+  EXPECT_EQ(count_descriptors_of(child.get_path(object)), 0);
+}
+
+TEST(DataPortTest, FinishedDownloadCanBeLeased) {
+  const TestObject object(1, 1000);
+  TestPort source, target;
+  source.add_object(object);
+  target.download_object(object, source.get_address());
+  ASSERT_EQ(target.take_event(), "finished 1");
+  EXPECT_EQ(::fcntl(get_value(open_file(target.get_path(object), O_RDONLY)).get(), F_SETLEASE, F_RDLCK), 0);
 }
 
 TEST(DataPortTest, ServesVerifiedDownloadWhileItIsRenamed) {

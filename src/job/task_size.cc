@@ -1,0 +1,77 @@
+#include "job/task_size.h"
+
+#include <algorithm>
+
+#include "job/job_error.h"
+#include "job/job_limits.h"
+
+namespace handoff {
+namespace {
+
+// Upper bounds of the tags, lengths and separators of an element, and for an input also of its index and its checksum.
+constexpr uint64_t kElementOverheadBytes = 8;
+constexpr uint64_t kInputOverheadBytes = 48;
+
+// An axis value is in the path and in the label.
+uint64_t count_name_bytes(const GraphData& data, TaskIndex task) {
+  uint64_t size_bytes = data.get_string(data.get_template(task).name).size();
+  for (const StringId value : data.get_axis_values(task)) size_bytes += 2 * (data.get_string(value).size() + 1);
+  return size_bytes;
+}
+
+uint64_t count_output_bytes(const GraphData& data, const OutputRecord& output) {
+  return data.get_string(output.name).size() + data.get_string(output.label).size() + kElementOverheadBytes;
+}
+
+uint64_t count_list_bytes(std::string_view list) {
+  return list.size() + std::ranges::count(list, '\0') * kElementOverheadBytes;
+}
+
+}  // namespace
+
+std::optional<OversizedTask> find_oversized_task(const JobGraph& graph) {
+  const GraphData& data = graph.get_data();
+  std::vector<uint64_t> template_bytes;
+  for (const TaskTemplate& source : data.templates) {
+    uint64_t& size_bytes = template_bytes.emplace_back();
+    for (const StringId list : {source.arguments, source.environment, source.variable_names}) {
+      size_bytes += count_list_bytes(data.get_string(list));
+    }
+  }
+  uint64_t max_name_bytes = 0;
+  for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
+    max_name_bytes = std::max(max_name_bytes, count_name_bytes(data, task));
+  }
+  uint64_t max_output_bytes = 0;
+  for (const OutputRecord& output : data.outputs) {
+    max_output_bytes = std::max(max_output_bytes, count_output_bytes(data, output));
+  }
+
+  for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
+    uint64_t size_bytes = template_bytes[data.tasks[task].template_index];
+    const size_t value_end = task + 1 < data.tasks.size() ? data.tasks[task + 1].first_value : data.values.size();
+    for (size_t index = data.tasks[task].first_value; index < value_end; ++index) {
+      if (data.values[index] != kNoValue) size_bytes += data.get_string(data.values[index]).size();
+    }
+    const auto inputs = get_row(data.input_offsets, data.input_objects, task);
+    const auto outputs = data.get_outputs(task);
+    size_bytes += inputs.size() * kInputOverheadBytes;
+    // The longest names give a bound that spares almost every task the loops over its paths.
+    const uint64_t max_path_bytes = (inputs.size() + outputs.size()) * (max_name_bytes + max_output_bytes);
+    if (size_bytes + max_path_bytes <= kMaxTaskBytes) continue;
+    for (const OutputRecord& output : outputs) size_bytes += count_output_bytes(data, output);
+    for (const ObjectIndex object : inputs) {
+      const TaskIndex producer = graph.get_producer(object);
+      size_bytes += count_name_bytes(data, producer) +
+                    count_output_bytes(data, data.get_outputs(producer)[object - graph.get_first_output(producer)]);
+    }
+    if (size_bytes <= kMaxTaskBytes) continue;
+    return OversizedTask{task, fmt::format("the command, variables and paths of task {}, which has {} inputs and {} "
+                                           "outputs, take {} bytes and exceed the limit of {}",
+                                           quote_text(graph.get_task_name(task)), inputs.size(), outputs.size(),
+                                           size_bytes, kMaxTaskBytes)};
+  }
+  return std::nullopt;
+}
+
+}  // namespace handoff

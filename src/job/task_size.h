@@ -1,0 +1,19 @@
+// The size of the message that assigns a task to a worker.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "job/job_graph.h"
+
+namespace handoff {
+
+struct OversizedTask {
+  TaskIndex task = 0;
+  std::string message;
+};
+
+// Returns the first task whose assignment may exceed kMaxTaskBytes.
+std::optional<OversizedTask> find_oversized_task(const JobGraph& graph);
+
+}  // namespace handoff

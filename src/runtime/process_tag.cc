@@ -1,0 +1,41 @@
+#include "runtime/process_tag.h"
+
+#include <sys/stat.h>
+
+#include "base/check.h"
+#include "protocol/ids.h"
+#include "runtime/process_tree.h"
+
+namespace handoff::worker {
+namespace {
+
+constexpr int kSlotBitCount = 20;
+// Keeps a tag apart from any real limit and from RLIM_INFINITY.
+constexpr uint64_t kTagBit = uint64_t{1} << 62;
+
+// Returns 0 for a process that is gone or belongs to another user.
+uint64_t read_tag(pid_t process) {
+  rlimit limit{};
+  return ::prlimit(process, kTagResource, nullptr, &limit) == 0 ? limit.rlim_cur : 0;
+}
+
+}  // namespace
+
+ProcessTags::ProcessTags(int lock_descriptor) {
+  struct stat status;
+  HANDOFF_CHECK(::fstat(lock_descriptor, &status) == 0, "fstat failed with errno={}", errno);
+  first_tag_ = kTagBit | ((mix_bits(mix_bits(status.st_dev) + status.st_ino) << kSlotBitCount) % kTagBit);
+}
+
+bool ProcessTags::has_tag(pid_t process, size_t slot_index) const {
+  return read_tag(process) == first_tag_ + slot_index;
+}
+
+std::vector<pid_t> ProcessTags::list_processes() const {
+  std::vector<pid_t> processes = list_all_processes();
+  std::erase_if(processes,
+                [&](pid_t process) { return read_tag(process) >> kSlotBitCount != first_tag_ >> kSlotBitCount; });
+  return processes;
+}
+
+}  // namespace handoff::worker
