@@ -12,10 +12,10 @@
 namespace handoff {
 namespace {
 
-// A turn spends as long on the backlog as the previous one spent on everything else, within these bounds. Placement
-// has a cost per turn that grows with the cluster, and would otherwise crowd out the backlog.
+// A turn spends half as long on the backlog as the previous one spent on its tick and its effects, within these bounds.
+// Placement has a cost per turn that grows with the cluster, and would otherwise crowd out the backlog.
 constexpr TimeUs kMinBacklogBudgetUs = 5 * kMillisecond;
-constexpr TimeUs kMaxBacklogBudgetUs = 40 * kMillisecond;
+constexpr TimeUs kMaxBacklogBudgetUs = 20 * kMillisecond;
 // A turn spends about this long at most on reading sockets, and on flushing them; the next turn continues.
 constexpr TimeUs kIoBudgetUs = 25 * kMillisecond;
 // While there is a backlog, sockets are read and flushed only this often, so each system call moves more frames.
@@ -126,10 +126,9 @@ void EventLoop::run_turn() {
   const TimeUs start_us = first_event_us_.value_or(get_time_us());
   release_durable_effects();
   read_connections();
-  const TimeUs backlog_start_us = get_time_us();
-  connections_.process_backlog(backlog_start_us + std::clamp(overhead_us_, kMinBacklogBudgetUs, kMaxBacklogBudgetUs));
-  const TimeUs backlog_time_us = get_time_us() - backlog_start_us;
-  if (get_time_us() >= next_tick_us_) run_tick();
+  connections_.process_backlog(get_time_us() + backlog_budget_us_);
+  const TimeUs tick_start_us = get_time_us();
+  if (tick_start_us >= next_tick_us_) run_tick();
 
   const TimeUs effects_start_us = get_time_us();
   if (std::exchange(first_event_us_, std::nullopt)) {
@@ -138,8 +137,8 @@ void EventLoop::run_turn() {
     next_turn_us_ = pacer_.record_turn(start_us, metrics_.message_count - earlier_message_count, has_starving_workers_);
   }
   const TimeUs effects_time_us = get_time_us() - effects_start_us;
+  backlog_budget_us_ = std::clamp((get_time_us() - tick_start_us) / 2, kMinBacklogBudgetUs, kMaxBacklogBudgetUs);
   release_durable_effects();
-  overhead_us_ = get_time_us() - start_us - backlog_time_us;
   record_turn_times(start_us, effects_time_us);
 }
 

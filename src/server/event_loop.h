@@ -89,7 +89,7 @@ class EventLoop final : private ConnectionHandler {
   TurnPacer pacer_;
   bool has_starving_workers_ = false;
   TimeUs next_turn_us_ = 0;
-  TimeUs overhead_us_ = 0;   // The previous turn's time outside the backlog.
+  TimeUs backlog_budget_us_ = 0;
   TimeUs next_read_us_ = 0;  // This and the next apply only while there is a backlog.
   TimeUs next_flush_us_ = 0;
   std::optional<TimeUs> first_event_us_;  // Set while the scheduler has handled events and has effects to take.
