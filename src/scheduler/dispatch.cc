@@ -43,6 +43,13 @@ TaskIndex pick_task(const Job& job, const RankQueue& queue, const WorkerEntry& w
   return kNone;
 }
 
+uint32_t count_job_slots(const Job& job, const WorkerEntry& worker) {
+  uint32_t slot_count = 0;
+  for (const auto& [key, attempt] : worker.attempts)
+    slot_count += get_job_id(key) == job.get_id() ? attempt.slot_count : 0;
+  return slot_count;
+}
+
 // Assigns `task`, or moves it to a queue where it belongs.
 Step place_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
   if (close_if_unneeded(state, job, task)) return Step::kProgress;
@@ -55,7 +62,7 @@ Step place_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
   } else if (!is_eligible(state, job, task, worker)) {
     move_to_eligible_worker(state, job, task);
   } else if (!estimate_disk_bytes(job, task) && job.tasks[task].lane == Lane::kRoot &&
-             worker.runnable_slots + worker.fetching_slots >= worker.cpus) {
+             count_job_slots(job, worker) >= worker.cpus) {
     // Until the first sizes are known, the plan may change, and roots that ran ahead would pin their outputs.
     return Step::kWindowFull;
   } else if (!try_assign_task(state, job, task, worker)) {

@@ -221,8 +221,18 @@ bool is_plan_outdated(const State& state, Job& job) {
   const ClusterSize cluster = measure_cluster(state, job);
   if (has_cluster_grown && 2 * cluster.worker_count >= 3 * placement.planned_worker_count) return true;
   if (!have_objects_grown || cluster.worker_count <= 1) return false;
-  placement.planned_object_bytes = object_bytes;
+  // One sample is too noisy to decide the number of parts, and waiting for more is harmless while they take little
+  // space.
+  constexpr uint32_t kMinSampleCount = 12;
+  constexpr double kSmallOutputShare = 0.05;
   const auto budget_bytes = static_cast<double>(cluster.part_budget_bytes);
+  const TaskSamples& samples = job.estimates.overall;
+  if (samples.task_count < std::min(kMinSampleCount, cluster.cpu_count) &&
+      static_cast<double>(samples.max_disk_bytes) * cluster.cpu_count / cluster.worker_count <
+          kSmallOutputShare * budget_bytes) {
+    return false;
+  }
+  placement.planned_object_bytes = object_bytes;
   return std::ranges::any_of(placement.parts, [&](const Part& part) {
     return !part.tasks.empty() && is_open(job.ledger.tasks[part.tasks.back()].state) &&
            estimate_output_bytes(job, part.tasks) > budget_bytes;

@@ -49,6 +49,18 @@ double estimate_service_seconds(const State& state, const Job& job, TaskIndex ta
          static_cast<double>(absent_bytes) / get_link_rate(state, worker);
 }
 
+// A hot object is downloaded once, so it delays the whole queue and not each task.
+double estimate_hot_download_seconds(const State& state, const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  uint64_t remaining_bytes = 0;
+  for (const ObjectIndex input : job.graph->get_inputs(task)) {
+    if (!job.is_hot(input)) continue;
+    const auto download = worker.transfers.downloads.find(make_key(job.get_id(), input));
+    if (download != worker.transfers.downloads.end())
+      remaining_bytes += job.get_size(input) - download->second.received_bytes;
+  }
+  return static_cast<double>(remaining_bytes) / get_link_rate(state, worker);
+}
+
 // Returns the task that would start last on `worker`: in its queues, or else assigned and probably not started.
 // With `is_fallback`, returns instead the one near the head of its queue that waits for the most downloads.
 std::optional<Candidate> find_candidate(State& state, const WorkerEntry& worker, bool is_fallback = false) {
@@ -87,7 +99,8 @@ std::optional<Candidate> find_candidate(State& state, const WorkerEntry& worker,
     if (slot_count <= worker.cpus && !(is_link_slow && worker.runnable_slots == 0)) return std::nullopt;
   }
   if (candidate.job == nullptr) return std::nullopt;
-  const double overdue_seconds = std::max(0.0, estimate_overdue_seconds(state, worker));
+  const double overdue_seconds = std::max(0.0, estimate_overdue_seconds(state, worker)) +
+                                 estimate_hot_download_seconds(state, *candidate.job, candidate.task, worker);
   const double service_seconds = estimate_service_seconds(state, *candidate.job, candidate.task, worker);
   candidate.wait_seconds = overdue_seconds + service_seconds * static_cast<double>(ahead_count);
   candidate.relief_seconds = overdue_seconds + service_seconds * worker.cpus;
