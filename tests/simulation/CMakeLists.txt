@@ -4,5 +4,8 @@ add_executable(handoff_simulator main.cc)
 target_link_libraries(handoff_simulator PRIVATE handoff_simulation)
 
 # The fixed seeds of CI. A sanitizer makes each seed ten or more times slower, so those builds run the first tenth.
-add_test(NAME simulation_seeds
-         COMMAND handoff_simulator faults --count $<IF:$<BOOL:${HANDOFF_SANITIZER}>,300,3000> --processes 2)
+set(seed_count 3000)
+if(HANDOFF_SANITIZER)
+  set(seed_count 300)
+endif()
+add_test(NAME simulation_seeds COMMAND handoff_simulator faults --count ${seed_count} --processes 2)
