@@ -175,6 +175,9 @@ Effects Scheduler::take_effects() {
   if (state.outbox.has_records()) record_dirty_totals(state);
   Effects effects = state.outbox.take_effects();
   effects.has_starving_workers = !state.starving_workers.empty();
+  const Worklists& lists = state.worklists;
+  effects.has_deferred_work =
+      !state.is_in_grace_period() && !(lists.dispatch_workers.empty() && lists.transfer_workers.empty());
   state.bytes_since_snapshot += effects.journal_batch.size();
   return effects;
 }

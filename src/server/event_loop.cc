@@ -16,13 +16,18 @@ namespace {
 // Placement has a cost per turn that grows with the cluster, and would otherwise crowd out the backlog.
 constexpr TimeUs kMinBacklogBudgetUs = 5 * kMillisecond;
 constexpr TimeUs kMaxBacklogBudgetUs = 20 * kMillisecond;
-// A turn spends about this long at most on reading sockets, and on flushing them; the next turn continues.
-constexpr TimeUs kIoBudgetUs = 25 * kMillisecond;
 // While there is a backlog, sockets are read and flushed only this often, so each system call moves more frames.
 constexpr TimeUs kSaturatedIoIntervalUs = Scheduler::kTickIntervalUs;
 // Sockets are not read while the backlog exceeds this.
 constexpr size_t kMaxBacklogBytes = size_t{256} << 20;
 constexpr TimeUs kStallThresholdUs = 100 * kMillisecond;
+
+// Bounds the time that a turn spends on reading sockets, and on flushing them. It grows with their number, so that a
+// few turns reach all of them.
+TimeUs get_io_budget_us(const ConnectionTable& connections) {
+  constexpr TimeUs kBudgetPerConnectionUs = 6;
+  return std::max<TimeUs>(5 * kMillisecond, kBudgetPerConnectionUs * connections.get_connection_count());
+}
 
 uint64_t get_cluster_id(const Scheduler& scheduler) {
   pb::ClientRequest request;
@@ -119,6 +124,7 @@ void EventLoop::begin_event() {
 
 void EventLoop::run_turn() {
   const uint64_t earlier_message_count = metrics_.message_count;
+  if (has_deferred_work_) begin_event();
   if (!first_event_us_ && !connections_.has_backlog() && !connections_.has_unflushed_connections()) {
     io_context_.run_one();
     next_read_us_ = next_flush_us_ = 0;
@@ -148,7 +154,7 @@ void EventLoop::read_connections() {
     return;
   next_read_us_ = 0;
   while (io_context_.poll_one() > 0) {
-    if (get_time_us() > now + kIoBudgetUs) return;
+    if (get_time_us() > now + get_io_budget_us(connections_)) return;
   }
   next_read_us_ = now + kSaturatedIoIntervalUs;
 }
@@ -156,7 +162,7 @@ void EventLoop::read_connections() {
 void EventLoop::flush_connections() {
   const TimeUs now = get_time_us();
   if (connections_.has_backlog() && now < next_flush_us_) return;
-  connections_.flush_connections(now + kIoBudgetUs);
+  connections_.flush_connections(now + get_io_budget_us(connections_));
   next_flush_us_ = connections_.has_unflushed_connections() ? 0 : now + kSaturatedIoIntervalUs;
 }
 
@@ -178,6 +184,7 @@ void EventLoop::apply_effects() {
   if (!effects.fatal_error.empty()) status_.Update(absl::FailedPreconditionError(effects.fatal_error));
   if (!status_.ok()) return;
   has_starving_workers_ = effects.has_starving_workers;
+  has_deferred_work_ = effects.has_deferred_work;
 
   if (!effects.journal_batch.empty()) {
     const uint64_t position = journal_.append_record(std::move(effects.journal_batch));

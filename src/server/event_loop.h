@@ -88,6 +88,7 @@ class EventLoop final : private ConnectionHandler {
 
   TurnPacer pacer_;
   bool has_starving_workers_ = false;
+  bool has_deferred_work_ = false;
   TimeUs next_turn_us_ = 0;
   TimeUs backlog_budget_us_ = 0;
   TimeUs next_read_us_ = 0;  // This and the next apply only while there is a backlog.
