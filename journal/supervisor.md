@@ -39,3 +39,5 @@ killed once it is older than every running attempt.
 A test showed one gap. `PR_SET_PDEATHSIG` kills a task's first process at the moment the worker dies, so a child that has
 called `setsid` is detached before the supervisor lists it, and survives. Without that signal, nothing would end the tasks
 when the worker and the supervisor are killed together. That case seems more common, so the signal stays.
+
+Process tags have since closed that gap; see [code-review.md](code-review.md#daemons).

@@ -34,7 +34,8 @@ struct Sandbox {
   std::vector<ObjectId> inputs;
   std::string path;  // Empty until the pool has provided it.
   bool may_reuse_directory = false;
-  mutable std::atomic<uint64_t> reported_bytes = 0;  // In the last UsageMeasured.
+  std::atomic<uint64_t> reported_bytes = 0;  // In the last UsageMeasured.
+  std::atomic<bool> was_killed_at_disk_limit = false;
   InputLinks links;
   ProcessHandle process;
   std::map<uint32_t, ObjectContent> puts;  // By output index.

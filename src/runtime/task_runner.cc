@@ -105,6 +105,9 @@ pb::AttemptExit TaskRunner::run_task(Sandbox& sandbox) {
   exit.set_stderr_tail(read_tail(command.stderr_path, tail_bytes));
   if (process_exit.exec_error != 0) {
     exit.set_message(std::string(get_message(make_errno_status(process_exit.exec_error, "cannot execute " + program))));
+  } else if (!succeeded && sandbox.was_killed_at_disk_limit) {
+    exit.set_outcome(pb::OUTCOME_DISK_FULL);
+    exit.set_message(fmt::format("the sandbox reached the disk limit with {} bytes", sandbox.reported_bytes.load()));
   } else if (!succeeded) {
     classify_failure(exit);
   }

@@ -18,8 +18,11 @@ constexpr TimeUs kMinIntervalUs = 250;
 // Twice the rate at which one task can fill the page cache, so that it uses at most half of the free space between
 // two measurements.
 constexpr uint64_t kWriteBytesPerUs = 8000;
-// A sandbox is measured at most this fraction of the time.
-constexpr int kMaxDutyDivisor = 10;
+// The pause after a measurement is at least this many times its CPU time. The second applies while its last growth,
+// repeated kUrgentGrowthCount times, would fill the disk.
+constexpr int kPauseFactor = 10;
+constexpr int kUrgentPauseFactor = 1;
+constexpr int kUrgentGrowthCount = 64;
 
 // Lets the calling thread preempt a task when it wakes. It needs no privilege, and has no effect before Linux 6.12.
 void request_short_time_slice() {
@@ -47,7 +50,7 @@ uint64_t measure_task_memory(const Sandbox& sandbox) {
 UsageMonitor::UsageMonitor(EventLoop& loop, std::function<void()> on_tick)
     : loop_(loop), on_tick_(std::move(on_tick)), thread_([this](std::stop_token token) { run_measurements(token); }) {}
 
-void UsageMonitor::add_sandbox(std::shared_ptr<const Sandbox> sandbox) {
+void UsageMonitor::add_sandbox(std::shared_ptr<Sandbox> sandbox) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[sandbox->id];
   entry = {std::move(sandbox), get_time_us()};
@@ -72,7 +75,7 @@ void UsageMonitor::remove_sandbox(SandboxId id) {
   entries_.erase(id);
 }
 
-DiskClaim UsageMonitor::make_disk_claim(const Sandbox& sandbox) {
+DiskClaim UsageMonitor::make_disk_claim(Sandbox& sandbox) {
   return [this, &sandbox, total_bytes = std::optional<uint64_t>(),
           allowed_bytes = UINT64_MAX](uint64_t size_bytes) mutable {
     total_bytes = (total_bytes ? *total_bytes : measure_sandbox(sandbox)) + size_bytes;
@@ -85,19 +88,28 @@ DiskClaim UsageMonitor::make_disk_claim(const Sandbox& sandbox) {
   };
 }
 
-void UsageMonitor::measure_usage(const Sandbox& sandbox, bool includes_memory) {
+uint64_t UsageMonitor::measure_usage(Sandbox& sandbox, bool includes_memory) {
   const uint64_t disk_bytes = measure_sandbox(sandbox);
-  const uint64_t previous_bytes = sandbox.reported_bytes.exchange(disk_bytes);
+  const uint64_t growth_bytes = subtract_saturating(disk_bytes, sandbox.reported_bytes.exchange(disk_bytes));
+  const uint64_t free_bytes = free_disk_bytes_;
   // The next measurement is scheduled before the state machine has seen this one.
-  free_disk_bytes_ = subtract_saturating(free_disk_bytes_, subtract_saturating(disk_bytes, previous_bytes));
+  free_disk_bytes_ = subtract_saturating(free_bytes, growth_bytes);
   loop_.post_event(UsageMeasured{sandbox.id, disk_bytes, includes_memory ? measure_task_memory(sandbox) : 0});
+  // The state machine kills ahead of the limit, but on a busy CPU its thread runs milliseconds later.
+  if (growth_bytes > free_bytes && disk_bytes > sandbox.assign->reserved_disk_bytes()) {
+    sandbox.was_killed_at_disk_limit = true;
+    sandbox.process.kill_processes();
+  }
+  return growth_bytes;
 }
 
 TimeUs UsageMonitor::get_due_time(const Entry& entry) const {
   const TimeUs max_interval_us = entry.sandbox->get_spec().memory_bytes() > 0 ? kMemoryIntervalUs : kTickIntervalUs;
   const auto fill_time_us = static_cast<TimeUs>(free_disk_bytes_ / kWriteBytesPerUs / entries_.size());
   const TimeUs interval_us = std::clamp(fill_time_us, kMinIntervalUs, max_interval_us);
-  return entry.measured_at_us + std::max(interval_us, kMaxDutyDivisor * entry.measurement_time_us);
+  const bool is_urgent = entry.growth_bytes > free_disk_bytes_ / kUrgentGrowthCount;
+  return entry.measured_at_us +
+         std::max(interval_us, (is_urgent ? kUrgentPauseFactor : kPauseFactor) * entry.measurement_time_us);
 }
 
 void UsageMonitor::run_measurements(const std::stop_token& stop_token) {
@@ -119,14 +131,15 @@ void UsageMonitor::run_measurements(const std::stop_token& stop_token) {
                        [this] { return wakeup_us_ == 0; });
       continue;
     }
-    const std::shared_ptr<const Sandbox> sandbox = next->second.sandbox;
+    const std::shared_ptr<Sandbox> sandbox = next->second.sandbox;
     const bool includes_memory = now_us - next->second.memory_measured_at_us >= kMemoryIntervalUs / 2;
     if (includes_memory) next->second.memory_measured_at_us = now_us;
     lock.unlock();
     const TimeUs cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
-    measure_usage(*sandbox, includes_memory);
+    const uint64_t growth_bytes = measure_usage(*sandbox, includes_memory);
     lock.lock();
     if (const auto entry = entries_.find(sandbox->id); entry != entries_.end()) {
+      entry->second.growth_bytes = growth_bytes;
       entry->second.measured_at_us = get_time_us();
       entry->second.measurement_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - cpu_time_us;
     }

@@ -14,30 +14,33 @@
 
 namespace handoff::worker {
 
-// Posts UsageMeasured events from its own thread, more often the less disk space is left. Thread-safe.
+// Posts UsageMeasured events from its own thread, more often the less disk space is left. Kills an
+// attempt that grows past both its reservation and the disk limit. Thread-safe.
 class UsageMonitor {
  public:
   // `on_tick` runs on the monitor's thread about four times a second.
   UsageMonitor(EventLoop& loop, std::function<void()> on_tick);
 
-  void add_sandbox(std::shared_ptr<const Sandbox> sandbox);
+  void add_sandbox(std::shared_ptr<Sandbox> sandbox);
   void remove_sandbox(SandboxId id);
   void set_free_disk_bytes(uint64_t free_bytes);
 
   // Returns a function that charges further bytes to a sandbox whose command has exited, or fails with ENOSPC if they
   // exceed the disk limit. It must not outlive `sandbox`.
-  DiskClaim make_disk_claim(const Sandbox& sandbox);
+  DiskClaim make_disk_claim(Sandbox& sandbox);
 
  private:
   struct Entry {
-    std::shared_ptr<const Sandbox> sandbox;
+    std::shared_ptr<Sandbox> sandbox;
     TimeUs measured_at_us = 0;  // Or added.
     TimeUs measurement_time_us = 0;
     TimeUs memory_measured_at_us = 0;
+    uint64_t growth_bytes = 0;  // Between the last two measurements.
   };
 
   void run_measurements(const std::stop_token& stop_token);
-  void measure_usage(const Sandbox& sandbox, bool includes_memory);
+  // Returns the growth of the sandbox.
+  uint64_t measure_usage(Sandbox& sandbox, bool includes_memory);
   void wake_thread();
   TimeUs get_due_time(const Entry& entry) const;
 

@@ -155,6 +155,8 @@ def test_failure_names_its_cause(cluster, command, expected_outcome, expected_te
     "command",
     [
         "while :; do head -c 1000000 /dev/zero >> scratch; sleep 0.01; done",
+        "dd if=/dev/zero of=scratch bs=1M count=100; sleep 600",
+        "fallocate -l 100M scratch; sleep 600",
         "mkdir out/x; head -c 30000000 /dev/zero > out/x/file",  # Its archive does not fit beside it.
     ],
 )
