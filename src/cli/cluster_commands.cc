@@ -1,5 +1,4 @@
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include "base/file.h"
@@ -19,13 +18,6 @@ pb::ClusterDescription describe_cluster(const fs::path& access_path, const Acces
   description.set_access_file(fs::absolute(access_path).lexically_normal());
   description.set_scheduler(format_address(access.scheduler));
   return description;
-}
-
-std::string quote_for_shell(const std::string& text) {
-  const bool is_plain = std::ranges::all_of(text, [](char character) {
-    return absl::ascii_isalnum(character) || std::string_view("/._-").find(character) != std::string_view::npos;
-  });
-  return is_plain ? text : fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", R"('\'')"}}));
 }
 
 }  // namespace

@@ -2,9 +2,9 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
-#include <rapidjson/memorystream.h>
 #include <rapidjson/stringbuffer.h>
 #include <rapidjson/writer.h>
 
@@ -15,6 +15,7 @@
 #include "base/check.h"
 #include "base/file.h"
 #include "base/units.h"
+#include "base/utf8.h"
 
 namespace handoff {
 namespace {
@@ -61,18 +62,6 @@ std::vector<Value> get_values(const Message& message, const FieldDescriptor* fie
   std::vector<Value> values(field->is_repeated() ? message.GetReflection()->FieldSize(message, field) : 1);
   for (size_t index = 0; index < values.size(); ++index) values[index] = get_value(message, field, index);
   return values;
-}
-
-std::string replace_invalid_utf8(std::string_view bytes) {
-  std::string text;
-  while (!bytes.empty()) {
-    rapidjson::MemoryStream stream(bytes.data(), bytes.size());
-    unsigned code_point = 0;
-    const bool is_valid = rapidjson::UTF8<>::Decode(stream, &code_point);
-    text += is_valid ? bytes.substr(0, stream.Tell()) : "\uFFFD";
-    bytes.remove_prefix(is_valid ? stream.Tell() : 1);
-  }
-  return text;
 }
 
 struct JsonVisitor {
@@ -169,6 +158,13 @@ std::string format_fields(const Message& message, const std::vector<Column>& col
     text += fmt::format("{:{}}{}\n", fmt::format("{}:", column.title), width, format_cell(message, column.field));
   }
   return text;
+}
+
+std::string quote_for_shell(const std::string& text) {
+  const bool is_plain = std::ranges::all_of(text, [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("/._-").find(character) != std::string_view::npos;
+  });
+  return is_plain ? text : fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", R"('\'')"}}));
 }
 
 void print_output(std::string_view text) {

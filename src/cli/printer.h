@@ -34,6 +34,9 @@ MessageList list_messages(const Range& messages) {
   return list;
 }
 
+// Returns `text` as one word of a shell command.
+std::string quote_for_shell(const std::string& text);
+
 // Writes to stdout and flushes. Exits if stdout is closed or full.
 void print_output(std::string_view text);
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/utf8.h"
 #include "scheduler/commit.h"
 #include "scheduler/health.h"
 #include "scheduler/persistence.h"
@@ -68,7 +69,7 @@ void requeue_unstarted_task(State& state, Job& job, TaskIndex task) {
 }
 
 std::string describe_exit(const pb::AttemptExit& exit) {
-  if (!exit.message().empty()) return exit.message();
+  if (!exit.message().empty()) return replace_invalid_utf8(exit.message());
   if (exit.outcome() == pb::OUTCOME_TIMEOUT) return "timeout";
   if (exit.outcome() == pb::OUTCOME_OUT_OF_MEMORY) return "out of memory";
   if (exit.signal() != 0) return fmt::format("killed by signal {}", exit.signal());
@@ -231,7 +232,6 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
     learn_from_success(state, *job, task, worker, to_seconds(static_cast<TimeUs>(report.run_time_us())));
     commit_attempt(state, *job, task, worker, report);
   } else if (outcome == pb::OUTCOME_NOT_STARTED) {
-    --state.metrics.attempt_count;
     requeue_unstarted_task(state, *job, task);
   } else if (is_revoked || outcome == pb::OUTCOME_KILLED) {
     requeue_task(state, *job, task, job->ledger.tasks[task]);

@@ -3,18 +3,19 @@
 #include <google/protobuf/arena.h>
 
 #include "base/status.h"
+#include "base/utf8.h"
 
 namespace handoff {
 namespace {
 
-// Keeps the start of `list`, within a budget of bytes.
+// Keeps the start of `list`, within a budget of bytes. A cut inside a character would make the record unparsable.
 void truncate_list(google::protobuf::RepeatedPtrField<std::string>* list, size_t max_bytes) {
   constexpr size_t kEntryBytes = 32;
   const int count = list->size();
   int kept_count = 0;
   for (; kept_count < count && max_bytes > kEntryBytes; ++kept_count) {
     std::string& entry = *list->Mutable(kept_count);
-    if (entry.size() > max_bytes) entry = entry.substr(0, max_bytes) + "...";
+    if (entry.size() > max_bytes) entry = replace_invalid_utf8(entry.substr(0, max_bytes)) + "...";
     max_bytes -= std::min(max_bytes, entry.size() + kEntryBytes);
   }
   if (kept_count == count) return;

@@ -37,6 +37,20 @@ def test_logs_of_failed_task_survive_cleanup_and_restart(cluster):
     assert exit_report["stderr_tail"].endswith("100000\nlast \ufffdwords\n")
 
 
+def test_truncated_report_with_multibyte_names_is_restored(cluster):
+    outputs = ["é" * 100 + f"{index:02}" for index in range(40)]
+    outputs[0] = "first"
+    cluster.run("run", cluster.write_job([{"name": "t", "command": "exit 3", "outputs": outputs}]), exit_code=1)
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    assert cluster.get_json("logs", 1, "t")["last_report"]["spec"]["output_names"][-2].endswith("...")
+
+
+def test_failure_that_names_a_non_utf8_file_is_reported(cluster):
+    task = {"name": "t", "command": r"mkdir out/d; mkfifo out/d/$'name\xff'", "outputs": ["d"], "retries": 0}
+    assert "name\ufffd" in cluster.run("run", cluster.write_job([task]), exit_code=1).stderr
+
+
 def test_logs_name_the_signal(cluster):
     cluster.run("run", cluster.write_job([{"name": "t", "command": "kill -USR1 $$", "retries": 0}]), exit_code=1)
     assert re.search("Signal: +10", cluster.run("logs", 1, "t").stdout)
