@@ -41,7 +41,8 @@ absl::Status check_job(const State& state, const Job& job) {
     const uint32_t missing_count = std::ranges::count_if(
         job.graph->get_inputs(task), [&](ObjectIndex input) { return !job.objects[input].is_available; });
     HANDOFF_REQUIRE(entry.missing_input_count == missing_count, "task={}", task);
-    HANDOFF_REQUIRE(entry.is_ready == (missing_count == 0 && row.state == TaskState::kPending), "task={}", task);
+    HANDOFF_REQUIRE(entry.is_ready == (missing_count == 0 && row.state == TaskState::kPending && !job.is_stopped),
+                    "task={}", task);
     HANDOFF_REQUIRE(entry.is_ready || entry.queue == kNone, "task={}", task);
     HANDOFF_REQUIRE(entry.is_suspect == expected.tasks[task].is_suspect, "task={}", task);
     HANDOFF_REQUIRE(row.state != TaskState::kAssigned ||

@@ -170,6 +170,7 @@ struct Job {
   uint64_t bytes_stored = 0;
   TimeUs last_collect_at = 0;
   bool are_totals_dirty = false;
+  bool is_stopped = false;  // By max_failed_tasks. No task is ready, and the job ends once its results are collected.
 
   JobId get_id() const { return ledger.id; }
   bool is_live() const { return !ledger.final_status.has_value(); }

@@ -64,6 +64,22 @@ void drop_on_worker(State& state, Job& job, WorkerEntry& worker) {
   state.outbox.add_message(worker)->mutable_drop_job()->set_job(id);
 }
 
+// Attempts that have started continue until the job ends.
+void stop_tasks(State& state, Job& job) {
+  if (std::exchange(job.is_stopped, true)) return;
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    const TaskRow& row = job.ledger.tasks[task];
+    if (row.state == TaskState::kAssigned)
+      retract_attempt(state, state.get_worker(row.worker), make_key(job.get_id(), task));
+    update_readiness(state, job, task);
+  }
+}
+
+// During the grace period, the holder of any pending result may still report it.
+bool may_have_collectable_results(const State& state, const Job& job) {
+  return !job.collectable_results.empty() || (state.is_in_grace_period() && job.counts.pending_result_count > 0);
+}
+
 void limit_retention(State& state, JobId latest_id) {
   size_t task_count = state.jobs.at(latest_id)->ledger.tasks.size();
   size_t job_count = 0;
@@ -167,6 +183,10 @@ void end_completed_jobs(State& state) {
           !job.ledger.errors.empty() || job.counts.tasks_by_state[static_cast<int>(TaskState::kFailed)] > 0;
       end_job(state, job, has_failed ? "failed" : "finished");
     } else if (max_failed_tasks != 0 && job.exhausted_task_count >= max_failed_tasks) {
+      if (may_have_collectable_results(state, job)) {
+        stop_tasks(state, job);
+        continue;
+      }
       add_job_error(state, job,
                     fmt::format("the job was stopped: {} tasks failed and max_failed_tasks={}",
                                 job.exhausted_task_count, max_failed_tasks));

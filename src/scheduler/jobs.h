@@ -12,7 +12,7 @@ absl::Status restore_jobs(State& state, const Scheduler::GraphLoader& load_graph
 
 // Drops the job on every worker. `final_state` is "finished", "failed" or "cancelled". Invalidates `job`.
 void end_job(State& state, Job& job, const char* final_state);
-// Ends the jobs that have nothing left to do, or too many failed tasks.
+// Ends the jobs that have nothing left to do. One with too many failed tasks only waits for its collector.
 void end_completed_jobs(State& state);
 
 }  // namespace handoff

@@ -94,7 +94,8 @@ void update_availability(State& state, Job& job, ObjectIndex object) {
 
 void update_readiness(State& state, Job& job, TaskIndex task) {
   Task& entry = job.tasks[task];
-  const bool is_ready = entry.missing_input_count == 0 && job.ledger.tasks[task].state == TaskState::kPending;
+  const bool is_ready =
+      entry.missing_input_count == 0 && job.ledger.tasks[task].state == TaskState::kPending && !job.is_stopped;
   if (std::exchange(entry.is_ready, is_ready) == is_ready) return;
   job.ready_task_count += is_ready ? 1 : -1;
   if (is_ready) {

@@ -3,7 +3,7 @@
 import sys
 
 import pytest
-from harness import TIMEOUT_SECONDS, read_tree, wait_until
+from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, wait_until
 
 
 def test_array_sets_task_index(cluster, tmp_path):
@@ -20,6 +20,24 @@ def test_failed_task_limit_ends_job(cluster):
     status = cluster.get_status(1)
     assert status["state"] == "failed"
     assert status["task_counts"]["failed"] >= 3 and status["task_counts"]["cancelled"] > 400
+
+
+def test_failed_task_limit_keeps_results_until_collected(cluster, results, tmp_path):
+    job = [
+        {"name": "good", "command": "echo made > out/x", "outputs": ["x"], "results": ["x"]},
+        {"name": "bad", "command": "false", "inputs": ["good/x"], "retries": 0},
+        {"name": "endless", "command": make_wait_command(tmp_path / "never")},
+        {"name": "wide", "command": "true", "cpus": 8},
+    ]
+    job_id = cluster.submit(job, "--max-failed-tasks", 1)
+    cluster.wait_for_task(job_id, "bad", "failed")
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    cluster.start_worker(cpus=8)
+    assert cluster.get_status(job_id)["state"] == "collecting"
+    assert "max_failed_tasks=1" in cluster.run("collect", job_id, "--results", results, exit_code=1).stderr
+    assert read_tree(results) == {"good/x": "made\n"}
+    assert cluster.get_tasks(job_id)["wide"]["attempt_count"] == 0
 
 
 def test_max_concurrent_caps_array(cluster, tmp_path):
