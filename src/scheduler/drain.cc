@@ -21,9 +21,11 @@ bool is_replica_dispensable(const State& state, const WorkerEntry& worker, Key k
 
 }  // namespace
 
-void start_drain(State& state, WorkerEntry& worker, std::optional<TimeUs> kill_after_us) {
-  if (kill_after_us && (worker.drain_deadline == 0 || state.now + *kill_after_us < worker.drain_deadline)) {
-    worker.drain_deadline = state.now + *kill_after_us + 1;
+void start_drain(State& state, WorkerEntry& worker, std::optional<uint64_t> kill_after_ms) {
+  if (kill_after_ms) {
+    constexpr uint64_t kMaxDelayMs = uint64_t{1} << 40;  // Keeps the deadline from overflowing.
+    const TimeUs deadline = state.now + static_cast<TimeUs>(std::min(*kill_after_ms, kMaxDelayMs)) * kMillisecond + 1;
+    if (worker.drain_deadline == 0 || deadline < worker.drain_deadline) worker.drain_deadline = deadline;
   }
   if (worker.record.is_draining()) return;
   state.log_line(fmt::format("worker {} is draining", worker.get_name()));
@@ -50,6 +52,7 @@ void check_drains(State& state) {
     }
     state.log_line(fmt::format("worker {} is drained", worker.get_name()));
     state.outbox.add_message(worker)->mutable_shutdown();
+    worker.record.set_is_drained(true);
     remove_worker(state, worker, false);
   }
 }

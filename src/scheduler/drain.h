@@ -5,8 +5,8 @@
 
 namespace handoff {
 
-// Running attempts are killed after `kill_after_us`, or may take any time if that is absent.
-void start_drain(State& state, WorkerEntry& worker, std::optional<TimeUs> kill_after_us);
+// Running attempts are killed after `kill_after_ms`, or may take any time if that is absent.
+void start_drain(State& state, WorkerEntry& worker, std::optional<uint64_t> kill_after_ms);
 // Shuts down the draining workers that have no attempts and no sole copies left.
 void check_drains(State& state);
 

@@ -125,11 +125,11 @@ void list_results(const State& state, const Job& job, const pb::CollectRequest& 
 }
 
 void handle_drain(State& state, const pb::DrainWorkerRequest& request, pb::ClientReply* reply) {
-  const TimeUs kill_after_us = static_cast<TimeUs>(request.kill_after_ms()) * kMillisecond;
+  const auto kill_after_ms = request.kill_after_ms() > 0 ? std::optional(request.kill_after_ms()) : std::nullopt;
   for (const WorkerIndex index : state.live_workers) {
     WorkerEntry& worker = state.get_worker(index);
     if (worker.get_name() != request.name()) continue;
-    start_drain(state, worker, kill_after_us > 0 ? std::optional(kill_after_us) : std::nullopt);
+    start_drain(state, worker, kill_after_ms);
   }
   pb::ClientReply all;
   list_workers(state, &all);

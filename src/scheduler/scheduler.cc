@@ -45,7 +45,7 @@ void handle_worker_message(State& state, WorkerEntry& worker, const pb::WorkerMe
     case pb::WorkerMessage::kDigestResult:
       return handle_digest_result(state, worker, message.digest_result());
     case pb::WorkerMessage::kDrainRequest:
-      return start_drain(state, worker, static_cast<TimeUs>(message.drain_request().kill_after_ms()) * kMillisecond);
+      return start_drain(state, worker, message.drain_request().kill_after_ms());
     default:
       return;
   }

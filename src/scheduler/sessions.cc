@@ -181,6 +181,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   worker.record.set_name(hello.name());
   worker.record.set_session_epoch(worker.record.session_epoch() + 1);
   worker.record.set_is_live(true);
+  worker.record.set_is_drained(false);
   record_worker(state, worker);
   worker.has_connected = true;
   worker.data_address = hello.data_address();
@@ -268,6 +269,8 @@ void remove_worker(State& state, WorkerEntry& worker, bool may_blame_tasks) {
   for (const Key key : worker.list_replicas()) forget_replica(state, state.get_job(key), get_index(key), worker);
   worker.replicas.rehash(0);
   worker.transfers.early_queue = {};
+  worker.transfers.urgent_queue.clear();
+  worker.transfers.background_queue.clear();
   worker.last_heartbeat.set_bytes_stored(0);
   worker.suspended_until = worker.unreachable_until = 0;
 }

@@ -6,6 +6,8 @@ namespace handoff {
 namespace {
 
 constexpr uint32_t kMaxArrayCount = 100;
+// Bounds the listing, the dashboard and the Prometheus series of a cluster whose workers come and go.
+constexpr size_t kMaxDepartedWorkerCount = 1000;
 constexpr TimeUs kCollectorAbsenceUs = 3 * kSecond;
 
 void add_notes(const State& state, const Job& job, pb::JobStatus* status) {
@@ -13,6 +15,9 @@ void add_notes(const State& state, const Job& job, pb::JobStatus* status) {
   if (state.is_in_grace_period()) {
     status->add_notes(
         fmt::format("waiting for {} workers to report after a scheduler restart", state.awaited_worker_count));
+  } else if (job.is_stopped) {
+    status->add_notes(
+        fmt::format("no further task starts, because max_failed_tasks={}", job.graph->get_max_failed_tasks()));
   } else if (job.counts.open_task_count > 0 && std::ranges::none_of(state.live_workers, accepts_work)) {
     status->add_notes("no worker is active");
   } else if (const RankQueue& unfit = job.placement.unfit_queue; !unfit.empty()) {
@@ -39,7 +44,7 @@ void add_notes(const State& state, const Job& job, pb::JobStatus* status) {
 const char* get_worker_state(const WorkerEntry& worker) {
   switch (worker.session) {
     case SessionState::kLost:
-      return worker.record.is_draining() ? "drained" : "lost";
+      return worker.record.is_drained() ? "drained" : "lost";
     case SessionState::kAwaited:
     case SessionState::kDisconnected:
       return "disconnected";
@@ -80,7 +85,7 @@ pb::JobStatus build_job_status(const State& state, const Job& job) {
   status.set_id(ledger.id);
   status.set_name(job.graph->get_name());
   status.set_priority(job.graph->get_priority());
-  status.set_state(job.counts.open_task_count > 0 ? "running" : "collecting");
+  status.set_state(job.counts.open_task_count > 0 && !job.is_stopped ? "running" : "collecting");
   pb::TaskCounts& counts = *status.mutable_task_counts();
   counts.set_waiting(count_tasks(TaskState::kPending) - job.ready_task_count);
   counts.set_ready(job.ready_task_count);
@@ -122,7 +127,9 @@ void list_workers(const State& state, pb::ClientReply* reply) {
   // A worker that is gone is hidden by a later one with its name.
   absl::flat_hash_map<std::string_view, WorkerIndex> latest_indexes;
   for (const auto& worker : state.workers) latest_indexes[worker->get_name()] = worker->index;
+  size_t departed_count = state.workers.size() - state.live_workers.size();
   for (const auto& worker : state.workers) {
+    if (!worker->is_live() && departed_count-- > kMaxDepartedWorkerCount) continue;
     if (worker->connection == 0 && latest_indexes.at(worker->get_name()) != worker->index) continue;
     pb::WorkerStatus& status = *reply->add_workers();
     status.set_name(worker->get_name());

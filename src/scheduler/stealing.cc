@@ -202,13 +202,14 @@ bool try_steal(State& state, const Candidate& candidate, WorkerEntry& thief) {
 
 void steal_tasks(State& state) {
   constexpr size_t kThievesPerCandidate = 4;
+  constexpr uint32_t kMaxStealsPerThief = 256;
   constexpr TimeUs kIntervalPerWorkerUs = 200;
   if (state.now < state.next_steal_at || state.starving_workers.empty() || state.live_jobs.empty()) return;
   state.next_steal_at =
       state.now + std::max(5 * kMillisecond, kIntervalPerWorkerUs * static_cast<TimeUs>(state.live_workers.size()));
   // A worker appears once per free slot.
   std::deque<WorkerEntry*> thieves;
-  for (uint32_t slot = 0, added_count = 1; added_count > 0; ++slot) {
+  for (uint32_t slot = 0, added_count = 1; added_count > 0 && slot < kMaxStealsPerThief; ++slot) {
     added_count = 0;
     for (const WorkerIndex index : state.starving_workers) {
       WorkerEntry& worker = state.get_worker(index);

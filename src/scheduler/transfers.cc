@@ -216,7 +216,9 @@ void reroute_children(State& state, Job& job, ObjectIndex object, const WorkerEn
 
 Download* find_download(WorkerEntry& worker, const pb::ObjectId& id, uint64_t fetch_id) {
   const auto entry = worker.transfers.downloads.find(make_key(id.job(), id.object()));
-  return entry != worker.transfers.downloads.end() && entry->second.fetch_id == fetch_id ? &entry->second : nullptr;
+  const bool is_current =
+      entry != worker.transfers.downloads.end() && fetch_id != 0 && entry->second.fetch_id == fetch_id;
+  return is_current ? &entry->second : nullptr;
 }
 
 void request_verification(State& state, WorkerEntry& holder, Key key) {

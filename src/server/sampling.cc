@@ -12,10 +12,11 @@ std::vector<Metric> collect_metrics(const SchedulerMetrics& scheduler, const Eve
   const auto add_metric = [&](std::string_view name, std::string_view help, double value) {
     metrics.push_back({name, help, value});
   };
-  add_metric("attempts_total", "Attempts assigned.", scheduler.attempt_count);
+  add_metric("attempts_total", "Attempts assigned, including those that moved before their start.",
+             scheduler.attempt_count);
   add_metric("commits_total", "Attempts committed.", scheduler.commit_count);
   add_metric("failed_attempts_total", "Attempts that failed.", scheduler.failed_attempt_count);
-  add_metric("reruns_total", "Finished tasks reopened for a rerun.", scheduler.rerun_count);
+  add_metric("reruns_total", "Reruns of finished tasks that committed.", scheduler.rerun_count);
   add_metric("location_updates_total", "Replicas added or removed.", scheduler.location_update_count);
   add_metric("reference_updates_total", "Reference counts changed.", scheduler.reference_update_count);
   add_metric("transfers_total", "Transfers between workers.", scheduler.transfer_count);
