@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <ranges>
+#include <thread>
 
 #include "cli/commands.h"
 #include "cli/local_cluster.h"
@@ -77,46 +78,80 @@ class JobSession {
         interrupt_handler_([this](int signal_number) { return handle_interrupt(signal_number); }) {}
 
   SchedulerClient& get_client() { return client_; }
+  void erase_progress() { display_.erase_status(); }
 
-  // Submits the job and uploads its files. A job whose files cannot be uploaded is cancelled.
+  // Returns once the job is journaled. Until its files are uploaded, Ctrl-C cancels it.
   absl::StatusOr<pb::JobStatus> submit_job(const CompiledJob& job, const JobArguments& arguments) {
     HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, submit_graph(client_, *job.graph));
     uploading_job_ = status.id();
-    absl::Status outcome;
-    if (arguments.resume) {
-      outcome = ResultDirectory::allow_overwrite(arguments.results_directory, {client_.get_cluster_id(), status.id()});
-    }
-    if (outcome.ok()) outcome = upload_files(client_, status.id(), job);
+    if (!arguments.resume) return status;
+    const absl::Status outcome =
+        ResultDirectory::allow_overwrite(arguments.results_directory, {client_.get_cluster_id(), status.id()});
     if (!outcome.ok()) cancel_incomplete_job(client_);
-    uploading_job_ = 0;
     HANDOFF_RETURN_IF_ERROR(outcome);
     return status;
   }
 
-  // Waits for the end of the job, and collects its results unless `results_directory` is empty.
-  CommandResult follow_job(JobId job, const fs::path& results_directory) {
+  // Cancels the submitted job if its files cannot be uploaded.
+  absl::Status upload_job_files(SchedulerClient& client, const CompiledJob& job, const std::stop_token& stop = {}) {
+    const absl::Status status = upload_files(client, uploading_job_, job, stop);
+    if (!status.ok()) cancel_incomplete_job(client);
+    uploading_job_ = 0;
+    return status;
+  }
+
+  // Collects during the upload, because the results of the first files may fill the space that the last ones need.
+  CommandResult upload_and_follow_job(JobId id, const CompiledJob& job, const fs::path& results_directory) {
+    absl::Status upload_status;
+    set_detach_message(id, results_directory);
+    std::jthread uploader([&, client = client_](const std::stop_token& stop) mutable {
+      upload_status = upload_job_files(client, job, stop);
+      if (upload_status.ok() && cluster_ == nullptr) display_.show_notice(fmt::format("submitted job {}", id));
+    });
+    const absl::StatusOr<pb::JobStatus> status = wait_for_end(id, results_directory);
+    if (!status.ok()) uploader.request_stop();
+    uploader.join();
+    HANDOFF_RETURN_IF_ERROR(status.status());
+    HANDOFF_RETURN_IF_ERROR(upload_status);
+    return report_end(*status);
+  }
+
+  CommandResult follow_job(JobId id, const fs::path& results_directory) {
+    set_detach_message(id, results_directory);
+    HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, wait_for_end(id, results_directory));
+    return report_end(status);
+  }
+
+ private:
+  void set_detach_message(JobId id, const fs::path& results_directory) {
     const std::string command = results_directory.empty()
-                                    ? fmt::format("wait {}", job)
-                                    : fmt::format("collect {} --results {}", job, results_directory.string());
+                                    ? fmt::format("wait {}", id)
+                                    : fmt::format("collect {} --results {}", id, quote_for_shell(results_directory));
     detach_message_ = fmt::format(
         "detached from job {0}, which continues: `handoff {1}` attaches again and "
         "`handoff cancel {0}` cancels it",
-        job, command);
+        id, command);
     is_following_ = true;
-    HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, results_directory.empty()
-                                                             ? client_.wait_for_job(job)
-                                                             : collect_results(client_, job, results_directory));
+  }
+
+  // Collects the job's results unless `results_directory` is empty.
+  absl::StatusOr<pb::JobStatus> wait_for_end(JobId id, const fs::path& results_directory) {
+    return results_directory.empty() ? client_.wait_for_job(id) : collect_results(client_, id, results_directory);
+  }
+
+  // Returns the exit code.
+  int report_end(const pb::JobStatus& status) {
     if (cluster_ != nullptr) show_first_failure(status);
     display_.show_summary(status);
     if (cluster_ == nullptr && status.task_counts().failed() > 0) {
       display_.show_notice(fmt::format(
-          "`handoff tasks {0} --state failed` lists the failed tasks, and `handoff logs {0} TASK` shows one", job));
+          "`handoff tasks {0} --state failed` lists the failed tasks, and `handoff logs {0} TASK` shows one",
+          status.id()));
     }
     if (common_.print_json) print_output(format_json(status));
     return status.state() == "finished" ? kExitSuccess : kExitFailure;
   }
 
- private:
   // `handoff logs` cannot be used once a temporary cluster is gone.
   void show_first_failure(const pb::JobStatus& status) {
     if (status.task_counts().failed() == 0) return;
@@ -131,7 +166,8 @@ class JobSession {
 
   int handle_interrupt(int signal_number) {
     if (cluster_ != nullptr) {
-      display_.show_last_notice("interrupted: the job is cancelled. Results so far are kept for --resume");
+      display_.show_last_notice(fmt::format("{}\nThe job is cancelled. Results so far are kept for --resume",
+                                            cluster_->read_failure().value_or("interrupted")));
       cluster_->stop();
       return kExitFailure;
     }
@@ -186,18 +222,20 @@ CommandResult run_run_command(const CommonArguments& common, const JobArguments&
   HANDOFF_ASSIGN_OR_RETURN(const Access access, cluster != nullptr ? cluster->get_access() : load_access(common));
   JobSession session(common, access, cluster.get());
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, session.submit_job(*job, arguments));
-  if (cluster == nullptr) session.get_client().get_observer().on_notice(fmt::format("submitted job {}", status.id()));
-  return session.follow_job(status.id(), arguments.results_directory);
+  return session.upload_and_follow_job(status.id(), *job, arguments.results_directory);
 }
 
 CommandResult run_submit_command(const CommonArguments& common, const JobArguments& arguments) {
   const absl::StatusOr<CompiledJob> job = prepare_job(arguments);
   if (!job.ok()) return report_invalid_job(job.status());
   HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
-  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, JobSession(common, access).submit_job(*job, arguments));
+  JobSession session(common, access);
+  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, session.submit_job(*job, arguments));
   const fs::path& directory = arguments.results_directory;
   const absl::Status collector_status =
       directory.empty() ? absl::OkStatus() : start_detached_collector(common, status.id(), directory);
+  HANDOFF_RETURN_IF_ERROR(session.upload_job_files(session.get_client(), *job));
+  session.erase_progress();
   print_output(common.print_json ? format_json(status) : fmt::format("{}\n", status.id()));
   HANDOFF_RETURN_IF_ERROR(add_context(collector_status, "the job is submitted, but its collector did not start"));
   return kExitSuccess;

@@ -120,6 +120,12 @@ class Launcher {
     return id == 0;
   }
 
+  // Fails once the scheduler or every worker has exited.
+  absl::Status check_processes() {
+    reap_children();
+    return children_.contains(scheduler_id_) && children_.size() > 1 ? absl::OkStatus() : describe_last_exit();
+  }
+
  private:
   absl::StatusOr<pid_t> spawn_child(const std::string& name, std::vector<std::string> arguments) {
     arguments.insert(arguments.end(), {"--access", get_cluster_access_path(options_.directory)});
@@ -142,7 +148,10 @@ class Launcher {
       return absl::DeadlineExceededError(fmt::format("the cluster is not active after {} s; its logs are in {}",
                                                      kStartTimeoutUs / kSecond, options_.directory.string()));
     }
-    if (exited_log_path_.empty()) return absl::OkStatus();
+    return exited_log_path_.empty() ? absl::OkStatus() : describe_last_exit();
+  }
+
+  absl::Status describe_last_exit() const {
     const std::string log = read_file(exited_log_path_).value_or("");
     return absl::AbortedError(fmt::format("{} exited; {} ends with:\n{}", exited_log_path_.stem().string(),
                                           exited_log_path_.string(),
@@ -172,6 +181,26 @@ void wait_for_stop_request(int listener, Launcher& launcher) {
   }
 }
 
+// Blocks until the parent closes `parent_socket`. Nothing restarts a process of a temporary cluster, so the parent is
+// told to stop waiting for a cluster that cannot continue.
+void watch_temporary_cluster(int parent_socket, Launcher& launcher) {
+  const pid_t parent_id = getppid();
+  for (pollfd closure{parent_socket, POLLIN}; poll(&closure, 1, 200) <= 0;) {
+    const absl::Status status = launcher.check_processes();
+    if (status.ok()) continue;
+    if (write_all(parent_socket, get_message(status)).ok()) kill(parent_id, SIGTERM);
+    break;
+  }
+  wait_for_end_of_stream(parent_socket);
+}
+
+// Returns an empty string at the end of the stream and after an error.
+std::string receive_message(int socket, int flags) {
+  std::string message(kMaxMessageBytes, '\0');
+  message.resize(std::max<ssize_t>(0, TEMP_FAILURE_RETRY(recv(socket, message.data(), message.size(), flags))));
+  return message;
+}
+
 // Reports the outcome of the start on `parent_socket`. A temporary cluster, which has no `stop_listener`, runs until
 // the parent's end of that socket is closed.
 [[noreturn]] void run_launcher(const LocalClusterOptions& options, const Access& access, int parent_socket,
@@ -184,7 +213,7 @@ void wait_for_stop_request(int listener, Launcher& launcher) {
   const absl::Status status = launcher.start_processes(access);
   const bool is_reported = write_all(parent_socket, status.ok() ? kReadyMessage : get_message(status)).ok();
   if (status.ok() && is_temporary) {
-    wait_for_end_of_stream(parent_socket);
+    watch_temporary_cluster(parent_socket, launcher);
   } else if (status.ok() && is_reported) {
     wait_for_stop_request(stop_listener, launcher);
     launcher.drain_idle_workers();
@@ -213,8 +242,7 @@ absl::StatusOr<FileDescriptor> start_launcher(const LocalClusterOptions& options
     run_launcher(options, *access, launcher_socket.get(), stop_listener.get());
   }
   launcher_socket.reset();
-  std::string message(kMaxMessageBytes, '\0');
-  message.resize(std::max<ssize_t>(0, TEMP_FAILURE_RETRY(read(own_socket.get(), message.data(), message.size()))));
+  const std::string message = receive_message(own_socket.get(), 0);
   if (message == kReadyMessage) return own_socket;
   waitpid(launcher_id, nullptr, 0);
   return absl::AbortedError("cannot start the local cluster: " + message);
@@ -267,6 +295,11 @@ absl::StatusOr<std::unique_ptr<TemporaryCluster>> TemporaryCluster::start(LocalC
   if (!launcher_socket.ok()) remove_recursively(directory).IgnoreError();
   HANDOFF_ASSIGN_OR_RETURN(cluster->launcher_socket_, std::move(launcher_socket));
   return cluster;
+}
+
+std::optional<std::string> TemporaryCluster::read_failure() const {
+  const std::string message = receive_message(launcher_socket_.get(), MSG_DONTWAIT);
+  return message.empty() ? std::nullopt : std::optional("the temporary cluster failed: " + message);
 }
 
 void TemporaryCluster::stop() const {

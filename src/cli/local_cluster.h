@@ -27,7 +27,7 @@ absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, s
 absl::Status stop_local_cluster(const Access& access);
 
 // A cluster in a temporary directory. Its processes end and the directory is removed when this process ends, even by
-// SIGKILL.
+// SIGKILL. If its scheduler or its last worker exits, this process gets SIGTERM.
 class TemporaryCluster {
  public:
   // Ignores options.directory. Must be called while the process has one thread.
@@ -35,6 +35,8 @@ class TemporaryCluster {
   ~TemporaryCluster() { stop(); }
 
   const Access& get_access() const { return access_; }
+  // Returns the cause of that SIGTERM, once. Does not block.
+  std::optional<std::string> read_failure() const;
   // Returns once the processes and the directory are gone. Thread-safe and idempotent.
   void stop() const;
 

@@ -65,6 +65,11 @@ void ProgressDisplay::replace_drawn_lines(const std::string& text) {
   drawn_line_count_ = std::ranges::count(text, '\n');
 }
 
+void ProgressDisplay::erase_status() {
+  const std::lock_guard lock(mutex_);
+  replace_drawn_lines("");
+}
+
 void ProgressDisplay::show_notice(std::string_view message) {
   const std::lock_guard lock(mutex_);
   if (is_closed_) return;

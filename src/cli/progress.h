@@ -20,6 +20,7 @@ class ProgressDisplay {
   // The display must outlive the observer.
   ProgressObserver make_observer();
 
+  void erase_status();
   void show_notice(std::string_view message);
   // Nothing is shown after this message.
   void show_last_notice(std::string_view message);

@@ -51,15 +51,15 @@ class Uploader {
   Uploader(SchedulerClient& client, JobId job_id, const CompiledJob& job)
       : client_(client), job_id_(job_id), job_(job) {}
 
-  absl::Status run() {
+  absl::Status run(const std::stop_token& stop) {
     std::vector<std::jthread> threads;
     while (threads.size() < std::min(kPushThreadCount, job_.upload_paths.size())) {
-      threads.emplace_back([this](const std::stop_token& stop) { run_pushes(stop); });
+      threads.emplace_back([this](const std::stop_token& thread_stop) { run_pushes(thread_stop); });
     }
     pb::ClientRequest request;
     request.mutable_upload()->set_job(job_id_);
-    while (true) {
-      HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client_.call_until_answered(request));
+    while (!stop.stop_requested()) {
+      HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client_.call_until_answered(request, stop));
       client_.get_observer().on_status(reply.job_status());
       if (reply.remaining_upload_count() == 0 || has_job_ended(reply.job_status())) return absl::OkStatus();
       std::unique_lock lock(mutex_);
@@ -71,6 +71,7 @@ class Uploader {
       request.mutable_upload()->clear_failed();
       for (const ObjectId& id : std::exchange(failed_ids_, {})) to_proto(id, request.mutable_upload()->add_failed());
     }
+    return absl::CancelledError("the upload was stopped");
   }
 
  private:
@@ -79,11 +80,21 @@ class Uploader {
     uint32_t generation = 0;
   };
 
+  struct Target {
+    std::string address;
+    uint32_t generation = 0;  // Of the latest push.
+    bool is_pushing = false;  // That push is queued or running.
+  };
+
   // Requires `mutex_`.
   void queue_pushes(const pb::ClientReply& reply) {
     std::vector<Push> pushes;
     for (const pb::ObjectLocation& location : reply.locations()) {
-      pushes.push_back({location, ++generations_[location.id().object()]});
+      // The scheduler lists a target again while no bytes arrive, as when a large directory is being packed.
+      Target& target = targets_[location.id().object()];
+      if (target.is_pushing && target.address == location.addresses(0)) continue;
+      target = {location.addresses(0), target.generation + 1, true};
+      pushes.push_back({location, target.generation});
     }
     pushes_.push_items(std::move(pushes));
   }
@@ -105,11 +116,14 @@ class Uploader {
     const std::lock_guard lock(mutex_);
     push_ended_.notify_all();
     last_push_end_us_ = get_time_us();
+    Target& target = targets_[location.id().object()];
+    const bool is_superseded = push.generation != target.generation;
+    if (!is_superseded) target.is_pushing = false;
     if (status.ok()) return;
     const std::string context = fmt::format("cannot upload {} to {}", path, location.addresses(0));
     if (absl::IsFailedPrecondition(status)) return error_.Update(add_context(status, context));
     // A report of a superseded push would make the scheduler abandon the current one.
-    if (push.generation != generations_[location.id().object()]) return;
+    if (is_superseded) return;
     failed_ids_.push_back(from_proto(location.id()));
     if (last_push_end_us_ < next_failure_report_us_) return;
     next_failure_report_us_ = last_push_end_us_ + kFailureReportIntervalUs;
@@ -123,7 +137,7 @@ class Uploader {
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable push_ended_;
-  std::map<ObjectIndex, uint32_t> generations_;  // How often the scheduler has named a target.
+  std::map<ObjectIndex, Target> targets_;
   std::vector<ObjectId> failed_ids_;
   TimeUs last_push_end_us_ = get_time_us();
   TimeUs next_failure_report_us_ = 0;
@@ -142,8 +156,8 @@ absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGra
   return reply.job_status();
 }
 
-absl::Status upload_files(SchedulerClient& client, JobId job_id, const CompiledJob& job) {
-  return job.upload_paths.empty() ? absl::OkStatus() : Uploader(client, job_id, job).run();
+absl::Status upload_files(SchedulerClient& client, JobId job_id, const CompiledJob& job, const std::stop_token& stop) {
+  return job.upload_paths.empty() ? absl::OkStatus() : Uploader(client, job_id, job).run(stop);
 }
 
 }  // namespace handoff

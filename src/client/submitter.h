@@ -11,7 +11,7 @@ namespace handoff {
 absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGraph& graph);
 
 // Returns once every file of `job` is saved on the workers, or the job has ended. Fails if a file cannot be read or has
-// changed since it was hashed; the caller then cancels the job.
-absl::Status upload_files(SchedulerClient& client, JobId job_id, const CompiledJob& job);
+// changed since it was hashed, or with kCancelled after `stop`; the caller then cancels the job.
+absl::Status upload_files(SchedulerClient& client, JobId job_id, const CompiledJob& job, const std::stop_token& stop);
 
 }  // namespace handoff

@@ -154,3 +154,24 @@ def test_file_that_changes_before_its_upload_cancels_job(start_cluster):
     assert submit.wait(TIMEOUT_SECONDS) == 1
     assert "changed after the submit" in cluster.read_log("submit")
     assert cluster.get_status(1)["state"] == "cancelled"
+
+
+@pytest.mark.parametrize("command", ["run", "submit"])
+def test_results_that_fill_the_disk_do_not_block_the_upload(start_cluster, results, command):
+    cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit", "8MiB"])
+    (cluster.directory / "reads").write_bytes(bytes(5 << 20))
+    first_job = [{"name": "t", "command": "head -c 4M /dev/zero > out/x", "outputs": ["x"], "results": ["x"]}]
+    first_id = cluster.submit(first_job)
+    wait_for_state(cluster, first_id, "collecting")
+    # The upload has no space until the first job is cancelled, and the test does that once `early` is delivered.
+    job = [
+        {"files": {"reads": "reads"}},
+        {**make_task("early"), "disk": 1000},
+        {**make_task("late"), "inputs": ["files/reads"]},
+    ]
+    client = cluster.spawn("client", command, cluster.write_job(job), "--results", results)
+    wait_until((results / "early/x").exists, "a result is collected during the upload")
+    cluster.run("cancel", first_id)
+    assert client.wait(TIMEOUT_SECONDS) == 0
+    cluster.run("wait", first_id + 1)
+    assert read_tree(results) == GATED_RESULTS

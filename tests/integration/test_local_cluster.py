@@ -93,6 +93,12 @@ def test_local_run_shows_first_failure(tmp_path, results, local_environment):
     assert "--- end of stderr\nno reads" in result.stderr
 
 
+def test_local_run_fails_when_its_last_worker_exits(tmp_path, results, local_environment):
+    job = write_job(tmp_path, "kill -KILL $PPID; sleep 600")
+    result = run_handoff("run", job, "--results", results, "--local", 1, env=local_environment, exit_code=1)
+    assert "worker-0 exited" in result.stderr
+
+
 @pytest.mark.parametrize(("signal_number", "exit_code"), [(signal.SIGINT, 1), (signal.SIGKILL, -signal.SIGKILL)])
 def test_local_cluster_never_outlives_command(tmp_path, results, local_environment, signal_number, exit_code):
     job = write_job(tmp_path, f"touch {tmp_path}/started; {make_wait_command(tmp_path / 'never')}")
