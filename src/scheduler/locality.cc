@@ -74,14 +74,14 @@ WorkerIndex find_faster_holder(const State& state, Job& job, TaskIndex task, con
   return best;
 }
 
-bool is_dominant_input(const State& state, const Job& job, ObjectIndex input, TaskIndex consumer) {
+bool is_dominant_input(const State& state, const Job& job, ObjectIndex input, TaskIndex consumer,
+                       const WorkerEntry& home) {
   const auto inputs = job.graph->get_inputs(consumer);
   if (inputs.size() > kMaxUnevenInputCount || job.is_hot(input) || job.tasks[consumer].is_ready) return false;
   auto excess_bytes = static_cast<double>(job.get_size(input));
   for (const ObjectIndex other : inputs) {
     if (other == input || job.is_hot(other)) continue;
-    excess_bytes -= job.objects[other].is_available ? static_cast<double>(job.get_size(other))
-                                                    : estimate_object_bytes(job, job.graph->get_producer(other));
+    if (home.replicas.contains(make_key(job.get_id(), other))) excess_bytes -= static_cast<double>(job.get_size(other));
   }
   const double run_seconds = estimate_run_seconds(job, consumer).value_or(0);
   return excess_bytes > (job.tasks[consumer].is_displaced ? 0 : run_seconds * state.link_bytes_per_second);

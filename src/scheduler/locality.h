@@ -16,7 +16,8 @@ InputLocality find_best_locality(const State& state, const Job& job, std::span<c
 // Returns a worker that holds most input bytes of the ready `task` and would finish it before `home`, or kNone.
 WorkerIndex find_faster_holder(const State& state, Job& job, TaskIndex task, const WorkerEntry& home);
 
-// Whether `input` is so large that `consumer` is likely to run on its holder once the other inputs exist.
-bool is_dominant_input(const State& state, const Job& job, ObjectIndex input, TaskIndex consumer);
+// Whether `input` so far outweighs the inputs on `home` that `consumer` may well run on its holder instead.
+bool is_dominant_input(const State& state, const Job& job, ObjectIndex input, TaskIndex consumer,
+                       const WorkerEntry& home);
 
 }  // namespace handoff

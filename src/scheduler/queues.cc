@@ -159,7 +159,7 @@ void queue_early_transfer(State& state, Job& job, ObjectIndex object, TaskIndex 
   if (job.ledger.tasks[consumer].state != TaskState::kPending) return;
   WorkerEntry& worker = state.get_worker(home);
   const Key key = make_key(job.get_id(), object);
-  if (worker.replicas.contains(key) || is_dominant_input(state, job, object, consumer)) return;
+  if (worker.replicas.contains(key) || is_dominant_input(state, job, object, consumer, worker)) return;
   worker.transfers.early_queue.emplace(job.plan->task_ranks[consumer], key);
   state.request_transfers(worker);
 }

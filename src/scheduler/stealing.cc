@@ -96,7 +96,10 @@ std::optional<Candidate> find_candidate(State& state, const WorkerEntry& worker,
       std::tie(candidate.job, candidate.task) = std::pair(&state.get_job(key), get_index(key));
     }
     const bool is_link_slow = get_link_rate(state, worker) < state.link_bytes_per_second / 4;
-    if (slot_count <= worker.cpus && !(is_link_slow && worker.runnable_slots == 0)) return std::nullopt;
+    const bool waits_for_link =
+        worker.runnable_slots == 0 && candidate.job != nullptr &&
+        (is_link_slow || estimate_hot_download_seconds(state, *candidate.job, candidate.task, worker) > 0);
+    if (slot_count <= worker.cpus && !waits_for_link) return std::nullopt;
   }
   if (candidate.job == nullptr) return std::nullopt;
   const double overdue_seconds = std::max(0.0, estimate_overdue_seconds(state, worker)) +
@@ -177,8 +180,9 @@ bool try_steal(State& state, const Candidate& candidate, WorkerEntry& thief) {
   const double link_seconds = victim_bytes / victim_rate;
   const double booked_seconds = victim_bytes > 0 ? std::max(0.0, to_seconds(victim.link_booked_until - state.now)) : 0;
   const double run_seconds = estimate_run_seconds(job, task).value_or(0) * thief.slowness;
-  const double finish_seconds =
-      kMoveOverheadSeconds + std::max((input_bytes + output_bytes) / rate, booked_seconds + link_seconds) + run_seconds;
+  const double finish_seconds = kMoveOverheadSeconds +
+                                std::max((input_bytes + output_bytes) / rate, booked_seconds + link_seconds) +
+                                estimate_hot_download_seconds(state, job, task, thief) + run_seconds;
   if (finish_seconds >= candidate.wait_seconds || candidate.relief_seconds < kMinReliefShare * link_seconds)
     return false;
 

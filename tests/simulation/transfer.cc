@@ -60,7 +60,9 @@ void Transfer::send_chunks() {
   if (source.kind == SourceState::kRefused || silence_us >= kSilenceTimeoutUs) {
     return finish_transfer(pb::FetchFailed::CAUSE_UNREACHABLE);
   }
-  schedule_poll(std::clamp((now - last_progress_time_) / 4, kMillisecond, 200 * kMillisecond));
+  // A real relay wakes its children when bytes arrive, so a long interval would add a false delay to each hop.
+  const TimeUs max_interval_us = (source.kind == SourceState::kServing ? 5 : 200) * kMillisecond;
+  schedule_poll(std::clamp((now - last_progress_time_) / 4, kMillisecond, max_interval_us));
 }
 
 void Transfer::receive_chunk(uint64_t size_bytes, bool is_corrupt) {
