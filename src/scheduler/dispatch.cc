@@ -11,7 +11,7 @@ namespace handoff {
 namespace {
 
 // Keeps a turn short when a large job starts on a large cluster. The rest follows in the next turns.
-constexpr int kMaxStepsPerTurn = 1024;
+constexpr int kMaxStepsPerTurn = 512;
 // Attempts beyond the CPUs that may wait for their inputs.
 constexpr uint32_t kExtraFetchingCount = 3;
 
