@@ -17,6 +17,8 @@ RUFF ?= ruff
 CPU_COUNT := $(shell nproc)
 # A process-level test keeps several processes busy.
 TEST_JOBS ?= $(shell echo $$(( $(CPU_COUNT) > 4 ? $(CPU_COUNT) / 3 + 1 : 2 )))
+# A fault test mostly waits for leases.
+FAULT_TEST_JOBS ?= $(shell echo $$(( $(TEST_JOBS) + 6 )))
 
 export HANDOFF_BINARY := $(abspath $(BUILD_DIRECTORY))/handoff
 export PYTHONDONTWRITEBYTECODE := 1
@@ -47,7 +49,8 @@ demo: handoff
 test: all
 	@$(INSTALL_DEPENDENCIES) demo test
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --output-on-failure --timeout 900
-	$(PYTEST) --ignore tests/packaging tests
+	$(PYTEST) --ignore tests/packaging --ignore tests/faults tests
+	$(PYTEST) --numprocesses $(FAULT_TEST_JOBS) tests/faults
 
 lint: all
 	@$(INSTALL_DEPENDENCIES) lint test

@@ -79,7 +79,8 @@ def test_producers_wait_for_slow_consumers(cluster, workload):
     assert cluster.finish_workload(workload)["rerun_count"] == 0
     # Only the first producer of each of the 8 slots starts before any output size is known, and may have to yield.
     attempts = sorted(cluster.load_history().jobs["job"].list_attempts(), key=lambda attempt: attempt.start)
-    assert {attempt.task for attempt in attempts if attempt.number > 1} <= {attempt.task for attempt in attempts[:8]}
+    producers = [attempt.task for attempt in attempts if attempt.number == 1 and attempt.task.startswith("producer")]
+    assert {attempt.task for attempt in attempts if attempt.number > 1} <= set(producers[:8])
     cluster.check_promises("needless_rerun")
 
 
