@@ -102,8 +102,7 @@ void move_task(State& state, Job& job, TaskIndex task, uint32_t queue) {
   unqueue_task(job, task);
   Task& entry = job.tasks[task];
   entry.queue = queue;
-  // A rerun is older work that others wait for, so it is admitted like a consumer.
-  if (entry.is_root && !job.ledger.tasks[task].has_committed()) {
+  if (entry.is_root) {
     entry.lane = Lane::kRoot;
   } else {
     const bool is_local = queue < state.workers.size() && has_all_inputs(job, task, state.get_worker(queue));

@@ -1,0 +1,1 @@
+add_handoff_test(policy handoff_simulation)

@@ -1,0 +1,187 @@
+// Properties of placement, disk admission and transfers. All times are simulated, so they are deterministic.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "job/job_file.h"
+#include "simulation/simulation.h"
+
+namespace handoff::simulation {
+namespace {
+
+constexpr uint64_t kMegabyte = 1'000'000;
+
+struct TaskLine {
+  std::string name;
+  std::vector<std::string> inputs;
+  std::vector<uint64_t> output_sizes = {100};  // The outputs are named o0, o1 and so on.
+  int sleep_ms = 0;
+  int cpus = 1;
+};
+using TaskLines = std::vector<TaskLine>;
+
+JobScenario compile_job(const TaskLines& tasks, TimeUs submit_time = 50 * kMillisecond) {
+  std::string text;
+  for (const TaskLine& task : tasks) {
+    std::vector<std::string> command = {"task", task.name, "--sleep-ms", std::to_string(task.sleep_ms)};
+    std::vector<std::string> outputs;
+    for (const uint64_t size_bytes : task.output_sizes) {
+      outputs.push_back(fmt::format("o{}", outputs.size()));
+      command.push_back(fmt::format("{}:{}", outputs.back(), size_bytes));
+    }
+    text += fmt::format(R"({{"name":"{}","command":{},"inputs":{},"outputs":{},"cpus":{}}})"
+                        "\n",
+                        task.name, command, task.inputs, outputs, task.cpus);
+  }
+  return {.graph = compile_json_lines(text).value().graph, .source = text, .submit_time = submit_time};
+}
+
+// In each cohort, 8 producers read one shared object, and 6 consumers read one output of each producer.
+TaskLines make_cohorts(int cohort_count, uint64_t object_bytes, uint64_t shared_bytes, int sleep_ms) {
+  TaskLines tasks = {{"shared", {}, {shared_bytes}}};
+  for (int cohort = 0; cohort < cohort_count; ++cohort) {
+    TaskLines consumers(6);
+    for (int producer = 0; producer < 8; ++producer) {
+      const std::string name = fmt::format("producer-{}-{}", cohort, producer);
+      tasks.push_back({name, {"shared/o0"}, std::vector(consumers.size(), object_bytes), sleep_ms});
+      for (size_t index = 0; index < consumers.size(); ++index) {
+        consumers[index].name = fmt::format("consumer-{}-{}", cohort, index);
+        consumers[index].inputs.push_back(fmt::format("{}/o{}", name, index));
+        consumers[index].sleep_ms = sleep_ms;
+      }
+    }
+    tasks.insert(tasks.end(), consumers.begin(), consumers.end());
+  }
+  return tasks;
+}
+
+TaskLines make_independent_tasks(int task_count, int sleep_ms, const std::vector<std::string>& inputs = {}) {
+  TaskLines tasks;
+  for (int index = 0; index < task_count; ++index) {
+    tasks.push_back({.name = fmt::format("task-{}", index), .inputs = inputs, .sleep_ms = sleep_ms});
+  }
+  return tasks;
+}
+
+Scenario make_scenario(size_t worker_count, const TaskLines& tasks) {
+  return {.seed = 1,
+          .workers = std::vector<WorkerSettings>(worker_count),
+          .jobs = {compile_job(tasks)},
+          .invariant_check_period = 200,
+          .deadline = 600 * kSecond};
+}
+
+SimulationResult run_to_success(const Scenario& scenario) {
+  SimulationResult result = run_simulation(scenario);
+  EXPECT_EQ(result.violation, "");
+  for (const pb::JobStatus& status : result.job_statuses) EXPECT_EQ(status.state(), "finished");
+  return result;
+}
+
+double measure_seconds(const Scenario& scenario) {
+  return static_cast<double>(run_to_success(scenario).makespan_us) / kSecond;
+}
+
+TEST(PlacementTest, RunsConsumerOnHolderOfLargeInput) {
+  for (const bool is_first_large : {true, false}) {
+    SCOPED_TRACE(is_first_large);
+    const auto result = run_to_success(make_scenario(2, {{"first", {}, {(is_first_large ? 400 : 10) * kMegabyte}, 100},
+                                                         {"second", {}, {(is_first_large ? 10 : 400) * kMegabyte}, 100},
+                                                         {"consumer", {"first/o0", "second/o0"}}}));
+    EXPECT_EQ(result.job_statuses.at(0).bytes_transferred(), 10 * kMegabyte);
+  }
+}
+
+TEST(PlacementTest, UsesWorkersThatJoinLate) {
+  Scenario scenario = make_scenario(8, make_cohorts(64, kMegabyte, kMegabyte, 100));
+  for (size_t index = 2; index < scenario.workers.size(); ++index) scenario.workers[index].start_time = 5 * kSecond;
+  const SimulationResult result = run_to_success(scenario);
+  for (const WorkerResult& worker : result.workers) EXPECT_GT(worker.statistics.busy_cpu_seconds, 7);
+}
+
+TEST(FairnessTest, SmallJobDoesNotWaitBehindLargeJob) {
+  Scenario scenario = make_scenario(4, make_cohorts(64, kMegabyte, kMegabyte, 100));
+  scenario.jobs.push_back(compile_job(make_independent_tasks(4, 100), 2 * kSecond));
+  const SimulationResult result = run_to_success(scenario);
+  EXPECT_GT(result.job_statuses.at(0).elapsed_seconds(), 20);
+  EXPECT_LT(result.job_statuses.at(1).elapsed_seconds(), 1);
+}
+
+TEST(FairnessTest, WideTaskDoesNotStarve) {
+  Scenario scenario = make_scenario(2, make_independent_tasks(1600, 100));
+  for (WorkerSettings& worker : scenario.workers) worker.cpus = 4;
+  scenario.jobs.push_back(compile_job({{.name = "wide", .sleep_ms = 100, .cpus = 4}}, 2 * kSecond));
+  EXPECT_LT(run_to_success(scenario).job_statuses.at(1).elapsed_seconds(), 1);
+}
+
+TEST(StragglerTest, SlowWorkerDoesNotSetTail) {
+  Scenario scenario = make_scenario(8, make_cohorts(32, 20 * kMegabyte, kMegabyte, 100));
+  const double normal_seconds = measure_seconds(scenario);
+  scenario.workers[1].slowdown = 10;
+  EXPECT_LT(measure_seconds(scenario), 1.4 * normal_seconds);
+}
+
+TEST(StragglerTest, SlowLinkDoesNotSetTail) {
+  // Each cohort spans two workers, which exchange half of its bytes.
+  TaskLines tasks = make_cohorts(8, 20 * kMegabyte, 20 * kMegabyte, 100);
+  Scenario scenario = make_scenario(16, tasks);
+  const double normal_seconds = measure_seconds(scenario);
+  scenario.workers[1].link_bytes_per_second /= 10;
+  // Another worker runs two parts, which doubles the time of that cohort.
+  EXPECT_LT(measure_seconds(scenario), 2.5 * normal_seconds);
+}
+
+TEST(StragglerTest, OtherWorkGoesOnBeforeKilledWorkerIsLost) {
+  Scenario scenario = make_scenario(8, make_cohorts(64, 20 * kMegabyte, kMegabyte, 200));
+  // Each cohort needs the disks of two workers.
+  for (WorkerSettings& worker : scenario.workers) worker.disk_limit_bytes = 1100 * kMegabyte;
+  const double normal_seconds = measure_seconds(scenario);
+  scenario.faults = {{2 * kSecond, FaultKind::kWorkerCrash, 1, 200 * kSecond}};
+  scenario.jobs.push_back(compile_job(make_independent_tasks(14, 100), 5 * kSecond));
+  const SimulationResult result = run_to_success(scenario);
+  EXPECT_LT(result.job_statuses.at(0).elapsed_seconds(), 1.4 * normal_seconds);
+  EXPECT_LT(result.job_statuses.at(1).elapsed_seconds(), 2);
+}
+
+TEST(DiskTest, WritesTenTimesTheDisksAtLittleCost) {
+  Scenario scenario = make_scenario(4, make_cohorts(96, kMegabyte, kMegabyte, 20));
+  const double unlimited_seconds = measure_seconds(scenario);
+  for (WorkerSettings& worker : scenario.workers) worker.disk_limit_bytes = 115 * kMegabyte;
+  EXPECT_LT(measure_seconds(scenario), 1.2 * unlimited_seconds);
+}
+
+TEST(DiskTest, FinishesTwoJobsWhoseCohortsExceedOneDisk) {
+  for (const uint64_t limit_megabytes : {36, 45, 60}) {
+    SCOPED_TRACE(limit_megabytes);
+    Scenario scenario = make_scenario(4, make_cohorts(12, kMegabyte, kMegabyte, 20));
+    scenario.jobs.push_back(compile_job(make_cohorts(12, kMegabyte, kMegabyte, 50)));
+    for (WorkerSettings& worker : scenario.workers) worker.disk_limit_bytes = limit_megabytes * kMegabyte;
+    for (const WorkerResult& worker : run_to_success(scenario).workers) {
+      EXPECT_LE(worker.statistics.peak_disk_bytes, limit_megabytes * kMegabyte);
+    }
+  }
+}
+
+TEST(BroadcastTest, ReachesEachWorkerOnceThroughRelays) {
+  for (const auto& [size_bytes, slow_link_factor] :
+       {std::pair(20 * kMegabyte, 1), {500 * kMegabyte, 1}, {500 * kMegabyte, 10}}) {
+    SCOPED_TRACE(fmt::format("size_bytes={} slow_link_factor={}", size_bytes, slow_link_factor));
+    TaskLines tasks = make_independent_tasks(640, 10, {"source/o0"});
+    tasks.push_back({"source", {}, {size_bytes}});
+    Scenario scenario = make_scenario(64, tasks);
+    scenario.hardware.chunk_bytes = 256 << 10;
+    scenario.workers[1].link_bytes_per_second /= slow_link_factor;
+    const SimulationResult result = run_to_success(scenario);
+    for (const WorkerResult& worker : result.workers) {
+      EXPECT_LE(worker.received_bytes, 1.05 * size_bytes);
+      EXPECT_LE(worker.sent_bytes, 4 * size_bytes);
+    }
+    // 2.5 transfers of 500 MB, and the run time of the tasks.
+    EXPECT_LT(result.makespan_us, 14 * kSecond);
+  }
+}
+
+}  // namespace
+}  // namespace handoff::simulation
