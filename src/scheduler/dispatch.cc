@@ -119,21 +119,14 @@ void step_worker(State& state, WorkerEntry& worker) {
   const bool is_usable = worker.accepts_work() && state.is_responsive(worker);
   if (is_usable && worker.runnable_slots < worker.cpus + get_lookahead_slots(worker)) {
     sort_jobs(state);
-<<<<<<< Updated upstream
     int32_t min_priority = std::numeric_limits<int32_t>::min();
-=======
-    int32_t min_priority = INT32_MIN;
->>>>>>> Stashed changes
     for (Job* job : state.live_jobs) {
       if (job->graph->get_priority() < min_priority) break;
       const Step step = job->ready_task_count == 0 && job->placement.unclaimed_parts.empty()
                             ? Step::kNoTask
                             : step_job(state, *job, worker);
       if (step != Step::kNoTask) result = step;
-<<<<<<< Updated upstream
       // That job keeps the CPUs busy, and its next task must not queue behind those of a lower priority.
-=======
->>>>>>> Stashed changes
       if (step == Step::kWindowFull) min_priority = job->graph->get_priority();
       if (step == Step::kProgress) break;
     }
