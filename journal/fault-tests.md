@@ -82,3 +82,12 @@ The machine had 32 cores and a load average near 50.
 
 In each of those two chaos runs, one job failed with the missing-input error for a `rerun = "never"` output. The checker
 accepts that error if two workers had faults during the job; it cannot tell whether they were the two holders.
+
+The full-disk failure is intermittent: the ASan build from before the fix passed that test in three further runs. The
+fixed release build passed it in three runs of the suite, which does not prove the fix.
+
+A soak of 720 s on 7 workers had 351 faults, 250 jobs (35 cancelled, 3 failed with the missing-input error) and 10,447
+attempts, with 0 violations. Between the second and the last quarter, the medians of descriptors, processes, and the
+stable worker's memory and disk stayed level. The scheduler's memory went from 18.9 to 25.5 MB and its directory from 3.1
+to 5.8 MB. That is within the checker's allowance but not level. The likely cause is the record of ended jobs, whose
+bound of 1,000 the run did not reach.
