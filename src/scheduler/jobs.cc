@@ -89,8 +89,9 @@ void limit_retention(State& state, JobId latest_id) {
     task_count += job->ledger.tasks.size();
     const bool is_removed = ++job_count >= kMaxEndedJobCount;
     if (job->graph != nullptr && (task_count > kMaxRetainedTaskCount || is_removed)) {
-      free_in_background(state, std::exchange(job->graph, nullptr));
-      job->ledger.release_graph();
+      auto released = std::make_shared<Job>(Job{.ledger = job->ledger});
+      released->ledger.release_graph();
+      free_in_background(state, std::exchange(job, std::move(released)));
       state.outbox.add_record()->set_graph_released(id);
       state.outbox.get_effects().released_graphs.push_back(job->ledger.token);
     }

@@ -133,13 +133,8 @@ absl::Status apply_record(State& state, const pb::JournalRecord& record) {
   return absl::OkStatus();
 }
 
-struct JobCopy {
-  Ledger ledger;
-  std::shared_ptr<const JobGraph> graph;
-};
-
 // Concatenated batches parse as one, so a snapshot is encoded a few records at a time.
-void encode_job(const JobCopy& job, std::string* snapshot) {
+void encode_job(const Job& job, std::string* snapshot) {
   constexpr int kRecordsPerChunk = 1024;
   const Ledger& ledger = job.ledger;
   pb::JournalBatch batch;
@@ -260,11 +255,13 @@ std::function<std::string()> copy_snapshot(State& state) {
   auto header = std::make_shared<pb::JournalBatch>();
   *header->add_records()->mutable_cluster() = state.cluster;
   for (const auto& worker : state.workers) *header->add_records()->mutable_worker() = worker->record;
-  auto jobs = std::make_shared<std::vector<JobCopy>>();
-  for (const auto& [id, job] : state.jobs) jobs->push_back({job->ledger, job->graph});
+  auto jobs = std::make_shared<std::vector<std::shared_ptr<const Job>>>();
+  for (const auto& [id, job] : state.jobs) {
+    jobs->push_back(job->is_live() ? std::make_shared<Job>(Job{.ledger = job->ledger, .graph = job->graph}) : job);
+  }
   return [header, jobs] {
     std::string snapshot = header->SerializeAsString();
-    for (const JobCopy& job : *jobs) encode_job(job, &snapshot);
+    for (const auto& job : *jobs) encode_job(*job, &snapshot);
     return snapshot;
   };
 }

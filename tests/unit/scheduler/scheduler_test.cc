@@ -1,4 +1,4 @@
-// Sends the state machine messages that no correct worker or client of the simulator sends.
+// Drives the state machine directly, through cases that the simulator does not generate.
 #include "scheduler/scheduler.h"
 
 #include <gtest/gtest.h>
@@ -124,6 +124,26 @@ TEST_F(SchedulerTest, AttemptCounterDoesNotDecreaseAfterRetraction) {
   message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_NOT_STARTED);
   send_message(1, message);
   EXPECT_EQ(scheduler_.get_metrics().attempt_count, 1);
+}
+
+TEST_F(SchedulerTest, SnapshotIsUnaffectedByLaterRemovalOfItsJobs) {
+  const auto graph = compile_plain_array("1", {"true"})->graph;
+  const auto submit_and_cancel = [&](JobId id) {
+    scheduler_.handle_submit(kClientConnection, std::to_string(id), prepare_job(graph));
+    pb::ClientRequest request;
+    request.set_protocol_version(kProtocolVersion);
+    request.mutable_cancel()->set_job(id);
+    scheduler_.handle_client_request(kClientConnection, request);
+    scheduler_.take_effects();
+  };
+  submit_and_cancel(1);
+  const std::string expected_snapshot = scheduler_.take_snapshot()();
+  const auto encode_snapshot = scheduler_.take_snapshot();
+  for (JobId id = 2; id <= 1001; ++id) submit_and_cancel(id);
+  pb::ClientRequest request;
+  request.mutable_status()->set_job(1);
+  EXPECT_EQ(scheduler_.answer_query(request).error(), "there is no job 1");
+  EXPECT_EQ(encode_snapshot(), expected_snapshot);
 }
 
 }  // namespace
