@@ -11,6 +11,9 @@ using TimeUs = int64_t;  // Microseconds on a monotonic clock that counts suspen
 inline constexpr TimeUs kMillisecond = 1000;
 inline constexpr TimeUs kSecond = 1000 * kMillisecond;
 
+inline double to_seconds(TimeUs duration_us) { return static_cast<double>(duration_us) / kSecond; }
+inline TimeUs to_microseconds(double seconds) { return static_cast<TimeUs>(seconds * kSecond); }
+
 inline TimeUs read_clock_us(clockid_t clock) {
   timespec time;
   clock_gettime(clock, &time);

@@ -14,10 +14,6 @@
 namespace handoff {
 namespace {
 
-auto get_outputs(const JobGraph& graph, TaskIndex task) {
-  return std::views::iota(graph.get_first_output(task), graph.get_first_output(task) + graph.get_output_count(task));
-}
-
 // Returns for each object its record, or null unless it is a current result.
 std::vector<const ResultRecord*> find_current_results(const JobGraph& graph, const Manifest& manifest,
                                                       const std::filesystem::path& results_directory) {
@@ -47,7 +43,7 @@ std::vector<const ResultRecord*> find_current_results(const JobGraph& graph, con
 bool can_skip_task(const JobGraph& graph, TaskIndex task, const std::vector<const ResultRecord*>& records,
                    const std::vector<bool>& is_skipped) {
   const ResultRecord* previous = nullptr;
-  for (const ObjectIndex object : get_outputs(graph, task)) {
+  for (const ObjectIndex object : graph.get_outputs(task)) {
     if (const ResultRecord* record = records[object]) {
       if (previous != nullptr && (previous->job != record->job || previous->attempt != record->attempt)) return false;
       previous = record;
@@ -88,7 +84,7 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
     is_skipped[task] = can_skip_task(graph, task, records, is_skipped);
     ++(is_skipped[task] ? resumed.skipped_task_count : resumed.remaining_task_count);
     if (!is_skipped[task]) continue;
-    for (const ObjectIndex object : get_outputs(graph, task)) {
+    for (const ObjectIndex object : graph.get_outputs(task)) {
       if (records[object] == nullptr) continue;
       ++resumed.current_result_count;
       supplied_contents[object] = records[object]->content;

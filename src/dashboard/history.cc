@@ -22,7 +22,7 @@ void History::add_sample(Sample sample) {
 }
 
 void History::update_workers(const Sample& sample) {
-  const double seconds = static_cast<double>(std::max<TimeUs>(1, sample.time_us - latest_.time_us)) / kSecond;
+  const double seconds = to_seconds(std::max<TimeUs>(1, sample.time_us - latest_.time_us));
   auto previous_workers = std::exchange(workers_, {});
   for (const pb::WorkerStatus& status : sample.workers) {
     const auto entry = previous_workers.lower_bound(status.name());
@@ -59,7 +59,7 @@ void History::update_array_starts(const Sample& sample) {
 double History::estimate_remaining_seconds(const pb::JobStatus& job, const pb::ArrayStatus& array) const {
   const auto entry = array_starts_.find({job.id(), array.name()});
   if (entry == array_starts_.end() || array.finished() <= entry->second.finished_count) return -1;
-  const double elapsed_seconds = static_cast<double>(latest_.time_us - entry->second.time_us) / kSecond;
+  const double elapsed_seconds = to_seconds(latest_.time_us - entry->second.time_us);
   const uint64_t remaining_count = array.task_count() - array.finished() - array.failed();
   return elapsed_seconds * remaining_count / (array.finished() - entry->second.finished_count);
 }

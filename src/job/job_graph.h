@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <string>
 #include <string_view>
@@ -63,6 +64,8 @@ class JobGraph {
   }
   ObjectIndex get_first_output(TaskIndex task) const { return first_outputs_[task]; }
   uint32_t get_output_count(TaskIndex task) const { return first_outputs_[task + 1] - first_outputs_[task]; }
+  // Returns the object indexes of the outputs of `task`.
+  auto get_outputs(TaskIndex task) const { return std::views::iota(first_outputs_[task], first_outputs_[task + 1]); }
   // Covers the command, the environment, the input paths, the content of uploads and the producers' fingerprints.
   uint64_t get_fingerprint(TaskIndex task) const { return data_.tasks[task].fingerprint; }
 

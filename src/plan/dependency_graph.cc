@@ -16,7 +16,7 @@ void add_consumers(const JobGraph& graph, DependencyGraph* dependencies) {
   const uint32_t task_count = graph.get_task_count();
   std::vector<ConsumerState> states(task_count);
   for (TaskIndex task = 0; task < task_count; ++task) {
-    for (ObjectIndex object : get_outputs(graph, task)) {
+    for (ObjectIndex object : graph.get_outputs(task)) {
       const std::span<const TaskIndex> consumers = graph.get_consumers(object);
       if (consumers.empty()) continue;
       states[task].storage_balance += 1;

@@ -23,10 +23,4 @@ struct DependencyGraph {
 
 DependencyGraph build_dependency_graph(const JobGraph& graph);
 
-// Returns the object indexes of the outputs of `task`.
-inline auto get_outputs(const JobGraph& graph, TaskIndex task) {
-  const ObjectIndex first_output = graph.get_first_output(task);
-  return std::views::iota(first_output, first_output + graph.get_output_count(task));
-}
-
 }  // namespace handoff

@@ -135,7 +135,7 @@ Subgraph build_subgraph(const JobGraph& graph, const JobPlan& plan, std::span<co
   for (uint32_t index = 0; index < tasks.size(); ++index) {
     const TaskIndex task = tasks[index];
     index_offsets[task] = subgraph.objects.size() - graph.get_first_output(task);
-    for (ObjectIndex object : get_outputs(graph, task)) add_object(object, index);
+    for (ObjectIndex object : graph.get_outputs(task)) add_object(object, index);
     subgraph.output_offsets.push_back(subgraph.objects.size());
     subgraph.cpu_seconds.push_back(std::max(kMinCpuSeconds, estimates[plan.task_classes[task]].cpu_seconds));
   }
@@ -157,7 +157,7 @@ Subgraph build_subgraph(const JobGraph& graph, const JobPlan& plan, std::span<co
   subgraph.consumers = subgraph.inputs.transpose(subgraph.objects.size());
   uint32_t local_object = 0;
   for (TaskIndex task : tasks) {
-    for (ObjectIndex object : get_outputs(graph, task)) {
+    for (ObjectIndex object : graph.get_outputs(task)) {
       subgraph.objects[local_object].has_outside_consumer =
           subgraph.consumers[local_object].size() < graph.get_consumers(object).size();
       ++local_object;

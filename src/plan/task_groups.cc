@@ -109,14 +109,14 @@ class GroupFinder {
   void mark_broadcasters(std::span<const TaskIndex> level) {
     const uint32_t hot_degree = find_outlier_degree(level, kHotObjectRule, [&](TaskIndex task) {
       size_t degree = 0;
-      for (ObjectIndex object : get_outputs(graph_, task))
+      for (ObjectIndex object : graph_.get_outputs(task))
         degree = std::max(degree, graph_.get_consumers(object).size());
       return degree;
     });
     for (TaskIndex task : level) {
       if (graph_.get_settings(task).is_upload) groups_.task_roles[task] = TaskRole::kBroadcaster;
       if (dependencies_.consumers[task].size() < hot_degree) continue;
-      for (ObjectIndex object : get_outputs(graph_, task)) {
+      for (ObjectIndex object : graph_.get_outputs(task)) {
         if (graph_.get_consumers(object).size() < hot_degree) continue;
         groups_.is_hot_object[object] = true;
         groups_.task_roles[task] = TaskRole::kBroadcaster;

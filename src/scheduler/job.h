@@ -174,10 +174,7 @@ struct Job {
 
   JobId get_id() const { return ledger.id; }
   bool is_live() const { return !ledger.final_status.has_value(); }
-  auto get_outputs(TaskIndex task) const {
-    const ObjectIndex first = graph->get_first_output(task);
-    return std::views::iota(first, first + graph->get_output_count(task));
-  }
+  auto get_outputs(TaskIndex task) const { return graph->get_outputs(task); }
   uint64_t get_size(ObjectIndex object) const { return ledger.objects[object].size_bytes; }
   bool can_rerun(TaskIndex task) const { return graph->get_settings(task).rerun != RerunMode::kNever; }
   bool can_remake(ObjectIndex object) const { return can_rerun(graph->get_producer(object)); }

@@ -40,7 +40,7 @@ void describe_object(const State& state, const Job& job, ObjectIndex object, pb:
   status->set_name(job.graph->get_object_name(object));
   status->set_state(get_object_state(job, object));
   status->set_size_bytes(row.size_bytes);
-  if (row.attempt != 0) status->set_checksum(fmt::format("{:016x}{:016x}", row.checksum.high, row.checksum.low));
+  if (row.attempt != 0) status->set_checksum(format_checksum(row.checksum));
   status->set_attempt(row.attempt);
   status->set_reference_count(job.objects[object].reference_count);
   for (const WorkerIndex holder : job.objects[object].holders) {

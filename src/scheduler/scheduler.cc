@@ -197,10 +197,11 @@ std::function<std::string()> Scheduler::take_snapshot() {
 
 pb::ClientReply Scheduler::answer_query(const pb::ClientRequest& request) const {
   pb::ClientReply reply;
-  reply.set_cluster_id(state_->cluster.cluster_id());
   handoff::answer_query(*state_, request, &reply);
   return reply;
 }
+
+uint64_t Scheduler::get_cluster_id() const { return state_->cluster.cluster_id(); }
 
 const SchedulerMetrics& Scheduler::get_metrics() const { return state_->metrics; }
 

@@ -75,6 +75,7 @@ class Scheduler {
 
   // Answers a read-only request at once, for the dashboard.
   pb::ClientReply answer_query(const pb::ClientRequest& request) const;
+  uint64_t get_cluster_id() const;
   const SchedulerMetrics& get_metrics() const;
   // Recomputes the derived state and compares it with the incremental one. Linear in the whole state; for tests.
   absl::Status check_invariants() const;

@@ -18,9 +18,6 @@
 
 namespace handoff {
 
-inline double to_seconds(TimeUs duration) { return static_cast<double>(duration) / kSecond; }
-inline TimeUs to_microseconds(double seconds) { return static_cast<TimeUs>(seconds * kSecond); }
-
 // Work that handlers defer to the end of the turn. This bounds recursion and slices long cascades.
 struct Worklists {
   std::deque<Key> lost_objects;          // May be needed and have no replica.
@@ -63,9 +60,10 @@ struct State {
   Worklists worklists;
   ReplicationState replication;
 
-  absl::btree_map<JobId, std::shared_ptr<Job>> jobs;  // Live and ended.
-  std::vector<Job*> live_jobs;                        // In dispatch order.
-  absl::btree_map<Key, TimeUs> missing_objects;       // Lost and impossible to remake, with the end of the wait.
+  // An ended job is never modified, only replaced, because a snapshot on another thread may share it.
+  absl::btree_map<JobId, std::shared_ptr<Job>> jobs;
+  std::vector<Job*> live_jobs;                   // In dispatch order.
+  absl::btree_map<Key, TimeUs> missing_objects;  // Lost and impossible to remake, with the end of the wait.
   absl::btree_map<ConnectionId, PendingRequest> pending_requests;
 
   std::vector<std::unique_ptr<WorkerEntry>> workers;

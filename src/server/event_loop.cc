@@ -29,13 +29,6 @@ TimeUs get_io_budget_us(const ConnectionTable& connections) {
   return std::max<TimeUs>(5 * kMillisecond, kBudgetPerConnectionUs * connections.get_connection_count());
 }
 
-uint64_t get_cluster_id(const Scheduler& scheduler) {
-  pb::ClientRequest request;
-  request.set_protocol_version(kProtocolVersion);
-  request.mutable_workers();
-  return scheduler.answer_query(request).cluster_id();
-}
-
 }  // namespace
 
 EventLoop::EventLoop(asio::io_context& io_context, Scheduler& scheduler, GraphStore& graphs, Segment segment,
@@ -44,7 +37,7 @@ EventLoop::EventLoop(asio::io_context& io_context, Scheduler& scheduler, GraphSt
       scheduler_(scheduler),
       graphs_(graphs),
       has_record_per_message_(journal_options.sync_each_record),
-      connections_(this, get_cluster_id(scheduler)),
+      connections_(this, scheduler.get_cluster_id()),
       tick_timer_(io_context),
       journal_(std::move(segment), journal_options, [this] { notify_journal_progress(); }),
       background_pool_(std::clamp(count_usable_cpus() / 2, 2U, 8U)) {}

@@ -5,8 +5,6 @@
 namespace handoff {
 namespace {
 
-double convert_to_seconds(TimeUs time_us) { return static_cast<double>(time_us) / kSecond; }
-
 std::vector<Metric> collect_metrics(const SchedulerMetrics& scheduler, const EventLoop& loop) {
   std::vector<Metric> metrics;
   const auto add_metric = [&](std::string_view name, std::string_view help, double value) {
@@ -29,17 +27,16 @@ std::vector<Metric> collect_metrics(const SchedulerMetrics& scheduler, const Eve
   add_metric("journal_records_total", "Journal records synced.", journal.record_count);
   add_metric("journal_bytes_total", "Payload bytes of those records.", journal.payload_bytes);
   add_metric("journal_syncs_total", "Group commits.", journal.sync_count);
-  add_metric("journal_sync_seconds_total", "Time spent in group commits.", convert_to_seconds(journal.sync_time_us));
+  add_metric("journal_sync_seconds_total", "Time spent in group commits.", to_seconds(journal.sync_time_us));
   add_metric("journal_snapshots_total", "Snapshots stored.", journal.snapshot_count);
 
   const EventLoopMetrics& turns = loop.get_metrics();
   add_metric("loop_turns_total", "Turns of the event loop.", turns.turn_count);
   add_metric("loop_messages_total", "Messages from workers and clients.", turns.message_count);
-  add_metric("loop_busy_seconds_total", "Time spent in turns.", convert_to_seconds(turns.busy_time_us));
-  add_metric("loop_longest_turn_seconds", "The longest turn.", convert_to_seconds(turns.longest_turn_us));
-  add_metric("loop_cpu_seconds_total", "CPU time of the loop's thread.", convert_to_seconds(turns.cpu_time_us));
-  add_metric("loop_longest_turn_cpu_seconds", "The most CPU time in one turn.",
-             convert_to_seconds(turns.longest_turn_cpu_us));
+  add_metric("loop_busy_seconds_total", "Time spent in turns.", to_seconds(turns.busy_time_us));
+  add_metric("loop_longest_turn_seconds", "The longest turn.", to_seconds(turns.longest_turn_us));
+  add_metric("loop_cpu_seconds_total", "CPU time of the loop's thread.", to_seconds(turns.cpu_time_us));
+  add_metric("loop_longest_turn_cpu_seconds", "The most CPU time in one turn.", to_seconds(turns.longest_turn_cpu_us));
   add_metric("loop_stalls_total", "Turns longer than 100 ms.", turns.stall_count);
 
   const ConnectionTable& connections = loop.get_connections();
@@ -50,7 +47,7 @@ std::vector<Metric> collect_metrics(const SchedulerMetrics& scheduler, const Eve
   rusage usage;
   getrusage(RUSAGE_SELF, &usage);
   add_metric("process_cpu_seconds_total", "CPU time of all threads.",
-             convert_to_seconds(read_clock_us(CLOCK_PROCESS_CPUTIME_ID)));
+             to_seconds(read_clock_us(CLOCK_PROCESS_CPUTIME_ID)));
   add_metric("process_peak_memory_bytes", "Peak resident set size.", usage.ru_maxrss * 1024.0);
   return metrics;
 }
@@ -60,7 +57,6 @@ std::vector<Metric> collect_metrics(const SchedulerMetrics& scheduler, const Eve
 Sample take_sample(const Scheduler& scheduler, const EventLoop& loop) {
   Sample sample{.time_us = get_time_us(), .metrics = collect_metrics(scheduler.get_metrics(), loop)};
   pb::ClientRequest request;
-  request.set_protocol_version(kProtocolVersion);
   request.mutable_jobs();
   sample.jobs = std::move(*scheduler.answer_query(request).mutable_jobs());
   request.mutable_workers();

@@ -48,7 +48,6 @@ void Worker::dispatch_event(const Connected& event) {
   hello->set_sent_at_us(hello_sent_at_us_);
   replicas_.list_inventory(hello);
   attempts_.list_attempts(hello);
-  for (const auto& [job, state] : context_.jobs) hello->add_jobs(job);
   context_.effects.emplace_back(SendFrame{frame.SerializeAsString()});
 }
 
