@@ -3,6 +3,7 @@
 #include "scheduler/directory.h"
 #include "scheduler/disk.h"
 #include "scheduler/groups.h"
+#include "scheduler/parts.h"
 #include "scheduler/queues.h"
 #include "scheduler/recovery.h"
 #include "scheduler/stragglers.h"

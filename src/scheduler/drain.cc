@@ -2,7 +2,7 @@
 
 #include "scheduler/attempts.h"
 #include "scheduler/directory.h"
-#include "scheduler/groups.h"
+#include "scheduler/parts.h"
 #include "scheduler/persistence.h"
 #include "scheduler/replication.h"
 #include "scheduler/sessions.h"

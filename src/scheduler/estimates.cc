@@ -77,6 +77,12 @@ double estimate_object_bytes(const Job& job, TaskIndex producer) {
   return get_samples_or_overall(job, get_samples(job, producer)).get_object_bytes();
 }
 
+double estimate_output_bytes(const Job& job, std::span<const TaskIndex> tasks) {
+  double bytes = 0;
+  for (const TaskIndex task : tasks) bytes += estimate_object_bytes(job, task) * job.graph->get_output_count(task);
+  return bytes;
+}
+
 std::vector<ClassEstimate> get_class_estimates(const Job& job) {
   std::vector<ClassEstimate> estimates(job.estimates.classes.size());
   for (size_t index = 0; index < estimates.size(); ++index) {

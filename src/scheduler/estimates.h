@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "plan/partition.h"
@@ -37,6 +38,7 @@ std::optional<double> estimate_run_seconds(const Job& job, TaskIndex task);
 // Returns the space to reserve for the outputs and scratch files of `task`, or nothing if there is no basis.
 std::optional<uint64_t> estimate_disk_bytes(const Job& job, TaskIndex task);
 double estimate_object_bytes(const Job& job, TaskIndex producer);
+double estimate_output_bytes(const Job& job, std::span<const TaskIndex> tasks);
 std::vector<ClassEstimate> get_class_estimates(const Job& job);
 
 }  // namespace handoff

@@ -3,7 +3,7 @@
 #include "base/units.h"
 #include "scheduler/attempts.h"
 #include "scheduler/directory.h"
-#include "scheduler/groups.h"
+#include "scheduler/parts.h"
 #include "scheduler/stragglers.h"
 
 namespace handoff {

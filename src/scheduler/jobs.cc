@@ -4,7 +4,7 @@
 #include "base/units.h"
 #include "scheduler/attempts.h"
 #include "scheduler/directory.h"
-#include "scheduler/groups.h"
+#include "scheduler/parts.h"
 #include "scheduler/persistence.h"
 #include "scheduler/status.h"
 #include "scheduler/tasks.h"

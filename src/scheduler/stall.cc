@@ -5,6 +5,7 @@
 #include "scheduler/disk.h"
 #include "scheduler/groups.h"
 #include "scheduler/jobs.h"
+#include "scheduler/parts.h"
 #include "scheduler/persistence.h"
 #include "scheduler/queues.h"
 #include "scheduler/replication.h"

@@ -4,7 +4,7 @@
 
 #include "base/units.h"
 #include "scheduler/attempts.h"
-#include "scheduler/groups.h"
+#include "scheduler/parts.h"
 #include "scheduler/queues.h"
 
 namespace handoff {
