@@ -65,15 +65,15 @@ class Collector {
 
   absl::StatusOr<pb::ClientRequest> make_list_request() {
     std::unique_lock lock(mutex_);
-    const bool has_room = changed_.wait_for(lock, std::chrono::milliseconds(kLongPollMs), [&] {
+    const bool has_capacity = changed_.wait_for(lock, std::chrono::milliseconds(kLongPollMs), [&] {
       return active_objects_.size() <= kMaxActiveCount / 2 || !error_.ok();
     });
     HANDOFF_RETURN_IF_ERROR(error_);
     pb::ClientRequest request;
     pb::CollectRequest& collect = *request.mutable_collect();
     collect.set_job(job_.job);
-    collect.set_max_count(has_room ? kMaxActiveCount - active_objects_.size() : 1);
-    collect.set_wait_ms(has_room ? kLongPollMs : 0);
+    collect.set_max_count(has_capacity ? kMaxActiveCount - active_objects_.size() : 1);
+    collect.set_wait_ms(has_capacity ? kLongPollMs : 0);
     collect.mutable_skipped_objects()->Add(active_objects_.begin(), active_objects_.end());
     const TimeUs now_us = get_time_us();
     for (const auto& [object, failure] : failures_) {

@@ -18,7 +18,7 @@ struct ProgressObserver {
   std::function<void(std::string_view)> on_notice = [](std::string_view) {};  // Called from any thread.
 };
 
-// How long a request for news waits at the scheduler, and so the interval between progress reports.
+// How long a status or collect request waits at the scheduler, and so the interval between progress reports.
 inline constexpr uint32_t kLongPollMs = 500;
 
 bool has_job_ended(const pb::JobStatus& status);

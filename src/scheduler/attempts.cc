@@ -258,13 +258,13 @@ void withdraw_attempt(State& state, WorkerEntry& worker, Key attempt_key) {
   requeue_unstarted_task(state, job, get_index(attempt_key));
 }
 
-void lose_attempt(State& state, WorkerEntry& worker, Key attempt_key, bool may_be_cause) {
+void lose_attempt(State& state, WorkerEntry& worker, Key attempt_key, bool counts_against_task) {
   Job& job = state.get_job(attempt_key);
   const TaskIndex task = get_index(attempt_key);
   const bool had_inputs = worker.attempts.at(attempt_key).absent_input_count == 0;
   unregister_attempt(state, job, task, worker);
   TaskRow row = job.ledger.tasks[task];
-  row.loss_count += may_be_cause && had_inputs ? 1 : 0;
+  row.loss_count += counts_against_task && had_inputs ? 1 : 0;
   add_job_event(state, job, "worker_lost", task,
                 fmt::format("attempt {} was lost with worker {}", row.attempt_count, worker.get_name()));
   if (row.loss_count < state.options.max_worker_losses) return requeue_task(state, job, task, row);

@@ -13,7 +13,7 @@ void unregister_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& wor
 // After a reconnect: repeats the requests for the attempt's inputs, or its revocation.
 void resume_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker);
 
-// Asks the worker to give the attempt back unless its command has started.
+// Asks the worker to end the attempt unless its command has started.
 void retract_attempt(State& state, WorkerEntry& worker, Key attempt_key);
 void retract_input_users(State& state, WorkerEntry& worker, Key object_key);
 // Kills the current attempt of `task` and bars it from committing. The task is reassigned once the worker confirms.
@@ -25,7 +25,7 @@ void handle_put(State& state, WorkerEntry& worker, const pb::Put& put);
 void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::AttemptFinished& report);
 // Ends an attempt that the worker never received.
 void withdraw_attempt(State& state, WorkerEntry& worker, Key attempt_key);
-// Ends an attempt whose worker is gone. `may_be_cause` counts the loss against the task.
-void lose_attempt(State& state, WorkerEntry& worker, Key attempt_key, bool may_be_cause);
+// Ends an attempt whose worker is gone. `counts_against_task` counts the loss against the task.
+void lose_attempt(State& state, WorkerEntry& worker, Key attempt_key, bool counts_against_task);
 
 }  // namespace handoff

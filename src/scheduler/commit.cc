@@ -16,9 +16,9 @@ bool has_outdated_producer(const Job& job, TaskIndex task) {
                              [&](ObjectIndex input) { return !job.is_current(job.graph->get_producer(input)); });
 }
 
-// Call after the task's is_stale, is_suspect or has_committed changed. The outputs of a committed task with a stale
-// ancestor are unavailable until that ancestor's rerun shows whether they have to change.
-void propagate_suspicion(State& state, Job& job, TaskIndex origin) {
+// Call after the task's is_stale, has_stale_ancestor or has_committed changed. The outputs of a committed task with a
+// stale ancestor are unavailable until that ancestor's rerun shows whether they have to change.
+void propagate_staleness(State& state, Job& job, TaskIndex origin) {
   std::vector<TaskIndex> stack = {origin};
   while (!stack.empty()) {
     const TaskIndex task = stack.back();
@@ -27,9 +27,10 @@ void propagate_suspicion(State& state, Job& job, TaskIndex origin) {
     for (const ObjectIndex output : job.get_outputs(task)) {
       update_availability(state, job, output);
       for (const TaskIndex consumer : job.graph->get_consumers(output)) {
-        if (!job.ledger.tasks[consumer].has_committed() || job.tasks[consumer].is_suspect == is_outdated) continue;
+        if (!job.ledger.tasks[consumer].has_committed() || job.tasks[consumer].has_stale_ancestor == is_outdated)
+          continue;
         if (!is_outdated && has_outdated_producer(job, consumer)) continue;
-        job.tasks[consumer].is_suspect = is_outdated;
+        job.tasks[consumer].has_stale_ancestor = is_outdated;
         stack.push_back(consumer);
       }
     }
@@ -51,7 +52,7 @@ void roll_back_consumer(State& state, Job& job, TaskIndex consumer, ObjectIndex 
       update_task(state, job, consumer, row);
       add_job_event(state, job, "rerun", consumer, cause);
     }
-    propagate_suspicion(state, job, consumer);
+    propagate_staleness(state, job, consumer);
   }
   if (row.state == TaskState::kAssigned) revoke_attempt(state, job, consumer);
 }
@@ -117,14 +118,15 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   row.rerun_count += is_rerun ? 1 : 0;
   row.loss_count = 0;
   row.is_stale = false;
-  job.tasks[task].is_suspect = is_rollback_in_progress && row.has_committed() && has_outdated_producer(job, task);
+  job.tasks[task].has_stale_ancestor =
+      is_rollback_in_progress && row.has_committed() && has_outdated_producer(job, task);
   follow_producer(job, task, worker);
   update_task(state, job, task, row, true);
   for (const ObjectIndex output : job.get_outputs(task)) {
     add_output_replica(state, job, output, worker, row.attempt_count);
   }
-  if (is_rollback_in_progress) propagate_suspicion(state, job, task);
-  if (job.tasks[task].is_suspect) review_inputs(state, job, task);  // An ancestor may have failed meanwhile.
+  if (is_rollback_in_progress) propagate_staleness(state, job, task);
+  if (job.tasks[task].has_stale_ancestor) review_inputs(state, job, task);  // An ancestor may have failed meanwhile.
 
   ++state.metrics.commit_count;
   state.metrics.rerun_count += is_rerun ? 1 : 0;
@@ -146,9 +148,9 @@ void finish_saving(State& state, Job& job, TaskIndex task) {
   }
   TaskRow row = job.ledger.tasks[task];
   row.state = TaskState::kDone;
-  job.tasks[task].is_suspect = job.counts.stale_task_count > 0 && has_outdated_producer(job, task);
+  job.tasks[task].has_stale_ancestor = job.counts.stale_task_count > 0 && has_outdated_producer(job, task);
   update_task(state, job, task, row, job.is_upload(task));
-  if (job.tasks[task].is_suspect) review_inputs(state, job, task);
+  if (job.tasks[task].has_stale_ancestor) review_inputs(state, job, task);
 }
 
 void discard_unsaved_outputs(State& state, Job& job, TaskIndex task) {

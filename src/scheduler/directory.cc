@@ -51,7 +51,6 @@ void add_present_replica(State& state, Job& job, ObjectIndex object, WorkerEntry
 
 Download& add_incoming_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker) {
   insert_replica(state, job, object, worker, job.ledger.objects[object].attempt);
-
   return worker.transfers.downloads[make_key(job.get_id(), object)];
 }
 

@@ -9,7 +9,7 @@ namespace handoff {
 namespace {
 
 // Spare replicas in the order of eviction.
-enum class Spare : uint8_t { kUnplanned, kPlannedHere, kInsurance, kHeld, kNo };
+enum class Spare : uint8_t { kUnplanned, kPlannedHere, kSecondCopy, kHeld, kNo };
 
 uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task) {
   uint64_t bytes = 0;
@@ -35,9 +35,9 @@ Spare classify_replica(const State& state, const WorkerEntry& worker, Key key, c
     if (&other != &worker && is_safe && other.has_present_replica(key) && ++other_count == 2) break;
   }
   if (other_count < min_count) return Spare::kNo;
-  if (job.is_hot(object) || (entry.is_insured && other_count < 2)) return Spare::kInsurance;
+  if (job.is_hot(object) || (entry.needs_second_copy && other_count < 2)) return Spare::kSecondCopy;
   const bool is_planned_here = std::ranges::any_of(job.graph->get_consumers(object), [&](TaskIndex consumer) {
-    return job.ledger.tasks[consumer].state == TaskState::kPending && get_home(job, consumer) == worker.index;
+    return job.ledger.tasks[consumer].state == TaskState::kPending && get_planned_worker(job, consumer) == worker.index;
   });
   return is_planned_here ? Spare::kPlannedHere : Spare::kUnplanned;
 }
@@ -77,7 +77,7 @@ bool try_assign_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker
     constexpr size_t kMaxReplicasWithoutPause = 256;
     constexpr TimeUs kPausePerReplicaUs = 20;
     if (state.now < worker.next_eviction_at) return false;
-    if (!make_room(state, worker, needed_bytes, limit_bytes, list_input_keys(job, task))) {
+    if (!ensure_free_space(state, worker, needed_bytes, limit_bytes, list_input_keys(job, task))) {
       if (worker.replicas.size() > kMaxReplicasWithoutPause)
         worker.next_eviction_at = state.now + kPausePerReplicaUs * static_cast<TimeUs>(worker.replicas.size());
       return false;
@@ -87,12 +87,12 @@ bool try_assign_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker
   return true;
 }
 
-bool make_room(State& state, WorkerEntry& worker, uint64_t needed_bytes, uint64_t limit_bytes,
-               std::span<const Key> kept_keys) {
-  const auto has_room = [&](uint64_t slack_bytes) {
+bool ensure_free_space(State& state, WorkerEntry& worker, uint64_t needed_bytes, uint64_t limit_bytes,
+                       std::span<const Key> kept_keys) {
+  const auto has_capacity = [&](uint64_t slack_bytes) {
     return worker.used_bytes + needed_bytes + slack_bytes <= limit_bytes;
   };
-  if (has_room(0)) return true;
+  if (has_capacity(0)) return true;
   if (state.is_in_grace_period() || needed_bytes > limit_bytes) return false;
   std::vector<std::pair<Spare, Key>> spares;
   uint64_t spare_bytes = 0;
@@ -109,7 +109,7 @@ bool make_room(State& state, WorkerEntry& worker, uint64_t needed_bytes, uint64_
   std::ranges::sort(spares);
   for (const auto& [spare, key] : spares) {
     // Replicas that nothing here will read go in larger batches, which saves scans.
-    if (has_room(spare == Spare::kUnplanned ? worker.get_capacity_share(0.03) : 0)) break;
+    if (has_capacity(spare == Spare::kUnplanned ? worker.get_capacity_share(0.03) : 0)) break;
     delete_replica(state, state.get_job(key), get_index(key), worker);
     ++state.metrics.eviction_count;
   }

@@ -10,7 +10,7 @@
 namespace handoff {
 namespace {
 
-bool is_replica_dispensable(const State& state, const WorkerEntry& worker, Key key) {
+bool is_replica_redundant(const State& state, const WorkerEntry& worker, Key key) {
   const Job& job = state.get_job(key);
   const ObjectIndex object = get_index(key);
   const Replica& replica = worker.replicas.at(key);
@@ -45,9 +45,8 @@ void check_drains(State& state) {
         revoke_attempt(state, state.get_job(key), get_index(key));
       }
     }
-    const auto is_dispensable = [&](const auto& entry) { return is_replica_dispensable(state, worker, entry.first); };
-    if (!worker.attempts.empty() || state.is_in_grace_period() ||
-        !std::ranges::all_of(worker.replicas, is_dispensable)) {
+    const auto is_redundant = [&](const auto& entry) { return is_replica_redundant(state, worker, entry.first); };
+    if (!worker.attempts.empty() || state.is_in_grace_period() || !std::ranges::all_of(worker.replicas, is_redundant)) {
       continue;
     }
     state.log_line(fmt::format("worker {} is drained", worker.get_name()));

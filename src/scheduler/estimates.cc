@@ -18,7 +18,6 @@ const TaskSamples& get_samples_or_overall(const Job& job, const TaskSamples& sam
 // Ancestors that several inputs share are counted repeatedly, so the sum is limited by the work of the whole group.
 float estimate_recompute_seconds(const Job& job, TaskIndex task, double run_seconds, double output_bytes) {
   // The outputs of a rerun cross the network about once.
-
   const double seconds_per_byte = 1 / job.estimates.link_bytes_per_second;
   double ancestor_seconds = 0;
   TaskIndex previous = kNone;

@@ -86,11 +86,11 @@ void open_group(State& state, Job& job, uint32_t group, const ClusterSize& clust
     placement.planned_object_bytes = job.estimates.overall.get_object_bytes();
   }
   // Each group gets its share of the workers, with the rounding carried over so that the shares add up.
-  placement.part_credit +=
+  placement.part_count_remainder +=
       static_cast<double>(request.tasks.size()) * cluster.worker_count / placement.planned_task_count;
   request.min_part_count =
-      std::clamp<uint32_t>(std::lround(std::max(placement.part_credit, 1.0)), 1, cluster.worker_count);
-  placement.part_credit = std::clamp(placement.part_credit - request.min_part_count, -0.49, 0.49);
+      std::clamp<uint32_t>(std::lround(std::max(placement.part_count_remainder, 1.0)), 1, cluster.worker_count);
+  placement.part_count_remainder = std::clamp(placement.part_count_remainder - request.min_part_count, -0.49, 0.49);
 
   // Towards the end of the job, parts get smaller so that the workers finish together.
   constexpr double kTailFactor = 1.6;
@@ -100,14 +100,14 @@ void open_group(State& state, Job& job, uint32_t group, const ClusterSize& clust
       static_cast<uint32_t>(std::min(1.0, remaining_share * (is_tail ? kTailFactor : 1)) * cluster.worker_count);
 
   const auto output_bytes = static_cast<uint64_t>(estimate_output_bytes(job, request.tasks));
-  const bool is_sure_to_fit = output_bytes <= request.min_part_count * cluster.part_budget_bytes;
-  if (cluster.worker_count == 1 || (std::max(request.min_part_count, balanced_count) == 1 && is_sure_to_fit)) {
+  const bool fits_without_deletes = output_bytes <= request.min_part_count * cluster.part_budget_bytes;
+  if (cluster.worker_count == 1 || (std::max(request.min_part_count, balanced_count) == 1 && fits_without_deletes)) {
     const Partition whole = {std::vector<uint32_t>(request.tasks.size()), {output_bytes}};
     return install_partition(state, job, group, request.tasks, whole);
   }
   // If the disks decide the number of parts, the first group shows it before further groups are opened.
   const uint32_t last_count = placement.last_part_count == 0 ? cluster.worker_count : placement.last_part_count;
-  const uint32_t expected_count = std::max(request.min_part_count, is_sure_to_fit ? 1 : last_count);
+  const uint32_t expected_count = std::max(request.min_part_count, fits_without_deletes ? 1 : last_count);
   request.estimates = get_class_estimates(job);
   start_partitioning(state, job, group,
                      {std::move(request), balanced_count, static_cast<double>(cluster.cpu_count) / cluster.worker_count,

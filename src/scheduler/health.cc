@@ -61,7 +61,7 @@ void suspend_worker(State& state, WorkerEntry& worker, std::string_view reason) 
   evacuate_worker(state, worker);
 }
 
-void note_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& source) {
+void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& source) {
   const TimeUs lease_us = state.options.lease_us;
   auto& failed_sources = destination.transfers.failed_sources;
   if (!source.can_serve() || !state.is_responsive(source)) {
@@ -88,10 +88,10 @@ void note_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& 
   });
   period.first_at = state.now;
   // In a tie, the source is the likelier cause. But if that guess has not helped, repeating it could fail a job.
-  const bool spares_source = source_count == destination_count &&
-                             source.quarantine_count > destination.quarantine_count &&
-                             has_irreplaceable_replica(state, source);
-  quarantine_worker(state, source_count > destination_count || spares_source ? destination : source);
+  const bool exempts_source = source_count == destination_count &&
+                              source.quarantine_count > destination.quarantine_count &&
+                              has_irreplaceable_replica(state, source);
+  quarantine_worker(state, source_count > destination_count || exempts_source ? destination : source);
 }
 
 void learn_link_rate(State& state, WorkerEntry& worker, const pb::Heartbeat& heartbeat) {

@@ -13,7 +13,7 @@ void learn_from_success(State& state, const Job& job, TaskIndex task, WorkerEntr
 void suspend_worker(State& state, WorkerEntry& worker, std::string_view reason);
 
 // When downloads between two responsive workers keep failing, quarantines the one that is the likelier cause.
-void note_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& source);
+void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& source);
 
 void learn_link_rate(State& state, WorkerEntry& worker, const pb::Heartbeat& heartbeat);
 double get_link_rate(const State& state, const WorkerEntry& worker);

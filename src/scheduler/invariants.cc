@@ -44,7 +44,7 @@ absl::Status check_job(const State& state, const Job& job) {
     HANDOFF_REQUIRE(entry.is_ready == (missing_count == 0 && row.state == TaskState::kPending && !job.is_stopped),
                     "task={}", task);
     HANDOFF_REQUIRE(entry.is_ready || entry.queue == kNone, "task={}", task);
-    HANDOFF_REQUIRE(entry.is_suspect == expected.tasks[task].is_suspect, "task={}", task);
+    HANDOFF_REQUIRE(entry.has_stale_ancestor == expected.tasks[task].has_stale_ancestor, "task={}", task);
     HANDOFF_REQUIRE(row.state != TaskState::kAssigned ||
                         state.get_worker(row.worker).attempts.contains(make_key(job.get_id(), task)),
                     "task={}", task);

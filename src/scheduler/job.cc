@@ -69,7 +69,7 @@ void derive_task(Job& job, TaskIndex task) {
       component.has_holds = true;
     }
     if (job.counts.stale_task_count > 0 && row.has_committed() && !job.is_current(job.graph->get_producer(input))) {
-      entry.is_suspect = true;
+      entry.has_stale_ancestor = true;
     }
   }
   if (row.state == TaskState::kSaving) job.saving_tasks.insert(task);

@@ -43,10 +43,10 @@ struct Task {
   WorkerIndex failed_worker = kNone;     // Where the last failed attempt ran.
   float recompute_seconds = 0;           // Run time of the task and of the ancestors that a rerun would need.
   uint8_t worker_error_count = 0;
-  bool is_ready = false;      // Pending, and every input is available.
-  bool is_suspect = false;    // Committed, and an ancestor is stale.
-  bool is_root = false;       // Running it frees no disk space, so it is admitted last.
-  Lane lane = Lane::kRemote;  // While it is queued.
+  bool is_ready = false;            // Pending, and every input is available.
+  bool has_stale_ancestor = false;  // Set only for a committed task.
+  bool is_root = false;             // Running it frees no disk space, so it is admitted last.
+  Lane lane = Lane::kRemote;        // While it is queued.
 
   bool is_displaced = false;  // Some input is not where the plan expects it.
   bool needs_input_copies = false;
@@ -58,7 +58,7 @@ struct Object {
   uint32_t hold_count = 0;                      // Consumers that may rerun, if the object is hot or cannot be remade.
   uint32_t present_count = 0;                   // Complete replicas.
   bool is_available = false;                    // Consumers may be assigned.
-  bool is_insured = false;                      // The replication policy asks for a second copy.
+  bool needs_second_copy = false;               // By the replication policy.
 
   bool is_needed() const { return reference_count + hold_count > 0; }
 };
@@ -132,7 +132,7 @@ struct JobPlacement {
   uint32_t planned_task_count = 0;    // Open tasks when the plan was started.
   uint32_t planned_worker_count = 0;  // 0 until a group is opened.
   double planned_object_bytes = 0;
-  double part_credit = 0;  // Rounding remainder of the groups' shares of the workers.
+  double part_count_remainder = 0;  // Rounding remainder of the groups' shares of the workers.
 };
 
 struct JobUploads {
@@ -163,8 +163,7 @@ struct Job {
   absl::btree_set<ObjectIndex> collectable_results;  // Available and not delivered.
   uint32_t ready_task_count = 0;
   uint32_t exhausted_task_count = 0;  // Failed by their own commands.
-  // Disk stalls that were resolved in each way since the last first-time commit.
-  uint32_t spill_count = 0;
+  uint32_t spill_count = 0;           // Disk stalls that copies resolved since the last first-time commit.
 
   uint64_t assigned_cpus = 0;
   uint64_t bytes_stored = 0;
@@ -186,7 +185,7 @@ struct Job {
     return graph->is_result(object) && ledger.objects[object].delivery == Delivery::kPending;
   }
   // Whether the task's outputs, if committed, descend from current bytes only.
-  bool is_current(TaskIndex task) const { return !ledger.tasks[task].is_stale && !tasks[task].is_suspect; }
+  bool is_current(TaskIndex task) const { return !ledger.tasks[task].is_stale && !tasks[task].has_stale_ancestor; }
 };
 
 // Adds the row of `task` to the job's counts (sign = 1) or removes it (sign = -1).

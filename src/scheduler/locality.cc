@@ -48,25 +48,27 @@ InputLocality find_best_locality(const State& state, const Job& job, std::span<c
   return best;
 }
 
-WorkerIndex find_faster_holder(const State& state, Job& job, TaskIndex task, const WorkerEntry& home) {
-  if (job.graph->get_inputs(task).size() > kMaxUnevenInputCount || count_unreceived_bytes(job, task, home) == 0) {
+WorkerIndex find_faster_holder(const State& state, Job& job, TaskIndex task, const WorkerEntry& planned_worker) {
+  if (job.graph->get_inputs(task).size() > kMaxUnevenInputCount ||
+      count_unreceived_bytes(job, task, planned_worker) == 0) {
     return kNone;
   }
   WorkerIndex best = kNone;
-  double best_seconds = estimate_finish_seconds(state, job, task, home);
+  double best_seconds = estimate_finish_seconds(state, job, task, planned_worker);
   // The outputs may have to return to a consumer that stays with its many other inputs.
   for (const ObjectIndex output : job.get_outputs(task)) {
     const bool must_return = std::ranges::any_of(job.graph->get_consumers(output), [&](TaskIndex consumer) {
-      return job.graph->get_inputs(consumer).size() > kMaxUnevenInputCount && get_home(job, consumer) == home.index;
+      return job.graph->get_inputs(consumer).size() > kMaxUnevenInputCount &&
+             get_planned_worker(job, consumer) == planned_worker.index;
     });
-    if (must_return) best_seconds -= estimate_object_bytes(job, task) / get_link_rate(state, home);
+    if (must_return) best_seconds -= estimate_object_bytes(job, task) / get_link_rate(state, planned_worker);
   }
   for (const ObjectIndex input : job.graph->get_inputs(task)) {
     if (job.is_hot(input)) continue;
     for (const WorkerIndex index : job.objects[input].holders | std::views::take(2)) {
       const WorkerEntry& holder = state.get_worker(index);
-      if (&holder == &home || !is_eligible(state, job, task, holder)) continue;
-      if (count_unreceived_bytes(job, task, holder) >= count_unreceived_bytes(job, task, home)) continue;
+      if (&holder == &planned_worker || !is_eligible(state, job, task, holder)) continue;
+      if (count_unreceived_bytes(job, task, holder) >= count_unreceived_bytes(job, task, planned_worker)) continue;
       const double seconds = estimate_finish_seconds(state, job, task, holder);
       if (seconds < best_seconds) std::tie(best, best_seconds) = std::pair(index, seconds);
     }
@@ -75,13 +77,14 @@ WorkerIndex find_faster_holder(const State& state, Job& job, TaskIndex task, con
 }
 
 bool is_dominant_input(const State& state, const Job& job, ObjectIndex input, TaskIndex consumer,
-                       const WorkerEntry& home) {
+                       const WorkerEntry& planned_worker) {
   const auto inputs = job.graph->get_inputs(consumer);
   if (inputs.size() > kMaxUnevenInputCount || job.is_hot(input) || job.tasks[consumer].is_ready) return false;
   auto excess_bytes = static_cast<double>(job.get_size(input));
   for (const ObjectIndex other : inputs) {
     if (other == input || job.is_hot(other)) continue;
-    if (home.replicas.contains(make_key(job.get_id(), other))) excess_bytes -= static_cast<double>(job.get_size(other));
+    if (planned_worker.replicas.contains(make_key(job.get_id(), other)))
+      excess_bytes -= static_cast<double>(job.get_size(other));
   }
   const double run_seconds = estimate_run_seconds(job, consumer).value_or(0);
   return excess_bytes > (job.tasks[consumer].is_displaced ? 0 : run_seconds * state.link_bytes_per_second);

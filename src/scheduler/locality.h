@@ -13,11 +13,12 @@ struct InputLocality {
 // Sums over the stored inputs of `tasks`, without hot objects.
 InputLocality find_best_locality(const State& state, const Job& job, std::span<const TaskIndex> tasks);
 
-// Returns a worker that holds most input bytes of the ready `task` and would finish it before `home`, or kNone.
-WorkerIndex find_faster_holder(const State& state, Job& job, TaskIndex task, const WorkerEntry& home);
+// Returns a worker that holds most input bytes of the ready `task` and would finish it before `planned_worker`, or
+// kNone.
+WorkerIndex find_faster_holder(const State& state, Job& job, TaskIndex task, const WorkerEntry& planned_worker);
 
-// Whether `input` so far outweighs the inputs on `home` that `consumer` may well run on its holder instead.
+// Whether `input` so far outweighs the inputs on `planned_worker` that `consumer` may well run on its holder instead.
 bool is_dominant_input(const State& state, const Job& job, ObjectIndex input, TaskIndex consumer,
-                       const WorkerEntry& home);
+                       const WorkerEntry& planned_worker);
 
 }  // namespace handoff

@@ -21,10 +21,14 @@ struct SchedulerOptions {
   // A snapshot is due once the journal since the last one exceeds both this and about half a snapshot.
   uint64_t snapshot_interval_bytes = 16 << 20;
 
-  // The alternatives below exist for comparison; journal/ has the measurements.
+  // Off saves the partitioning time and more than doubles the bytes moved; for comparison only. journal/placement.md.
   bool use_partitioning = true;
+  // Off saves CPU time on workers that have none to spare, and leaves links idle on the others. journal/placement.md.
   bool use_early_transfers = true;
+  // kNone moves the fewest bytes and suits workers that are never lost. kAll minimizes reruns and suits a network that
+  // is far faster than the tasks. journal/replication.md.
   ReplicationPolicy replication = ReplicationPolicy::kCostAware;
+  // The fixed shapes ignore the object's size and the number of workers; for comparison only.
   BroadcastShape broadcast = BroadcastShape::kAutomatic;
 };
 

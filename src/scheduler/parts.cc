@@ -53,7 +53,7 @@ uint64_t get_growing_peak_bytes(Job& job, const WorkerEntry& worker) {
   return part == kNone ? 0 : job.placement.parts[part].peak_bytes;
 }
 
-bool has_room_for_part(const State& state, const Job& job, const Part& part, const WorkerEntry& worker) {
+bool has_space_for_part(const State& state, const Job& job, const Part& part, const WorkerEntry& worker) {
   uint64_t expected_bytes = worker.used_bytes;
   for (Job* other : state.live_jobs) expected_bytes = std::max(expected_bytes, get_growing_peak_bytes(*other, worker));
   const uint64_t peak_bytes = std::min(part.peak_bytes, get_part_budget(job, worker));
@@ -64,7 +64,7 @@ bool has_room_for_part(const State& state, const Job& job, const Part& part, con
 }
 
 bool may_claim(const State& state, Job& job, const Part& part, const WorkerEntry& worker) {
-  if ((!part.has_ready_task && worker.has_idle_claim) || !has_room_for_part(state, job, part, worker)) return false;
+  if ((!part.has_ready_task && worker.has_idle_claim) || !has_space_for_part(state, job, part, worker)) return false;
   return (part.has_ready_task && state.now - part.created_at >= kSecondClaimDelayUs) ||
          !has_part_in_group(job, worker, part.group);
 }

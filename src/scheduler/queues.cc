@@ -7,7 +7,7 @@ namespace handoff {
 namespace {
 
 // Tasks that were on this many lost workers are kept apart, so that only the cause loses more.
-constexpr uint32_t kSuspectLossCount = 2;
+constexpr uint32_t kIsolationLossCount = 2;
 
 RankQueue& get_rank_queue(Job& job, TaskIndex task, uint32_t queue) {
   if (queue == kSharedQueue) return job.placement.shared_queue;
@@ -29,8 +29,8 @@ bool is_avoided(const State& state, const Job& job, TaskIndex task, const Worker
     if (worker.consecutive_failure_count > (is_last_retry ? 0 : 1)) return true;
     if (is_last_retry && job.tasks[task].failed_worker == worker.index) return true;
   }
-  return row.loss_count >= kSuspectLossCount && std::ranges::any_of(worker.attempts | std::views::keys, [&](Key key) {
-           return state.get_job(key).ledger.tasks[get_index(key)].loss_count >= kSuspectLossCount;
+  return row.loss_count >= kIsolationLossCount && std::ranges::any_of(worker.attempts | std::views::keys, [&](Key key) {
+           return state.get_job(key).ledger.tasks[get_index(key)].loss_count >= kIsolationLossCount;
          });
 }
 
@@ -43,7 +43,7 @@ void queue_by_locality(State& state, Job& job, TaskIndex task) {
 
 }  // namespace
 
-WorkerIndex get_home(const Job& job, TaskIndex task) {
+WorkerIndex get_planned_worker(const Job& job, TaskIndex task) {
   const Task& entry = job.tasks[task];
   if (entry.preferred_worker != kNone) return entry.preferred_worker;
   return entry.part == kNone ? kNone : job.placement.parts[entry.part].worker;
@@ -69,16 +69,16 @@ void queue_task(State& state, Job& job, TaskIndex task) {
   if (entry.preferred_worker != kNone && !state.get_worker(entry.preferred_worker).accepts_work()) {
     entry.preferred_worker = kNone;
   }
-  const WorkerIndex home = get_home(job, task);
+  const WorkerIndex planned_worker = get_planned_worker(job, task);
   const uint32_t group = job.plan->task_groups[task];
-  if (home != kNone) {
+  if (planned_worker != kNone) {
     if (entry.is_displaced && entry.preferred_worker == kNone) {
       const InputLocality best = find_best_locality(state, job, {&task, 1});
       if (3 * best.local_bytes > 2 * best.total_bytes) return queue_by_locality(state, job, task);
     }
     if (entry.preferred_worker == kNone)
-      entry.preferred_worker = find_faster_holder(state, job, task, state.get_worker(home));
-    move_task(state, job, task, get_home(job, task));
+      entry.preferred_worker = find_faster_holder(state, job, task, state.get_worker(planned_worker));
+    move_task(state, job, task, get_planned_worker(job, task));
   } else if (entry.part != kNone) {
     placement.parts[entry.part].has_ready_task = true;
     placement.unclaimed_parts.emplace(group, entry.part);
@@ -145,7 +145,7 @@ void follow_producer(Job& job, TaskIndex task, const WorkerEntry& worker) {
   Task& entry = job.tasks[task];
   entry.preferred_worker = kNone;
 
-  if (entry.part == kNone || get_home(job, task) == worker.index) return;
+  if (entry.part == kNone || get_planned_worker(job, task) == worker.index) return;
   for (const ObjectIndex output : job.get_outputs(task)) {
     if (job.is_hot(output)) continue;
     for (const TaskIndex consumer : job.graph->get_consumers(output)) job.tasks[consumer].is_displaced = true;
@@ -153,10 +153,10 @@ void follow_producer(Job& job, TaskIndex task, const WorkerEntry& worker) {
 }
 
 void queue_early_transfer(State& state, Job& job, ObjectIndex object, TaskIndex consumer) {
-  const WorkerIndex home = get_home(job, consumer);
-  if (home == kNone || !state.options.use_early_transfers) return;
+  const WorkerIndex planned_worker = get_planned_worker(job, consumer);
+  if (planned_worker == kNone || !state.options.use_early_transfers) return;
   if (job.ledger.tasks[consumer].state != TaskState::kPending) return;
-  WorkerEntry& worker = state.get_worker(home);
+  WorkerEntry& worker = state.get_worker(planned_worker);
   const Key key = make_key(job.get_id(), object);
   if (worker.replicas.contains(key) || is_dominant_input(state, job, object, consumer, worker)) return;
   worker.transfers.early_queue.emplace(job.plan->task_ranks[consumer], key);

@@ -6,7 +6,7 @@
 namespace handoff {
 
 // Returns the worker that is planned for `task`, or kNone.
-WorkerIndex get_home(const Job& job, TaskIndex task);
+WorkerIndex get_planned_worker(const Job& job, TaskIndex task);
 ReadyQueue& get_ready_queue(Job& job, WorkerIndex worker);
 // Whether `worker` accepts work, fits `task`, and is no worse a choice for it than the others.
 bool is_eligible(const State& state, const Job& job, TaskIndex task, const WorkerEntry& worker);

@@ -21,27 +21,27 @@ constexpr double kOptionalCopyDiskShare = 0.8;
 
 uint32_t get_target_copy_count(const State& state, const Job& job, ObjectIndex object) {
   const bool is_protected = state.options.replication != ReplicationPolicy::kNone && job.is_hot(object);
-  return is_protected || !job.can_remake(object) || job.objects[object].is_insured ? 2 : 1;
+  return is_protected || !job.can_remake(object) || job.objects[object].needs_second_copy ? 2 : 1;
 }
 
-void insure_object(State& state, Key key) {
+void request_second_copy(State& state, Key key) {
   Job* job = state.find_live_job(get_job_id(key));
   if (job == nullptr || job->objects[get_index(key)].reference_count == 0) return;
-  job->objects[get_index(key)].is_insured = true;
+  job->objects[get_index(key)].needs_second_copy = true;
   state.worklists.under_replicated.push_back(key);
 }
 
 // Most objects are deleted long before their copy is due.
-void prune_insurance_queue(State& state) {
+void prune_deferred_copies(State& state) {
   ReplicationState& replication = state.replication;
-  if (replication.insurance_queue.size() < 2 * replication.insurance_prune_size + 4096) return;
-  std::vector<std::pair<double, Key>>& entries = replication.insurance_queue;
+  if (replication.deferred_copies.size() < 2 * replication.pruned_copy_count + 4096) return;
+  std::vector<std::pair<double, Key>>& entries = replication.deferred_copies;
   std::erase_if(entries, [&](const auto& entry) {
     const Job* job = state.find_live_job(get_job_id(entry.second));
     return job == nullptr || job->objects[get_index(entry.second)].reference_count == 0;
   });
   std::ranges::make_heap(entries, std::greater());
-  replication.insurance_prune_size = entries.size();
+  replication.pruned_copy_count = entries.size();
 }
 
 void replicate_object(State& state, Job& job, ObjectIndex object) {
@@ -64,7 +64,7 @@ void replicate_object(State& state, Job& job, ObjectIndex object) {
 void plan_replication(State& state, Job& job, ObjectIndex object, const WorkerEntry& holder) {
   const Key key = make_key(job.get_id(), object);
   ReplicationState& replication = state.replication;
-  if (state.options.replication == ReplicationPolicy::kAll) return insure_object(state, key);
+  if (state.options.replication == ReplicationPolicy::kAll) return request_second_copy(state, key);
   if (job.is_pending_result(object)) replication.waiting_results.emplace_back(state.now + kResultWaitUs, key);
   if (get_target_copy_count(state, job, object) > 1 || !holder.keeps_replicas()) {
     state.worklists.under_replicated.push_back(key);
@@ -75,13 +75,12 @@ void plan_replication(State& state, Job& job, ObjectIndex object, const WorkerEn
   constexpr double kMaxHazard = 0.25;
   // A rerun is avoided only if all outputs have a copy, so each accounts for an equal share of it.
   const TaskIndex producer = job.graph->get_producer(object);
-
   const double copy_seconds =
       static_cast<double>(job.get_size(object)) / state.link_bytes_per_second + kCopyOverheadSeconds;
   const double recompute_seconds = job.tasks[producer].recompute_seconds / job.graph->get_output_count(producer);
   if (copy_seconds > kMaxHazard * recompute_seconds) return;
-  replication.insurance_queue.emplace_back(replication.cumulative_hazard + copy_seconds / recompute_seconds, key);
-  std::ranges::push_heap(replication.insurance_queue, std::greater());
+  replication.deferred_copies.emplace_back(replication.cumulative_hazard + copy_seconds / recompute_seconds, key);
+  std::ranges::push_heap(replication.deferred_copies, std::greater());
 }
 
 void start_replication(State& state) {
@@ -104,16 +103,16 @@ void advance_replication(State& state, TimeUs elapsed_us) {
   const double observed_rate =
       replication.recent_loss_count / (replication.recent_worker_seconds + kPriorWorkerSeconds);
   replication.cumulative_hazard += std::max(kMinHazardPerSecond, observed_rate) * elapsed_seconds;
-  for (auto& queue = replication.insurance_queue;
+  for (auto& queue = replication.deferred_copies;
        !queue.empty() && queue.front().first <= replication.cumulative_hazard; queue.pop_back()) {
-    insure_object(state, queue.front().second);
+    request_second_copy(state, queue.front().second);
     std::ranges::pop_heap(queue, std::greater());
   }
   for (auto& queue = replication.waiting_results; !queue.empty() && queue.front().first <= state.now;
        queue.pop_front()) {
-    insure_object(state, queue.front().second);
+    request_second_copy(state, queue.front().second);
   }
-  prune_insurance_queue(state);
+  prune_deferred_copies(state);
   if (state.now < replication.next_retry_at) return;
   replication.next_retry_at = state.now + state.options.lease_us / 20;
   std::vector<Key> retries = std::exchange(state.worklists.replication_retries, {});
@@ -121,7 +120,7 @@ void advance_replication(State& state, TimeUs elapsed_us) {
   std::ranges::unique_copy(retries, std::back_inserter(state.worklists.under_replicated));
 }
 
-void note_worker_loss(State& state) { ++state.replication.recent_loss_count; }
+void record_worker_loss(State& state) { ++state.replication.recent_loss_count; }
 
 uint32_t get_min_copy_count(const Job& job, ObjectIndex object) { return job.can_remake(object) ? 1 : 2; }
 
@@ -143,31 +142,33 @@ WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object, bool
     return worker.accepts_work() && state.is_responsive(worker) && (may_evict || !state.is_straggler(worker)) &&
            !worker.replicas.contains(key);
   };
-  const auto has_room = [&](const WorkerEntry& worker) {
+  const auto has_capacity = [&](const WorkerEntry& worker) {
     return worker.used_bytes + size_bytes <= worker.get_capacity_share(kOptionalCopyDiskShare);
   };
-  // Room comes first, then the absence or the age of a failed push, and then free space.
-  const auto get_merit = [&](const WorkerEntry& worker) {
+  // Whether the object fits comes first, then the absence or the age of a failed push, and then free space.
+  const auto get_score = [&](const WorkerEntry& worker) {
     const TimeUs avoided_until = std::max(worker.transfers.avoided_until, state.now);
     return std::tuple(worker.get_free_bytes() >= size_bytes, -avoided_until, worker.get_free_bytes());
   };
   // A copy on a consumer's worker costs no extra transfer.
   for (const TaskIndex consumer : job.graph->get_consumers(object) | std::views::take(kSampleCount)) {
-    const WorkerIndex home = get_home(job, consumer);
-    if (home == kNone || job.ledger.tasks[consumer].state != TaskState::kPending) continue;
-    WorkerEntry& worker = state.get_worker(home);
-    if (is_candidate(worker) && has_room(worker) && state.now >= worker.transfers.avoided_until) return &worker;
+    const WorkerIndex planned_worker = get_planned_worker(job, consumer);
+    if (planned_worker == kNone || job.ledger.tasks[consumer].state != TaskState::kPending) continue;
+    WorkerEntry& worker = state.get_worker(planned_worker);
+    if (is_candidate(worker) && has_capacity(worker) && state.now >= worker.transfers.avoided_until) return &worker;
   }
   WorkerEntry* best = nullptr;
   const size_t worker_count = state.live_workers.size();
   const size_t start = mix_bits(++state.replication.target_choice_count);
   for (size_t step = 0; step < worker_count; ++step) {
     WorkerEntry& worker = state.get_worker(state.live_workers[(start % worker_count + step) % worker_count]);
-    if (is_candidate(worker) && (best == nullptr || get_merit(worker) > get_merit(*best))) best = &worker;
-    if (step >= kSampleCount && (!may_evict || (best != nullptr && has_room(*best)))) break;
+    if (is_candidate(worker) && (best == nullptr || get_score(worker) > get_score(*best))) best = &worker;
+    if (step >= kSampleCount && (!may_evict || (best != nullptr && has_capacity(*best)))) break;
   }
   if (best == nullptr) return nullptr;
-  return has_room(*best) || (may_evict && make_room(state, *best, size_bytes, best->capacity_bytes)) ? best : nullptr;
+  return has_capacity(*best) || (may_evict && ensure_free_space(state, *best, size_bytes, best->capacity_bytes))
+             ? best
+             : nullptr;
 }
 
 }  // namespace handoff

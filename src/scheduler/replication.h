@@ -11,14 +11,14 @@ void plan_replication(State& state, Job& job, ObjectIndex object, const WorkerEn
 void start_replication(State& state);
 // Advances the timers of the policy by `elapsed_us`.
 void advance_replication(State& state, TimeUs elapsed_us);
-void note_worker_loss(State& state);
+void record_worker_loss(State& state);
 
 // Returns how many copies eviction must leave of a needed object.
 uint32_t get_min_copy_count(const Job& job, ObjectIndex object);
 // Whether `object` has two safe copies, or one while no other worker could hold it.
 bool has_enough_copies(const State& state, const Job& job, ObjectIndex object);
 
-// Returns a worker without `object` that has room for it, or null. `may_evict` allows making room.
+// Returns a worker without `object` that has disk space for it, or null. `may_evict` allows evictions.
 WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object, bool may_evict);
 
 }  // namespace handoff

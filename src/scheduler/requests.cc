@@ -51,12 +51,10 @@ WorkerEntry& find_upload_target(const State& state, const Job& job, ObjectIndex 
 
 void place_uploads(State& state, Job& job) {
   JobUploads& uploads = job.uploads;
-
   for (; !uploads.unplaced.empty() && uploads.in_flight.size() < kMaxUploadsInFlight; uploads.unplaced.pop_front()) {
     const ObjectIndex object = uploads.unplaced.front();
     if (!job.objects[object].holders.empty() || !job.objects[object].is_needed()) continue;
     WorkerEntry* target = choose_copy_target(state, job, object, true);
-
     if (target == nullptr) return;
     add_incoming_replica(state, job, object, *target);
     attach_download(state, *target, make_key(job.get_id(), object), kClientSource);

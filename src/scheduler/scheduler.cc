@@ -136,7 +136,7 @@ void Scheduler::handle_worker_frame(ConnectionId connection, const pb::WorkerFra
   }
   WorkerEntry& worker = state.get_worker(known->second);
   if (frame.session_epoch() != worker.record.session_epoch()) return;
-  note_presence(state, worker);
+  record_contact(state, worker);
   for (const pb::WorkerMessage& message : frame.messages()) {
     if (worker.connection != connection) break;
     handle_worker_message(state, worker, message);

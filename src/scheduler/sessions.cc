@@ -259,13 +259,13 @@ void disconnect_worker(State& state, WorkerEntry& worker) {
   for (const Key key : worker.list_downloads()) forget_replica(state, state.get_job(key), get_index(key), worker);
 }
 
-void remove_worker(State& state, WorkerEntry& worker, bool may_blame_tasks) {
+void remove_worker(State& state, WorkerEntry& worker, bool counts_against_tasks) {
   disconnect_worker(state, worker);
   set_session(state, worker, SessionState::kLost);
   worker.record.set_is_live(false);
   record_worker(state, worker);
   evacuate_worker(state, worker);
-  for (const Key key : worker.list_attempts()) lose_attempt(state, worker, key, may_blame_tasks);
+  for (const Key key : worker.list_attempts()) lose_attempt(state, worker, key, counts_against_tasks);
   for (const Key key : worker.list_replicas()) forget_replica(state, state.get_job(key), get_index(key), worker);
   worker.replicas.rehash(0);
   worker.transfers.early_queue = {};
@@ -287,7 +287,7 @@ void check_sessions(State& state) {
       replica_budget -= std::min(replica_budget, worker.replicas.size());
       state.log_line(fmt::format("worker {} is lost: silent for {}", worker.get_name(), format_duration(silence_us)));
       ++state.metrics.lost_worker_count;
-      note_worker_loss(state);
+      record_worker_loss(state);
       worker.record.set_loss_count(worker.record.loss_count() + 1);
       remove_worker(state, worker, worker.session != SessionState::kAwaited);
     } else if (worker.unreachable_until != 0) {

@@ -17,7 +17,7 @@ void handle_replica_lost(State& state, WorkerEntry& worker, const pb::ReplicaLos
 // Ends the connection, if there is one. The worker keeps its replicas and attempts until its lease has expired.
 void disconnect_worker(State& state, WorkerEntry& worker);
 // Removes a worker whose attempts can no longer be running.
-void remove_worker(State& state, WorkerEntry& worker, bool may_blame_tasks);
+void remove_worker(State& state, WorkerEntry& worker, bool counts_against_tasks);
 
 // Declares silent workers lost, ends suspensions and quarantines, and sends the digests that are due.
 void check_sessions(State& state);

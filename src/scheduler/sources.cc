@@ -23,7 +23,7 @@ uint32_t get_fanout(const State& state, uint64_t size_bytes) {
 }
 
 // Whether bytes flow to `relay` from a complete replica, on a path that avoids `excluded`.
-bool is_fed(const State& state, Key key, WorkerIndex relay, WorkerIndex excluded) {
+bool has_path_to_complete_replica(const State& state, Key key, WorkerIndex relay, WorkerIndex excluded) {
   while (relay != kNone && relay != kClientSource && relay != excluded) {
     const auto& downloads = state.get_worker(relay).transfers.downloads;
     const auto download = downloads.find(key);
@@ -108,18 +108,19 @@ SourceChoice choose_source(const State& state, const WorkerEntry& destination, K
     const Replica& replica = holder.replicas.at(key);
     const Download* relay = replica.is_present ? nullptr : &holder.transfers.downloads.at(key);
     if (relay != nullptr && (fanout == kNone || relay->source == kNone)) continue;
-    const bool is_doubtful =
+    const bool is_deprioritized =
         holder.index == download.avoided_source || !state.is_responsive(holder) || state.is_straggler(holder);
     const bool is_saturated = replica.upload_count >= fanout;
-    const std::tuple cost = {is_doubtful,
+    const std::tuple cost = {is_deprioritized,
                              is_saturated,
                              relay != nullptr && relay->is_slow,
                              fanout != kNone && replica.sent_count >= kMaxSentCopies,
                              relay != nullptr ? relay->depth + 1 : 0,
                              holder.transfers.upload_weight};
-    if (relay == nullptr && !is_doubtful && holder.transfers.upload_weight == 0 && !std::get<3>(cost)) ++idle_count;
+    if (relay == nullptr && !is_deprioritized && holder.transfers.upload_weight == 0 && !std::get<3>(cost))
+      ++idle_count;
     if (choice.source != kNone && cost >= best_cost) continue;
-    if (relay != nullptr && !is_fed(state, key, holder.index, destination.index)) continue;
+    if (relay != nullptr && !has_path_to_complete_replica(state, key, holder.index, destination.index)) continue;
     choice = {holder.index, is_saturated};
     best_cost = cost;
   }
@@ -160,10 +161,8 @@ void handle_fetch_progress(State& state, WorkerEntry& worker, const pb::FetchPro
   const double min_backlog_bytes = relay == source.transfers.downloads.end()
                                        ? std::min(expected_bytes, kMinRemainingSamples * progress_bytes)
                                        : expected_bytes;
-  if (progress_bytes<kSlowShare * expected_bytes&& static_cast<double>(offered_bytes)> received_bytes +
-      min_backlog_bytes) {
-    handle_slow_download(state, worker, key, *download);
-  }
+  const bool has_backlog = static_cast<double>(offered_bytes) > received_bytes + min_backlog_bytes;
+  if (has_backlog && progress_bytes < kSlowShare * expected_bytes) handle_slow_download(state, worker, key, *download);
 }
 
 }  // namespace handoff

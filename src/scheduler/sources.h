@@ -1,4 +1,4 @@
-// Chooses the source of each download. For an object that many workers want, this builds a chain or a tree of relays.
+// Chooses the source of each download. For an object that many workers need, this builds a chain or a tree of relays.
 #pragma once
 
 #include "scheduler/state.h"

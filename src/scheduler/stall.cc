@@ -54,7 +54,7 @@ uint64_t count_input_bytes(const Job& job, TaskIndex task) {
   return bytes;
 }
 
-// Returns the workers whose whole disk could hold `task`, the one with the most room for it first.
+// Returns the workers whose whole disk could hold `task`, the one with the most space for it first.
 std::vector<WorkerEntry*> list_possible_workers(const State& state, const Job& job, TaskIndex task) {
   const uint64_t min_bytes = count_input_bytes(job, task) + job.tasks[task].min_disk_bytes;
   std::vector<std::pair<int64_t, WorkerIndex>> shortfalls;
@@ -73,16 +73,16 @@ std::vector<WorkerEntry*> list_possible_workers(const State& state, const Job& j
   return workers;
 }
 
-// With `is_gamble`, the task gets whatever space is free, unless that is known to be too little.
-bool force_task(State& state, Job& job, TaskIndex task, bool is_gamble) {
+// With `is_overcommit`, the task gets whatever space is free, unless that is known to be too little.
+bool force_task(State& state, Job& job, TaskIndex task, bool is_overcommit) {
   const std::vector<Key> input_keys = list_input_keys(job, task);
   for (WorkerEntry* worker : list_possible_workers(state, job, task)) {
     const uint64_t input_bytes = get_input_disk_bytes(job, task, *worker);
     const uint64_t output_bytes =
-        is_gamble ? job.tasks[task].min_disk_bytes : get_output_disk_bytes(job, task, *worker);
-    if (!make_room(state, *worker, input_bytes + output_bytes, worker->capacity_bytes, input_keys)) continue;
+        is_overcommit ? job.tasks[task].min_disk_bytes : get_output_disk_bytes(job, task, *worker);
+    if (!ensure_free_space(state, *worker, input_bytes + output_bytes, worker->capacity_bytes, input_keys)) continue;
     assign_with_reservation(state, job, task, *worker,
-                            is_gamble ? worker->get_free_bytes() - input_bytes : output_bytes);
+                            is_overcommit ? worker->get_free_bytes() - input_bytes : output_bytes);
     return true;
   }
   return false;
@@ -172,14 +172,14 @@ bool advance_job(State& state, Job& job) {
 
   if (spill_for_task(state, job, oldest) || force_task(state, job, oldest, true)) return true;
   if (has_collectable_results(state)) return false;
-  const auto gamble_consumer = [&](TaskIndex task) {
+  const auto overcommit_consumer = [&](TaskIndex task) {
     return job.tasks[task].lane != Lane::kRoot && force_task(state, job, task, true);
   };
-  return std::ranges::any_of(tasks, gamble_consumer) ||
+  return std::ranges::any_of(tasks, overcommit_consumer) ||
          std::ranges::any_of(tasks, [&](TaskIndex task) { return force_task(state, job, task, true); });
 }
 
-// Whether the next upload has room, and the submitter has yet to ask for it.
+// Whether the next upload fits, and the submitter has yet to ask for it.
 bool waits_for_submitter(State& state, Job& job) {
   const auto upload = std::ranges::find_if(job.uploads.unplaced, [&](ObjectIndex object) {
     return job.objects[object].holders.empty() && job.objects[object].is_needed();

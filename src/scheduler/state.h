@@ -24,7 +24,7 @@ struct Worklists {
   std::deque<Key> unreferenced_objects;  // May have replicas to delete.
   std::deque<Key> finished_components;   // May be able to release their holds.
   std::deque<Key> under_replicated;      // May need another copy.
-  std::vector<Key> replication_retries;  // Found no worker with room.
+  std::vector<Key> replication_retries;  // Found no worker with disk space.
   std::vector<std::pair<WorkerIndex, Key>> download_retries;
   std::deque<WorkerIndex> dispatch_workers;  // May be able to take a task.
   std::deque<WorkerIndex> transfer_workers;  // May be able to start a transfer.
@@ -36,8 +36,8 @@ struct ReplicationState {
   // Both decay exponentially.
   double recent_loss_count = 0;
   double recent_worker_seconds = 0;
-  std::vector<std::pair<double, Key>> insurance_queue;  // A min-heap by the hazard at which a copy pays off.
-  size_t insurance_prune_size = 0;
+  std::vector<std::pair<double, Key>> deferred_copies;  // A min-heap by the hazard at which a copy pays off.
+  size_t pruned_copy_count = 0;
   std::deque<std::pair<TimeUs, Key>> waiting_results;
   uint64_t target_choice_count = 0;
   TimeUs next_retry_at = 0;

@@ -10,14 +10,14 @@ namespace handoff {
 namespace {
 
 // A transfer also takes CPU time at both ends, so a steal must save the victim at least this share of its duration.
-constexpr double kMinReliefShare = 0.5;
+constexpr double kMinSavedShare = 0.5;
 // The round trips of a retraction or a transfer.
 constexpr double kMoveOverheadSeconds = 0.005;
 
 struct Candidate {
-  double wait_seconds = 0;        // Until the task would start on the victim.
-  double relief_seconds = 0;      // What the victim saves without it.
-  double run_relief_seconds = 0;  // The same without its downloads.
+  double wait_seconds = 0;       // Until the task would start on the victim.
+  double saved_seconds = 0;      // What the victim saves without it.
+  double saved_run_seconds = 0;  // The same without its downloads.
   WorkerIndex victim = kNone;
   Job* job = nullptr;
   TaskIndex task = kNone;
@@ -28,12 +28,12 @@ struct Candidate {
   }
 };
 
-bool is_stuck(const WorkerEntry& worker) { return worker.disk_blocked_at != 0 && worker.attempts.empty(); }
+bool is_blocked_on_disk(const WorkerEntry& worker) { return worker.disk_blocked_at != 0 && worker.attempts.empty(); }
 
 // An attempt that has run far beyond its estimate is expected to need as long again.
 double estimate_overdue_seconds(const State& state, const WorkerEntry& worker) {
   if (!worker.accepts_work() || !state.is_responsive(worker)) return to_seconds(state.now - worker.last_heard_at);
-  if (is_stuck(worker)) return to_seconds(state.now - worker.disk_blocked_at);
+  if (is_blocked_on_disk(worker)) return to_seconds(state.now - worker.disk_blocked_at);
   if (worker.runnable_slots < worker.cpus) return 0;
   return to_seconds(state.now - worker.last_progress_at) - 3 * worker.mean_run_seconds.value_or(0);
 }
@@ -106,8 +106,8 @@ std::optional<Candidate> find_candidate(State& state, const WorkerEntry& worker,
                                  estimate_hot_download_seconds(state, *candidate.job, candidate.task, worker);
   const double service_seconds = estimate_service_seconds(state, *candidate.job, candidate.task, worker);
   candidate.wait_seconds = overdue_seconds + service_seconds * static_cast<double>(ahead_count);
-  candidate.relief_seconds = overdue_seconds + service_seconds * worker.cpus;
-  candidate.run_relief_seconds =
+  candidate.saved_seconds = overdue_seconds + service_seconds * worker.cpus;
+  candidate.saved_run_seconds =
       overdue_seconds +
       estimate_run_seconds(*candidate.job, candidate.task).value_or(worker.mean_run_seconds.value_or(0)) *
           worker.slowness;
@@ -124,7 +124,7 @@ std::pair<double, double> estimate_moved_bytes(const Candidate& candidate, const
   }
   // A consumer with no other producer simply follows the task.
   const auto stays_on_victim = [&](TaskIndex consumer) {
-    return get_home(job, consumer) == candidate.victim &&
+    return get_planned_worker(job, consumer) == candidate.victim &&
            std::ranges::any_of(job.graph->get_inputs(consumer), [&](ObjectIndex input) {
              return !job.is_hot(input) && job.graph->get_producer(input) != candidate.task;
            });
@@ -136,7 +136,7 @@ std::pair<double, double> estimate_moved_bytes(const Candidate& candidate, const
 }
 
 // Returns the input bytes that the victim would not have to download without the task.
-double count_spared_bytes(const Candidate& candidate, const WorkerEntry& victim) {
+double count_avoided_bytes(const Candidate& candidate, const WorkerEntry& victim) {
   const Job& job = *candidate.job;
   double bytes = 0;
   for (const ObjectIndex input : job.graph->get_inputs(candidate.task)) {
@@ -144,7 +144,7 @@ double count_spared_bytes(const Candidate& candidate, const WorkerEntry& victim)
     if (job.is_hot(input) || victim.replicas.contains(key)) continue;
     const bool is_shared = std::ranges::any_of(job.graph->get_consumers(input), [&](TaskIndex consumer) {
       return consumer != candidate.task && is_open(job.ledger.tasks[consumer].state) &&
-             get_home(job, consumer) == victim.index;
+             get_planned_worker(job, consumer) == victim.index;
     });
     if (!is_shared) bytes += static_cast<double>(job.get_size(input));
   }
@@ -156,11 +156,11 @@ bool try_steal(State& state, const Candidate& candidate, WorkerEntry& thief) {
   const TaskIndex task = candidate.task;
   WorkerEntry& victim = state.get_worker(candidate.victim);
   if (&thief == &victim || !is_eligible(state, job, task, thief)) return false;
-  // A thief that leaves parts unclaimed has no room for more roots, except older ones that fit nowhere else.
+  // A thief that leaves parts unclaimed has no disk space for more roots, except older ones that fit nowhere else.
   const bool has_ready_part =
       std::ranges::any_of(job.placement.unclaimed_parts | std::views::take(4), [&](const auto& entry) {
         return job.placement.parts[entry.second].has_ready_task &&
-               (!is_stuck(victim) || entry.first <= job.plan->task_groups[task]);
+               (!is_blocked_on_disk(victim) || entry.first <= job.plan->task_groups[task]);
       });
   if (job.tasks[task].lane == Lane::kRoot && has_ready_part) return false;
   const auto [input_bytes, output_bytes] = estimate_moved_bytes(candidate, thief);
@@ -178,20 +178,20 @@ bool try_steal(State& state, const Candidate& candidate, WorkerEntry& thief) {
     }
   }
   const double link_seconds = victim_bytes / victim_rate;
-  const double booked_seconds = victim_bytes > 0 ? std::max(0.0, to_seconds(victim.link_booked_until - state.now)) : 0;
+  const double reserved_seconds =
+      victim_bytes > 0 ? std::max(0.0, to_seconds(victim.link_reserved_until - state.now)) : 0;
   const double run_seconds = estimate_run_seconds(job, task).value_or(0) * thief.slowness;
   const double finish_seconds = kMoveOverheadSeconds +
-                                std::max((input_bytes + output_bytes) / rate, booked_seconds + link_seconds) +
+                                std::max((input_bytes + output_bytes) / rate, reserved_seconds + link_seconds) +
                                 estimate_hot_download_seconds(state, job, task, thief) + run_seconds;
-  if (finish_seconds >= candidate.wait_seconds || candidate.relief_seconds < kMinReliefShare * link_seconds)
-    return false;
+  if (finish_seconds >= candidate.wait_seconds || candidate.saved_seconds < kMinSavedShare * link_seconds) return false;
 
   // The steal must also repay the link time that it adds to the cluster.
-  const double spared_bytes = count_spared_bytes(candidate, victim);
-  const double saved_seconds = candidate.run_relief_seconds + spared_bytes / get_link_rate(state, victim);
-  if (saved_seconds < (input_bytes + output_bytes - spared_bytes) / state.link_bytes_per_second) return false;
+  const double avoided_bytes = count_avoided_bytes(candidate, victim);
+  const double saved_seconds = candidate.saved_run_seconds + avoided_bytes / get_link_rate(state, victim);
+  if (saved_seconds < (input_bytes + output_bytes - avoided_bytes) / state.link_bytes_per_second) return false;
 
-  if (victim_bytes > 0) victim.link_booked_until = state.now + to_microseconds(booked_seconds + link_seconds);
+  if (victim_bytes > 0) victim.link_reserved_until = state.now + to_microseconds(reserved_seconds + link_seconds);
   job.tasks[task].preferred_worker = thief.index;
   if (job.tasks[task].is_ready) {
     move_task(state, job, task, thief.index);

@@ -10,7 +10,7 @@
 namespace handoff {
 namespace {
 
-// At most one worker in this many is a straggler, which bounds the cost of wrong verdicts.
+// At most one worker in this many is a straggler, which bounds the cost of misclassifications.
 constexpr size_t kWorkersPerStraggler = 8;
 
 bool is_overdue(const State& state, const WorkerEntry& worker) {
@@ -47,7 +47,7 @@ void check_absent_workers(State& state) {
   if (!overdue_workers.empty()) retract_waiting_attempts(state);
 }
 
-void note_presence(State& state, WorkerEntry& worker) {
+void record_contact(State& state, WorkerEntry& worker) {
   worker.last_heard_at = state.now;
   if (std::exchange(worker.is_absent, false)) admit_worker(state, worker);
 }

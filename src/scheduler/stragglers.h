@@ -10,7 +10,7 @@ inline constexpr double kStragglerFactor = 5;
 // Moves the unassigned work of absent workers at once. Their attempts and replicas stay until they are lost.
 void check_absent_workers(State& state);
 // Call for every frame from `worker`.
-void note_presence(State& state, WorkerEntry& worker);
+void record_contact(State& state, WorkerEntry& worker);
 // Whether `worker` lacks an input of `task` that only absent workers have.
 bool has_unreachable_input(const State& state, const Job& job, TaskIndex task, const WorkerEntry& worker);
 
@@ -19,7 +19,7 @@ void check_run_time(State& state, const Job& job, TaskIndex task, WorkerEntry& w
 // Call after a new sample of the rate at which `worker` receives.
 void check_receive_rate(State& state, WorkerEntry& worker);
 size_t count_stragglers(const State& state);
-// Makes `worker` give up the parts that it has hardly started, and only steal for `duration_us`.
+// Makes `worker` release the parts that are mostly unfinished, and only steal for `duration_us`.
 void mark_straggler(State& state, WorkerEntry& worker, TimeUs duration_us, std::string_view reason);
 
 }  // namespace handoff

@@ -13,7 +13,7 @@ void set_task_state(State& state, Job& job, TaskIndex task, TaskState task_state
 // Journals the delivery state of a result and updates its reference.
 void set_delivery(State& state, Job& job, ObjectIndex object, Delivery delivery);
 
-// Call after a change of the object's present_count or of its producer's is_suspect.
+// Call after a change of the object's present_count or of its producer's has_stale_ancestor.
 void update_availability(State& state, Job& job, ObjectIndex object);
 // Queues or unqueues `task` if its readiness has changed.
 void update_readiness(State& state, Job& job, TaskIndex task);

@@ -18,8 +18,8 @@ constexpr size_t kMaxWaitingDownloads = 16;
 // Early transfers fill a disk only up to this share.
 constexpr double kEarlyTransferDiskShare = 0.75;
 
-bool has_download_room(const WorkerEntry& worker) { return worker.transfers.download_weight < kWindowWeight; }
-bool has_upload_room(const WorkerEntry& worker) { return worker.transfers.upload_weight < kWindowWeight; }
+bool is_download_window_open(const WorkerEntry& worker) { return worker.transfers.download_weight < kWindowWeight; }
+bool is_upload_window_open(const WorkerEntry& worker) { return worker.transfers.upload_weight < kWindowWeight; }
 
 void queue_download(State& state, WorkerEntry& worker, Key key) {
   (worker.input_users.contains(key) ? worker.transfers.urgent_queue : worker.transfers.background_queue)
@@ -32,7 +32,7 @@ void queue_download(State& state, WorkerEntry& worker, Key key) {
 WorkerIndex try_download(State& state, WorkerEntry& worker, Key key) {
   const auto entry = worker.transfers.downloads.find(key);
   if (entry == worker.transfers.downloads.end() || entry->second.source != kNone) return kNone;
-  if (!has_download_room(worker)) {
+  if (!is_download_window_open(worker)) {
     queue_download(state, worker, key);
     return kNone;
   }
@@ -43,7 +43,7 @@ WorkerIndex try_download(State& state, WorkerEntry& worker, Key key) {
     return kNone;
   }
   WorkerEntry& source = state.get_worker(choice.source);
-  if (choice.is_saturated || !has_upload_room(source)) {
+  if (choice.is_saturated || !is_upload_window_open(source)) {
     auto& waiters = source.transfers.waiters;
     waiters.emplace(worker.input_users.contains(key) ? waiters.begin() : waiters.end(), worker.index, key);
     return source.index;
@@ -52,7 +52,7 @@ WorkerIndex try_download(State& state, WorkerEntry& worker, Key key) {
   return kNone;
 }
 
-// Turns the next planned input into a download. Returns false if there is none or no room.
+// Turns the next planned input into a download. Returns false if there is none or it does not fit.
 bool admit_early_transfer(State& state, WorkerEntry& worker) {
   WorkerTransfers& transfers = worker.transfers;
   if (!worker.accepts_work() || transfers.downloads.size() >= transfers.active_download_count + kMaxWaitingDownloads) {
@@ -70,7 +70,8 @@ bool admit_early_transfer(State& state, WorkerEntry& worker) {
     Job* job = state.find_live_job(get_job_id(key));
     if (job == nullptr || worker.replicas.contains(key) || !job->objects[get_index(key)].is_available) continue;
     const TaskIndex consumer = job->plan->task_order[rank];
-    if (job->ledger.tasks[consumer].state != TaskState::kPending || get_home(*job, consumer) != worker.index) continue;
+    if (job->ledger.tasks[consumer].state != TaskState::kPending || get_planned_worker(*job, consumer) != worker.index)
+      continue;
     if (worker.used_bytes + job->get_size(get_index(key)) > worker.get_capacity_share(kEarlyTransferDiskShare)) {
       return false;
     }
@@ -87,14 +88,14 @@ bool admit_early_transfer(State& state, WorkerEntry& worker) {
 
 void start_worker_transfers(State& state, WorkerEntry& worker) {
   WorkerTransfers& transfers = worker.transfers;
-  for (size_t count = transfers.waiters.size(); count > 0 && (has_upload_room(worker) || !worker.can_serve());
+  for (size_t count = transfers.waiters.size(); count > 0 && (is_upload_window_open(worker) || !worker.can_serve());
        --count) {
     if (state.worklists.source_search_budget <= 0) return;
     const auto [destination, key] = transfers.waiters.front();
     transfers.waiters.pop_front();
     if (try_download(state, state.get_worker(destination), key) == worker.index) break;
   }
-  while (worker.can_serve() && has_download_room(worker)) {
+  while (worker.can_serve() && is_download_window_open(worker)) {
     auto& queue = transfers.urgent_queue.empty() ? transfers.background_queue : transfers.urgent_queue;
     if (queue.empty()) {
       if (!admit_early_transfer(state, worker)) return;
@@ -148,7 +149,7 @@ void attach_download(State& state, WorkerEntry& worker, Key key, WorkerIndex sou
     worker.digest += get_digest_term(id);
   }
   download.source = source;
-  download.note_offer(state.now);
+  download.record_offer(state.now);
   download.sampled_at = 0;
   download.depth = 0;
   worker.transfers.download_weight += get_transfer_weight(replica);
@@ -248,7 +249,7 @@ void handle_fetch_finished(State& state, WorkerEntry& worker, const pb::FetchFin
     if (had_one_source) state.get_worker(download->source).transfers.sent_bytes += job.get_size(object);
   }
   for (const WorkerIndex child : list_children(state, job, object, worker.index)) {
-    state.get_worker(child).transfers.downloads.at(make_key(job.get_id(), object)).note_offer(state.now);
+    state.get_worker(child).transfers.downloads.at(make_key(job.get_id(), object)).record_offer(state.now);
   }
   complete_replica(state, job, object, worker);
   finish_saving(state, job, producer);
@@ -270,7 +271,7 @@ void handle_fetch_failed(State& state, WorkerEntry& worker, const pb::FetchFaile
   // Another source is tried at once, and the same one after a pause.
   if (download->avoided_source != kNone) download->retry_at = state.now + state.options.lease_us / 20;
   reroute_download(state, worker, key);
-  note_transfer_failure(state, worker, source);
+  record_transfer_failure(state, worker, source);
 }
 
 }  // namespace handoff

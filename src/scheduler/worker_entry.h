@@ -65,7 +65,7 @@ struct Download {
   uint64_t sampled_bytes = 0;
   bool is_slow = false;  // A poor source for others.
 
-  void note_offer(TimeUs now) {
+  void record_offer(TimeUs now) {
     offered_at = now;
     offered_offset = received_bytes;
   }
@@ -162,7 +162,7 @@ struct WorkerEntry {
   double slowness = 1;                     // Recent run times divided by their estimates.
   TimeUs last_progress_at = 0;             // An attempt ended, or one became runnable while a slot was free.
   TimeUs disk_blocked_at = 0;              // Non-zero: since then its next task has not fitted on its disk.
-  TimeUs link_booked_until = 0;            // By the transfers that stolen tasks cause.
+  TimeUs link_reserved_until = 0;          // By the transfers that stolen tasks cause.
   bool has_idle_claim = false;             // It claimed a part without a ready task, and has run nothing since.
   bool is_dirty = false;
 
