@@ -133,10 +133,15 @@ void forget_job_replicas(State& state, const Job& job) {
 void collect_garbage(State& state, Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   if (entry.reference_count > 0) return;
-  if (entry.hold_count == 0) return delete_all_replicas(state, job, object);
+  // A later step of a rollback may need the output of a rerun. Remaking it could change its producer's other outputs
+  // again, and so restart the rollback without end.
+  const bool is_retained =
+      job.counts.open_stale_task_count > 0 && job.ledger.tasks[job.graph->get_producer(object)].rerun_count > 0;
+  if (entry.hold_count == 0 && !is_retained) return delete_all_replicas(state, job, object);
   if (entry.holders.size() == 1) {
     state.get_worker(entry.holders[0]).replicas.at(make_key(job.get_id(), object)).is_only_copy = false;
   }
+  if (is_retained) return job.retained_objects.push_back(object);
   constexpr uint32_t kHeldCopyCount = 2;
   uint32_t safe_count = 0;
   std::vector<WorkerIndex> spare_holders;

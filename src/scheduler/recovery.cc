@@ -91,13 +91,7 @@ bool process_worklist(State& state, std::deque<Key>& list, Handler handle_entry)
 }
 
 void release_object(State& state, Job& job, ObjectIndex object) {
-  const TaskIndex producer = job.graph->get_producer(object);
-  close_if_unneeded(state, job, producer);
-  // A later step of the rollback may need this object. Remaking it could change its producer's other outputs again,
-  // and so restart the rollback without end.
-  if (job.counts.open_stale_task_count > 0 && job.ledger.tasks[producer].rerun_count > 0) {
-    return job.retained_objects.push_back(object);
-  }
+  close_if_unneeded(state, job, job.graph->get_producer(object));
   collect_garbage(state, job, object);
 }
 

@@ -79,9 +79,14 @@ void JobClient::restart_process(TimeUs delay_us) {
 }
 
 void JobClient::submit_job() {
+  if (final_status_ && job_ == 0) return;  // It was refused.
   pb::ClientRequest request;
   request.mutable_submit()->set_token(make_submit_token(job_index_));
   state_->submitter.send_request(request, [this](const pb::ClientReply& reply) {
+    if (job_ == 0 && scenario_.may_exceed_disks && reply.error().starts_with("the job's input files are")) {
+      final_status_.emplace().set_state("refused");
+      return;
+    }
     if (!record_status(reply)) return;
     request_uploads();
     state_->process->schedule_action(scenario_.collector_delay_us, [this] { request_results(); });

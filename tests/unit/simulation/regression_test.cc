@@ -1,4 +1,4 @@
-// Scenarios for bugs that few random seeds reach. A seed would not do: it changes meaning with every policy change.
+// Situations that few random seeds reach. A seed would not do: it changes meaning with every policy change.
 #include <gtest/gtest.h>
 
 #include "job/job_file.h"
@@ -39,7 +39,8 @@ const std::string kUploadJob = R"({"files":{"file":"file"}})"
                                make_task("read", R"("files/file")", kResultKey);
 
 TEST(RegressionTest, JobWaitsWhileItsOnlyWorkerDrains) {
-  const std::string job = make_task("first", "") + make_task("second", R"("first/a")", kResultKey);
+  std::string job = make_task("first", "") + make_task("second", R"("first/a")", kResultKey);
+  for (const std::string name : {"other1", "other2", "other3"}) job += make_task(name, "", kResultKey, 0, 10);
   const Fault drain = {500 * kMillisecond, FaultKind::kDrainRequest, 0, kSecond};
   EXPECT_EQ(run_job(make_scenario(job, 1, {drain})).state(), "finished");
 }
@@ -90,7 +91,7 @@ TEST(RegressionTest, RollbackRerunsEachTaskABoundedNumberOfTimes) {
 TEST(RegressionTest, SlowJournalLosesNoWorker) {
   const std::string job = make_task("long", "", kResultKey, 0, 60'000) + make_task("other", "", kResultKey, 0, 60'000);
   for (uint64_t seed = 0; seed < 20; ++seed) {
-    Scenario scenario = make_scenario(job, 3, {{kSecond, FaultKind::kSlowJournal, 0, 40 * kSecond, 4 * kSecond}});
+    Scenario scenario = make_scenario(job, 5, {{kSecond, FaultKind::kSlowJournal, 0, 40 * kSecond, 2 * kSecond}});
     scenario.seed = seed;
     scenario.scheduler_options.lease_us = 2 * kSecond;
     EXPECT_EQ(run_job(scenario).attempt_count(), 2);

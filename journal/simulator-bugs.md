@@ -1,0 +1,39 @@
+# Bugs that the simulator found
+
+All but one were in the first version of the state machines. None gave a wrong result; they crashed, hung, failed a job that
+could finish, or repeated work. Frequencies are failing seeds in the run that found the bug.
+
+| Symptom | Frequency | Cause | Fix |
+|---|---|---|---|
+| Segmentation fault | 2 in 6,000 | A reference into the vector of ready queues outlived its growth | A deque |
+| "Does not fit" on a nearly empty disk | Up to 50 in 6,000 | The only worker was draining, which looked like a disk stall | No stall without a worker that accepts work |
+| "Does not fit" with no byte stored | 2 in 20,000 | A flag from an upload request that came before any worker had connected | Look for room when the stall is judged |
+| A worker over its disk limit | 20 in 6,000 | After one task exceeded its reservation, the worker admitted further attempts that the scheduler had assigned earlier | Wait, or return the attempt unstarted |
+| Likewise | 4 in 20,000 | An ended attempt's reservation was released before its sandbox was gone | Release it with the sandbox |
+| A healthy worker lost during slow fsyncs | Up to 11 in 6,000 | It waited silently for `Welcome` for longer than a short lease | Its timeout and backoff follow the lease |
+| One task ran 247 times | 5 in 20,000 | A disk stall dropped outputs before it tried the task in the free space, and their reruns refilled the disk | Try first. Reruns in 20,000 seeds fell from 23,489 to 16,017. Dropping was later removed altogether |
+| Hang after a failed rollback | 1 in 20,000 | A task that committed after an ancestor had failed was never failed itself | Review its inputs at the commit |
+| Endless rollback | 1 in 100,000 | See below | |
+| A returning replica deleted, and remade at once | 3 in 20,000 | `Welcome` judged it unneeded before the losses of the same `Hello` were processed | Adopt everything while a loss is unprocessed |
+| A rerun started after it had become unneeded | 3 in 40,000 | Dispatch ran before the worklist that closes it | Check at assignment, and close ancestors at once |
+| A healthy holder quarantined | 2 in 20,000 | Two unrelated failures, seconds apart, counted as one long one | Three failures, forgotten after a handshake or a corrupt replica |
+| A job failed for a missing input that was intact | 1 in 100,000 | A faulty receiver got the only holder quarantined for ever longer | Suspect the receiver next |
+| An upload never ended | 3 in 100,000 | The push completed against a `Fetch` that had been deleted and issued again | List stalled uploads again |
+| "Does not fit" late in a rollback | 1 in 100,000 | Two later changes met: eviction cached that a replica was a needed only copy, and the outputs kept for the rollback never cleared that flag | Clear it |
+| A false digest mismatch | 3 in 100,000 | One flag meant both "asked" and "comparable", so an old answer matched a new request | Two flags |
+
+## The endless rollback
+
+A root has a nondeterministic output and a deterministic one. Its rerun changes the first, and the second is deleted at
+once, because its consumer is only suspect and holds no reference. When the rollback reaches that consumer, it needs the
+deleted output, so the root reruns, changes its first output again, and the rollback restarts.
+
+Letting suspect tasks hold references was rejected on paper: the ancestors of their lost inputs have the same problem.
+Instead, outputs of reruns are not collected while any rollback is open in the job. They can still be evicted, so disks
+that are too small for one rollback can still repeat it.
+
+## Regression tests
+
+`tests/unit/simulation/regression_test.cc` has scenarios for the drain, both upload bugs and the endless rollback; each
+was seen to fail with its fix reverted. Its slow-fsync scenario passed with the `Welcome` timeout reverted, so that bug,
+like the others, is covered by random seeds only.
