@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import os
 import socket
@@ -20,7 +21,7 @@ EMULATOR = BINARY.with_name("handoff_emulator")
 class EmulatedCluster:
     """A context manager that ends its processes on exit. Their logs are in `directory`."""
 
-    def __init__(self, directory: Path, timeout_seconds: float = 900) -> None:
+    def __init__(self, directory: Path, timeout_seconds: float = 1800) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self.directory = directory
         self.state_directory = directory / "state"
@@ -115,8 +116,12 @@ class EmulatedCluster:
         self.wait_until(lambda: self.get_metrics().get(name, 0) >= minimum, f"{name} >= {minimum}")
 
     def wait_until(self, condition: Callable[[], object], description: str, interval_seconds: float = 0.1) -> None:
+        """A command that fails inside `condition` is repeated: a saturated scheduler can exceed its timeout."""
         deadline = time.monotonic() + self._timeout_seconds
-        while not condition():
+        while True:
+            with contextlib.suppress(subprocess.CalledProcessError):
+                if condition():
+                    return
             for name, process in self._processes.items():
                 if process.poll() is not None:
                     log = (self.directory / f"{name}.log").read_text()[-2000:]

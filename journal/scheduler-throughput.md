@@ -1,0 +1,72 @@
+# Scheduler throughput, CPU time and stalls
+
+## Problem
+
+The goals are 300,000 updates per second, 50 microseconds of CPU per task on the control workload, and no turn of the
+event loop over 100 ms. The first complete version (df3c0c8) reached 132,000 and 135,000 updates per second, 123 to 130
+microseconds, and turns of 137 and 240 ms.
+
+All figures come from `bench/emulator/measure_scheduler.py` unless another command is named, on 32 virtual cores that
+others were using, at load averages of 30 to 85. Wall times varied twofold between identical runs. So most comparisons
+ran both builds at the same time and compare the CPU time of the loop's thread. Placement changed during this work, so
+figures of different rows are not comparable.
+
+## Changes that stayed
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Test for a sole copy first in the eviction scan (baef4c3) | The scan's share of all samples | 28% | 14% |
+| Copy-on-write object rows (521ff6f) | Longest turn, CPU time | 78 to 90 ms | 28 ms |
+| A backlog of workers' frames; sockets only every 50 ms while it is not empty (8cb417f) | Loop CPU per campaign | 30.8 s | 24.6 s |
+| Downloads in a hash table instead of a B-tree (03f6f3f) | Loop CPU per campaign | 29.7 s | 28.9 s, within the noise |
+| A budget for source searches per turn (7b6543c) | Longest turn of a broadcast to 4,000 workers | 531 ms | 46 ms |
+| A flag for sole copies on the replica (e6384b8) | The scan's share on 4,000 workers with full disks | The largest, by 4 times or more | 4% |
+
+## Pacing
+
+On the control workload, 61% of the CPU time was in the kernel: a sync, five wake-ups, and a read and a write per worker
+for each turn of about 8 tasks. Only fewer turns reduce that. A fixed delay would slow a serial chain of short tasks, so
+the interval is proportional to the recent message rate.
+
+`bench/run_benchmark.py control --workers 8` with real workers, four seeds, builds alternating, load average about 55:
+
+| Longest interval | Microseconds per task | Makespan, s |
+|---|---|---|
+| None | 79, 110, 87, 133 | 1.33, 2.00, 1.82, 2.45 |
+| 3 ms | 72, 126, 79, 148 | 4.97, 3.72, 1.60, 2.88 |
+| 10 ms | 52, 55, 77, 141 | 1.68, 1.84, 2.36, 3.37 |
+| **10 ms, or 2 ms while a worker starves** (c18d05f) | 41, 51, 68, 148 | 1.21, 1.41, 2.10, 3.46 |
+
+The cost per task follows the makespan: when the machine's load slows the workers, fewer tasks share a turn. The
+expectation was that a millisecond or two would do. It does not at 3,000 tasks per second, where a turn's fixed cost of
+several hundred microseconds needs about 30 tasks to share it. The attempts queued on each worker hide the delay.
+
+## Saturation on 4,000 workers
+
+Instant tasks on 4,000 workers offer more load than the scheduler can take. That exposed four faults in turn.
+
+1. A client's TLS handshake waited behind the frames of every worker, and timed out after 5 s. Workers' frames now go
+   to a backlog, and handshakes and clients do not.
+2. The tick was a timer handler inside the budget for reading. With thousands of full disks it took 80 ms, longer than
+   its interval, so it ran in every turn and almost nothing was read. It now runs outside that budget, and its interval
+   counts from its end (28cde0d).
+3. Placement cost about 30 ms per turn and the backlog got 5 ms, so throughput fell from 10,000 to 1,000 tasks per
+   second once the disks were full. The backlog's budget now follows the time that placement takes.
+4. With 10 ms for sockets per turn, one round over 4,000 of them took so many turns that `status` needed 3 to 6 s. With
+   25 ms it needed 0.5 to 1.7 s.
+
+The first fixes for 3 and 4 were wrong for 400 workers: a backlog budget of up to 40 ms that also counted socket time,
+and 25 ms for sockets at any size, gave turns of 110 to 170 ms of CPU time. The budgets now scale with the connections
+and with placement alone, and dispatch takes 512 instead of 4,096 steps per call.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Transparent huge pages (`MALLOC_CONF=thp:always`), half-size job | Loop CPU 12.4 and 12.5 s against 14.2 and 13.4 s, but 48 MiB more memory and a turn of 122 to 140 ms in each run. Not used |
+| Software prefetches of the object, row and replica entries of each task and frame | 27.1 and 26.9 s against 27.2 and 28.5 s. Not worth a file of its own; not measured on 4,000 workers |
+| The flag for sole copies, on 400 workers | 33.7 against 33.9 s: a placement change had removed most scans by then. It was dropped, and restored for 4,000 workers |
+
+The profile that remains is flat: no function has more than 6% of the loop's samples, and the largest are lookups in the
+per-worker hash tables. An update costs about 3 microseconds on 400 workers and nearly 5 on 4,000, probably through
+cache misses; the machine has no hardware counters to confirm it.
