@@ -15,6 +15,7 @@ could finish, or repeated work. Frequencies are failing seeds in the run that fo
 | Hang after a failed rollback | 1 in 20,000 | A task that committed after an ancestor had failed was never failed itself | Review its inputs at the commit |
 | Endless rollback | 1 in 100,000 | See below | |
 | A returning replica deleted, and remade at once | 3 in 20,000 | `Welcome` judged it unneeded before the losses of the same `Hello` were processed | Adopt everything while a loss is unprocessed |
+| Likewise, by eviction | 1 in 100,000 | An unreferenced replica was evicted between a worker loss and its processing | Spare it until then |
 | A rerun started after it had become unneeded | 3 in 40,000 | Dispatch ran before the worklist that closes it | Check at assignment, and close ancestors at once |
 | A healthy holder quarantined | 2 in 20,000 | Two unrelated failures, seconds apart, counted as one long one | Three failures, forgotten after a handshake or a corrupt replica |
 | A job failed for a missing input that was intact | 1 in 100,000 | A faulty receiver got the only holder quarantined for ever longer | Suspect the receiver next |
