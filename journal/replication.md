@@ -26,7 +26,7 @@ At 58bd3be, with links of 100 MB/s; a lost worker is replaced after 60 s.
 |---|---|---|---|---|
 | None, without losses | 0 | 29,264 s | 0 | 0.649 |
 | **Cost-aware**, seeds 1, 2, 3 | 67, 67, 79 | 29,973, 29,921, 30,029 s | 1.6, 1.5, 1.6% | 0.714, 0.717, 0.718 |
-| None | | Unfinished at 100,000 s | 277,000 reruns of 200,000 tasks | 1.26 by then |
+| None | | Unfinished at 100,000 s | 277,102 reruns by 98,583 s | 1.26 by then |
 | Everything | | Stopped at 24,038 s, with 78% of the tasks finished | 5,484 reruns by then | 1.07 by then |
 
 Cost-aware replication meets the goal even against the run without losses: 10 to 11% more bytes. The first version of

@@ -16,10 +16,9 @@ void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
     for (const pb::JournalRecord& record : batch.records()) apply_record(record);
   }
   for (const auto& [worker_id, frame] : turn.sent_frames) {
-    replicas_.apply_orders(worker_id, frame,
-                           [&, worker_id = worker_id](const ObjectId& id, const ObjectContent& content) {
-                             batch_end_checks_.push_back([=, this] { check_delete_order(id, content); });
-                           });
+    replicas_.apply_orders(worker_id, frame, [&](const ObjectId& id, const ObjectContent& content) {
+      batch_end_checks_.push_back([=, this] { check_delete_order(id, content); });
+    });
   }
   for (const Action& check : std::exchange(batch_end_checks_, {})) check();
   for (const Action& update : std::exchange(turn_end_updates_, {})) update();
