@@ -12,8 +12,9 @@
 namespace handoff {
 namespace {
 
-// Established connections get a turn between batches.
-constexpr int kAcceptBatchCount = 16;
+// Established connections get a turn between batches. On a busy loop, a small batch lets connections wait in the
+// kernel's backlog until their peers have timed out.
+constexpr int kAcceptBatchCount = 256;
 // A younger handshake is not evicted, so that a burst of real peers waits in the kernel's backlog instead.
 constexpr TimeUs kMinEvictionAgeUs = 500 * kMillisecond;
 constexpr auto kAcceptPause = std::chrono::milliseconds(20);

@@ -47,6 +47,7 @@ class ConnectionTable {
   // Passes the backlog to the handler, in order, until it is empty or `deadline_us` has passed.
   void process_backlog(TimeUs deadline_us);
   bool has_backlog() const { return !backlog_.empty(); }
+  TimeUs get_backlog_delay_us() const { return backlog_.empty() ? 0 : get_time_us() - backlog_.front().received_at_us; }
   size_t get_backlog_bytes() const { return backlog_bytes_; }
 
   // Calls for a connection that is gone have no effect.
@@ -76,6 +77,7 @@ class ConnectionTable {
   struct WorkerInput {
     ConnectionId id = 0;
     std::optional<std::string> frame;  // Empty: the connection has closed.
+    TimeUs received_at_us = get_time_us();
   };
 
   void handle_frame(ConnectionId id, std::string_view frame);

@@ -32,10 +32,11 @@ TimeUs get_io_budget_us(const ConnectionTable& connections) {
 }  // namespace
 
 EventLoop::EventLoop(asio::io_context& io_context, Scheduler& scheduler, GraphStore& graphs, Segment segment,
-                     const JournalOptions& journal_options)
+                     const JournalOptions& journal_options, TimeUs lease_us)
     : io_context_(io_context),
       scheduler_(scheduler),
       graphs_(graphs),
+      lease_us_(lease_us),
       has_record_per_message_(journal_options.sync_each_record),
       connections_(this, scheduler.get_cluster_id()),
       tick_timer_(io_context),
@@ -101,8 +102,12 @@ void EventLoop::handle_disconnect(ConnectionId id) {
 
 void EventLoop::run_tick() {
   status_.Update(journal_.get_status());
-  begin_event();
-  scheduler_.handle_tick();
+  // A tick would take workers for silent whose heartbeats wait in the backlog. The scheduler treats the missing ticks
+  // as its own stall, and starts a grace period.
+  if (connections_.get_backlog_delay_us() < lease_us_ / 2) {
+    begin_event();
+    scheduler_.handle_tick();
+  }
   // Counted from the end, so that slow ticks leave time for the connections.
   next_tick_us_ = get_time_us() + Scheduler::kTickIntervalUs;
   tick_timer_.expires_after(std::chrono::microseconds(Scheduler::kTickIntervalUs));

@@ -34,7 +34,7 @@ class EventLoop final : private ConnectionHandler {
  public:
   // `scheduler` and `segment` come from restore_scheduler. The references must outlive the loop.
   EventLoop(asio::io_context& io_context, Scheduler& scheduler, GraphStore& graphs, Segment segment,
-            const JournalOptions& journal_options);
+            const JournalOptions& journal_options, TimeUs lease_us);
 
   void add_connection(std::shared_ptr<Connection> connection) { connections_.add_connection(std::move(connection)); }
 
@@ -77,6 +77,7 @@ class EventLoop final : private ConnectionHandler {
   asio::io_context& io_context_;
   Scheduler& scheduler_;
   GraphStore& graphs_;
+  const TimeUs lease_us_;
   const bool has_record_per_message_;
   ConnectionTable connections_;
   asio::steady_timer tick_timer_;

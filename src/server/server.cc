@@ -48,7 +48,8 @@ absl::Status run_scheduler(const ServerOptions& options) {
   HANDOFF_ASSIGN_OR_RETURN(const auto listener, Listener::listen(io_context, tls, address, add_connection));
   HANDOFF_ASSIGN_OR_RETURN(Segment segment, restore_scheduler(options.state_directory / "journal", graphs, scheduler));
   loop.emplace(io_context, scheduler, graphs, std::move(segment),
-               JournalOptions{.fsync_delay_us = options.fsync_delay_us, .sync_each_record = options.sync_each_record});
+               JournalOptions{.fsync_delay_us = options.fsync_delay_us, .sync_each_record = options.sync_each_record},
+               options.scheduler.lease_us);
 
   std::unique_ptr<Dashboard> dashboard;
   if (options.http_address == "off") {
