@@ -68,6 +68,7 @@ struct ProcessLauncher::ChildContext {
   ProcessHandle& handle;
   std::atomic<pid_t>& slot;
   const rlimit tag_limit;
+  const std::span<const FileDescriptor> kill_sockets;
   ProcessExit exit;
 };
 
@@ -95,6 +96,7 @@ __attribute__((no_sanitize("address", "thread"))) int ProcessLauncher::run_child
   context.slot = leader;
   context.handle.leader_ = leader;
   ::syscall(SYS_prlimit64, 0, kTagResource, &context.tag_limit, nullptr);
+  for (const FileDescriptor& socket : context.kill_sockets) ::syscall(SYS_fcntl, socket.get(), F_SETOWN, -leader);
   ::syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
   if (context.handle.is_killed_) ::syscall(SYS_kill, leader, SIGKILL);
   constexpr int kLogFlags = O_WRONLY | O_CREAT | O_APPEND;
@@ -123,8 +125,13 @@ size_t ProcessLauncher::acquire_slot() {
 
 ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& handle) {
   const size_t slot_index = acquire_slot();
-  ChildContext context{
-      *this, command, handle, supervisor_.get_slots()[slot_index], supervisor_.get_tags().make_limit(slot_index), {}};
+  ChildContext context{*this,
+                       command,
+                       handle,
+                       supervisor_.get_slots()[slot_index],
+                       supervisor_.get_tags().make_limit(slot_index),
+                       supervisor_.get_kill_sockets(slot_index),
+                       {}};
   thread_local const auto stack = std::make_unique_for_overwrite<std::byte[]>(kChildStackBytes);
   const pid_t leader =
       __clone(run_child, stack.get() + kChildStackBytes, CLONE_VM | CLONE_VFORK | CLONE_FILES | SIGCHLD, &context);

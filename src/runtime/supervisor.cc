@@ -1,5 +1,6 @@
 #include "runtime/supervisor.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -19,6 +20,21 @@ namespace {
 constexpr TimeUs kFreezeIntervalUs = 250 * kMillisecond;
 constexpr int kKillRoundCount = 3;
 
+// The last close of one end signals the owner of the other. Both ends are armed, because the order is unspecified.
+absl::Status append_kill_sockets(std::vector<FileDescriptor>& descriptors) {
+  int sockets[2];
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets) != 0) {
+    return make_errno_status(errno, "cannot create a socket pair for each of --cpus");
+  }
+  for (const int socket : sockets) descriptors.emplace_back(socket);
+  for (const int socket : sockets) {
+    if (::fcntl(socket, F_SETSIG, SIGKILL) != 0 || ::fcntl(socket, F_SETFL, O_ASYNC) != 0) {
+      return make_errno_status(errno, "cannot set F_SETSIG and O_ASYNC on a socket");
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count, const ProcessTags& tags) {
@@ -29,6 +45,9 @@ absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count,
   supervisor->shared_memory_ = {static_cast<std::byte*>(memory), size_bytes};
   supervisor->deadline_us_ = new (memory) std::atomic<TimeUs>(0);
   supervisor->slots_ = {new (supervisor->deadline_us_ + 1) std::atomic<pid_t>[slot_count], slot_count};
+  for (size_t index = 0; index < slot_count; ++index) {
+    HANDOFF_RETURN_IF_ERROR(append_kill_sockets(supervisor->kill_sockets_));
+  }
 
   int sockets[2];
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets) != 0) {

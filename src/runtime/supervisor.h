@@ -7,6 +7,7 @@
 #include <atomic>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/file_descriptor.h"
@@ -35,6 +36,12 @@ class Supervisor {
   // A task's first process stores its id in a slot and then checks has_lease(), before it runs the command. 0: free.
   std::span<std::atomic<pid_t>> get_slots() const { return slots_; }
 
+  // Both ends of the slot's socket pair. The kernel sends SIGKILL to their owner (F_SETOWN) once the worker and the
+  // supervisor have both exited.
+  std::span<const FileDescriptor> get_kill_sockets(size_t slot_index) const {
+    return std::span(kill_sockets_).subspan(2 * slot_index, 2);
+  }
+
   const ProcessTags& get_tags() const { return tags_; }
   pid_t get_process_id() const { return process_id_; }
   // Becomes readable if the supervisor dies.
@@ -49,6 +56,7 @@ class Supervisor {
   std::span<std::byte> shared_memory_;
   std::atomic<TimeUs>* deadline_us_ = nullptr;
   std::span<std::atomic<pid_t>> slots_;
+  std::vector<FileDescriptor> kill_sockets_;
   FileDescriptor socket_;
   pid_t process_id_ = 0;
 };

@@ -55,9 +55,7 @@ def test_silent_worker_is_frozen_before_its_task_runs_elsewhere(cluster, workloa
 
 @pytest.mark.parametrize("victims", ["worker", "supervisor", "both"])
 def test_tasks_end_with_their_worker(cluster, workload, gate, victims):
-    # Without the worker and the supervisor, the kernel ends only a task's first process.
-    keys = {} if victims == "both" else {"wrapper": ["sh", "-c", '"$@"; exit $?', "sh"]}
-    start_busy_worker(cluster, workload, gate, **keys)
+    start_busy_worker(cluster, workload, gate, wrapper=["sh", "-c", '"$@"; exit $?', "sh"])
     worker_id = cluster.get_process("busy").pid
     children = Path(f"/proc/{worker_id}/task/{worker_id}/children").read_text().split()
     [supervisor_id] = [
@@ -102,6 +100,23 @@ def test_late_worker_keeps_its_work_after_a_scheduler_restart(cluster, workload,
     time.sleep(LEASE_SECONDS / 3)
     cluster.control_links["busy"].release()
     finish_without_reruns(cluster, workload, gate)
+
+
+def test_only_worker_is_lost_only_once_another_is_heard(cluster, workload, gate):
+    cluster.add_worker("only")
+    workload.add_task("task", is_result=True, gate=gate, retries=0)
+    cluster.submit_workload(workload)
+    cluster.wait_for_start("task")
+    with cluster.partition_worker("only"):
+        time.sleep(3 * LEASE_SECONDS)
+        assert cluster.get_json("workers")[0]["state"] != "lost"
+        cluster.add_worker("other")
+        cluster.wait_for_workers(["only"], "lost")
+        assert cluster.wait_for_start("task", 2).worker == "other"
+    cluster.wait_for_workers(["only"])
+    gate.touch()
+    cluster.finish_workload(workload)
+    cluster.check_promises()
 
 
 def test_returning_replica_is_adopted(cluster, workload):
