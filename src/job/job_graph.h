@@ -77,6 +77,7 @@ class JobGraph {
   bool is_result(ObjectIndex object) const { return is_result_[object]; }
   // Requires that the producer is an upload and that `object` has consumers. Takes logarithmic time.
   ObjectContent get_upload_content(ObjectIndex object) const;
+  std::span<const UploadRecord> get_uploads() const { return data_.uploads; }
   // Every task after all of its producers.
   std::span<const TaskIndex> get_topological_order() const { return topological_order_; }
 

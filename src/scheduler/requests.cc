@@ -62,6 +62,45 @@ void place_uploads(State& state, Job& job) {
   }
 }
 
+// Makes the submitter push `object` again if it is a saved upload that is needed and has lost every replica.
+void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
+  const TaskIndex task = job.graph->get_producer(object);
+  if (state.is_in_grace_period() || !job.is_upload(task) || job.ledger.tasks[task].state != TaskState::kDone ||
+      !job.objects[object].is_needed() || job.objects[object].present_count > 0) {
+    return;
+  }
+  set_task_state(state, job, task, TaskState::kSaving);
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    state.missing_objects.erase(make_key(job.get_id(), output));
+    state.worklists.lost_objects.push_back(make_key(job.get_id(), output));
+  }
+}
+
+// Reopens lost uploads, and returns for how many the submitter must stay: those that are not saved, and those whose
+// holders are all disconnected and may be lost next.
+uint32_t review_uploads(State& state, Job& job) {
+  std::vector<ObjectIndex> missing_objects;
+  for (auto entry = state.missing_objects.lower_bound(make_key(job.get_id(), 0));
+       entry != state.missing_objects.end() && get_job_id(entry->first) == job.get_id(); ++entry) {
+    missing_objects.push_back(get_index(entry->first));
+  }
+  for (const ObjectIndex object : missing_objects) reopen_lost_upload(state, job, object);
+  // The scan of all uploads runs only when the submitter would otherwise leave.
+  if (job.uploads.open_task_count > 0) return job.uploads.open_task_count;
+  uint32_t remaining_count = 0;
+  for (const UploadRecord& upload : job.graph->get_uploads()) {
+    const auto can_serve_upload = [&](WorkerIndex holder) {
+      const WorkerEntry& worker = state.get_worker(holder);
+      return worker.can_serve() && worker.has_present_replica(make_key(job.get_id(), upload.object));
+    };
+    const Object& entry = job.objects[upload.object];
+    if (!entry.is_needed() || std::ranges::any_of(entry.holders, can_serve_upload)) continue;
+    reopen_lost_upload(state, job, upload.object);
+    ++remaining_count;
+  }
+  return remaining_count;
+}
+
 void handle_upload(State& state, Job& job, ConnectionId connection, const pb::UploadRequest& request,
                    pb::ClientReply* reply) {
   JobUploads& uploads = job.uploads;
@@ -81,7 +120,7 @@ void handle_upload(State& state, Job& job, ConnectionId connection, const pb::Up
     uploads.last_progress_at = state.now;
     add_location(job, object, reply)->add_addresses(find_upload_target(state, job, object).data_address);
   }
-  reply->set_remaining_upload_count(uploads.open_task_count);
+  reply->set_remaining_upload_count(review_uploads(state, job));
 }
 
 bool is_current_result(const Job& job, const pb::ObjectId& id) {

@@ -55,14 +55,19 @@ class FaultCluster(Cluster):
             path.write_text(self.access_file.read_text().replace(self.address, link.address))
         return path
 
-    def add_worker(
-        self, name: str, *arguments: Argument, shape: int = 0, disk_limit: int | None = None, wait: bool = True
-    ) -> Worker:
-        """Starts a worker with the resources of pin_task(shape). A `name` that was used before keeps its directory."""
+    def create_data_link(self, name: str) -> Proxy:
+        """Returns data_links[name], which may be configured before the worker starts."""
         if name not in self.data_links:
             self.data_ports[name] = self._resources.enter_context(reserve_port()).getsockname()[1]
             self.data_links[name] = Proxy(self.data_ports[name])
             self._resources.callback(self.data_links[name].close)
+        return self.data_links[name]
+
+    def add_worker(
+        self, name: str, *arguments: Argument, shape: int = 0, disk_limit: int | None = None, wait: bool = True
+    ) -> Worker:
+        """Starts a worker with the resources of pin_task(shape). A `name` that was used before keeps its directory."""
+        self.create_data_link(name)
         directory = self.directory / name
         options: list[Argument] = ["--name", name, "--directory", directory, "--access", self.create_control_link(name)]
         options += ["--listen", f"127.0.0.1:{self.data_ports[name]}", "--advertise", self.data_links[name].address]

@@ -4,6 +4,7 @@ import contextlib
 import random
 import resource
 import socket
+import time
 
 import pytest
 from fault_cluster import MEGABYTE, pin_task
@@ -63,7 +64,7 @@ def test_upload_and_resume_continue_after_a_crash(cluster, workload, victim):
     size = 8 * MEGABYTE
     cluster.add_worker("first")
     [output] = workload.add_task("producer", outputs={"x": size}, is_random=True, is_result=True)
-    workload.add_task("consumer", [output], is_result=True)
+    workload.add_task("consumer", [output, workload.add_file("x", 1000)], is_result=True)
     cluster.submit_workload(workload)
     cluster.finish_workload(workload)
     results = cluster.get_results_directory(workload)
@@ -83,6 +84,33 @@ def test_upload_and_resume_continue_after_a_crash(cluster, workload, victim):
     assert cluster.read_result(workload, "consumer/x")["errors"] == []
     assert cluster.count_attempts() == {"producer": 1, "consumer": 2}
     cluster.check_promises("duplicate")  # Both jobs have the workload's name.
+
+
+@pytest.mark.parametrize("is_lost_during_upload", [False, True])
+@pytest.mark.scheduler_arguments("--missing-input-timeout=2s")
+def test_submitter_pushes_a_saved_file_again_after_its_holder_dies(cluster, workload, is_lost_during_upload):
+    size = 8 * MEGABYTE
+    cluster.add_worker("first")
+    workload.add_task("reader", [workload.add_file("small", 1000)], {})
+    workload.add_task("consumer", ["files/small", workload.add_file("large", size)], is_result=True)
+    record_submit(cluster.history_directory, workload)
+    cluster.data_links["first"].to_server.bytes_per_second = size / TIMEOUT_SECONDS
+    results = cluster.get_results_directory(workload)
+    client = cluster.spawn("client", "run", workload.write_job(cluster.directory), "--results", results)
+    [status] = wait_until(lambda: cluster.get_json("jobs"), "the job is created")
+    cluster.wait_for_task(status["id"], "reader", "finished")
+    cluster.kill_worker("first")
+    cluster.data_links["first"].release()
+    cluster.create_data_link("second").to_server.is_held = is_lost_during_upload
+    cluster.add_worker("second")
+    if is_lost_during_upload:
+        cluster.wait_for_workers(["first"], "lost")
+        time.sleep(3)  # Longer than --missing-input-timeout.
+        cluster.data_links["second"].release()
+    assert client.wait(TIMEOUT_SECONDS) == 0
+    record_outcome(cluster.history_directory, workload, cluster.get_status(status["id"]), results)
+    assert cluster.count_attempts() == {"reader": 1, "consumer": 1}
+    cluster.check_promises()
 
 
 def test_peers_without_the_secret_get_nothing_and_block_nothing(cluster, workload, gate):
