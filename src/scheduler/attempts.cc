@@ -4,6 +4,7 @@
 
 #include "base/utf8.h"
 #include "scheduler/commit.h"
+#include "scheduler/disk.h"
 #include "scheduler/health.h"
 #include "scheduler/persistence.h"
 #include "scheduler/queues.h"
@@ -97,8 +98,10 @@ void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
 void handle_disk_full(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes,
                       uint64_t peak_bytes) {
   if (peak_bytes < reserved_bytes - reserved_bytes / 8) return suspend_worker(state, worker, "its disk is full");
-  const uint64_t insufficient_bytes = std::max({peak_bytes, reserved_bytes, job.tasks[task].min_disk_bytes});
-  job.tasks[task].min_disk_bytes = insufficient_bytes + insufficient_bytes / 8 + 1;
+  // Both numbers include the inputs in the sandbox, which admission adds separately.
+  const uint64_t input_bytes = get_sandbox_input_bytes(job, task);
+  const uint64_t insufficient_bytes = std::max({peak_bytes, reserved_bytes, input_bytes}) - input_bytes;
+  job.tasks[task].min_disk_bytes = std::max(insufficient_bytes, job.tasks[task].min_disk_bytes) + 1;
 }
 
 }  // namespace

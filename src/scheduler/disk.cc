@@ -11,14 +11,6 @@ namespace {
 // Spare replicas in the order of eviction.
 enum class Spare : uint8_t { kUnplanned, kPlannedHere, kSecondCopy, kHeld, kNo };
 
-uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task) {
-  uint64_t bytes = 0;
-  for (const ObjectIndex input : job.graph->get_inputs(task)) {
-    if (job.tasks[task].needs_input_copies || job.ledger.objects[input].is_directory) bytes += job.get_size(input);
-  }
-  return bytes;
-}
-
 Spare classify_replica(const State& state, const WorkerEntry& worker, Key key, const Replica& replica) {
   if (replica.upload_count > 0 || worker.input_users.contains(key)) return Spare::kNo;
   const Job& job = state.get_job(key);
@@ -45,6 +37,14 @@ Spare classify_replica(const State& state, const WorkerEntry& worker, Key key, c
 }
 
 }  // namespace
+
+uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task) {
+  uint64_t bytes = 0;
+  for (const ObjectIndex input : job.graph->get_inputs(task)) {
+    if (job.tasks[task].needs_input_copies || job.ledger.objects[input].is_directory) bytes += job.get_size(input);
+  }
+  return bytes;
+}
 
 uint64_t get_input_disk_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
   return count_absent_input_bytes(job, task, worker) + get_sandbox_input_bytes(job, task);

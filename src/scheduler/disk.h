@@ -5,7 +5,9 @@
 
 namespace handoff {
 
-// Returns the space for the inputs that `worker` lacks and for private copies and unpacked directories.
+// Returns the space for private copies of inputs and for unpacked directories.
+uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task);
+// Returns the space for the inputs that `worker` lacks and for those in the sandbox.
 uint64_t get_input_disk_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker);
 // Returns the space to reserve on `worker` for the outputs and scratch files of `task`.
 uint64_t get_output_disk_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker);

@@ -33,7 +33,7 @@ enum class Lane : uint8_t {
 };
 
 struct Task {
-  uint64_t min_disk_bytes = 0;       // An attempt ran out of disk with less than this.
+  uint64_t min_disk_bytes = 0;       // An attempt ran out of disk with less for its outputs.
   uint32_t missing_input_count = 0;  // Inputs that are not available.
   uint32_t component = 0;
   uint32_t height = 0;  // Tasks on the longest path from it to the end of the job.

@@ -49,7 +49,7 @@ std::vector<TaskIndex> list_blocked_tasks(const Job& job) {
 }
 
 uint64_t count_input_bytes(const Job& job, TaskIndex task) {
-  uint64_t bytes = 0;
+  uint64_t bytes = get_sandbox_input_bytes(job, task);
   for (const ObjectIndex input : job.graph->get_inputs(task)) bytes += job.get_size(input);
   return bytes;
 }
@@ -73,19 +73,28 @@ std::vector<WorkerEntry*> list_possible_workers(const State& state, const Job& j
   return workers;
 }
 
-// With `is_overcommit`, the task gets whatever space is free, unless that is known to be too little.
-bool force_task(State& state, Job& job, TaskIndex task, bool is_overcommit) {
+// With `min_output_bytes`, the task gets whatever space is free, if that is at least so much.
+bool force_task(State& state, Job& job, TaskIndex task, std::optional<uint64_t> min_output_bytes = std::nullopt) {
   const std::vector<Key> input_keys = list_input_keys(job, task);
   for (WorkerEntry* worker : list_possible_workers(state, job, task)) {
     const uint64_t input_bytes = get_input_disk_bytes(job, task, *worker);
-    const uint64_t output_bytes =
-        is_overcommit ? job.tasks[task].min_disk_bytes : get_output_disk_bytes(job, task, *worker);
+    const uint64_t output_bytes = min_output_bytes ? *min_output_bytes : get_output_disk_bytes(job, task, *worker);
     if (!ensure_free_space(state, *worker, input_bytes + output_bytes, worker->capacity_bytes, input_keys)) continue;
     assign_with_reservation(state, job, task, *worker,
-                            is_overcommit ? worker->get_free_bytes() - input_bytes : output_bytes);
+                            min_output_bytes ? worker->get_free_bytes() - input_bytes : output_bytes);
     return true;
   }
   return false;
+}
+
+// Gives `task` more space than it is known to need. A margin keeps the number of killed attempts small, and it shrinks
+// to zero for a task that needs nearly a whole disk.
+bool overcommit_task(State& state, Job& job, TaskIndex task) {
+  const uint64_t min_bytes = job.tasks[task].min_disk_bytes;
+  for (uint64_t margin_bytes = min_bytes / 8; margin_bytes > min_bytes / 512; margin_bytes /= 4) {
+    if (force_task(state, job, task, min_bytes + margin_bytes)) return true;
+  }
+  return force_task(state, job, task, min_bytes);
 }
 
 // Copies replicas to other workers, which makes them spare on `worker`. Returns whether it started any copy.
@@ -160,7 +169,7 @@ bool start_fitting_task(State& state, Job& job) {
   }
   // A later root would only fill the disks further.
   return std::ranges::any_of(tasks, [&](TaskIndex task) {
-    return (task == oldest || job.tasks[task].lane != Lane::kRoot) && force_task(state, job, task, false);
+    return (task == oldest || job.tasks[task].lane != Lane::kRoot) && force_task(state, job, task);
   });
 }
 
@@ -170,13 +179,13 @@ bool advance_job(State& state, Job& job) {
   if (tasks.empty()) return false;
   const TaskIndex oldest = find_oldest(job, tasks);
 
-  if (spill_for_task(state, job, oldest) || force_task(state, job, oldest, true)) return true;
+  if (spill_for_task(state, job, oldest) || overcommit_task(state, job, oldest)) return true;
   if (has_collectable_results(state)) return false;
   const auto overcommit_consumer = [&](TaskIndex task) {
-    return job.tasks[task].lane != Lane::kRoot && force_task(state, job, task, true);
+    return job.tasks[task].lane != Lane::kRoot && overcommit_task(state, job, task);
   };
   return std::ranges::any_of(tasks, overcommit_consumer) ||
-         std::ranges::any_of(tasks, [&](TaskIndex task) { return force_task(state, job, task, true); });
+         std::ranges::any_of(tasks, [&](TaskIndex task) { return overcommit_task(state, job, task); });
 }
 
 // Whether the next upload fits, and the submitter has yet to ask for it.
@@ -203,7 +212,7 @@ std::optional<std::string> describe_shortage(State& state, Job& job) {
     const TaskIndex task = find_oldest(job, tasks);
     need =
         fmt::format("task {} needs {} for its inputs and more than {} for its outputs", job.graph->get_task_name(task),
-                    format_size(count_input_bytes(job, task)), format_size(job.tasks[task].min_disk_bytes * 8 / 9));
+                    format_size(count_input_bytes(job, task)), format_size(job.tasks[task].min_disk_bytes));
   } else if (!job.saving_tasks.empty() && !waits_for_submitter(state, job)) {
     need = fmt::format("the outputs of {} cannot be remade and need two copies",
                        job.graph->get_task_name(*job.saving_tasks.begin()));

@@ -84,6 +84,25 @@ def test_producers_wait_for_slow_consumers(cluster, workload):
     cluster.check_promises("needless_rerun")
 
 
+@pytest.mark.parametrize("is_input_large", [False, True])
+def test_task_that_needs_nearly_a_whole_disk_runs_after_sole_copies_have_moved(cluster, workload, is_input_large):
+    outputs = []
+    for shape in range(3):
+        cluster.add_worker(f"worker-{shape}", shape=shape, disk_limit=10 * MEGABYTE)
+        outputs += workload.add_task(f"producer-{shape}", outputs={"x": MEGABYTE, "signal": 1000}, **pin_task(shape))
+    inputs = outputs[1::2]
+    if is_input_large:
+        inputs = workload.add_task("source", inputs, {"x": 5 * MEGABYTE})
+    sizes = {"signal": 1000, "x": int((4.5 if is_input_large else 9.5) * MEGABYTE)}
+    signal, _ = workload.add_task("large", inputs, sizes, retries=0)
+    workload.add_task("last", [*outputs[::2], signal], is_result=True)
+    cluster.submit_workload(workload)
+    assert cluster.finish_workload(workload)["rerun_count"] == 0
+    # Its size is unknown, so `large` may be killed where it does not fit.
+    assert {task for task, count in cluster.count_attempts().items() if count > 1} <= {"large"}
+    cluster.check_promises("needless_rerun")
+
+
 def test_job_that_cannot_fit_fails_with_the_numbers(cluster, workload):
     outputs = []
     for index in range(3):
