@@ -32,26 +32,54 @@ log of the run below, the checker reported 35 reruns.
 | An outdated journal would pass for current once new submits had lengthened it (found by reading, then tested) | The worker's position was compared with the present one | A worker's first connection is compared with the restored position |
 | The scheduler said nothing about a worker of another cluster | Only permanent refusals were logged | It is logged once per worker |
 
-## Expectations that were wrong
+## Audit of the relaxed tests
 
-These tests of mine demanded more than the design promises. Each limit is now in `docs/guarantees.md`.
+The tests' author relaxed four expectations. A model instance that wrote neither the code nor the tests judged each
+against the design.
 
-- **Killing a worker and its supervisor at once** leaves the children of a task's first process running, which overlaps
-  the next attempt. A pipe with `F_SETSIG(SIGKILL)` per attempt could end the process group, but it puts a descriptor
-  into every task, and was not built. The supervisor was renamed so that `pkill -KILL handoff` spares it, and the test
-  checks the first process only.
-- **No attempt restarts under a tight disk limit.** The first producers start before any size is known, and one may be
-  killed to keep the limit. The test accepts that for the first attempt of each slot only.
-- **A lone worker is declared lost.** While all workers are silent, the scheduler suspects itself.
-- **A file uploaded to a lone worker survives that worker.** It has one copy.
+| Relaxed expectation | Verdict | Result |
+|---|---|---|
+| Killing a worker and its supervisor at once ends the children of a task's first process | **Restored.** Two attempts ran at once, and `pkill -KILL -f handoff` is enough to cause it. Process tags help only once a worker restarts on that directory | The kernel kills the process group; see below. The test has its wrapper again |
+| No attempt restarts under a tight disk limit | **Relaxation accepted.** The design learns sizes as tasks finish, and promises the limit and the retries, not a single attempt | The test still has `retries = 0`, requires `rerun_count = 0`, checks every scan against the limit, and allows a restart only for the first 8 producers |
+| A lone silent worker is declared lost | **Relaxation accepted.** The design's grace period ends and this one does not. But the scheduler cannot tell this from its own partition, which must rerun nothing, and no other worker could take the work | Nothing tested it. A new test requires that the worker is lost, and its task moves, once another worker is heard |
+| A file uploaded to a lone worker survives that worker | **Partly restored.** The design asks for two copies only "where there are two". But the test's submitter was still connected, so removing the file from the test hid a defect | The test has its file again, and a new one loses the file deterministically |
+
+The `--tight-disks` allowance of the checker is lenient, but no test in CI turns it on.
+
+**Process groups.** The author had rejected a pipe with `F_SETSIG(SIGKILL)` because each task would hold one end. No task
+has to: the last close of one end of a socket pair signals the owner of the other. The worker and the supervisor both hold
+one pair per slot, with both ends armed, and a task's first process makes its group their owner. That costs two
+descriptors per CPU and two `fcntl` calls per attempt; the time was not measured. A process that leaves the group is
+still not reached.
+
+**Lost uploads.** While the submitter polls, a needed upload without a replica returns to the saving state, which reuses
+the first upload's path, with its two copies. The submitter also stays while all holders of a file are disconnected.
+
+**"Does not fit" on a half-empty cluster.** The first guess was that sole copies were not moved away. They are. After a
+kill at the limit, the scheduler raised the task's known need by an eighth, and counted its unpacked inputs in that need
+and again at admission. Either could exceed the largest disk. The need is now exact, and the margin shrinks to zero when
+nothing else fits. The new test has a 9.5 MB task on 10 MB disks.
+
+Twelve random jobs then ran once each on 12 workers with 2 MB disks, and the true need of each task was computed from
+the job, with a directory or a put counted twice. Three jobs finished, among them one with a task of 1.93 MB, which had failed
+with the old code. Eight failed on a task that needs more than 2 MB, which is correct however empty the cluster is. Seed 2
+failed on a task with puts and a computed need of 1.74 MB, and had finished in another run.
 
 ## Open
 
-- With 2 MB disks and tasks that need up to 2 MB, unpredictable sizes killed about one attempt in ten, and jobs failed
-  as too large while the workers held 4 of 9.5 MiB. No scan exceeded the limit.
-- Once, in another checkout's test run on the busy machine, a worker ended without a log line 0.5 s after SIGSTOP. The
-  kernel logged nothing, and the test did not print the exit code then. 508 further stops under load and every later
-  run did not repeat it.
+- That task of seed 2. It puts each output a second time, and whether the refused put takes space was not checked.
+- Once, in a test run on the busy machine, a worker ended without a log line 0.5 s after SIGSTOP, and the test did not
+  print the exit code then. 508 further stops under load did not repeat it, and the audit found no cause in the code:
+
+  | Suspect | Evidence against it |
+  |---|---|
+  | SIGHUP to an orphaned stopped process group | The tests' workers share pytest's group, and its other members lived |
+  | SIGIO from a file lease, whose default action is a silent exit | `SigBlk` of every thread of a live worker includes it |
+  | `EINTR` after the stop | The worker died before SIGCONT, and a stopped process runs no code |
+  | The supervisor | It signals only after the lease has lapsed or the worker has died, and exempts the worker |
+  | The OOM killer | `oom_kill` in `/proc/vmstat` was 0 |
+
+  That leaves a signal from outside as the likeliest cause. The machine was shared, and had `pid_max = 32768`.
 
 ## On 16 machines
 

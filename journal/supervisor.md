@@ -40,4 +40,5 @@ A test showed one gap. `PR_SET_PDEATHSIG` kills a task's first process at the mo
 called `setsid` is detached before the supervisor lists it, and survives. Without that signal, nothing would end the tasks
 when the worker and the supervisor are killed together. That case seems more common, so the signal stays.
 
-Process tags have since closed that gap; see [code-review.md](code-review.md#daemons).
+Process tags have since closed that gap; see [code-review.md](code-review.md#daemons). When both processes are killed,
+a socket pair now ends each task's whole process group; see [fault-tests.md](fault-tests.md#audit-of-the-relaxed-tests).
