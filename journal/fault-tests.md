@@ -65,6 +65,11 @@ the job, with a directory or a put counted twice. Three jobs finished, among the
 with the old code. Eight failed on a task that needs more than 2 MB, which is correct however empty the cluster is. Seed 2
 failed on a task with puts and a computed need of 1.74 MB, and had finished in another run.
 
+**A limit exceeded by 571 bytes.** The audit's run of the slow-consumer test saw 10,000,571 bytes on a 10 MB worker. By the
+logs, a first producer had written 2 MB on a smaller reservation and exited within 10 ms, evidently unmeasured. Its sync
+took half a second, and meanwhile the worker admitted another producer. Outputs beyond the reservation now count before
+the sync. 12 runs with delayed syncs did not reproduce it on the old code, so no test proves this fix.
+
 ## Open
 
 - That task of seed 2. It puts each output a second time, and whether the refused put takes space was not checked.

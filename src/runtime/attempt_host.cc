@@ -176,6 +176,14 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
     return loop_.post_event(
         OutputsFailed{id, pb::OUTCOME_INPUT_WRITTEN, "another process opened a linked input for writing"});
   }
+  // A task may exit before its first measurement. Bytes beyond its reservation must count during the sync too.
+  uint64_t output_bytes = 0;
+  for (uint32_t index = 0; index < contents->size(); ++index) {
+    if (!sandbox->puts.contains(index)) output_bytes += (*contents)[index].size_bytes;
+  }
+  if (output_bytes > std::max(sandbox->assign->reserved_disk_bytes(), sandbox->reported_bytes.load())) {
+    loop_.post_event(UsageMeasured{id, output_bytes});
+  }
   replicas_.publish_replicas(stored_ids, [this, id, outputs = *std::move(contents)](const absl::Status& status) {
     if (status.ok()) return loop_.post_event(OutputsStored{id, outputs});
     loop_.post_event(OutputsFailed{id, make_error_exit(status).outcome(), std::string(get_message(status))});

@@ -92,7 +92,7 @@ def test_task_that_needs_nearly_a_whole_disk_runs_after_sole_copies_have_moved(c
         outputs += workload.add_task(f"producer-{shape}", outputs={"x": MEGABYTE, "signal": 1000}, **pin_task(shape))
     inputs = outputs[1::2]
     if is_input_large:
-        inputs = workload.add_task("source", inputs, {"x": 5 * MEGABYTE})
+        inputs = workload.add_task("source", inputs, {"x": 5 * MEGABYTE}, disk="5.1MB")
     sizes = {"signal": 1000, "x": int((4.5 if is_input_large else 9.5) * MEGABYTE)}
     signal, _ = workload.add_task("large", inputs, sizes, retries=0)
     workload.add_task("last", [*outputs[::2], signal], is_result=True)
