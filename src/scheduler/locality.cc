@@ -1,6 +1,5 @@
 #include "scheduler/locality.h"
 
-#include "scheduler/health.h"
 #include "scheduler/queues.h"
 
 namespace handoff {
@@ -21,11 +20,11 @@ double count_unreceived_bytes(const Job& job, TaskIndex task, const WorkerEntry&
   return static_cast<double>(bytes);
 }
 
-double estimate_finish_seconds(const State& state, Job& job, TaskIndex task, const WorkerEntry& worker) {
+// Ignores the speed of `worker`, which looks low exactly after it has written a large object.
+double estimate_start_seconds(const State& state, Job& job, TaskIndex task, const WorkerEntry& worker) {
   const size_t ahead_count = worker.attempts.size() + get_ready_queue(job, worker.index).size();
   return worker.mean_run_seconds.value_or(0) * static_cast<double>(ahead_count) / worker.cpus +
-         count_unreceived_bytes(job, task, worker) / get_link_rate(state, worker) +
-         estimate_run_seconds(job, task).value_or(0) * worker.slowness;
+         count_unreceived_bytes(job, task, worker) / state.link_bytes_per_second;
 }
 
 }  // namespace
@@ -54,22 +53,22 @@ WorkerIndex find_faster_holder(const State& state, Job& job, TaskIndex task, con
     return kNone;
   }
   WorkerIndex best = kNone;
-  double best_seconds = estimate_finish_seconds(state, job, task, planned_worker);
+  double best_seconds = estimate_start_seconds(state, job, task, planned_worker);
   // The outputs may have to return to a consumer that stays with its many other inputs.
   for (const ObjectIndex output : job.get_outputs(task)) {
     const bool must_return = std::ranges::any_of(job.graph->get_consumers(output), [&](TaskIndex consumer) {
       return job.graph->get_inputs(consumer).size() > kMaxUnevenInputCount &&
              get_planned_worker(job, consumer) == planned_worker.index;
     });
-    if (must_return) best_seconds -= estimate_object_bytes(job, task) / get_link_rate(state, planned_worker);
+    if (must_return) best_seconds -= estimate_object_bytes(job, task) / state.link_bytes_per_second;
   }
   for (const ObjectIndex input : job.graph->get_inputs(task)) {
     if (job.is_hot(input)) continue;
     for (const WorkerIndex index : job.objects[input].holders | std::views::take(2)) {
       const WorkerEntry& holder = state.get_worker(index);
-      if (&holder == &planned_worker || !is_eligible(state, job, task, holder)) continue;
+      if (&holder == &planned_worker || state.is_straggler(holder) || !is_eligible(state, job, task, holder)) continue;
       if (count_unreceived_bytes(job, task, holder) >= count_unreceived_bytes(job, task, planned_worker)) continue;
-      const double seconds = estimate_finish_seconds(state, job, task, holder);
+      const double seconds = estimate_start_seconds(state, job, task, holder);
       if (seconds < best_seconds) std::tie(best, best_seconds) = std::pair(index, seconds);
     }
   }
@@ -86,8 +85,10 @@ bool is_dominant_input(const State& state, const Job& job, ObjectIndex input, Ta
     if (planned_worker.replicas.contains(make_key(job.get_id(), other)))
       excess_bytes -= static_cast<double>(job.get_size(other));
   }
-  const double run_seconds = estimate_run_seconds(job, consumer).value_or(0);
-  return excess_bytes > (job.tasks[consumer].is_displaced ? 0 : run_seconds * state.link_bytes_per_second);
+  // A transfer that is short beside the run time is not worth a change of the plan.
+  constexpr double kNegligibleRunShare = 0.1;
+  const double negligible_seconds = kNegligibleRunShare * estimate_run_seconds(job, consumer).value_or(0);
+  return excess_bytes > (job.tasks[consumer].is_displaced ? 0 : negligible_seconds * state.link_bytes_per_second);
 }
 
 }  // namespace handoff

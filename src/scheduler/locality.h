@@ -13,7 +13,7 @@ struct InputLocality {
 // Sums over the stored inputs of `tasks`, without hot objects.
 InputLocality find_best_locality(const State& state, const Job& job, std::span<const TaskIndex> tasks);
 
-// Returns a worker that holds most input bytes of the ready `task` and would finish it before `planned_worker`, or
+// Returns a worker that holds most input bytes of the ready `task` and would start it before `planned_worker`, or
 // kNone.
 WorkerIndex find_faster_holder(const State& state, Job& job, TaskIndex task, const WorkerEntry& planned_worker);
 
