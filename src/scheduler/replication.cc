@@ -103,8 +103,10 @@ void advance_replication(State& state, TimeUs elapsed_us) {
   const double observed_rate =
       replication.recent_loss_count / (replication.recent_worker_seconds + kPriorWorkerSeconds);
   replication.cumulative_hazard += std::max(kMinHazardPerSecond, observed_rate) * elapsed_seconds;
+  // After a mass loss most copies fall due at once, so they are spread over several ticks.
+  int copy_budget = 8192;
   for (auto& queue = replication.deferred_copies;
-       !queue.empty() && queue.front().first <= replication.cumulative_hazard; queue.pop_back()) {
+       copy_budget-- > 0 && !queue.empty() && queue.front().first <= replication.cumulative_hazard; queue.pop_back()) {
     request_second_copy(state, queue.front().second);
     std::ranges::pop_heap(queue, std::greater());
   }
