@@ -29,7 +29,7 @@ full workload on 400 emulated workers and 5 ms added to each sync; docs/schedule
 | One sync per message | 4,848 | 23 s at the median, because the queue never drains |
 | Group commit | 218,000 to 310,000, limited by CPU | |
 
-A message still carries about 40 updates, because locations and reference counts are derived and never journaled. A
+A message still carries 40 to 50 updates, because locations and reference counts are derived and never journaled. A
 journal with one sync per update would reach 200 per second on this disk, by arithmetic.
 
 ## Making one sync cheap

@@ -20,7 +20,7 @@ figures of different rows are not comparable.
 | A backlog of workers' frames; sockets only every 50 ms while it is not empty (8cb417f) | Loop CPU per campaign | 30.8 s | 24.6 s |
 | Downloads in a hash table instead of a B-tree (03f6f3f) | Loop CPU per campaign | 29.7 s | 28.9 s, within the noise |
 | A budget for source searches per turn (7b6543c) | Longest turn of a broadcast to 4,000 workers | 531 ms | 46 ms |
-| A flag for sole copies on the replica (e6384b8) | The scan's share on 4,000 workers with full disks | The largest, by 4 times or more | 4% |
+| A flag for sole copies on the replica (e6384b8) | The scan's share on 4,000 workers with full disks | The largest entry, by 4 times or more | 4%, in another phase of the run |
 
 ## Pacing
 
@@ -59,6 +59,30 @@ The first fixes for 3 and 4 were wrong for 400 workers: a backlog budget of up t
 and 25 ms for sockets at any size, gave turns of 110 to 170 ms of CPU time. The budgets now scale with the connections
 and with placement alone, and dispatch takes 512 instead of 4,096 steps per call.
 
+## Collapse under overload
+
+A run on 4,000 workers at a load average above 110 did not recover: 3,382 healthy workers were declared lost, and only
+808 reconnected even after the load had fallen. The listen queue was full at 4,097 entries. The loop accepted 16
+connections per round, so by our reading each had outlived its peer's handshake timeout by then. The batch is now 256,
+and ticks are skipped while the backlog is older than half a lease, which the scheduler treats as its own stall
+(1e71824).
+
+Both changes together, with `--lease 1500ms` and 2,000 saturating workers for 25 s:
+
+| Build | Workers lost | Reruns | Tasks committed |
+|---|---|---|---|
+| Before | 0, 806, 617 | 0, 10,746, 7,539 | 134,000, 100,000, 118,000 |
+| After | 36, 0, 5 | 5, 0, 3 | 125,000, 47,000, 105,000 |
+
+The run with 47,000 commits spent its time on 23,000 handshakes. Overload still costs time, because heartbeats share
+the backlog with everything else; answering them ahead of it was not tried.
+
+## The loss of 100 workers
+
+The longest turn took 88, 127 and 118 ms of CPU time. The guess was the slices of the worklists, but smaller ones gave
+128, 124 and 141 ms and were reverted. Limiting the second copies that fall due per tick gave 92, 111 and 93 ms, at a
+higher load. What makes the remaining long turn is not known.
+
 ## What failed
 
 | Attempt | Result |
@@ -68,5 +92,5 @@ and with placement alone, and dispatch takes 512 instead of 4,096 steps per call
 | The flag for sole copies, on 400 workers | 33.7 against 33.9 s: a placement change had removed most scans by then. It was dropped, and restored for 4,000 workers |
 
 The profile that remains is flat: no function has more than 6% of the loop's samples, and the largest are lookups in the
-per-worker hash tables. An update costs about 3 microseconds on 400 workers and nearly 5 on 4,000, probably through
+per-worker hash tables. An update costs 2.5 to 3 microseconds on 400 workers and about 5 on 4,000, probably through
 cache misses; the machine has no hardware counters to confirm it.
