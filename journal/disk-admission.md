@@ -52,3 +52,12 @@ campaigns on 4 and 8 workers whose disks add up to at least 480 MB (batches that
   as roots. A loss reopens several finished batches at once.
 - Below those sizes, 4 CPUs per worker can fail where 1 CPU succeeds: every CPU runs a root before any size is known, and
   those outputs stay until their group's turn.
+
+## Real processes
+
+One or two runs each on a busy machine. Disk-limited took 30.8 s against 28.3 s without a limit on 16 workers, and 11.5 s
+against 11.9 s on 4. Independent on 4 took 6.8 s with 100 MB and 6.3 s with 200 MB, against 5.6 s. Joint on 8 took 6.0 s
+with 100 MB and 17.3 s with 50 MB, against 4.9 s.
+
+In one of five runs of tight-disks, the scan saw one worker 59 kB over its limit of 79 MB. The cause was not found. A task
+that outgrows its reservation between two samples could explain it, and the smaller margins above make that likelier.

@@ -30,7 +30,12 @@ In a reduction of objects of 20 to 500 MB, the planned worker fetched 450 MB to 
 | Send it early only if the worker has as many input bytes already (chosen) | 8.3 / 0.111 | 6.4 / 6.65 |
 
 Over 8 seeds the last two rules both take 7.8 s on large-objects, and move 0.155 and 0.116. An input whose transfer is
-shorter than its consumer's run time is always sent early.
+shorter than a tenth of its consumer's run time is always sent early.
+
+Real runs on a busy disk still moved 0.17, 0.22 and 0.10, against TaskVine's 0.11, 0.14 and 0.08. We then stopped using
+each worker's measured speed, which looks low right after a large output, and lowered that threshold from a whole run
+time. On tmpfs both systems now move the same bytes in the same time (10.0, 11.9 and 8.1 s against 10.0, 12.1 and 8.2 s).
+On the shared disk, where only handoff syncs, one run took 12.9 s against 9.8 s and moved 0.13.
 
 ## Stragglers
 
