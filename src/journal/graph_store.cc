@@ -19,6 +19,7 @@ absl::Status GraphStore::remove_garbage(const std::set<std::string>& live_tokens
   for (const std::string& name : names) {
     if (!live_tokens.contains(name)) HANDOFF_RETURN_IF_ERROR(remove_recursively(directory_ / name));
   }
+  for (const std::string& token : live_tokens) reference_counts_[token] = 1;
   return absl::OkStatus();
 }
 
@@ -26,10 +27,16 @@ absl::Status GraphStore::store_graph(const std::string& token, std::string_view 
   HANDOFF_ASSIGN_OR_RETURN(const std::filesystem::path path, get_path(token));
   std::lock_guard lock(mutex_);
   const absl::StatusOr<std::string> stored = read_checksummed_file(path, kGraphMagic);
-  if (absl::IsNotFound(stored.status())) return write_checksummed_file(path, kGraphMagic, bytes);
-  HANDOFF_RETURN_IF_ERROR(stored.status());
-  if (*stored != bytes) return absl::AlreadyExistsError(fmt::format("submit token={} belongs to another graph", token));
-  return sync_directory(directory_);  // The earlier call may have failed after its rename.
+  if (absl::IsNotFound(stored.status())) {
+    HANDOFF_RETURN_IF_ERROR(write_checksummed_file(path, kGraphMagic, bytes));
+  } else {
+    HANDOFF_RETURN_IF_ERROR(stored.status());
+    if (*stored != bytes)
+      return absl::AlreadyExistsError(fmt::format("submit token={} belongs to another graph", token));
+    HANDOFF_RETURN_IF_ERROR(sync_directory(directory_));  // The earlier call may have failed after its rename.
+  }
+  ++reference_counts_[token];
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::string> GraphStore::load_graph(const std::string& token) const {
@@ -37,9 +44,12 @@ absl::StatusOr<std::string> GraphStore::load_graph(const std::string& token) con
   return read_checksummed_file(path, kGraphMagic);
 }
 
-absl::Status GraphStore::remove_graph(const std::string& token) {
+absl::Status GraphStore::release_graph(const std::string& token) {
   HANDOFF_ASSIGN_OR_RETURN(const std::filesystem::path path, get_path(token));
   std::lock_guard lock(mutex_);
+  const auto entry = reference_counts_.find(token);
+  if (entry != reference_counts_.end() && --entry->second > 0) return absl::OkStatus();
+  reference_counts_.erase(token);
   return remove_recursively(path);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <mutex>
 #include <set>
 #include <string>
@@ -12,26 +13,30 @@
 namespace handoff {
 
 // Thread-safe; every call blocks on the disk. A token that is not 32 lowercase hexadecimal digits is kInvalidArgument.
+// Graphs are reference-counted, because submits that repeat a token overlap with the release of an earlier one.
 class GraphStore {
  public:
   explicit GraphStore(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
-  // Creates the directory and removes everything in it except the graphs of `live_tokens`. Precedes store_graph.
+  // Creates the directory and removes everything in it except the graphs of `live_tokens`, which get one reference
+  // each. Precedes store_graph.
   absl::Status remove_garbage(const std::set<std::string>& live_tokens);
 
-  // On success the graph is durable. A stored graph is never replaced: other bytes for its token are kAlreadyExists.
+  // On success the graph is durable and has one more reference. A stored graph is never replaced:
+  // other bytes for its token are kAlreadyExists.
   absl::Status store_graph(const std::string& token, std::string_view bytes);
 
   absl::StatusOr<std::string> load_graph(const std::string& token) const;
 
-  // A missing graph is not an error.
-  absl::Status remove_graph(const std::string& token);
+  // Drops one reference, and removes the graph with the last. A missing graph is not an error.
+  absl::Status release_graph(const std::string& token);
 
  private:
   absl::StatusOr<std::filesystem::path> get_path(const std::string& token) const;
 
   const std::filesystem::path directory_;
-  std::mutex mutex_;  // Serializes store_graph and remove_graph.
+  std::mutex mutex_;  // Serializes store_graph and release_graph.
+  std::map<std::string, size_t> reference_counts_;
 };
 
 }  // namespace handoff

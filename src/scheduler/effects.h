@@ -30,7 +30,8 @@ struct Effects {
   // `frames` and `released_graphs` take effect in order, once this position is durable.
   uint64_t journal_position = 0;
   std::vector<OutgoingFrame> frames;
-  std::vector<std::string> released_graphs;  // Submit tokens whose stored graphs are no longer needed.
+  // Submit tokens. Every submit holds one reference to its stored graph, and each element drops one.
+  std::vector<std::string> released_graphs;
 
   std::vector<BackgroundWork> background_work;
   std::vector<std::string> log_lines;  // For the operator.

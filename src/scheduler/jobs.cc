@@ -108,7 +108,7 @@ void limit_retention(State& state, JobId latest_id) {
 absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::shared_ptr<Job> job) {
   for (const auto& [id, existing] : state.jobs) {
     if (existing->ledger.token != token) continue;
-    if (existing->graph == nullptr) state.outbox.get_effects().released_graphs.push_back(token);
+    state.outbox.get_effects().released_graphs.push_back(token);
     free_in_background(state, std::move(job));
     return id;
   }

@@ -220,7 +220,7 @@ void EventLoop::release_durable_effects() {
     for (const OutgoingFrame& frame : held_effects_.front().frames) connections_.queue_frame(frame);
     for (std::string& token : held_effects_.front().released_graphs) {
       asio::post(graph_pool_, [this, token = std::move(token)] {
-        const absl::Status status = graphs_.remove_graph(token);
+        const absl::Status status = graphs_.release_graph(token);
         if (!status.ok()) log_warning("a stored graph remains until the next start: {}", get_message(status));
       });
     }

@@ -43,8 +43,10 @@ void SchedulerHost::start_process() {
   is_turn_end_scheduled_ = is_syncing_ = is_writing_snapshot_ = false;
 
   auto stored_graphs = std::exchange(graphs_, {});
+  graph_reference_counts_.clear();
   const auto load_graph = [&](const std::string& token) -> absl::StatusOr<std::shared_ptr<const JobGraph>> {
     if (!stored_graphs.contains(token)) return absl::NotFoundError("no stored graph has token=" + token);
+    graph_reference_counts_[token] = 1;
     return graphs_[token] = stored_graphs.at(token);
   };
   handle_event([&] { expect_ok(scheduler_->start(world_.random.draw_bits() | 1, load_graph), "start"); });
@@ -124,6 +126,7 @@ void SchedulerHost::receive_client_request(ConnectionId connection, const std::s
 void SchedulerHost::store_graph(ConnectionId connection, const std::string& token) {
   process_->schedule_action(world_.draw_duration(scenario_.hardware.background_work_us), [this, connection, token] {
     const auto graph = graphs_[token] = scenario_.jobs[parse_submit_token(token)].graph;
+    ++graph_reference_counts_[token];
     if (!sockets_.contains(connection)) return;
     handle_event([&] { scheduler_->handle_submit(connection, token, prepare_job(graph)); });
   });
@@ -218,7 +221,9 @@ void SchedulerHost::release_turns() {
   while (!pending_turns_.empty() && pending_turns_.front().effects.journal_position <= durable_position_) {
     PendingTurn& pending = pending_turns_.front();
     for (OutgoingFrame& frame : pending.effects.frames) send_frame(std::move(frame));
-    for (const std::string& token : pending.effects.released_graphs) graphs_.erase(token);
+    for (const std::string& token : pending.effects.released_graphs) {
+      if (--graph_reference_counts_[token] == 0) graphs_.erase(token);
+    }
     make_turn_durable(pending);
     pending_turns_.pop_front();
   }

@@ -61,6 +61,7 @@ class SchedulerHost {
   uint64_t snapshot_position_ = 0;
   std::deque<std::string> records_;  // The durable ones after the snapshot.
   std::map<std::string, std::shared_ptr<const JobGraph>> graphs_;
+  std::map<std::string, int> graph_reference_counts_;
   uint64_t journal_bytes_ = 0;
   TimeUs slow_journal_until_ = 0;
   TimeUs max_journal_delay_us_ = 0;

@@ -25,8 +25,8 @@ TEST_F(GraphStoreTest, NeverReplacesStoredGraph) {
 }
 
 TEST_F(GraphStoreTest, RemovesGraphIdempotently) {
-  EXPECT_TRUE(graphs_.remove_graph(kToken).ok());
-  EXPECT_TRUE(graphs_.remove_graph(kToken).ok());
+  EXPECT_TRUE(graphs_.release_graph(kToken).ok());
+  EXPECT_TRUE(graphs_.release_graph(kToken).ok());
   EXPECT_TRUE(absl::IsNotFound(graphs_.load_graph(kToken).status()));
 }
 
@@ -46,6 +46,14 @@ TEST_F(GraphStoreTest, RefusesInvalidTokens) {
 TEST_F(GraphStoreTest, ReportsCorruptGraph) {
   flip_bit(directory_ / kToken, 33);
   EXPECT_TRUE(absl::IsDataLoss(graphs_.load_graph(kToken).status()));
+}
+
+TEST_F(GraphStoreTest, KeepsGraphOfRepeatedSubmitWhenRefusedSubmitIsReleasedLate) {
+  ASSERT_TRUE(graphs_.store_graph(kToken, "graph").ok());
+  ASSERT_TRUE(graphs_.release_graph(kToken).ok());
+  EXPECT_EQ(graphs_.load_graph(kToken).value_or(""), "graph");
+  ASSERT_TRUE(graphs_.release_graph(kToken).ok());
+  EXPECT_TRUE(absl::IsNotFound(graphs_.load_graph(kToken).status()));
 }
 
 }  // namespace

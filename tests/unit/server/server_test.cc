@@ -128,6 +128,8 @@ TEST_F(ServerTest, RepeatedSubmitReturnsSameJobAfterKill) {
   start_scheduler();
   EXPECT_EQ(submit_graph(kToken, make_graph()).job_status().id(), 1);
   EXPECT_THAT(submit_graph(kToken, make_graph("1-9")).error(), HasSubstr("belongs to another graph"));
+  EXPECT_EQ(stop_scheduler(SIGTERM), 0);
+  start_scheduler();  // Fails if the repeated submit has released the job's reference to its graph.
   EXPECT_EQ(count_jobs(), 1);
 }
 
