@@ -24,6 +24,7 @@ unfixed program. The others were found by reading, except where the table says o
 | Each snapshot copied the reports and events of up to 1,000 ended jobs on the event loop. Not timed | Ended jobs were mutable | They are immutable and shared | `scheduler_test.cc` |
 | A directory that took longer than a lease to pack was packed and pushed again, up to 8 times at once | The scheduler repeats a target while no bytes arrive | A running push to the same target is not repeated | None |
 | A submit that was refused and then accepted with the same token could lose its stored graph, and the scheduler could not restart | The background removal for the first raced with the store of the second | Each submit holds a reference to the stored graph | `graph_store_test.cc` |
+| `--resume` mixed two runs of a nondeterministic ancestor | The manifest had no checksums of intermediates. Outdating every descendant instead would realign all samples whenever the index is rebuilt | The manifest has a digest per ancestor, which a rerun must reproduce. The scheduler checks it, so a detached job fails too. The cost for large jobs is not timed | `test_resume.py` |
 
 The first fix for `max_failed_tasks` killed the running attempts. The simulator rejected it in 1 of 2,000 seeds, as an
 attempt discarded on a healthy worker. The checker stayed as it was, and started attempts now run until the job ends.
@@ -32,7 +33,6 @@ attempt discarded on a healthy worker. The checker stayed as it was, and started
 
 | Finding | Why it stays |
 |---|---|
-| `--resume` keeps a result although a task upstream runs again, so after a nondeterministic split the results can mix two runs. The same holds for what a job delivered before it failed during a rollback | The manifest has no checksums of intermediates. Outdating every descendant would realign all samples whenever the index is rebuilt for a new one. `docs/commands.md` states the limit |
 | The scheduler keeps an entry for every worker directory that has ever joined | Task rows refer to its index, and a forgotten worker that returns would look like proof of an outdated journal |
 | A job whose submitter stops uploading drops its uncollected results | Its id was never printed, and a collector that `--results` started has taken them during the 60 s |
 | The end of a job, the end of the grace period and a replan each scan the job in one turn | Each happens a few times per job, and has no I/O |

@@ -1,7 +1,6 @@
 #include "client/collector.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -40,9 +39,10 @@ class Collector {
       client_.get_observer().on_status(reply.job_status());
       if (has_job_ended(reply.job_status())) return reply.job_status();
       if (threads.empty()) threads = start_threads();
+      const uint64_t revision = directory_.add_digests(reply.task_fingerprints(), reply.task_digests());
       {
         const std::lock_guard lock(mutex_);
-        for (const pb::ObjectLocation& location : reply.locations()) active_objects_.insert(location.id().object());
+        for (const pb::ObjectLocation& location : reply.locations()) active_objects_[location.id().object()] = revision;
       }
       downloads_.push_items({reply.locations().begin(), reply.locations().end()});
     }
@@ -74,7 +74,8 @@ class Collector {
     collect.set_job(job_.job);
     collect.set_max_count(has_capacity ? kMaxActiveCount - active_objects_.size() : 1);
     collect.set_wait_ms(has_capacity ? kLongPollMs : 0);
-    collect.mutable_skipped_objects()->Add(active_objects_.begin(), active_objects_.end());
+    collect.set_include_digests(true);
+    for (const auto& [object, revision] : active_objects_) collect.add_skipped_objects(object);
     const TimeUs now_us = get_time_us();
     for (const auto& [object, failure] : failures_) {
       if (now_us < failure.retry_time_us) collect.add_skipped_objects(object);
@@ -128,10 +129,16 @@ class Collector {
         location.path(), fmt::join(location.addresses(), ", "), get_message(cause)));
   }
 
-  absl::StatusOr<StagedResult> stage_result(const pb::ObjectLocation& location) const {
+  uint64_t get_listing_revision(const pb::ObjectLocation& location) {
+    const std::lock_guard lock(mutex_);
+    return active_objects_.at(location.id().object());
+  }
+
+  absl::StatusOr<StagedResult> stage_result(const pb::ObjectLocation& location) {
     StagedResult result{get_download_path(location),
                         location.path(),
-                        {from_proto(location.content()), location.fingerprint(), job_, location.id().attempt()}};
+                        {from_proto(location.content()), location.fingerprint(), job_, location.id().attempt(),
+                         get_listing_revision(location)}};
     if (!result.record.content.is_directory) return result;
     HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor archive, open_file(result.staged_path, O_RDONLY));
     HANDOFF_RETURN_IF_ERROR(remove_recursively(result.staged_path));
@@ -172,7 +179,7 @@ class Collector {
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable changed_;
   // An object is in the pipeline at most once, so a newer version is never installed before an older one.
-  absl::flat_hash_set<ObjectIndex> active_objects_;
+  absl::flat_hash_map<ObjectIndex, uint64_t> active_objects_;  // With the manifest's revision at their listing.
   absl::flat_hash_map<ObjectIndex, Failure> failures_;
   std::vector<ObjectId> corrupt_ids_;
   TimeUs next_failure_report_us_ = 0;
@@ -196,6 +203,7 @@ absl::StatusOr<pb::JobStatus> collect_results(SchedulerClient& client, JobId job
   }
   HANDOFF_RETURN_IF_ERROR(result_directory.status());
   HANDOFF_ASSIGN_OR_RETURN(status, Collector(client, key, **result_directory).run());
+  HANDOFF_RETURN_IF_ERROR((*result_directory)->invalidate_digests(status.unreproduced_fingerprints()));
   if (const uint64_t count = (*result_directory)->count_own_results(); count < status.delivered_result_count()) {
     client.get_observer().on_notice(fmt::format("{} results of job {} were delivered to a directory other than {}",
                                                 status.delivered_result_count() - count, job, directory.string()));

@@ -32,7 +32,8 @@ bool parse_result(const Fields& fields, ResultRecord* record, std::string* path)
          absl::SimpleAtoi(fields[3], &record->attempt) && absl::SimpleHexAtoi(fields[4], &record->fingerprint) &&
          absl::SimpleAtoi(fields[5], &record->content.size_bytes) && fields[6].size() == 32 &&
          absl::SimpleHexAtoi(fields[6].substr(0, 16), &record->content.checksum.high) &&
-         absl::SimpleHexAtoi(fields[6].substr(16), &record->content.checksum.low) && absl::CUnescape(fields[7], path);
+         absl::SimpleHexAtoi(fields[6].substr(16), &record->content.checksum.low) && absl::CUnescape(fields[7], path) &&
+         absl::SimpleAtoi(fields[8], &record->revision);
 }
 
 void parse_line(absl::string_view line, Manifest* manifest) {
@@ -41,8 +42,15 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   if (JobKey job; fields.size() == 4 && fields[0] == "overwrite" && parse_job_key(fields, &job)) {
     manifest->overwriting_jobs.insert(job);
   }
+  uint64_t fingerprint = 0;
+  if (DigestRecord digest;
+      fields.size() == 5 && fields[0] == "digest" && absl::SimpleHexAtoi(fields[1], &fingerprint) &&
+      absl::SimpleHexAtoi(fields[2], &digest.digest) && absl::SimpleAtoi(fields[3], &digest.revision)) {
+    manifest->digests[fingerprint] = digest;
+    manifest->revision = std::max(manifest->revision, digest.revision);
+  }
   ResultRecord record;
-  if (std::string path; fields.size() == 9 && parse_result(fields, &record, &path)) manifest->results[path] = record;
+  if (std::string path; fields.size() == 10 && parse_result(fields, &record, &path)) manifest->results[path] = record;
 }
 
 }  // namespace
@@ -61,10 +69,15 @@ absl::StatusOr<Manifest> load_manifest(const std::filesystem::path& results_dire
 }
 
 std::string format_result_line(std::string_view path, const ResultRecord& record) {
-  return fmt::format(
-      "{}\t{:016x}\t{}\t{}\t{:016x}\t{}\t{}\t{}\t{}\n", record.content.is_directory ? "directory" : "file",
-      record.job.cluster_id, record.job.job, record.attempt, record.fingerprint, record.content.size_bytes,
-      format_checksum(record.content.checksum), absl::Utf8SafeCEscape({path.data(), path.size()}), kEndField);
+  return fmt::format("{}\t{:016x}\t{}\t{}\t{:016x}\t{}\t{}\t{}\t{}\t{}\n",
+                     record.content.is_directory ? "directory" : "file", record.job.cluster_id, record.job.job,
+                     record.attempt, record.fingerprint, record.content.size_bytes,
+                     format_checksum(record.content.checksum), absl::Utf8SafeCEscape({path.data(), path.size()}),
+                     record.revision, kEndField);
+}
+
+std::string format_digest_line(uint64_t fingerprint, const DigestRecord& record) {
+  return fmt::format("digest\t{:016x}\t{:016x}\t{}\t{}\n", fingerprint, record.digest, record.revision, kEndField);
 }
 
 std::string format_overwrite_line(JobKey job) {

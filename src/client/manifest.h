@@ -29,8 +29,15 @@ struct ResultRecord {
   uint64_t fingerprint = 0;  // Of the producer.
   JobKey job;
   uint32_t attempt = 0;
+  uint64_t revision = 0;  // Of the manifest when the scheduler listed the result.
 
   bool operator==(const ResultRecord&) const = default;
+};
+
+// The outputs of a task that a delivered result descends from.
+struct DigestRecord {
+  uint64_t digest = 0;    // 0: unknown.
+  uint64_t revision = 0;  // Of the manifest at the last change of `digest`. 0: it has never changed.
 };
 
 // A record is appended before its file is renamed into the directory, so it does not imply that the file has those
@@ -38,12 +45,15 @@ struct ResultRecord {
 struct Manifest {
   absl::flat_hash_map<std::string, ResultRecord> results;  // The last record of each path.
   std::set<JobKey> overwriting_jobs;                       // Jobs that may replace any file.
+  absl::flat_hash_map<uint64_t, DigestRecord> digests;     // By fingerprint.
+  uint64_t revision = 0;                                   // Increases with each change of a digest.
 };
 
 // A missing manifest is empty. Lines that a crash has truncated are ignored. An unknown version is an error.
 absl::StatusOr<Manifest> load_manifest(const std::filesystem::path& results_directory);
 
 std::string format_result_line(std::string_view path, const ResultRecord& record);
+std::string format_digest_line(uint64_t fingerprint, const DigestRecord& record);
 std::string format_overwrite_line(JobKey job);
 
 // Appends `lines` and syncs them. The metadata directory must exist, and the caller must exclude other writers.

@@ -167,7 +167,7 @@ absl::Status ResultDirectory::install_results(std::span<const StagedResult> resu
     HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
     for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(check_target(result));
     // The records come first, so that after a crash the job still owns every file that it has renamed.
-    HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory_, lines));
+    HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory_, take_digest_lines() + lines));
     for (const fs::path& path : target_directories) HANDOFF_RETURN_IF_ERROR(make_directories(path));
     for (const StagedResult& result : results) {
       manifest_.results[result.path] = result.record;
@@ -175,6 +175,29 @@ absl::Status ResultDirectory::install_results(std::span<const StagedResult> resu
     }
   }
   return sync_paths(directory_, {target_directories.begin(), target_directories.end()});
+}
+
+uint64_t ResultDirectory::add_digests(absl::Span<const uint64_t> fingerprints, absl::Span<const uint64_t> digests) {
+  const std::lock_guard lock(digest_mutex_);
+  for (size_t index = 0; index < std::min(fingerprints.size(), digests.size()); ++index) {
+    const auto [entry, is_new] = manifest_.digests.try_emplace(fingerprints[index], DigestRecord{digests[index]});
+    if (!is_new && entry->second.digest == digests[index]) continue;
+    if (!is_new) entry->second = {digests[index], ++manifest_.revision};
+    digest_lines_ += format_digest_line(entry->first, entry->second);
+  }
+  return manifest_.revision;
+}
+
+absl::Status ResultDirectory::invalidate_digests(absl::Span<const uint64_t> fingerprints) {
+  if (fingerprints.empty()) return absl::OkStatus();
+  add_digests(fingerprints, std::vector<uint64_t>(fingerprints.size()));
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
+  return append_to_manifest(directory_, take_digest_lines());
+}
+
+std::string ResultDirectory::take_digest_lines() {
+  const std::lock_guard lock(digest_mutex_);
+  return std::exchange(digest_lines_, {});
 }
 
 uint64_t ResultDirectory::count_own_results() const {

@@ -1,8 +1,11 @@
 // Installs downloaded results in the user's directory, atomically and durably.
 #pragma once
 
+#include <absl/types/span.h>
+
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 
@@ -18,7 +21,8 @@ struct StagedResult {
   ResultRecord record;
 };
 
-// One job's access to a results directory. Collectors of different jobs can share the directory. Not thread-safe.
+// One job's access to a results directory. Collectors of different jobs can share the directory. Not thread-safe,
+// except that add_digests may run during install_results.
 class ResultDirectory {
  public:
   // Creates `directory` and removes the partial downloads of dead collectors. Returns kAlreadyExists while another
@@ -38,12 +42,19 @@ class ResultDirectory {
   // that the job may not replace.
   absl::Status install_results(std::span<const StagedResult> results);
 
+  // Queues a manifest line for each of the parallel `fingerprints` and `digests` that is new or has changed. The lines
+  // are written before the next result. Returns the manifest's revision.
+  uint64_t add_digests(absl::Span<const uint64_t> fingerprints, absl::Span<const uint64_t> digests);
+  // Durably outdates the results that descend from the tasks with `fingerprints`.
+  absl::Status invalidate_digests(absl::Span<const uint64_t> fingerprints);
+
   // The number of paths whose last record is of this job.
   uint64_t count_own_results() const;
 
  private:
   ResultDirectory() = default;
 
+  std::string take_digest_lines();
   absl::Status check_target(const StagedResult& result) const;
   absl::Status rename_result(const StagedResult& result) const;
 
@@ -52,6 +63,8 @@ class ResultDirectory {
   FileDescriptor staging_lock_;
   JobKey job_;
   Manifest manifest_;
+  std::mutex digest_mutex_;  // Guards `digest_lines_`, and the digests and the revision of `manifest_`.
+  std::string digest_lines_;
 };
 
 // Returns whether `path` names anything, including a dangling symbolic link.

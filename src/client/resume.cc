@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 #include <ranges>
 #include <vector>
 
@@ -13,6 +14,52 @@
 
 namespace handoff {
 namespace {
+
+// Returns nothing for a task whose outputs may differ between runs without affecting its descendants.
+std::optional<DigestRecord> find_digest(const JobGraph& graph, const Manifest& manifest, TaskIndex task) {
+  const TaskSettings& settings = graph.get_settings(task);
+  if (settings.is_upload || settings.rerun == RerunMode::kEquivalent) return std::nullopt;
+  const auto entry = manifest.digests.find(graph.get_fingerprint(task));
+  return entry == manifest.digests.end() ? DigestRecord{} : entry->second;
+}
+
+// Clears each record that is older than a change of the outputs of its producer or of an ancestor. A change is expected
+// from every task that runs and is not known to be deterministic. Returns whether it cleared any.
+bool clear_outdated_records(const JobGraph& graph, const Manifest& manifest, const std::vector<bool>& is_skipped,
+                            std::vector<const ResultRecord*>& records) {
+  bool has_cleared = false;
+  std::vector<uint64_t> revisions(graph.get_task_count());
+  for (const TaskIndex task : graph.get_topological_order()) {
+    uint64_t& revision = revisions[task];
+    if (const std::optional<DigestRecord> digest = find_digest(graph, manifest, task)) {
+      const bool is_deterministic = digest->digest != 0 && digest->revision == 0;
+      revision = is_skipped[task] || is_deterministic ? digest->revision : UINT64_MAX;
+    }
+    for (const ObjectIndex input : graph.get_inputs(task))
+      revision = std::max(revision, revisions[graph.get_producer(input)]);
+    for (const ObjectIndex object : graph.get_outputs(task)) {
+      if (records[object] == nullptr || records[object]->revision >= revision) continue;
+      records[object] = nullptr;
+      has_cleared = true;
+    }
+  }
+  return has_cleared;
+}
+
+// Returns for each task the digest that it must reproduce, or 0 unless it runs and a kept result descends from it.
+std::vector<uint64_t> list_expected_digests(const JobGraph& graph, const Manifest& manifest,
+                                            const std::vector<bool>& is_skipped,
+                                            const std::vector<const ResultRecord*>& records) {
+  std::vector<uint64_t> digests(graph.get_task_count());
+  std::vector<bool> leads_to_kept_result(graph.get_task_count());
+  for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
+    const auto is_kept = [&](ObjectIndex object) { return is_skipped[task] && records[object] != nullptr; };
+    if (!leads_to_kept_result[task] && std::ranges::none_of(graph.get_outputs(task), is_kept)) continue;
+    for (const ObjectIndex input : graph.get_inputs(task)) leads_to_kept_result[graph.get_producer(input)] = true;
+    if (!is_skipped[task]) digests[task] = find_digest(graph, manifest, task).value_or(DigestRecord{}).digest;
+  }
+  return digests;
+}
 
 // Returns for each object its record, or null unless it is a current result.
 std::vector<const ResultRecord*> find_current_results(const JobGraph& graph, const Manifest& manifest,
@@ -74,14 +121,20 @@ absl::Status check_results_absent(const JobGraph& graph, const std::filesystem::
 absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory) {
   const JobGraph& graph = *job.graph;
   HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(results_directory));
-  const std::vector<const ResultRecord*> records = find_current_results(graph, manifest, results_directory);
+  std::vector<const ResultRecord*> records = find_current_results(graph, manifest, results_directory);
 
   ResumedJob resumed{.job = job};
   std::vector<bool> is_skipped(graph.get_task_count());
+  // A cleared record makes more tasks run, which may outdate more records.
+  do {
+    for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
+      is_skipped[task] = !graph.get_settings(task).is_upload && can_skip_task(graph, task, records, is_skipped);
+    }
+  } while (clear_outdated_records(graph, manifest, is_skipped, records));
+
   std::map<ObjectIndex, ObjectContent> supplied_contents;
-  for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
+  for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (graph.get_settings(task).is_upload) continue;
-    is_skipped[task] = can_skip_task(graph, task, records, is_skipped);
     ++(is_skipped[task] ? resumed.skipped_task_count : resumed.remaining_task_count);
     if (!is_skipped[task]) continue;
     for (const ObjectIndex object : graph.get_outputs(task)) {
@@ -91,7 +144,9 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
       resumed.job.upload_paths[object] = results_directory / graph.get_object_name(object);
     }
   }
-  HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph, make_resumed_graph(graph, is_skipped, supplied_contents));
+  HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph,
+                           make_resumed_graph(graph, is_skipped, supplied_contents,
+                                              list_expected_digests(graph, manifest, is_skipped, records)));
   return resumed;
 }
 

@@ -20,7 +20,8 @@ struct ResumedJob {
 
 // Reduces `job` to the tasks that missing or outdated results need. A result is current if the manifest has its
 // producer's fingerprint and its bytes match the manifest. Each task either runs or has all the outputs that are read
-// supplied from one earlier attempt, so no consumer mixes two attempts of a producer.
+// supplied from one earlier attempt, so no consumer mixes two attempts of a producer. A task that runs again must
+// reproduce the outputs that current results descend from; if it has failed to before, those results are remade.
 absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory);
 
 }  // namespace handoff

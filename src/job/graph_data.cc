@@ -37,6 +37,7 @@ void for_each_array(Data& data, const Function& function) {
   function(data.input_objects);
   function(data.input_masks);
   function(data.uploads);
+  function(data.expected_digests);
 }
 
 template <typename Element>
@@ -68,6 +69,8 @@ class GraphValidator {
                       data_.input_masks.size() == data_.input_objects.size(),
                   "input offsets");
     require_valid(!data_.tasks.empty() && data_.tasks.size() <= kMaxTaskCount, "task count");
+    require_valid(data_.expected_digests.empty() || data_.expected_digests.size() == data_.tasks.size(),
+                  "digest count");
     require_valid(data_.input_objects.size() <= kMaxInputCount, "input count");
     require_valid(!find_text_problem(get_string(data_.job.name)), "job name");
     for (const ArrayRecord& array : data_.arrays)

@@ -100,7 +100,8 @@ struct GraphData {
   std::vector<uint32_t> input_offsets = {0};
   std::vector<ObjectIndex> input_objects;
   std::vector<AxisMask> input_masks;
-  std::vector<UploadRecord> uploads;  // Sorted by object.
+  std::vector<UploadRecord> uploads;       // Sorted by object.
+  std::vector<uint64_t> expected_digests;  // Empty, or one per task.
 
   std::string_view get_string(StringId id) const {
     return {string_bytes.data() + string_offsets[id], string_bytes.data() + string_offsets[id + 1]};

@@ -68,6 +68,14 @@ class JobGraph {
   auto get_outputs(TaskIndex task) const { return std::views::iota(first_outputs_[task], first_outputs_[task + 1]); }
   // Covers the command, the environment, the input paths, the content of uploads and the producers' fingerprints.
   uint64_t get_fingerprint(TaskIndex task) const { return data_.tasks[task].fingerprint; }
+  // The digest of outputs that `task` must reproduce, because --resume keeps results that descend from them. 0: any.
+  uint64_t get_expected_digest(TaskIndex task) const {
+    return data_.expected_digests.empty() ? 0 : data_.expected_digests[task];
+  }
+  // The outputs that precede the kept stdout and stderr.
+  uint32_t get_declared_output_count(TaskIndex task) const {
+    return get_output_count(task) - (data_.get_template(task).keep_logs ? 2 : 0);
+  }
 
   TaskIndex get_producer(ObjectIndex object) const { return producers_[object]; }
   // Distinct tasks, in ascending order.

@@ -10,12 +10,13 @@ namespace handoff {
 
 absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
     const JobGraph& graph, const std::vector<bool>& is_skipped,
-    const std::map<ObjectIndex, ObjectContent>& supplied_contents) {
+    const std::map<ObjectIndex, ObjectContent>& supplied_contents, std::vector<uint64_t> expected_digests) {
   HANDOFF_CHECK(is_skipped.size() == graph.get_task_count(), "is_skipped has {} elements for {} tasks",
                 is_skipped.size(), graph.get_task_count());
   const GraphData& original = graph.get_data();
   const auto is_replaced = [&](TaskIndex task) { return is_skipped[task] && !graph.get_settings(task).is_upload; };
   GraphData data = original;
+  data.expected_digests = std::move(expected_digests);
   data.input_offsets = {0};
   data.input_objects.clear();
   data.input_masks.clear();

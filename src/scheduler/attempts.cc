@@ -4,6 +4,7 @@
 
 #include "base/utf8.h"
 #include "scheduler/commit.h"
+#include "scheduler/digests.h"
 #include "scheduler/disk.h"
 #include "scheduler/health.h"
 #include "scheduler/persistence.h"
@@ -218,8 +219,9 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
   if (job == nullptr) return;  // The worker forgets the attempt with the DropJob that crossed this report.
   const pb::Outcome outcome = report.exit().outcome();
   const bool is_revoked = job->ledger.tasks[task].is_revoked;
-  const bool is_committed = outcome == pb::OUTCOME_SUCCEEDED && !is_revoked &&
-                            static_cast<uint32_t>(report.outputs_size()) == job->graph->get_output_count(task);
+  const bool is_complete = outcome == pb::OUTCOME_SUCCEEDED && !is_revoked &&
+                           static_cast<uint32_t>(report.outputs_size()) == job->graph->get_output_count(task);
+  const bool is_committed = is_complete && matches_expected_digest(*job, task, report);
   pb::AttemptAck* ack = state.outbox.add_message(worker)->mutable_attempt_ack();
   *ack->mutable_id() = report.id();
   ack->set_is_committed(is_committed);
@@ -234,6 +236,8 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
   if (is_committed) {
     learn_from_success(state, *job, task, worker, to_seconds(static_cast<TimeUs>(report.run_time_us())));
     commit_attempt(state, *job, task, worker, report);
+  } else if (is_complete) {
+    fail_unreproduced_task(state, *job, task);
   } else if (outcome == pb::OUTCOME_NOT_STARTED) {
     requeue_unstarted_task(state, *job, task);
   } else if (is_revoked || outcome == pb::OUTCOME_KILLED) {

@@ -1,6 +1,7 @@
 #include "scheduler/commit.h"
 
 #include "scheduler/attempts.h"
+#include "scheduler/digests.h"
 #include "scheduler/directory.h"
 #include "scheduler/persistence.h"
 #include "scheduler/queues.h"
@@ -106,6 +107,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
     }
   }
   if (!changed_outputs.empty()) {
+    invalidate_sent_digests(job, task);
     add_job_event(state, job, "output_changed", task,
                   fmt::format("attempt {} changed {} outputs, such as {}; committed consumers {}", row.attempt_count,
                               changed_outputs.size(), job.graph->get_object_name(changed_outputs.front()),

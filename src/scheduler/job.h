@@ -161,6 +161,9 @@ struct Job {
   absl::btree_set<TaskIndex> saving_tasks;
   std::vector<ObjectIndex> retained_objects;         // Unreferenced, and kept until the rollback ends.
   absl::btree_set<ObjectIndex> collectable_results;  // Available and not delivered.
+  ConnectionId digest_connection = 0;                // The collector that `is_digest_sent` refers to.
+  std::vector<bool> is_digest_sent;                  // By task. Also set for those in `digest_stack`.
+  std::vector<TaskIndex> digest_stack;               // Tasks whose digests and ancestors are still to be sent.
   uint32_t ready_task_count = 0;
   uint32_t exhausted_task_count = 0;  // Failed by their own commands.
   uint32_t spill_count = 0;           // Disk stalls that copies resolved since the last first-time commit.

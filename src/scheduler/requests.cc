@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "base/units.h"
+#include "scheduler/digests.h"
 #include "scheduler/directory.h"
 #include "scheduler/drain.h"
 #include "scheduler/jobs.h"
@@ -193,6 +194,7 @@ bool try_answer(State& state, ConnectionId connection, const PendingRequest& pen
         list_results(state, *job, request.collect(), &reply);
     }
     if (!is_due && reply.locations().empty()) return false;
+    if (request.collect().include_digests()) add_ancestor_digests(*job, connection, &reply);
   }
   if (job != nullptr) *reply.mutable_job_status() = build_job_status(state, *job);
   send_reply(state, connection, reply);

@@ -95,6 +95,7 @@ pb::JobStatus build_job_status(const State& state, const Job& job) {
   status.set_attempt_count(job.counts.attempt_count);
   status.set_rerun_count(job.counts.rerun_count);
   status.set_bytes_written(ledger.totals.bytes_written());
+  *status.mutable_unreproduced_fingerprints() = job.ledger.totals.unreproduced_fingerprints();
   status.set_bytes_transferred(ledger.totals.bytes_transferred());
   status.set_peak_bytes_stored(ledger.totals.peak_bytes_stored());
   status.set_bytes_stored(job.bytes_stored);

@@ -43,11 +43,11 @@ class Pipeline:
         for sample, text in reads.items():
             (self.cluster.directory / f"{sample}.txt").write_text(text)
 
-    def resume(self, job=JOB):
+    def resume(self, job=JOB, exit_code=0):
         """Returns the sorted names of the tasks that ran."""
         self.log_path.write_text("")
         path = self.cluster.write_job(job.replace("LOG", LOG_COMMAND.format(self.log_path)))
-        self.cluster.run("run", path, "--results", self.results, "--resume")
+        self.stderr = self.cluster.run("run", path, "--results", self.results, "--resume", exit_code=exit_code).stderr
         return sorted(self.log_path.read_text().split())
 
     def read_calls(self):
@@ -121,3 +121,61 @@ def test_consumer_never_mixes_uploaded_and_recomputed_outputs(cluster, results):
     (results / "join/joined").unlink()
     assert pipeline.resume(job) == ["join", "split"]
     assert read_tree(results) == {"split/kept": "2\n", "join/joined": "2\n2\n"}
+
+
+SPLIT_JOB = """
+tables = ["samples.csv"]
+
+[tasks.split]
+outputs = ["seed"]
+command = "LOG; echo $HANDOFF_JOB_ID > out/seed"
+
+[tasks.copy]
+for = ["sample"]
+inputs = ["split/seed"]
+outputs = ["seed"]
+results = ["seed"]
+command = "LOG; cp in/split/seed out/seed"
+"""
+
+
+def test_nondeterministic_ancestor_fails_once_and_then_reruns_descendants(cluster, results):
+    pipeline = Pipeline(cluster, results)
+    pipeline.set_samples(a="", b="")
+    pipeline.resume(SPLIT_JOB)
+    (results / "copy/b/seed").unlink()
+    assert pipeline.resume(SPLIT_JOB, exit_code=1) == ["split"]
+    assert "task split failed: its outputs differ" in pipeline.stderr
+    assert read_tree(results) == {"copy/a/seed": "1\n"}
+    for job_id in (3, 4):
+        assert pipeline.resume(SPLIT_JOB) == ["copy/a", "copy/b", "split"]
+        assert read_tree(results) == {"copy/a/seed": f"{job_id}\n", "copy/b/seed": f"{job_id}\n"}
+        (results / "copy/b/seed").unlink()
+
+
+def test_result_is_outdated_after_another_job_changes_its_ancestor(cluster, results):
+    pipeline = Pipeline(cluster, results)
+    for sample in "ab":
+        pipeline.set_samples(**{sample: ""})
+        pipeline.resume(SPLIT_JOB)
+    pipeline.set_samples(a="", b="")
+    pipeline.resume(SPLIT_JOB)
+    assert read_tree(results) == {"copy/a/seed": "3\n", "copy/b/seed": "3\n"}
+    assert pipeline.resume(SPLIT_JOB) == []
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        SPLIT_JOB.replace("$HANDOFF_JOB_ID", "constant"),
+        SPLIT_JOB.replace("[tasks.split]", '[tasks.split]\nrerun = "equivalent"'),
+    ],
+    ids=["deterministic", "equivalent"],
+)
+def test_reproducible_ancestor_keeps_descendants(cluster, results, job):
+    pipeline = Pipeline(cluster, results)
+    pipeline.set_samples(a="")
+    pipeline.resume(job)
+    pipeline.set_samples(a="", b="")
+    assert pipeline.resume(job) == ["copy/b", "split"]
+    assert pipeline.resume(job) == []
