@@ -104,6 +104,26 @@ def test_consumer_fails_and_names_the_missing_input(cluster, workload, kind):
     cluster.check_promises()
 
 
+@pytest.mark.scheduler_arguments("--missing-input-timeout=6s")
+def test_wait_for_a_missing_input_continues_across_scheduler_restarts(cluster, workload):
+    submit_irreplaceable_input(cluster, workload, "never")
+    cluster.kill_worker("first")
+    cluster.kill_worker("second")
+    cluster.add_worker("last", shape=1)
+    cluster.wait_for_workers(["first", "second"], "lost")
+    job_id = cluster.get_json("jobs")[-1]["id"]
+
+    def restart_and_get_errors():
+        cluster.kill_scheduler()
+        cluster.start_scheduler()
+        time.sleep(3)  # Less than the timeout.
+        return cluster.get_status(job_id)["errors"]
+
+    assert any(restart_and_get_errors() for _ in range(15))
+    cluster.finish_workload(workload, "failed")
+    cluster.check_promises()
+
+
 @pytest.mark.parametrize("restarts_scheduler", [False, True])
 @pytest.mark.scheduler_arguments("--missing-input-timeout=60s")
 def test_consumer_waits_for_a_holder_to_return(cluster, workload, restarts_scheduler):
