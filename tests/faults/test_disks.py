@@ -78,9 +78,9 @@ def test_producers_wait_for_slow_consumers(cluster, workload):
     cluster.submit_workload(workload)
     assert cluster.finish_workload(workload)["rerun_count"] == 0
     # Only the first producer of each of the 8 slots starts before any output size is known, and may have to yield.
-    attempts = sorted(cluster.load_history().jobs["job"].list_attempts(), key=lambda attempt: attempt.start)
-    producers = [attempt.task for attempt in attempts if attempt.number == 1 and attempt.task.startswith("producer")]
-    assert {attempt.task for attempt in attempts if attempt.number > 1} <= set(producers[:8])
+    # They are the first 8 of the job; the order in which their processes log a start varies.
+    attempts = cluster.load_history().jobs["job"].list_attempts()
+    assert {attempt.task for attempt in attempts if attempt.number > 1} <= {f"producer-{index}" for index in range(8)}
     cluster.check_promises("needless_rerun")
 
 
