@@ -28,6 +28,17 @@ void change_open_count(State& state, Job& job, TaskIndex task, bool is_added) {
   }
 }
 
+// A later loss of the object then gets the whole timeout, also after a restart.
+void end_missing_wait(State& state, Job& job, ObjectIndex object) {
+  if (!state.missing_objects.empty()) state.missing_objects.erase(make_key(job.get_id(), object));
+  pb::JobTotals& totals = job.ledger.totals;
+  for (int index = 0; index < std::min(totals.missing_objects_size(), totals.missing_wait_us_size()); ++index) {
+    if (totals.missing_objects(index) != object) continue;
+    totals.set_missing_wait_us(index, 0);
+    job.are_totals_dirty = true;
+  }
+}
+
 void update_collectable(Job& job, ObjectIndex object) {
   if (job.objects[object].is_available && job.is_pending_result(object)) {
     job.collectable_results.insert(object);
@@ -85,7 +96,7 @@ void update_availability(State& state, Job& job, ObjectIndex object) {
       entry.present_count > 0 && job.ledger.tasks[producer].has_committed() && job.is_current(producer);
   if (std::exchange(entry.is_available, is_available) == is_available) return;
   if (job.graph->is_result(object)) update_collectable(job, object);
-  if (is_available && !state.missing_objects.empty()) state.missing_objects.erase(make_key(job.get_id(), object));
+  if (is_available) end_missing_wait(state, job, object);
   for (const TaskIndex consumer : job.graph->get_consumers(object)) {
     job.tasks[consumer].missing_input_count += is_available ? -1 : 1;
     update_readiness(state, job, consumer);
