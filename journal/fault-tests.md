@@ -124,3 +124,18 @@ attempts, with 0 violations. Between the second and the last quarter, the median
 stable worker's memory and disk stayed level. The scheduler's memory went from 18.9 to 25.5 MB and its directory from 3.1
 to 5.8 MB. That is within the checker's allowance but not level. The likely cause is the record of ended jobs, whose
 bound of 1,000 the run did not reach.
+
+## The repeat on the later code
+
+The run on 16 machines was repeated with the same faults after the reviews: 42 jobs, 5,980 attempts, 39 faults and 0
+violations, with every `jobs/` empty at the end. One small change came later, the reset described below.
+
+A soak of 1,830 s on `37a0c0b` had 902 faults, 528 jobs and 22,569 attempts. Descriptors, processes and the stable
+worker stayed level. The scheduler's memory rose from 23 to 36 MB and its directory from 5 to 11 MB, with fewer ended
+jobs than the 1,000 that it keeps. **Three jobs hung** for more than 240 s. Each had lost both copies of an input, and
+every scheduler restart began the 20 s wait for a holder anew, while the soak killed the scheduler every 13 s. The wait
+is now journaled. A review of that fix found that the journaled wait outlived the return of a holder, so a second loss
+could fail early; it is now reset.
+
+`test_producers_wait_for_slow_consumers` failed once because it took the first 8 producers from the order of their logs,
+and a first-wave process logged late. It now names them. An independent reading found the new form as strict.

@@ -80,3 +80,18 @@ commit. The goal is at most 25% more. Replication turned out not to be the limit
 | Journal the parts of the plan. A restart had partitioned started groups again, blind to where their data lay | 309, 316, 293 s |
 
 The crash alone, with an outage of 5 s, took the job from 267 to 315 s before the last change. With it, the job takes 272 s.
+
+## On real processes
+
+Joint at `--scale 8 --size-scale 0.05` on 8 workers with 100 MB/s links and `--lease 2s`, with one worker killed after 6 s.
+One run each, all three at once.
+
+| Policy | Seconds | Bytes moved per byte written | Reruns of 5,378 tasks |
+|---|--:|--:|--:|
+| None | 11.7 | 0.002 | 446 |
+| Cost-aware | 10.5 | 0.014 | 447 |
+| All | 10.5 | 0.655 | 18 |
+
+The cost-aware policy did not help here: it expects 2% of the workers to be lost per hour until it has seen a loss, and
+this was the first. `full-campaign.md` has the run on 400 machines, where 16% were lost in 400 s and reruns took 9.4% of
+the task time for 10% more bytes moved.
