@@ -38,3 +38,13 @@ that are too small for one rollback can still repeat it.
 `tests/unit/simulation/regression_test.cc` has scenarios for the drain, both upload bugs and the endless rollback; each
 was seen to fail with its fix reverted. Its slow-fsync scenario passed with the `Welcome` timeout reverted, so that bug,
 like the others, is covered by random seeds only.
+
+## Found by the last 100,000 seeds
+
+- **A paused scheduler failed consumers at once when it woke** (seed 9064388). The wait for a missing input had run out
+  during the pause, and the holder reconnected 3 ms later. A stall now postpones that deadline.
+- **"Does not fit" for a task that lacked CPUs** (seed 9004041). The only worker left was too small and, as a straggler,
+  had not yet moved the task to the unfit queue. Such a task now waits.
+- **Open** (seed 9012442): the checker reports the deletion of a last copy. In the trace the only complete replica was
+  corrupt, and what the scheduler deletes are two partial downloads of it, before it reruns the producer. Whether the
+  checker or the scheduler is wrong was not settled.

@@ -163,6 +163,14 @@ void review_all_objects(State& state) {
   }
 }
 
+void postpone_missing_deadlines(State& state, TimeUs tick_gap_us) {
+  if (tick_gap_us <= state.options.lease_us / 5) return;
+  for (auto& [key, deadline] : state.missing_objects) {
+    if (deadline > state.now - tick_gap_us)
+      deadline = std::min(deadline + tick_gap_us, state.now + state.options.missing_input_timeout_us);
+  }
+}
+
 void expire_missing_objects(State& state) {
   if (!state.is_in_grace_period() && state.worklists.lost_objects.empty()) {
     for (Job* job : state.live_jobs) record_missing_waits(state, *job);

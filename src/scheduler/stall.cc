@@ -210,6 +210,11 @@ std::optional<std::string> describe_shortage(State& state, Job& job) {
   std::string need;
   if (const std::vector<TaskIndex> tasks = list_blocked_tasks(job); !tasks.empty()) {
     const TaskIndex task = find_oldest(job, tasks);
+    // A task that lacks CPUs or memory waits for a larger worker.
+    const auto can_fit = [&](WorkerIndex index) {
+      return state.get_worker(index).can_fit(job.graph->get_settings(task));
+    };
+    if (std::ranges::none_of(state.live_workers, can_fit)) return std::nullopt;
     need =
         fmt::format("task {} needs {} for its inputs and more than {} for its outputs", job.graph->get_task_name(task),
                     format_size(count_input_bytes(job, task)), format_size(job.tasks[task].min_disk_bytes));
