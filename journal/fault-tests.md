@@ -128,14 +128,15 @@ bound of 1,000 the run did not reach.
 ## The repeat on the later code
 
 The run on 16 machines was repeated with the same faults after the reviews: 42 jobs, 5,980 attempts, 39 faults and 0
-violations, with every `jobs/` empty at the end. One small change came later, the reset described below.
+violations, with every `jobs/` empty at the end. Three small scheduler fixes came later: the reset described below, and
+the last two of `simulator-bugs.md`.
 
 A soak of 1,830 s on `37a0c0b` had 902 faults, 528 jobs and 22,569 attempts. Descriptors, processes and the stable
 worker stayed level. The scheduler's memory rose from 23 to 36 MB and its directory from 5 to 11 MB, with fewer ended
 jobs than the 1,000 that it keeps. **Three jobs hung** for more than 240 s. Each had lost both copies of an input, and
 every scheduler restart began the 20 s wait for a holder anew, while the soak killed the scheduler every 13 s. The wait
 is now journaled. A review of that fix found that the journaled wait outlived the return of a holder, so a second loss
-could fail early; it is now reset.
+could fail early; it is now reset. A soak of 480 s with both changes had 233 faults, 210 jobs and 0 violations.
 
 `test_producers_wait_for_slow_consumers` failed once because it took the first 8 producers from the order of their logs,
 and a first-wave process logged late. It now names them. An independent reading found the new form as strict.

@@ -61,6 +61,7 @@ The 32-core machine was busy throughout, with a load average of 35 to 110.
 | At 103c28a, with new seeds: one more bug | 100,000 | 1 |
 | At acd3ade, seeds 3,000,000 to 3,099,999 | 100,000 | 0 |
 | On the later code, seeds 9,000,000 to 9,099,999: two bugs, and one open report | 100,000 | 3 |
+| The same seeds after those two fixes | 100,000 | 1 |
 
 The last run had 962 million steps, 630,134 faults and 131,255 reruns, and took 133 s on 10 cores. Of its jobs, 134,053
 finished, 12,439 were cancelled and 13,763 failed for a legitimate cause, 672 of them on disks that were too small. Two
