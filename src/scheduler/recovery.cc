@@ -163,10 +163,11 @@ void review_all_objects(State& state) {
   }
 }
 
-void postpone_missing_deadlines(State& state, TimeUs tick_gap_us) {
-  if (tick_gap_us <= state.options.lease_us / 5) return;
+void postpone_missing_deadlines(State& state) {
+  if (!state.was_paused()) return;
+  const TimeUs tick_gap_us = state.now - state.last_tick_at;
   for (auto& [key, deadline] : state.missing_objects) {
-    if (deadline > state.now - tick_gap_us)
+    if (deadline > state.last_tick_at)
       deadline = std::min(deadline + tick_gap_us, state.now + state.options.missing_input_timeout_us);
   }
 }

@@ -109,7 +109,7 @@ void Scheduler::handle_tick() {
   State& state = *state_;
   check_sessions(state);
   advance_replication(state, state.now - state.last_tick_at);
-  postpone_missing_deadlines(state, state.now - state.last_tick_at);
+  postpone_missing_deadlines(state);
   state.last_tick_at = state.now;
   if (state.now - state.last_slow_tick_at >= std::min(state.options.lease_us / 20, 250 * kMillisecond)) {
     state.last_slow_tick_at = state.now;

@@ -140,8 +140,7 @@ void extend_loss_deadline(State& state) {
     return state.now - state.get_worker(index).last_heard_at > lease_us / 2;
   });
   const bool was_mass_silence = std::exchange(state.is_mass_silence, 2 * silent_count > state.live_workers.size());
-  if (state.now - state.last_tick_at > lease_us / 5 || silent_count == state.live_workers.size() ||
-      (state.is_mass_silence && !was_mass_silence)) {
+  if (state.was_paused() || silent_count == state.live_workers.size() || (state.is_mass_silence && !was_mass_silence)) {
     state.no_loss_before = std::max(state.no_loss_before, state.now + get_loss_timeout(lease_us));
   }
 }
