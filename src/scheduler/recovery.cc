@@ -2,6 +2,7 @@
 
 #include "scheduler/commit.h"
 #include "scheduler/directory.h"
+#include "scheduler/missing_objects.h"
 #include "scheduler/persistence.h"
 #include "scheduler/tasks.h"
 
@@ -46,34 +47,6 @@ void fail_committed_consumers(State& state, Job& job, ObjectIndex object) {
   }
 }
 
-TimeUs get_journaled_wait(const Job& job, ObjectIndex object) {
-  const pb::JobTotals& totals = job.ledger.totals;
-  const auto index = std::ranges::find(totals.missing_objects(), object) - totals.missing_objects().begin();
-  return index < totals.missing_wait_us_size() ? static_cast<TimeUs>(totals.missing_wait_us()[static_cast<int>(index)])
-                                               : 0;
-}
-
-// Otherwise every scheduler restart would start the waits for missing objects anew.
-void record_missing_waits(State& state, Job& job) {
-  constexpr int kMaxRecordedCount = 1000;
-  pb::JobTotals& totals = job.ledger.totals;
-  bool has_changed = !totals.missing_objects().empty();
-  totals.clear_missing_objects();
-  totals.clear_missing_wait_us();
-  for (auto entry = state.missing_objects.lower_bound(make_key(job.get_id(), 0));
-       entry != state.missing_objects.end() && get_job_id(entry->first) == job.get_id() &&
-       totals.missing_objects_size() < kMaxRecordedCount;
-       ++entry) {
-    if (entry->second <= state.now) continue;
-    totals.add_missing_objects(get_index(entry->first));
-    totals.add_missing_wait_us(state.options.missing_input_timeout_us - (entry->second - state.now));
-    has_changed = true;
-  }
-  if (!has_changed) return;
-  job.are_totals_dirty = true;
-  record_dirty_totals(state);
-}
-
 void recover_object(State& state, Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   const TaskIndex producer = job.graph->get_producer(object);
@@ -97,12 +70,7 @@ void recover_object(State& state, Job& job, ObjectIndex object) {
     return discard_unsaved_outputs(state, job, producer);
   }
   if (row.state != TaskState::kDone || !is_lost(job, object)) return;
-  if (!job.can_rerun(producer)) {
-    state.missing_objects.try_emplace(
-        make_key(job.get_id(), object),
-        state.now + state.options.missing_input_timeout_us - get_journaled_wait(job, object));
-    return;
-  }
+  if (!job.can_rerun(producer)) return start_missing_wait(state, job, object);
   add_job_event(state, job, "rerun", producer,
                 fmt::format("output {} is needed and has replica_count=0", job.graph->get_object_name(object)));
   set_task_state(state, job, producer, TaskState::kPending);
@@ -163,19 +131,8 @@ void review_all_objects(State& state) {
   }
 }
 
-void postpone_missing_deadlines(State& state) {
-  if (!state.was_paused()) return;
-  const TimeUs tick_gap_us = state.now - state.last_tick_at;
-  for (auto& [key, deadline] : state.missing_objects) {
-    if (deadline > state.last_tick_at)
-      deadline = std::min(deadline + tick_gap_us, state.now + state.options.missing_input_timeout_us);
-  }
-}
-
 void expire_missing_objects(State& state) {
-  if (!state.is_in_grace_period() && state.worklists.lost_objects.empty()) {
-    for (Job* job : state.live_jobs) record_missing_waits(state, *job);
-  }
+  record_missing_waits(state);
   std::vector<Key> expired_keys;
   for (const auto& [key, deadline] : state.missing_objects) {
     if (deadline <= state.now) expired_keys.push_back(key);

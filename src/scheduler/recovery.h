@@ -9,8 +9,6 @@ namespace handoff {
 void process_object_worklists(State& state);
 // Puts every object that needs attention on the worklists. For the end of the grace period.
 void review_all_objects(State& state);
-// No holder can return while the scheduler stalls, so a long gap between ticks does not count towards the timeout.
-void postpone_missing_deadlines(State& state);
 // Fails the consumers of objects whose holders did not return in time.
 void expire_missing_objects(State& state);
 

@@ -8,6 +8,7 @@
 #include "scheduler/directory.h"
 #include "scheduler/drain.h"
 #include "scheduler/jobs.h"
+#include "scheduler/missing_objects.h"
 #include "scheduler/persistence.h"
 #include "scheduler/queries.h"
 #include "scheduler/replication.h"
@@ -72,7 +73,7 @@ void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
   }
   set_task_state(state, job, task, TaskState::kSaving);
   for (const ObjectIndex output : job.get_outputs(task)) {
-    state.missing_objects.erase(make_key(job.get_id(), output));
+    end_missing_wait(state, job, output);
     state.worklists.lost_objects.push_back(make_key(job.get_id(), output));
   }
 }
@@ -81,10 +82,7 @@ void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
 // holders are all disconnected and may be lost next.
 uint32_t review_uploads(State& state, Job& job) {
   std::vector<ObjectIndex> missing_objects;
-  for (auto entry = state.missing_objects.lower_bound(make_key(job.get_id(), 0));
-       entry != state.missing_objects.end() && get_job_id(entry->first) == job.get_id(); ++entry) {
-    missing_objects.push_back(get_index(entry->first));
-  }
+  for (const auto& [key, deadline] : get_missing_objects(state, job)) missing_objects.push_back(get_index(key));
   for (const ObjectIndex object : missing_objects) reopen_lost_upload(state, job, object);
   // The scan of all uploads runs only when the submitter would otherwise leave.
   if (job.uploads.open_task_count > 0) return job.uploads.open_task_count;

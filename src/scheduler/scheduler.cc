@@ -8,6 +8,7 @@
 #include "scheduler/groups.h"
 #include "scheduler/invariants.h"
 #include "scheduler/jobs.h"
+#include "scheduler/missing_objects.h"
 #include "scheduler/parts.h"
 #include "scheduler/persistence.h"
 #include "scheduler/queries.h"

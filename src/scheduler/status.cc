@@ -1,6 +1,7 @@
 #include "scheduler/status.h"
 
 #include "base/units.h"
+#include "scheduler/missing_objects.h"
 
 namespace handoff {
 namespace {
@@ -32,9 +33,10 @@ void add_notes(const State& state, const Job& job, pb::JobStatus* status) {
     status->add_notes(fmt::format("{} results are waiting for a collector: run `handoff collect {} --results DIR`",
                                   job.collectable_results.size(), job.get_id()));
   }
-  const auto missing = state.missing_objects.lower_bound(make_key(job.get_id(), 0));
-  if (missing != state.missing_objects.end() && get_job_id(missing->first) == job.get_id() &&
-      missing->second > state.now) {
+  const auto missing_objects = get_missing_objects(state, job);
+  const auto missing =
+      std::ranges::find_if(missing_objects, [&](const auto& entry) { return entry.second > state.now; });
+  if (missing != missing_objects.end()) {
     status->add_notes(fmt::format("{} cannot be remade; waiting {} more for a holder to return",
                                   job.graph->get_object_name(get_index(missing->first)),
                                   format_duration(missing->second - state.now)));

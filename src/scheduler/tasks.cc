@@ -1,5 +1,6 @@
 #include "scheduler/tasks.h"
 
+#include "scheduler/missing_objects.h"
 #include "scheduler/persistence.h"
 #include "scheduler/queues.h"
 
@@ -25,17 +26,6 @@ void change_open_count(State& state, Job& job, TaskIndex task, bool is_added) {
   component.open_count += is_added ? 1 : -1;
   if (component.open_count == 0 && component.has_holds) {
     state.worklists.finished_components.push_back(make_key(job.get_id(), index));
-  }
-}
-
-// A later loss of the object then gets the whole timeout, also after a restart.
-void end_missing_wait(State& state, Job& job, ObjectIndex object) {
-  if (!state.missing_objects.empty()) state.missing_objects.erase(make_key(job.get_id(), object));
-  pb::JobTotals& totals = job.ledger.totals;
-  for (int index = 0; index < std::min(totals.missing_objects_size(), totals.missing_wait_us_size()); ++index) {
-    if (totals.missing_objects(index) != object) continue;
-    totals.set_missing_wait_us(index, 0);
-    job.are_totals_dirty = true;
   }
 }
 

@@ -22,7 +22,7 @@ void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   }
   for (const Action& check : std::exchange(batch_end_checks_, {})) check();
   for (const Action& update : std::exchange(turn_end_updates_, {})) update();
-  for (const auto& [worker_id, frame] : turn.received_frames) replicas_.apply_losses(worker_id, frame);
+  for (const auto& [worker_id, frame] : turn.received_frames) replicas_.apply_losses(worker_id);
 }
 
 void PromiseChecker::apply_record(const pb::JournalRecord& record) {

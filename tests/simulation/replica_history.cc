@@ -1,7 +1,7 @@
 #include "simulation/replica_history.h"
 
 #include <algorithm>
-#include <set>
+#include <utility>
 
 #include "simulation/fault_injector.h"
 #include "simulation/worker_machine.h"
@@ -32,14 +32,15 @@ void ReplicaHistory::apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& f
       if (fetch == listing.fetches.end() || fetch->second.fetch_id() != message.fetch_finished().fetch_id()) continue;
       list_replica(worker_id, fetch->first, from_proto(fetch->second.content()));
       listing.fetches.erase(fetch);
+    } else if (message.has_replica_lost()) {
+      listing.reported_losses.insert(from_proto(message.replica_lost().id()));
     }
   }
 }
 
-void ReplicaHistory::apply_losses(uint64_t worker_id, const pb::WorkerFrame& frame) {
-  for (const pb::WorkerMessage& message : frame.messages()) {
-    if (message.has_replica_lost()) listings_[worker_id].replicas.erase(from_proto(message.replica_lost().id()));
-  }
+void ReplicaHistory::apply_losses(uint64_t worker_id) {
+  Listing& listing = listings_[worker_id];
+  for (const ObjectId& id : std::exchange(listing.reported_losses, {})) listing.replicas.erase(id);
 }
 
 void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& frame, const DeleteHandler& on_delete) {
@@ -69,7 +70,10 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
         if (!kept_ids.contains(id)) delete_replica(id);
       }
     } else if (message.has_shutdown()) {
-      while (!listing.replicas.empty()) delete_replica(ObjectId(listing.replicas.begin()->first));
+      // A drained worker deletes what it has, which excludes what it has reported as lost.
+      for (const auto& [id, content] : std::map(listing.replicas)) {
+        if (!listing.reported_losses.contains(id)) delete_replica(id);
+      }
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "protocol/worker.pb.h"
@@ -26,7 +27,8 @@ class ReplicaHistory {
   // A reported replica is listed until the scheduler orders its deletion, or learns that it is gone.
   void list_replica(uint64_t worker_id, const ObjectId& id, const ObjectContent& content);
   void apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& frame);
-  void apply_losses(uint64_t worker_id, const pb::WorkerFrame& frame);
+  // Ends the turn: unlists the replicas that the frames of apply_arrivals reported as lost.
+  void apply_losses(uint64_t worker_id);
   // Calls `on_delete` after unlisting each replica that the frame deletes.
   void apply_orders(uint64_t worker_id, const pb::SchedulerFrame& frame, const DeleteHandler& on_delete);
   void unlist_worker(uint64_t worker_id);
@@ -52,6 +54,7 @@ class ReplicaHistory {
     std::map<ObjectId, ObjectContent> replicas;
     std::map<ObjectId, pb::Fetch> fetches;
     std::map<ObjectId, ObjectContent> last_inventory;
+    std::set<ObjectId> reported_losses;  // In the current turn. They stay listed until it ends.
     TimeUs last_hello_time = 0;
 
     std::vector<ObjectId> find_ids(JobId job, ObjectIndex object, const ObjectContent& content) const;

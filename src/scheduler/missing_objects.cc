@@ -1,0 +1,70 @@
+#include "scheduler/missing_objects.h"
+
+#include "scheduler/persistence.h"
+
+namespace handoff {
+namespace {
+
+// Bounds the size of JobTotals. After a restart, the waits for further objects start anew.
+constexpr int kMaxRecordedCount = 1000;
+
+// Returns the index of `object` in the journaled waits.
+std::optional<int> find_recorded_wait(const pb::JobTotals& totals, ObjectIndex object) {
+  const auto index = std::ranges::find(totals.missing_objects(), object) - totals.missing_objects().begin();
+  if (index >= std::min(totals.missing_objects_size(), totals.missing_wait_us_size())) return std::nullopt;
+  return static_cast<int>(index);
+}
+
+// Returns whether the totals changed.
+bool update_totals(const State& state, Job& job) {
+  pb::JobTotals& totals = job.ledger.totals;
+  const bool had_waits = !totals.missing_objects().empty();
+  totals.clear_missing_objects();
+  totals.clear_missing_wait_us();
+  for (const auto& [key, deadline] : get_missing_objects(state, job)) {
+    if (deadline <= state.now) continue;
+    totals.add_missing_objects(get_index(key));
+    totals.add_missing_wait_us(state.options.missing_input_timeout_us - (deadline - state.now));
+    if (totals.missing_objects_size() == kMaxRecordedCount) break;
+  }
+  return had_waits || !totals.missing_objects().empty();
+}
+
+}  // namespace
+
+void start_missing_wait(State& state, const Job& job, ObjectIndex object) {
+  const pb::JobTotals& totals = job.ledger.totals;
+  const std::optional<int> index = find_recorded_wait(totals, object);
+  const TimeUs elapsed_us = index ? static_cast<TimeUs>(totals.missing_wait_us(*index)) : 0;
+  state.missing_objects.try_emplace(make_key(job.get_id(), object),
+                                    state.now + state.options.missing_input_timeout_us - elapsed_us);
+}
+
+void end_missing_wait(State& state, Job& job, ObjectIndex object) {
+  if (!state.missing_objects.empty()) state.missing_objects.erase(make_key(job.get_id(), object));
+  if (const std::optional<int> index = find_recorded_wait(job.ledger.totals, object)) {
+    job.ledger.totals.set_missing_wait_us(*index, 0);
+    job.are_totals_dirty = true;
+  }
+}
+
+void postpone_missing_deadlines(State& state) {
+  if (!state.was_paused()) return;
+  const TimeUs pause_us = state.now - state.last_tick_at;
+  for (auto& [key, deadline] : state.missing_objects) {
+    if (deadline <= state.last_tick_at) continue;
+    deadline = std::min(deadline + pause_us, state.now + state.options.missing_input_timeout_us);
+  }
+}
+
+void record_missing_waits(State& state) {
+  // Until every loss is processed, State::missing_objects lacks waits that the journal has.
+  if (state.is_in_grace_period() || !state.worklists.lost_objects.empty()) return;
+  bool has_changed = false;
+  for (Job* job : state.live_jobs) {
+    if (update_totals(state, *job)) has_changed = job->are_totals_dirty = true;
+  }
+  if (has_changed) record_dirty_totals(state);
+}
+
+}  // namespace handoff
