@@ -1,0 +1,120 @@
+// Drives the scheduler's state machine directly, through cases that the simulator does not generate.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+#include "job/job_file.h"
+#include "scheduler/scheduler.h"
+
+namespace handoff {
+
+// A worker's id is also its connection and its name.
+class SchedulerTest : public testing::Test {
+ protected:
+  static constexpr ConnectionId kClientConnection = 1'000'000;
+  static constexpr uint64_t kDiskLimitBytes = 1 << 30;
+
+  void SetUp() override { restart_scheduler(); }
+
+  // Restores a new scheduler from the journal. No worker is connected to it.
+  void restart_scheduler() {
+    scheduler_ = std::make_unique<Scheduler>(SchedulerOptions{});
+    for (const std::string& batch : journal_) ASSERT_EQ(scheduler_->replay_batch(batch), absl::OkStatus());
+    scheduler_->set_time(now_, 0);
+    ASSERT_EQ(scheduler_->start(1, [&](const std::string& token) { return graphs_.at(token); }), absl::OkStatus());
+  }
+
+  void send_message(uint64_t worker_id, const pb::WorkerMessage& message) {
+    pb::WorkerFrame frame;
+    frame.set_session_epoch(message.has_hello() ? 0 : session_epochs_[worker_id]);
+    *frame.add_messages() = message;
+    scheduler_->handle_worker_frame(worker_id, frame);
+  }
+
+  void connect_worker(uint64_t worker_id, uint32_t cpus = 1, const std::vector<pb::InventoryEntry>& replicas = {}) {
+    pb::WorkerMessage message;
+    pb::Hello& hello = *message.mutable_hello();
+    hello.set_protocol_version(kProtocolVersion);
+    hello.set_worker_id(worker_id);
+    hello.set_incarnation(1);
+    hello.set_name(std::to_string(worker_id));
+    hello.set_cpus(cpus);
+    hello.set_disk_limit_bytes(kDiskLimitBytes);
+    hello.mutable_replicas()->Add(replicas.begin(), replicas.end());
+    send_message(worker_id, message);
+    ++session_epochs_[worker_id];
+    message.mutable_ready();
+    send_message(worker_id, message);
+  }
+
+  void submit_job(const std::shared_ptr<const JobGraph>& graph) {
+    const std::string token = std::to_string(graphs_.size());
+    graphs_[token] = graph;
+    scheduler_->handle_submit(kClientConnection, token, prepare_job(graph));
+  }
+
+  void submit_task() { submit_job(compile_plain_array("1", {"true"})->graph); }
+
+  void cancel_job(JobId id) {
+    pb::ClientRequest request;
+    request.set_protocol_version(kProtocolVersion);
+    request.mutable_cancel()->set_job(id);
+    scheduler_->handle_client_request(kClientConnection, request);
+  }
+
+  // Ends the turn, and returns the messages to worker 1.
+  std::vector<pb::SchedulerMessage> take_messages() {
+    Effects effects = scheduler_->take_effects();
+    if (!effects.journal_batch.empty()) journal_.push_back(std::move(effects.journal_batch));
+    for (const BackgroundWork& work : effects.background_work) {
+      work.run();
+      if (work.complete) work.complete();
+    }
+    std::vector<pb::SchedulerMessage> messages;
+    for (const OutgoingFrame& outgoing : effects.frames) {
+      pb::SchedulerFrame frame;
+      if (outgoing.connection == kClientConnection || !frame.ParseFromString(outgoing.payload)) continue;
+      for (const pb::SchedulerMessage& message : frame.messages()) {
+        if (message.has_assign()) assigned_attempts_[outgoing.connection].push_back(message.assign().id());
+        if (outgoing.connection == 1) messages.push_back(message);
+      }
+    }
+    return messages;
+  }
+
+  // Returns the messages to worker 1.
+  std::vector<pb::SchedulerMessage> advance_time(TimeUs duration_us) {
+    std::vector<pb::SchedulerMessage> messages;
+    pb::WorkerMessage heartbeat;
+    heartbeat.mutable_heartbeat()->set_disk_limit_bytes(kDiskLimitBytes);
+    for (const TimeUs end = now_ + duration_us; now_ < end;) {
+      scheduler_->set_time(now_ += Scheduler::kTickIntervalUs, 0);
+      for (const uint64_t worker_id : responsive_worker_ids_) send_message(worker_id, heartbeat);
+      scheduler_->handle_tick();
+      std::ranges::copy(take_messages(), std::back_inserter(messages));
+    }
+    EXPECT_EQ(scheduler_->check_invariants(), absl::OkStatus());
+    return messages;
+  }
+
+  pb::ClientReply query_status(JobId id) const {
+    pb::ClientRequest request;
+    request.mutable_status()->set_job(id);
+    return scheduler_->answer_query(request);
+  }
+
+  TimeUs now_ = kSecond;
+  std::map<uint64_t, std::vector<pb::AttemptId>> assigned_attempts_;  // By worker id.
+  std::set<uint64_t> responsive_worker_ids_ = {1};                    // Only these send heartbeats.
+  std::unique_ptr<Scheduler> scheduler_;
+
+ private:
+  std::vector<std::string> journal_;
+  std::map<std::string, std::shared_ptr<const JobGraph>> graphs_;  // By submit token.
+  std::map<uint64_t, uint64_t> session_epochs_;
+};
+
+}  // namespace handoff

@@ -1,0 +1,43 @@
+#include "scheduler_fixture.h"
+
+namespace handoff {
+namespace {
+
+class StallTest : public SchedulerTest {
+ protected:
+  // Reports a success for each attempt that was assigned to the worker since the last call.
+  void finish_attempts(uint64_t worker_id, TimeUs run_time_us) {
+    for (const pb::AttemptId& id : std::exchange(assigned_attempts_[worker_id], {})) {
+      pb::WorkerMessage message;
+      *message.mutable_attempt_finished()->mutable_id() = id;
+      message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
+      message.mutable_attempt_finished()->set_run_time_us(run_time_us);
+      send_message(worker_id, message);
+    }
+  }
+};
+
+// A straggler takes no shared task, so it does not find out that the task lacks CPUs.
+TEST_F(StallTest, TaskThatLacksCpusWaitsWhileOnlyAStragglerIsLeft) {
+  responsive_worker_ids_ = {1, 2, 3, 4};
+  for (const uint64_t worker_id : responsive_worker_ids_) connect_worker(worker_id);
+  submit_job(compile_plain_array("1-1000", {"true"})->graph);
+  for (int round = 0; round < 20; ++round) {
+    advance_time(Scheduler::kTickIntervalUs);
+    for (const uint64_t worker_id : {2, 3, 4}) finish_attempts(worker_id, kMillisecond);
+    if (round >= 15) finish_attempts(1, 1000 * kSecond);
+  }
+  cancel_job(1);
+  responsive_worker_ids_ = {1};
+  advance_time(30 * kSecond);
+
+  submit_job(compile_json_lines(R"({"name":"wide","command":"true","cpus":8})", {}).value().graph);
+  advance_time(30 * kSecond);
+  EXPECT_EQ(query_status(2).job_status().state(), "running");
+  connect_worker(5, 8);
+  advance_time(kSecond);
+  EXPECT_EQ(assigned_attempts_[5].size(), 1);
+}
+
+}  // namespace
+}  // namespace handoff
