@@ -1,0 +1,189 @@
+#!/usr/bin/env python3
+"""Writes releases/VERSION.tar.gz with the files that the program $HANDOFF_BINARY stores. Run it once per release.
+
+The archive holds a cluster whose processes were killed: the access file, the state directory, the worker directories,
+the job files and the results directories. Its expected.json describes each job for test_stored_formats.py.
+"""
+
+import io
+import json
+import os
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "integration"))
+from harness import BINARY, Cluster, run_handoff, wait_until
+
+# Commands take paths from the worker's environment, so that no stored file has a path of the generating machine.
+LOG = 'echo $HANDOFF_JOB_ID:$HANDOFF_TASK_NAME >> "$EXECUTION_LOG"'
+WAIT = 'until [ -e "$GATE_PATH" ]; do sleep 0.1; done'
+WORKER_CPUS = 8
+
+INPUT_FILES = {"samples.csv": "sample\n007\nS2\n", "007.txt": "AC\n", "S2.txt": "GT\n", "reference/chr1": "N\n"}
+# `padding` is too large for the replica log, and `bam` is small enough.
+TOML_JOB = f"""
+tables = ["samples.csv"]
+files = {{ reads = "{{sample}}.txt", reference = "reference" }}
+
+[tasks.align]
+for = ["sample"]
+inputs = ["files/*"]
+outputs = ["bam", "padding"]
+command = '{LOG}; cat in/files/reads in/files/reference/chr1 | handoff put bam -; truncate -s 70000 out/padding'
+
+[tasks.index]
+for = ["sample"]
+inputs = ["align/bam"]
+outputs = ["index"]
+results = ["index"]
+command = '{LOG}; mkdir -p out/index/nested; cp in/align/bam out/index/nested/$sample'
+
+[tasks.call]
+inputs = ["align/*", "index/index", "files/reference"]
+outputs = ["header", "calls"]
+results = "*"
+env = {{ MODE = "joint" }}
+memory = "256MiB"
+timeout = "1d"
+command = '''{LOG}; echo $MODE | handoff put header -; echo started; BARRIER
+cat in/align/*/bam in/index/*/index/nested/* in/files/reference/chr1 > out/calls
+cat in/align/*/padding | wc -c >> out/calls'''
+"""
+TOML_RESULTS = {
+    "index/007/index/nested/007": "AC\nN\n",
+    "index/S2/index/nested/S2": "GT\nN\n",
+    "call/header": "joint\n",
+    "call/calls": "AC\nN\nGT\nN\nAC\nN\nGT\nN\nN\n140000\n",
+}
+
+
+def make_task(name: str, command: str, inputs: list[str], **keys: Any) -> dict[str, Any]:
+    return {"name": name, "command": f"{LOG}; {command}", "inputs": inputs, "outputs": ["x"], **keys}
+
+
+FAILED_JOB = [
+    make_task("broken", "echo invalid read >&2; exit 3", [], retries=1),
+    make_task("descendant", "touch out/x", ["broken/x"], results=["x"]),
+    make_task("independent", "echo kept > out/x", [], results=["x"]),
+]
+JSON_LINES_JOB = [
+    {"name": "lines", "priority": 1, "files": {"reads": "007.txt"}},
+    make_task("unique", "mkdir out/x; cp in/files/reads out/x/a", ["files/reads"], rerun="never"),
+    make_task("early", "rev in/unique/x/a > out/x", ["unique/x"], results=["x"], rerun="equivalent"),
+    make_task("blocked", f"echo started; {WAIT}; cat in/unique/x/a in/early/x > out/x", ["unique/x", "early/x"]),
+    make_task("late", "cat in/blocked/x in/files/reads > out/x", ["blocked/x", "files/reads"], results=["x"]),
+]
+MISSING_INPUT_JOB = [
+    make_task("producer", "echo sole copy > out/x", [], rerun="never"),
+    make_task("consumer", "cp in/producer/x out/x", ["producer/x"], results=["x"], cpus=2),
+]
+
+
+class FixtureCluster(Cluster):
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self.environment |= {"EXECUTION_LOG": os.devnull, "GATE_PATH": str(directory / "gate")}
+        self.jobs: list[dict[str, Any]] = []
+        for name, text in INPUT_FILES.items():
+            (directory / name).parent.mkdir(exist_ok=True)
+            (directory / name).write_text(text)
+
+    def add_job(self, kind: str, job: str | list[dict[str, Any]], state: str, results: dict[str, str]) -> int:
+        """Submits `job`. `state` and `results` are what a later release must end it with."""
+        path = self.write_job(job)
+        job_id = int(self.run("submit", path).stdout)
+        self.jobs.append({"id": job_id, "kind": kind, "job_file": path.name, "state": state, "results": results})
+        return job_id
+
+    def get_collect_arguments(self, job_id: int) -> list[str]:
+        return ["collect", str(job_id), "--results", str(self.directory / f"results-{job_id}")]
+
+    def wait_for_start(self, job_id: int, task: str) -> None:
+        wait_until(lambda: "started\n" in self.run("logs", job_id, task, "--no-follow", exit_code=None).stdout)
+
+    def restart_scheduler(self, snapshot_interval: str) -> None:
+        if self.scheduler is not None:
+            self.kill_scheduler()
+        self.start_scheduler("--missing-input-timeout=1h", f"--snapshot-interval={snapshot_interval}")
+
+
+def add_missing_input_job(cluster: FixtureCluster) -> None:
+    """The only worker, `holder`, is too small for the consumer, and is killed with the sole copy of its input."""
+    holder = cluster.start_worker(name="holder", cpus=1)
+    job_id = cluster.add_job("missing-input", MISSING_INPUT_JOB, "finished", {"consumer/x": "sole copy\n"})
+    cluster.wait_for_task(job_id, "producer", "finished")
+    holder.kill()
+
+
+def add_ended_jobs(cluster: FixtureCluster) -> None:
+    job_id = cluster.add_job("ended", TOML_JOB.replace("BARRIER", ""), "finished", TOML_RESULTS)
+    cluster.run(*cluster.get_collect_arguments(job_id))
+    job_id = cluster.add_job("ended", FAILED_JOB, "failed", {"independent/x": "kept\n"})
+    cluster.run(*cluster.get_collect_arguments(job_id), exit_code=1)
+    cluster.run("cancel", cluster.add_job("ended", [make_task("blocked", WAIT, [])], "cancelled", {}))
+
+
+def add_running_jobs(cluster: FixtureCluster) -> None:
+    """Each job has a running attempt. The first has delivered results, and the second an uncollected one."""
+    job_id = cluster.add_job("running", TOML_JOB.replace("BARRIER", WAIT), "finished", TOML_RESULTS)
+    collector = cluster.spawn("collector", *cluster.get_collect_arguments(job_id))
+    cluster.wait_for_start(job_id, "call")
+    wait_until(lambda: bool(cluster.get_status(job_id)["delivered_result_count"] == 2))
+    collector.kill()
+    job_id = cluster.add_job("running", JSON_LINES_JOB, "finished", {"early/x": "CA\n", "late/x": "AC\nCA\nAC\n"})
+    cluster.wait_for_start(job_id, "blocked")
+
+
+def populate_cluster(cluster: FixtureCluster) -> None:
+    """Adds each ended and running job twice: once before the snapshot, and once in the segment after it."""
+    cluster.restart_scheduler("1GiB")
+    add_missing_input_job(cluster)
+    worker_names = [cluster.start_worker(cpus=WORKER_CPUS).name for _ in range(2)]
+    cluster.wait_for_workers(["holder"], "lost")
+    add_ended_jobs(cluster)
+    add_running_jobs(cluster)
+    cluster.restart_scheduler("1")
+    wait_until(lambda: list(cluster.state_directory.glob("journal/snapshot-*[0-9]")), "a snapshot is stored")
+    cluster.restart_scheduler("1GiB")
+    cluster.wait_for_workers(worker_names)
+    add_ended_jobs(cluster)
+    add_running_jobs(cluster)
+
+    for job in cluster.jobs:
+        job["output"] = {command: cluster.get_json(command, job["id"]) for command in ("status", "tasks", "events")}
+        failed_tasks = [task["name"] for task in job["output"]["tasks"] if task["state"] == "failed"]
+        job["logs"] = {name: cluster.get_json("logs", job["id"], name)["last_report"] for name in failed_tasks}
+    expected = {"workers": worker_names, "worker_cpus": WORKER_CPUS, "jobs": cluster.jobs}
+    (cluster.directory / "expected.json").write_text(json.dumps(expected, indent=1))
+
+
+def write_archive(directory: Path, archive_path: Path) -> None:
+    """Leaves out the process logs and each worker's link to the program, which have local paths."""
+    with tarfile.open(archive_path, "x:gz", format=tarfile.GNU_FORMAT) as archive:
+        for path in sorted(directory.rglob("*")):
+            if path.is_socket() or path.match("bin/handoff") or (path.parent == directory and path.suffix == ".log"):
+                continue
+            content = path.read_bytes() if path.is_file() else b""
+            for local_path in (directory, BINARY.parent):
+                assert bytes(local_path) not in content, f"{path} contains the local path {local_path}"
+            member = archive.gettarinfo(path, str(path.relative_to(directory)))
+            member.uid, member.gid, member.uname, member.gname, member.mtime = 0, 0, "", "", 0
+            archive.addfile(member, io.BytesIO(content))
+
+
+def main() -> None:
+    version = run_handoff("--version").stdout.split()[-1]
+    with tempfile.TemporaryDirectory() as directory:
+        cluster = FixtureCluster(Path(directory))
+        try:
+            populate_cluster(cluster)
+        finally:
+            cluster.close()
+        write_archive(cluster.directory, Path(__file__).parent / "releases" / f"{version}.tar.gz")
+
+
+if __name__ == "__main__":
+    main()

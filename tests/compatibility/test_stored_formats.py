@@ -1,0 +1,145 @@
+"""Starts the program on the files that each release stored. generate_fixture.py writes releases/VERSION.tar.gz."""
+
+import json
+import re
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+from harness import REPOSITORY, Cluster, read_tree, wait_until
+
+ARCHIVES = sorted((Path(__file__).parent / "releases").glob("*.tar.gz"))
+
+
+class RestoredCluster(Cluster):
+    def __init__(self, directory, archive_path):
+        super().__init__(directory)
+        with tarfile.open(archive_path) as archive:
+            archive.extractall(directory)
+        # The stored port may belong to another process now.
+        access_text, replacement_count = re.subn(r"127\.0\.0\.1:\d+", self.address, self.access_file.read_text())
+        assert replacement_count == 1
+        self.access_file.write_text(access_text)
+        self.expected = json.loads((directory / "expected.json").read_text())
+        self.execution_log = directory / "executions"
+        self.execution_log.touch()
+        self.environment |= {"EXECUTION_LOG": str(self.execution_log), "GATE_PATH": str(directory)}
+
+    def list_jobs(self, *kinds):
+        return [job for job in self.expected["jobs"] if job["kind"] in kinds]
+
+    def start_stored_workers(self, *additional_names):
+        for name in [*self.expected["workers"], *additional_names]:
+            self.start_worker(name=name, cpus=self.expected["worker_cpus"], wait=False)
+        self.wait_for_workers(self.workers)
+
+    def get_results_directory(self, job):
+        return self.directory / f"results-{job['id']}"
+
+    def take_executions(self):
+        """Returns the sorted `JOB:TASK` of each attempt since the previous call."""
+        executions = sorted(self.execution_log.read_text().split())
+        self.execution_log.write_text("")
+        return executions
+
+    def resume_job(self, job):
+        """Returns the names of the tasks that ran."""
+        self.take_executions()
+        self.run("run", self.directory / job["job_file"], "--results", self.get_results_directory(job), "--resume")
+        assert read_tree(self.get_results_directory(job)) == job["results"]
+        return [execution.partition(":")[2] for execution in self.take_executions()]
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.gz"))
+def cluster(request, tmp_path):
+    cluster = RestoredCluster(tmp_path / "cluster", request.param)
+    try:
+        yield cluster
+        cluster.check_cleanup()
+    finally:
+        cluster.close()
+
+
+def select_keys(actual, expected):
+    """Returns `actual` without the keys that `expected` lacks, at any depth. A later release may add keys."""
+    if isinstance(expected, dict):
+        return {key: select_keys(actual[key], value) for key, value in expected.items()}
+    if isinstance(expected, list):
+        return [select_keys(*pair) for pair in zip(actual, expected, strict=True)]
+    return actual
+
+
+def list_unfinished_tasks(job):
+    return [task["name"] for task in job["output"]["tasks"] if task["state"] != "finished"]
+
+
+def delete_logged_replicas(directory):
+    """Deletes the replicas that a replica log has, as a power loss before their own sync does."""
+    logs = b"".join(path.read_bytes() for path in (directory / "jobs").glob("*/*.log"))
+    paths = [path for path in (directory / "jobs").glob("*/*") if f"{path.parent.name}/{path.name}\n".encode() in logs]
+    assert paths
+    for path in paths:
+        path.unlink()
+
+
+def test_every_documented_release_has_an_archive():
+    releases = re.findall(r"^\| (\d+\.\d+\.\d+) \|", (REPOSITORY / "docs/formats.md").read_text(), re.MULTILINE)
+    assert releases and {f"{release}.tar.gz" for release in releases} == {path.name for path in ARCHIVES}
+
+
+def test_ended_jobs_keep_status_tasks_events_and_reports(cluster):
+    cluster.start_scheduler()
+    assert {job["id"] for job in cluster.get_json("jobs")} == {job["id"] for job in cluster.expected["jobs"]}
+    for job in cluster.list_jobs("ended"):
+        for command, expected in job["output"].items():
+            assert select_keys(cluster.get_json(command, job["id"]), expected) == expected
+        for name, expected in job["logs"].items():
+            assert select_keys(cluster.get_json("logs", job["id"], name)["last_report"], expected) == expected
+
+
+@pytest.mark.parametrize("variant", ["unchanged", "rewritten-snapshot", "replicas-only-in-log"])
+def test_unfinished_jobs_finish_without_reruns(cluster, variant):
+    if variant == "rewritten-snapshot":
+        stored_snapshots = set(cluster.state_directory.glob("journal/snapshot-*"))
+        cluster.start_scheduler("--snapshot-interval=1")
+        wait_until(
+            lambda: not any(path.exists() for path in stored_snapshots), "a new snapshot replaces the stored one"
+        )
+        cluster.kill_scheduler()
+    elif variant == "replicas-only-in-log":
+        for name in cluster.expected["workers"]:
+            delete_logged_replicas(cluster.directory / name)
+    cluster.start_scheduler("--missing-input-timeout=1h")
+    cluster.start_stored_workers("holder")
+    jobs = cluster.list_jobs("running", "missing-input")
+    for job in jobs:
+        cluster.run("collect", job["id"], "--results", cluster.get_results_directory(job))
+        assert read_tree(cluster.get_results_directory(job)) == job["results"]
+        assert cluster.get_status(job["id"])["rerun_count"] == 0
+    expected_executions = [f"{job['id']}:{name}" for job in jobs for name in list_unfinished_tasks(job)]
+    assert cluster.take_executions() == sorted(expected_executions)
+    # These manifests have lines of both releases.
+    assert [cluster.resume_job(job) for job in jobs] == [[]] * len(jobs)
+
+
+def test_job_fails_with_name_of_missing_input_if_holder_stays_lost(cluster):
+    cluster.start_scheduler("--missing-input-timeout=1s")
+    cluster.start_stored_workers()
+    [job] = cluster.list_jobs("missing-input")
+    result = cluster.run("collect", job["id"], "--results", cluster.get_results_directory(job), exit_code=1)
+    assert "producer/x" in result.stderr
+
+
+def test_resume_accepts_stored_results(cluster):
+    """The cluster is new, so the manifest is the only record of the results."""
+    shutil.rmtree(cluster.state_directory)
+    cluster.start_scheduler()
+    cluster.start_worker(name="new")
+    for job in cluster.list_jobs("ended"):
+        if job["state"] != "finished":
+            continue
+        assert cluster.resume_job(job) == []
+        (cluster.get_results_directory(job) / "call/calls").unlink()
+        # `align` must reproduce its stored digest, and the results of `index` are uploaded.
+        assert cluster.resume_job(job) == ["align/007", "align/S2", "call"]
