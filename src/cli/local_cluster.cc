@@ -258,6 +258,10 @@ fs::path get_cluster_state_directory(const fs::path& cluster_directory) { return
 
 uint32_t get_cpu_share(uint32_t worker_count) { return std::max(1U, count_usable_cpus() / std::max(1U, worker_count)); }
 
+uint64_t get_memory_share(uint32_t worker_count) {
+  return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / worker_count;
+}
+
 absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, std::optional<Access> access) {
   if (!access) access = generate_loopback_access();
   const absl::StatusOr<FileDescriptor> listener = open_stop_socket(*access, &bind);

@@ -17,6 +17,8 @@ std::filesystem::path get_cluster_state_directory(const std::filesystem::path& c
 
 // The CPUs of this process, divided among `worker_count` workers. At least 1.
 uint32_t get_cpu_share(uint32_t worker_count);
+// The bytes of this machine's memory, divided among `worker_count` workers. Requires worker_count > 0.
+uint64_t get_memory_share(uint32_t worker_count);
 
 // Starts a cluster that outlives this process, and returns once its workers are active. Without `access`, it gets a
 // free loopback port and a new secret. Must be called while the process has one thread.

@@ -39,10 +39,13 @@ class Collector {
       client_.get_observer().on_status(reply.job_status());
       if (has_job_ended(reply.job_status())) return reply.job_status();
       if (threads.empty()) threads = start_threads();
-      const uint64_t revision = directory_.add_digests(reply.task_fingerprints(), reply.task_digests());
+      const uint64_t change_count =
+          directory_.get_digest_tracker().add_digests(reply.task_fingerprints(), reply.task_digests());
       {
         const std::lock_guard lock(mutex_);
-        for (const pb::ObjectLocation& location : reply.locations()) active_objects_[location.id().object()] = revision;
+        for (const pb::ObjectLocation& location : reply.locations()) {
+          active_objects_[location.id().object()] = change_count;
+        }
       }
       downloads_.push_items({reply.locations().begin(), reply.locations().end()});
     }
@@ -75,7 +78,7 @@ class Collector {
     collect.set_max_count(has_capacity ? kMaxActiveCount - active_objects_.size() : 1);
     collect.set_wait_ms(has_capacity ? kLongPollMs : 0);
     collect.set_include_digests(true);
-    for (const auto& [object, revision] : active_objects_) collect.add_skipped_objects(object);
+    for (const auto& [object, change_count] : active_objects_) collect.add_skipped_objects(object);
     const TimeUs now_us = get_time_us();
     for (const auto& [object, failure] : failures_) {
       if (now_us < failure.retry_time_us) collect.add_skipped_objects(object);
@@ -129,7 +132,7 @@ class Collector {
         location.path(), fmt::join(location.addresses(), ", "), get_message(cause)));
   }
 
-  uint64_t get_listing_revision(const pb::ObjectLocation& location) {
+  uint64_t get_digest_change_count(const pb::ObjectLocation& location) {
     const std::lock_guard lock(mutex_);
     return active_objects_.at(location.id().object());
   }
@@ -137,8 +140,8 @@ class Collector {
   absl::StatusOr<StagedResult> stage_result(const pb::ObjectLocation& location) {
     StagedResult result{get_download_path(location),
                         location.path(),
-                        {from_proto(location.content()), location.fingerprint(), job_, location.id().attempt(),
-                         get_listing_revision(location)}};
+                        {from_proto(location.content()), location.fingerprint(), job_, location.id().attempt()},
+                        get_digest_change_count(location)};
     if (!result.record.content.is_directory) return result;
     HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor archive, open_file(result.staged_path, O_RDONLY));
     HANDOFF_RETURN_IF_ERROR(remove_recursively(result.staged_path));
@@ -179,7 +182,7 @@ class Collector {
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable changed_;
   // An object is in the pipeline at most once, so a newer version is never installed before an older one.
-  absl::flat_hash_map<ObjectIndex, uint64_t> active_objects_;  // With the manifest's revision at their listing.
+  absl::flat_hash_map<ObjectIndex, uint64_t> active_objects_;  // With their StagedResult::digest_change_count.
   absl::flat_hash_map<ObjectIndex, Failure> failures_;
   std::vector<ObjectId> corrupt_ids_;
   TimeUs next_failure_report_us_ = 0;
@@ -205,8 +208,9 @@ absl::StatusOr<pb::JobStatus> collect_results(SchedulerClient& client, JobId job
   HANDOFF_ASSIGN_OR_RETURN(status, Collector(client, key, **result_directory).run());
   HANDOFF_RETURN_IF_ERROR((*result_directory)->invalidate_digests(status.unreproduced_fingerprints()));
   if (const uint64_t count = (*result_directory)->count_own_results(); count < status.delivered_result_count()) {
-    client.get_observer().on_notice(fmt::format("{} results of job {} were delivered to a directory other than {}",
-                                                status.delivered_result_count() - count, job, directory.string()));
+    client.get_observer().on_notice(
+        fmt::format("{} results of job {} were delivered to a directory other than {}, or replaced by a later job",
+                    status.delivered_result_count() - count, job, directory.string()));
   }
   return status;
 }

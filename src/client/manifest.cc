@@ -40,7 +40,8 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   const Fields fields = absl::StrSplit(line, '\t');
   if (fields.back() != kEndField) return;
   if (JobKey job; fields.size() == 4 && fields[0] == "overwrite" && parse_job_key(fields, &job)) {
-    manifest->overwriting_jobs.insert(job);
+    for (auto& [other_job, permission] : manifest->permissions) permission = Permission::kNone;
+    manifest->permissions[job] = Permission::kAllFiles;
   }
   uint64_t fingerprint = 0;
   if (DigestRecord digest;
@@ -50,22 +51,39 @@ void parse_line(absl::string_view line, Manifest* manifest) {
     manifest->revision = std::max(manifest->revision, digest.revision);
   }
   ResultRecord record;
-  if (std::string path; fields.size() == 10 && parse_result(fields, &record, &path)) manifest->results[path] = record;
+  if (std::string path; fields.size() == 10 && parse_result(fields, &record, &path)) {
+    manifest->results[path] = record;
+    manifest->permissions.try_emplace(record.job, Permission::kOwnResults);
+  }
 }
 
 }  // namespace
 
 absl::StatusOr<Manifest> load_manifest(const std::filesystem::path& results_directory) {
+  Manifest manifest;
+  HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, &manifest));
+  return manifest;
+}
+
+absl::Status update_manifest(const std::filesystem::path& results_directory, Manifest* manifest) {
   const std::filesystem::path path = get_manifest_path(results_directory);
-  const absl::StatusOr<std::string> text = read_file(path);
-  if (absl::IsNotFound(text.status())) return Manifest{};
-  HANDOFF_RETURN_IF_ERROR(text.status());
-  if (!text->starts_with(kHeader)) {
+  const absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY);
+  if (absl::IsNotFound(file.status()) && manifest->parsed_bytes == 0) return absl::OkStatus();
+  HANDOFF_RETURN_IF_ERROR(file.status());
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t size_bytes, get_file_size(file->get()));
+  if (size_bytes < manifest->parsed_bytes) {
+    return absl::FailedPreconditionError(fmt::format("{} was truncated while it was in use", path.string()));
+  }
+  std::string text(size_bytes - manifest->parsed_bytes, '\0');
+  HANDOFF_RETURN_IF_ERROR(add_context(read_all_at(file->get(), text, manifest->parsed_bytes).status(), path.string()));
+  if (manifest->parsed_bytes == 0 && !text.starts_with(kHeader)) {
     return absl::FailedPreconditionError(fmt::format("{} is not a results manifest of version 1", path.string()));
   }
-  Manifest manifest;
-  for (const absl::string_view line : absl::StrSplit(*text, '\n')) parse_line(line, &manifest);
-  return manifest;
+  // A line without its newline may still be being written.
+  text.resize(text.rfind('\n') + 1);
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) parse_line(line, manifest);
+  manifest->parsed_bytes += text.size();
+  return absl::OkStatus();
 }
 
 std::string format_result_line(std::string_view path, const ResultRecord& record) {

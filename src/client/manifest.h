@@ -4,7 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <filesystem>
-#include <set>
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -29,7 +29,7 @@ struct ResultRecord {
   uint64_t fingerprint = 0;  // Of the producer.
   JobKey job;
   uint32_t attempt = 0;
-  uint64_t revision = 0;  // Of the manifest when the scheduler listed the result.
+  uint64_t revision = 0;  // Of a manifest whose digests were those of the result's ancestors.
 
   bool operator==(const ResultRecord&) const = default;
 };
@@ -40,17 +40,27 @@ struct DigestRecord {
   uint64_t revision = 0;  // Of the manifest at the last change of `digest`. 0: it has never changed.
 };
 
+// Which existing files a job may replace.
+enum class Permission : uint8_t {
+  kOwnResults,
+  kAllFiles,  // It has the last overwrite line.
+  kNone,      // A later job has an overwrite line, and relies on the files that it has kept or delivered.
+};
+
 // A record is appended before its file is renamed into the directory, so it does not imply that the file has those
 // bytes. Readers that depend on the bytes verify them.
 struct Manifest {
   absl::flat_hash_map<std::string, ResultRecord> results;  // The last record of each path.
-  std::set<JobKey> overwriting_jobs;                       // Jobs that may replace any file.
+  std::map<JobKey, Permission> permissions;                // Of every job that has a line.
   absl::flat_hash_map<uint64_t, DigestRecord> digests;     // By fingerprint.
   uint64_t revision = 0;                                   // Increases with each change of a digest.
+  uint64_t parsed_bytes = 0;
 };
 
 // A missing manifest is empty. Lines that a crash has truncated are ignored. An unknown version is an error.
 absl::StatusOr<Manifest> load_manifest(const std::filesystem::path& results_directory);
+// Applies the lines that follow manifest->parsed_bytes.
+absl::Status update_manifest(const std::filesystem::path& results_directory, Manifest* manifest);
 
 std::string format_result_line(std::string_view path, const ResultRecord& record);
 std::string format_digest_line(uint64_t fingerprint, const DigestRecord& record);

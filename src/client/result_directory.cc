@@ -123,14 +123,37 @@ absl::Status ResultDirectory::check_target(const StagedResult& result) const {
   if (!is_safe_relative_path(result.path)) {
     return absl::InvalidArgumentError(fmt::format("result path {} is not inside the results directory", result.path));
   }
+  const auto entry = manifest_.permissions.find(job_);
+  const Permission permission = entry == manifest_.permissions.end() ? Permission::kOwnResults : entry->second;
+  const fs::path target = directory_ / result.path;
+  if (permission == Permission::kAllFiles || !has_entry(target)) return absl::OkStatus();
   const auto record = manifest_.results.find(result.path);
-  const bool is_own = record != manifest_.results.end() && record->second.job == job_;
-  if (is_own || manifest_.overwriting_jobs.contains(job_) || !has_entry(directory_ / result.path)) {
+  if (record != manifest_.results.end() && record->second.job == job_ &&
+      (permission == Permission::kOwnResults || record->second.content == result.record.content)) {
     return absl::OkStatus();
   }
-  return absl::FailedPreconditionError(
-      fmt::format("{} exists and was not delivered by job {}; move it, or collect with --overwrite",
-                  (directory_ / result.path).string(), job_.job));
+  if (permission == Permission::kNone) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} exists, and a later job was given --resume or --overwrite for this directory; cancel job {}, "
+                    "or collect it with --overwrite",
+                    target.string(), job_.job));
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "{} exists and was not delivered by job {}; move it, or collect with --overwrite", target.string(), job_.job));
+}
+
+absl::Status ResultDirectory::append_records(std::span<const StagedResult> results) {
+  HANDOFF_RETURN_IF_ERROR(update_manifest(directory_, &manifest_));
+  for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(check_target(result));
+  DigestTracker::Update update = digest_tracker_.apply_digests(&manifest_);
+  for (const StagedResult& result : results) {
+    ResultRecord record = result.record;
+    // A result that was listed before a rerun changed a digest may descend from the old outputs.
+    record.revision = result.digest_change_count == update.change_count ? manifest_.revision : 0;
+    update.lines += format_result_line(result.path, record);
+  }
+  HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory_, update.lines));
+  return update_manifest(directory_, &manifest_);
 }
 
 absl::Status ResultDirectory::rename_result(const StagedResult& result) const {
@@ -153,10 +176,8 @@ absl::Status ResultDirectory::rename_result(const StagedResult& result) const {
 absl::Status ResultDirectory::install_results(std::span<const StagedResult> results) {
   std::vector<fs::path> staged_paths;
   std::set<fs::path> target_directories = {directory_};
-  std::string lines;
   for (const StagedResult& result : results) {
     staged_paths.push_back(result.staged_path);
-    lines += format_result_line(result.path, result.record);
     for (fs::path path = fs::path(result.path).parent_path(); path.has_relative_path(); path = path.parent_path()) {
       target_directories.insert(directory_ / path);
     }
@@ -165,39 +186,19 @@ absl::Status ResultDirectory::install_results(std::span<const StagedResult> resu
   HANDOFF_RETURN_IF_ERROR(has_tree ? sync_file_system(directory_) : sync_paths(directory_, staged_paths));
   {
     HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
-    for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(check_target(result));
     // The records come first, so that after a crash the job still owns every file that it has renamed.
-    HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory_, take_digest_lines() + lines));
+    HANDOFF_RETURN_IF_ERROR(append_records(results));
     for (const fs::path& path : target_directories) HANDOFF_RETURN_IF_ERROR(make_directories(path));
-    for (const StagedResult& result : results) {
-      manifest_.results[result.path] = result.record;
-      HANDOFF_RETURN_IF_ERROR(rename_result(result));
-    }
+    for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(rename_result(result));
   }
   return sync_paths(directory_, {target_directories.begin(), target_directories.end()});
 }
 
-uint64_t ResultDirectory::add_digests(absl::Span<const uint64_t> fingerprints, absl::Span<const uint64_t> digests) {
-  const std::lock_guard lock(digest_mutex_);
-  for (size_t index = 0; index < std::min(fingerprints.size(), digests.size()); ++index) {
-    const auto [entry, is_new] = manifest_.digests.try_emplace(fingerprints[index], DigestRecord{digests[index]});
-    if (!is_new && entry->second.digest == digests[index]) continue;
-    if (!is_new) entry->second = {digests[index], ++manifest_.revision};
-    digest_lines_ += format_digest_line(entry->first, entry->second);
-  }
-  return manifest_.revision;
-}
-
 absl::Status ResultDirectory::invalidate_digests(absl::Span<const uint64_t> fingerprints) {
   if (fingerprints.empty()) return absl::OkStatus();
-  add_digests(fingerprints, std::vector<uint64_t>(fingerprints.size()));
+  digest_tracker_.add_digests(fingerprints, std::vector<uint64_t>(fingerprints.size()));
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
-  return append_to_manifest(directory_, take_digest_lines());
-}
-
-std::string ResultDirectory::take_digest_lines() {
-  const std::lock_guard lock(digest_mutex_);
-  return std::exchange(digest_lines_, {});
+  return append_records({});
 }
 
 uint64_t ResultDirectory::count_own_results() const {

@@ -5,11 +5,11 @@
 
 #include <filesystem>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <string>
 
 #include "base/file_descriptor.h"
+#include "client/digest_tracker.h"
 #include "client/manifest.h"
 
 namespace handoff {
@@ -18,11 +18,12 @@ namespace handoff {
 struct StagedResult {
   std::filesystem::path staged_path;  // In the staging directory.
   std::string path;                   // TASK/OUTPUT.
-  ResultRecord record;
+  ResultRecord record;                // Without its revision.
+  uint64_t digest_change_count = 0;   // From DigestTracker::add_digests, when the scheduler listed the result.
 };
 
 // One job's access to a results directory. Collectors of different jobs can share the directory. Not thread-safe,
-// except that add_digests may run during install_results.
+// except for its DigestTracker.
 class ResultDirectory {
  public:
   // Creates `directory` and removes the partial downloads of dead collectors. Returns kAlreadyExists while another
@@ -33,18 +34,17 @@ class ResultDirectory {
 
   // Creates `directory` and checks that it is writable.
   static absl::Status prepare(const std::filesystem::path& directory);
-  // Permits every collector of `job` to replace files that the job did not deliver.
+  // Permits every collector of `job` to replace any file, and no collector of an earlier job.
   static absl::Status allow_overwrite(const std::filesystem::path& directory, JobKey job);
 
   const std::filesystem::path& get_staging_directory() const { return staging_directory_; }
+  // Its digests are written before the next result.
+  DigestTracker& get_digest_tracker() { return digest_tracker_; }
 
   // Renames `results` to their paths. On success they are durable. Fails without a change if a path holds something
   // that the job may not replace.
   absl::Status install_results(std::span<const StagedResult> results);
 
-  // Queues a manifest line for each of the parallel `fingerprints` and `digests` that is new or has changed. The lines
-  // are written before the next result. Returns the manifest's revision.
-  uint64_t add_digests(absl::Span<const uint64_t> fingerprints, absl::Span<const uint64_t> digests);
   // Durably outdates the results that descend from the tasks with `fingerprints`.
   absl::Status invalidate_digests(absl::Span<const uint64_t> fingerprints);
 
@@ -54,7 +54,8 @@ class ResultDirectory {
  private:
   ResultDirectory() = default;
 
-  std::string take_digest_lines();
+  // Requires the metadata lock.
+  absl::Status append_records(std::span<const StagedResult> results);
   absl::Status check_target(const StagedResult& result) const;
   absl::Status rename_result(const StagedResult& result) const;
 
@@ -63,8 +64,7 @@ class ResultDirectory {
   FileDescriptor staging_lock_;
   JobKey job_;
   Manifest manifest_;
-  std::mutex digest_mutex_;  // Guards `digest_lines_`, and the digests and the revision of `manifest_`.
-  std::string digest_lines_;
+  DigestTracker digest_tracker_;
 };
 
 // Returns whether `path` names anything, including a dangling symbolic link.

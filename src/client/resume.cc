@@ -1,5 +1,6 @@
 #include "client/resume.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,7 +8,6 @@
 #include <ranges>
 #include <vector>
 
-#include "client/manifest.h"
 #include "client/result_directory.h"
 #include "job/local_files.h"
 #include "job/resumed_graph.h"
@@ -102,6 +102,34 @@ bool can_skip_task(const JobGraph& graph, TaskIndex task, const std::vector<cons
   return true;
 }
 
+std::vector<std::string> list_unrelated_results(const JobGraph& graph, const Manifest& manifest,
+                                                const std::filesystem::path& results_directory) {
+  absl::flat_hash_set<std::string> result_names;
+  for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
+    if (graph.is_result(object)) result_names.insert(graph.get_object_name(object));
+  }
+  std::vector<std::string> paths;
+  for (const auto& [path, record] : manifest.results) {
+    if (!result_names.contains(path) && has_entry(results_directory / path)) paths.push_back(path);
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+std::vector<TaskIndex> list_unneeded_tasks(const JobGraph& graph) {
+  std::vector<TaskIndex> tasks;
+  std::vector<bool> is_needed(graph.get_task_count());
+  const auto is_result = [&](ObjectIndex object) { return graph.is_result(object); };
+  for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
+    if (is_needed[task] || std::ranges::any_of(graph.get_outputs(task), is_result)) {
+      for (const ObjectIndex input : graph.get_inputs(task)) is_needed[graph.get_producer(input)] = true;
+    } else if (!graph.get_settings(task).is_upload) {
+      tasks.push_back(task);
+    }
+  }
+  return tasks;
+}
+
 }  // namespace
 
 absl::Status check_results_absent(const JobGraph& graph, const std::filesystem::path& results_directory) {
@@ -123,7 +151,10 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
   HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(results_directory));
   std::vector<const ResultRecord*> records = find_current_results(graph, manifest, results_directory);
 
-  ResumedJob resumed{.job = job};
+  ResumedJob resumed{.job = job,
+                     .unrelated_results = list_unrelated_results(graph, manifest, results_directory),
+                     .unneeded_tasks = list_unneeded_tasks(graph),
+                     .manifest_bytes = manifest.parsed_bytes};
   std::vector<bool> is_skipped(graph.get_task_count());
   // A cleared record makes more tasks run, which may outdate more records.
   do {
@@ -139,15 +170,28 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
     if (!is_skipped[task]) continue;
     for (const ObjectIndex object : graph.get_outputs(task)) {
       if (records[object] == nullptr) continue;
-      ++resumed.current_result_count;
       supplied_contents[object] = records[object]->content;
-      resumed.job.upload_paths[object] = results_directory / graph.get_object_name(object);
+      resumed.job.upload_paths[object] =
+          results_directory / resumed.kept_results.emplace_back(graph.get_object_name(object));
     }
   }
   HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph,
                            make_resumed_graph(graph, is_skipped, supplied_contents,
                                               list_expected_digests(graph, manifest, is_skipped, records)));
   return resumed;
+}
+
+absl::Status claim_results(const ResumedJob& resumed, JobKey job, const std::filesystem::path& results_directory) {
+  HANDOFF_RETURN_IF_ERROR(ResultDirectory::allow_overwrite(results_directory, job));
+  Manifest later_lines{.parsed_bytes = resumed.manifest_bytes};
+  HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, &later_lines));
+  for (const std::string& path : resumed.kept_results) {
+    const auto record = later_lines.results.find(path);
+    if (record == later_lines.results.end()) continue;
+    return absl::AbortedError(fmt::format("job {} replaced {} while --resume was checking it; run the command again",
+                                          record->second.job.job, (results_directory / path).string()));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace handoff

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/status.h"
+#include "client/manifest.h"
 #include "job/job_file.h"
 
 namespace handoff {
@@ -13,9 +14,12 @@ absl::Status check_results_absent(const JobGraph& graph, const std::filesystem::
 
 struct ResumedJob {
   CompiledJob job;
-  uint64_t current_result_count = 0;  // Results that are kept.
-  uint64_t skipped_task_count = 0;    // Without [files] entries.
+  std::vector<std::string> kept_results;       // As TASK/OUTPUT.
+  std::vector<std::string> unrelated_results;  // Those in the directory that the job does not have. Sorted.
+  std::vector<TaskIndex> unneeded_tasks;       // They lead to no result, so they never run.
+  uint64_t skipped_task_count = 0;             // Without [files] entries.
   uint64_t remaining_task_count = 0;
+  uint64_t manifest_bytes = 0;  // The part of the manifest that the plan is based on.
 };
 
 // Reduces `job` to the tasks that missing or outdated results need. A result is current if the manifest has its
@@ -23,5 +27,9 @@ struct ResumedJob {
 // supplied from one earlier attempt, so no consumer mixes two attempts of a producer. A task that runs again must
 // reproduce the outputs that current results descend from; if it has failed to before, those results are remade.
 absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory);
+
+// Makes `job`, the submitted form of `resumed`, the only one that may replace files in `results_directory`. Fails if
+// another job has replaced a kept result since plan_resume.
+absl::Status claim_results(const ResumedJob& resumed, JobKey job, const std::filesystem::path& results_directory);
 
 }  // namespace handoff

@@ -194,10 +194,13 @@ std::vector<TaskIndex> JobGraph::sort_topologically() {
   return {};
 }
 
-// Nothing that changes when an unrelated task is added, such as an index, may enter a fingerprint.
+// Nothing that changes when an unrelated task is added, such as an index, may enter a fingerprint, unless
+// the command names HANDOFF_TASK_INDEX.
 void JobGraph::compute_fingerprints() {
   std::vector<uint64_t> template_hashes;
+  std::vector<bool> uses_index;
   for (const TaskTemplate& source : data_.templates) {
+    uses_index.push_back(data_.get_string(source.arguments).find("HANDOFF_TASK_INDEX") != std::string_view::npos);
     template_hashes.push_back(Fingerprint()
                                   .add_text(data_.get_string(source.name))
                                   .add_text(data_.get_string(source.arguments))
@@ -214,6 +217,7 @@ void JobGraph::compute_fingerprints() {
     TaskRecord& record = data_.tasks[task];
     Fingerprint fingerprint;
     fingerprint.add_number(template_hashes[record.template_index]);
+    if (uses_index[record.template_index]) fingerprint.add_number(record.index_in_array);
     for (const StringId value : data_.get_axis_values(task)) fingerprint.add_text(data_.get_string(value));
     // Neither the order of a table's columns nor the letter case of its header matters.
     variable_hashes.clear();

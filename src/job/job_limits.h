@@ -20,7 +20,8 @@ inline constexpr uint64_t kMaxInputsPerTask = 500'000;
 inline constexpr uint64_t kMaxOutputsPerTask = 500'000;
 // The assignment of a task, which is one message: its command, its variables, and the paths of its inputs and outputs.
 inline constexpr uint64_t kMaxTaskBytes = 64 << 20;
-inline constexpr uint64_t kMaxAxesPerArray = 8;  // The bits of an AxisMask.
+inline constexpr uint64_t kMaxAxesPerArray = 8;     // The bits of an AxisMask.
+inline constexpr int32_t kMaxPriority = 1'000'000;  // Also negated.
 
 inline constexpr uint64_t kMaxNameBytes = 1024;
 inline constexpr uint64_t kMaxNameComponentBytes = 255;

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import read_tree
+from harness import make_wait_command, read_tree, wait_until
 
 JOB = """
 tables = ["samples.csv"]
@@ -179,3 +179,37 @@ def test_reproducible_ancestor_keeps_descendants(cluster, results, job):
     pipeline.set_samples(a="", b="")
     assert pipeline.resume(job) == ["copy/b", "split"]
     assert pipeline.resume(job) == []
+
+
+def test_earlier_job_does_not_replace_result_of_later_resume(cluster, results):
+    gate = cluster.directory / "gate"
+    task = {"name": "t", "outputs": ["x"], "results": ["x"]}
+    job = cluster.write_job([{**task, "command": f"{make_wait_command(gate)}; echo old > out/x"}])
+    earlier = cluster.spawn("earlier", "run", job, "--results", results, "--resume")
+    wait_until(lambda: "submitted job 1" in cluster.read_log("earlier"))
+    cluster.run("run", cluster.write_job([{**task, "command": "echo new > out/x"}]), "--results", results, "--resume")
+    gate.touch()
+    wait_until(lambda: earlier.poll() is not None)
+    assert read_tree(results) == {"t/x": "new\n"}
+    assert earlier.returncode == 1 and "a later job was given --resume" in cluster.read_log("earlier")
+
+
+def test_reordered_samples_outdate_only_commands_that_use_the_index(cluster, results):
+    job = """
+    tables = ["samples.csv"]
+    tasks.number = { for = "sample", outputs = "x", results = "x", command = "LOG; echo $HANDOFF_TASK_INDEX > out/x" }
+    tasks.name = { for = "sample", outputs = "x", results = "x", command = "LOG; echo $sample > out/x" }
+    """
+    pipeline = Pipeline(cluster, results)
+    pipeline.set_samples(a="", b="", c="")
+    pipeline.resume(job)
+    pipeline.set_samples(b="", a="", c="")
+    assert pipeline.resume(job) == ["number/a", "number/b"]
+    assert read_tree(results / "number") == {"b/x": "0\n", "a/x": "1\n", "c/x": "2\n"}
+
+
+def test_results_of_removed_sample_and_tasks_without_results_are_reported(pipeline):
+    pipeline.set_samples(a="A")
+    assert pipeline.resume(JOB + '[tasks.check]\ninputs = ["call/calls"]\ncommand = "LOG"') == ["call"]
+    assert f"2 results of earlier jobs, such as {pipeline.results}/merge/b/bam," in pipeline.stderr
+    assert "1 tasks, such as check, lead to no result" in pipeline.stderr

@@ -19,11 +19,19 @@ ResultRecord make_record(std::string_view bytes, JobKey job = kJob, uint64_t fin
 
 class ResultDirectoryTest : public testing::Test {
  protected:
-  absl::Status deliver_file(const std::string& path, std::string_view bytes, const ResultRecord& record) {
-    const auto results = get_value(ResultDirectory::open(directory_.get_path(), record.job));
-    const StagedResult result{results->get_staging_directory() / "0", path, record};
+  std::unique_ptr<ResultDirectory> open_directory(JobKey job) {
+    return get_value(ResultDirectory::open(directory_.get_path(), job));
+  }
+
+  static absl::Status install_file(ResultDirectory& results, const std::string& path, std::string_view bytes,
+                                   const ResultRecord& record, uint64_t digest_change_count = 0) {
+    const StagedResult result{results.get_staging_directory() / "0", path, record, digest_change_count};
     EXPECT_OK(write_file(result.staged_path, bytes));
-    return results->install_results({&result, 1});
+    return results.install_results({&result, 1});
+  }
+
+  absl::Status deliver_file(const std::string& path, std::string_view bytes, const ResultRecord& record) {
+    return install_file(*open_directory(record.job), path, bytes, record);
   }
 
   TemporaryDirectory directory_;
@@ -43,7 +51,7 @@ TEST_F(ManifestTest, IgnoresLineTruncatedAtAnyByte) {
     ASSERT_OK(append_to_manifest(directory.get_path(), format_overwrite_line(kJob)));
     const Manifest manifest = get_value(load_manifest(directory.get_path()));
     EXPECT_THAT(manifest.results, testing::ElementsAre(testing::Pair(path, make_record("old")))) << "size=" << size;
-    EXPECT_THAT(manifest.overwriting_jobs, testing::ElementsAre(kJob));
+    EXPECT_THAT(manifest.permissions, testing::ElementsAre(testing::Pair(kJob, Permission::kAllFiles)));
   }
 }
 
@@ -61,6 +69,16 @@ TEST_F(ResultDirectoryTest, ReplacesOnlyOwnResultsUnlessAllowed) {
   ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), kOtherJob));
   ASSERT_OK(deliver_file("t/x", "other", make_record("other", kOtherJob)));
   EXPECT_EQ(get_value(read_file(directory_ / "t/x")), "other");
+}
+
+TEST_F(ResultDirectoryTest, LaterOverwriteRevokesPermissionOfOpenCollector) {
+  ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), kJob));
+  const auto earlier = open_directory(kJob);
+  ASSERT_OK(install_file(*earlier, "t/x", "first", make_record("first")));
+  ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), kOtherJob));
+  EXPECT_TRUE(absl::IsFailedPrecondition(install_file(*earlier, "t/x", "rerun", make_record("rerun"))));
+  EXPECT_OK(install_file(*earlier, "t/x", "first", make_record("first")));
+  EXPECT_OK(install_file(*earlier, "t/y", "new", make_record("new")));
 }
 
 TEST_F(ResultDirectoryTest, ReplacesDirectoryByFile) {
@@ -88,7 +106,6 @@ TEST_F(ResumeTest, SkipsProducerOnlyIfItsResultsAreFromOneAttempt) {
       R"({"name":"p","command":"true","outputs":["a","b"],"results":["a","b"]}
          {"name":"c","command":"true","inputs":["p/*"],"outputs":["x"],"results":["x"]})"));
   const uint64_t fingerprint = job.graph->get_fingerprint(0);
-  ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), kOtherJob));
   ASSERT_OK(deliver_file("p/a", "a", make_record("a", kJob, fingerprint, 1)));
   struct TestCase {
     std::string_view name;
@@ -103,11 +120,70 @@ TEST_F(ResumeTest, SkipsProducerOnlyIfItsResultsAreFromOneAttempt) {
       {"other job", make_record("b", kOtherJob, fingerprint, 1), 0},
   };
   for (const auto& [name, record, expected_skipped_count] : test_cases) {
+    ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), record.job));
     ASSERT_OK(deliver_file("p/b", "b", record));
     const ResumedJob resumed = get_value(plan_resume(job, directory_.get_path()));
     EXPECT_EQ(resumed.skipped_task_count, expected_skipped_count) << name;
     EXPECT_EQ(resumed.job.upload_paths.size(), 2 * expected_skipped_count) << name;
   }
+}
+
+// Tasks `a` and `b` deliver a copy of the output of `split`, which is not a result.
+class SplitResumeTest : public ResultDirectoryTest {
+ protected:
+  uint64_t add_split_digest(ResultDirectory& results, uint64_t digest) const {
+    return results.get_digest_tracker().add_digests({job_.graph->get_fingerprint(0)}, {digest});
+  }
+
+  void install_copy(ResultDirectory& results, JobKey job, const std::string& task, uint64_t change_count) const {
+    const uint64_t fingerprint = job_.graph->get_fingerprint(job_.graph->find_task(task).value_or(0));
+    ASSERT_OK(install_file(results, task + "/x", "x", make_record("x", job, fingerprint), change_count));
+  }
+
+  ResumedJob plan_job() const { return get_value(plan_resume(job_, directory_.get_path())); }
+
+  const CompiledJob job_ = get_value(compile_json_lines(
+      R"({"name":"split","command":"true","outputs":["x"]}
+         {"name":"a","command":"true","inputs":["split/x"],"outputs":["x"],"results":["x"]}
+         {"name":"b","command":"true","inputs":["split/x"],"outputs":["x"],"results":["x"]})"));
+};
+
+TEST_F(SplitResumeTest, KeepsResultsOfConcurrentJobsOnlyIfTheirAncestorAgrees) {
+  for (const uint64_t other_digest : {1, 3}) {
+    fs::remove_all(directory_.get_path());
+    const auto first = open_directory(kJob);
+    const auto second = open_directory(kOtherJob);
+    install_copy(*first, kJob, "a", add_split_digest(*first, 1));
+    install_copy(*second, kOtherJob, "b", add_split_digest(*second, other_digest));
+    EXPECT_EQ(plan_job().kept_results.size(), other_digest == 1 ? 2 : 0);
+  }
+}
+
+TEST_F(SplitResumeTest, RestoresOwnDigestAfterConcurrentJobChangesIt) {
+  const auto first = open_directory(kJob);
+  const auto second = open_directory(kOtherJob);
+  install_copy(*first, kJob, "a", add_split_digest(*first, 1));
+  install_copy(*second, kOtherJob, "b", add_split_digest(*second, 3));
+  install_copy(*first, kJob, "a", 0);
+  EXPECT_THAT(plan_job().kept_results, testing::IsEmpty());
+}
+
+TEST_F(SplitResumeTest, OutdatesResultListedBeforeRollback) {
+  const auto results = open_directory(kJob);
+  const uint64_t first_change_count = add_split_digest(*results, 1);
+  install_copy(*results, kJob, "b", add_split_digest(*results, 3));
+  install_copy(*results, kJob, "a", first_change_count);
+  EXPECT_THAT(plan_job().kept_results, testing::IsEmpty());
+  install_copy(*results, kJob, "a", add_split_digest(*results, 3));
+  EXPECT_THAT(plan_job().kept_results, testing::ElementsAre("a/x", "b/x"));
+}
+
+TEST_F(SplitResumeTest, ClaimFailsIfKeptResultWasReplacedAfterPlan) {
+  const auto results = open_directory(kJob);
+  install_copy(*results, kJob, "a", add_split_digest(*results, 1));
+  const ResumedJob resumed = plan_job();
+  ASSERT_OK(install_file(*results, "a/x", "rerun", make_record("rerun")));
+  EXPECT_TRUE(absl::IsAborted(claim_results(resumed, kOtherJob, directory_.get_path())));
 }
 
 }  // namespace

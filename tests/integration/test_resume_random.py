@@ -1,0 +1,87 @@
+"""Random graphs, edits and failures between runs of `--resume`.
+
+Each output lists the executions that it descends from, as lines `TASK VERSION NONCE`. A nondeterministic task has a
+new nonce in each execution. The results of a finished job must have today's versions and one nonce per task.
+"""
+
+import os
+import random
+
+import pytest
+
+FIRST_SEED = int(os.environ.get("HANDOFF_RESUME_SEED", 0))
+SEED_COUNT = int(os.environ.get("HANDOFF_RESUME_SEED_COUNT", 3))
+TASK_COUNT = 8
+STEP_COUNT = 12
+OUTPUTS = ["x", "y"]
+
+
+class RandomPipeline:
+    def __init__(self, generator, directory):
+        self.directory = directory
+        self.versions = [0] * TASK_COUNT
+        self.is_nondeterministic = [generator.random() < 0.3 for _ in range(TASK_COUNT)]
+        self.producers = [
+            generator.sample(range(task), min(task, generator.randint(1, 2))) for task in range(TASK_COUNT)
+        ]
+        self.results = [generator.sample(OUTPUTS, generator.choice([0, 0, 1, 2])) for _ in range(TASK_COUNT)]
+
+    def get_failure_marker(self, task):
+        return self.directory / f"fail-{task}"
+
+    def make_task(self, task):
+        nonce = "$HANDOFF_JOB_ID.$HANDOFF_ATTEMPT" if self.is_nondeterministic[task] else "0"
+        return {
+            "name": f"t{task}",
+            "command": f"test ! -e {self.get_failure_marker(task)}; "
+            f"(echo {task} {self.versions[task]} {nonce}; find -L in -type f -exec cat {{}} +) | "
+            "sort -u | tee out/x > out/y",
+            "inputs": [f"t{producer}/{OUTPUTS[(task + producer) % 2]}" for producer in self.producers[task]],
+            "outputs": OUTPUTS,
+            "results": self.results[task],
+            "retries": 0,
+        }
+
+    def select_tasks(self, omitted_task):
+        """Returns the tasks that do not descend from `omitted_task`, which may be None."""
+        tasks = []
+        for task in range(TASK_COUNT):
+            if task != omitted_task and set(self.producers[task]) <= set(tasks):
+                tasks.append(task)
+        return tasks
+
+    def check_results(self, tasks, results):
+        texts = [(results / f"t{task}" / name).read_text() for task in tasks for name in self.results[task]]
+        executions = {tuple(line.split()) for text in texts for line in text.splitlines()}
+        assert all(int(version) == self.versions[int(task)] for task, version, _ in executions), executions
+        assert len({task for task, _, _ in executions}) == len(executions), executions
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
+def test_finished_resume_has_no_stale_or_mixed_result(cluster, results, seed):
+    generator = random.Random(seed)
+    pipeline = RandomPipeline(generator, cluster.directory)
+    for _ in range(STEP_COUNT):
+        if generator.random() < 0.3:
+            pipeline.versions[generator.randrange(TASK_COUNT)] ^= 1
+        for path in sorted(results.glob("t*/*")):
+            if generator.random() < 0.15:
+                path.unlink() if generator.random() < 0.5 else path.write_text("0 9 edited\n")
+        tasks = pipeline.select_tasks(generator.choice([None, generator.randrange(1, TASK_COUNT)]))
+        job = cluster.write_job([pipeline.make_task(task) for task in tasks])
+        arguments = ["run", job, "--results", results, "--resume"]
+        if generator.random() < 0.3:
+            marker = pipeline.get_failure_marker(generator.choice(tasks))
+            marker.touch()
+            cluster.run(*arguments, exit_code=None)
+            marker.unlink()
+            continue
+        # Each failure reveals at least one nondeterministic task.
+        for _ in range(TASK_COUNT + 1):
+            process = cluster.run(*arguments, exit_code=None)
+            if process.returncode == 0:
+                break
+            assert "its outputs differ" in process.stderr
+        assert process.returncode == 0
+        pipeline.check_results(tasks, results)
+        assert " and 0 remain" in cluster.run(*arguments).stderr
