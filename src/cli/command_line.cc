@@ -1,6 +1,8 @@
 // Declares every command and option. This is the only file that includes CLI11, which is slow to compile.
 #include "cli/command_line.h"
 
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
 #include <functional>
 #include <map>
@@ -8,6 +10,7 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/printer.h"
+#include "job/job_limits.h"
 #include "runtime/worker_main.h"
 #include "server/server.h"
 
@@ -48,6 +51,13 @@ CLI::Option* add_text(CLI::App* command, const std::string& name, const std::str
       ->type_name(type_name);
 }
 
+// An empty path, as from an unset shell variable, must not mean that no results are collected.
+CLI::Option* add_results(CLI::App* command, std::filesystem::path& value, const std::string& description) {
+  return add_text(command, "--results", "DIR", value, description)->check([](const std::string& text) {
+    return text.empty() ? "the path is empty" : "";
+  });
+}
+
 template <typename Value>
 CLI::Option* add_choice(CLI::App* command, const std::string& name, Value& value,
                         const std::map<std::string, Value>& choices, const std::string& description) {
@@ -75,6 +85,12 @@ class CommandLine {
     try {
       app_.parse(argument_count, arguments);
     } catch (const CLI::ParseError& error) {
+      // CLI11 reports a missing subcommand in preference to the arguments that it did not recognize.
+      const std::vector<std::string> unknown_arguments = app_.remaining(/*recurse=*/true);
+      if (error.get_exit_code() != 0 && !unknown_arguments.empty()) {
+        print_notice(fmt::format("unknown command or argument {}; --help lists the valid ones", unknown_arguments[0]));
+        return kExitInvalid;
+      }
       return app_.exit(error) == 0 ? kExitSuccess : kExitInvalid;
     }
     if (const char* path = std::getenv("HANDOFF_ACCESS"); path != nullptr && common_.access_path.empty()) {
@@ -117,10 +133,10 @@ class CommandLine {
 
   void add_submit_options(CLI::App* command, const std::string& results_description) {
     add_job_source(command);
-    CLI::Option* results = add_text(command, "--results", "DIR", job_.results_directory, results_description);
+    CLI::Option* results = add_results(command, job_.results_directory, results_description);
     command->add_flag("--resume", job_.resume, "Run only what missing or outdated results in DIR need")->needs(results);
-    command->add_option("--priority", job_.priority,
-                        "Jobs with a higher priority run first (default: the job's, or 0)");
+    command->add_option("--priority", job_.priority, "Jobs with a higher priority run first (default: the job's, or 0)")
+        ->check(CLI::Range(-kMaxPriority, kMaxPriority).description(""));
     command->add_option("--max-failed-tasks", job_.max_failed_tasks,
                         "Fail the job once this many tasks have failed; 0 is no limit (default: the job's, or 0)");
   }
@@ -143,7 +159,7 @@ class CommandLine {
     CLI::App* collect = add_command_on_job(
         "collect", "Fetch a job's results as they appear, until the job ends",
         [this] { return run_collect_command(common_, job_id_, job_.results_directory, overwrite_); });
-    add_text(collect, "--results", "DIR", job_.results_directory, "Results go to DIR/TASK/OUTPUT")->required();
+    add_results(collect, job_.results_directory, "Results go to DIR/TASK/OUTPUT")->required();
     collect->add_flag("--overwrite", overwrite_, "Replace files in DIR that this job did not deliver");
     collect->footer(kJobExitCodes);
 
@@ -166,9 +182,8 @@ class CommandLine {
                             ? add_command(&app_, name, description, action)
                             : add_command_on_job(name, description, action);
     const bool is_events = listing == Listing::kEvents;
-    CLI::Option* state =
-        add_text(command, is_events ? "--kind" : "--state", "TEXT", list_.state, "List only these rows");
-    if (!is_events) state->check(CLI::IsMember(states));
+    add_text(command, is_events ? "--kind" : "--state", "TEXT", list_.state, "List only these rows")
+        ->check(CLI::IsMember(states));
     add_text(
         command, "--prefix", "TEXT", list_.name_prefix,
         is_events ? "List only events of tasks whose names start with TEXT" : "List only names that start with TEXT");
@@ -185,7 +200,8 @@ class CommandLine {
                 {"waiting", "ready", "running", "finished", "failed", "cancelled"});
     add_listing(Listing::kObjects, "objects", "List a job's objects, their holders and who still needs them",
                 {"pending", "stored", "lost", "deleted"});
-    add_listing(Listing::kEvents, "events", "List a job's failures, lost workers and reruns", {});
+    add_listing(Listing::kEvents, "events", "List a job's failures, lost workers and reruns",
+                {"submitted", "attempt_failed", "task_failed", "worker_lost", "rerun", "output_changed", "ended"});
     add_listing(Listing::kWorkers, "workers", "List the workers",
                 {"connecting", "active", "draining", "suspended", "unreachable", "disconnected", "lost", "drained"});
 

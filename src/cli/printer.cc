@@ -164,7 +164,7 @@ std::string quote_for_shell(const std::string& text) {
   const bool is_plain = std::ranges::all_of(text, [](char character) {
     return absl::ascii_isalnum(character) || std::string_view("/._-").find(character) != std::string_view::npos;
   });
-  return is_plain ? text : fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", R"('\'')"}}));
+  return is_plain && !text.empty() ? text : fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", R"('\'')"}}));
 }
 
 void print_output(std::string_view text) {

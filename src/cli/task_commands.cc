@@ -1,7 +1,7 @@
+#include <absl/strings/str_join.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <cstring>
 #include <thread>
 
 #include "base/file.h"
@@ -31,6 +31,11 @@ std::string format_section(std::string_view title, std::string_view text) {
   return fmt::format("--- {}\n{}{}", title, text, text.ends_with('\n') ? "" : "\n");
 }
 
+std::string format_command(const pb::TaskSpec& spec) {
+  return absl::StrJoin(spec.arguments(), " ",
+                       [](std::string* text, const std::string& argument) { *text += quote_for_shell(argument); });
+}
+
 std::string format_report(const pb::AttemptReport& report) {
   const pb::AttemptExit& exit = report.exit();
   std::vector<Column> columns = {
@@ -40,7 +45,7 @@ std::string format_report(const pb::AttemptReport& report) {
   const pb::TaskSpec& spec = report.spec();
   return format_fields(report, columns) +
          format_section("axis values and environment", fmt::to_string(fmt::join(spec.environment(), "\n"))) +
-         format_section("command", fmt::to_string(fmt::join(spec.arguments(), " "))) +
+         format_section("command", format_command(spec)) +
          format_section("inputs", fmt::to_string(fmt::join(spec.input_paths(), "\n"))) +
          format_section("end of stdout", exit.stdout_tail()) + format_section("end of stderr", exit.stderr_tail());
 }

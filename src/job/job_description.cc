@@ -1,8 +1,8 @@
 #include "job/job_description.h"
 
 #include <fmt/format.h>
-#include <rapidjson/prettywriter.h>
 #include <rapidjson/stringbuffer.h>
+#include <rapidjson/writer.h>
 
 #include <vector>
 
@@ -50,9 +50,7 @@ JobSummary summarize_job(const JobGraph& graph) {
       array.example_task = task;
     }
     array.output_count += graph.get_output_count(task);
-    for (uint32_t index = 0; index < graph.get_output_count(task); ++index) {
-      array.result_count += graph.is_result(graph.get_first_output(task) + index);
-    }
+    for (const ObjectIndex object : graph.get_outputs(task)) array.result_count += graph.is_result(object);
   }
   std::erase_if(job.arrays, [](const ArraySummary& array) { return array.task_count == 0; });
   for (const ArraySummary& array : job.arrays) {
@@ -114,8 +112,7 @@ std::string describe_job(const JobGraph& graph) {
 
 std::string describe_job_as_json(const JobGraph& graph) {
   rapidjson::StringBuffer buffer;
-  rapidjson::PrettyWriter writer(buffer);
-  writer.SetIndent(' ', 2);
+  rapidjson::Writer writer(buffer);
   const auto write_string = [&](const char* key, std::string_view text) {
     writer.Key(key);
     writer.String(text.data(), text.size());

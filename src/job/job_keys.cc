@@ -195,7 +195,7 @@ void parse_files(const Value& value, std::string_view key, JobKeys* keys) {
 
 const KeyParser<JobKeys> kJobParsers[] = {
     {"name", HANDOFF_KEY_PARSER(keys->name = parse_string(value, {key}))},
-    {"priority", HANDOFF_KEY_PARSER(keys->priority = parse_integer(value, key, -1'000'000, 1'000'000))},
+    {"priority", HANDOFF_KEY_PARSER(keys->priority = parse_integer(value, key, -kMaxPriority, kMaxPriority))},
     {"max_failed_tasks", HANDOFF_KEY_PARSER(keys->max_failed_tasks = parse_integer(value, key, 0, INT32_MAX))},
     {"files", parse_files},
     {"tables", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->tables)), JobFormat::kToml},

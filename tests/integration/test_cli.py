@@ -1,6 +1,7 @@
 """Arguments, exit codes and output formats."""
 
 import contextlib
+import json
 import os
 import pty
 import re
@@ -26,11 +27,28 @@ def test_command_has_help_and_documented_options(command):
 
 
 @pytest.mark.parametrize(
-    "arguments",
-    [[], ["unknown"], ["status"], ["status", "x"], ["worker"], ["worker", "--directory=d", "--disk-limit=lots"]],
+    ("arguments", "cause"),
+    [
+        ([], "subcommand"),
+        (["sumbit", "job.toml"], "sumbit"),
+        (["cluster", "halt"], "halt"),
+        (["status"], "ID"),
+        (["status", "x"], "ID = x"),
+        (["worker"], "--directory"),
+        (["worker", "--directory=d", "--disk-limit=lots"], "lots"),
+        (["collect", "1", "--results", ""], "--results: the path is empty"),
+        (["submit", "job.toml", "--results", ""], "--results: the path is empty"),
+        (["submit", "job.toml", "--priority=2000000"], "--priority"),
+        (["events", "1", "--kind=failed"], "task_failed"),
+    ],
 )
-def test_usage_error_exits_with_2(arguments):
-    assert run_handoff(*arguments, exit_code=2).stderr
+def test_usage_error_names_cause_and_exits_with_2(arguments, cause):
+    assert cause in run_handoff(*arguments, exit_code=2).stderr
+
+
+def test_validate_prints_one_line_of_json():
+    (line,) = run_handoff("validate", "--json", "--array", "1-3", "--", "true").stdout.splitlines()
+    assert json.loads(line)["task_count"] == 3
 
 
 def test_missing_access_file_is_explained():

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shlex
 import shutil
 import signal
 import subprocess
@@ -81,7 +82,7 @@ def test_failed_start_leaves_no_process(directory):
 
 
 def test_local_run_fits_wide_task_and_cleans_up(tmp_path, results, local_environment):
-    job = write_job(tmp_path, "echo $HANDOFF_CPUS > out/x", cpus=512)
+    job = write_job(tmp_path, "echo $HANDOFF_CPUS > out/x", cpus=512, memory="100TiB")
     run_handoff("run", job, "--results", results, "--local", 2, env=local_environment)
     assert read_tree(results) == {"t/x": "512\n"}
     assert list((tmp_path / "temporary").iterdir()) == []
@@ -91,6 +92,8 @@ def test_local_run_shows_first_failure(tmp_path, results, local_environment):
     job = write_job(tmp_path, "printf 'no %s\\n' reads >&2; exit 3", retries=0)
     result = run_handoff("run", job, "--results", results, "--local", 1, env=local_environment, exit_code=1)
     assert "--- end of stderr\nno reads" in result.stderr
+    command = result.stderr.split("--- command\n")[1].splitlines()[0]
+    assert shlex.split(command)[-1] == json.loads(job.read_text())["command"]
 
 
 def test_local_run_fails_when_its_last_worker_exits(tmp_path, results, local_environment):

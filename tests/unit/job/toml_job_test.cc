@@ -210,7 +210,7 @@ TEST_F(TomlJobTest, DescribesArraysAndSandboxes) {
   EXPECT_THAT(describe_job(*graph_), testing::AllOf(HasSubstr("job variant-calling: 13 tasks, 5 input files"),
                                                     HasSubstr("merge: 6 tasks"), HasSubstr("in/align/L2/chr2.bam")));
   EXPECT_THAT(describe_job_as_json(*graph_),
-              testing::AllOf(HasSubstr("\"task_count\": 13"), HasSubstr("\"in/align/L2/chr2.bam\"")));
+              testing::AllOf(HasSubstr("\"task_count\":13"), HasSubstr("\"in/align/L2/chr2.bam\"")));
 }
 
 TEST_F(TomlJobTest, RefusesTaskThatExceedsOneMessage) {
