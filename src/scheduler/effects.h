@@ -33,6 +33,8 @@ struct Effects {
   // Submit tokens. Every submit holds one reference to its stored graph, and each element drops one.
   std::vector<std::string> released_graphs;
 
+  // These depend on no record, so they leave at once and may overtake earlier frames.
+  std::vector<OutgoingFrame> heartbeat_acks;
   std::vector<BackgroundWork> background_work;
   std::vector<std::string> log_lines;  // For the operator.
   bool has_starving_workers = false;   // If not, a delay of the next turn leaves no worker idle.

@@ -32,6 +32,13 @@ void Outbox::add_delete(WorkerEntry& worker, const ObjectId& id) {
   deletes->add_attempts(id.attempt);
 }
 
+void Outbox::add_heartbeat_ack(const WorkerEntry& worker, TimeUs sent_at_us) {
+  auto* frame = Arena::CreateMessage<pb::SchedulerFrame>(&arena_);
+  frame->set_session_epoch(worker.record.session_epoch());
+  frame->add_messages()->mutable_heartbeat_ack()->set_sent_at_us(sent_at_us);
+  effects_.heartbeat_acks.push_back({worker.connection, frame->SerializeAsString()});
+}
+
 void Outbox::add_reply(ConnectionId connection, const pb::ClientReply& reply) {
   effects_.frames.push_back({connection, reply.SerializeAsString()});
 }

@@ -20,6 +20,7 @@ class Outbox {
   // A message to a worker without a connection is discarded; the next handshake makes up for it.
   pb::SchedulerMessage* add_message(WorkerEntry& worker);
   void add_delete(WorkerEntry& worker, const ObjectId& id);
+  void add_heartbeat_ack(const WorkerEntry& worker, TimeUs sent_at_us);
   void add_reply(ConnectionId connection, const pb::ClientReply& reply);
   void add_refusal(ConnectionId connection, const std::string& message, bool is_permanent);
   // Sends what is queued for `worker`, closes its connection and clears `worker.connection`.

@@ -217,7 +217,7 @@ void handle_ready(State& state, WorkerEntry& worker) {
 }
 
 void handle_heartbeat(State& state, WorkerEntry& worker, const pb::Heartbeat& heartbeat) {
-  state.outbox.add_message(worker)->mutable_heartbeat_ack()->set_sent_at_us(heartbeat.sent_at_us());
+  state.outbox.add_heartbeat_ack(worker, heartbeat.sent_at_us());
   learn_link_rate(state, worker, heartbeat);
   worker.last_heartbeat = heartbeat;
   worker.peak_bytes_stored = std::max(worker.peak_bytes_stored, heartbeat.bytes_stored());

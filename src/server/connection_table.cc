@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "protocol/ids.h"
+#include "server/frame_prefix.h"
 
 namespace handoff {
 namespace {
@@ -33,11 +34,8 @@ void ConnectionTable::add_connection(std::shared_ptr<Connection> connection) {
   const ConnectionId id = ++last_id_;
   ConnectionCallbacks callbacks;
   if (connection->get_role() == PeerRole::kWorker) {
-    callbacks.on_frame = [this, id](std::string_view frame) {
-      backlog_.push_back({id, std::string(frame)});
-      backlog_bytes_ += frame.size();
-    };
-    callbacks.on_closed = [this, id](const absl::Status&) { backlog_.push_back({id}); };
+    callbacks.on_frame = [this, id](std::string_view frame) { route_worker_frame(id, frame); };
+    callbacks.on_closed = [this, id](const absl::Status&) { reports_.push_back({id}); };
   } else {
     callbacks.on_frame = [this, id](std::string_view frame) { handle_frame(id, frame); };
     callbacks.on_closed = [this, id](const absl::Status&) { remove_connection(id); };
@@ -47,15 +45,18 @@ void ConnectionTable::add_connection(std::shared_ptr<Connection> connection) {
 }
 
 void ConnectionTable::process_backlog(TimeUs deadline_us) {
-  while (!backlog_.empty()) {
-    const WorkerInput& input = backlog_.front();
+  while (has_backlog()) {
+    const bool is_hello = !hellos_.empty();
+    std::deque<WorkerInput>& queue = is_hello ? hellos_ : reports_;
+    const WorkerInput& input = queue.front();
     if (input.frame) {
       backlog_bytes_ -= input.frame->size();
-      handle_frame(input.id, *input.frame);
+      // A worker whose Hello has timed out sends another one, and handling both would prolong the overload.
+      if (!is_hello || is_connection_open(input.id)) handle_frame(input.id, *input.frame);
     } else {
       remove_connection(input.id);
     }
-    backlog_.pop_front();
+    queue.pop_front();
     if (get_time_us() > deadline_us) return;
   }
 }
@@ -103,6 +104,27 @@ void ConnectionTable::flush_connections(TimeUs deadline_us) {
     entry->second.connection->flush();
     if (get_time_us() > deadline_us) return;
   }
+}
+
+bool ConnectionTable::is_connection_open(ConnectionId id) const {
+  const auto entry = peers_.find(id);
+  return entry != peers_.end() && entry->second.connection->is_open();
+}
+
+void ConnectionTable::route_worker_frame(ConnectionId id, std::string_view frame) {
+  const FramePrefix prefix = read_frame_prefix(frame);
+  if (prefix.field_number == pb::WorkerMessage::kHelloFieldNumber) {
+    backlog_bytes_ += frame.size();
+    return hellos_.push_back({id, std::string(frame), get_time_us()});
+  }
+  std::string reports(frame);
+  if (prefix.field_number == pb::WorkerMessage::kHeartbeatFieldNumber) {
+    handle_frame(id, frame.substr(0, prefix.end_offset));
+    if (prefix.end_offset == frame.size()) return;
+    reports.erase(prefix.message_offset, prefix.end_offset - prefix.message_offset);
+  }
+  backlog_bytes_ += reports.size();
+  reports_.push_back({id, std::move(reports)});
 }
 
 void ConnectionTable::handle_frame(ConnectionId id, std::string_view frame) {

@@ -30,9 +30,8 @@ class ConnectionHandler {
   virtual void handle_disconnect(ConnectionId id) = 0;
 };
 
-// Client requests reach the handler at once. Input from workers waits in a backlog, so that handshakes and clients do
-// not queue behind it when the scheduler is saturated. Not thread-safe: belongs to the thread that runs the
-// connections' io_context.
+// Client requests and heartbeats reach the handler at once. Other input from workers waits in a backlog, in which Hello
+// frames come first. Not thread-safe: belongs to the thread that runs the connections' io_context.
 class ConnectionTable {
  public:
   static constexpr uint64_t kMaxGraphBytes = uint64_t{4} << 30;
@@ -44,10 +43,11 @@ class ConnectionTable {
   void add_connection(std::shared_ptr<Connection> connection);
   bool has_connection(ConnectionId id) const { return peers_.contains(id); }
 
-  // Passes the backlog to the handler, in order, until it is empty or `deadline_us` has passed.
+  // Passes at least one entry of the backlog to the handler, and more until it is empty or `deadline_us` has passed.
   void process_backlog(TimeUs deadline_us);
-  bool has_backlog() const { return !backlog_.empty(); }
-  TimeUs get_backlog_delay_us() const { return backlog_.empty() ? 0 : get_time_us() - backlog_.front().received_at_us; }
+  bool has_backlog() const { return !hellos_.empty() || !reports_.empty(); }
+  // Returns how long the oldest Hello in the backlog has waited, or 0.
+  TimeUs get_hello_delay_us() const { return hellos_.empty() ? 0 : get_time_us() - hellos_.front().received_at_us; }
   size_t get_backlog_bytes() const { return backlog_bytes_; }
 
   // Calls for a connection that is gone have no effect.
@@ -77,9 +77,11 @@ class ConnectionTable {
   struct WorkerInput {
     ConnectionId id = 0;
     std::optional<std::string> frame;  // Empty: the connection has closed.
-    TimeUs received_at_us = get_time_us();
+    TimeUs received_at_us = 0;         // Set only for a Hello.
   };
 
+  bool is_connection_open(ConnectionId id) const;
+  void route_worker_frame(ConnectionId id, std::string_view frame);
   void handle_frame(ConnectionId id, std::string_view frame);
   absl::Status receive_worker_frame(ConnectionId id, std::string_view frame);
   absl::Status receive_client_request(ConnectionId id, Peer& peer, std::string_view frame);
@@ -90,7 +92,8 @@ class ConnectionTable {
   const uint64_t cluster_id_;
   ConnectionId last_id_ = 0;
   absl::node_hash_map<ConnectionId, Peer> peers_;
-  std::deque<WorkerInput> backlog_;
+  std::deque<WorkerInput> hellos_;  // This and the next are the backlog.
+  std::deque<WorkerInput> reports_;
   size_t backlog_bytes_ = 0;
   std::deque<ConnectionId> unflushed_ids_;
   std::vector<char> arena_block_;

@@ -102,9 +102,9 @@ void EventLoop::handle_disconnect(ConnectionId id) {
 
 void EventLoop::run_tick() {
   status_.Update(journal_.get_status());
-  // A tick would take workers for silent whose heartbeats wait in the backlog. The scheduler treats the missing ticks
-  // as its own stall, and starts a grace period.
-  if (connections_.get_backlog_delay_us() < lease_us_ / 2) {
+  // A tick would count a worker as silent whose heartbeat is unread or whose Hello is in the backlog. The scheduler
+  // treats the missing ticks as its own pause, and starts a grace period.
+  if (std::max(get_read_delay_us(), connections_.get_hello_delay_us()) < lease_us_ / 5) {
     begin_event();
     scheduler_.handle_tick();
   }
@@ -130,7 +130,9 @@ void EventLoop::run_turn() {
   const TimeUs start_us = first_event_us_.value_or(get_time_us());
   release_durable_effects();
   read_connections();
-  connections_.process_backlog(get_time_us() + backlog_budget_us_);
+  // Once a heartbeat may have been unread for a heartbeat interval, the sockets get nearly all the time.
+  const bool is_reading_late = get_read_delay_us() > lease_us_ / 10 && next_read_us_ == 0;
+  connections_.process_backlog(is_reading_late ? 0 : get_time_us() + backlog_budget_us_);
   const TimeUs tick_start_us = get_time_us();
   if (tick_start_us >= next_tick_us_) run_tick();
 
@@ -148,12 +150,15 @@ void EventLoop::run_turn() {
 
 void EventLoop::read_connections() {
   const TimeUs now = get_time_us();
-  if (connections_.has_backlog() && (now < next_read_us_ || connections_.get_backlog_bytes() > kMaxBacklogBytes))
-    return;
+  if (connections_.get_backlog_bytes() > kMaxBacklogBytes) next_read_us_ = now + 1;
+  if (connections_.has_backlog() && now < next_read_us_) return;
   next_read_us_ = 0;
+  TimeUs poll_start_us = now;
   while (io_context_.poll_one() > 0) {
-    if (get_time_us() > now + get_io_budget_us(connections_)) return;
+    poll_start_us = get_time_us();
+    if (poll_start_us > now + get_io_budget_us(connections_)) return;
   }
+  read_until_us_ = poll_start_us;
   next_read_us_ = now + kSaturatedIoIntervalUs;
 }
 
@@ -194,6 +199,7 @@ void EventLoop::apply_effects() {
   }
   for (const std::string& line : effects.log_lines) log_info("{}", line);
   for (BackgroundWork& work : effects.background_work) start_background_work(std::move(work));
+  for (const OutgoingFrame& frame : effects.heartbeat_acks) connections_.queue_frame(frame);
   for (const OutgoingFrame& frame : effects.frames) {
     if (frame.close) connections_.stop_receiving(frame.connection);
   }

@@ -64,6 +64,8 @@ class EventLoop final : private ConnectionHandler {
 
   void run_turn();
   void read_connections();
+  // Returns the longest time for which input may have been unread.
+  TimeUs get_read_delay_us() const { return get_time_us() - read_until_us_; }
   void flush_connections();
   void record_turn_times(TimeUs start_us, TimeUs effects_time_us);
   void apply_effects();
@@ -92,7 +94,8 @@ class EventLoop final : private ConnectionHandler {
   bool has_deferred_work_ = false;
   TimeUs next_turn_us_ = 0;
   TimeUs backlog_budget_us_ = 0;
-  TimeUs next_read_us_ = 0;  // This and the next apply only while there is a backlog.
+  TimeUs read_until_us_ = get_time_us();  // All input that arrived before this time has been read.
+  TimeUs next_read_us_ = 0;               // This and the next apply only while there is a backlog. 0: input is unread.
   TimeUs next_flush_us_ = 0;
   std::optional<TimeUs> first_event_us_;  // Set while the scheduler has handled events and has effects to take.
 

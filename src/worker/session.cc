@@ -138,10 +138,7 @@ void Worker::send_frame() {
   }
   pb::WorkerFrame frame;
   frame.set_session_epoch(session_epoch_);
-  if (session_state_ == SessionState::kWelcomed && !is_cleaning_) {
-    session_state_ = SessionState::kReady;
-    frame.add_messages()->mutable_ready();
-  }
+  // The scheduler handles a heartbeat ahead of its backlog if it is the first message of its frame.
   if (context_.now_us >= next_heartbeat_us_) {
     next_heartbeat_us_ = context_.now_us + heartbeat_interval_us_;
     pb::Heartbeat* heartbeat = frame.add_messages()->mutable_heartbeat();
@@ -153,6 +150,10 @@ void Worker::send_frame() {
     heartbeat->set_orphan_count(orphan_count_);
     heartbeat->set_are_cpus_saturated(statistics_.are_cpus_saturated);
     heartbeat->set_disk_limit_bytes(get_usable_disk_bytes());
+  }
+  if (session_state_ == SessionState::kWelcomed && !is_cleaning_) {
+    session_state_ = SessionState::kReady;
+    frame.add_messages()->mutable_ready();
   }
   const bool has_reports =
       session_state_ == SessionState::kReady && context_.reports.messages_size() > 0 &&

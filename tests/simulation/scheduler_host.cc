@@ -149,6 +149,7 @@ void SchedulerHost::end_turn() {
   SIMULATION_EXPECT(effects.fatal_error.empty(), "the scheduler stops: {}", effects.fatal_error);
   for (const std::string& line : effects.log_lines) SIMULATION_TRACE(world_, kName, "log: {}", line);
   for (BackgroundWork& work : effects.background_work) start_background_work(std::move(work));
+  for (OutgoingFrame& frame : effects.heartbeat_acks) send_frame(std::move(frame));
   if (!effects.journal_batch.empty()) {
     SIMULATION_EXPECT(effects.journal_position == ++written_position_, "journal_position={} is not the expected {}",
                       effects.journal_position, written_position_);

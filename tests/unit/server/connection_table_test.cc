@@ -1,0 +1,78 @@
+#include "server/connection_table.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <limits>
+
+#include "fake_connection.h"
+#include "server/frame_prefix.h"
+
+namespace handoff {
+namespace {
+
+using testing::ElementsAre;
+
+class ConnectionTableTest : public testing::Test, public ConnectionHandler {
+ protected:
+  std::shared_ptr<FakeConnection> add_worker() {
+    const auto connection = std::make_shared<FakeConnection>();
+    table_.add_connection(connection);
+    return connection;
+  }
+
+  void process_backlog() {
+    table_.process_backlog(std::numeric_limits<TimeUs>::max());
+    EXPECT_EQ(table_.get_backlog_bytes(), 0);
+  }
+
+  void handle_worker_frame(ConnectionId id, const pb::WorkerFrame& frame) override {
+    events_.push_back(fmt::format("{}: {}", id, frame.ShortDebugString()));
+  }
+  void handle_disconnect(ConnectionId id) override { events_.push_back(fmt::format("{}: closed", id)); }
+  void handle_client_request(ConnectionId, const pb::ClientRequest&) override { FAIL(); }
+  void handle_graph(ConnectionId, std::string, std::string) override { FAIL(); }
+
+  ConnectionTable table_{this, 1};
+  std::vector<std::string> events_;
+};
+
+TEST_F(ConnectionTableTest, HeartbeatBypassesBacklogAndReportsKeepTheirOrder) {
+  const auto worker = add_worker();
+  worker->deliver_frame("session_epoch: 300 messages { ready {} }");
+  worker->deliver_frame("session_epoch: 300 messages { heartbeat { sent_at_us: 1 } } messages { put {} }");
+  worker->deliver_frame("session_epoch: 300 messages { heartbeat { sent_at_us: 2 } }");
+  worker->deliver_close();
+  EXPECT_THAT(std::exchange(events_, {}),
+              ElementsAre("1: session_epoch: 300 messages { heartbeat { sent_at_us: 1 } }",
+                          "1: session_epoch: 300 messages { heartbeat { sent_at_us: 2 } }"));
+  process_backlog();
+  EXPECT_THAT(events_, ElementsAre("1: session_epoch: 300 messages { ready { } }",
+                                   "1: session_epoch: 300 messages { put { } }", "1: closed"));
+}
+
+TEST_F(ConnectionTableTest, HelloPrecedesReportsAndIsDroppedIfItsConnectionHasClosed) {
+  add_worker()->deliver_frame("session_epoch: 1 messages { put {} }");
+  const auto timed_out_worker = add_worker();
+  timed_out_worker->deliver_frame("messages { hello { cpus: 2 } }");
+  timed_out_worker->deliver_close();
+  add_worker()->deliver_frame("messages { hello { cpus: 3 } }");
+  process_backlog();
+  EXPECT_THAT(events_, ElementsAre("3: messages { hello { cpus: 3 } }", "1: session_epoch: 1 messages { put { } }",
+                                   "2: closed"));
+}
+
+TEST(FramePrefixTest, TruncatedMessageHasNoFieldNumber) {
+  pb::WorkerFrame frame;
+  frame.set_session_epoch(UINT64_MAX);
+  frame.add_messages()->mutable_hello()->set_name(std::string(200, 'x'));
+  const std::string bytes = frame.SerializeAsString();
+  EXPECT_EQ(read_frame_prefix(bytes).field_number, pb::WorkerMessage::kHelloFieldNumber);
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_EQ(read_frame_prefix(bytes.substr(0, size)).field_number, 0) << "size=" << size;
+  }
+}
+
+}  // namespace
+}  // namespace handoff

@@ -1,0 +1,100 @@
+// Runs the event loop in this process, with fake connections.
+#include "server/event_loop.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <asio/post.hpp>
+
+#include "base/file.h"
+#include "base/random.h"
+#include "fake_connection.h"
+#include "server/state_directory.h"
+
+namespace handoff {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr char kHeartbeat[] = "session_epoch: 1 messages { heartbeat {} }";
+
+std::string make_hello(uint64_t worker_id) {
+  return fmt::format("messages {{ hello {{ protocol_version: {} worker_id: {} cpus: 1 }} }}", kProtocolVersion,
+                     worker_id);
+}
+
+class EventLoopTest : public testing::Test {
+ protected:
+  void TearDown() override {
+    loop_.reset();
+    EXPECT_TRUE(remove_recursively(directory_).ok());
+  }
+
+  void create_loop(TimeUs lease_us) {
+    ASSERT_TRUE(make_directories(directory_).ok());
+    scheduler_.emplace(SchedulerOptions{.lease_us = lease_us});
+    loop_.emplace(io_context_, *scheduler_, graphs_,
+                  restore_scheduler(directory_ / "journal", graphs_, *scheduler_).value(), JournalOptions{}, lease_us);
+  }
+
+  std::shared_ptr<FakeConnection> add_connection() {
+    const auto connection = std::make_shared<FakeConnection>();
+    loop_->add_connection(connection);
+    return connection;
+  }
+
+  // Calls `step` from the loop until it returns false, and then stops the loop. With interval_us=0, a handler is always
+  // ready, as if the sockets never ran out of input.
+  void repeat_step(std::function<bool()> step, const TimeUs& interval_us) {
+    const auto run_step = [this, step = std::move(step), &interval_us](auto...) {
+      step() ? repeat_step(step, interval_us) : loop_->request_stop();
+    };
+    if (interval_us == 0) {
+      asio::post(io_context_, run_step);
+      return;
+    }
+    timer_.expires_after(std::chrono::microseconds(interval_us));
+    timer_.async_wait(run_step);
+  }
+
+  const std::filesystem::path directory_ = testing::TempDir() + "event-loop-test-" + generate_random_hex(8);
+  asio::io_context io_context_{1};
+  asio::steady_timer timer_{io_context_};
+  GraphStore graphs_{directory_ / "graphs"};
+  std::optional<Scheduler> scheduler_;
+  std::optional<EventLoop> loop_;
+};
+
+TEST_F(EventLoopTest, HeartbeatAckOvertakesFramesThatWaitForJournal) {
+  create_loop(60 * kSecond);
+  const auto worker = add_connection();
+  // The Hello and the heartbeat share the first turn, so the Welcome waits for a record that is not durable yet.
+  scheduler_->handle_worker_frame(1, parse_worker_frame(make_hello(1)));
+  worker->deliver_frame(kHeartbeat);
+  asio::post(io_context_, [this] { loop_->request_stop(); });
+  ASSERT_TRUE(loop_->run().ok());
+  EXPECT_THAT(worker->list_sent_kinds(), ElementsAre("heartbeat_ack", "welcome"));
+}
+
+TEST_F(EventLoopTest, DeclaresNoWorkerLostWhileInputIsUnread) {
+  constexpr TimeUs kLeaseUs = 300 * kMillisecond;
+  create_loop(kLeaseUs);
+  const auto heard_worker = add_connection();
+  heard_worker->deliver_frame(make_hello(1));
+  add_connection()->deliver_frame(make_hello(2));
+  const TimeUs saturated_until_us = get_time_us() + 3 * kLeaseUs;
+  TimeUs interval_us = 0;
+  const auto step = [&] {
+    heard_worker->deliver_frame(kHeartbeat);
+    if (get_time_us() > saturated_until_us) interval_us = kMillisecond;
+    return scheduler_->get_metrics().lost_worker_count == 0 && get_time_us() < saturated_until_us + 30 * kSecond;
+  };
+  repeat_step(step, interval_us);
+  ASSERT_TRUE(loop_->run().ok());
+  EXPECT_GT(get_time_us(), saturated_until_us + kLeaseUs);
+  EXPECT_EQ(scheduler_->get_metrics().lost_worker_count, 1);
+}
+
+}  // namespace
+}  // namespace handoff

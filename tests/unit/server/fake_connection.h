@@ -1,0 +1,66 @@
+#pragma once
+
+#include <google/protobuf/text_format.h>
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "base/check.h"
+#include "net/connection.h"
+#include "protocol/worker.pb.h"
+
+namespace handoff {
+
+inline pb::WorkerFrame parse_worker_frame(const std::string& text) {
+  pb::WorkerFrame frame;
+  HANDOFF_CHECK(google::protobuf::TextFormat::ParseFromString(text, &frame), "text={}", text);
+  return frame;
+}
+
+// A worker's connection without a socket.
+class FakeConnection final : public Connection {
+ public:
+  void deliver_frame(const std::string& text) const {
+    callbacks_.on_frame(parse_worker_frame(text).SerializeAsString());
+  }
+  void deliver_close() {
+    close();
+    callbacks_.on_closed(absl::UnavailableError("connection closed by the peer"));
+  }
+  // Returns the field names of the messages that were queued so far.
+  std::vector<std::string> list_sent_kinds() const {
+    std::vector<std::string> kinds;
+    for (const std::string& payload : sent_frames_) {
+      pb::SchedulerFrame frame;
+      HANDOFF_CHECK(frame.ParseFromString(payload), "size={}", payload.size());
+      for (const pb::SchedulerMessage& message : frame.messages()) {
+        kinds.push_back(pb::SchedulerMessage::descriptor()->FindFieldByNumber(message.kind_case())->name());
+      }
+    }
+    return kinds;
+  }
+
+  void set_callbacks(ConnectionCallbacks callbacks) override { callbacks_ = std::move(callbacks); }
+  std::span<char> allocate_frame(size_t size_bytes) override { return sent_frames_.emplace_back(size_bytes, '\0'); }
+  absl::Status queue_file_frame(std::string_view, int, uint64_t, size_t) override {
+    return absl::UnimplementedError("a control connection sends no files");
+  }
+  void flush() override {}
+  void close() override { is_open_ = false; }
+  void close_after_flush() override { close(); }
+  bool is_open() const override { return is_open_; }
+  size_t get_queued_bytes() const override { return 0; }
+  uint64_t get_received_bytes() const override { return 0; }
+  PeerRole get_role() const override { return PeerRole::kWorker; }
+  const Address& get_local_address() const override { return address_; }
+  const Address& get_peer_address() const override { return address_; }
+
+ private:
+  ConnectionCallbacks callbacks_;
+  std::deque<std::string> sent_frames_;
+  Address address_;
+  bool is_open_ = true;
+};
+
+}  // namespace handoff
