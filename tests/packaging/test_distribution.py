@@ -25,16 +25,23 @@ def check_python_client(python, directory, **variables):
     assert "finished 3" in run_command(python, "-c", example, directory=directory, **variables)
 
 
+def run_dpkg(root, *arguments):
+    options = [f"--instdir={root}", f"--admindir={root.parent}/dpkg", f"--log={root.parent}/dpkg.log"]
+    options += ["--force-script-chrootless", "--force-not-root", "--force-bad-path"]
+    run_command("dpkg", *options, *arguments, directory=root.parent)
+
+
+def install_package(root):
+    root.mkdir(exist_ok=True)
+    (root.parent / "dpkg").mkdir(exist_ok=True)
+    run_dpkg(root, "--install", max((BINARY.parent / "package").glob("handoff_*.deb"), key=os.path.getmtime))
+
+
 @pytest.fixture(params=["package", "cmake-install"])
 def prefix(request, tmp_path):
     root = tmp_path / "root"
     if request.param == "package":
-        package = max((BINARY.parent / "package").glob("handoff_*.deb"), key=os.path.getmtime)
-        (tmp_path / "dpkg").mkdir()
-        root.mkdir()
-        options = [f"--instdir={root}", f"--admindir={tmp_path}/dpkg", f"--log={tmp_path}/dpkg.log"]
-        options += ["--force-script-chrootless", "--force-not-root", "--force-bad-path"]
-        run_command("dpkg", *options, "--install", package, directory=tmp_path)
+        install_package(root)
     else:
         run_command("cmake", "--install", BINARY.parent, "--prefix", root / "usr", "--strip", directory=tmp_path)
     return root / "usr"
@@ -57,6 +64,23 @@ def test_systemd_accepts_units(prefix, tmp_path):
     assert "handoff" not in run_command("systemd-analyze", "verify", *units, directory=tmp_path)
     (prefix.parent / "etc").mkdir()
     run_command("systemd-sysusers", "--dry-run", f"--root={prefix.parent}", "handoff.conf", directory=tmp_path)
+
+
+def test_home_of_tasks_is_a_directory_that_systemd_creates_for_the_worker():
+    unit = (REPOSITORY / "packaging/systemd/handoff-worker.service").read_text()
+    [home] = re.findall(r"^Environment=HOME=/var/lib/(.*)", unit, re.MULTILINE)
+    assert home in re.search(r"^StateDirectory=(.*)", unit, re.MULTILINE)[1].split()
+
+
+def test_upgrade_keeps_units_enabled_and_removal_disables_them(tmp_path):
+    root = tmp_path / "root"
+    install_package(root)
+    run_command("systemctl", f"--root={root}", "enable", "handoff-scheduler", "handoff-worker", directory=tmp_path)
+    enabled_units = root / "etc/systemd/system/multi-user.target.wants"
+    install_package(root)
+    assert len(list(enabled_units.glob("*"))) == 2
+    run_dpkg(root, "--remove", "handoff")
+    assert list(enabled_units.glob("*")) == []
 
 
 def test_clone_runs_example_and_installs_python_client(tmp_path):
