@@ -9,6 +9,7 @@
 
 #include "plan/hypergraph.h"
 #include "plan/recursive_bisection.h"
+#include "plan/storage_simulation.h"
 #include "plan/subgraph.h"
 
 namespace handoff {
@@ -111,7 +112,7 @@ class GroupPartitioner {
   Partition find_partition(uint32_t min_part_count, uint32_t max_part_count, uint64_t serial_peak_bytes) const {
     if (max_part_bytes_ == UINT64_MAX) return partition_windows(min_part_count, 1);
     if (serial_peak_bytes / max_part_count > max_part_bytes_) return partition_windows(max_part_count, 1);
-    min_part_count = std::max<uint64_t>(min_part_count, serial_peak_bytes / max_part_bytes_);
+    min_part_count = std::clamp<uint64_t>(serial_peak_bytes / max_part_bytes_, min_part_count, max_part_count);
     const std::optional<uint32_t> predicted_count = find_lowest_count(
         min_part_count, max_part_count, [&](uint32_t count) { return is_predicted_to_fit(count, 1); });
     if (!predicted_count) return find_windowed_partition(max_part_count);
@@ -231,11 +232,6 @@ Partition partition_group(const JobGraph& graph, const JobPlan& plan, const Part
     return {std::vector<uint32_t>(request.tasks.size()), {serial_peak_bytes}};
   }
   return GroupPartitioner(subgraph, max_part_bytes).find_partition(min_part_count, max_part_count, serial_peak_bytes);
-}
-
-uint64_t estimate_peak_bytes(const JobGraph& graph, const JobPlan& plan, std::span<const TaskIndex> tasks,
-                             std::span<const ClassEstimate> estimates) {
-  return simulate_serial_peak(build_subgraph(graph, plan, tasks, estimates));
 }
 
 }  // namespace handoff

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "job/job_graph.h"
@@ -11,7 +10,7 @@
 namespace handoff {
 
 struct ClassEstimate {
-  double cpu_seconds = 1;   // Per task: run time multiplied by cpus.
+  double cpu_seconds = 1;   // The run time of one task.
   double object_bytes = 1;  // Per output.
 };
 
@@ -34,9 +33,5 @@ struct Partition {
 // balanced across the parts. If the group fits only when it runs roughly by rank, every part gets tasks from each
 // window of the ranks, and the peaks hold if no part runs a window ahead. Deterministic and near linear.
 Partition partition_group(const JobGraph& graph, const JobPlan& plan, const PartitionRequest& request);
-
-// Returns the bytes stored at the peak when one worker runs `tasks`, which are by rank. Linear in their edges.
-uint64_t estimate_peak_bytes(const JobGraph& graph, const JobPlan& plan, std::span<const TaskIndex> tasks,
-                             std::span<const ClassEstimate> estimates);
 
 }  // namespace handoff

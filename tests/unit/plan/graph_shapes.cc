@@ -153,6 +153,12 @@ GraphShape make_random_graph(uint32_t task_count, uint32_t span, uint32_t seed) 
   return shape;
 }
 
+uint64_t estimate_peak_bytes(const JobGraph& graph, const JobPlan& plan, std::span<const TaskIndex> tasks,
+                             const std::vector<ClassEstimate>& estimates) {
+  return partition_group(graph, plan, {.tasks = {tasks.begin(), tasks.end()}, .estimates = estimates})
+      .part_peak_bytes[0];
+}
+
 PlannedJob::PlannedJob(GraphShape graph_shape, uint32_t seed)
     : shape(std::move(graph_shape)), task_indexes(shape.tasks.size()) {
   std::mt19937 random(seed);

@@ -1,4 +1,4 @@
-// Generators of task graphs, and measurements of their plans that do not use the planner's code.
+// Generators of task graphs, and measurements of their plans. PlannedJob::measure_* do not use the planner's code.
 #pragma once
 
 #include <cstdint>
@@ -54,6 +54,10 @@ GraphShape make_cross_product(uint32_t row_count, uint32_t column_count);
 GraphShape make_stencil(uint32_t width, uint32_t step_count);
 // Each task reads up to four outputs of the previous `span` tasks.
 GraphShape make_random_graph(uint32_t task_count, uint32_t span, uint32_t seed);
+
+// Returns the planner's estimate of the bytes stored at the peak when one worker runs `tasks`, which are by rank.
+uint64_t estimate_peak_bytes(const JobGraph& graph, const JobPlan& plan, std::span<const TaskIndex> tasks,
+                             const std::vector<ClassEstimate>& estimates);
 
 // A shape that is compiled with its lines shuffled, and its plan.
 struct PlannedJob {
