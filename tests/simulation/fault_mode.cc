@@ -60,7 +60,7 @@ int run_seed(uint64_t seed, bool is_traced, Totals& totals) {
   for (const pb::JobStatus& status : result.job_statuses) {
     totals.finished_count += status.state() == "finished";
     totals.failed_count += status.state() == "failed";
-    totals.disk_failure_count += !status.errors().empty() && status.errors(0).starts_with("the job does not fit");
+    totals.disk_failure_count += has_failed_for_disk_space(status);
     totals.cancelled_count += status.state() == "cancelled";
     totals.attempt_count += status.attempt_count();
     totals.rerun_count += status.rerun_count();

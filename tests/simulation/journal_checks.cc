@@ -117,8 +117,10 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
 void PromiseChecker::check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number) {
   const AttemptHistory* attempt = job.find_attempt(task, attempt_number);
   if (!attempt || attempt->has_failed || attempt->has_worker_fault) return;
-  const bool may_lack_disk =
-      job.scenario.may_exceed_disks || world_.workers[attempt->worker]->statistics.overrun_count > 0;
+  const WorkerMachine& machine = *world_.workers[attempt->worker];
+  // A worker kills an attempt for lack of space only if one has exceeded its reservation on a disk that is nearly full.
+  const bool may_lack_disk = machine.statistics.overrun_count > 0 &&
+                             machine.statistics.peak_allocated_bytes > machine.settings.disk_limit_bytes / 2;
   SIMULATION_EXPECT(
       may_lack_disk || !replicas_.is_healthy(attempt->worker, turn_time_) || job.has_superseded_input(*attempt),
       "promise 5: {} is discarded on the healthy worker w{}", AttemptId{job.ledger.id, task, attempt_number},
@@ -153,8 +155,7 @@ void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {
                                 job.has_superseded_input(*job.find_attempt(task, row.committed_attempt));
   const bool has_lost_workers = row.loss_count >= world_.scenario.scheduler_options.max_worker_losses;
   const bool has_disk_errors = row.failure_count > settings.retries && count_faults({FaultKind::kFailingDisk}) > 0;
-  SIMULATION_EXPECT(is_out_of_retries || lacks_input || cannot_roll_back || has_lost_workers || has_disk_errors ||
-                        job.scenario.may_exceed_disks,
+  SIMULATION_EXPECT(is_out_of_retries || lacks_input || cannot_roll_back || has_lost_workers || has_disk_errors,
                     "job={} task={} fails without a cause", job.ledger.id, task);
 }
 
@@ -183,7 +184,7 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
     };
     const bool has_cause = std::ranges::count(job.ledger.tasks, TaskState::kFailed, &TaskRow::state) > 0 ||
                            std::ranges::any_of(std::views::iota(size_t{0}, job.ledger.objects.size()), is_abandoned) ||
-                           job.scenario.may_exceed_disks;
+                           (job.scenario.may_exceed_disks && has_failed_for_disk_space(status));
     SIMULATION_EXPECT(has_cause, "job={} fails without a cause: {}", status.id(), fmt::join(status.errors(), "; "));
     SIMULATION_EXPECT(!status.errors().empty(), "promise 3: job={} fails without an error message", status.id());
     return;

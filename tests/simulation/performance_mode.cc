@@ -15,10 +15,7 @@ Scenario build_scenario(const PerformanceOptions& options, std::shared_ptr<const
   Scenario scenario{.seed = options.seed,
                     .scheduler_options = options.scheduler,
                     .hardware = options.hardware,
-                    .jobs = {{.graph = std::move(graph),
-                              .submit_time = 50 * kMillisecond,
-
-                              .may_exceed_disks = true}},
+                    .jobs = {{.graph = std::move(graph), .submit_time = 50 * kMillisecond, .may_exceed_disks = true}},
                     .event_batching_probability = 1,
                     .max_batching_delay_us = 200,
                     .deadline = convert_seconds(options.timeout_seconds),

@@ -17,7 +17,7 @@ struct PerformanceOptions {
   HardwareSettings hardware;
   SchedulerOptions scheduler;
 
-  // Each worker's run times and link rate are divided by their own random factor between 1 and this.
+  // Each worker's speed and link rate are divided by their own random factor between 1 and this.
   double max_speed_ratio = 1;
   double max_link_ratio = 1;
   // Applied to the second worker.

@@ -120,7 +120,6 @@ void ReplicaStore::finish_download(const ObjectId& id, std::optional<pb::FetchFa
   }
   if (failure) return host_.deliver_event(worker::DownloadFailed{id, token, *failure});
   file.is_complete = true;
-  ++host_.machine.statistics.download_count;
   host_.deliver_event(worker::StatisticsUpdated{world_.network.get_sent_bytes(host_.machine.node),
                                                 world_.network.get_received_bytes(host_.machine.node)});
   host_.deliver_event(worker::DownloadVerified{id});

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "job/job_graph.h"
+#include "protocol/client.pb.h"
 #include "scheduler/options.h"
 
 namespace handoff::simulation {
@@ -46,6 +47,10 @@ struct JobScenario {
   bool may_exceed_disks = false;  // A failure for lack of disk space is legitimate.
 };
 
+inline bool has_failed_for_disk_space(const pb::JobStatus& status) {
+  return !status.errors().empty() && status.errors(0).starts_with("the job does not fit");
+}
+
 enum class FaultKind : uint8_t {
   kConnectionReset,    // Of a worker's control connection.
   kDelay,              // Everything that a worker sends or receives takes up to `magnitude` microseconds longer.
@@ -66,8 +71,8 @@ enum class FaultKind : uint8_t {
   kDrain,              // A worker gets SIGTERM; a new one starts `duration_us` after its exit.
   kDrainRequest,       // Likewise, by a client's request.
   kSchedulerPause,
-  kSchedulerCrash,      // Connections are reset; written journal records survive.
-  kSchedulerPowerLoss,  // Connections stay half-open; a suffix of the unsynced journal records is lost.
+  kSchedulerCrash,      // Connections are reset; a suffix of the unsynced journal records is lost.
+  kSchedulerPowerLoss,  // Likewise, but connections stay half-open.
   kSchedulerPartition,  // The scheduler is cut off from everybody.
   kSlowJournal,         // Journal syncs take up to `magnitude` microseconds longer.
   kClientCrash,         // Every submitter and collector dies and restarts.

@@ -6,6 +6,7 @@ namespace handoff::simulation {
 namespace {
 
 constexpr std::string_view kName = "scheduler";
+constexpr TimeUs kDeferredTurnDelayUs = kMillisecond;
 
 void expect_ok(const absl::Status& status, std::string_view operation) {
   SIMULATION_EXPECT(status.ok(), "Scheduler::{} failed: {}", operation, status.ToString());
@@ -40,7 +41,7 @@ void SchedulerHost::start_process() {
   }
   for (const std::string& record : records_) expect_ok(scheduler_->replay_batch(record), "replay_batch");
   written_position_ = durable_position_ = snapshot_position_ + records_.size();
-  is_turn_end_scheduled_ = is_syncing_ = is_writing_snapshot_ = false;
+  is_turn_end_scheduled_ = is_deferred_turn_scheduled_ = is_syncing_ = is_writing_snapshot_ = false;
 
   auto stored_graphs = std::exchange(graphs_, {});
   graph_reference_counts_.clear();
@@ -127,8 +128,10 @@ void SchedulerHost::store_graph(ConnectionId connection, const std::string& toke
   process_->schedule_action(world_.draw_duration(scenario_.hardware.background_work_us), [this, connection, token] {
     const auto graph = graphs_[token] = scenario_.jobs[parse_submit_token(token)].graph;
     ++graph_reference_counts_[token];
-    if (!sockets_.contains(connection)) return;
-    handle_event([&] { scheduler_->handle_submit(connection, token, prepare_job(graph)); });
+    handle_event([&] {
+      scheduler_->handle_submit(connection, token, prepare_job(graph));
+      if (!sockets_.contains(connection)) scheduler_->handle_disconnect(connection);
+    });
   });
 }
 
@@ -171,6 +174,12 @@ void SchedulerHost::end_turn() {
     if (entry == sockets_.end()) continue;
     entry->second->on_frame = [](const std::string&) {};
     entry->second->on_close = [] {};
+  }
+  if (effects.has_deferred_work && !std::exchange(is_deferred_turn_scheduled_, true)) {
+    process_->schedule_action(kDeferredTurnDelayUs, [this] {
+      is_deferred_turn_scheduled_ = false;
+      handle_event([] {});
+    });
   }
   turn_.time = world_.get_time();
   pending_turns_.push_back({std::move(effects), std::exchange(turn_, {})});

@@ -78,6 +78,7 @@ class SchedulerHost {
   uint64_t written_position_ = 0;
   uint64_t durable_position_ = 0;
   bool is_turn_end_scheduled_ = false;
+  bool is_deferred_turn_scheduled_ = false;
   bool is_syncing_ = false;
   bool is_writing_snapshot_ = false;
 };

@@ -96,7 +96,6 @@ class Simulation {
 
   std::string describe_state(JobId job) const {
     if (!scheduler_.get_scheduler()) return "no scheduler runs";
-
     const auto trace_rows = [&](const auto& rows) {
       for (const auto& row : rows) SIMULATION_TRACE(world_, "state", "{}", row.ShortDebugString());
     };

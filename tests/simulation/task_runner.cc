@@ -38,11 +38,6 @@ TaskRunner::Sandbox& TaskRunner::get_sandbox(worker::SandboxId id) {
   return entry->second;
 }
 
-void TaskRunner::schedule_event(TimeUs delay_us, worker::Event event) {
-  host_.process->schedule_action(delay_us,
-                                 [this, event = std::move(event)]() mutable { host_.deliver_event(std::move(event)); });
-}
-
 void TaskRunner::run_effect(const worker::PrepareAttempt& effect) {
   Sandbox& sandbox = sandboxes_[effect.sandbox] = {.id = effect.sandbox,
                                                    .assign = effect.assign,
@@ -124,12 +119,10 @@ void TaskRunner::write_next_outputs(Sandbox& sandbox) {
 }
 
 void TaskRunner::write_bytes(Sandbox& sandbox, uint64_t size_bytes) {
-  WorkerStatistics& statistics = host_.machine.statistics;
   const uint64_t reservation_bytes = sandbox.assign->reserved_disk_bytes();
   if (sandbox.written_bytes <= reservation_bytes && sandbox.written_bytes + size_bytes > reservation_bytes) {
-    ++statistics.overrun_count;
+    ++host_.machine.statistics.overrun_count;
   }
-  statistics.written_bytes += size_bytes;
   sandbox.written_bytes += size_bytes;
   sandbox.stored_bytes += size_bytes;
   host_.check_disk_usage();
@@ -160,7 +153,7 @@ void TaskRunner::exit_command(Sandbox& sandbox) {
 
 void TaskRunner::end_processes(Sandbox& sandbox, std::optional<int> exit_code) {
   sandbox.is_running = false;
-  sandbox.reserved_bytes = 0;
+  sandbox.reserved_bytes = std::min(sandbox.reserved_bytes, sandbox.stored_bytes);
   const TimeUs run_time_us = host_.get_leased_time() - sandbox.start_leased_time;
   host_.machine.statistics.busy_cpu_seconds += sandbox.assign->spec().cpus() * run_time_us / 1e6;
   world_.observer->observe_attempt_exit(sandbox.attempt, exit_code);
@@ -194,7 +187,7 @@ void TaskRunner::run_effect(const worker::CollectOutputs& effect) {
 void TaskRunner::run_effect(const worker::RemoveSandbox& effect) {
   Sandbox& sandbox = get_sandbox(effect.sandbox);
   SIMULATION_EXPECT(!sandbox.is_running, "{} loses its sandbox while it runs", sandbox.attempt);
-  sandbox.reserved_bytes = 0;
+  sandbox.reserved_bytes = std::min(sandbox.reserved_bytes, sandbox.stored_bytes);
   const TimeUs duration_us = host_.machine.draw_disk_duration(world_.scenario.hardware.delete_us);
   host_.process->schedule_action(duration_us, [this, id = effect.sandbox] {
     sandboxes_.erase(id);

@@ -33,7 +33,7 @@ class TaskRunner {
 
   bool has_sandboxes() const { return !sandboxes_.empty(); }
   uint64_t get_sandbox_bytes() const;
-  // The unused part of the reservations of the attempts that may still write.
+  // The part of the attempts' reservations that is in their sandboxes, or that they may still write.
   uint64_t get_reserved_bytes() const;
 
  private:
@@ -58,7 +58,6 @@ class TaskRunner {
   Sandbox& get_sandbox(worker::SandboxId id);
   // Runs `step` once the task has run for another `duration_us`, unless it is killed first.
   void schedule_step(const Sandbox& sandbox, TimeUs duration_us, Step step);
-  void schedule_event(TimeUs delay_us, worker::Event event);
   void write_next_outputs(Sandbox& sandbox);
   void write_bytes(Sandbox& sandbox, uint64_t size_bytes);
   void store_output(Sandbox& sandbox, uint32_t output_index);

@@ -7,7 +7,7 @@
 namespace handoff::simulation {
 namespace {
 
-constexpr TimeUs kConnectTimeoutUs = 3 * kSecond;
+constexpr TimeUs kConnectTimeoutUs = 10 * kSecond;  // The handshake timeout of src/net.
 
 worker::Config make_config(WorkerMachine& machine) {
   return {.name = machine.name,
@@ -97,14 +97,18 @@ TimeUs WorkerHost::get_leased_time() const {
 
 void WorkerHost::check_disk_usage() {
   const uint64_t used_bytes = store.get_stored_bytes() + runner.get_sandbox_bytes();
-  machine.statistics.peak_disk_bytes = std::max(machine.statistics.peak_disk_bytes, used_bytes);
+  WorkerStatistics& statistics = machine.statistics;
+  statistics.peak_disk_bytes = std::max(statistics.peak_disk_bytes, used_bytes);
+  statistics.peak_allocated_bytes =
+      std::max(statistics.peak_allocated_bytes, store.get_admitted_bytes() + runner.get_sandbox_bytes());
   // A worker can only react to a task that writes more than was reserved for it.
-  SIMULATION_EXPECT(used_bytes <= machine.settings.disk_limit_bytes || machine.statistics.overrun_count > 0,
+  SIMULATION_EXPECT(used_bytes <= machine.settings.disk_limit_bytes || statistics.overrun_count > 0,
                     "disk limit: {} has used_bytes={} over disk_limit_bytes={}", machine.name, used_bytes,
                     machine.settings.disk_limit_bytes);
 }
 
 void WorkerHost::check_disk_admission() {
+  check_disk_usage();
   const uint64_t admitted_bytes = store.get_admitted_bytes() + runner.get_reserved_bytes();
   SIMULATION_EXPECT(admitted_bytes <= machine.settings.disk_limit_bytes,
                     "disk limit: {} has admitted_bytes={} over disk_limit_bytes={}", machine.name, admitted_bytes,

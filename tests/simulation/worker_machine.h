@@ -16,10 +16,9 @@ class WorkerHost;
 
 // Totals over all processes of one machine.
 struct WorkerStatistics {
-  uint64_t written_bytes = 0;
   uint64_t peak_disk_bytes = 0;
+  uint64_t peak_allocated_bytes = 0;  // Counts each download with its final size.
   double busy_cpu_seconds = 0;
-  uint64_t download_count = 0;
   uint64_t overrun_count = 0;  // Attempts that wrote more than their reserved_disk_bytes.
 };
 
