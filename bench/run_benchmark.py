@@ -26,6 +26,7 @@ from generate_workload import WORKLOADS, build_parser, generate_lines, order_lin
 from isolation import make_isolated_command
 from lower_bound import JobModel, TaskCosts, measure_task_costs
 from metrics import measure_broadcast_delays
+from peer_tuning import get_peer_tuning
 from systems import BENCH_DIRECTORY, HANDOFF_SETTINGS
 from testbed import Measurements, RunOptions
 from verify_results import find_wrong_results
@@ -118,7 +119,7 @@ def run_system(arguments: argparse.Namespace, text: str, job: Measurements, dire
     slowdowns[slow_index] = arguments.slow_worker
     options = RunOptions(
         system=system,
-        settings=settings,
+        settings=get_peer_tuning(system, arguments.workload) | settings,
         directory=directory,
         job_file=directory.parent / "job.jsonl",
         worker_count=arguments.workers,

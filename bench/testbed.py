@@ -33,7 +33,7 @@ class RunError(Exception):
 class RunOptions:
     system: str
     settings: dict[str, str]
-    directory: Path  # Holds the logs, `results`, `task-logs` and `workers`.
+    directory: Path  # Holds the logs, `results` and `workers`.
     job_file: Path
     worker_count: int
     cpu_count: int
@@ -94,24 +94,16 @@ class Testbed:
             self._start_worker(index)
 
     def wait_for_startup(self, server: subprocess.Popen[bytes], is_ready: Callable[[], bool]) -> None:
-        def has_started() -> bool:
-            if is_ready():
-                return True
-            self._check_processes([server])
-            return False
-
-        wait_until(has_started, STARTUP_TIMEOUT_SECONDS, "the cluster starts")
+        wait_until(lambda: self._poll_condition(is_ready, [server]), STARTUP_TIMEOUT_SECONDS, "the cluster starts")
 
     def supervise_job(self, is_finished: Callable[[], bool], servers: list[subprocess.Popen[bytes]]) -> None:
         """Scans the directories and replaces workers until `is_finished`. No worker and none of `servers` may exit."""
         options, rng, start_time = self.options, random.Random(self.options.seed), time.monotonic()
         scan_times = [start_time] * options.worker_count
-        while not is_finished():
+        while not self._poll_condition(is_finished, servers):
             now = time.monotonic()
             if now - start_time > options.timeout_seconds:
                 raise RunError(f"the job is unfinished at timeout={options.timeout_seconds} s")
-            if servers:
-                self._check_processes(servers)
             if (
                 options.kill_interval_seconds
                 and now - start_time > (self.kill_count + 1) * options.kill_interval_seconds
@@ -130,10 +122,14 @@ class Testbed:
         for process in self._processes:
             kill_process_group(process)
 
-    def _check_processes(self, servers: list[subprocess.Popen[bytes]]) -> None:
-        for process in [*servers, *self._workers.values()]:
-            if process.poll() is not None:
-                raise RunError(f"{process.args!r} exited with code {process.returncode}")
+    def _poll_condition(self, condition: Callable[[], bool], servers: list[subprocess.Popen[bytes]]) -> bool:
+        """Returns `condition()`. Raises RunError if a worker or one of `servers` exited before it became true."""
+        exited = [process for process in [*servers, *self._workers.values()] if process.poll() is not None]
+        if condition():
+            return True
+        if exited:
+            raise RunError(f"{exited[0].args!r} exited with code {exited[0].returncode}")
+        return False
 
     def _start_worker(self, index: int) -> None:
         assert self._make_worker_command

@@ -13,8 +13,7 @@ from typing import Any
 
 import numpy
 
-from common import DEFAULT_RETRIES
-from workload import Task
+from workload import Task, list_attempt_numbers
 
 Payload = Any  # bytes or numpy.ndarray
 
@@ -44,7 +43,7 @@ def run_in_sandbox(task: Task, inputs: Sequence[Payload], use_mmap: bool = False
     try:
         for path, payload in zip(task["inputs"], inputs, strict=True):
             write_payload(sandbox / "in" / path, payload)
-        for attempt in range(1, task.get("retries", DEFAULT_RETRIES) + 2):
+        for attempt in list_attempt_numbers(task):
             (sandbox / "out").mkdir()
             environment = {"PATH": os.environ["PATH"], "HANDOFF_ATTEMPT": str(attempt)}
             exit_code = subprocess.call(task["command"], cwd=sandbox, env=environment)

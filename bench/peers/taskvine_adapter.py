@@ -15,8 +15,8 @@ from typing import Any
 
 import ndcctools.taskvine as vine
 
-from common import DEFAULT_RETRIES, LOOPBACK_ADDRESS, Cluster, ClusterOptions, sort_depth_first
-from workload import Task, get_producer_names
+from common import LOOPBACK_ADDRESS, Cluster, ClusterOptions, sort_depth_first
+from workload import Task, get_producer_names, list_attempt_numbers
 
 TASK_MEMORY_MB = 100
 # Keys with a hyphen are passed to Manager.tune.
@@ -31,7 +31,6 @@ DEFAULT_TUNING: dict[str, Any] = {
     "proportional-resources": 0,
     "task_disk_mb": 1500,
     "worker-source-max-transfers": 1000,
-    "max_transfer_procs": 10,
     "transient-error-interval": 1,
 }
 
@@ -81,7 +80,7 @@ def run_job(manager: vine.Manager, tuning: dict[str, Any], tasks: list[Task], re
         task = tasks[index]
         output_paths = [f"{task['name']}/{output}" for output in task["outputs"]]
         if not vine_task.successful():
-            if attempt > task.get("retries", DEFAULT_RETRIES):
+            if attempt == list_attempt_numbers(task)[-1]:
                 raise RuntimeError(f"task {task['name']} failed: {vine_task.result}, exit code {vine_task.exit_code}")
             for path in output_paths:
                 manager.undeclare_file(files.pop(path))
@@ -109,10 +108,11 @@ def start_cluster(options: ClusterOptions) -> Iterator[Cluster]:
             # The Python binding has no option for the debug log, which is on by default.
             ctypes.CDLL(vine.cvine._cvine.__file__).cctools_debug_flags_clear()
         for name, value in tuning.items():
-            if "-" in name and manager.tune(name, value) != 0:
+            is_known = manager.tune(name, value) == 0 if "-" in name else name in DEFAULT_TUNING
+            if not is_known:
                 raise ValueError(f"unknown TaskVine parameter {name}")
         command = ["vine_worker", "--single-shot", f"--cores={options.cpu_count}", "--gpus=0", "--disk-percent=95"]
-        command += [f"--max-transfer-procs={tuning['max_transfer_procs']}", LOOPBACK_ADDRESS, str(manager.port)]
+        command += [LOOPBACK_ADDRESS, str(manager.port)]
         for directory in options.worker_directories:
             subprocess.Popen([*command, f"--workspace={directory}"], env=environment, stdout=subprocess.DEVNULL)
         worker_count = len(options.worker_directories) + options.external_worker_count

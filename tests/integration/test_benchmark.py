@@ -54,3 +54,15 @@ def test_verifier_accepts_a_serial_run_and_rejects_a_flipped_bit(tmp_path: Path)
     result = run_script("verify_results.py", job_file, results)
     assert result.returncode == 1
     assert "filter-0-0/summary" in result.stdout
+
+
+def test_run_of_a_peer_fails_when_a_worker_exits(tmp_path: Path) -> None:
+    script = f"""
+from pathlib import Path
+from testbed import RunOptions, Testbed
+testbed = Testbed(RunOptions("taskvine", {{}}, Path("{tmp_path}"), Path(), 1, 1, [], [1], 0, 0, 30, 1))
+testbed.start_workers(lambda *_: ["false"])
+testbed.supervise_job(lambda: False, servers=[])
+"""
+    result = subprocess.run([sys.executable, "-Bc", script], cwd=REPOSITORY / "bench", capture_output=True, text=True)
+    assert "['false'] exited with code 1" in result.stderr
