@@ -15,6 +15,8 @@ Replica& insert_replica(State& state, Job& job, ObjectIndex object, WorkerEntry&
   entry->second.is_only_copy = holders.empty() && job.objects[object].reference_count > 0;
   if (holders.size() == 1) state.get_worker(holders[0]).replicas.at(entry->first).is_only_copy = false;
   holders.push_back(worker.index);
+  if (worker.index >= job.replica_counts.size()) job.replica_counts.resize(worker.index + 1);
+  ++job.replica_counts[worker.index];
   worker.used_bytes += size_bytes;
   ++state.metrics.location_update_count;
   return entry->second;
@@ -40,6 +42,36 @@ void erase_download(State& state, WorkerEntry& worker, Key key) {
 // Whether the worker knows about the replica, which is what its digest covers.
 bool is_announced(const WorkerEntry& worker, Key key, const Replica& replica) {
   return replica.is_present || worker.transfers.downloads.at(key).fetch_id != 0;
+}
+
+void detach_job_downloads(State& state, JobId id, WorkerEntry& worker) {
+  std::vector<Key> keys;
+  for (const auto& [key, download] : worker.transfers.downloads) {
+    if (get_job_id(key) == id && download.source != kNone) keys.push_back(key);
+  }
+  std::ranges::sort(keys);
+  for (const Key key : keys) detach_download(state, worker, key);
+}
+
+// Takes no time per replica. Requires that no download from or to `worker` has a source.
+void clear_replicas(WorkerEntry& worker) {
+  worker.replicas = decltype(worker.replicas)();
+  worker.transfers.downloads.clear();
+  worker.digest = worker.used_bytes = 0;
+  for (const auto& [key, attempt] : worker.attempts) worker.used_bytes += attempt.reserved_bytes;
+}
+
+// Requires that none of the job's downloads has a source.
+void erase_job_replicas(State& state, JobId id, WorkerEntry& worker) {
+  state.metrics.lookup_count += worker.replicas.size();
+  absl::erase_if(worker.replicas, [&](const auto& entry) {
+    const auto& [key, replica] = entry;
+    if (get_job_id(key) != id) return false;
+    if (is_announced(worker, key, replica)) worker.digest -= get_digest_term({id, get_index(key), replica.attempt});
+    if (!replica.is_present) worker.transfers.downloads.erase(key);
+    worker.used_bytes -= replica.size_bytes;
+    return true;
+  });
 }
 
 }  // namespace
@@ -70,6 +102,7 @@ void forget_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
   if (is_announced(worker, key, replica)) worker.digest -= get_digest_term({job.get_id(), object, replica.attempt});
   if (!replica.is_present) erase_download(state, worker, key);
   worker.replicas.erase(position);
+  --job.replica_counts[worker.index];
   worker.used_bytes -= replica.size_bytes;
   // Deleting every replica starts at the back, so it takes linear time.
   entry.holders.erase(std::find(entry.holders.rbegin(), entry.holders.rend(), worker.index).base() - 1);
@@ -109,25 +142,20 @@ void delete_incomplete_replicas(State& state, Job& job, ObjectIndex object) {
 }
 
 void forget_job_replicas(State& state, const Job& job) {
-  const JobId id = job.get_id();
-  for (const WorkerIndex index : state.live_workers) {
+  // A download refers to the replica of its source, so all downloads end first.
+  for (WorkerIndex index = 0; index < job.replica_counts.size(); ++index) {
+    if (job.replica_counts[index] > 0) detach_job_downloads(state, job.get_id(), state.get_worker(index));
+  }
+  for (WorkerIndex index = 0; index < job.replica_counts.size(); ++index) {
+    if (job.replica_counts[index] == 0) continue;
     WorkerEntry& worker = state.get_worker(index);
-    for (const Key key : worker.list_downloads()) {
-      if (get_job_id(key) == id) detach_download(state, worker, key);
+    if (job.replica_counts[index] == worker.replicas.size()) {
+      clear_replicas(worker);
+    } else {
+      erase_job_replicas(state, job.get_id(), worker);
     }
   }
-  for (const WorkerIndex index : state.live_workers) {
-    WorkerEntry& worker = state.get_worker(index);
-    absl::erase_if(worker.replicas, [&](const auto& entry) {
-      const auto& [key, replica] = entry;
-      if (get_job_id(key) != id) return false;
-      if (is_announced(worker, key, replica)) worker.digest -= get_digest_term({id, get_index(key), replica.attempt});
-      if (!replica.is_present) erase_download(state, worker, key);
-      worker.used_bytes -= replica.size_bytes;
-      return true;
-    });
-    state.request_dispatch(worker);
-  }
+  for (const WorkerIndex index : state.live_workers) state.request_dispatch(state.get_worker(index));
 }
 
 void collect_garbage(State& state, Job& job, ObjectIndex object) {

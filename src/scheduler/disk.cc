@@ -98,8 +98,11 @@ bool ensure_free_space(State& state, WorkerEntry& worker, uint64_t needed_bytes,
   if (state.is_in_grace_period() || needed_bytes > limit_bytes) return false;
   std::vector<std::pair<Spare, Key>> spares;
   uint64_t spare_bytes = 0;
+  constexpr size_t kScannedReplicasPerLookup = 32;
+  state.metrics.lookup_count += worker.replicas.size() / kScannedReplicasPerLookup;
   for (auto& [key, replica] : worker.replicas) {
     if (replica.is_only_copy) continue;
+    ++state.metrics.lookup_count;
     const Object& entry = state.get_job(key).objects[get_index(key)];
     replica.is_only_copy = entry.holders.size() == 1 && entry.reference_count > 0;
     const Spare spare = classify_replica(state, worker, key, replica);

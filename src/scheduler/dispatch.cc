@@ -11,8 +11,6 @@
 namespace handoff {
 namespace {
 
-// Keeps a turn short when a large job starts on a large cluster. The rest follows in the next turns.
-constexpr int kMaxStepsPerTurn = 512;
 // Attempts beyond the CPUs that may wait for their inputs.
 constexpr uint32_t kExtraFetchingCount = 3;
 
@@ -53,6 +51,7 @@ uint32_t count_job_slots(const Job& job, const WorkerEntry& worker) {
 
 // Assigns `task`, or moves it to a queue where it belongs.
 Step place_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
+  state.metrics.lookup_count += job.graph->get_inputs(task).size() + job.graph->get_output_count(task) / 2;
   if (close_if_unneeded(state, job, task)) return Step::kProgress;
   const uint32_t array = job.graph->get_settings(task).array;
   const uint32_t max_concurrent = job.graph->get_array(array).max_concurrent;
@@ -116,6 +115,8 @@ void sort_jobs(State& state) {
 
 // Takes one step for `worker`, and requests another dispatch if it made progress.
 void step_worker(State& state, WorkerEntry& worker) {
+  constexpr uint64_t kLookupsPerStep = 2;
+  state.metrics.lookup_count += kLookupsPerStep;
   Step result = Step::kNoTask;
   const bool is_usable = worker.accepts_work() && state.is_responsive(worker);
   if (is_usable && worker.runnable_slots < worker.cpus + get_lookahead_slots(worker)) {
@@ -150,24 +151,26 @@ bool has_shared_work(const State& state) {
   });
 }
 
+// Once `budget` is spent, the remaining workers wait on the worklist.
+void step_starving_workers(State& state, const WorkBudget& budget) {
+  for (auto next = state.starving_workers.begin(); next != state.starving_workers.end() && has_shared_work(state);) {
+    WorkerEntry& worker = state.get_worker(*next);
+    budget.is_spent() ? state.request_dispatch(worker) : step_worker(state, worker);
+    next = state.starving_workers.upper_bound(worker.index);
+  }
+}
+
 }  // namespace
 
 void dispatch_tasks(State& state) {
   // After a restart, placement waits briefly for the workers that are about to reconnect.
   if (state.is_in_grace_period() && state.now - state.started_at < state.options.lease_us / 5) return;
   auto& list = state.worklists.dispatch_workers;
-  for (int step_count = 0; step_count < kMaxStepsPerTurn;) {
-    if (std::exchange(state.has_new_shared_work, false)) {
-      auto next = state.starving_workers.begin();
-      for (; next != state.starving_workers.end() && has_shared_work(state); ++step_count) {
-        const WorkerIndex index = *next;
-        step_worker(state, state.get_worker(index));
-        next = state.starving_workers.upper_bound(index);
-      }
-    }
+  for (const WorkBudget budget(state.metrics, kDispatchWorkCount); !budget.is_spent();) {
+    if (std::exchange(state.has_new_shared_work, false)) step_starving_workers(state, budget);
     if (list.empty()) break;
     // One step per worker and round spreads scarce tasks evenly.
-    for (size_t count = list.size(); count > 0 && step_count < kMaxStepsPerTurn; --count, ++step_count) {
+    for (size_t count = list.size(); count > 0 && !budget.is_spent(); --count) {
       WorkerEntry& worker = state.get_worker(list.front());
       list.pop_front();
       worker.is_dirty = false;

@@ -159,6 +159,7 @@ struct Job {
   JobPlacement placement;
   JobUploads uploads;
   absl::btree_set<TaskIndex> saving_tasks;
+  std::vector<uint32_t> replica_counts;              // By worker index; grown on demand.
   std::vector<ObjectIndex> retained_objects;         // Unreferenced, and kept until the rollback ends.
   absl::btree_set<ObjectIndex> collectable_results;  // Available and not delivered.
   ConnectionId digest_connection = 0;                // The collector that `is_digest_sent` refers to.

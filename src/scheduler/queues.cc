@@ -99,6 +99,7 @@ void unqueue_task(Job& job, TaskIndex task) {
 }
 
 void move_task(State& state, Job& job, TaskIndex task, uint32_t queue) {
+  ++state.metrics.lookup_count;
   unqueue_task(job, task);
   Task& entry = job.tasks[task];
   entry.queue = queue;
@@ -153,6 +154,7 @@ void follow_producer(Job& job, TaskIndex task, const WorkerEntry& worker) {
 }
 
 void queue_early_transfer(State& state, Job& job, ObjectIndex object, TaskIndex consumer) {
+  ++state.metrics.lookup_count;
   const WorkerIndex planned_worker = get_planned_worker(job, consumer);
   if (planned_worker == kNone || !state.options.use_early_transfers) return;
   if (job.ledger.tasks[consumer].state != TaskState::kPending) return;

@@ -9,9 +9,6 @@
 namespace handoff {
 namespace {
 
-// Entries per worklist and turn, which keeps a turn to a few milliseconds.
-constexpr int kMaxEntriesPerTurn = 8192;
-
 bool is_lost(const Job& job, ObjectIndex object) {
   return job.objects[object].reference_count > 0 && job.objects[object].present_count == 0;
 }
@@ -79,7 +76,8 @@ void recover_object(State& state, Job& job, ObjectIndex object) {
 // Returns whether the list is empty afterwards.
 template <typename Handler>
 bool process_worklist(State& state, std::deque<Key>& list, Handler handle_entry) {
-  for (int count = 0; count < kMaxEntriesPerTurn && !list.empty(); ++count) {
+  for (const WorkBudget budget(state.metrics, kWorklistWorkCount); !list.empty() && !budget.is_spent();
+       ++state.metrics.lookup_count) {
     const Key key = list.front();
     list.pop_front();
     if (Job* job = state.find_live_job(get_job_id(key))) handle_entry(state, *job, get_index(key));

@@ -180,7 +180,9 @@ Effects Scheduler::take_effects() {
   effects.has_starving_workers = !state.starving_workers.empty();
   const Worklists& lists = state.worklists;
   effects.has_deferred_work =
-      !state.is_in_grace_period() && !(lists.dispatch_workers.empty() && lists.transfer_workers.empty());
+      !state.is_in_grace_period() &&
+      !(lists.dispatch_workers.empty() && lists.transfer_workers.empty() && lists.lost_objects.empty() &&
+        lists.unreferenced_objects.empty() && lists.under_replicated.empty());
   state.bytes_since_snapshot += effects.journal_batch.size();
   return effects;
 }

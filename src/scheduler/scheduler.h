@@ -36,6 +36,10 @@ struct SchedulerMetrics {
   uint64_t stolen_task_count = 0;
   uint64_t lost_worker_count = 0;
   uint64_t digest_mismatch_count = 0;
+  uint64_t lookup_count = 0;  // Table entries that placement and the worklists examined.
+
+  // Each unit costs about one cache miss.
+  uint64_t get_work_count() const { return location_update_count + reference_update_count + lookup_count; }
 };
 
 // Not thread-safe. The host restores it, calls `start`, and then repeats: set_time, any number of handle_* calls,

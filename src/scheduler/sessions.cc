@@ -277,13 +277,12 @@ void remove_worker(State& state, WorkerEntry& worker, bool counts_against_tasks)
 void check_sessions(State& state) {
   extend_loss_deadline(state);
   // Losing a worker takes time in proportion to its replicas, so a mass loss is spread over several ticks.
-  size_t replica_budget = 20000;
+  const WorkBudget budget(state.metrics, kWorkerLossWorkCount);
   for (const WorkerIndex index : std::vector(state.live_workers)) {
     WorkerEntry& worker = state.get_worker(index);
     const TimeUs silence_us = state.now - worker.last_heard_at;
     if (silence_us > get_loss_timeout(state.options.lease_us) && state.now > state.no_loss_before) {
-      if (replica_budget == 0) continue;
-      replica_budget -= std::min(replica_budget, worker.replicas.size());
+      if (budget.is_spent()) continue;
       state.log_line(fmt::format("worker {} is lost: silent for {}", worker.get_name(), format_duration(silence_us)));
       ++state.metrics.lost_worker_count;
       record_worker_loss(state);

@@ -14,6 +14,7 @@
 #include "scheduler/options.h"
 #include "scheduler/outbox.h"
 #include "scheduler/scheduler.h"
+#include "scheduler/work_budget.h"
 #include "scheduler/worker_entry.h"
 
 namespace handoff {
@@ -28,7 +29,6 @@ struct Worklists {
   std::vector<std::pair<WorkerIndex, Key>> download_retries;
   std::deque<WorkerIndex> dispatch_workers;  // May be able to take a task.
   std::deque<WorkerIndex> transfer_workers;  // May be able to start a transfer.
-  int64_t source_search_budget = 0;          // Holders that this turn may still consider as sources.
 };
 
 struct ReplicationState {

@@ -163,6 +163,7 @@ bool try_steal(State& state, const Candidate& candidate, WorkerEntry& thief) {
                (!is_blocked_on_disk(victim) || entry.first <= job.plan->task_groups[task]);
       });
   if (job.tasks[task].lane == Lane::kRoot && has_ready_part) return false;
+  state.metrics.lookup_count += job.graph->get_inputs(task).size() + job.graph->get_output_count(task);
   const auto [input_bytes, output_bytes] = estimate_moved_bytes(candidate, thief);
   if (!victim.can_serve() && input_bytes > 0 && !job.tasks[task].is_root) return false;
   if (get_input_disk_bytes(job, task, thief) + get_output_disk_bytes(job, task, thief) > thief.get_free_bytes())
@@ -227,7 +228,8 @@ void steal_tasks(State& state) {
   for (const WorkerIndex index : state.live_workers) {
     if (const auto candidate = find_candidate(state, state.get_worker(index))) candidates.push(*candidate);
   }
-  while (!candidates.empty() && !thieves.empty()) {
+  const WorkBudget budget(state.metrics, kStealWorkCount);
+  while (!candidates.empty() && !thieves.empty() && !budget.is_spent()) {
     const Candidate candidate = candidates.top();
     candidates.pop();
     bool is_stolen = false;

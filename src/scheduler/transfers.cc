@@ -30,13 +30,16 @@ void queue_download(State& state, WorkerEntry& worker, Key key) {
 // Attaches the download if it still lacks a source, or else leaves it where it will be tried again.
 // Returns the source that it now waits for, if any.
 WorkerIndex try_download(State& state, WorkerEntry& worker, Key key) {
+  ++state.metrics.lookup_count;
   const auto entry = worker.transfers.downloads.find(key);
   if (entry == worker.transfers.downloads.end() || entry->second.source != kNone) return kNone;
   if (!is_download_window_open(worker)) {
     queue_download(state, worker, key);
     return kNone;
   }
-  state.worklists.source_search_budget -= std::ssize(state.get_job(key).objects[get_index(key)].holders);
+  // A broadcast compares every holder for each of its receivers.
+  constexpr size_t kHoldersPerLookup = 8;
+  state.metrics.lookup_count += state.get_job(key).objects[get_index(key)].holders.size() / kHoldersPerLookup;
   const SourceChoice choice = entry->second.retry_at > state.now ? SourceChoice{} : choose_source(state, worker, key);
   if (choice.source == kNone) {
     state.worklists.download_retries.emplace_back(worker.index, key);
@@ -53,7 +56,7 @@ WorkerIndex try_download(State& state, WorkerEntry& worker, Key key) {
 }
 
 // Turns the next planned input into a download. Returns false if there is none or it does not fit.
-bool admit_early_transfer(State& state, WorkerEntry& worker) {
+bool admit_early_transfer(State& state, WorkerEntry& worker, const WorkBudget& budget) {
   WorkerTransfers& transfers = worker.transfers;
   if (!worker.accepts_work() || transfers.downloads.size() >= transfers.active_download_count + kMaxWaitingDownloads) {
     return false;
@@ -65,7 +68,8 @@ bool admit_early_transfer(State& state, WorkerEntry& worker) {
   }
   // Transfers need CPU time. Without any to spare, an early one would only delay the tasks that others wait for.
   if (worker.last_heartbeat.are_cpus_saturated() && worker.runnable_slots >= worker.cpus) return false;
-  for (; !transfers.early_queue.empty(); transfers.early_queue.pop()) {
+  for (; !transfers.early_queue.empty() && !budget.is_spent(); transfers.early_queue.pop()) {
+    ++state.metrics.lookup_count;
     const auto [rank, key] = transfers.early_queue.top();
     Job* job = state.find_live_job(get_job_id(key));
     if (job == nullptr || worker.replicas.contains(key) || !job->objects[get_index(key)].is_available) continue;
@@ -86,11 +90,11 @@ bool admit_early_transfer(State& state, WorkerEntry& worker) {
   return false;
 }
 
-void start_worker_transfers(State& state, WorkerEntry& worker) {
+void start_worker_transfers(State& state, WorkerEntry& worker, const WorkBudget& budget) {
   WorkerTransfers& transfers = worker.transfers;
   for (size_t count = transfers.waiters.size(); count > 0 && (is_upload_window_open(worker) || !worker.can_serve());
        --count) {
-    if (state.worklists.source_search_budget <= 0) return;
+    if (budget.is_spent()) return;
     const auto [destination, key] = transfers.waiters.front();
     transfers.waiters.pop_front();
     if (try_download(state, state.get_worker(destination), key) == worker.index) break;
@@ -98,7 +102,7 @@ void start_worker_transfers(State& state, WorkerEntry& worker) {
   while (worker.can_serve() && is_download_window_open(worker)) {
     auto& queue = transfers.urgent_queue.empty() ? transfers.background_queue : transfers.urgent_queue;
     if (queue.empty()) {
-      if (!admit_early_transfer(state, worker)) return;
+      if (!admit_early_transfer(state, worker, budget)) return;
       continue;
     }
     const Key key = queue.front();
@@ -121,13 +125,11 @@ void request_download(State& state, Job& job, ObjectIndex object, WorkerEntry& w
 }
 
 void start_transfers(State& state) {
-  // A broadcast compares every holder for each of its receivers. On thousands of workers that takes several turns.
-  constexpr int64_t kMaxHoldersPerTurn = 200'000;
-  state.worklists.source_search_budget = kMaxHoldersPerTurn;
+  const WorkBudget budget(state.metrics, kTransferWorkCount);
   for (auto& list = state.worklists.transfer_workers; !list.empty(); list.pop_front()) {
     WorkerEntry& worker = state.get_worker(list.front());
-    start_worker_transfers(state, worker);
-    if (state.worklists.source_search_budget <= 0) return;
+    start_worker_transfers(state, worker, budget);
+    if (budget.is_spent()) return;
     worker.transfers.is_dirty = false;
   }
 }
