@@ -65,27 +65,39 @@ void ConnectionTable::stop_receiving(ConnectionId id) {
   if (const auto entry = peers_.find(id); entry != peers_.end()) entry->second.is_receiving = false;
 }
 
-void ConnectionTable::queue_frame(const OutgoingFrame& frame) {
+void ConnectionTable::queue_frame(OutgoingFrame frame) {
   const auto entry = peers_.find(frame.connection);
   if (entry == peers_.end()) return;
   Peer& peer = entry->second;
-  if (peer.connection->get_queued_bytes() > kMaxQueuedBytes) {
+  if (const size_t queued_bytes = peer.connection->get_queued_bytes() + peer.unflushed_bytes;
+      queued_bytes > kMaxQueuedBytes) {
     log_warning("closing the connection from {}: queued_bytes={} exceeds the limit of {}",
-                format_address(peer.connection->get_peer_address()), peer.connection->get_queued_bytes(),
-                kMaxQueuedBytes);
+                format_address(peer.connection->get_peer_address()), queued_bytes, kMaxQueuedBytes);
     remove_connection(frame.connection);
     return;
   }
-  if (!frame.payload.empty()) peer.connection->queue_frame(frame.payload);
   sent_bytes_ += frame.payload.size();
+  peer.unflushed_bytes += frame.payload.size();
+  peer.unflushed_frames.push_back(std::move(frame.payload));
   if (frame.close) {
+    merge_unflushed_frames(peer);
     peer.connection->close_after_flush();
     peers_.erase(entry);
   } else if (peer.connection->get_role() == PeerRole::kClient) {
+    merge_unflushed_frames(peer);
     peer.connection->flush();
-  } else if (!std::exchange(peer.is_unflushed, true)) {
-    unflushed_ids_.push_back(frame.connection);
+  } else if (peer.unflushed_frames.size() == 1) {
+    unflushed_.emplace_back(get_time_us(), frame.connection);
   }
+}
+
+// The concatenation of serialized frames parses as one frame with all their messages, which the worker answers once.
+void ConnectionTable::merge_unflushed_frames(Peer& peer) {
+  if (peer.unflushed_bytes > 0) {
+    char* destination = peer.connection->allocate_frame(std::exchange(peer.unflushed_bytes, 0)).data();
+    for (const std::string& payload : peer.unflushed_frames) destination += payload.copy(destination, payload.size());
+  }
+  peer.unflushed_frames.clear();
 }
 
 void ConnectionTable::send_client_error(ConnectionId id, std::string_view message) {
@@ -95,12 +107,12 @@ void ConnectionTable::send_client_error(ConnectionId id, std::string_view messag
   if (const auto entry = peers_.find(id); entry != peers_.end()) entry->second.connection->send_message(reply);
 }
 
-void ConnectionTable::flush_connections(TimeUs deadline_us) {
-  while (!unflushed_ids_.empty()) {
-    const auto entry = peers_.find(unflushed_ids_.front());
-    unflushed_ids_.pop_front();
+void ConnectionTable::flush_connections(TimeUs queued_by_us, TimeUs deadline_us) {
+  while (!unflushed_.empty() && unflushed_.front().first <= queued_by_us) {
+    const auto entry = peers_.find(unflushed_.front().second);
+    unflushed_.pop_front();
     if (entry == peers_.end()) continue;
-    entry->second.is_unflushed = false;
+    merge_unflushed_frames(entry->second);
     entry->second.connection->flush();
     if (get_time_us() > deadline_us) return;
   }

@@ -52,13 +52,13 @@ class ConnectionTable {
 
   // Calls for a connection that is gone have no effect.
   void stop_receiving(ConnectionId id);
-  void queue_frame(const OutgoingFrame& frame);
+  void queue_frame(OutgoingFrame frame);
   void send_client_error(ConnectionId id, std::string_view message);
 
-  // Replies to clients leave at once. This flushes workers with queued frames until none is left or `deadline_us` has
-  // passed.
-  void flush_connections(TimeUs deadline_us);
-  bool has_unflushed_connections() const { return !unflushed_ids_.empty(); }
+  // Replies to clients leave at once. This flushes the workers whose oldest frame was queued by `queued_by_us`, oldest
+  // first, until none is left or `deadline_us` has passed.
+  void flush_connections(TimeUs queued_by_us, TimeUs deadline_us);
+  bool has_unflushed_connections() const { return !unflushed_.empty(); }
 
   size_t get_connection_count() const { return peers_.size(); }
   // Payload bytes, cumulative.
@@ -69,7 +69,8 @@ class ConnectionTable {
   struct Peer {
     std::shared_ptr<Connection> connection;
     bool is_receiving = true;
-    bool is_unflushed = false;
+    std::vector<std::string> unflushed_frames;
+    size_t unflushed_bytes = 0;
     std::optional<pb::SubmitRequest> submit;  // While its graph arrives.
     std::string graph_bytes;
   };
@@ -80,6 +81,7 @@ class ConnectionTable {
     TimeUs received_at_us = 0;         // Set only for a Hello.
   };
 
+  static void merge_unflushed_frames(Peer& peer);
   bool is_connection_open(ConnectionId id) const;
   void route_worker_frame(ConnectionId id, std::string_view frame);
   void handle_frame(ConnectionId id, std::string_view frame);
@@ -95,7 +97,7 @@ class ConnectionTable {
   std::deque<WorkerInput> hellos_;  // This and the next are the backlog.
   std::deque<WorkerInput> reports_;
   size_t backlog_bytes_ = 0;
-  std::deque<ConnectionId> unflushed_ids_;
+  std::deque<std::pair<TimeUs, ConnectionId>> unflushed_;  // With the time of the oldest queued frame.
   std::vector<char> arena_block_;
   google::protobuf::Arena arena_;  // Holds one worker frame at a time.
   uint64_t received_bytes_ = 0;

@@ -16,8 +16,9 @@ namespace {
 // Placement has a cost per turn that grows with the cluster, and would otherwise crowd out the backlog.
 constexpr TimeUs kMinBacklogBudgetUs = 5 * kMillisecond;
 constexpr TimeUs kMaxBacklogBudgetUs = 20 * kMillisecond;
-// While there is a backlog, sockets are read and flushed only this often, so each system call moves more frames.
+// While the loop is saturated, sockets are read only this often, so each system call moves more frames.
 constexpr TimeUs kSaturatedIoIntervalUs = Scheduler::kTickIntervalUs;
+constexpr TimeUs kMinIoBudgetUs = 5 * kMillisecond;
 // Sockets are not read while the backlog exceeds this.
 constexpr size_t kMaxBacklogBytes = size_t{256} << 20;
 constexpr TimeUs kStallThresholdUs = 100 * kMillisecond;
@@ -26,7 +27,14 @@ constexpr TimeUs kStallThresholdUs = 100 * kMillisecond;
 // few turns reach all of them.
 TimeUs get_io_budget_us(const ConnectionTable& connections) {
   constexpr TimeUs kBudgetPerConnectionUs = 6;
-  return std::max<TimeUs>(5 * kMillisecond, kBudgetPerConnectionUs * connections.get_connection_count());
+  return std::max<TimeUs>(kMinIoBudgetUs, kBudgetPerConnectionUs * connections.get_connection_count());
+}
+
+// Returns how long frames wait for a flush while the loop is saturated. A flush and the reply to it take about 30 us,
+// so this keeps their share of the time the same for any number of workers.
+TimeUs get_flush_delay_us(const ConnectionTable& connections) {
+  constexpr TimeUs kDelayPerConnectionUs = 125;
+  return std::max<TimeUs>(kSaturatedIoIntervalUs, kDelayPerConnectionUs * connections.get_connection_count());
 }
 
 }  // namespace
@@ -53,7 +61,7 @@ absl::Status EventLoop::run() {
   HANDOFF_RETURN_IF_ERROR(status_);
   HANDOFF_RETURN_IF_ERROR(journal_.close());
   release_durable_effects();
-  connections_.flush_connections(std::numeric_limits<TimeUs>::max());
+  connections_.flush_connections(get_time_us(), std::numeric_limits<TimeUs>::max());
   return absl::OkStatus();
 }
 
@@ -125,7 +133,7 @@ void EventLoop::run_turn() {
   if (has_deferred_work_) begin_event();
   if (!first_event_us_ && !connections_.has_backlog() && !connections_.has_unflushed_connections()) {
     io_context_.run_one();
-    next_read_us_ = next_flush_us_ = 0;
+    next_read_us_ = 0;
   }
   const TimeUs start_us = first_event_us_.value_or(get_time_us());
   release_durable_effects();
@@ -151,7 +159,7 @@ void EventLoop::run_turn() {
 void EventLoop::read_connections() {
   const TimeUs now = get_time_us();
   if (connections_.get_backlog_bytes() > kMaxBacklogBytes) next_read_us_ = now + 1;
-  if (connections_.has_backlog() && now < next_read_us_) return;
+  if (is_saturated() && now < next_read_us_) return;
   next_read_us_ = 0;
   TimeUs poll_start_us = now;
   while (io_context_.poll_one() > 0) {
@@ -164,9 +172,9 @@ void EventLoop::read_connections() {
 
 void EventLoop::flush_connections() {
   const TimeUs now = get_time_us();
-  if (connections_.has_backlog() && now < next_flush_us_) return;
-  connections_.flush_connections(now + get_io_budget_us(connections_));
-  next_flush_us_ = connections_.has_unflushed_connections() ? 0 : now + kSaturatedIoIntervalUs;
+  const TimeUs max_delay_us = std::min(get_flush_delay_us(connections_), lease_us_ / 20);
+  connections_.flush_connections(now - max_delay_us, now + get_io_budget_us(connections_));
+  if (!is_saturated()) connections_.flush_connections(now, now + kMinIoBudgetUs);
 }
 
 void EventLoop::record_turn_times(TimeUs start_us, TimeUs effects_time_us) {
@@ -199,7 +207,7 @@ void EventLoop::apply_effects() {
   }
   for (const std::string& line : effects.log_lines) log_info("{}", line);
   for (BackgroundWork& work : effects.background_work) start_background_work(std::move(work));
-  for (const OutgoingFrame& frame : effects.heartbeat_acks) connections_.queue_frame(frame);
+  for (OutgoingFrame& frame : effects.heartbeat_acks) connections_.queue_frame(std::move(frame));
   for (const OutgoingFrame& frame : effects.frames) {
     if (frame.close) connections_.stop_receiving(frame.connection);
   }
@@ -223,7 +231,7 @@ void EventLoop::release_durable_effects() {
   if (!status_.ok()) return;
   const uint64_t durable_position = journal_.get_durable_position();
   while (!held_effects_.empty() && held_effects_.front().journal_position <= durable_position) {
-    for (const OutgoingFrame& frame : held_effects_.front().frames) connections_.queue_frame(frame);
+    for (OutgoingFrame& frame : held_effects_.front().frames) connections_.queue_frame(std::move(frame));
     for (std::string& token : held_effects_.front().released_graphs) {
       asio::post(graph_pool_, [this, token = std::move(token)] {
         const absl::Status status = graphs_.release_graph(token);

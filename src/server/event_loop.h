@@ -63,6 +63,7 @@ class EventLoop final : private ConnectionHandler {
   void begin_event();
 
   void run_turn();
+  bool is_saturated() const { return has_deferred_work_ || connections_.has_backlog(); }
   void read_connections();
   // Returns the longest time for which input may have been unread.
   TimeUs get_read_delay_us() const { return get_time_us() - read_until_us_; }
@@ -95,8 +96,7 @@ class EventLoop final : private ConnectionHandler {
   TimeUs next_turn_us_ = 0;
   TimeUs backlog_budget_us_ = 0;
   TimeUs read_until_us_ = get_time_us();  // All input that arrived before this time has been read.
-  TimeUs next_read_us_ = 0;               // This and the next apply only while there is a backlog. 0: input is unread.
-  TimeUs next_flush_us_ = 0;
+  TimeUs next_read_us_ = 0;               // Applies only while is_saturated. 0: input is unread.
   std::optional<TimeUs> first_event_us_;  // Set while the scheduler has handled events and has effects to take.
 
   std::mutex pause_mutex_;  // Guards the next two members.
