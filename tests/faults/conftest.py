@@ -39,15 +39,17 @@ def gate(tmp_path: Path) -> Path:
 
 @pytest.fixture
 def require_namespaces() -> None:
-    if subprocess.run(["unshare", "--mount", "--time", "true"], capture_output=True).returncode != 0:
-        pytest.skip("creating mount and time namespaces needs root")
+    result = subprocess.run(["unshare", "--mount", "--time", "true"], capture_output=True, text=True)
+    if result.returncode != 0:
+        pytest.skip(f"needs mount and time namespaces (root with CAP_SYS_ADMIN): {result.stderr.strip()}")
 
 
 class MountNamespace:
     """Mounts that only the processes started through `launcher` see, and that end with the test."""
 
     def __init__(self, process_id: int) -> None:
-        self.launcher: list[Argument] = ["nsenter", "--mount", "--target", process_id]
+        # Entering a mount namespace resets the root directory, so without --root a command would leave a chroot.
+        self.launcher: list[Argument] = ["nsenter", "--mount", "--root", "--wd", "--target", process_id]
         self._root = Path(f"/proc/{process_id}/root")
 
     def run(self, *command: Argument) -> None:
