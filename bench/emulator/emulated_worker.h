@@ -42,6 +42,7 @@ class EmulatedWorker {
   void apply_effect(const worker::PrepareAttempt& effect);
   void apply_effect(const worker::StartAttempt& effect);
   void apply_effect(const worker::KillAttempt& effect);
+  void apply_effect(const worker::GrantDisk& /*effect*/) {}
   void apply_effect(const worker::CollectOutputs& effect);
   void apply_effect(const worker::RemoveSandbox& effect);
   void apply_effect(const worker::StartDownload& effect);

@@ -13,6 +13,8 @@ namespace {
 using Phase = InputLinks::Phase;
 
 constexpr size_t kIdleSandboxesPerCpu = 16;
+// The margin of a sampled disk limit covers this much per attempt, which saves most requests for more space.
+constexpr uint64_t kUnreservedBytes = 1 << 20;
 
 size_t get_max_lease_count() {
   rlimit limit{};
@@ -36,11 +38,14 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
       replicas_(replicas),
       launcher_(launcher),
       incarnation_(config.incarnation),
+      intercepts_writes_(config.intercepts_writes),
       pool_(store, kIdleSandboxesPerCpu * config.cpus),
-      linker_(store, get_max_lease_count(), [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); }),
+      linker_(
+          store, get_max_lease_count(), [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); },
+          std::bind_front(&AttemptHost::claim_unreserved_disk, this)),
       runner_(launcher, worker_directory, config),
       put_server_(loop.io_context, std::move(put_listener), std::bind_front(&AttemptHost::handle_put, this)),
-      monitor_(loop, [this] { run_periodic_work(); }) {}
+      monitor_(loop, config.intercepts_writes, [this] { run_periodic_work(); }) {}
 
 void AttemptHost::run_periodic_work() {
   launcher_.collect_orphans();
@@ -50,8 +55,17 @@ void AttemptHost::run_periodic_work() {
                                      cpu_meter_.measure_saturation()});
 }
 
+absl::Status AttemptHost::claim_unreserved_disk(uint64_t size_bytes) const {
+  if (!intercepts_writes_ && size_bytes <= monitor_.get_free_disk_bytes()) return absl::OkStatus();
+  return make_errno_status(ENOSPC, fmt::format("{} bytes are not reserved within the disk limit", size_bytes));
+}
+
 void AttemptHost::apply_effect(PrepareAttempt effect) {
-  const auto sandbox = std::make_shared<Sandbox>();
+  const auto sandbox =
+      std::make_shared<Sandbox>(effect.assign->reserved_disk_bytes() + (intercepts_writes_ ? 0 : kUnreservedBytes),
+                                [this, id = effect.sandbox](uint64_t total_bytes) {
+                                  loop_.post_event(DiskRequested{id, total_bytes});
+                                });
   sandbox->id = sandbox->links.sandbox = effect.sandbox;
   sandbox->assign = std::move(effect.assign);
   sandbox->inputs = std::move(effect.inputs);
@@ -107,8 +121,15 @@ void AttemptHost::apply_effect(const KillAttempt& effect) {
   attempts_.at(effect.sandbox).sandbox->process.kill_processes();
 }
 
+void AttemptHost::apply_effect(const GrantDisk& effect) {
+  attempts_.at(effect.sandbox).sandbox->reservation.set_size(effect.reserved_bytes);
+}
+
 void AttemptHost::kill_all_tasks() {
-  for (const auto& [id, attempt] : attempts_) attempt.sandbox->process.kill_processes();
+  for (const auto& [id, attempt] : attempts_) {
+    attempt.sandbox->process.kill_processes();
+    attempt.sandbox->reservation.cancel_requests();
+  }
 }
 
 void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder respond) {
@@ -131,7 +152,7 @@ void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder
       asio::post(loop_.io_context, [=, this] { finish_put(sandbox_id, index, content); });
     };
     const ObjectId id = sandbox->get_output_id(index);
-    const absl::StatusOr<FileDigest> digest = store_.add_file(id, sandbox->path + "/" + request.staged_name());
+    const absl::StatusOr<FileDigest> digest = store_put(*sandbox, index, request.staged_name(), store_);
     if (!digest.ok()) return finish(digest.status());
     const ObjectContent content{digest->size_bytes, digest->checksum, request.is_directory()};
     replicas_.publish_replicas({id},
@@ -162,8 +183,7 @@ void AttemptHost::apply_effect(const CollectOutputs& effect) {
 
 void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
   std::vector<ObjectId> stored_ids;
-  absl::StatusOr<std::vector<ObjectContent>> contents =
-      store_outputs(*sandbox, store_, monitor_.make_disk_claim(*sandbox), stored_ids);
+  absl::StatusOr<std::vector<ObjectContent>> contents = store_outputs(*sandbox, store_, stored_ids);
   sandbox->links.phase = Phase::kFinished;
   const SandboxId id = sandbox->id;
   if (!contents.ok()) {
@@ -177,12 +197,12 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
         OutputsFailed{id, pb::OUTCOME_INPUT_WRITTEN, "another process opened a linked input for writing"});
   }
   // A task may exit before its first measurement. Bytes beyond its reservation must count during the sync too.
-  uint64_t output_bytes = 0;
+  SandboxUsage usage;
   for (uint32_t index = 0; index < contents->size(); ++index) {
-    if (!sandbox->puts.contains(index)) output_bytes += (*contents)[index].size_bytes;
+    (sandbox->puts.contains(index) ? usage.put_bytes : usage.file_bytes) += (*contents)[index].size_bytes;
   }
-  if (output_bytes > std::max(sandbox->assign->reserved_disk_bytes(), sandbox->reported_bytes.load())) {
-    loop_.post_event(UsageMeasured{id, output_bytes});
+  if (usage.get_total() > std::max(sandbox->assign->reserved_disk_bytes(), sandbox->reported_bytes.load())) {
+    loop_.post_event(UsageMeasured{id, usage.file_bytes, 0, usage.put_bytes});
   }
   replicas_.publish_replicas(stored_ids, [this, id, outputs = *std::move(contents)](const absl::Status& status) {
     if (status.ok()) return loop_.post_event(OutputsStored{id, outputs});

@@ -24,6 +24,7 @@ class AttemptHost {
   void apply_effect(PrepareAttempt effect);
   void apply_effect(const StartAttempt& effect);
   void apply_effect(const KillAttempt& effect);
+  void apply_effect(const GrantDisk& effect);
   void apply_effect(const AcknowledgePut& effect);
   void apply_effect(const CollectOutputs& effect);
   void apply_effect(const RemoveSandbox& effect);
@@ -50,12 +51,14 @@ class AttemptHost {
   void handle_put(const pb::PutRequest& request, PutServer::Responder respond);
   void finish_put(SandboxId id, uint32_t output_index, const absl::StatusOr<ObjectContent>& content);
   void run_periodic_work();
+  absl::Status claim_unreserved_disk(uint64_t size_bytes) const;
 
   EventLoop& loop_;
   ReplicaStore& store_;
   ReplicaHost& replicas_;
   ProcessLauncher& launcher_;
   const uint64_t incarnation_;
+  const bool intercepts_writes_;
   std::map<SandboxId, Attempt> attempts_;
   SandboxPool pool_;
   InputLinker linker_;

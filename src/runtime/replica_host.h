@@ -16,14 +16,12 @@ namespace handoff::worker {
 // To be used on the event loop's thread, except where noted.
 class ReplicaHost {
  public:
-  ReplicaHost(EventLoop& loop, ReplicaStore& store, bool skip_sync)
-      : loop_(loop), store_(store), sync_queue_(store, skip_sync) {}
+  ReplicaHost(EventLoop& loop, ReplicaStore& store, bool skip_sync, uint64_t log_capacity_bytes)
+      : loop_(loop), store_(store), sync_queue_(store, skip_sync, log_capacity_bytes) {}
 
   // Must succeed before any other call.
   absl::Status open_data_port(const TlsContext& tls, const DataPortOptions& options);
   DataPort& get_data_port() { return *data_port_; }
-
-  void set_free_disk_bytes(uint64_t free_bytes) { sync_queue_.set_free_disk_bytes(free_bytes); }
 
   // Offers a complete replica on the data port.
   void offer_replica(const ObjectId& id);

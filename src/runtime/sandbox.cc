@@ -123,21 +123,25 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& lin
     HANDOFF_RETURN_IF_ERROR(
         make_parents(output_directory + spec.output_names(index), output_directory.size(), created_paths));
   }
-  HANDOFF_RETURN_IF_ERROR(
-      write_file(sandbox.get_input_list_path(),
-                 format_path_list("in/", spec.input_paths(), spec.input_paths_size(), spec.input_labels())));
-  HANDOFF_RETURN_IF_ERROR(
-      write_file(sandbox.get_output_list_path(),
-                 format_path_list("out/", spec.output_names(), output_count, spec.output_labels())));
+  const DiskClaim claim_disk = [&](uint64_t size_bytes) {
+    return sandbox.reservation.ensure_bytes(sandbox.prepared_bytes += size_bytes);
+  };
+  const std::string input_list =
+      format_path_list("in/", spec.input_paths(), spec.input_paths_size(), spec.input_labels());
+  const std::string output_list = format_path_list("out/", spec.output_names(), output_count, spec.output_labels());
+  HANDOFF_RETURN_IF_ERROR(claim_disk(input_list.size() + output_list.size()));
+  HANDOFF_RETURN_IF_ERROR(write_file(sandbox.get_input_list_path(), input_list));
+  HANDOFF_RETURN_IF_ERROR(write_file(sandbox.get_output_list_path(), output_list));
 
   for (int index = 0; index < spec.input_paths_size(); ++index) {
     const std::string path = input_directory + spec.input_paths(index);
     HANDOFF_RETURN_IF_ERROR(
         make_parents(path, input_directory.size() + spec.input_paths(index).find('/') + 1, created_paths));
     const ObjectId& id = sandbox.inputs[index];
-    const absl::Status status = sandbox.assign->input_contents(index).is_directory() ? linker.unpack_input(id, path)
-                                : sandbox.assign->copy_inputs()                      ? linker.copy_input(id, path)
-                                                                : linker.link_input(id, path, sandbox.links);
+    const absl::Status status =
+        sandbox.assign->input_contents(index).is_directory() ? linker.unpack_input(id, path, claim_disk)
+        : sandbox.assign->copy_inputs()                      ? linker.copy_input(id, path, claim_disk)
+                                                             : linker.link_input(id, path, sandbox.links, claim_disk);
     if (status.ok()) continue;
     failed_input = id;
     return add_context(status, "input in/" + spec.input_paths(index));
@@ -145,9 +149,14 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& lin
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::vector<ObjectContent>> store_outputs(const Sandbox& sandbox, ReplicaStore& store,
-                                                         const DiskClaim& claim_disk,
+absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, ReplicaStore& store,
                                                          std::vector<ObjectId>& stored_ids) {
+  uint64_t stored_bytes = 0;  // Of the outputs that have left the sandbox.
+  std::optional<uint64_t> total_bytes;
+  const DiskClaim claim_disk = [&](uint64_t size_bytes) {
+    total_bytes = (total_bytes ? *total_bytes : stored_bytes + measure_sandbox(sandbox).get_total()) + size_bytes;
+    return sandbox.reservation.ensure_bytes(*total_bytes);
+  };
   const pb::TaskSpec& spec = sandbox.get_spec();
   std::vector<ObjectContent> contents(spec.output_names_size());
   for (const auto& [index, content] : sandbox.puts) contents[index] = content;
@@ -155,26 +164,46 @@ absl::StatusOr<std::vector<ObjectContent>> store_outputs(const Sandbox& sandbox,
     const absl::StatusOr<ObjectContent> content = store_output(sandbox, output, store, claim_disk);
     if (!content.ok()) return describe_output_error(content.status(), spec.output_names(output.index));
     contents[output.index] = *content;
+    stored_bytes += content->size_bytes;
     stored_ids.push_back(sandbox.get_output_id(output.index));
   }
   return contents;
 }
 
-uint64_t measure_sandbox(const Sandbox& sandbox) {
+absl::StatusOr<FileDigest> store_put(Sandbox& sandbox, uint32_t output_index, const std::string& staged_name,
+                                     ReplicaStore& store) {
+  const std::string path = sandbox.path + "/" + staged_name;
+  struct stat status;
+  if (::lstat(path.c_str(), &status) != 0) return make_errno_status(errno, path);
+  std::unique_lock lock(sandbox.put_sizes_mutex);
+  sandbox.put_sizes[status.st_ino] = status.st_size;
+  lock.unlock();
+  absl::StatusOr<FileDigest> digest = store.add_file(sandbox.get_output_id(output_index), path);
+  lock.lock();
+  if (!digest.ok()) sandbox.put_sizes.erase(status.st_ino);
+  return digest;
+}
+
+uint64_t get_allocated_bytes(const struct stat& status) {
+  return std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE);
+}
+
+SandboxUsage measure_sandbox(const Sandbox& sandbox) {
+  const std::lock_guard lock(sandbox.put_sizes_mutex);
   char* const roots[] = {const_cast<char*>(sandbox.path.c_str()), nullptr};
   const std::unique_ptr<FTS, int (*)(FTS*)> walk(::fts_open(roots, FTS_PHYSICAL | FTS_NOCHDIR | FTS_XDEV, nullptr),
                                                  ::fts_close);
-  uint64_t total_bytes = 0;
+  SandboxUsage usage;
+  for (const auto& [inode, size_bytes] : sandbox.put_sizes) usage.put_bytes += size_bytes;
   while (const FTSENT* entry = walk ? ::fts_read(walk.get()) : nullptr) {
     if (entry->fts_info != FTS_F) continue;
     const struct stat& status = *entry->fts_statp;
     const bool is_replica = sandbox.links.inodes.contains(status.st_ino) &&
                             (status.st_nlink > 1 || !sandbox.links.was_input_opened_for_writing);
-    if (is_replica) continue;
-    total_bytes +=
-        std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE) / std::max<nlink_t>(status.st_nlink, 1);
+    if (is_replica || sandbox.put_sizes.contains(status.st_ino)) continue;
+    usage.file_bytes += get_allocated_bytes(status) / std::max<nlink_t>(status.st_nlink, 1);
   }
-  return total_bytes;
+  return usage;
 }
 
 std::string read_tail(const std::string& path, size_t max_bytes) {

@@ -1,13 +1,17 @@
 // The directory of one attempt, and the blocking operations on it.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
+#include "runtime/disk_reservation.h"
 #include "runtime/process_launcher.h"
 #include "runtime/sandbox_pool.h"
 #include "store/input_linker.h"
@@ -15,9 +19,12 @@
 
 namespace handoff::worker {
 
-// The state machine orders the operations on one sandbox, so only the atomic members and `process` are used by two
-// threads at once.
+// The state machine orders the operations on one sandbox, so only the atomic members, `reservation`, `process` and
+// `put_sizes` are used by two threads at once.
 struct Sandbox {
+  Sandbox(uint64_t reserved_bytes, std::function<void(uint64_t)> post_disk_request)
+      : reservation(reserved_bytes, std::move(post_disk_request)) {}
+
   const pb::TaskSpec& get_spec() const { return assign->spec(); }
   ObjectId get_output_id(uint32_t index) const;
   // The outputs that the command writes, which excludes kept logs.
@@ -29,16 +36,27 @@ struct Sandbox {
   std::string get_input_list_path() const { return path + "/inputs.tsv"; }
   std::string get_output_list_path() const { return path + "/outputs.tsv"; }
 
+  DiskReservation reservation;
   SandboxId id = 0;
   std::shared_ptr<const pb::Assign> assign;
   std::vector<ObjectId> inputs;
   std::string path;  // Empty until the pool has provided it.
   bool may_reuse_directory = false;
-  std::atomic<uint64_t> reported_bytes = 0;  // In the last UsageMeasured.
+  uint64_t prepared_bytes = 0;               // Written by build_sandbox.
+  std::atomic<uint64_t> reported_bytes = 0;  // In the last UsageMeasured, with the puts.
   std::atomic<bool> was_killed_at_disk_limit = false;
   InputLinks links;
   ProcessHandle process;
   std::map<uint32_t, ObjectContent> puts;  // By output index.
+  mutable std::mutex put_sizes_mutex;
+  std::map<ino_t, uint64_t> put_sizes;  // By the inode of the staged file, from before it leaves the sandbox.
+};
+
+struct SandboxUsage {
+  uint64_t get_total() const { return file_bytes + put_bytes; }
+
+  uint64_t file_bytes = 0;  // Without puts and linked inputs.
+  uint64_t put_bytes = 0;
 };
 
 // Creates the directories, the input and output lists, and the verified inputs. If an input is the cause of an error,
@@ -48,12 +66,18 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& lin
 
 // Stores every output that was not put, without a sync, and returns the contents of all outputs. `stored_ids` receives
 // the new replicas, also after an error. An output that is absent or has an unsupported type is kInvalidArgument.
-absl::StatusOr<std::vector<ObjectContent>> store_outputs(const Sandbox& sandbox, ReplicaStore& store,
-                                                         const DiskClaim& claim_disk,
+absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, ReplicaStore& store,
                                                          std::vector<ObjectId>& stored_ids);
 
-// Returns the bytes that the sandbox adds to the disk.
-uint64_t measure_sandbox(const Sandbox& sandbox);
+// Moves a file that `handoff put` has staged in the sandbox into the store, without a sync.
+absl::StatusOr<FileDigest> store_put(Sandbox& sandbox, uint32_t output_index, const std::string& staged_name,
+                                     ReplicaStore& store);
+
+// Returns the size of a file without its holes.
+uint64_t get_allocated_bytes(const struct stat& status);
+
+// Returns the bytes that the attempt adds to the disk.
+SandboxUsage measure_sandbox(const Sandbox& sandbox);
 
 // Returns at most the last `max_bytes` of a file, or nothing after an error.
 std::string read_tail(const std::string& path, size_t max_bytes);

@@ -1,6 +1,5 @@
 #include "runtime/usage_monitor.h"
 
-#include <fmt/format.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -15,6 +14,8 @@ namespace {
 constexpr TimeUs kTickIntervalUs = 250 * kMillisecond;
 constexpr TimeUs kMemoryIntervalUs = 50 * kMillisecond;
 constexpr TimeUs kMinIntervalUs = 250;
+// With intercepted writes, the samples only have to find memory-mapped and asynchronous ones.
+constexpr TimeUs kInterceptedMinIntervalUs = 2 * kMillisecond;
 // Twice the rate at which one task can fill the page cache, so that it uses at most half of the free space between
 // two measurements.
 constexpr uint64_t kWriteBytesPerUs = 8000;
@@ -47,8 +48,11 @@ uint64_t measure_task_memory(const Sandbox& sandbox) {
 
 }  // namespace
 
-UsageMonitor::UsageMonitor(EventLoop& loop, std::function<void()> on_tick)
-    : loop_(loop), on_tick_(std::move(on_tick)), thread_([this](std::stop_token token) { run_measurements(token); }) {}
+UsageMonitor::UsageMonitor(EventLoop& loop, bool are_writes_intercepted, std::function<void()> on_tick)
+    : loop_(loop),
+      min_interval_us_(are_writes_intercepted ? kInterceptedMinIntervalUs : kMinIntervalUs),
+      on_tick_(std::move(on_tick)),
+      thread_([this](std::stop_token token) { run_measurements(token); }) {}
 
 void UsageMonitor::add_sandbox(std::shared_ptr<Sandbox> sandbox) {
   const std::lock_guard lock(mutex_);
@@ -75,28 +79,17 @@ void UsageMonitor::remove_sandbox(SandboxId id) {
   entries_.erase(id);
 }
 
-DiskClaim UsageMonitor::make_disk_claim(Sandbox& sandbox) {
-  return [this, &sandbox, total_bytes = std::optional<uint64_t>(),
-          allowed_bytes = UINT64_MAX](uint64_t size_bytes) mutable {
-    total_bytes = (total_bytes ? *total_bytes : measure_sandbox(sandbox)) + size_bytes;
-    // The free bytes may not reflect the previous claim yet, so the allowance never grows.
-    allowed_bytes = std::min(allowed_bytes, free_disk_bytes_ + sandbox.reported_bytes.exchange(*total_bytes));
-    loop_.post_event(UsageMeasured{sandbox.id, *total_bytes});
-    if (*total_bytes <= allowed_bytes) return absl::OkStatus();
-    return make_errno_status(
-        ENOSPC, fmt::format("the sandbox needs {} bytes and the disk limit leaves {}", *total_bytes, allowed_bytes));
-  };
-}
-
 uint64_t UsageMonitor::measure_usage(Sandbox& sandbox, bool includes_memory) {
-  const uint64_t disk_bytes = measure_sandbox(sandbox);
+  const SandboxUsage usage = measure_sandbox(sandbox);
+  const uint64_t disk_bytes = usage.get_total();
   const uint64_t growth_bytes = subtract_saturating(disk_bytes, sandbox.reported_bytes.exchange(disk_bytes));
   const uint64_t free_bytes = free_disk_bytes_;
   // The next measurement is scheduled before the state machine has seen this one.
   free_disk_bytes_ = subtract_saturating(free_bytes, growth_bytes);
-  loop_.post_event(UsageMeasured{sandbox.id, disk_bytes, includes_memory ? measure_task_memory(sandbox) : 0});
+  loop_.post_event(
+      UsageMeasured{sandbox.id, usage.file_bytes, includes_memory ? measure_task_memory(sandbox) : 0, usage.put_bytes});
   // The state machine kills ahead of the limit, but on a busy CPU its thread runs milliseconds later.
-  if (growth_bytes > free_bytes && disk_bytes > sandbox.assign->reserved_disk_bytes()) {
+  if (growth_bytes > free_bytes && disk_bytes > sandbox.reservation.get_size()) {
     sandbox.was_killed_at_disk_limit = true;
     sandbox.process.kill_processes();
   }
@@ -106,7 +99,7 @@ uint64_t UsageMonitor::measure_usage(Sandbox& sandbox, bool includes_memory) {
 TimeUs UsageMonitor::get_due_time(const Entry& entry) const {
   const TimeUs max_interval_us = entry.sandbox->get_spec().memory_bytes() > 0 ? kMemoryIntervalUs : kTickIntervalUs;
   const auto fill_time_us = static_cast<TimeUs>(free_disk_bytes_ / kWriteBytesPerUs / entries_.size());
-  const TimeUs interval_us = std::clamp(fill_time_us, kMinIntervalUs, max_interval_us);
+  const TimeUs interval_us = std::clamp(fill_time_us, min_interval_us_, max_interval_us);
   const bool is_urgent = entry.growth_bytes > free_disk_bytes_ / kUrgentGrowthCount;
   return entry.measured_at_us +
          std::max(interval_us, (is_urgent ? kUrgentPauseFactor : kPauseFactor) * entry.measurement_time_us);

@@ -19,15 +19,12 @@ namespace handoff::worker {
 class UsageMonitor {
  public:
   // `on_tick` runs on the monitor's thread about four times a second.
-  UsageMonitor(EventLoop& loop, std::function<void()> on_tick);
+  UsageMonitor(EventLoop& loop, bool are_writes_intercepted, std::function<void()> on_tick);
 
   void add_sandbox(std::shared_ptr<Sandbox> sandbox);
   void remove_sandbox(SandboxId id);
   void set_free_disk_bytes(uint64_t free_bytes);
-
-  // Returns a function that charges further bytes to a sandbox whose command has exited, or fails with ENOSPC if they
-  // exceed the disk limit. It must not outlive `sandbox`.
-  DiskClaim make_disk_claim(Sandbox& sandbox);
+  uint64_t get_free_disk_bytes() const { return free_disk_bytes_; }
 
  private:
   struct Entry {
@@ -45,6 +42,7 @@ class UsageMonitor {
   TimeUs get_due_time(const Entry& entry) const;
 
   EventLoop& loop_;
+  const TimeUs min_interval_us_;
   const std::function<void()> on_tick_;
   std::atomic<uint64_t> free_disk_bytes_ = 0;
   std::atomic<uint64_t> assumed_free_disk_bytes_ = 0;  // When the thread chose its wakeup.

@@ -23,7 +23,7 @@ WorkerHost::WorkerHost(WorkerResources& resources)
       tls_(resources.access.secret),
       worker_(resources.config, resources.directory_state, get_time_us()),
       loop_(resources.config.cpus, [this](Event event) { handle_event(std::move(event)); }),
-      replicas_(loop_, *resources.store, resources.skip_sync),
+      replicas_(loop_, *resources.store, resources.skip_sync, resources.log_capacity_bytes),
       signals_(loop_.io_context, resources.signals.release()),
       supervisor_socket_(loop_.io_context, resources.supervisor->get_descriptor()),
       timer_(loop_.io_context) {}
@@ -83,7 +83,6 @@ void WorkerHost::apply_effects() {
   const TimeUs now_us = get_time_us();
   std::vector<Effect> effects = worker_.take_effects(now_us);
   attempts_->set_free_disk_bytes(worker_.get_free_disk_bytes());
-  replicas_.set_free_disk_bytes(worker_.get_free_disk_bytes());
   for (Effect& effect : effects) {
     std::visit(
         [this](auto& value) {

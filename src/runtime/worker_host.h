@@ -26,6 +26,7 @@ struct WorkerResources {
   DataPortOptions data_port_options;
   std::optional<Address> advertised_address;
   bool skip_sync = false;
+  uint64_t log_capacity_bytes = 0;
   FileDescriptor signals;  // A signalfd for SIGIO and the signals that start a drain.
   std::unique_ptr<Supervisor> supervisor;
   std::unique_ptr<ProcessLauncher> launcher;

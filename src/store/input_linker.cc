@@ -64,8 +64,12 @@ bool link_with_lease(const ReplicaFile& replica, const std::string& path, Leased
 
 }  // namespace
 
-InputLinker::InputLinker(ReplicaStore& store, size_t max_lease_count, std::function<void(SandboxId)> on_invalidated)
-    : store_(store), max_lease_count_(max_lease_count), on_invalidated_(std::move(on_invalidated)) {}
+InputLinker::InputLinker(ReplicaStore& store, size_t max_lease_count, std::function<void(SandboxId)> on_invalidated,
+                         DiskClaim claim_replacement)
+    : store_(store),
+      max_lease_count_(max_lease_count),
+      on_invalidated_(std::move(on_invalidated)),
+      claim_replacement_(std::move(claim_replacement)) {}
 
 std::shared_ptr<LeasedFile> InputLinker::find_or_add_file(const ObjectId& id, uint64_t serial) {
   const std::lock_guard lock(mutex_);
@@ -80,17 +84,18 @@ std::shared_ptr<LeasedFile> InputLinker::find_or_add_file(const ObjectId& id, ui
   return file;
 }
 
-absl::Status InputLinker::link_input(const ObjectId& id, const std::string& path, InputLinks& links) {
+absl::Status InputLinker::link_input(const ObjectId& id, const std::string& path, InputLinks& links,
+                                     const DiskClaim& claim_disk) {
   HANDOFF_ASSIGN_OR_RETURN(const ReplicaFile replica, get_replica(store_, id));
   const std::shared_ptr<LeasedFile> file = find_or_add_file(id, replica.serial);
-  if (file == nullptr) return copy_input(id, path);
+  if (file == nullptr) return copy_input(id, path, claim_disk);
   links.files.push_back(file);
 
   std::unique_lock lock(file->mutex);
   const bool may_share = replica.digest.size_bytes > kMaxUnsharedBytes && std::ranges::count(file->users, &links) == 0;
   if (file->is_broken || !(file->users.empty() || may_share) || !link_with_lease(replica, path, *file)) {
     lock.unlock();
-    return copy_input(id, path);
+    return copy_input(id, path, claim_disk);
   }
   file->users.push_back(&links);
   links.inodes.insert(file->inode);
@@ -104,17 +109,19 @@ absl::Status InputLinker::link_input(const ObjectId& id, const std::string& path
   return absl::OkStatus();
 }
 
-absl::Status InputLinker::copy_input(const ObjectId& id, const std::string& path) const {
+absl::Status InputLinker::copy_input(const ObjectId& id, const std::string& path, const DiskClaim& claim_disk) const {
   HANDOFF_ASSIGN_OR_RETURN(const ReplicaFile replica, get_replica(store_, id));
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor source, open_replica(replica.path));
+  HANDOFF_RETURN_IF_ERROR(claim_disk(replica.digest.size_bytes));
   return check_digest(copy_to_file(source.get(), path), replica);
 }
 
-absl::Status InputLinker::unpack_input(const ObjectId& id, const std::string& path) const {
+absl::Status InputLinker::unpack_input(const ObjectId& id, const std::string& path, const DiskClaim& claim_disk) const {
   HANDOFF_ASSIGN_OR_RETURN(const ReplicaFile replica, get_replica(store_, id));
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor archive, open_replica(replica.path));
   HANDOFF_RETURN_IF_ERROR(check_digest(hash_file(archive.get()), replica));
   ::lseek(archive.get(), 0, SEEK_SET);
+  HANDOFF_RETURN_IF_ERROR(claim_disk(replica.digest.size_bytes));
   return unpack_directory(archive.get(), path);
 }
 
@@ -148,7 +155,8 @@ void InputLinker::break_lease_if_pending(LeasedFile& file) {
   const std::lock_guard lock(file.mutex);
   if (!file.descriptor.is_open() || file.is_broken || has_lease(file)) return;
   file.is_broken = true;
-  const absl::Status status = store_.replace_file(file.id, file.serial, file.descriptor.get());
+  absl::Status status = claim_replacement_(get_file_size(file.descriptor.get()).value_or(0));
+  if (status.ok()) status = store_.replace_file(file.id, file.serial, file.descriptor.get());
   if (!status.ok()) log_warning("cannot copy an input that a task opened for writing: {}", get_message(status));
 
   // The writer is blocked, so if only one user is running, it is the writer and may keep the inode.

@@ -35,13 +35,16 @@ struct InputLinks {
 class InputLinker {
  public:
   // `on_invalidated` is called before the writer continues. At most `max_lease_count` descriptors are held.
-  InputLinker(ReplicaStore& store, size_t max_lease_count, std::function<void(SandboxId)> on_invalidated);
+  // `claim_replacement` precedes the copy that a writer causes; after a refusal, the writer is invalidated too.
+  InputLinker(ReplicaStore& store, size_t max_lease_count, std::function<void(SandboxId)> on_invalidated,
+              DiskClaim claim_replacement);
 
   // Verifies the replica and creates `path` with its bytes: as a link if that is safe, and otherwise as a copy.
-  absl::Status link_input(const ObjectId& id, const std::string& path, InputLinks& links);
-  absl::Status copy_input(const ObjectId& id, const std::string& path) const;
+  // `claim_disk` precedes every copy.
+  absl::Status link_input(const ObjectId& id, const std::string& path, InputLinks& links, const DiskClaim& claim_disk);
+  absl::Status copy_input(const ObjectId& id, const std::string& path, const DiskClaim& claim_disk) const;
   // Verifies an archive and unpacks it as the directory `path`.
-  absl::Status unpack_input(const ObjectId& id, const std::string& path) const;
+  absl::Status unpack_input(const ObjectId& id, const std::string& path, const DiskClaim& claim_disk) const;
 
   // Ends the leases that only `links` needs. Call it after unlinking the inputs and before destroying `links`.
   void release_links(InputLinks& links);
@@ -60,6 +63,7 @@ class InputLinker {
   ReplicaStore& store_;
   const size_t max_lease_count_;
   const std::function<void(SandboxId)> on_invalidated_;
+  const DiskClaim claim_replacement_;
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<LeasedFile>> files_;  // By ReplicaFile::serial.
 };

@@ -26,14 +26,17 @@ bool is_linked(int descriptor) {
 
 }  // namespace
 
-bool ReplicaLog::encode_record(const ObjectId& id, std::string& records) const {
+bool ReplicaLog::encode_record(const ObjectId& id, std::string& records) {
   const std::optional<ReplicaFile> replica = store_.find_replica(id);
   if (!replica || replica->digest.size_bytes > kMaxLoggedBytes) return false;
+  const std::string header = fmt::format("{}/{}\n", id.job, format_replica_name({id, replica->digest}));
+  const uint64_t record_bytes = header.size() + replica->digest.size_bytes;
+  if (size_bytes_ + record_bytes > capacity_bytes_) return false;
   const absl::StatusOr<FileDescriptor> file = open_replica(replica->path);
   std::string bytes(replica->digest.size_bytes, '\0');
   if (!file.ok() || !read_all(file->get(), bytes).ok() || hash_bytes(bytes) != replica->digest.checksum) return false;
-  fmt::format_to(std::back_inserter(records), "{}/{}\n", id.job, format_replica_name({id, replica->digest}));
-  records += bytes;
+  records.append(header).append(bytes);
+  size_bytes_ += record_bytes;
   return true;
 }
 
@@ -70,7 +73,9 @@ absl::StatusOr<ReplicaLog::Segment*> ReplicaLog::get_open_segment(JobId job) {
 }
 
 absl::Status ReplicaLog::append_records(JobId job, const std::string& records, std::span<const ObjectId> ids) {
-  HANDOFF_ASSIGN_OR_RETURN(Segment * segment, get_open_segment(job));
+  const absl::StatusOr<Segment*> opened = get_open_segment(job);
+  if (!opened.ok()) size_bytes_ -= records.size();
+  HANDOFF_ASSIGN_OR_RETURN(Segment * segment, opened);
   absl::Status status = write_all(segment->file.get(), records);
   if (status.ok()) status = sync_file(segment->file.get());
   if (status.ok() && segment->size_bytes == 0) status = store_.sync_job_directory(job);
@@ -100,9 +105,11 @@ void ReplicaLog::checkpoint_segments(bool includes_all) {
   const TimeUs now_us = get_time_us();
   for (size_t count = segments_.size(); count > 0; --count) {
     Segment& segment = segments_.front();
-    if (!includes_all && count < kMaxSegmentCount && now_us - segment.created_at_us < kSegmentLifetimeUs) return;
+    const bool is_full = count >= kMaxSegmentCount || size_bytes_ > capacity_bytes_ / 4 * 3;
+    if (!includes_all && !is_full && now_us - segment.created_at_us < kSegmentLifetimeUs) return;
     segment.file.reset();
     if (sync_segment_replicas(segment) && remove_recursively(segment.path).ok()) {
+      size_bytes_ -= segment.size_bytes;
       segments_.pop_front();
     } else {
       segment.created_at_us = now_us;

@@ -18,7 +18,8 @@ inline constexpr std::string_view kLogSuffix = ".log";
 // Not thread-safe.
 class ReplicaLog {
  public:
-  explicit ReplicaLog(ReplicaStore& store) : store_(store) {}
+  // The segments never have more than `capacity_bytes` in total.
+  ReplicaLog(ReplicaStore& store, uint64_t capacity_bytes) : store_(store), capacity_bytes_(capacity_bytes) {}
 
   // Makes the small replicas among `ids` durable. Returns the others, including those that could not be logged.
   std::vector<ObjectId> append_replicas(std::span<const ObjectId> ids);
@@ -40,13 +41,16 @@ class ReplicaLog {
     bool has_failed_sync = false;  // Of `ids`, which then lists only the replicas that the segment must outlive.
   };
 
-  bool encode_record(const ObjectId& id, std::string& records) const;
+  // Appends the record unless the replica is large or unreadable, or the log is full.
+  bool encode_record(const ObjectId& id, std::string& records);
   // Returns whether every replica of the segment is synced or deleted.
   bool sync_segment_replicas(Segment& segment);
   absl::StatusOr<Segment*> get_open_segment(JobId job);
   absl::Status append_records(JobId job, const std::string& records, std::span<const ObjectId> ids);
 
   ReplicaStore& store_;
+  const uint64_t capacity_bytes_;
+  uint64_t size_bytes_ = 0;      // Of the segments and of the records that are encoded for them.
   std::list<Segment> segments_;  // Oldest first.
 };
 

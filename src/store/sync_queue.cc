@@ -7,13 +7,15 @@
 namespace handoff::worker {
 namespace {
 
-constexpr uint64_t kMinFreeBytesForLog = 256 << 20;
 constexpr std::chrono::milliseconds kCheckpointInterval(50);
 
 }  // namespace
 
-SyncQueue::SyncQueue(ReplicaStore& store, bool skip_sync)
-    : store_(store), skip_sync_(skip_sync), thread_([this](std::stop_token token) { run_batches(token); }) {}
+SyncQueue::SyncQueue(ReplicaStore& store, bool skip_sync, uint64_t log_capacity_bytes)
+    : store_(store),
+      skip_sync_(skip_sync),
+      log_(store, log_capacity_bytes),
+      thread_([this](std::stop_token token) { run_batches(token); }) {}
 
 void SyncQueue::sync_replicas(std::vector<ObjectId> ids, Callback on_synced) {
   if (skip_sync_ || ids.empty()) return on_synced(absl::OkStatus());
@@ -24,8 +26,6 @@ void SyncQueue::sync_replicas(std::vector<ObjectId> ids, Callback on_synced) {
   has_requests_.notify_one();
 }
 
-void SyncQueue::set_free_disk_bytes(uint64_t free_bytes) { is_log_enabled_ = free_bytes >= kMinFreeBytesForLog; }
-
 void SyncQueue::run_batches(const std::stop_token& stop_token) {
   while (true) {
     std::unique_lock lock(mutex_);
@@ -35,14 +35,14 @@ void SyncQueue::run_batches(const std::stop_token& stop_token) {
     const std::vector<Request> batch = std::exchange(requests_, {});
     lock.unlock();
     sync_batch(batch);
-    log_.checkpoint_segments(!is_log_enabled_);
+    log_.checkpoint_segments(false);
   }
 }
 
 void SyncQueue::sync_batch(const std::vector<Request>& batch) {
   std::vector<ObjectId> ids;
   for (const Request& request : batch) ids.insert(ids.end(), request.ids.begin(), request.ids.end());
-  if (is_log_enabled_) ids = log_.append_replicas(ids);
+  ids = log_.append_replicas(ids);
   const std::vector<absl::Status> statuses = store_.sync_replicas(ids);
   std::map<ObjectId, absl::Status> errors;
   for (size_t index = 0; index < ids.size(); ++index) {

@@ -1,7 +1,6 @@
 // Group commit for replicas.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -18,13 +17,10 @@ class SyncQueue {
  public:
   using Callback = std::function<void(const absl::Status& status)>;
 
-  SyncQueue(ReplicaStore& store, bool skip_sync);
+  SyncQueue(ReplicaStore& store, bool skip_sync, uint64_t log_capacity_bytes);
 
   // `on_synced` runs on the queue's thread, or at once if there is nothing to sync.
   void sync_replicas(std::vector<ObjectId> ids, Callback on_synced);
-
-  // The log does not count towards the disk limit, so it is used only while much of that limit is free.
-  void set_free_disk_bytes(uint64_t free_bytes);
 
  private:
   struct Request {
@@ -37,8 +33,7 @@ class SyncQueue {
 
   ReplicaStore& store_;
   const bool skip_sync_;
-  ReplicaLog log_{store_};
-  std::atomic<bool> is_log_enabled_ = false;
+  ReplicaLog log_;
   std::mutex mutex_;
   std::condition_variable_any has_requests_;
   std::vector<Request> requests_;

@@ -7,6 +7,11 @@
 #include "worker/attempt_table.h"
 
 namespace handoff::worker {
+namespace {
+
+constexpr uint64_t kMinSurplusBytes = 1 << 20;
+
+}  // namespace
 
 std::optional<ObjectId> AttemptTable::find_input(const Attempt& attempt, int index) const {
   const pb::Assign& assign = *attempt.assign;
@@ -29,13 +34,13 @@ void AttemptTable::start_attempts() {
   uint64_t free_memory_bytes = config.memory_bytes - used_memory_bytes_;
   int64_t cpus_to_prepare = int64_t{free_cpus} + (was_last_attempt_short_ ? config.cpus : 0);
   bool is_blocked = false;
-  bool waits_for_disk = false;
+  bool waits_for_disk = !disk_requests_.empty();
   for (auto entry = queue_.begin(); entry != queue_.end() && cpus_to_prepare > 0;) {
     Attempt& attempt = *(entry++)->second;
     if (attempt.phase == Phase::kQueued) {
       if (context_.is_removing_directory(attempt.id.job) || !has_local_inputs(attempt)) continue;
       if (waits_for_disk) continue;
-      if (!context_.has_disk_space(attempt.assign->reserved_disk_bytes())) {
+      if (!context_.has_disk_space(attempt.reserved_bytes)) {
         waits_for_disk = context_.may_gain_disk_space();
         if (!waits_for_disk) finish_attempt(attempt, pb::OUTCOME_NOT_STARTED, "");
         continue;
@@ -80,12 +85,12 @@ void AttemptTable::update_disk_usage(Attempt& attempt) {
     attempt.report.set_peak_disk_bytes(std::max(attempt.report.peak_disk_bytes(), written_bytes));
   }
   const bool is_ending = attempt.phase == Phase::kFinished || attempt.kill_outcome != pb::OUTCOME_UNSPECIFIED;
+  const uint64_t stored_bytes = attempt.sandbox_bytes + attempt.deleted_input_bytes;
   const DiskUsage usage{
-      .stored_bytes = attempt.sandbox_bytes,
-      .releasing_bytes = is_ending ? attempt.sandbox_bytes : 0,
+      .stored_bytes = stored_bytes,
+      .releasing_bytes = is_ending ? stored_bytes : 0,
       // Until the sandbox is gone, it may hold bytes that were never measured.
-      .reserved_bytes =
-          attempt.has_sandbox ? subtract_saturating(attempt.assign->reserved_disk_bytes(), written_bytes) : 0};
+      .reserved_bytes = attempt.has_sandbox ? subtract_saturating(attempt.reserved_bytes, written_bytes) : 0};
   const DiskUsage previous_usage = std::exchange(attempt.charged_usage, usage);
   context_.disk.stored_bytes += usage.stored_bytes - previous_usage.stored_bytes;
   context_.disk.releasing_bytes += usage.releasing_bytes - previous_usage.releasing_bytes;
@@ -95,8 +100,9 @@ void AttemptTable::update_disk_usage(Attempt& attempt) {
 void AttemptTable::handle_event(const UsageMeasured& event) {
   Attempt* attempt = find_attempt(event.sandbox);
   if (attempt == nullptr || attempt->phase == Phase::kFinished) return;
-  const uint64_t growth_bytes = subtract_saturating(event.disk_bytes, attempt->sandbox_bytes);
-  attempt->sandbox_bytes = event.disk_bytes;
+  const uint64_t sandbox_bytes = event.disk_bytes + subtract_saturating(event.put_bytes, attempt->output_bytes);
+  const uint64_t growth_bytes =
+      subtract_saturating(sandbox_bytes, std::exchange(attempt->sandbox_bytes, sandbox_bytes));
   update_disk_usage(*attempt);
   if (attempt->phase != Phase::kRunning) return;
   const uint64_t memory_limit_bytes = attempt->assign->spec().memory_bytes();
@@ -105,6 +111,53 @@ void AttemptTable::handle_event(const UsageMeasured& event) {
                  fmt::format("the attempt used {} bytes with memory={}", event.memory_bytes, memory_limit_bytes));
   }
   if (growth_bytes > 0) enforce_disk_limit(*attempt, growth_bytes);
+}
+
+void AttemptTable::handle_event(const ReplicasDeleted& event) {
+  replicas_.handle_event(event);
+  const std::set<ObjectId> deleted_ids(event.ids.begin(), event.ids.end());
+  for (auto& [sandbox, attempt] : attempts_) {
+    if (!attempt.has_sandbox || attempt.assign->copy_inputs()) continue;
+    for (size_t index = 0; index < attempt.inputs.size(); ++index) {
+      if (!deleted_ids.contains(attempt.inputs[index])) continue;
+      attempt.deleted_input_bytes += attempt.assign->input_contents(index).size_bytes();
+      update_disk_usage(attempt);
+    }
+  }
+}
+
+void AttemptTable::handle_event(const DiskRequested& event) { disk_requests_[event.sandbox] = event.total_bytes; }
+
+void AttemptTable::answer_disk_requests() {
+  std::erase_if(disk_requests_, [this](const auto& request) {
+    return answer_disk_request(attempts_.at(request.first), request.second);
+  });
+}
+
+bool AttemptTable::answer_disk_request(Attempt& attempt, uint64_t total_bytes) {
+  const uint64_t charged_bytes = std::max(attempt.reserved_bytes, attempt.sandbox_bytes + attempt.output_bytes);
+  const uint64_t extra_bytes = subtract_saturating(total_bytes, charged_bytes);
+  const uint64_t needed_bytes = context_.disk.stored_bytes + context_.disk.reserved_bytes + extra_bytes;
+  const uint64_t limit_bytes = context_.config.disk_limit_bytes;
+  if (context_.has_disk_space(extra_bytes)) {
+    // The surplus keeps the number of requests logarithmic in the size.
+    const uint64_t surplus_bytes =
+        std::min(std::max(total_bytes / 4, kMinSurplusBytes), subtract_saturating(limit_bytes, needed_bytes) / 4);
+    attempt.reserved_bytes = std::max(attempt.reserved_bytes, total_bytes + surplus_bytes);
+  } else if (attempt.phase == Phase::kRunning && attempt.kill_outcome == pb::OUTCOME_UNSPECIFIED) {
+    // The other phases never wait, because they occupy threads that the release of space may need.
+    uint64_t releasing_bytes = context_.disk.releasing_bytes;
+    for (const auto& [sandbox, other] : attempts_) {
+      const bool is_ending = other.phase >= Phase::kCollecting || other.kill_outcome != pb::OUTCOME_UNSPECIFIED;
+      releasing_bytes += is_ending ? other.charged_usage.reserved_bytes : 0;
+    }
+    if (needed_bytes <= limit_bytes + releasing_bytes) return false;
+    kill_attempt(attempt, pb::OUTCOME_DISK_FULL, describe_full_disk(total_bytes));
+  }
+  attempt.report.set_peak_disk_bytes(std::max(attempt.report.peak_disk_bytes(), total_bytes));
+  update_disk_usage(attempt);
+  context_.effects.emplace_back(GrantDisk{attempt.sandbox, attempt.reserved_bytes});
+  return true;
 }
 
 void AttemptTable::enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_bytes) {
@@ -116,17 +169,18 @@ void AttemptTable::enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_by
   uint64_t largest_excess_bytes = 0;
   for (const auto& [sandbox, attempt] : running_) {
     const uint64_t excess_bytes =
-        subtract_saturating(attempt->sandbox_bytes + attempt->output_bytes, attempt->assign->reserved_disk_bytes());
+        subtract_saturating(attempt->sandbox_bytes + attempt->output_bytes, attempt->reserved_bytes);
     if (attempt->kill_outcome != pb::OUTCOME_UNSPECIFIED || excess_bytes <= largest_excess_bytes) continue;
     largest_excess_bytes = excess_bytes;
     victim = attempt;
   }
-  if (victim != nullptr) kill_attempt(*victim, pb::OUTCOME_DISK_FULL, describe_full_disk(*victim));
+  if (victim == nullptr) return;
+  kill_attempt(*victim, pb::OUTCOME_DISK_FULL, describe_full_disk(victim->sandbox_bytes + victim->output_bytes));
 }
 
-std::string AttemptTable::describe_full_disk(const Attempt& attempt) const {
-  return fmt::format("the attempt wrote {} bytes on a worker that stores {} bytes with disk_limit={}",
-                     attempt.sandbox_bytes + attempt.output_bytes, context_.disk.stored_bytes,
+std::string AttemptTable::describe_full_disk(uint64_t needed_bytes) const {
+  return fmt::format("the attempt needs {} bytes on a worker that stores {} and has reserved {} with disk_limit={}",
+                     needed_bytes, context_.disk.stored_bytes, context_.disk.reserved_bytes,
                      context_.config.disk_limit_bytes);
 }
 

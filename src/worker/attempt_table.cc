@@ -37,6 +37,7 @@ void AttemptTable::add_attempt(pb::Assign assign) {
   attempt.id = id;
   attempt.cpus = std::clamp(spec.cpus(), 1U, context_.config.cpus);
   attempt.memory_bytes = std::min(spec.memory_bytes(), context_.config.memory_bytes);
+  attempt.reserved_bytes = assign.reserved_disk_bytes();
   attempt.assign = std::make_shared<const pb::Assign>(std::move(assign));
   ++job_attempt_counts_[id.job];
   queue_.emplace(attempt.sandbox, &attempt);
@@ -145,18 +146,20 @@ void AttemptTable::erase_if_complete(Attempt& attempt) {
 
 void AttemptTable::prepare_attempt(Attempt& attempt) {
   for (int index = 0; index < attempt.assign->input_objects_size(); ++index) {
-    attempt.pinned_inputs.push_back(*find_input(attempt, index));
-    replicas_.pin_replica(attempt.pinned_inputs.back());
+    attempt.inputs.push_back(*find_input(attempt, index));
+    replicas_.pin_replica(attempt.inputs.back());
   }
+  attempt.has_pinned_inputs = true;
   attempt.phase = Phase::kPreparing;
   attempt.has_sandbox = attempt.is_admitted = true;
   ++context_.admitted_attempt_count;
   update_disk_usage(attempt);
-  context_.effects.emplace_back(PrepareAttempt{attempt.sandbox, attempt.assign, attempt.pinned_inputs});
+  context_.effects.emplace_back(PrepareAttempt{attempt.sandbox, attempt.assign, attempt.inputs});
 }
 
 void AttemptTable::unpin_inputs(Attempt& attempt) {
-  for (const ObjectId& id : std::exchange(attempt.pinned_inputs, {})) replicas_.unpin_replica(id);
+  if (!std::exchange(attempt.has_pinned_inputs, false)) return;
+  for (const ObjectId& id : attempt.inputs) replicas_.unpin_replica(id);
 }
 
 void AttemptTable::start_attempt(Attempt& attempt) {
@@ -234,10 +237,10 @@ void AttemptTable::handle_event(const OutputsStored& event) {
   }
   update_disk_usage(attempt);
   const DiskUsage& disk = context_.disk;
-  if (attempt.output_bytes > attempt.assign->reserved_disk_bytes() &&
+  if (attempt.output_bytes > attempt.reserved_bytes &&
       subtract_saturating(disk.stored_bytes, disk.releasing_bytes + attempt.sandbox_bytes) >
           context_.config.disk_limit_bytes) {
-    std::string message = describe_full_disk(attempt);
+    std::string message = describe_full_disk(attempt.sandbox_bytes + attempt.output_bytes);
     for (const ObjectId& id : attempt.stored_outputs) replicas_.remove_replica(id);
     return finish_attempt(attempt, pb::OUTCOME_DISK_FULL, std::move(message));
   }
@@ -258,7 +261,7 @@ void AttemptTable::handle_event(const SharedInputWritten& event) {
 void AttemptTable::handle_event(const SandboxRemoved& event) {
   Attempt& attempt = attempts_.at(event.sandbox);
   attempt.has_sandbox = false;
-  attempt.sandbox_bytes = 0;
+  attempt.sandbox_bytes = attempt.deleted_input_bytes = 0;
   update_disk_usage(attempt);
   erase_if_complete(attempt);
 }

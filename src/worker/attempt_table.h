@@ -37,12 +37,16 @@ class AttemptTable {
   void handle_event(const OutputsStored& event);
   void handle_event(const OutputsFailed& event);
   void handle_event(const UsageMeasured& event);
+  void handle_event(const DiskRequested& event);
+  void handle_event(const ReplicasDeleted& event);
   void handle_event(const SharedInputWritten& event);
   void handle_event(const SandboxRemoved& event);
 
   // Prepares and starts queued attempts. Requires a lease.
   void start_attempts();
   void enforce_timeouts();
+  // Answers the disk requests that need not wait. Call it before anything else is admitted.
+  void answer_disk_requests();
   // The earliest timeout, assuming that the lease holds.
   TimeUs get_next_deadline() const;
 
@@ -77,17 +81,20 @@ class AttemptTable {
     bool is_admitted = false;  // It has had a sandbox.
     bool has_sandbox = false;
     bool is_forgotten = false;
-    int missing_input_index = 0;  // Where the search for a missing input resumes.
-    std::vector<ObjectId> pinned_inputs;
+    int missing_input_index = 0;   // Where the search for a missing input resumes.
+    std::vector<ObjectId> inputs;  // From PrepareAttempt on.
+    bool has_pinned_inputs = false;
     pb::Outcome kill_outcome = pb::OUTCOME_UNSPECIFIED;
     std::string kill_message;
     TimeUs started_at_us = 0;  // On Context::leased_time_us.
     std::map<uint32_t, StoredPut> puts;
     std::vector<ObjectId> stored_outputs;
     std::vector<ObjectId> lost_outputs;
+    uint64_t reserved_bytes = 0;  // The scheduler's reservation, or more after a GrantDisk.
     uint64_t sandbox_bytes = 0;
-    uint64_t output_bytes = 0;  // In stored_outputs.
-    DiskUsage charged_usage;    // This attempt's part of Context::disk.
+    uint64_t deleted_input_bytes = 0;  // Of inputs whose last link is in the sandbox.
+    uint64_t output_bytes = 0;         // In stored_outputs.
+    DiskUsage charged_usage;           // This attempt's part of Context::disk.
     pb::AttemptFinished report;
   };
 
@@ -107,8 +114,10 @@ class AttemptTable {
   void store_output(Attempt& attempt, uint32_t index, const ObjectContent& content);
   void report_put(const Attempt& attempt, uint32_t index, const ObjectContent& content);
   void update_disk_usage(Attempt& attempt);
+  // Returns false if the request has to wait.
+  bool answer_disk_request(Attempt& attempt, uint64_t total_bytes);
   void enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_bytes);
-  std::string describe_full_disk(const Attempt& attempt) const;
+  std::string describe_full_disk(uint64_t needed_bytes) const;
   TimeUs get_remaining_time(const Attempt& attempt) const;
 
   Context& context_;
@@ -116,8 +125,9 @@ class AttemptTable {
   std::map<SandboxId, Attempt> attempts_;
   std::map<AttemptId, SandboxId> sandbox_ids_;  // The attempts that are not forgotten.
   std::map<JobId, uint32_t> job_attempt_counts_;
-  std::map<SandboxId, Attempt*> queue_;    // Not started, in the order of assignment.
-  std::map<SandboxId, Attempt*> running_;  // These occupy the CPUs and the memory.
+  std::map<SandboxId, Attempt*> queue_;          // Not started, in the order of assignment.
+  std::map<SandboxId, Attempt*> running_;        // These occupy the CPUs and the memory.
+  std::map<SandboxId, uint64_t> disk_requests_;  // Unanswered, with their total_bytes.
   uint32_t used_cpus_ = 0;
   uint64_t used_memory_bytes_ = 0;
   bool was_last_attempt_short_ = false;

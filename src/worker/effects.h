@@ -59,6 +59,12 @@ struct KillAttempt {
   SandboxId sandbox = 0;
 };
 
+// The attempt's reservation. It is a refusal if it is less than was requested, and a running attempt is then killed.
+struct GrantDisk {
+  SandboxId sandbox = 0;
+  uint64_t reserved_bytes = 0;
+};
+
 // Lets the `handoff put` return.
 struct AcknowledgePut {
   SandboxId sandbox = 0;
@@ -123,7 +129,7 @@ struct Exit {
 };
 
 using Effect = std::variant<Connect, Disconnect, SendFrame, SaveIdentity, SetLease, PrepareAttempt, StartAttempt,
-                            KillAttempt, AcknowledgePut, CollectOutputs, RemoveSandbox, StartDownload, SyncReplica,
-                            VerifyReplica, DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit>;
+                            KillAttempt, GrantDisk, AcknowledgePut, CollectOutputs, RemoveSandbox, StartDownload,
+                            SyncReplica, VerifyReplica, DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit>;
 
 }  // namespace handoff::worker

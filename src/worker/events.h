@@ -62,6 +62,14 @@ struct UsageMeasured {
   SandboxId sandbox = 0;
   uint64_t disk_bytes = 0;  // Without puts and linked inputs.
   uint64_t memory_bytes = 0;
+  uint64_t put_bytes = 0;  // Of the puts that are stored or being stored.
+};
+
+// Optional, from PrepareAttempt until the outputs are stored, and one at a time. The sandbox and the puts are about to
+// grow to `total_bytes`. Answer: GrantDisk, before the host may report the end of the attempt's current phase.
+struct DiskRequested {
+  SandboxId sandbox = 0;
+  uint64_t total_bytes = 0;
 };
 
 // Optional. A process opened an input for writing that this attempt shares with another one.
@@ -132,8 +140,8 @@ struct DrainRequested {};
 
 using Event =
     std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited, PutStored,
-                 OutputsStored, OutputsFailed, UsageMeasured, SharedInputWritten, SandboxRemoved, DownloadProgressed,
-                 DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaCorrupt, ReplicasDeleted, JobDirectoryRemoved,
-                 DiskScanned, StatisticsUpdated, DiskProbed, DrainRequested>;
+                 OutputsStored, OutputsFailed, UsageMeasured, DiskRequested, SharedInputWritten, SandboxRemoved,
+                 DownloadProgressed, DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaCorrupt, ReplicasDeleted,
+                 JobDirectoryRemoved, DiskScanned, StatisticsUpdated, DiskProbed, DrainRequested>;
 
 }  // namespace handoff::worker

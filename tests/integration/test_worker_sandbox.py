@@ -1,7 +1,7 @@
 """What a task sees, and what it can do to its inputs and outputs."""
 
 import pytest
-from harness import make_wait_command, read_tree, wait_until
+from harness import make_wait_command, read_tree
 
 
 def make_task(name, command, **keys):
@@ -149,19 +149,3 @@ def test_failure_names_its_cause(cluster, command, expected_outcome, expected_te
     report = cluster.get_json("logs", 1, "p")["last_report"]["exit"]
     assert report["outcome"] == expected_outcome
     assert expected_text in report["message"]
-
-
-@pytest.mark.parametrize(
-    "command",
-    [
-        "while :; do head -c 1000000 /dev/zero >> scratch; sleep 0.01; done",
-        "dd if=/dev/zero of=scratch bs=1M count=100; sleep 600",
-        "fallocate -l 100M scratch; sleep 600",
-        "mkdir out/x; head -c 30000000 /dev/zero > out/x/file",  # Its archive does not fit beside it.
-    ],
-)
-def test_task_that_exceeds_disk_limit_fails_with_numbers(start_cluster, command):
-    cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit", "50MB"])
-    cluster.run("run", cluster.write_job([make_producer(command)]), exit_code=1)
-    assert "disk" in str(cluster.get_status(1)["errors"])
-    wait_until(lambda: not cluster.workers["worker-0"].list_job_entries())

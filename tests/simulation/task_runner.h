@@ -24,6 +24,7 @@ class TaskRunner {
   void run_effect(const worker::PrepareAttempt& effect);
   void run_effect(const worker::StartAttempt& effect);
   void run_effect(const worker::KillAttempt& effect);
+  void run_effect(const worker::GrantDisk& /*effect*/) {}  // The simulated host sends no DiskRequested.
   void run_effect(const worker::AcknowledgePut& effect);
   void run_effect(const worker::CollectOutputs& effect);
   void run_effect(const worker::RemoveSandbox& effect);

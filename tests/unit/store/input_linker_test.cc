@@ -19,7 +19,7 @@ class InputLinkerTest : public StoreTest {
   void link_input(const ObjectId& id, SandboxId sandbox, InputLinks::Phase phase) {
     links_[sandbox].sandbox = sandbox;
     links_[sandbox].phase = phase;
-    ASSERT_OK(linker_.link_input(id, get_input_path(sandbox), links_[sandbox]));
+    ASSERT_OK(linker_.link_input(id, get_input_path(sandbox), links_[sandbox], claim_disk_));
   }
 
   void overwrite_input(SandboxId sandbox) {
@@ -33,7 +33,11 @@ class InputLinkerTest : public StoreTest {
   const std::string large_bytes_ = generate_bytes(1 << 20, 1);
   std::map<SandboxId, InputLinks> links_;
   std::vector<SandboxId> invalidated_;
-  InputLinker linker_{store_, 1, [this](SandboxId sandbox) { invalidated_.push_back(sandbox); }};
+  uint64_t free_bytes_ = UINT64_MAX;
+  const DiskClaim claim_disk_ = [this](uint64_t size_bytes) {
+    return size_bytes <= free_bytes_ ? absl::OkStatus() : make_errno_status(ENOSPC, "claim");
+  };
+  InputLinker linker_{store_, 1, [this](SandboxId sandbox) { invalidated_.push_back(sandbox); }, claim_disk_};
 };
 
 TEST_F(InputLinkerTest, SoleRunningUserKeepsInodeAndReplicaKeepsBytes) {
@@ -82,14 +86,26 @@ TEST_F(InputLinkerTest, VerificationEndsWithItsLease) {
   link_input(id, 1, kFinished);
   linker_.release_links(links_[1]);
   ASSERT_OK(write_file(get_replica_path(id), generate_bytes(large_bytes_.size(), 2)));
-  EXPECT_TRUE(absl::IsDataLoss(linker_.link_input(id, get_input_path(2), links_[2])));
+  EXPECT_TRUE(absl::IsDataLoss(linker_.link_input(id, get_input_path(2), links_[2], claim_disk_)));
+}
+
+TEST_F(InputLinkerTest, MakesNoCopyWithoutDiskSpace) {
+  const ObjectId id = add_replica(1, "small");
+  link_input(id, 1, kRunning);
+  free_bytes_ = 4;
+  EXPECT_EQ(get_errno(linker_.link_input(id, get_input_path(2), links_[2], claim_disk_)), ENOSPC);
+  EXPECT_FALSE(fs::exists(get_input_path(2)));
+  ASSERT_FALSE(open_file(get_input_path(1), O_WRONLY | O_NONBLOCK).ok());
+  linker_.handle_lease_breaks();
+  EXPECT_EQ(invalidated_, std::vector<SandboxId>{1});
+  EXPECT_EQ(fs::hard_link_count(get_replica_path(id)), 2);
 }
 
 TEST_F(InputLinkerTest, RejectsCorruptReplica) {
   const ObjectId id = add_replica(1, "bytes");
   ASSERT_OK(write_file(get_replica_path(id), "bytez"));
-  EXPECT_TRUE(absl::IsDataLoss(linker_.link_input(id, get_input_path(1), links_[1])));
-  EXPECT_TRUE(absl::IsDataLoss(linker_.copy_input(id, get_input_path(2))));
+  EXPECT_TRUE(absl::IsDataLoss(linker_.link_input(id, get_input_path(1), links_[1], claim_disk_)));
+  EXPECT_TRUE(absl::IsDataLoss(linker_.copy_input(id, get_input_path(2), claim_disk_)));
 }
 
 }  // namespace

@@ -12,6 +12,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr uint64_t kLogCapacityBytes = 8 << 20;
+
 TEST(ReplicaNameTest, ParsesOnlyCanonicalNames) {
   for (const ReplicaName& name :
        {ReplicaName{{3, 4, 5}}, ReplicaName{{3, UINT32_MAX, 1}, FileDigest{7, {1, UINT64_MAX}}}}) {
@@ -75,7 +77,7 @@ TEST_F(StoreTest, ScanRemovesStrayEntriesAndListsOrphans) {
 
 TEST_F(StoreTest, LogRestoresEveryRecordBeforeTornTail) {
   const std::vector<ObjectId> ids = {add_replica(1, "first\n"), add_replica(2, ""), add_replica(3, "third")};
-  ASSERT_EQ(ReplicaLog(store_).append_replicas(ids), std::vector<ObjectId>{});
+  ASSERT_EQ(ReplicaLog(store_, kLogCapacityBytes).append_replicas(ids), std::vector<ObjectId>{});
   for (const ObjectId& id : ids) fs::remove(get_replica_path(id));
   const fs::path log_path = directory_ / "jobs/1" / list_job_files().at(0);
   const std::string log = get_value(read_file(log_path));
@@ -97,16 +99,24 @@ TEST_F(StoreTest, LogRestoresEveryRecordBeforeTornTail) {
 
 TEST_F(StoreTest, LogSkipsLargeReplicasAndEndsWithCheckpoint) {
   const std::vector<ObjectId> ids = {add_replica(1, "small"), add_replica(2, generate_bytes(1 << 20, 1))};
-  ReplicaLog log(store_);
+  ReplicaLog log(store_, kLogCapacityBytes);
   EXPECT_EQ(log.append_replicas(ids), std::vector{ids[1]});
   EXPECT_EQ(list_job_files().size(), 3);
   log.checkpoint_segments(true);
   EXPECT_EQ(list_job_files().size(), 2);
 }
 
+TEST_F(StoreTest, LogStaysWithinItsCapacity) {
+  const std::vector<ObjectId> ids = {add_replica(1, generate_bytes(800, 1)), add_replica(2, generate_bytes(800, 2))};
+  ReplicaLog log(store_, 1000);
+  EXPECT_EQ(log.append_replicas(ids), std::vector{ids[1]});
+  log.checkpoint_segments(false);
+  EXPECT_EQ(log.append_replicas({{ids[1]}}), std::vector<ObjectId>{});
+}
+
 TEST_F(StoreTest, LogOutlivesReplicaWhoseSyncFailedOnce) {
   const ObjectId id = add_replica(1, "small");
-  ReplicaLog log(store_);
+  ReplicaLog log(store_, kLogCapacityBytes);
   ASSERT_EQ(log.append_replicas({{id}}), std::vector<ObjectId>{});
   // fdatasync fails on a FIFO.
   fs::rename(get_replica_path(id), directory_ / "saved");

@@ -95,10 +95,10 @@ class WorkerTest : public testing::Test {
   // Effects are PascalCase with their sandbox or objects, and messages are snake_case. Omits Log.
   Lines take_effects() {
     static constexpr const char* kNames[] = {
-        "Connect",      "Disconnect",    "SendFrame",      "SaveIdentity",       "SetLease",      "PrepareAttempt",
-        "StartAttempt", "KillAttempt",   "AcknowledgePut", "CollectOutputs",     "RemoveSandbox", "StartDownload",
-        "SyncReplica",  "VerifyReplica", "DeleteReplicas", "RemoveJobDirectory", "ScanDisk",      "Log",
-        "Exit"};
+        "Connect",        "Disconnect",         "SendFrame",     "SaveIdentity", "SetLease",
+        "PrepareAttempt", "StartAttempt",       "KillAttempt",   "GrantDisk",    "AcknowledgePut",
+        "CollectOutputs", "RemoveSandbox",      "StartDownload", "SyncReplica",  "VerifyReplica",
+        "DeleteReplicas", "RemoveJobDirectory", "ScanDisk",      "Log",          "Exit"};
     static_assert(std::size(kNames) == std::variant_size_v<Effect>);
     Lines lines;
     for (const Effect& effect : worker_->take_effects(now_us_)) {
@@ -122,6 +122,7 @@ class WorkerTest : public testing::Test {
   static std::string describe_target(const auto& effect) {
     std::string text;
     if constexpr (requires { effect.sandbox; }) text = fmt::format(" {}", effect.sandbox);
+    if constexpr (requires { effect.reserved_bytes; }) text += fmt::format(" {}", effect.reserved_bytes);
     if constexpr (requires { effect.exit_code; }) text = fmt::format(" {}", effect.exit_code);
     if constexpr (requires { effect.id; }) text = fmt::format(" {}", effect.id.object);
     if constexpr (requires { effect.ids; }) {

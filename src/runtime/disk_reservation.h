@@ -1,0 +1,38 @@
+// The host's view of the disk space that the state machine has reserved for one attempt.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+
+#include "base/status.h"
+
+namespace handoff::worker {
+
+// Thread-safe, with at most one call of ensure_bytes at a time.
+class DiskReservation {
+ public:
+  // `post_request` passes a DiskRequested event to the state machine.
+  DiskReservation(uint64_t size_bytes, std::function<void(uint64_t total_bytes)> post_request)
+      : post_request_(std::move(post_request)), size_bytes_(size_bytes) {}
+
+  uint64_t get_size() const;
+
+  // Extends the reservation to at least `total_bytes`, which blocks until the answer. A refusal is ENOSPC.
+  absl::Status ensure_bytes(uint64_t total_bytes);
+
+  // Delivers the GrantDisk effect.
+  void set_size(uint64_t size_bytes);
+  // Refuses the pending request and every later one.
+  void cancel_requests();
+
+ private:
+  const std::function<void(uint64_t)> post_request_;
+  mutable std::mutex mutex_;
+  std::condition_variable answered_;
+  uint64_t size_bytes_;
+  bool is_pending_ = false;
+  bool is_cancelled_ = false;
+};
+
+}  // namespace handoff::worker
