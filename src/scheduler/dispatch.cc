@@ -163,8 +163,7 @@ void step_starving_workers(State& state, const WorkBudget& budget) {
 }  // namespace
 
 void dispatch_tasks(State& state) {
-  // After a restart, placement waits briefly for the workers that are about to reconnect.
-  if (state.is_in_grace_period() && state.now - state.started_at < state.options.lease_us / 5) return;
+  if (are_reconnects_expected(state)) return;
   auto& list = state.worklists.dispatch_workers;
   for (const WorkBudget budget(state.metrics, kDispatchWorkCount); !budget.is_spent();) {
     if (std::exchange(state.has_new_shared_work, false)) step_starving_workers(state, budget);

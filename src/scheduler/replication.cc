@@ -5,6 +5,7 @@
 #include "scheduler/directory.h"
 #include "scheduler/disk.h"
 #include "scheduler/queues.h"
+#include "scheduler/stragglers.h"
 #include "scheduler/transfers.h"
 
 namespace handoff {
@@ -48,12 +49,24 @@ void replicate_object(State& state, Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   if (!entry.is_needed() || entry.present_count == 0) return;
   const uint32_t target_count = get_target_copy_count(state, job, object);
-  uint32_t copy_count = 0;
-  for (const WorkerIndex holder : entry.holders) {
-    if (state.get_worker(holder).keeps_replicas() && ++copy_count == target_count) return;
-  }
   const Key key = make_key(job.get_id(), object);
-  WorkerEntry* target = choose_copy_target(state, job, object, copy_count < get_min_copy_count(job, object));
+  uint32_t copy_count = 0;
+  uint32_t absent_count = 0;
+  bool has_source = false;
+  for (const WorkerIndex index : entry.holders) {
+    const WorkerEntry& holder = state.get_worker(index);
+    has_source |= !holder.is_absent && holder.has_present_replica(key);
+    if (!holder.keeps_replicas()) continue;
+    if (holder.is_absent && !job.can_remake(object)) {
+      ++absent_count;
+    } else if (++copy_count == target_count) {
+      return;
+    }
+  }
+  // An object that cannot be remade does not wait for an absent or awaited holder, which may never return.
+  const bool must_wait = !has_source || (state.is_in_grace_period() && job.can_remake(object));
+  const bool may_evict = copy_count + absent_count < get_min_copy_count(job, object);
+  WorkerEntry* target = must_wait ? nullptr : choose_copy_target(state, job, object, may_evict);
   if (target == nullptr) return state.worklists.replication_retries.push_back(key);
   request_download(state, job, object, *target, false);
   if (copy_count + 1 < target_count) state.worklists.under_replicated.push_back(key);
@@ -86,7 +99,7 @@ void plan_replication(State& state, Job& job, ObjectIndex object, const WorkerEn
 void start_replication(State& state) {
   constexpr int kMaxObjectsPerTurn = 8192;
   auto& list = state.worklists.under_replicated;
-  for (int count = 0; count < kMaxObjectsPerTurn && !list.empty() && !state.is_in_grace_period(); ++count) {
+  for (int count = 0; count < kMaxObjectsPerTurn && !list.empty() && !are_reconnects_expected(state); ++count) {
     const Key key = list.front();
     list.pop_front();
     if (Job* job = state.find_live_job(get_job_id(key))) replicate_object(state, *job, get_index(key));
@@ -120,6 +133,12 @@ void advance_replication(State& state, TimeUs elapsed_us) {
   std::vector<Key> retries = std::exchange(state.worklists.replication_retries, {});
   std::ranges::sort(retries);
   std::ranges::unique_copy(retries, std::back_inserter(state.worklists.under_replicated));
+}
+
+void protect_irreplaceable_replicas(State& state, const WorkerEntry& absent_worker) {
+  for (const Key key : absent_worker.list_replicas()) {
+    if (!state.get_job(key).can_remake(get_index(key))) state.worklists.under_replicated.push_back(key);
+  }
 }
 
 void record_worker_loss(State& state) { ++state.replication.recent_loss_count; }

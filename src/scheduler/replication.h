@@ -11,6 +11,8 @@ void plan_replication(State& state, Job& job, ObjectIndex object, const WorkerEn
 void start_replication(State& state);
 // Advances the timers of the policy by `elapsed_us`.
 void advance_replication(State& state, TimeUs elapsed_us);
+// Requests a further copy of each object on the worker that cannot be remade.
+void protect_irreplaceable_replicas(State& state, const WorkerEntry& absent_worker);
 void record_worker_loss(State& state);
 
 // Returns how many copies eviction must leave of a needed object.

@@ -6,6 +6,7 @@
 #include "scheduler/attempts.h"
 #include "scheduler/parts.h"
 #include "scheduler/queues.h"
+#include "scheduler/replication.h"
 
 namespace handoff {
 namespace {
@@ -13,9 +14,11 @@ namespace {
 // At most one worker in this many is a straggler, which bounds the cost of misclassifications.
 constexpr size_t kWorkersPerStraggler = 8;
 
+TimeUs get_reconnect_timeout(const State& state) { return state.options.lease_us / 5; }
+
 bool is_overdue(const State& state, const WorkerEntry& worker) {
   if (worker.session == SessionState::kDisconnected)
-    return state.now - worker.last_heard_at > state.options.lease_us / 5;
+    return state.now - worker.last_heard_at > get_reconnect_timeout(state);
   return worker.session == SessionState::kActive && !state.is_responsive(worker);
 }
 
@@ -34,6 +37,10 @@ void retract_waiting_attempts(State& state) {
 
 }  // namespace
 
+bool are_reconnects_expected(const State& state) {
+  return state.is_in_grace_period() && state.now - state.started_at < get_reconnect_timeout(state);
+}
+
 void check_absent_workers(State& state) {
   for (Job* job : state.live_jobs) requeue_tasks(state, *job, job->placement.unreachable_queue);
   std::vector<WorkerIndex> overdue_workers;
@@ -43,7 +50,10 @@ void check_absent_workers(State& state) {
   if (2 * overdue_workers.size() > state.live_workers.size()) return;
   std::erase_if(overdue_workers,
                 [&](WorkerIndex index) { return std::exchange(state.get_worker(index).is_absent, true); });
-  for (const WorkerIndex index : overdue_workers) evacuate_worker(state, state.get_worker(index));
+  for (const WorkerIndex index : overdue_workers) {
+    evacuate_worker(state, state.get_worker(index));
+    protect_irreplaceable_replicas(state, state.get_worker(index));
+  }
   if (!overdue_workers.empty()) retract_waiting_attempts(state);
 }
 

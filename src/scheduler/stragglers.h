@@ -7,6 +7,8 @@ namespace handoff {
 
 inline constexpr double kStragglerFactor = 5;
 
+// Whether the scheduler has restarted so recently that the awaited workers are probably about to reconnect.
+bool are_reconnects_expected(const State& state);
 // Moves the unassigned work of absent workers at once. Their attempts and replicas stay until they are lost.
 void check_absent_workers(State& state);
 // Call for every frame from `worker`.

@@ -19,6 +19,7 @@ struct TaskLine {
   std::vector<uint64_t> output_sizes = {100};  // The outputs are named o0, o1 and so on.
   int sleep_ms = 0;
   int cpus = 1;
+  std::string rerun = "consistent";
 };
 using TaskLines = std::vector<TaskLine>;
 
@@ -31,9 +32,9 @@ JobScenario compile_job(const TaskLines& tasks, TimeUs submit_time = 50 * kMilli
       outputs.push_back(fmt::format("o{}", outputs.size()));
       command.push_back(fmt::format("{}:{}", outputs.back(), size_bytes));
     }
-    text += fmt::format(R"({{"name":"{}","command":{},"inputs":{},"outputs":{},"cpus":{}}})"
+    text += fmt::format(R"({{"name":"{}","command":{},"inputs":{},"outputs":{},"cpus":{},"rerun":"{}"}})"
                         "\n",
-                        task.name, command, task.inputs, outputs, task.cpus);
+                        task.name, command, task.inputs, outputs, task.cpus, task.rerun);
   }
   return {.graph = compile_json_lines(text).value().graph, .source = text, .submit_time = submit_time};
 }
@@ -143,6 +144,26 @@ TEST(StragglerTest, OtherWorkGoesOnBeforeKilledWorkerIsLost) {
   const SimulationResult result = run_to_success(scenario);
   EXPECT_LT(result.job_statuses.at(0).elapsed_seconds(), 1.4 * normal_seconds);
   EXPECT_LT(result.job_statuses.at(1).elapsed_seconds(), 2);
+}
+
+TEST(ReplicationTest, CopiesIrreplaceableObjectBeforeItsAbsentHolderIsLost) {
+  constexpr uint32_t kWorkerCount = 4;
+  const TaskLines tasks = {{.name = "irreplaceable", .rerun = "never"},
+                           {.name = "delay", .inputs = {"irreplaceable/o0"}, .sleep_ms = 20'000},
+                           {.name = "consumer", .inputs = {"irreplaceable/o0", "delay/o0"}}};
+  for (const bool restarts_scheduler : {false, true}) {
+    for (uint32_t first = 0; first < kWorkerCount; ++first) {
+      for (uint32_t second = 0; second < first; ++second) {
+        SCOPED_TRACE(fmt::format("restarts_scheduler={} first={} second={}", restarts_scheduler, first, second));
+        Scenario scenario = make_scenario(kWorkerCount, tasks);
+        // The second disk is lost before the lease of the first worker expires.
+        scenario.faults = {{2 * kSecond, FaultKind::kEmptyDisk, first, 200 * kSecond},
+                           {9 * kSecond, FaultKind::kEmptyDisk, second, 200 * kSecond}};
+        if (restarts_scheduler) scenario.faults.push_back({3 * kSecond, FaultKind::kSchedulerCrash, 0, kSecond});
+        run_to_success(scenario);
+      }
+    }
+  }
 }
 
 TEST(DiskTest, WritesTenTimesTheDisksAtLittleCost) {
