@@ -31,6 +31,7 @@ std::string_view get_fault_name(FaultKind kind) {
                                                                   "scheduler_power_loss",
                                                                   "scheduler_partition",
                                                                   "slow_journal",
+                                                                  "scheduler_backlog",
                                                                   "client_crash"});
   static_assert(kNames.size() == static_cast<size_t>(FaultKind::kCount));
   return kNames[static_cast<size_t>(kind)];
@@ -122,6 +123,8 @@ void FaultInjector::inject_fault(const Fault& fault) {
       return block_both_ways(kSchedulerNode, kAnyNode);
     case FaultKind::kSlowJournal:
       return scheduler_.delay_journal(fault.magnitude, fault.duration_us);
+    case FaultKind::kSchedulerBacklog:
+      return scheduler_.delay_reports(fault.magnitude, fault.duration_us);
     case FaultKind::kClientCrash:
       for (JobClient& client : clients_) client.restart_process(fault.duration_us);
       return;

@@ -7,6 +7,25 @@
 #include "simulation/worker_machine.h"
 
 namespace handoff::simulation {
+namespace {
+
+// The minute after which a job fails without its submitter, less the time between two of its requests.
+constexpr TimeUs kUploadTimeoutUs = 55 * kSecond;
+
+// Returns the longest time before `end_time` for which the clients were down without interruption. A process that
+// crashes within a second of its start may not have sent a request.
+TimeUs get_longest_client_outage(const Scenario& scenario, TimeUs end_time) {
+  TimeUs longest_us = 0, outage_start = 0, restart_time = 0;
+  for (const Fault& fault : scenario.faults) {
+    if (fault.kind != FaultKind::kClientCrash || fault.time > end_time) continue;
+    if (fault.time > restart_time + kSecond) outage_start = fault.time;
+    restart_time = fault.time + fault.duration_us;
+    longest_us = std::max(longest_us, std::min(restart_time, end_time) - outage_start);
+  }
+  return longest_us;
+}
+
+}  // namespace
 
 void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   turn_time_ = turn.time;
@@ -182,7 +201,11 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
     const auto is_abandoned = [&](size_t object) {
       return job.ledger.objects[object].delivery == Delivery::kAbandoned;
     };
-    const bool has_cause = std::ranges::count(job.ledger.tasks, TaskState::kFailed, &TaskRow::state) > 0 ||
+    const bool has_lost_submitter = !status.errors().empty() &&
+                                    status.errors(0).find("were not uploaded") != std::string::npos &&
+                                    get_longest_client_outage(world_.scenario, turn_time_) >= kUploadTimeoutUs;
+    const bool has_cause = has_lost_submitter ||
+                           std::ranges::count(job.ledger.tasks, TaskState::kFailed, &TaskRow::state) > 0 ||
                            std::ranges::any_of(std::views::iota(size_t{0}, job.ledger.objects.size()), is_abandoned) ||
                            (job.scenario.may_exceed_disks && has_failed_for_disk_space(status));
     SIMULATION_EXPECT(has_cause, "job={} fails without a cause: {}", status.id(), fmt::join(status.errors(), "; "));

@@ -98,7 +98,7 @@ void draw_faults(Random& random, TimeUs horizon_us, Scenario& scenario) {
                                             random.draw_integer(lease_us * 0.8, lease_us * 1.5),
                                             random.draw_integer(lease_us, 4 * lease_us + 30 * kSecond)});
     if (fault.kind == FaultKind::kDelay || fault.kind == FaultKind::kSlowWorkerDisk ||
-        fault.kind == FaultKind::kSlowJournal) {
+        fault.kind == FaultKind::kSlowJournal || fault.kind == FaultKind::kSchedulerBacklog) {
       fault.magnitude = random.draw_log_uniform(20 * kMillisecond, 2 * lease_us);
     }
     if (fault.kind == FaultKind::kConnectionReset || fault.kind == FaultKind::kCorruptReplica) fault.duration_us = 0;

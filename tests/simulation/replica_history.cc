@@ -143,6 +143,7 @@ void ReplicaHistory::record_fault(const Fault& fault) {
     case FaultKind::kSchedulerCrash:
     case FaultKind::kSchedulerPowerLoss:
     case FaultKind::kSlowJournal:
+    case FaultKind::kSchedulerBacklog:
       for (WorkerHistory& worker : workers_) extend(worker.recovery_time);
       return;
     case FaultKind::kSchedulerPartition:

@@ -75,6 +75,7 @@ enum class FaultKind : uint8_t {
   kSchedulerPowerLoss,  // Likewise, but connections stay half-open.
   kSchedulerPartition,  // The scheduler is cut off from everybody.
   kSlowJournal,         // Journal syncs take up to `magnitude` microseconds longer.
+  kSchedulerBacklog,    // Workers' reports wait up to `magnitude` microseconds; heartbeats and Hello overtake them.
   kClientCrash,         // Every submitter and collector dies and restarts.
   kCount,
 };

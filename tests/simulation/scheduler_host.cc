@@ -69,6 +69,7 @@ void SchedulerHost::stop_process(bool is_power_loss) {
   process_->mark_exited();
   scheduler_.reset();
   sockets_.clear();
+  backlog_.clear();
   pending_turns_.clear();
   turn_ = {};
 }
@@ -80,6 +81,11 @@ void SchedulerHost::pause_process(TimeUs duration_us) {
 void SchedulerHost::delay_journal(TimeUs max_delay_us, TimeUs duration_us) {
   max_journal_delay_us_ = max_delay_us;
   slow_journal_until_ = world_.get_time() + duration_us;
+}
+
+void SchedulerHost::delay_reports(TimeUs max_delay_us, TimeUs duration_us) {
+  max_report_delay_us_ = max_delay_us;
+  backlog_until_ = world_.get_time() + duration_us;
 }
 
 void SchedulerHost::handle_local_request(const pb::ClientRequest& request) {
@@ -100,16 +106,47 @@ void SchedulerHost::accept_socket(Socket& socket) {
     if (node == kClientNode) return receive_client_request(connection, payload);
     receive_worker_frame(connection, node - kFirstWorkerNode, payload);
   };
-  socket.on_close = [this, connection] {
-    SIMULATION_TRACE(world_, kName, "connection={} is closed", connection);
-    sockets_.erase(connection);
-    handle_event([&] { scheduler_->handle_disconnect(connection); });
+  socket.on_close = [this, connection, node = socket.get_peer_node()] {
+    if (node == kClientNode) return handle_close(connection);
+    queue_report([this, connection] { handle_close(connection); });
   };
+}
+
+void SchedulerHost::handle_close(ConnectionId connection) {
+  if (ignored_connections_.contains(connection)) return;
+  SIMULATION_TRACE(world_, kName, "connection={} is closed", connection);
+  sockets_.erase(connection);
+  handle_event([&] { scheduler_->handle_disconnect(connection); });
+}
+
+void SchedulerHost::queue_report(Action action) {
+  const bool is_saturated = world_.get_time() < backlog_until_;
+  if (!is_saturated && backlog_.empty()) return action();
+  backlog_.push_back(std::move(action));
+  process_->schedule_action(is_saturated ? world_.random.draw_integer(0, max_report_delay_us_) : 0, [this] {
+    const Action oldest_action = std::move(backlog_.front());
+    backlog_.pop_front();
+    oldest_action();
+  });
 }
 
 void SchedulerHost::receive_worker_frame(ConnectionId connection, uint32_t worker, const std::string& payload) {
   pb::WorkerFrame frame;
   SIMULATION_EXPECT(frame.ParseFromString(payload), "the scheduler cannot parse a frame of w{}", worker);
+  if (frame.messages(0).has_hello() || (world_.get_time() >= backlog_until_ && backlog_.empty())) {
+    return handle_worker_frame(connection, worker, frame);
+  }
+  if (frame.messages(0).has_heartbeat()) {
+    pb::WorkerFrame heartbeat_frame = frame;
+    heartbeat_frame.mutable_messages()->DeleteSubrange(1, frame.messages_size() - 1);
+    frame.mutable_messages()->DeleteSubrange(0, 1);
+    handle_worker_frame(connection, worker, heartbeat_frame);
+  }
+  if (frame.messages_size() > 0) queue_report([=, this] { handle_worker_frame(connection, worker, frame); });
+}
+
+void SchedulerHost::handle_worker_frame(ConnectionId connection, uint32_t worker, const pb::WorkerFrame& frame) {
+  if (ignored_connections_.contains(connection)) return;
   SIMULATION_TRACE(world_, kName, "<- w{} connection={} {}", worker, connection, frame.ShortDebugString());
   if (frame.messages(0).has_hello()) worker_ids_[connection] = frame.messages(0).hello().worker_id();
   if (scenario_.is_checked) turn_.received_frames.emplace_back(worker_ids_.at(connection), frame);
@@ -117,6 +154,7 @@ void SchedulerHost::receive_worker_frame(ConnectionId connection, uint32_t worke
 }
 
 void SchedulerHost::receive_client_request(ConnectionId connection, const std::string& payload) {
+  if (ignored_connections_.contains(connection)) return;
   pb::ClientRequest request;
   SIMULATION_EXPECT(request.ParseFromString(payload), "the scheduler cannot parse a client's request");
   SIMULATION_TRACE(world_, kName, "<- client connection={} {}", connection, request.ShortDebugString());
@@ -169,11 +207,7 @@ void SchedulerHost::end_turn() {
     if (scenario_.is_checked && worker_ids_.contains(frame.connection)) {
       turn_.sent_frames.emplace_back(worker_ids_.at(frame.connection), parse_frame(frame));
     }
-    // The scheduler has forgotten a connection that it closes.
-    const auto entry = frame.close ? sockets_.find(frame.connection) : sockets_.end();
-    if (entry == sockets_.end()) continue;
-    entry->second->on_frame = [](const std::string&) {};
-    entry->second->on_close = [] {};
+    if (frame.close) ignored_connections_.insert(frame.connection);
   }
   if (effects.has_deferred_work && !std::exchange(is_deferred_turn_scheduled_, true)) {
     process_->schedule_action(kDeferredTurnDelayUs, [this] {

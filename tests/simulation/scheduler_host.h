@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "scheduler/scheduler.h"
@@ -22,6 +23,7 @@ class SchedulerHost {
   void stop_process(bool is_power_loss);
   void pause_process(TimeUs duration_us);
   void delay_journal(TimeUs max_delay_us, TimeUs duration_us);
+  void delay_reports(TimeUs max_delay_us, TimeUs duration_us);
 
   // Handles `request` at once and discards the reply. No effect unless a process runs.
   void handle_local_request(const pb::ClientRequest& request);
@@ -41,6 +43,10 @@ class SchedulerHost {
   void update_time();
   void accept_socket(Socket& socket);
   void receive_worker_frame(ConnectionId connection, uint32_t worker, const std::string& payload);
+  void handle_worker_frame(ConnectionId connection, uint32_t worker, const pb::WorkerFrame& frame);
+  void handle_close(ConnectionId connection);
+  // Runs `action` after the earlier entries of the backlog, or at once if there is no backlog.
+  void queue_report(Action action);
   void receive_client_request(ConnectionId connection, const std::string& payload);
   void store_graph(ConnectionId connection, const std::string& token);
   // Runs `handler`, and ends the turn now or after further events.
@@ -65,6 +71,8 @@ class SchedulerHost {
   uint64_t journal_bytes_ = 0;
   TimeUs slow_journal_until_ = 0;
   TimeUs max_journal_delay_us_ = 0;
+  TimeUs backlog_until_ = 0;
+  TimeUs max_report_delay_us_ = 0;
 
   // The process.
   std::shared_ptr<Process> process_;
@@ -72,6 +80,8 @@ class SchedulerHost {
   TimeUs clock_offset_us_ = 0;
   std::map<ConnectionId, Socket*> sockets_;
   std::map<ConnectionId, uint64_t> worker_ids_;
+  std::set<ConnectionId> ignored_connections_;  // The scheduler has closed them.
+  std::deque<Action> backlog_;
   ConnectionId next_connection_ = 1;
   SchedulerTurn turn_;
   std::deque<PendingTurn> pending_turns_;
