@@ -17,6 +17,12 @@ constexpr TimeUs kConnectTimeoutUs = 5 * kSecond;
 constexpr TimeUs kWelcomeTimeoutUs = 10 * kSecond;
 constexpr int kHungDiskLeaseCount = 6;
 
+// A worker that waits longer than a lease for a dead connection is declared lost by the restarted scheduler.
+// `lease_us` is 0 before the first Welcome.
+TimeUs limit_to_lease(TimeUs timeout_us, TimeUs lease_us) {
+  return lease_us > 0 ? std::min(lease_us, timeout_us) : timeout_us;
+}
+
 template <typename Id, typename Messages>
 std::set<Id> collect_ids(const Messages& messages) {
   std::set<Id> ids;
@@ -29,8 +35,7 @@ std::set<Id> collect_ids(const Messages& messages) {
 void Worker::dispatch_event(const Connected& event) {
   if (session_state_ != SessionState::kConnecting) return;
   session_state_ = SessionState::kAwaitingWelcome;
-  // A Welcome that takes a whole lease grants nothing, and the scheduler takes the silence until then for a loss.
-  session_deadline_us_ = context_.now_us + (lease_us_ > 0 ? std::min(lease_us_, kWelcomeTimeoutUs) : kWelcomeTimeoutUs);
+  session_deadline_us_ = context_.now_us + limit_to_lease(kWelcomeTimeoutUs, lease_us_);
   hello_sent_at_us_ = context_.now_us;
 
   pb::WorkerFrame frame;
@@ -120,7 +125,7 @@ void Worker::advance_session() {
   }
   if (session_state_ == SessionState::kDisconnected && context_.now_us >= session_deadline_us_) {
     session_state_ = SessionState::kConnecting;
-    session_deadline_us_ = context_.now_us + kConnectTimeoutUs;
+    session_deadline_us_ = context_.now_us + limit_to_lease(kConnectTimeoutUs, lease_us_);
     ++connect_count_;
     context_.effects.emplace_back(Connect{});
   }

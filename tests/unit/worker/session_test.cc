@@ -43,6 +43,14 @@ TEST_F(SessionTest, ReconnectsWithinOneSecond) {
   }
 }
 
+TEST_F(SessionTest, ConnectTimesOutAfterALeaseThatIsShorterThanItsTimeout) {
+  start_worker();
+  send_message("welcome { cluster_id: 7 lease_us: 2000000 heartbeat_interval_us: 200000 }");
+  post_event(Disconnected{});
+  EXPECT_EQ(advance_time(kSecond), (Lines{"Connect"}));
+  EXPECT_EQ(advance_time(2 * kSecond), Lines{"Disconnect"});
+}
+
 TEST_F(SessionTest, RepeatsUnacknowledgedReportsAfterReady) {
   start_session();
   start_task(1);
