@@ -1,55 +1,20 @@
 #include "cli/local_cluster.h"
 
 #include <fmt/format.h>
-#include <poll.h>
-#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
-#include <sys/wait.h>
 
 #include <algorithm>
-#include <csignal>
-#include <map>
-#include <thread>
 
 #include "base/checksum.h"
 #include "base/file.h"
 #include "base/parallel.h"
-#include "cli/process.h"
-#include "client/scheduler_client.h"
-#include "net/socket.h"
+#include "cli/cluster_launcher.h"
 
 namespace handoff {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr TimeUs kStartTimeoutUs = 120 * kSecond;
-constexpr TimeUs kExitTimeoutUs = 10 * kSecond;
-constexpr std::string_view kReadyMessage = "ready";
-constexpr size_t kMaxMessageBytes = 4096;
-
-// Returns whether `condition` became true within `timeout_us`.
-bool wait_until(const std::function<bool()>& condition, TimeUs timeout_us) {
-  const TimeUs start_us = get_time_us();
-  while (!condition()) {
-    const TimeUs elapsed_us = get_time_us() - start_us;
-    if (elapsed_us > timeout_us) return false;
-    std::this_thread::sleep_for(std::chrono::microseconds(std::clamp<TimeUs>(elapsed_us / 16, 500, 50 * kMillisecond)));
-  }
-  return true;
-}
-
-// Binds `address` without listening, and stores the actual port. The scheduler can still listen there, but the kernel
-// gives the port to no other socket. Fails if something listens there or if the host is another machine.
-absl::StatusOr<FileDescriptor> reserve_port(Address* address) {
-  asio::io_context io_context;
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, resolve_address(io_context, *address));
-  absl::StatusOr<FileDescriptor> reservation = open_bound_socket(endpoints.front());
-  HANDOFF_RETURN_IF_ERROR(add_context(reservation.status(), "cannot listen on " + format_address(*address)));
-  address->port = get_socket_address(reservation->get()).port;
-  return reservation;
-}
 
 // Binds or connects a socket to the abstract name on which the launcher of `access` accepts a request to stop.
 absl::StatusOr<FileDescriptor> open_stop_socket(const Access& access, int (*attach)(int, const sockaddr*, socklen_t)) {
@@ -60,192 +25,6 @@ absl::StatusOr<FileDescriptor> open_stop_socket(const Access& access, int (*atta
     return make_errno_status(errno, "the socket of the local cluster");
   }
   return result;
-}
-
-void wait_for_end_of_stream(int descriptor) {
-  char byte = 0;
-  while (TEMP_FAILURE_RETRY(read(descriptor, &byte, 1)) > 0) {
-  }
-}
-
-// The logic of the launcher process.
-class Launcher {
- public:
-  Launcher(const LocalClusterOptions& options, const Access& access) : options_(options), client_(access) {}
-
-  absl::Status start_processes(const Access& access) {
-    // The supervisors and tasks of a killed worker become children, so their exit can be awaited.
-    prctl(PR_SET_CHILD_SUBREAPER, 1);
-    std::vector<std::string> arguments = options_.scheduler_arguments;
-    arguments.insert(arguments.begin(),
-                     {"scheduler", "--state-directory", get_cluster_state_directory(options_.directory)});
-    HANDOFF_ASSIGN_OR_RETURN(scheduler_id_, spawn_child("scheduler", arguments));
-    HANDOFF_RETURN_IF_ERROR(wait_for_workers(0));
-    const std::string cpus = fmt::to_string(options_.cpus != 0 ? options_.cpus : get_cpu_share(options_.worker_count));
-    for (uint32_t index = 0; index < options_.worker_count; ++index) {
-      const std::string name = fmt::format("worker-{}", index);
-      arguments = options_.worker_arguments;
-      arguments.insert(arguments.begin(), {"worker", "--directory", options_.directory / name, "--name", name, "--cpus",
-                                           cpus, "--listen", format_address({access.scheduler.host, 0})});
-      HANDOFF_RETURN_IF_ERROR(spawn_child(name, arguments).status());
-    }
-    return wait_for_workers(options_.worker_count);
-  }
-
-  // With no job left, a drain only completes pending deletes. Otherwise the workers keep their data for the next start.
-  void drain_idle_workers() {
-    pb::ClientRequest request;
-    request.mutable_jobs();
-    const absl::StatusOr<pb::ClientReply> reply = client_.call(request);
-    if (!reply.ok() || !std::ranges::all_of(reply->jobs(), has_job_ended)) return;
-    for (const auto& [id, log_path] : children_) {
-      if (id != scheduler_id_) kill(id, SIGTERM);
-    }
-    wait_until([&] { return !reap_children() || children_.size() == children_.count(scheduler_id_); }, kExitTimeoutUs);
-  }
-
-  // The scheduler ends first, so that it records no loss of a worker. Both programs recover from SIGKILL at any point.
-  void kill_processes() {
-    if (children_.contains(scheduler_id_)) kill(scheduler_id_, SIGKILL);
-    for (const auto& [id, log_path] : children_) kill(id, SIGKILL);
-    wait_until([&] { return !reap_children(); }, kExitTimeoutUs);
-  }
-
-  // Returns whether any child is left.
-  bool reap_children() {
-    pid_t id = 0;
-    while ((id = waitpid(-1, nullptr, WNOHANG)) > 0) {
-      if (auto child = children_.extract(id)) exited_log_path_ = child.mapped();
-    }
-    return id == 0;
-  }
-
-  // Fails once the scheduler or every worker has exited.
-  absl::Status check_processes() {
-    reap_children();
-    return children_.contains(scheduler_id_) && children_.size() > 1 ? absl::OkStatus() : describe_last_exit();
-  }
-
- private:
-  absl::StatusOr<pid_t> spawn_child(const std::string& name, std::vector<std::string> arguments) {
-    arguments.insert(arguments.end(), {"--access", get_cluster_access_path(options_.directory)});
-    const fs::path log_path = options_.directory / (name + ".log");
-    HANDOFF_ASSIGN_OR_RETURN(const pid_t id, spawn_handoff(arguments, log_path, ChildLifetime::kBoundToParent));
-    children_[id] = log_path;
-    return id;
-  }
-
-  absl::Status wait_for_workers(uint32_t count) {
-    pb::ClientRequest request;
-    request.mutable_workers();
-    const auto is_settled = [&] {
-      reap_children();
-      if (!exited_log_path_.empty()) return true;
-      const absl::StatusOr<pb::ClientReply> reply = client_.call(request);
-      return reply.ok() && std::ranges::count(reply->workers(), "active", &pb::WorkerStatus::state) >= count;
-    };
-    if (!wait_until(is_settled, kStartTimeoutUs)) {
-      return absl::DeadlineExceededError(fmt::format("the cluster is not active after {} s; its logs are in {}",
-                                                     kStartTimeoutUs / kSecond, options_.directory.string()));
-    }
-    return exited_log_path_.empty() ? absl::OkStatus() : describe_last_exit();
-  }
-
-  absl::Status describe_last_exit() const {
-    const std::string log = read_file(exited_log_path_).value_or("");
-    return absl::AbortedError(fmt::format("{} exited; {} ends with:\n{}", exited_log_path_.stem().string(),
-                                          exited_log_path_.string(),
-                                          log.substr(log.size() - std::min(log.size(), 1000UL))));
-  }
-
-  const LocalClusterOptions& options_;
-  SchedulerClient client_;
-  pid_t scheduler_id_ = 0;
-  std::map<pid_t, fs::path> children_;  // With their logs.
-  fs::path exited_log_path_;
-};
-
-// Blocks until a process of this user or of root connects to `listener`. The connection stays open until the exit.
-void wait_for_stop_request(int listener, Launcher& launcher) {
-  while (true) {
-    launcher.reap_children();
-    pollfd request{listener, POLLIN};
-    if (poll(&request, 1, 1000) <= 0) continue;
-    FileDescriptor connection(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
-    ucred peer{};
-    socklen_t size = sizeof(peer);
-    if (getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) continue;
-    if (peer.uid != geteuid() && peer.uid != 0) continue;
-    connection.release();
-    return;
-  }
-}
-
-// Blocks until the parent closes `parent_socket`. Nothing restarts a process of a temporary cluster, so the parent is
-// told to stop waiting for a cluster that cannot continue.
-void watch_temporary_cluster(int parent_socket, Launcher& launcher) {
-  const pid_t parent_id = getppid();
-  for (pollfd closure{parent_socket, POLLIN}; poll(&closure, 1, 200) <= 0;) {
-    const absl::Status status = launcher.check_processes();
-    if (status.ok()) continue;
-    if (write_all(parent_socket, get_message(status)).ok()) kill(parent_id, SIGTERM);
-    break;
-  }
-  wait_for_end_of_stream(parent_socket);
-}
-
-// Returns an empty string at the end of the stream and after an error.
-std::string receive_message(int socket, int flags) {
-  std::string message(kMaxMessageBytes, '\0');
-  message.resize(std::max<ssize_t>(0, TEMP_FAILURE_RETRY(recv(socket, message.data(), message.size(), flags))));
-  return message;
-}
-
-// Reports the outcome of the start on `parent_socket`. A temporary cluster, which has no `stop_listener`, runs until
-// the parent's end of that socket is closed.
-[[noreturn]] void run_launcher(const LocalClusterOptions& options, const Access& access, int parent_socket,
-                               int stop_listener) {
-  setsid();
-  const int null_descriptor = open("/dev/null", O_RDWR | O_CLOEXEC);
-  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null_descriptor, descriptor);
-  const bool is_temporary = stop_listener < 0;
-  Launcher launcher(options, access);
-  const absl::Status status = launcher.start_processes(access);
-  const bool is_reported = write_all(parent_socket, status.ok() ? kReadyMessage : get_message(status)).ok();
-  if (status.ok() && is_temporary) {
-    watch_temporary_cluster(parent_socket, launcher);
-  } else if (status.ok() && is_reported) {
-    wait_for_stop_request(stop_listener, launcher);
-    launcher.drain_idle_workers();
-  }
-  launcher.kill_processes();
-  if (is_temporary) remove_recursively(options.directory).IgnoreError();
-  // The name must be free before `cluster stop` sees the exit.
-  close(stop_listener);
-  _exit(0);
-}
-
-// Forks the launcher and waits for its report. Returns the socket to it.
-absl::StatusOr<FileDescriptor> start_launcher(const LocalClusterOptions& options, Access* access,
-                                              const FileDescriptor& stop_listener) {
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor reservation, reserve_port(&access->scheduler));
-  HANDOFF_RETURN_IF_ERROR(write_access_file(get_cluster_access_path(options.directory), *access));
-  int sockets[2];
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets) != 0)
-    return make_errno_status(errno, "socketpair");
-  FileDescriptor own_socket(sockets[0]);
-  FileDescriptor launcher_socket(sockets[1]);
-  const pid_t launcher_id = fork();
-  if (launcher_id < 0) return make_errno_status(errno, "fork");
-  if (launcher_id == 0) {
-    close_other_descriptors({launcher_socket.get(), stop_listener.get(), reservation.get()});
-    run_launcher(options, *access, launcher_socket.get(), stop_listener.get());
-  }
-  launcher_socket.reset();
-  const std::string message = receive_message(own_socket.get(), 0);
-  if (message == kReadyMessage) return own_socket;
-  waitpid(launcher_id, nullptr, 0);
-  return absl::AbortedError("cannot start the local cluster: " + message);
 }
 
 Access generate_loopback_access() { return generate_access({"127.0.0.1", 0}); }
@@ -302,7 +81,7 @@ absl::StatusOr<std::unique_ptr<TemporaryCluster>> TemporaryCluster::start(LocalC
 }
 
 std::optional<std::string> TemporaryCluster::read_failure() const {
-  const std::string message = receive_message(launcher_socket_.get(), MSG_DONTWAIT);
+  const std::string message = receive_launcher_message(launcher_socket_.get(), MSG_DONTWAIT);
   return message.empty() ? std::nullopt : std::optional("the temporary cluster failed: " + message);
 }
 
