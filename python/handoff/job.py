@@ -6,6 +6,7 @@ import json
 import os
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+from numbers import Integral
 from pathlib import Path
 from typing import Any, Literal
 
@@ -24,9 +25,14 @@ class Task:
 
 
 def _to_json_value(value: Any) -> Any:
-    """Converts paths, mappings and iterables, for which `json` has no encoding."""
+    """Converts paths, NumPy's integers, mappings and iterables, for which `json` has no encoding."""
     if isinstance(value, os.PathLike):
         return os.fspath(value)
+    if isinstance(value, Integral):
+        return int(value)
+    # The order of a set of strings differs between processes, and would outdate results.
+    if isinstance(value, set | frozenset):
+        return sorted(value)
     return dict(value) if isinstance(value, Mapping) else list(value)
 
 

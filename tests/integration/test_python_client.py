@@ -1,5 +1,7 @@
 """Tests the Python client against the real program."""
 
+import json
+import numbers
 import os
 import re
 import shutil
@@ -43,6 +45,20 @@ def test_submits_collects_and_resumes(client: Client, results: Path, tmp_path: P
     assert client.wait_for_job(job_id) == client.get_status(job_id)
     assert read_tree(results) == {"join/all": "hello Zoë\nhello $(false)\n"}
     assert client.run_job(job, results, resume=True).attempt_count == 0
+
+
+def test_writes_sets_in_sorted_order_and_foreign_integers(tmp_path: Path) -> None:
+    @numbers.Integral.register
+    class ForeignInteger:
+        def __int__(self) -> int:
+            return 4
+
+    names = [f"part-{index:02}" for index in range(20)]
+    job = Job("values")
+    job.add_task("t", "true", outputs=set(names), cpus=ForeignInteger())
+    job.write_file(tmp_path / "job.jsonl")
+    task = json.loads((tmp_path / "job.jsonl").read_text().splitlines()[0])
+    assert (task["outputs"], task["cpus"]) == (names, 4)
 
 
 def test_failed_job_raises_with_its_status(client: Client, results: Path) -> None:
