@@ -2,11 +2,13 @@
 
 #include <ranges>
 
+#include "base/units.h"
 #include "cli/commands.h"
 #include "cli/job_session.h"
 #include "cli/local_cluster.h"
 #include "cli/printer.h"
 #include "cli/process.h"
+#include "cli/progress.h"
 #include "client/result_directory.h"
 #include "client/resume.h"
 #include "job/job_description.h"
@@ -43,6 +45,8 @@ void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
 
 // Compiles the job and checks it against the results directory. Without --resume, only `job` is set.
 absl::StatusOr<ResumedJob> prepare_job(const JobArguments& arguments) {
+  const std::jthread notice = schedule_notice(fmt::format("reading the job and computing the checksums of its files{}",
+                                                          arguments.resume ? " and results" : ""));
   HANDOFF_ASSIGN_OR_RETURN(CompiledJob job, compile_job(arguments, /*hash_files=*/true));
   if (const fs::path& directory = arguments.results_directory; !directory.empty()) {
     if (!arguments.resume) HANDOFF_RETURN_IF_ERROR(check_results_absent(*job.graph, directory));
@@ -57,6 +61,11 @@ absl::StatusOr<ResumedJob> prepare_job(const JobArguments& arguments) {
 int report_invalid_job(const absl::Status& error) {
   print_notice(get_message(error));
   return kExitInvalid;
+}
+
+CommandResult report_submit_error(const absl::Status& error) {
+  if (absl::IsInvalidArgument(error)) return report_invalid_job(error);
+  return error;
 }
 
 bool has_results(const JobGraph& graph) {
@@ -76,15 +85,36 @@ absl::StatusOr<std::unique_ptr<TemporaryCluster>> start_cluster_for(const JobGra
   return TemporaryCluster::start(options);
 }
 
+// Ctrl-C only detaches, so the job that a user resumes is often still running and filling the workers' disks.
+void report_live_earlier_jobs(SchedulerClient& client, const ResumedJob& resumed) {
+  pb::ClientRequest request;
+  request.mutable_jobs();
+  const pb::ClientReply reply = client.call(request).value_or(pb::ClientReply());
+  for (const pb::JobStatus& job : reply.jobs()) {
+    if (has_job_ended(job) || !resumed.earlier_jobs.contains({reply.cluster_id(), job.id()})) continue;
+    client.get_observer().on_notice(fmt::format(
+        "job {0} has not ended and can no longer replace files in the results directory; `handoff cancel {0}` stops it",
+        job.id()));
+  }
+}
+
+// Returns kInvalidArgument if the scheduler refuses the job.
 absl::StatusOr<pb::JobStatus> submit_prepared_job(JobSession& session, const ResumedJob& prepared,
                                                   const JobArguments& arguments) {
-  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, session.submit_job(prepared.job));
-  if (!arguments.resume) return status;
+  absl::StatusOr<pb::JobStatus> status = session.submit_job(prepared.job);
+  if (absl::IsInvalidArgument(status.status()) && prepared.supplied_bytes > 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("{}\nWith --resume, the input files include {} of current results that the remaining tasks read. "
+                    "Add workers, or move those results away so that they are remade",
+                    get_message(status.status()), format_size(prepared.supplied_bytes)));
+  }
+  if (!status.ok() || !arguments.resume) return status;
   SchedulerClient& client = session.get_client();
   const absl::Status claim_status =
-      claim_results(prepared, {client.get_cluster_id(), status.id()}, arguments.results_directory);
+      claim_results(prepared, {client.get_cluster_id(), status->id()}, arguments.results_directory);
   if (!claim_status.ok()) session.cancel_incomplete_job(client);
   HANDOFF_RETURN_IF_ERROR(claim_status);
+  report_live_earlier_jobs(client, prepared);
   return status;
 }
 
@@ -118,8 +148,9 @@ CommandResult run_run_command(const CommonArguments& common, const JobArguments&
   }
   HANDOFF_ASSIGN_OR_RETURN(const Access access, cluster != nullptr ? cluster->get_access() : load_access(common));
   JobSession session(common, access, cluster.get());
-  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, submit_prepared_job(session, *prepared, arguments));
-  return session.upload_and_follow_job(status.id(), job, arguments.results_directory);
+  const absl::StatusOr<pb::JobStatus> status = submit_prepared_job(session, *prepared, arguments);
+  if (!status.ok()) return report_submit_error(status.status());
+  return session.upload_and_follow_job(status->id(), job, arguments.results_directory);
 }
 
 CommandResult run_submit_command(const CommonArguments& common, const JobArguments& arguments) {
@@ -128,13 +159,14 @@ CommandResult run_submit_command(const CommonArguments& common, const JobArgumen
   const CompiledJob& job = prepared->job;
   HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
   JobSession session(common, access);
-  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, submit_prepared_job(session, *prepared, arguments));
+  const absl::StatusOr<pb::JobStatus> status = submit_prepared_job(session, *prepared, arguments);
+  if (!status.ok()) return report_submit_error(status.status());
   const fs::path& directory = arguments.results_directory;
   const absl::Status collector_status =
-      directory.empty() ? absl::OkStatus() : start_detached_collector(common, status.id(), directory);
+      directory.empty() ? absl::OkStatus() : start_detached_collector(common, status->id(), directory);
   HANDOFF_RETURN_IF_ERROR(session.upload_job_files(session.get_client(), job));
   session.erase_progress();
-  print_output(common.print_json ? format_json(status) : fmt::format("{}\n", status.id()));
+  print_output(common.print_json ? format_json(*status) : fmt::format("{}\n", status->id()));
   HANDOFF_RETURN_IF_ERROR(add_context(collector_status, "the job is submitted, but its collector did not start"));
   return kExitSuccess;
 }

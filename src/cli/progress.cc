@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cctype>
 #include <cmath>
+#include <condition_variable>
 
 #include "base/file.h"
 #include "base/units.h"
@@ -134,6 +135,15 @@ void ProgressDisplay::log_status(const pb::JobStatus& status) {
   print_notice(fmt::format("job {} {} for {}: {}", status.id(), status.state(), format_elapsed_time(status), counts));
   logged_counts_ = counts;
   next_log_line_us_ = get_time_us() + kLogLineIntervalUs;
+}
+
+std::jthread schedule_notice(std::string message) {
+  return std::jthread([message = std::move(message)](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any().wait_for(lock, stop, std::chrono::seconds(2), [] { return false; });
+    if (!stop.stop_requested()) print_notice(message);
+  });
 }
 
 }  // namespace handoff

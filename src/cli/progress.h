@@ -4,6 +4,7 @@
 #include <mutex>
 #include <set>
 #include <string>
+#include <thread>
 
 #include "base/clock.h"
 #include "client/scheduler_client.h"
@@ -43,5 +44,8 @@ class ProgressDisplay {
   std::string logged_counts_;
   std::set<std::string> logged_notes_;
 };
+
+// Prints `message` after two seconds, unless the returned thread is destroyed first.
+std::jthread schedule_notice(std::string message);
 
 }  // namespace handoff

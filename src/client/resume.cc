@@ -86,6 +86,10 @@ std::vector<const ResultRecord*> find_current_results(const JobGraph& graph, con
   return records;
 }
 
+bool has_remaining_consumer(const JobGraph& graph, ObjectIndex object, const std::vector<bool>& is_skipped) {
+  return std::ranges::any_of(graph.get_consumers(object), [&](TaskIndex consumer) { return !is_skipped[consumer]; });
+}
+
 // Requires that `is_skipped` is final for the consumers of `task`.
 bool can_skip_task(const JobGraph& graph, TaskIndex task, const std::vector<const ResultRecord*>& records,
                    const std::vector<bool>& is_skipped) {
@@ -94,8 +98,7 @@ bool can_skip_task(const JobGraph& graph, TaskIndex task, const std::vector<cons
     if (const ResultRecord* record = records[object]) {
       if (previous != nullptr && (previous->job != record->job || previous->attempt != record->attempt)) return false;
       previous = record;
-    } else if (graph.is_result(object) ||
-               !std::ranges::all_of(graph.get_consumers(object), [&](TaskIndex other) { return is_skipped[other]; })) {
+    } else if (graph.is_result(object) || has_remaining_consumer(graph, object, is_skipped)) {
       return false;
     }
   }
@@ -155,6 +158,7 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
                      .unrelated_results = list_unrelated_results(graph, manifest, results_directory),
                      .unneeded_tasks = list_unneeded_tasks(graph),
                      .manifest_bytes = manifest.parsed_bytes};
+  for (const auto& [earlier_job, permission] : manifest.permissions) resumed.earlier_jobs.insert(earlier_job);
   std::vector<bool> is_skipped(graph.get_task_count());
   // A cleared record makes more tasks run, which may outdate more records.
   do {
@@ -171,6 +175,8 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
     for (const ObjectIndex object : graph.get_outputs(task)) {
       if (records[object] == nullptr) continue;
       supplied_contents[object] = records[object]->content;
+      if (has_remaining_consumer(graph, object, is_skipped))
+        resumed.supplied_bytes += records[object]->content.size_bytes;
       resumed.job.upload_paths[object] =
           results_directory / resumed.kept_results.emplace_back(graph.get_object_name(object));
     }

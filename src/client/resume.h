@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "base/status.h"
 #include "client/manifest.h"
@@ -17,8 +18,10 @@ struct ResumedJob {
   std::vector<std::string> kept_results;       // As TASK/OUTPUT.
   std::vector<std::string> unrelated_results;  // Those in the directory that the job does not have. Sorted.
   std::vector<TaskIndex> unneeded_tasks;       // They lead to no result, so they never run.
+  std::set<JobKey> earlier_jobs;               // Those in the manifest.
   uint64_t skipped_task_count = 0;             // Without [files] entries.
   uint64_t remaining_task_count = 0;
+  uint64_t supplied_bytes = 0;  // Of the kept results that remaining tasks read.
   uint64_t manifest_bytes = 0;  // The part of the manifest that the plan is based on.
 };
 

@@ -27,7 +27,7 @@ absl::StatusOr<FileDescriptor> pack_temporarily(const std::string& directory) {
   std::string path = std::filesystem::temp_directory_path(error) / "handoff-upload-XXXXXX";
   FileDescriptor archive(mkostemp(path.data(), O_CLOEXEC));
   if (!archive.is_open() || unlink(path.c_str()) != 0) return make_errno_status(errno, path);
-  HANDOFF_RETURN_IF_ERROR(pack_directory(directory, archive.get()));
+  HANDOFF_RETURN_IF_ERROR(add_context(pack_directory(directory, archive.get()), "cannot pack it into " + path));
   return archive;
 }
 

@@ -268,7 +268,10 @@ ExpandedArray expand_file_array(std::string_view name, std::string_view path, ui
         Tuple values;
         for (const AxisId axis : array.axes) {
           const StringId value = (*assignment)[axis];
-          check_axis_value(axis, value, value == kEmptyString ? "is empty" : nullptr, space, data);
+          if (value == kEmptyString) {
+            reject_at(space.locate_value(axis, value), "{} is empty, but the path {} of file {} needs it",
+                      quote_text(space.get_name(axis)), quote_text(path), quote_text(name));
+          }
           values.push_back(builder->intern_string(encode_as_component(data.get_string(value))));
         }
         std::string local_path;

@@ -118,6 +118,14 @@ def test_tables_have_titles_and_rows(cluster):
     assert "no job 7" in cluster.run("status", 7, exit_code=1).stderr
 
 
+def test_slow_preparation_is_reported(cluster, tmp_path):
+    os.mkfifo(tmp_path / "job.toml")
+    cluster.spawn("run", "run", tmp_path / "job.toml")
+    wait_until(lambda: "computing the checksums" in cluster.read_log("run"))
+    (tmp_path / "job.toml").write_text('tasks.t.command = "true"')
+    wait_until(lambda: "job 1 finished" in cluster.read_log("run"))
+
+
 def test_progress_lines_without_terminal(start_cluster):
     cluster = start_cluster(worker_count=0)
     cluster.spawn("run", "run", "--array", "1-4", "--", "true")

@@ -187,7 +187,8 @@ def test_earlier_job_does_not_replace_result_of_later_resume(cluster, results):
     job = cluster.write_job([{**task, "command": f"{make_wait_command(gate)}; echo old > out/x"}])
     earlier = cluster.spawn("earlier", "run", job, "--results", results, "--resume")
     wait_until(lambda: "submitted job 1" in cluster.read_log("earlier"))
-    cluster.run("run", cluster.write_job([{**task, "command": "echo new > out/x"}]), "--results", results, "--resume")
+    job = cluster.write_job([{**task, "command": "echo new > out/x"}])
+    assert "job 1 has not ended" in cluster.run("run", job, "--results", results, "--resume").stderr
     gate.touch()
     wait_until(lambda: earlier.poll() is not None)
     assert read_tree(results) == {"t/x": "new\n"}
@@ -213,3 +214,17 @@ def test_results_of_removed_sample_and_tasks_without_results_are_reported(pipeli
     assert pipeline.resume(JOB + '[tasks.check]\ninputs = ["call/calls"]\ncommand = "LOG"') == ["call"]
     assert f"2 results of earlier jobs, such as {pipeline.results}/merge/b/bam," in pipeline.stderr
     assert "1 tasks, such as check, lead to no result" in pipeline.stderr
+
+
+def test_results_that_do_not_fit_are_refused_with_advice(start_cluster, results):
+    cluster = start_cluster(worker_arguments=["--disk-limit=8MiB"])
+    job = """
+    axes.part = 10
+    tasks.make = { for = "part", outputs = "x", results = "x", command = "head -c 1M /dev/zero > out/x" }
+    tasks.read = { for = "part", inputs = "make/x", outputs = "x", results = "x", command = "echo 1 > out/x" }
+    """
+    pipeline = Pipeline(cluster, results)
+    pipeline.resume(job)
+    pipeline.resume(job.replace("echo 1", "echo 2"), exit_code=2)
+    assert "include 10.0 MiB of current results" in pipeline.stderr
+    assert len(cluster.get_json("jobs")) == 1

@@ -233,6 +233,7 @@ TEST_F(TomlJobTest, ReportsLineAndCause) {
   std::string deep_key = "a";
   for (int depth = 0; depth < 100'000; ++depth) deep_key += depth % 2 ? ".a" : " . 'a'";
   write_text("bad.csv", "sample,lane\nS1,L1\n../S2,L1\nS3,\n");
+  write_text("empty.csv", "sample,fastq\nS1,\n");
   expect_errors(
       "job.toml",
       {
@@ -274,6 +275,8 @@ TEST_F(TomlJobTest, ReportsLineAndCause) {
            R"(rows with sample="S1" have 2 distinct values)"},
           {"tables = 'bad.csv'\ntasks.a = {for = 'sample', command = 'x'}", "bad.csv:3", "contains \"/\""},
           {"tables = 'bad.csv'\ntasks.a = {for = 'lane', command = 'x'}", "bad.csv:4", "is empty"},
+          {"tables = 'empty.csv'\nfiles.r2 = '{fastq}'\ntasks.a = {for = 'sample', command = 'x'}", "empty.csv:2",
+           R"("fastq" is empty, but the path "{fastq}" of file "r2" needs it)"},
           {large + "for = ['i', 'j', 'k']", "job.toml:7", "9000000000 tasks exceed the limit of 5000000"},
           {large + "for = ['i', 'j']\noutputs = '{k}'", "job.toml:8", "outputs exceed the limit of 50000000"},
           {large + "outputs = '{i}-{j}'", "job.toml:7", "outputs of one task"},
