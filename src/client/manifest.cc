@@ -40,8 +40,9 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   const Fields fields = absl::StrSplit(line, '\t');
   if (fields.back() != kEndField) return;
   if (JobKey job; fields.size() == 4 && fields[0] == "overwrite" && parse_job_key(fields, &job)) {
-    for (auto& [other_job, permission] : manifest->permissions) permission = Permission::kNone;
-    manifest->permissions[job] = Permission::kAllFiles;
+    for (auto& [other_job, is_superseded] : manifest->is_superseded) is_superseded |= other_job != job;
+    manifest->is_superseded.try_emplace(job, false);
+    manifest->overwriting_job = job;
   }
   uint64_t fingerprint = 0;
   if (DigestRecord digest;
@@ -53,7 +54,7 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   ResultRecord record;
   if (std::string path; fields.size() == 10 && parse_result(fields, &record, &path)) {
     manifest->results[path] = record;
-    manifest->permissions.try_emplace(record.job, Permission::kOwnResults);
+    manifest->is_superseded.try_emplace(record.job, false);
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -40,20 +41,15 @@ struct DigestRecord {
   uint64_t revision = 0;  // Of the manifest at the last change of `digest`. 0: it has never changed.
 };
 
-// Which existing files a job may replace.
-enum class Permission : uint8_t {
-  kOwnResults,
-  kAllFiles,  // It has the last overwrite line.
-  kNone,      // A later job has an overwrite line, and relies on the files that it has kept or delivered.
-};
-
 // A record is appended before its file is renamed into the directory, so it does not imply that the file has those
 // bytes. Readers that depend on the bytes verify them.
 struct Manifest {
   absl::flat_hash_map<std::string, ResultRecord> results;  // The last record of each path.
-  std::map<JobKey, Permission> permissions;                // Of every job that has a line.
-  absl::flat_hash_map<uint64_t, DigestRecord> digests;     // By fingerprint.
-  uint64_t revision = 0;                                   // Increases with each change of a digest.
+  std::optional<JobKey> overwriting_job;                   // That of the last overwrite line.
+  // For every job that has a line: whether the overwrite line of another job follows its first one.
+  std::map<JobKey, bool> is_superseded;
+  absl::flat_hash_map<uint64_t, DigestRecord> digests;  // By fingerprint.
+  uint64_t revision = 0;                                // Increases with each change of a digest.
   uint64_t parsed_bytes = 0;
 };
 

@@ -119,20 +119,23 @@ ResultDirectory::~ResultDirectory() {
   }
 }
 
+bool ResultDirectory::is_superseded() const {
+  const auto entry = manifest_.is_superseded.find(job_);
+  return entry != manifest_.is_superseded.end() && entry->second;
+}
+
 absl::Status ResultDirectory::check_target(const StagedResult& result) const {
   if (!is_safe_relative_path(result.path)) {
     return absl::InvalidArgumentError(fmt::format("result path {} is not inside the results directory", result.path));
   }
-  const auto entry = manifest_.permissions.find(job_);
-  const Permission permission = entry == manifest_.permissions.end() ? Permission::kOwnResults : entry->second;
   const fs::path target = directory_ / result.path;
-  if (permission == Permission::kAllFiles || !has_entry(target)) return absl::OkStatus();
+  if (manifest_.overwriting_job == job_ || !has_entry(target)) return absl::OkStatus();
   const auto record = manifest_.results.find(result.path);
   if (record != manifest_.results.end() && record->second.job == job_ &&
-      (permission == Permission::kOwnResults || record->second.content == result.record.content)) {
+      (!is_superseded() || record->second.content == result.record.content)) {
     return absl::OkStatus();
   }
-  if (permission == Permission::kNone) {
+  if (is_superseded()) {
     return absl::FailedPreconditionError(
         fmt::format("{} exists, and a later job was given --resume or --overwrite for this directory; cancel job {}, "
                     "or collect it with --overwrite",
@@ -148,8 +151,9 @@ absl::Status ResultDirectory::append_records(std::span<const StagedResult> resul
   DigestTracker::Update update = digest_tracker_.apply_digests(&manifest_);
   for (const StagedResult& result : results) {
     ResultRecord record = result.record;
-    // A result that was listed before a rerun changed a digest may descend from the old outputs.
-    record.revision = result.digest_change_count == update.change_count ? manifest_.revision : 0;
+    // A result may descend from other outputs than the digests say if a rerun followed its listing, or if a later job
+    // has remade the results that this one was given. Revision 0 outdates it if any of its ancestors has changed.
+    record.revision = result.digest_change_count == update.change_count && !is_superseded() ? manifest_.revision : 0;
     update.lines += format_result_line(result.path, record);
   }
   HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory_, update.lines));

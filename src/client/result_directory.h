@@ -54,6 +54,7 @@ class ResultDirectory {
  private:
   ResultDirectory() = default;
 
+  bool is_superseded() const;
   // Requires the metadata lock.
   absl::Status append_records(std::span<const StagedResult> results);
   absl::Status check_target(const StagedResult& result) const;

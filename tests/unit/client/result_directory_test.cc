@@ -51,7 +51,7 @@ TEST_F(ManifestTest, IgnoresLineTruncatedAtAnyByte) {
     ASSERT_OK(append_to_manifest(directory.get_path(), format_overwrite_line(kJob)));
     const Manifest manifest = get_value(load_manifest(directory.get_path()));
     EXPECT_THAT(manifest.results, testing::ElementsAre(testing::Pair(path, make_record("old")))) << "size=" << size;
-    EXPECT_THAT(manifest.permissions, testing::ElementsAre(testing::Pair(kJob, Permission::kAllFiles)));
+    EXPECT_EQ(manifest.overwriting_job, kJob);
   }
 }
 
@@ -165,6 +165,17 @@ TEST_F(SplitResumeTest, RestoresOwnDigestAfterConcurrentJobChangesIt) {
   install_copy(*first, kJob, "a", add_split_digest(*first, 1));
   install_copy(*second, kOtherJob, "b", add_split_digest(*second, 3));
   install_copy(*first, kJob, "a", 0);
+  EXPECT_THAT(plan_job().kept_results, testing::IsEmpty());
+}
+
+TEST_F(SplitResumeTest, OutdatesLateResultOfSupersededJob) {
+  // The earlier job skips `split`, so it has no digest for it.
+  ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), kJob));
+  ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), kOtherJob));
+  const auto later = open_directory(kOtherJob);
+  add_split_digest(*later, 1);
+  install_copy(*later, kOtherJob, "a", add_split_digest(*later, 3));
+  install_copy(*open_directory(kJob), kJob, "b", 0);
   EXPECT_THAT(plan_job().kept_results, testing::IsEmpty());
 }
 
