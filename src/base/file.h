@@ -65,7 +65,10 @@ absl::StatusOr<FileDescriptor> lock_directory(const std::filesystem::path& direc
 void raise_descriptor_limit();
 
 // Removes a file or a tree of any depth, including directories without read or write permission. Follows no symbolic
-// link in the tree. A missing `path` is not an error.
+// link in the tree. A mount point is EBUSY, and its contents stay. A missing `path` is not an error.
 absl::Status remove_recursively(const std::filesystem::path& path);
+
+// Whether something is mounted on the open directory. Always false before Linux 5.8.
+bool is_mount_point(int directory);
 
 }  // namespace handoff

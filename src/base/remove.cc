@@ -23,6 +23,7 @@ absl::StatusOr<FileDescriptor> open_for_removal(int parent, const char* name, in
   }
   struct stat attributes;
   if (!directory.is_open() || ::fstat(directory.get(), &attributes) != 0) return make_errno_status(errno, name);
+  if (is_mount_point(directory.get())) return make_errno_status(EBUSY, std::string(name) + " is a mount point");
   if ((attributes.st_mode & S_IRWXU) != S_IRWXU) ::fchmod(directory.get(), S_IRWXU);
   *inode = attributes.st_ino;
   return directory;
@@ -87,6 +88,12 @@ absl::Status remove_tree(const std::filesystem::path& root) {
 }
 
 }  // namespace
+
+bool is_mount_point(int directory) {
+  struct statx attributes;
+  return ::statx(directory, "", AT_EMPTY_PATH, 0, &attributes) == 0 &&
+         (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
 
 absl::Status remove_recursively(const std::filesystem::path& path) {
   if (::unlink(path.c_str()) == 0 || errno == ENOENT) return absl::OkStatus();

@@ -47,7 +47,7 @@ class SandboxCleaner {
   bool clean_directory(int parent, const std::string& name, const std::string& path, Level level) {
     FileDescriptor descriptor(::openat(parent, name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
     struct stat status;
-    if (::fstat(descriptor.get(), &status) != 0) return false;
+    if (::fstat(descriptor.get(), &status) != 0 || is_mount_point(descriptor.get())) return false;
     if (level == Level::kRoot) root_mode_ = status.st_mode;
     if (status.st_mode != root_mode_) return false;
     alignas(dirent64) char buffer[4096];
@@ -135,6 +135,7 @@ absl::Status SandboxPool::acquire_sandbox(JobId job, const std::set<std::string>
 }
 
 absl::Status SandboxPool::release_sandbox(JobId job, const std::string& path, bool may_reuse) {
+  store_.get_free_space().measure_bytes();
   SandboxCleaner cleaner;
   if (may_reuse && cleaner.clean_sandbox(path)) {
     const std::lock_guard lock(mutex_);
