@@ -22,12 +22,6 @@ size_t get_max_lease_count() {
   return limit.rlim_cur / 2;
 }
 
-OutputsFailed make_outputs_failed(SandboxId id, const absl::Status& status) {
-  const pb::Outcome outcome =
-      absl::IsInvalidArgument(status) ? pb::OUTCOME_MISSING_OUTPUT : make_error_exit(status).outcome();
-  return {id, outcome, std::string(get_message(status))};
-}
-
 }  // namespace
 
 AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& replicas, ProcessLauncher& launcher,
@@ -43,7 +37,7 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
       linker_(
           store, get_max_lease_count(), [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); },
           std::bind_front(&AttemptHost::claim_unreserved_disk, this)),
-      runner_(launcher, worker_directory, config),
+      runner_(launcher, store.get_free_space(), worker_directory, config),
       put_server_(loop.io_context, std::move(put_listener), std::bind_front(&AttemptHost::handle_put, this)),
       monitor_(loop, config.intercepts_writes, [this] { run_periodic_work(); }) {}
 
@@ -51,8 +45,8 @@ void AttemptHost::run_periodic_work() {
   launcher_.collect_orphans();
   runner_.age_oom_kills();
   const TransferCounters counters = replicas_.get_data_port().get_counters();
-  loop_.post_event(StatisticsUpdated{counters.bytes_sent, counters.bytes_received, runner_.sample_free_space(),
-                                     cpu_meter_.measure_saturation()});
+  loop_.post_event(StatisticsUpdated{counters.bytes_sent, counters.bytes_received,
+                                     store_.get_free_space().measure_bytes(), cpu_meter_.measure_saturation()});
 }
 
 absl::Status AttemptHost::claim_unreserved_disk(uint64_t size_bytes) const {
@@ -188,7 +182,12 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
   const SandboxId id = sandbox->id;
   if (!contents.ok()) {
     replicas_.discard_replicas(stored_ids);
-    return loop_.post_event(make_outputs_failed(id, contents.status()));
+    pb::AttemptExit exit = make_error_exit(contents.status());
+    if (absl::IsInvalidArgument(contents.status())) {
+      exit.set_outcome(pb::OUTCOME_MISSING_OUTPUT);
+      runner_.attribute_to_full_disk(*sandbox, exit);
+    }
+    return loop_.post_event(OutputsFailed{id, exit.outcome(), exit.message()});
   }
   if (sandbox->links.is_invalidated) {
     // An output may be a link to the input, and was then copied while another process could write to it.

@@ -42,6 +42,7 @@ struct Sandbox {
   std::vector<ObjectId> inputs;
   std::string path;  // Empty until the pool has provided it.
   bool may_reuse_directory = false;
+  TimeUs started_at_us = 0;
   uint64_t prepared_bytes = 0;               // Written by build_sandbox.
   std::atomic<uint64_t> reported_bytes = 0;  // In the last UsageMeasured, with the puts.
   std::atomic<bool> was_killed_at_disk_limit = false;

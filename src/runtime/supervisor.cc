@@ -11,13 +11,17 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/log.h"
 #include "runtime/process_tree.h"
 
 namespace handoff::worker {
 namespace {
 
-// A process outside its task's process group can fork while it is being signaled, so the signals are repeated.
-constexpr TimeUs kFreezeIntervalUs = 250 * kMillisecond;
+// A process outside its task's process group can fork while it is being signaled, so the signals are repeated. New
+// process groups are searched for at the same interval.
+constexpr TimeUs kScanIntervalUs = 250 * kMillisecond;
+// The deadline with which a worker announces its exit.
+constexpr TimeUs kExitDeadlineUs = -1;
 constexpr int kKillRoundCount = 3;
 
 // The last close of one end signals the owner of the other. Both ends are armed, because the order is unspecified.
@@ -73,6 +77,7 @@ void Supervisor::kill_abandoned_tasks(const ProcessTags& tags) {
 }
 
 Supervisor::~Supervisor() {
+  deadline_us_->store(kExitDeadlineUs);
   socket_.reset();
   if (process_id_ != 0) {
     ::kill(process_id_, SIGCONT);
@@ -96,12 +101,18 @@ void Supervisor::supervise(int socket, pid_t worker) const {
   ::sigprocmask(SIG_BLOCK, &all_signals, nullptr);
   const int timer = ::timerfd_create(CLOCK_BOOTTIME, 0);
   bool is_frozen = false;
+  std::map<pid_t, std::vector<FileDescriptor>> group_sockets;
+  TimeUs next_scan_us = 0;
   char buffer[256];
   while (timer >= 0 && (::read(socket, buffer, sizeof(buffer)) > 0 || errno == EAGAIN)) {
-    TimeUs wakeup_us = deadline_us_->load();
-    const bool was_frozen = std::exchange(is_frozen, get_time_us() >= wakeup_us);
+    const TimeUs deadline_us = deadline_us_->load();
+    const bool was_frozen = std::exchange(is_frozen, get_time_us() >= deadline_us);
     if (is_frozen || was_frozen) signal_tasks(is_frozen ? SIGSTOP : SIGCONT, worker);
-    if (is_frozen) wakeup_us = get_time_us() + kFreezeIntervalUs;
+    if (get_time_us() >= next_scan_us) {
+      update_group_sockets(worker, group_sockets);
+      next_scan_us = get_time_us() + kScanIntervalUs;
+    }
+    const TimeUs wakeup_us = is_frozen ? next_scan_us : std::min(deadline_us, next_scan_us);
     const itimerspec expiry{.it_value = {wakeup_us / kSecond, wakeup_us % kSecond * 1000}};
     ::timerfd_settime(timer, TFD_TIMER_ABSTIME, &expiry, nullptr);
     pollfd descriptors[] = {{socket, POLLIN, 0}, {timer, POLLIN, 0}};
@@ -109,14 +120,39 @@ void Supervisor::supervise(int socket, pid_t worker) const {
     errno = 0;
   }
   for (int round = 0; round < kKillRoundCount; ++round) signal_tasks(SIGKILL, worker);
+  if (timer >= 0 && deadline_us_->load() != kExitDeadlineUs) {
+    log_error("the worker with process_id={} was killed or has crashed; its supervisor has killed its tasks", worker);
+  }
   ::_exit(0);
 }
 
-void Supervisor::signal_tasks(int signal_number, pid_t worker) const {
+std::set<pid_t> Supervisor::list_sessions() const {
   std::set<pid_t> sessions;
   for (const std::atomic<pid_t>& slot : slots_) {
     if (const pid_t leader = slot.load(); leader != 0) sessions.insert(leader);
   }
+  return sessions;
+}
+
+void Supervisor::update_group_sockets(pid_t worker, std::map<pid_t, std::vector<FileDescriptor>>& group_sockets) const {
+  std::erase_if(group_sockets, [](const auto& entry) { return ::kill(-entry.first, 0) != 0 && errno == ESRCH; });
+  const std::set<pid_t> sessions = list_sessions();
+  if (sessions.empty() || ::getppid() != worker) return;
+  // A task's first process is in the worker's session and group until it calls setsid.
+  const std::set<pid_t> other_sessions = {-1, ::getsid(worker), ::getpid()};
+  for (pid_t process : list_process_trees({worker})) {
+    if (other_sessions.contains(::getsid(process))) continue;
+    const pid_t group = ::getpgid(process);
+    if (group <= 0 || sessions.contains(group) || group_sockets.contains(group)) continue;
+    std::vector<FileDescriptor> sockets;
+    if (!append_kill_sockets(sockets).ok()) return;
+    for (const FileDescriptor& socket : sockets) ::fcntl(socket.get(), F_SETOWN, -group);
+    group_sockets.emplace(group, std::move(sockets));
+  }
+}
+
+void Supervisor::signal_tasks(int signal_number, pid_t worker) const {
+  const std::set<pid_t> sessions = list_sessions();
   // Stopping the groups first keeps the trees intact while they are listed.
   for (pid_t leader : sessions) ::kill(-leader, signal_number == SIGKILL ? SIGSTOP : signal_number);
   std::vector<pid_t> roots = list_session_members(sessions);

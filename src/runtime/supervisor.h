@@ -5,7 +5,9 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -50,6 +52,9 @@ class Supervisor {
  private:
   explicit Supervisor(const ProcessTags& tags) : tags_(tags) {}
   [[noreturn]] void supervise(int socket, pid_t worker) const;
+  std::set<pid_t> list_sessions() const;
+  // Gives each process group that a task has created a pair of kill sockets, and closes those of the ended groups.
+  void update_group_sockets(pid_t worker, std::map<pid_t, std::vector<FileDescriptor>>& group_sockets) const;
   void signal_tasks(int signal_number, pid_t worker) const;
 
   const ProcessTags tags_;

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <sys/statvfs.h>
 
 #include <csignal>
 
@@ -18,9 +17,7 @@ namespace {
 constexpr TimeUs kMaxRunTimeForReuseUs = kSecond;
 constexpr size_t kFailureTailBytes = 4 << 10;
 constexpr size_t kSuccessTailBytes = 1 << 10;
-// A failure is attributed to the file system below the first threshold. A command that reports ENOSPC may have removed
-// its partial output, so the second threshold applies to it.
-constexpr uint64_t kFullFileSystemBytes = 256 << 10;
+// A command that reports ENOSPC may have removed its partial output, so it is believed below this much free space.
 constexpr uint64_t kNearlyFullFileSystemBytes = 1 << 30;
 constexpr TimeUs kFullDiskMemoryUs = 5 * kSecond;
 
@@ -44,8 +41,10 @@ bool is_resource_error(int error_number) {
 
 }  // namespace
 
-TaskRunner::TaskRunner(ProcessLauncher& launcher, const std::filesystem::path& worker_directory, const Config& config)
+TaskRunner::TaskRunner(ProcessLauncher& launcher, FreeSpace& free_space, const std::filesystem::path& worker_directory,
+                       const Config& config)
     : launcher_(launcher),
+      free_space_(free_space),
       worker_directory_(worker_directory.string()),
       incarnation_(config.incarnation),
       intercepts_writes_(config.intercepts_writes),
@@ -90,15 +89,15 @@ pb::AttemptExit TaskRunner::run_task(Sandbox& sandbox) {
   command.environment.push_back(nullptr);
   if (intercepts_writes_) command.handle_write = std::bind_front(&WriteLimiter::admit_write, WriteLimiter(sandbox));
 
-  const TimeUs started_at_us = get_time_us();
+  sandbox.started_at_us = get_time_us();
   const ProcessExit process_exit = launcher_.run_command(command, sandbox.process);
   if (process_exit.setup_error != 0 || is_resource_error(process_exit.exec_error)) {
     const int error_number = std::max(process_exit.setup_error, process_exit.exec_error);
     return make_error_exit(make_errno_status(error_number, "cannot start the command"));
   }
   const bool succeeded = process_exit.exit_code == 0 && process_exit.signal_number == 0;
-  sandbox.may_reuse_directory =
-      succeeded && !process_exit.may_have_left_processes && get_time_us() - started_at_us < kMaxRunTimeForReuseUs;
+  sandbox.may_reuse_directory = succeeded && !process_exit.may_have_left_processes &&
+                                get_time_us() - sandbox.started_at_us < kMaxRunTimeForReuseUs;
   pb::AttemptExit exit;
   exit.set_outcome(succeeded ? pb::OUTCOME_SUCCEEDED : pb::OUTCOME_FAILED);
   exit.set_exit_code(process_exit.exit_code);
@@ -112,29 +111,25 @@ pb::AttemptExit TaskRunner::run_task(Sandbox& sandbox) {
     exit.set_outcome(pb::OUTCOME_DISK_FULL);
     exit.set_message(fmt::format("the sandbox reached the disk limit with {} bytes", sandbox.reported_bytes.load()));
   } else if (!succeeded) {
-    classify_failure(exit);
+    // A shell reports the signal that killed its child as an exit code.
+    const bool was_killed = exit.signal() == SIGKILL || exit.exit_code() == 128 + SIGKILL;
+    if (was_killed && read_oom_kill_count() > older_oom_kill_count_) {
+      exit.set_outcome(pb::OUTCOME_OUT_OF_MEMORY);
+      exit.set_message("the kernel killed the command for lack of memory");
+    }
+    attribute_to_full_disk(sandbox, exit);
   }
   return exit;
 }
 
-uint64_t TaskRunner::sample_free_space() {
-  const uint64_t free_bytes = measure_free_space(worker_directory_ + "/jobs");
-  if (free_bytes < kFullFileSystemBytes) full_disk_deadline_us_ = get_time_us() + kFullDiskMemoryUs;
-  return free_bytes;
-}
-
-void TaskRunner::classify_failure(pb::AttemptExit& exit) {
-  const uint64_t free_bytes = sample_free_space();
+void TaskRunner::attribute_to_full_disk(const Sandbox& sandbox, pb::AttemptExit& exit) {
+  const uint64_t free_bytes = free_space_.measure_bytes();
   const bool reports_no_space = exit.stderr_tail().find("No space left on device") != std::string::npos;
-  // A shell reports the signal that killed its child as an exit code.
-  const bool was_killed = exit.signal() == SIGKILL || exit.exit_code() == 128 + SIGKILL;
-  if (get_time_us() < full_disk_deadline_us_ || (reports_no_space && free_bytes < kNearlyFullFileSystemBytes)) {
+  if (free_space_.was_full_since(std::min(sandbox.started_at_us, get_time_us() - kFullDiskMemoryUs)) ||
+      (reports_no_space && free_bytes < kNearlyFullFileSystemBytes)) {
     exit.set_outcome(pb::OUTCOME_DISK_FULL);
     exit.set_message(
         fmt::format("the command failed while the worker's file system was full; {} bytes are free now", free_bytes));
-  } else if (was_killed && read_oom_kill_count() > older_oom_kill_count_) {
-    exit.set_outcome(pb::OUTCOME_OUT_OF_MEMORY);
-    exit.set_message("the kernel killed the command for lack of memory");
   }
 }
 
@@ -150,13 +145,6 @@ absl::Status link_own_program(const std::filesystem::path& worker_directory) {
   ::unlink(link_path.c_str());
   return ::symlink(program.c_str(), link_path.c_str()) == 0 ? absl::OkStatus()
                                                             : make_errno_status(errno, link_path.string());
-}
-
-uint64_t measure_free_space(const std::string& path) {
-  struct statvfs status;
-  if (::statvfs(path.c_str(), &status) != 0 || status.f_blocks == 0) return UINT64_MAX;
-  const bool has_free_inodes = status.f_files == 0 || status.f_favail > 0;
-  return has_free_inodes ? uint64_t{status.f_bavail} * status.f_frsize : 0;
 }
 
 pb::AttemptExit make_error_exit(const absl::Status& status) {

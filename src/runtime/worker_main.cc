@@ -49,7 +49,7 @@ absl::Status divide_disk_limit(const WorkerOptions& options, WorkerResources& re
 }
 
 Config make_config(const WorkerOptions& options, const WorkerResources& resources) {
-  uint64_t capacity_bytes = std::min(measure_free_space(resources.directory.path / "jobs"), UINT64_MAX / 4);
+  uint64_t capacity_bytes = std::min(resources.store->get_free_space().measure_bytes(), UINT64_MAX / 4);
   for (const StoredReplica& replica : resources.directory_state.replicas) {
     capacity_bytes += replica.content.size_bytes;
   }
@@ -64,11 +64,24 @@ Config make_config(const WorkerOptions& options, const WorkerResources& resource
           .time_limit_us = options.time_limit_us};
 }
 
+// A closed standard descriptor would be reused for the lock or a socket, which would then receive the log.
+void open_standard_descriptors() {
+  FileDescriptor null_device;
+  do {
+    null_device.release();
+    null_device.reset(::open("/dev/null", O_RDWR));
+  } while (null_device.is_open() && null_device.get() <= STDERR_FILENO);
+}
+
 // Blocks signals instead of handling or ignoring them, so that a task only has to clear its mask. Returns a signalfd.
 absl::StatusOr<FileDescriptor> redirect_signals() {
   sigset_t signals;
   sigemptyset(&signals);
   for (int signal_number : {SIGTERM, SIGINT, SIGIO}) sigaddset(&signals, signal_number);
+  // A signal that is blocked is queued even if it is ignored, as nohup(1) arranges.
+  struct sigaction hangup_action;
+  if (::sigaction(SIGHUP, nullptr, &hangup_action) == 0 && hangup_action.sa_handler != SIG_IGN)
+    sigaddset(&signals, SIGHUP);
   FileDescriptor descriptor(::signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
   if (!descriptor.is_open()) return make_errno_status(errno, "signalfd");
   for (int signal_number : {SIGPIPE, SIGXFSZ}) sigaddset(&signals, signal_number);
@@ -91,6 +104,7 @@ absl::Status parse_addresses(const WorkerOptions& options, WorkerResources& reso
 }
 
 absl::StatusOr<int> host_worker(const WorkerOptions& options) {
+  open_standard_descriptors();
   WorkerResources resources{.skip_sync = options.skip_sync};
   HANDOFF_ASSIGN_OR_RETURN(resources.access, read_access_file(options.access_path));
   HANDOFF_RETURN_IF_ERROR(parse_addresses(options, resources));

@@ -108,6 +108,7 @@ void ReplicaLog::checkpoint_segments(bool includes_all) {
     const bool is_full = count >= kMaxSegmentCount || size_bytes_ > capacity_bytes_ / 4 * 3;
     if (!includes_all && !is_full && now_us - segment.created_at_us < kSegmentLifetimeUs) return;
     segment.file.reset();
+    store_.get_free_space().measure_bytes();
     if (sync_segment_replicas(segment) && remove_recursively(segment.path).ok()) {
       size_bytes_ -= segment.size_bytes;
       segments_.pop_front();

@@ -149,6 +149,7 @@ absl::StatusOr<std::string> ReplicaStore::make_job_directory(JobId job) {
 }
 
 absl::Status ReplicaStore::remove_job_directory(JobId job) {
+  free_space_.measure_bytes();
   HANDOFF_RETURN_IF_ERROR(remove_recursively(get_job_path(job)));
   const std::lock_guard lock(mutex_);
   is_job_durable_.erase(job);
@@ -290,6 +291,7 @@ absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
     }
   }
   const std::string path = get_path(name);
+  free_space_.measure_bytes();
   if (::unlink(path.c_str()) == 0 || errno == ENOENT) return absl::OkStatus();
   const absl::Status status = remove_recursively(path);
   const std::lock_guard lock(mutex_);

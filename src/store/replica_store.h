@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "store/free_space.h"
 #include "store/replica_name.h"
 #include "worker/config.h"
 
@@ -35,6 +36,8 @@ class ReplicaStore {
   // Registers and syncs the complete replicas that an earlier process left, without reading them, and removes every
   // other file. The result has no identity.
   absl::StatusOr<DirectoryState> reclaim_replicas();
+
+  FreeSpace& get_free_space() { return free_space_; }
 
   // Returns jobs/JOB, which is created if it is missing.
   absl::StatusOr<std::string> make_job_directory(JobId job);
@@ -87,6 +90,7 @@ class ReplicaStore {
   bool note_scanned_file(const ReplicaName& name);
 
   const std::string jobs_directory_;
+  FreeSpace free_space_{jobs_directory_};
   mutable std::mutex mutex_;
   absl::flat_hash_map<ObjectId, Entry> entries_;
   absl::flat_hash_map<ObjectId, ReplicaName> orphans_;

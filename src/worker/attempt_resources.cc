@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/units.h"
 #include "worker/attempt_table.h"
 
 namespace handoff::worker {
@@ -108,7 +109,8 @@ void AttemptTable::handle_event(const UsageMeasured& event) {
   const uint64_t memory_limit_bytes = attempt->assign->spec().memory_bytes();
   if (memory_limit_bytes > 0 && event.memory_bytes > memory_limit_bytes) {
     kill_attempt(*attempt, pb::OUTCOME_OUT_OF_MEMORY,
-                 fmt::format("the attempt used {} bytes with memory={}", event.memory_bytes, memory_limit_bytes));
+                 fmt::format("out of memory: the attempt used {} with memory={}", format_size(event.memory_bytes),
+                             format_size(memory_limit_bytes)));
   }
   if (growth_bytes > 0) enforce_disk_limit(*attempt, growth_bytes);
 }

@@ -135,7 +135,7 @@ struct DiskProbed {
   bool is_pending = false;
 };
 
-// SIGTERM.
+// SIGTERM, SIGINT or SIGHUP.
 struct DrainRequested {};
 
 using Event =

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -70,17 +71,44 @@ def test_supervisor_kills_tasks_of_dead_worker(start_cluster, tmp_path):
     process_ids = start_process_tree(cluster, tmp_path)
     cluster.workers["worker-0"].kill()
     wait_for_states(process_ids, "Z")
+    wait_until(lambda: "was killed or has crashed" in cluster.read_log("worker-0"))
+
+
+def get_supervisor_id(worker):
+    """Requires a worker without tasks."""
+    return int(Path(f"/proc/{worker.process.pid}/task/{worker.process.pid}/children").read_text())
+
+
+def kill_worker_and_supervisor(worker, supervisor_id):
+    worker.process.send_signal(signal.SIGSTOP)
+    wait_for_states([worker.process.pid], "T")
+    os.kill(supervisor_id, signal.SIGKILL)
+    worker.kill()
+
+
+def test_every_process_group_ends_with_worker_and_supervisor(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1)
+    worker = cluster.workers["worker-0"]
+    supervisor_id = get_supervisor_id(worker)
+    descriptors = Path(f"/proc/{supervisor_id}/fd")
+
+    def count_sockets():
+        return sum(path.is_socket() for path in descriptors.iterdir())
+
+    socket_count = count_sockets()
+    process_ids = start_process_tree(cluster, tmp_path)
+    wait_until(lambda: count_sockets() >= socket_count + 2 * 3, "the three further groups have kill sockets")
+    kill_worker_and_supervisor(worker, supervisor_id)
+    wait_for_states(process_ids, "Z")
 
 
 def test_next_worker_kills_tasks_that_outlived_worker_and_supervisor(start_cluster, tmp_path):
     cluster = start_cluster(worker_count=1)
     worker = cluster.workers["worker-0"]
-    supervisor_id = int(Path(f"/proc/{worker.process.pid}/task/{worker.process.pid}/children").read_text())
+    supervisor_id = get_supervisor_id(worker)
+    os.kill(supervisor_id, signal.SIGSTOP)  # It never sees the new process groups.
     process_ids = start_process_tree(cluster, tmp_path)
-    worker.process.send_signal(signal.SIGSTOP)
-    wait_for_states([worker.process.pid], "T")
-    os.kill(supervisor_id, signal.SIGKILL)
-    worker.kill()
+    kill_worker_and_supervisor(worker, supervisor_id)
     cluster.run("cancel", 1)
     assert any(get_process_state(process_id) != "Z" for process_id in process_ids)
     cluster.start_worker(name="worker-0")
@@ -151,12 +179,52 @@ def test_worker_of_other_cluster_keeps_data_until_reset(start_cluster):
     assert cluster.start_worker("--reset", name="worker-0").list_job_entries() == []
 
 
-def test_sigterm_hands_over_replicas(start_cluster, results):
-    cluster = start_cluster(worker_count=1)
+def test_hangup_leaves_worker_under_nohup_running(start_cluster):
+    cluster = start_cluster(worker_count=0)
+    cluster.launchers["worker-0"] = ["nohup"]
+    cluster.start_worker().process.send_signal(signal.SIGHUP)
+    cluster.run("run", cluster.write_job([PRODUCER]))
+    assert "draining" not in cluster.read_log("worker-0")
+
+
+def test_closed_standard_descriptors_are_not_reused(start_cluster):
+    cluster = start_cluster(worker_count=0)
+    cluster.launchers["worker-0"] = ["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh"]
+    process_id = cluster.start_worker().process.pid
+    assert [os.readlink(f"/proc/{process_id}/fd/{descriptor}") for descriptor in range(3)] == ["/dev/null"] * 3
+
+
+@pytest.mark.parametrize("enforcement", ["auto", "sample"])
+def test_repeated_stops_of_busy_workers_repeat_no_attempt(start_cluster, enforcement):
+    cluster = start_cluster(worker_arguments=["--disk-limit", "1GB", "--disk-enforcement", enforcement])
+    producers = [
+        {"name": f"p{index}", "command": "head -c 300000 /dev/zero | handoff put x -", "outputs": ["x"]}
+        for index in range(40)
+    ]
+    consumers = [
+        {"name": f"c{index}", "command": "cmp in/*/x", "inputs": [f"p{index}/x", f"p{(7 * index + 1) % 40}/x"]}
+        for index in range(40)
+    ]
+    waiter = cluster.spawn("wait", "wait", cluster.submit(producers + consumers))
+    while waiter.poll() is None:
+        for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+            for worker in cluster.workers.values():
+                assert worker.process.poll() is None
+                worker.process.send_signal(signal_number)
+            time.sleep(0.001)
+    assert (waiter.returncode, cluster.get_status(1)["attempt_count"]) == (0, 80)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGHUP])
+def test_signal_hands_over_replicas(start_cluster, results, signal_number):
+    cluster = start_cluster(worker_count=0)
+    cluster.launchers["worker-0"] = ["env", "--default-signal=HUP"]
+    cluster.start_worker()
     worker = store_one_replica(cluster)
     cluster.start_worker()
-    worker.process.terminate()
+    worker.process.send_signal(signal_number)
     assert worker.process.wait(TIMEOUT_SECONDS) == 0
+    assert "crashed" not in cluster.read_log("worker-0")
     assert worker.list_job_entries() == []
     cluster.start_worker(cpus=3)
     cluster.run("collect", 1, "--results", results)

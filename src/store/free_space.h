@@ -1,0 +1,28 @@
+// Observes the free space of the file system, which other programs share with the worker.
+#pragma once
+
+#include <atomic>
+#include <string>
+
+#include "base/clock.h"
+
+namespace handoff::worker {
+
+// Thread-safe.
+class FreeSpace {
+ public:
+  explicit FreeSpace(std::string path) : path_(std::move(path)) {}
+
+  // Returns the bytes that an unprivileged process can still write, or UINT64_MAX if that is unknown. To be called
+  // periodically, and before every delete, which would otherwise hide that the file system was full.
+  uint64_t measure_bytes();
+
+  // Whether a measurement at or after `time_us` has found the file system full.
+  bool was_full_since(TimeUs time_us) const { return full_at_us_ >= time_us; }
+
+ private:
+  const std::string path_;
+  std::atomic<TimeUs> full_at_us_ = INT64_MIN;
+};
+
+}  // namespace handoff::worker
