@@ -19,6 +19,7 @@ EventLoop::EventLoop(uint32_t cpus, std::function<void(Event)> event_handler)
       task_pool(cpus),
       file_pool(std::min(2 * cpus + 1, 64U)),
       cleanup_pool(std::clamp(cpus, 2U, 8U)),
+      download_pool(1),
       background_pool(1) {}
 
 void EventLoop::post_event(Event event) {
@@ -39,8 +40,9 @@ void EventLoop::retry_until_success(asio::thread_pool& pool, std::function<absl:
 }
 
 void EventLoop::stop_pools() {
-  for (asio::thread_pool* pool : {&task_pool, &file_pool, &cleanup_pool, &background_pool}) pool->stop();
-  for (asio::thread_pool* pool : {&task_pool, &file_pool, &cleanup_pool, &background_pool}) pool->join();
+  const auto pools = {&task_pool, &file_pool, &cleanup_pool, &download_pool, &background_pool};
+  for (asio::thread_pool* pool : pools) pool->stop();
+  for (asio::thread_pool* pool : pools) pool->join();
 }
 
 }  // namespace handoff::worker

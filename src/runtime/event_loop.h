@@ -31,7 +31,8 @@ struct EventLoop {
   asio::thread_pool task_pool;        // Each thread waits for one command.
   asio::thread_pool file_pool;        // Work that an attempt waits for.
   asio::thread_pool cleanup_pool;     // Deletes and the identity file.
-  asio::thread_pool background_pool;  // Scans and verifications.
+  asio::thread_pool download_pool;    // One thread: the disk calls that follow events of the data port, in their order.
+  asio::thread_pool background_pool;  // Scans, verifications and the writeback of downloads.
 };
 
 }  // namespace handoff::worker

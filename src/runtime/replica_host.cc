@@ -6,7 +6,9 @@ namespace handoff::worker {
 
 absl::Status ReplicaHost::open_data_port(const TlsContext& tls, const DataPortOptions& options) {
   DataPortCallbacks callbacks{
-      .on_download_finished = [this](const ObjectId& id, uint64_t) { finish_download(id); },
+      .on_download_finished = [this](
+                                  const ObjectId& id,
+                                  uint64_t) { asio::post(loop_.download_pool, [this, id] { finish_download(id); }); },
       .on_download_failed =
           [this](const pb::FetchFailed& failure) {
             loop_.post_event(DownloadFailed{from_proto(failure.id()), failure.fetch_id(), failure.cause()});
@@ -14,6 +16,7 @@ absl::Status ReplicaHost::open_data_port(const TlsContext& tls, const DataPortOp
       .on_download_progress =
           [this](const ObjectId& id, uint64_t, uint64_t bytes) {
             loop_.post_event(DownloadProgressed{id, bytes});
+            asio::post(loop_.background_pool, [this, id] { store_.start_download_writeback(id); });
           },
       .on_replica_unreadable = [this](const ObjectId& id) { apply_effect(VerifyReplica{id}); }};
   HANDOFF_ASSIGN_OR_RETURN(data_port_, DataPort::start(tls, options, std::move(callbacks)));
@@ -61,8 +64,7 @@ void ReplicaHost::apply_effect(const StartDownload& effect) {
 }
 
 void ReplicaHost::finish_download(const ObjectId& id) {
-  // This runs on the data port's thread, so it precedes the unlink of a pending delete. After a failure the replica
-  // stays partial in the store, and its sync fails.
+  // After a failure the replica stays partial in the store, and its sync fails.
   if (absl::Status status = store_.finish_download(id); !status.ok()) log_warning("{}", get_message(status));
   asio::post(loop_.io_context, [this, id] {
     if (downloading_ids_.erase(id) == 0) return;
@@ -72,8 +74,10 @@ void ReplicaHost::finish_download(const ObjectId& id) {
 }
 
 void ReplicaHost::apply_effect(const SyncReplica& effect) {
-  if (!store_.find_replica(effect.id)) return loop_.post_event(ReplicaSynced{effect.id, false});
-  sync_queue_.sync_replicas({effect.id}, [this, id = effect.id](const absl::Status& status) {
+  const std::optional<ReplicaFile> file = store_.find_replica(effect.id);
+  if (!file) return loop_.post_event(ReplicaSynced{effect.id, false});
+  SyncQueue& queue = file->digest.size_bytes > kMaxLoggedBytes ? download_sync_queue_ : sync_queue_;
+  queue.sync_replicas({effect.id}, [this, id = effect.id](const absl::Status& status) {
     if (!status.ok()) log_warning("cannot sync a download: {}", get_message(status));
     loop_.post_event(ReplicaSynced{id, status.ok()});
   });
@@ -86,7 +90,10 @@ void ReplicaHost::apply_effect(const VerifyReplica& effect) {
 void ReplicaHost::apply_effect(const DeleteReplicas& effect) {
   for (const ObjectId& id : effect.ids) downloading_ids_.erase(id);
   data_port_->remove_replicas(effect.ids, [this, ids = std::make_shared<std::vector<ObjectId>>(effect.ids)] {
-    loop_.retry_until_success(loop_.cleanup_pool, [this, ids] { return delete_files(*ids); });
+    // The unlink must follow the rename of a download that has just finished.
+    asio::post(loop_.download_pool, [this, ids] {
+      loop_.retry_until_success(loop_.cleanup_pool, [this, ids] { return delete_files(*ids); });
+    });
   });
 }
 

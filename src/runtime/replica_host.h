@@ -17,7 +17,10 @@ namespace handoff::worker {
 class ReplicaHost {
  public:
   ReplicaHost(EventLoop& loop, ReplicaStore& store, bool skip_sync, uint64_t log_capacity_bytes)
-      : loop_(loop), store_(store), sync_queue_(store, skip_sync, log_capacity_bytes) {}
+      : loop_(loop),
+        store_(store),
+        sync_queue_(store, skip_sync, log_capacity_bytes),
+        download_sync_queue_(store, skip_sync, 0) {}
 
   // Must succeed before any other call.
   absl::Status open_data_port(const TlsContext& tls, const DataPortOptions& options);
@@ -47,6 +50,7 @@ class ReplicaHost {
   absl::flat_hash_set<ObjectId> downloading_ids_;
   std::unique_ptr<DataPort> data_port_;
   SyncQueue sync_queue_;
+  SyncQueue download_sync_queue_;  // For the downloads that bypass the log, so that no output waits behind them.
 };
 
 }  // namespace handoff::worker
