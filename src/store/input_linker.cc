@@ -28,6 +28,8 @@ namespace {
 
 // An input up to this size is copied if it is already linked elsewhere, so that a write invalidates no other attempt.
 constexpr uint64_t kMaxUnsharedBytes = 256 << 10;
+// The scheduler reserves no space for those copies.
+constexpr uint64_t kMaxUnsharedBytesPerAttempt = 1 << 20;
 // The lease excludes writers, so attempts that start this soon after one another share one verification.
 constexpr TimeUs kVerificationLifetimeUs = kSecond;
 
@@ -65,11 +67,11 @@ bool link_with_lease(const ReplicaFile& replica, const std::string& path, Leased
 }  // namespace
 
 InputLinker::InputLinker(ReplicaStore& store, size_t max_lease_count, std::function<void(SandboxId)> on_invalidated,
-                         DiskClaim claim_replacement)
+                         DiskClaim claim_unreserved)
     : store_(store),
       max_lease_count_(max_lease_count),
       on_invalidated_(std::move(on_invalidated)),
-      claim_replacement_(std::move(claim_replacement)) {}
+      claim_unreserved_(std::move(claim_unreserved)) {}
 
 std::shared_ptr<LeasedFile> InputLinker::find_or_add_file(const ObjectId& id, uint64_t serial) {
   const std::lock_guard lock(mutex_);
@@ -92,8 +94,13 @@ absl::Status InputLinker::link_input(const ObjectId& id, const std::string& path
   links.files.push_back(file);
 
   std::unique_lock lock(file->mutex);
-  const bool may_share = replica.digest.size_bytes > kMaxUnsharedBytes && std::ranges::count(file->users, &links) == 0;
-  if (file->is_broken || !(file->users.empty() || may_share) || !link_with_lease(replica, path, *file)) {
+  const uint64_t size_bytes = replica.digest.size_bytes;
+  const bool prefers_copy = !file->users.empty() && size_bytes <= kMaxUnsharedBytes &&
+                            links.unshared_bytes + size_bytes <= kMaxUnsharedBytesPerAttempt &&
+                            claim_unreserved_(size_bytes).ok();
+  if (prefers_copy) links.unshared_bytes += size_bytes;
+  if (prefers_copy || file->is_broken || std::ranges::count(file->users, &links) > 0 ||
+      !link_with_lease(replica, path, *file)) {
     lock.unlock();
     return copy_input(id, path, claim_disk);
   }
@@ -155,7 +162,7 @@ void InputLinker::break_lease_if_pending(LeasedFile& file) {
   const std::lock_guard lock(file.mutex);
   if (!file.descriptor.is_open() || file.is_broken || has_lease(file)) return;
   file.is_broken = true;
-  absl::Status status = claim_replacement_(get_file_size(file.descriptor.get()).value_or(0));
+  absl::Status status = claim_unreserved_(get_file_size(file.descriptor.get()).value_or(0));
   if (status.ok()) status = store_.replace_file(file.id, file.serial, file.descriptor.get());
   if (!status.ok()) log_warning("cannot copy an input that a task opened for writing: {}", get_message(status));
 

@@ -26,6 +26,7 @@ struct InputLinks {
   std::atomic<Phase> phase = Phase::kNotStarted;  // Set by the owner.
   std::atomic<bool> was_input_opened_for_writing = false;
   std::atomic<bool> is_invalidated = false;  // Another process may have changed a linked input.
+  uint64_t unshared_bytes = 0;  // Of the inputs that were copied only because another attempt had linked them.
   absl::flat_hash_set<ino_t> inodes;
   std::vector<std::shared_ptr<LeasedFile>> files;
 };
@@ -35,9 +36,9 @@ struct InputLinks {
 class InputLinker {
  public:
   // `on_invalidated` is called before the writer continues. At most `max_lease_count` descriptors are held.
-  // `claim_replacement` precedes the copy that a writer causes; after a refusal, the writer is invalidated too.
+  // `claim_unreserved` precedes the copies that can be avoided: by sharing a link, or by invalidating a writer.
   InputLinker(ReplicaStore& store, size_t max_lease_count, std::function<void(SandboxId)> on_invalidated,
-              DiskClaim claim_replacement);
+              DiskClaim claim_unreserved);
 
   // Verifies the replica and creates `path` with its bytes: as a link if that is safe, and otherwise as a copy.
   // `claim_disk` precedes every copy.
@@ -63,7 +64,7 @@ class InputLinker {
   ReplicaStore& store_;
   const size_t max_lease_count_;
   const std::function<void(SandboxId)> on_invalidated_;
-  const DiskClaim claim_replacement_;
+  const DiskClaim claim_unreserved_;
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<LeasedFile>> files_;  // By ReplicaFile::serial.
 };

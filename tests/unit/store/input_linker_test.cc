@@ -93,12 +93,12 @@ TEST_F(InputLinkerTest, MakesNoCopyWithoutDiskSpace) {
   const ObjectId id = add_replica(1, "small");
   link_input(id, 1, kRunning);
   free_bytes_ = 4;
-  EXPECT_EQ(get_errno(linker_.link_input(id, get_input_path(2), links_[2], claim_disk_)), ENOSPC);
-  EXPECT_FALSE(fs::exists(get_input_path(2)));
+  EXPECT_EQ(get_errno(linker_.copy_input(id, get_input_path(2), claim_disk_)), ENOSPC);
+  link_input(id, 2, kNotStarted);
   ASSERT_FALSE(open_file(get_input_path(1), O_WRONLY | O_NONBLOCK).ok());
   linker_.handle_lease_breaks();
-  EXPECT_EQ(invalidated_, std::vector<SandboxId>{1});
-  EXPECT_EQ(fs::hard_link_count(get_replica_path(id)), 2);
+  EXPECT_EQ(invalidated_, (std::vector<SandboxId>{1, 2}));
+  EXPECT_EQ(fs::hard_link_count(get_replica_path(id)), 3);
 }
 
 TEST_F(InputLinkerTest, RejectsCorruptReplica) {
