@@ -13,17 +13,18 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from check_history import report_history
+from check_history import add_requirement_argument, report_history
 from fault_cluster import LEASE_SECONDS, FaultCluster
 from harness import BINARY
 from history import SCHEDULER, History
 from load import Client, add_load_arguments
-from monitor import measure_process, record_usage
+from monitor import measure_process, record_traffic, record_usage
 
 SCHEDULER_ARGUMENTS = (f"--lease={LEASE_SECONDS}s", "--snapshot-interval=64KB", "--digest-interval=2s")
 # This worker gets no faults, so that a leak in a long-lived worker shows.
 STABLE_WORKER = "w0"
-DEFAULT_DISK_LIMIT = 200_000_000
+DISK_LIMIT = 200_000_000
+SLOW_LINK_BYTES_PER_SECOND = 500_000
 
 
 class Chaos:
@@ -34,7 +35,7 @@ class Chaos:
 
     def run(self) -> History:
         cluster, options = self._cluster, self._options
-        cluster.start_scheduler(*SCHEDULER_ARGUMENTS)
+        cluster.start_scheduler(*SCHEDULER_ARGUMENTS, *options.scheduler_option)
         names = [f"w{index}" for index in range(options.worker_count)]
         for name in names:
             self._start_worker(name)
@@ -42,21 +43,25 @@ class Chaos:
         # Each set of targets has one fault at a time, and the faults of different sets overlap.
         target_sets = {"scheduler": [[SCHEDULER]], "workers": [names[1::2], names[2::2]]}
         selected = [targets for kind in options.targets for targets in target_sets[kind]]
+        environment = {**cluster.environment, "HANDOFF_ACCESS": str(cluster.create_control_link("client"))}
         with ThreadPoolExecutor() as pool:
             futures = [pool.submit(self._inject_faults, targets) for targets in selected]
             futures.append(pool.submit(self._sample_usage))
             try:
-                Client(BINARY, cluster.history_directory, options, cluster.environment).run_jobs()
+                Client(BINARY, cluster.history_directory, options, environment).run_jobs()
             finally:
                 self._is_load_finished.set()
             for future in futures:
                 future.result()
         history = cluster.finish_history()
-        history.has_tight_disks = options.disk_limit < DEFAULT_DISK_LIMIT
+        history.has_tight_disks = options.tight_disk_limit is not None
         return history
 
     def _start_worker(self, name: str) -> None:
-        self._cluster.add_worker(name, "--drain-timeout=20s", shape=1, disk_limit=self._options.disk_limit, wait=False)
+        is_tight = self._options.tight_disk_limit is not None and int(name[1:]) % 3 == 1
+        disk_limit = self._options.tight_disk_limit if is_tight else DISK_LIMIT
+        self._cluster.create_data_link(name).to_client.max_bytes_per_second = self._options.link_rate
+        self._cluster.add_worker(name, "--drain-timeout=20s", shape=1, disk_limit=disk_limit, wait=False)
 
     def _inject_faults(self, targets: list[str]) -> None:
         generator = random.Random(f"{self._options.seed} {targets}")
@@ -68,7 +73,7 @@ class Chaos:
             if target == SCHEDULER:
                 self._inject_scheduler_fault(generator.choice(["kill", "kill", "hang"]), seconds)
             else:
-                kinds = ["kill", "wipe", "hang", "both", "inbound", "outbound", "cut", "drain"]
+                kinds = ["kill", "wipe", "hang", "both", "inbound", "outbound", "cut", "drain", "slow"]
                 self._inject_worker_fault(generator.choice(kinds), target, seconds)
 
     def _inject_scheduler_fault(self, kind: str, seconds: float) -> None:
@@ -92,8 +97,14 @@ class Chaos:
         elif kind == "drain":
             cluster.begin_fault("drain", name)
             cluster.get_process(name).terminate()
-            cluster.wait_for_exit(name)
+            cluster.scan_worker(name, cluster.wait_for_exit(name))
             self._start_worker(name)
+        elif kind == "slow":
+            cluster.begin_fault("slow", name)
+            cluster.data_links[name].to_client.bytes_per_second = SLOW_LINK_BYTES_PER_SECOND
+            time.sleep(seconds)
+            cluster.data_links[name].release()
+            cluster.end_fault(name)
         elif kind == "cut":
             cluster.control_links[name].cut_connections()
             cluster.data_links[name].cut_connections()
@@ -105,6 +116,8 @@ class Chaos:
         cluster = self._cluster
         while not self._is_load_finished.wait(1):
             record_usage(cluster.history_directory, "cluster", process_count=len(cluster.list_process_ids()))
+            links = cluster.control_links.values()
+            record_traffic(cluster.history_directory, sum(link.to_server.byte_count for link in links))
             directories = {SCHEDULER: cluster.state_directory, STABLE_WORKER: cluster.workers[STABLE_WORKER].directory}
             for name, process in ((SCHEDULER, cluster.scheduler), (STABLE_WORKER, cluster.get_process(STABLE_WORKER))):
                 if process is not None:
@@ -115,13 +128,16 @@ def parse_arguments(arguments: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("directory", type=Path, help="a new directory for the cluster and its history")
     parser.add_argument("--worker-count", type=int, default=5, help="at least 3")
-    parser.add_argument("--disk-limit", type=int, default=DEFAULT_DISK_LIMIT, help="bytes per worker")
+    parser.add_argument("--tight-disk-limit", type=int, help="the disk limit of every third worker, in bytes")
+    parser.add_argument("--link-rate", type=float, default=8e6, help="bytes per second that a worker's data port sends")
     parser.add_argument("--targets", nargs="+", choices=["scheduler", "workers"], default=["scheduler", "workers"])
     parser.add_argument("--gap-seconds", type=float, default=2, help="mean time between the faults of a set of workers")
     parser.add_argument(
         "--scheduler-gap-factor", type=float, default=3, help="the same for the scheduler, as a multiple"
     )
+    parser.add_argument("--scheduler-option", action="append", default=[], help="passed on; repeatable")
     add_load_arguments(parser)
+    add_requirement_argument(parser)
     return parser.parse_args(arguments)
 
 
@@ -129,7 +145,7 @@ def main() -> int:
     options = parse_arguments(sys.argv[1:])
     cluster = FaultCluster(options.directory.resolve())
     try:
-        return report_history(Chaos(cluster, options).run())
+        return report_history(Chaos(cluster, options).run(), options.require)
     finally:
         with open(options.directory / "log-ends.txt", "w") as log_ends, contextlib.redirect_stdout(log_ends):
             cluster.close()

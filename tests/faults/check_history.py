@@ -7,29 +7,38 @@ import argparse
 import itertools
 import json
 import math
-import statistics
 import sys
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
-from typing import NamedTuple
 
-from history import SCHEDULER, History, Job, load_history
+from check_resume import check_resume, list_unreproduced_tasks
+from check_storage import (
+    MISSING_INPUT_ERROR,
+    check_deletes,
+    check_directories,
+    check_second_copies,
+    is_input_lost,
+)
+from check_usage import check_usage, compute_levels
+from features import count_features
+from history import SCHEDULER, History, Job, Violation, load_history
 from logged_task import Record, merge_headers
 from reruns import RerunJudge
 
-CLEANUP_SECONDS = 30
 # After its whole machine was paused, a task runs until the supervisor is scheduled and freezes it.
 RESUME_SECONDS = 1
-# Shorter runs are dominated by warm-up.
-MIN_LEVEL_SECONDS = 120
-GROWTH_FACTOR = 1.5
-GROWTH_ALLOWANCES = {"descriptor_count": 16, "process_count": 8, "resident_bytes": 16 << 20, "disk_bytes": 32 << 20}
 
 
-class Violation(NamedTuple):
-    kind: str
-    message: str
+def is_failure_justified(history: History, job: Job, errors: list[str]) -> bool:
+    """A job may fail for an input whose holders were all lost, and a resume for a nondeterministic task."""
+    missing_inputs = MISSING_INPUT_ERROR.findall("\n".join(errors))
+    lost_inputs = [name for name in missing_inputs if not job.can_remake(name)]
+    unreproduced_tasks = list_unreproduced_tasks(job)
+    # Either failure can leave further inputs without a producer.
+    has_other_error = len(errors) > len(missing_inputs) + len(unreproduced_tasks)
+    are_lost = all(is_input_lost(history, job, name) for name in lost_inputs)
+    return bool(lost_inputs or unreproduced_tasks) and are_lost and not has_other_error
 
 
 def check_outcome(history: History, job: Job) -> Iterator[Violation]:
@@ -39,19 +48,23 @@ def check_outcome(history: History, job: Job) -> Iterator[Violation]:
     state, results = job.outcome["state"], job.outcome["results"]
     versions, _, errors = merge_headers(results)
     if state != "finished":
-        # A rollback may be incomplete, so the results need not agree with each other.
-        errors = [error for result in results for error in result["errors"]]
-        losses = history.find_losses(job.submit_time, job.outcome["time"])
-        is_input_lost = len({loss.target for loss in losses}) >= 2 and "replica_count=0" in str(job.outcome["errors"])
-        if not (job.is_cancelled if state == "cancelled" else is_input_lost):
+        # A rollback may be incomplete, so the results need not agree with each other. A resume may not have reached a
+        # result that was corrupt before it.
+        kept_results = job.resume["results"] if job.resume else []
+        errors = [error for result in results if result not in kept_results for error in result["errors"]]
+        if not (
+            job.is_cancelled if state == "cancelled" else is_failure_justified(history, job, job.outcome["errors"])
+        ):
             yield Violation("unexpected_end", f"state={state} errors={job.outcome['errors']}")
     else:
-        expected = {f"{name}/{result}" for name, task in job.tasks.items() for result in task["results"]}
-        errors += [f"{name} is missing" for name in sorted(expected - {result["name"] for result in results})]
+        errors += [f"{name} is missing" for name in set(job.list_results()) - {result["name"] for result in results}]
         for attempt in job.list_attempts():
-            for task, number in (attempt.read or {"versions": {}})["versions"].items():
+            for task, number in (attempt.read or {"all_versions": {}})["all_versions"].items():
                 if number > versions.get(task, number):
                     errors.append(f"the results derive from attempt {versions[task]} of {task}, but {number} committed")
+    errors += [error for result in job.early_results for error in result["errors"]]
+    if not (job.resume and job.is_cancelled):  # Otherwise no collector has run since one was killed.
+        errors += [f"the results directory has the stray file {path}" for path in job.outcome["stray_files"]]
     yield from (Violation("wrong_result", error) for error in sorted(set(errors)))
 
 
@@ -99,43 +112,16 @@ def check_attempts(history: History, job: Job) -> Iterator[Violation]:
                 yield Violation("duplicate" if is_after_outage else "needless_rerun", f"{rerun} repeats {previous}")
 
 
-def check_scans(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
-    end_times = {str(job.outcome["id"]): job.outcome["time"] for job in history.jobs.values() if job.outcome}
-    leaks: dict[str, int] = {}
-    for scan in scans:
-        since = scan["time"] - CLEANUP_SECONDS
-        if not history.find_faults(since, scan["time"], worker) + history.find_faults(since, scan["time"], SCHEDULER):
-            leaks |= {entry: size for entry, size in scan["jobs"].items() if end_times.get(entry, math.inf) < since}
-    if not any(fault.kind != "drain" for fault in history.find_faults(math.inf, math.inf, worker)):
-        leaks |= scans[-1]["jobs"]
-    yield from (Violation("leak", f"{worker} kept {size} bytes in jobs/{entry}") for entry, size in leaks.items())
-    for scan in scans:
-        if (size := sum(scan["jobs"].values())) > (scan["limit_bytes"] or math.inf):
-            yield Violation("disk_limit", f"{worker} had {size} bytes at {scan['time']}, over {scan['limit_bytes']}")
-            break
-
-
-def summarize_usage(samples: list[tuple[float, int]]) -> tuple[float, float]:
-    """Returns the medians of the second and the last quarter of `samples`."""
-    values, quarter = [value for _, value in samples], max(len(samples) // 4, 1)
-    return statistics.median(values[: 2 * quarter][-quarter:]), statistics.median(values[-quarter:])
-
-
-def check_history(history: History) -> list[Violation]:
+def check_history(history: History, requirements: Collection[str] = ()) -> list[Violation]:
+    """`requirements` are values of --require."""
     violations = [] if history.jobs else [Violation("incomplete_history", "no job was submitted")]
     for job in history.jobs.values():
-        for check in (check_outcome, check_inputs, check_attempts):
+        for check in (check_outcome, check_inputs, check_attempts, check_resume, check_second_copies, check_deletes):
             violations += [Violation(kind, f"{job.name}: {message}") for kind, message in check(history, job)]
-    workers = {attempt.worker for job in history.jobs.values() for attempt in job.list_attempts()}
-    for worker in sorted(workers - set(history.scans)):
-        violations.append(Violation("incomplete_history", f"{worker} has no directory scan"))
-    for worker, scans in history.scans.items():
-        violations += check_scans(history, worker, scans)
-    for (name, resource), samples in history.usage.items():
-        early, late = summarize_usage(samples)
-        is_long = samples[-1][0] - samples[0][0] >= MIN_LEVEL_SECONDS
-        if is_long and late > GROWTH_FACTOR * early + GROWTH_ALLOWANCES[resource]:
-            violations.append(Violation("growth", f"{resource} of {name} grew from {early} to {late}"))
+    violations += [*check_directories(history), *check_usage(history, "levels" in requirements)]
+    if "features" in requirements:
+        unused = (feature for feature, count in count_features(history).items() if count == 0)
+        violations += [Violation("unused_feature", f"no {feature} happened during a fault") for feature in unused]
     return violations
 
 
@@ -153,14 +139,27 @@ def summarize_history(history: History, violations: list[Violation]) -> Record:
         "fault_counts": Counter(f"{f.kind} {SCHEDULER if f.target == SCHEDULER else 'worker'}" for f in history.faults),
         "scan_count": len(scans),
         "peak_worker_bytes": max((sum(scan["jobs"].values()) for scan in scans), default=0),
-        "usage": {" ".join(key): summarize_usage(samples) for key, samples in sorted(history.usage.items())},
+        "scheduler_received_bytes": history.count_scheduler_bytes(),
+        "replica_bytes": sum(item.size_bytes for job in jobs for items in job.replicas.values() for item in items),
+        "feature_counts": count_features(history),
+        "usage": {" ".join(key): compute_levels(history, *key) for key in sorted(history.usage)},
         "violation_counts": Counter(violation.kind for violation in violations),
     }
 
 
-def report_history(history: History) -> int:
+def add_requirement_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--require",
+        nargs="+",
+        choices=["features", "levels"],
+        default=[],
+        help="fail unless every mechanism was used during a fault; unless the run was long enough to show growth",
+    )
+
+
+def report_history(history: History, requirements: Collection[str]) -> int:
     """Prints the violations and the summary, and returns the exit code."""
-    violations = check_history(history)
+    violations = check_history(history, requirements)
     for violation in violations:
         print(f"{violation.kind}: {violation.message}", file=sys.stderr)
     print(json.dumps(summarize_history(history, violations), indent=1))
@@ -172,11 +171,14 @@ def main() -> int:
     parser.add_argument("directory", type=Path, help="searched recursively for *.history, *.history.gz and *.faults")
     parser.add_argument("--lease", type=float, default=10, help="the scheduler's --lease in seconds")
     parser.add_argument("--clock-tolerance", type=float, default=0, help="seconds by which the machines' clocks differ")
-    parser.add_argument("--tight-disks", action="store_true", help="accept reruns of tasks whose disk was half full")
+    parser.add_argument(
+        "--tight-disks", action="store_true", help="tasks without `disk` may outgrow the smallest limit"
+    )
+    add_requirement_argument(parser)
     options = parser.parse_args()
     history = load_history(options.directory, options.lease, options.clock_tolerance)
     history.has_tight_disks = options.tight_disks
-    return report_history(history)
+    return report_history(history, options.require)
 
 
 if __name__ == "__main__":

@@ -10,12 +10,13 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from check_history import CLEANUP_SECONDS, check_history
+from check_history import check_history
+from check_storage import CLEANUP_SECONDS
 from harness import TIMEOUT_SECONDS, Argument, Cluster, Worker, reserve_port, wait_until
 from history import SCHEDULER, Attempt, History, load_history
 from load import record_outcome, record_submit
 from logged_task import Record, read_object
-from monitor import record_scan
+from monitor import Scanner
 from proxy import Proxy
 from workload import Workload
 
@@ -37,7 +38,8 @@ class FaultCluster(Cluster):
         self.control_links: dict[str, Proxy] = {}  # By worker name, towards the scheduler.
         self.data_links: dict[str, Proxy] = {}  # By worker name, towards its data port.
         self.data_ports: dict[str, int] = {}
-        self._disk_limits: dict[str, int | None] = {}
+        self._scanners: dict[str, Scanner] = {}
+        self._scan_lock = threading.Lock()
         self._open_faults: dict[str, tuple[str, float]] = {}
         self._submitted: dict[str, tuple[int, Path]] = {}
         self._resources = contextlib.ExitStack()
@@ -73,7 +75,7 @@ class FaultCluster(Cluster):
         options += ["--listen", f"127.0.0.1:{self.data_ports[name]}", "--advertise", self.data_links[name].address]
         options += [f"--{key}={value}" for key, value in pin_task(shape).items()]
         options += [f"--disk-limit={disk_limit}"] if disk_limit else []
-        self._disk_limits[name] = disk_limit
+        self._scanners.setdefault(name, Scanner(self.history_directory, name, directory)).limit_bytes = disk_limit
         worker = self.workers[name] = Worker(name, directory, self.spawn(name, "worker", *options, *arguments))
         self.end_fault(name)
         if wait:
@@ -231,9 +233,13 @@ class FaultCluster(Cluster):
         with self._resources:
             super().close()
 
+    def scan_worker(self, name: str, exit_code: int | None = None) -> None:
+        with self._scan_lock:
+            self._scanners[name].record_scan(self.data_links[name].to_client.byte_count, exit_code)
+
     def _scan_workers(self) -> None:
-        for name, worker in list(self.workers.items()):
-            record_scan(self.history_directory, name, worker.directory, self._disk_limits[name])
+        for name in list(self._scanners):
+            self.scan_worker(name)
 
     def _scan_periodically(self) -> None:
         while not self._is_closing.wait(0.2):

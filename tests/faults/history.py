@@ -1,26 +1,37 @@
 """Loads the records of tasks, clients and monitors (*.history, *.history.gz) and the fault logs (*.faults)."""
 
+import bisect
+import functools
 import gzip
 import json
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
+from operator import itemgetter
 from pathlib import Path
+from typing import NamedTuple
 
-from logged_task import Record
+from logged_task import JOB_STRIDE, Record
 
 SCHEDULER = "scheduler"
 # Faults that may cost a worker its attempts and replicas however short they are, and those that take time to do so.
 LOSS_KINDS = ("kill", "destroy", "disk")
 SILENCE_KINDS = ("partition", "hang", "pause")
+# Faults that may cost only time: an orderly exit, and a slow or lossy link or a slow disk.
+DELAY_KINDS = ("drain", "slow")
+
+
+class Violation(NamedTuple):
+    kind: str
+    message: str
 
 
 @dataclass(frozen=True)
 class Fault:
     """One line of a fault log: KIND TARGET START END, in Unix time. END is `inf` if the target never returns.
 
-    A `hang` stops only the target's process, and a `pause` its whole machine. A `drain` is an orderly exit. After
-    `destroy`, the target's own records may be missing.
+    A `hang` stops only the target's process, and a `pause` its whole machine. After `destroy`, the target's own
+    records may be missing.
     """
 
     kind: str
@@ -36,8 +47,9 @@ class Attempt:
     worker: str
     job_id: int
     start: float
+    job_entries: list[str]  # Of the worker's jobs/ directory at the start.
     activity_times: list[float] = field(default_factory=list)
-    read: Record | None = None
+    read: Record | None = None  # Its `versions` and `attempts` are those of this job; `all_versions` has earlier jobs'.
     end: float = math.inf
     exit_code: int | None = None
     has_second_put: bool = False
@@ -47,10 +59,30 @@ class Attempt:
 
 
 @dataclass
+class Replica:
+    """A complete replica file. It appeared between the scans `last_absent` and `start`, and went between the scans
+    `last_seen` and `end`.
+    """
+
+    worker: str
+    attempt_number: int
+    size_bytes: int
+    checksum: str
+    last_absent: float
+    start: float
+    last_seen: float = math.inf
+    end: float = math.inf
+
+
+@dataclass
 class Job:
     name: str
     submit_time: float
-    tasks: Record
+    tasks: Record  # In topological order.
+    resume: Record | None = None  # For `run --resume`: the `results` before it, and the current `lineages`.
+    previous: "Job | None" = None  # The preceding job on the same results directory.
+    replicas: dict[str, list[Replica]] = field(default_factory=lambda: defaultdict(list))  # By input name.
+    early_results: list[Record] = field(default_factory=list)  # What killed collectors left.
     attempts: dict[str, list[Attempt]] = field(default_factory=lambda: defaultdict(list))  # By number.
     is_cancelled: bool = False
     outcome: Record | None = None
@@ -58,12 +90,38 @@ class Job:
     def list_attempts(self) -> list[Attempt]:
         return [attempt for attempts in self.attempts.values() for attempt in attempts]
 
+    def list_results(self) -> list[str]:
+        return [f"{name}/{result}" for name, task in self.tasks.items() for result in task["results"]]
+
+    @functools.cached_property
+    def consumers(self) -> dict[str, list[str]]:
+        """Task names by input name."""
+        consumers = defaultdict(list)
+        for name, task in self.tasks.items():
+            for input_name in task["inputs"]:
+                consumers[input_name].append(name)
+        return consumers
+
+    def list_consumer_attempts(self, input_name: str) -> list[Attempt]:
+        return [attempt for task in self.consumers[input_name] for attempt in self.attempts[task]]
+
+    def can_remake(self, input_name: str) -> bool:
+        """False for [files], rerun=never, and the results that a resume has uploaded instead of running their task."""
+        task = get_producer(input_name)
+        is_uploaded = task not in self.tasks or self.resume is not None and not self.attempts[task]
+        return not is_uploaded and self.tasks[task]["rerun"] != "never"
+
+
+def get_producer(input_name: str) -> str:
+    return input_name.rpartition("/")[0]
+
 
 @dataclass
 class History:
     lease: float
     clock_tolerance: float
-    has_tight_disks: bool = False  # Whether a worker's nearly full disk excuses a rerun.
+    has_tight_disks: bool = False  # Whether tasks can outgrow the smallest disk limit.
+    scheduler_received_bytes: list[int] = field(default_factory=list)  # Samples of a counter.
     jobs: dict[str, Job] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
     scans: dict[str, list[Record]] = field(default_factory=lambda: defaultdict(list))
@@ -82,44 +140,108 @@ class History:
             and (fault.kind in LOSS_KINDS or fault.kind in SILENCE_KINDS and fault.end - fault.start >= self.lease / 2)
         ]
 
-    def has_disk_pressure(self, worker: str, start: float, end: float) -> bool:
-        return self.has_tight_disks and any(
-            start <= scan["time"] <= end and 2 * sum(scan["jobs"].values()) > (scan["limit_bytes"] or math.inf)
-            for scan in self.scans[worker]
-        )
+    def find_destructions(self, start: float, end: float) -> list[Fault]:
+        """Returns the faults that began between `start` and `end` and may have taken a worker's records."""
+        return [fault for fault in self.faults if fault.kind == "destroy" and start < fault.start <= end]
 
-    def add_records(self, records: list[Record]) -> None:
-        attempts: dict[str, Attempt] = {}
-        for record in sorted(records, key=lambda record: (record["kind"] != "submit", record["time"])):
-            kind, time = record["kind"], record["time"]
-            if kind == "submit":
-                self.jobs[record["workload"]] = Job(record["workload"], time, record["tasks"])
-            elif kind == "cancel":
-                self.jobs[record["workload"]].is_cancelled = True
-            elif kind == "outcome":
-                self.jobs[record["workload"]].outcome = record
-            elif kind == "scan":
-                self.scans[record["worker"]].append(record)
-            elif kind == "usage":
-                for resource, value in record["usage"].items():
-                    self.usage[record["name"], resource].append((time, value))
-            elif kind == "start":
-                workload, task, number, _ = record["id"].split()
-                attempts[record["id"]] = Attempt(task, int(number), record["worker"], record["job"], time, [time])
-                self.jobs[workload].attempts[task].append(attempts[record["id"]])
-                self.jobs[workload].attempts[task].sort(key=lambda attempt: attempt.number)
-            elif kind != "error":
-                _update_attempt(attempts[record["id"]], record)
+    def is_healthy(self, target: str, start: float, end: float) -> bool:
+        """Returns whether `target` was at worst slow from a lease before `start` until `end`."""
+        faults = self.find_faults(start - self.lease, end + self.clock_tolerance, target)
+        return all(fault.kind == "slow" for fault in faults)
+
+    def count_scheduler_bytes(self) -> int:
+        return max(self.scheduler_received_bytes, default=0) - min(self.scheduler_received_bytes, default=0)
+
+    def find_scan_index(self, worker: str, time: float) -> int:
+        """Returns the index of the worker's first scan at or after `time`."""
+        return bisect.bisect_left(self.scans.get(worker, []), time, key=itemgetter("time"))
+
+    def may_outgrow_disk(self, job: Job, attempt: Attempt) -> bool:
+        """A task without a `disk` hint may be placed on a tight disk that it outgrows, and start again."""
+        if not self.has_tight_disks or job.tasks[attempt.task].get("disk"):
+            return False
+        limits = {worker: scans[0]["limit_bytes"] or math.inf for worker, scans in self.scans.items()}
+        return limits.get(attempt.worker) == min(limits.values())
+
+    def is_disk_half_full(self, worker: str, start: float, end: float) -> bool:
+        scans = self.scans.get(worker, [])[self.find_scan_index(worker, start) : self.find_scan_index(worker, end)]
+        return any(2 * sum(scan["jobs"].values()) > (scan["limit_bytes"] or math.inf) for scan in scans)
 
 
-def _update_attempt(attempt: Attempt, record: Record) -> None:
-    attempt.activity_times.append(record["time"])
-    if record["kind"] == "read":
-        attempt.read = record
-    elif record["kind"] == "end":
-        attempt.end, attempt.exit_code = record["time"], record["exit_code"]
-    elif record["kind"] == "second_put":
-        attempt.has_second_put = True
+def _add_client_records(history: History, records: list[Record]) -> dict[str, list[Job]]:
+    """Returns the jobs of each workload, in the order of their submits."""
+    jobs_by_workload: dict[str, list[Job]] = defaultdict(list)
+    for record in sorted(records, key=lambda record: bool(record["kind"] != "submit")):
+        if record["kind"] == "submit":
+            jobs = jobs_by_workload[record["workload"]]
+            job = Job(record["job_name"], record["time"], record["tasks"], record["resume"], jobs[-1] if jobs else None)
+            jobs.append(job)
+            history.jobs[job.name] = job
+        elif record["kind"] == "cancel":
+            history.jobs[record["job_name"]].is_cancelled = True
+        elif record["kind"] == "early_results":
+            history.jobs[record["job_name"]].early_results += record["results"]
+        elif record["kind"] == "outcome":
+            history.jobs[record["job_name"]].outcome = record
+    return jobs_by_workload
+
+
+def _add_task_records(jobs_by_workload: dict[str, list[Job]], records: list[Record]) -> None:
+    attempts: dict[str, Attempt] = {}
+    for record in (record for record in records if isinstance(record.get("id"), str)):
+        kind, time = record["kind"], record["time"]
+        if kind == "start":
+            workload, task, number, _ = record["id"].split()
+            attempt = Attempt(task, int(number), record["worker"], record["job"], time, record["job_entries"])
+            attempts[record["id"]] = attempt
+            jobs = jobs_by_workload[workload]
+            job = next((job for job in jobs if job.outcome and job.outcome["id"] == attempt.job_id), jobs[-1])
+            bisect.insort(job.attempts[task], attempt, key=lambda other: other.number)
+        attempt = attempts[record["id"]]
+        attempt.activity_times.append(time)
+        if kind == "read":
+            own = {key: _select_own_attempts(record[key], attempt.job_id) for key in ("versions", "attempts")}
+            attempt.read = {**record, **own, "all_versions": record["versions"]}
+        elif kind == "end":
+            attempt.end, attempt.exit_code = time, record["exit_code"]
+        elif kind == "second_put":
+            attempt.has_second_put = True
+
+
+def _select_own_attempts(versions: dict[str, int], job_id: int) -> dict[str, int]:
+    return {task: value % JOB_STRIDE for task, value in versions.items() if value // JOB_STRIDE in (0, job_id)}
+
+
+def _add_monitor_records(history: History, records: list[Record]) -> None:
+    for record in records:
+        if record["kind"] == "scan":
+            history.scans[record["worker"]].append(record)
+        elif record["kind"] == "traffic":
+            history.scheduler_received_bytes.append(record["received_bytes"])
+        elif record["kind"] == "usage":
+            for resource, value in record["usage"].items():
+                history.usage[record["name"], resource].append((record["time"], value))
+
+
+def _add_replicas(history: History) -> None:
+    jobs_by_id = {str(attempt.job_id): job for job in history.jobs.values() for attempt in job.list_attempts()}
+    jobs_by_id |= {str(job.outcome["id"]): job for job in history.jobs.values() if job.outcome}
+    for worker, scans in history.scans.items():
+        present: dict[str, Replica] = {}
+        for previous_time, scan in zip([-math.inf, *map(itemgetter("time"), scans)], scans, strict=False):
+            # A monitor's first scan adds every replica, and has no list of removed ones.
+            removed = present.keys() - scan["added"].keys() if scan["removed"] is None else scan["removed"]
+            for path in present.keys() & removed:
+                replica = present.pop(path)
+                replica.last_seen, replica.end = previous_time, scan["time"]
+            for path in scan["added"].keys() - present.keys():
+                job_id, _, file_name = path.partition("/")
+                _, attempt_number, size_bytes, checksum = file_name.split(".")
+                present[path] = Replica(
+                    worker, int(attempt_number), int(size_bytes), checksum, previous_time, scan["time"]
+                )
+                if job_id in jobs_by_id:
+                    jobs_by_id[job_id].replicas[scan["added"][path]].append(present[path])
 
 
 def load_history(directory: Path, lease: float, clock_tolerance: float = 0) -> History:
@@ -128,10 +250,13 @@ def load_history(directory: Path, lease: float, clock_tolerance: float = 0) -> H
     for path in sorted([*directory.rglob("*.history"), *directory.rglob("*.history.gz")]):
         content = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
         records += [json.loads(line) for line in content.split(b"\n")[:-1]]  # The last line may be in progress.
-    history.add_records(records)
+    records.sort(key=itemgetter("time"))
+    _add_task_records(_add_client_records(history, records), records)
+    _add_monitor_records(history, records)
+    _add_replicas(history)
     for path in sorted(directory.rglob("*.faults")):
         for kind, target, start, end in (line.split() for line in path.read_text().splitlines() if line):
-            if kind not in (*LOSS_KINDS, *SILENCE_KINDS, "drain"):
+            if kind not in (*LOSS_KINDS, *SILENCE_KINDS, *DELAY_KINDS):
                 raise ValueError(f"{path}: unknown fault kind={kind}")
             history.faults.append(Fault(kind, target, float(start), float(end)))
     return history

@@ -3,33 +3,88 @@
 import argparse
 import itertools
 import json
+import os
 import random
 import shutil
 import subprocess
 import tempfile
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-from logged_task import Record, append_record, read_object
-from workload import Workload, add_workload_arguments, generate_workload
+from logged_task import Record, append_record, list_object_files, read_object
+from workload import Workload, add_workload_arguments, generate_broadcast, generate_workload
+
+BROADCAST_CONSUMER_COUNT = 48
+# Jobs on one results directory.
+RESUME_COUNT = 8
+# The share of workloads whose tasks declare their sizes. The scheduler has to learn those of the others.
+DISK_HINT_RATE = 0.6
+
+Argument = str | int | Path
 
 
-def record_submit(history_directory: Path, workload: Workload) -> None:
-    keys = ("inputs", "results", "rerun")
-    tasks = {task["name"]: {key: task[key] for key in keys} for task in workload.tasks}
-    append_record(history_directory / "client.history", "submit", workload=workload.name, tasks=tasks)
+def list_result_paths(workload: Workload, results_directory: Path) -> dict[str, Path]:
+    """Returns the results that exist, by name."""
+    names = (f"{task['name']}/{result}" for task in workload.tasks for result in task["results"])
+    return {name: results_directory / name for name in names if (results_directory / name).exists()}
+
+
+def read_results(workload: Workload, results_directory: Path) -> list[Record]:
+    paths = list_result_paths(workload, results_directory)
+    return [read_object(str(path), workload.name, name) for name, path in paths.items()]
+
+
+def list_stray_files(workload: Workload, results_directory: Path) -> list[str]:
+    """Returns the files that are neither a part of a result, a lock, nor directly in .handoff/."""
+    paths = list_result_paths(workload, results_directory).values()
+    expected = {file for path in paths for file in list_object_files(str(path))}
+    files = (path for path in results_directory.rglob("*") if path.is_file() and path.parent.name != ".handoff")
+    return [
+        str(path.relative_to(results_directory)) for path in files if str(path) not in expected and path.name != "lock"
+    ]
+
+
+def record_client_event(history_directory: Path, kind: str, workload: Workload, /, **fields: Any) -> None:
+    append_record(history_directory / "client.history", kind, job_name=workload.job_name, **fields)
+
+
+def record_submit(history_directory: Path, workload: Workload, resume: Record | None = None) -> None:
+    keys = ("inputs", "results", "rerun", "disk")
+    tasks = {task["name"]: {key: task.get(key) for key in keys} for task in workload.tasks}
+    record_client_event(history_directory, "submit", workload, workload=workload.name, tasks=tasks, resume=resume)
 
 
 def record_outcome(history_directory: Path, workload: Workload, status: Record, results_directory: Path) -> None:
     """Records the job's state as the client saw it, and the header of each result that exists."""
-    names = (f"{task['name']}/{result}" for task in workload.tasks for result in task["results"])
-    paths = {name: results_directory / name for name in names}
-    results = [read_object(str(path), workload.name, name) for name, path in paths.items() if path.exists()]
     outcome = {key: status[key] for key in ("id", "state", "errors")}
-    append_record(history_directory / "client.history", "outcome", workload=workload.name, results=results, **outcome)
+    outcome["results"] = read_results(workload, results_directory)
+    outcome["stray_files"] = list_stray_files(workload, results_directory)
+    record_client_event(history_directory, "outcome", workload, **outcome)
+
+
+def invalidate_results(generator: random.Random, workload: Workload, results_directory: Path) -> None:
+    """Deletes, corrupts or outdates up to three results."""
+    for kind in generator.sample(["delete", "corrupt", "edit_command", "edit_file"], generator.randint(0, 3)):
+        path = generator.choice(list(list_result_paths(workload, results_directory).values()))
+        if kind == "delete":
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        elif kind == "corrupt":
+            flip_last_bit(Path(generator.choice(list_object_files(str(path)))))
+        elif kind == "edit_command":
+            workload.edit_command(generator.choice(workload.tasks))
+        else:
+            workload.edit_file(generator.choice(workload.list_files()))
+
+
+def flip_last_bit(path: Path) -> None:
+    """Keeps the size and the modification time, as a media error does."""
+    status, content = path.stat(), path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
 @dataclass
@@ -40,69 +95,136 @@ class Client:
     environment: Mapping[str, str] | None = None
 
     def run_jobs(self) -> None:
-        """Keeps options.job_count jobs running until options.duration has passed, and waits for the last ones."""
-        deadline = time.monotonic() + self.options.duration
+        """Keeps jobs running until options.duration has passed, and waits for the last ones."""
+        self._deadline = time.monotonic() + self.options.duration
+        runners = [self._run_random_job] * self.options.job_count + [self._run_small_job] * self.options.small_job_count
 
-        def run_sequence(first_index: int) -> None:
-            for index in itertools.count(first_index, self.options.job_count):
-                if time.monotonic() >= deadline:
+        def run_sequence(first_index: int, run_job: Callable[[str, Path], None]) -> None:
+            for index in itertools.count(first_index, len(runners)):
+                if time.monotonic() >= self._deadline:
                     return
                 with tempfile.TemporaryDirectory(prefix="handoff-load-") as directory:
-                    self._run_job(f"s{self.options.seed}j{index}", Path(directory))
+                    run_job(f"s{self.options.seed}j{index}", Path(directory))
 
-        with ThreadPoolExecutor(self.options.job_count) as pool:
-            list(pool.map(run_sequence, range(self.options.job_count)))
+        with ThreadPoolExecutor(len(runners)) as pool:
+            list(pool.map(run_sequence, itertools.count(), runners))
 
-    def _run_command(self, timeout: float, *arguments: str | int | Path) -> Record | None:
+    def _make_command(self, *arguments: Argument) -> list[str]:
+        return [str(self.binary), *map(str, arguments), "--json"]
+
+    def _run_command(self, timeout: float, *arguments: Argument) -> Any:
         """Returns the JSON that the command printed, or None if it printed none or was killed after `timeout`."""
-        command = [str(self.binary), *map(str, arguments), "--json"]
+        command = self._make_command(*arguments)
         try:
             result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, env=self.environment)
         except subprocess.TimeoutExpired:
             return None
         if result.stdout:
-            status: Record = json.loads(result.stdout)
-            return status
+            return json.loads(result.stdout)
         append_record(self.history_directory / "client.history", "error", command=command[1], message=result.stderr)
         time.sleep(0.5)
         return None
 
-    def _run_job(self, name: str, directory: Path) -> None:
-        options = self.options
-        generator = random.Random(name)
-        seed = generator.getrandbits(32)
-        workload = generate_workload(name, seed, options.group_count, options.max_bytes, options.max_seconds)
+    def _retry_command(self, deadline: float, *arguments: Argument) -> Any:
+        while (timeout := deadline - time.monotonic()) > 0:
+            if output := self._run_command(timeout, *arguments):
+                return output
+        return None
+
+    def _run_small_job(self, name: str, directory: Path) -> None:
+        workload = Workload(name)
+        workload.add_task("only", is_result=True, retries=0)
+        workload.add_disk_hints()
+        self._submit_and_collect(random.Random(name), workload, directory, interrupt_rate=0)
+
+    def _run_random_job(self, name: str, directory: Path) -> None:
+        options, generator = self.options, random.Random(name)
+        shape = (generator.getrandbits(32), options.group_count, options.max_bytes, options.max_seconds)
+        draw = generator.random()
+        if draw < options.resume_rate:
+            workload = generate_workload(name, *shape, is_resumable=True)
+        elif draw < options.resume_rate + options.broadcast_rate:
+            workload = generate_broadcast(name, BROADCAST_CONSUMER_COUNT, options.broadcast_bytes, options.max_seconds)
+        else:
+            workload = generate_workload(name, *shape)
+        if generator.random() < DISK_HINT_RATE:
+            workload.add_disk_hints()
+        if workload.is_resumable:
+            self._run_resumes(generator, workload, directory)
+        else:
+            self._submit_and_collect(generator, workload, directory, options.interrupt_rate)
+
+    def _submit_and_collect(
+        self, generator: random.Random, workload: Workload, directory: Path, interrupt_rate: float
+    ) -> None:
         job_file, results_directory = workload.write_job(directory), directory / "results"
-        deadline = time.monotonic() + options.job_timeout
-
-        def retry_command(*arguments: str | int | Path) -> Record | None:
-            while (timeout := deadline - time.monotonic()) > 0:
-                if status := self._run_command(timeout, *arguments):
-                    return status
-            return None
-
+        deadline = time.monotonic() + self.options.job_timeout
         record_submit(self.history_directory, workload)
-        if not (status := retry_command("submit", job_file)):
+        if not (status := self._retry_command(deadline, "submit", job_file)):
             return
-        shutil.rmtree(directory / f"{name}.files")
+        if workload.list_files():
+            shutil.rmtree(directory / f"{workload.name}.files")
         collect = ("collect", status["id"], "--results", results_directory)
-        if generator.random() < options.interrupt_rate:
-            self._run_command(generator.uniform(0.1, 10 * options.max_seconds), *collect)
+        if generator.random() < interrupt_rate:
+            self._run_command(generator.uniform(0.1, 10 * self.options.max_seconds), *collect)
+            results = read_results(workload, results_directory)
+            record_client_event(self.history_directory, "early_results", workload, results=results)
             if generator.random() < 0.5:
-                append_record(self.history_directory / "client.history", "cancel", workload=name)
-                retry_command("cancel", status["id"])
-        if status := retry_command(*collect):
+                self._cancel_job(deadline, workload, status["id"])
+        if status := self._retry_command(deadline, *collect):
             record_outcome(self.history_directory, workload, status, results_directory)
+
+    def _cancel_job(self, deadline: float, workload: Workload, job_id: int) -> Any:
+        record_client_event(self.history_directory, "cancel", workload)
+        return self._retry_command(deadline, "cancel", job_id)
+
+    def _run_resumes(self, generator: random.Random, workload: Workload, directory: Path) -> None:
+        """Repeats `run --resume` on one results directory, and invalidates some results after each finished job."""
+        results_directory = directory / "results"
+        for index in range(RESUME_COUNT):
+            workload.job_name = f"{workload.name}.{index}"
+            command = ("run", workload.write_job(directory), "--results", results_directory, "--resume")
+            deadline = time.monotonic() + self.options.job_timeout
+            resume = {"results": read_results(workload, results_directory), "lineages": workload.compute_lineages()}
+            record_submit(self.history_directory, workload, resume)
+            if generator.random() < self.options.interrupt_rate / 2:
+                seconds = generator.uniform(0, 5 * self.options.max_seconds)
+                status = self._interrupt_run(deadline, workload, seconds, *command)
+            else:
+                status = self._retry_command(deadline, *command)
+            if status:
+                record_outcome(self.history_directory, workload, status, results_directory)
+            if not status or time.monotonic() >= self._deadline:
+                return
+            if status["state"] == "finished":
+                invalidate_results(generator, workload, results_directory)
+
+    def _interrupt_run(self, deadline: float, workload: Workload, seconds: float, *arguments: Argument) -> Any:
+        """Kills the command `seconds` after its job is listed, cancels the job, and returns its status."""
+        command = self._make_command(*arguments)
+        with subprocess.Popen(
+            command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env=self.environment
+        ) as run:
+            jobs = self._retry_command(deadline, "jobs", "--prefix", workload.job_name)
+            time.sleep(seconds)
+            run.kill()
+        return jobs and self._cancel_job(deadline, workload, jobs[0]["id"])
 
 
 def add_load_arguments(parser: argparse.ArgumentParser) -> None:
     add_workload_arguments(parser)
     parser.add_argument("--duration", type=float, default=60, help="seconds during which new jobs start")
-    parser.add_argument("--job-count", type=int, default=3, help="concurrent jobs")
+    parser.add_argument("--job-count", type=int, default=3, help="concurrent random jobs")
+    parser.add_argument("--small-job-count", type=int, default=0, help="concurrent further jobs of one task")
     parser.add_argument("--job-timeout", type=float, default=240, help="seconds after which a job counts as a hang")
     parser.add_argument(
         "--interrupt-rate", type=float, default=0.4, help="share of jobs whose collector is killed; half are cancelled"
     )
+    parser.add_argument(
+        "--resume-rate", type=float, default=0.15, help="share of workloads that are resumed repeatedly"
+    )
+    parser.add_argument("--broadcast-rate", type=float, default=0.15, help="share of workloads with one large input")
+    parser.add_argument("--broadcast-bytes", type=int, default=6_000_000, help="a link should need 4 scans to send it")
 
 
 def main() -> None:

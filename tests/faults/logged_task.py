@@ -2,7 +2,8 @@
 
 An object is a JSON header line followed by bytes derived from that header, so a reader can verify it alone. The header
 names the attempt of every nondeterministic ancestor (`versions`) and every error seen upstream. A result therefore
-shows mixed or corrupt inputs even if the log of the worker that read them is lost.
+shows mixed or corrupt inputs even if the log of the worker that read them is lost. Its `lineage` is a hash of the
+revisions of the commands and files upstream, which shows whether it is outdated.
 
 Usage: logged_task.py SPEC_JSON. Records go to $HISTORY_DIRECTORY/$HANDOFF_WORKER.tasks.history.
 """
@@ -19,6 +20,8 @@ Record = dict[str, Any]
 TICK_SECONDS = 0.1
 DIRECTORY_SUFFIX = ".d"
 DIRECTORY_MEMBERS = ("first", "nested/second")
+# Objects of a resumable workload outlive their job, so their headers name an attempt as job_id * JOB_STRIDE + attempt.
+JOB_STRIDE = 1000
 
 
 def get_time() -> float:
@@ -46,7 +49,12 @@ def list_object_files(path: str) -> list[str]:
 
 
 def make_header(workload: str, name: str, size: int, **fields: Any) -> Record:
-    return {"workload": workload, "name": name, "size": size, "attempt": 0, "versions": {}, "errors": [], **fields}
+    defaults = {"attempt": 0, "versions": {}, "lineage": "", "errors": []}
+    return {"workload": workload, "name": name, "size": size, **defaults, **fields}
+
+
+def compute_lineage(name: str, revision: int, input_lineages: list[str]) -> str:
+    return hashlib.sha1(json.dumps([name, revision, input_lineages]).encode()).hexdigest()[:12]
 
 
 def write_object(path: str, header: Record) -> None:
@@ -93,12 +101,19 @@ def put_output(name: str, path: str) -> int:
     return os.spawnlp(os.P_WAIT, "handoff", "handoff", "put", name, path)
 
 
+def list_job_entries(job_id: int) -> list[str]:
+    """Returns the entries of the worker's jobs/ directory, which is an ancestor of the working directory."""
+    worker_directory, separator, _ = os.getcwd().rpartition(f"/jobs/{job_id}/")
+    return os.listdir(f"{worker_directory}/jobs") if separator else []
+
+
 def run_task(spec: Record) -> int:
     workload, task, worker = spec["workload"], os.environ["HANDOFF_TASK_NAME"], os.environ["HANDOFF_WORKER"]
-    attempt = int(os.environ["HANDOFF_ATTEMPT"])
+    attempt, job_id = int(os.environ["HANDOFF_ATTEMPT"]), int(os.environ["HANDOFF_JOB_ID"])
+    version = attempt + (job_id * JOB_STRIDE if spec["is_resumable"] else 0)
     log_path = f"{os.environ['HISTORY_DIRECTORY']}/{worker}.tasks.history"
     identity = f"{workload} {task} {attempt} {os.getpid()}"
-    append_record(log_path, "start", id=identity, worker=worker, job=int(os.environ["HANDOFF_JOB_ID"]))
+    append_record(log_path, "start", id=identity, worker=worker, job=job_id, job_entries=list_job_entries(job_id))
 
     def read_inputs() -> list[Record]:
         return [read_object(f"in/{name}", workload, name) for name in spec["inputs"]]
@@ -123,10 +138,11 @@ def run_task(spec: Record) -> int:
     if is_failing:
         errors.append(f"the failed attempt {attempt} of {task} wrote this")
     if spec["is_random"] and spec["rerun"] != "equivalent":
-        versions[task] = attempt
+        versions[task] = version
+    lineage = compute_lineage(task, spec["revision"], [header["lineage"] for header in headers])
     for name, size in spec["outputs"].items():
-        header = make_header(workload, f"{task}/{name}", size, versions=versions, errors=errors)
-        header["attempt"] = attempt if spec["is_random"] else 0
+        header = make_header(workload, f"{task}/{name}", size, versions=versions, lineage=lineage, errors=errors)
+        header["attempt"] = version if spec["is_random"] else 0
         write_object(f"out/{name}", header)
         if spec["uses_put"]:
             if put_output(name, f"out/{name}") != 0:

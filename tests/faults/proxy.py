@@ -16,6 +16,7 @@ class Direction:
     is_held: bool = False  # Bytes and the end of the stream wait, as on a link that drops every packet.
     hold_at_bytes: float = float("inf")  # Likewise once byte_count has reached this.
     bytes_per_second: float = float("inf")
+    max_bytes_per_second: float = float("inf")  # The link's own rate, which release() keeps.
     flip_at_bytes: float = float("inf")  # Flips one bit once byte_count has reached this.
     byte_count: int = 0
 
@@ -90,7 +91,7 @@ class Proxy:
                 if direction.byte_count >= direction.flip_at_bytes:
                     direction.flip_at_bytes = float("inf")
                     data[len(data) // 2] ^= 1
-                if delay := len(data) / direction.bytes_per_second:
+                if delay := len(data) / min(direction.bytes_per_second, direction.max_bytes_per_second):
                     with self._rate_lock:
                         time.sleep(delay)
                 destination.sendall(data)

@@ -1,21 +1,21 @@
-"""Decides from the fault log and the task logs whether the promises allow a task to run again."""
+"""Decides from the fault log, the task logs and the directory scans whether the promises allow a task to run again."""
 
-import math
 from collections import defaultdict
 
-from history import SCHEDULER, Attempt, Fault, History, Job
+from history import SCHEDULER, Attempt, Fault, History, Job, Replica, get_producer
 
 
 class RerunJudge:
-    """Replica locations are not observable, so this assumes that an output's only copy is on its producer's worker."""
+    """A scan can miss a short-lived replica, so the worker of a producer always counts as a holder of its outputs."""
 
     def __init__(self, history: History, job: Job) -> None:
         self._history = history
         self._job = job
-        self._consumers = defaultdict(set)
-        for name, task in job.tasks.items():
-            for input_name in task["inputs"]:
-                self._consumers[input_name.rpartition("/")[0]].add(name)
+        self._consumers = defaultdict(set)  # By task.
+        self._outputs = defaultdict(set)  # By task: those that are read or delivered.
+        for name in [*job.consumers, *job.list_results()]:
+            self._outputs[get_producer(name)].add(name)
+            self._consumers[get_producer(name)].update(job.consumers[name])
 
     def is_justified(self, previous: Attempt, rerun: Attempt) -> bool:
         if previous.exit_code == 1:
@@ -47,17 +47,50 @@ class RerunJudge:
         history = self._history
         if self._may_be_stale(attempt, time):
             return True
-        # An attempt that outgrows the free space starts again, and a spare copy is evicted.
-        if history.has_disk_pressure(attempt.worker, attempt.start - history.lease, time + history.lease):
-            return True
         # A worker that returns from a fault may take a lease to learn of it.
-        losses = history.find_losses(attempt.start - history.lease, time, attempt.worker)
-        for drain in history.find_faults(attempt.start, time, attempt.worker):
-            if drain.kind == "drain":
-                if attempt.exit_code is None:
-                    return True
-                losses += history.find_losses(drain.start, time)
-        return any(self._was_needed(attempt, loss, time) for loss in losses)
+        start = attempt.start - history.lease
+        own_losses = self._find_losses(start, time, attempt.worker)
+        if not self._has_committed(attempt):
+            is_drained = any(
+                fault.kind == "drain" for fault in history.find_faults(attempt.start, time, attempt.worker)
+            )
+            if history.may_outgrow_disk(self._job, attempt) or is_drained and attempt.exit_code is None:
+                return True
+            if any(attempt.end >= self._get_commit_horizon(loss.start, time) for loss in own_losses):
+                return True
+        for name in self._outputs[attempt.task]:
+            losses = own_losses + [
+                loss
+                for replica in self._job.replicas.get(name, [])
+                for loss in self._find_losses(replica.start - history.lease, min(replica.end, time), replica.worker)
+            ]
+            losses += history.find_destructions(start, time)
+            if any(self._was_lost(attempt, name, loss, time) for loss in losses):
+                return True
+        return False
+
+    def _find_losses(self, start: float, end: float, worker: str) -> list[Fault]:
+        """Includes the drains that ended at their timeout."""
+        history = self._history
+        losses = history.find_losses(start, end, worker)
+        for drain in (fault for fault in history.find_faults(start, end, worker) if fault.kind == "drain"):
+            first, last = (history.find_scan_index(worker, time) for time in (drain.start, drain.end))
+            if any(scan["exit_code"] for scan in history.scans.get(worker, [])[first:last]):
+                losses.append(drain)
+        return losses
+
+    def _list_replicas(self, attempt: Attempt, name: str) -> list[Replica]:
+        replicas = self._job.replicas.get(name, [])
+        checksums = {replica.checksum for replica in replicas if replica.attempt_number == attempt.number}
+        return [replica for replica in replicas if replica.checksum in checksums]
+
+    def _has_committed(self, attempt: Attempt) -> bool:
+        """Only the outputs of a task with rerun=never leave their worker before the commit."""
+        return self._job.tasks[attempt.task]["rerun"] != "never" and any(
+            replica.attempt_number == attempt.number and replica.worker != attempt.worker
+            for name in self._outputs[attempt.task]
+            for replica in self._job.replicas.get(name, [])
+        )
 
     def _may_be_stale(self, attempt: Attempt, time: float) -> bool:
         if attempt.read is None:  # It was killed at its start, so any direct producer may be the cause.
@@ -73,15 +106,18 @@ class RerunJudge:
                         return True
         return False
 
-    def _was_needed(self, attempt: Attempt, loss: Fault, time: float) -> bool:
+    def _was_lost(self, attempt: Attempt, name: str, loss: Fault, time: float) -> bool:
+        """Returns whether the output `name` was needed at `loss`, and no healthy worker held it from then to `time`."""
+        for replica in self._list_replicas(attempt, name):
+            is_kept = replica.start < loss.start and time < replica.last_seen
+            if is_kept and self._history.is_healthy(replica.worker, replica.start, time):
+                return False
         horizon = self._get_commit_horizon(loss.start, time)
-        if attempt.end >= horizon or self._job.tasks[attempt.task]["results"]:
-            return True
-        return any(
+        return name in self._job.list_results() or any(
             not any(
                 other.exit_code == 0 and attempt.end < other.end < horizon for other in self._job.attempts[consumer]
             )
-            for consumer in self._consumers[attempt.task]
+            for consumer in self._job.consumers[name]
         )
 
     def _get_commit_horizon(self, event_time: float, time: float) -> float:
@@ -90,8 +126,7 @@ class RerunJudge:
         return min([event_time, *(outage.start for outage in outages)]) - self._history.lease
 
     def _has_unlogged_attempt(self, task: str, time: float) -> bool:
-        faults = self._history.find_faults(-math.inf, time)
-        if not any(fault.kind == "destroy" and fault.start > self._job.submit_time for fault in faults):
+        if not self._history.find_destructions(self._job.submit_time, time):
             return False
         attempts = self._job.attempts[task]
         return not attempts or attempts[-1].number != len(attempts)

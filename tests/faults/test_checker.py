@@ -1,6 +1,6 @@
 """Shows that the history checker can fail: each test plants one violation in a history that is otherwise clean."""
 
-import json
+import math
 import os
 import subprocess
 import sys
@@ -8,60 +8,11 @@ from pathlib import Path
 
 import logged_task
 import pytest
-from check_history import check_history
-from history import load_history
+from history_script import Script, make_outcome
 from load import record_outcome, record_submit
 from logged_task import make_header, read_object, write_object
-from monitor import record_scan
+from monitor import Scanner
 from workload import Workload
-
-
-class Script:
-    """Writes the history of a job a -> b -> c, in which `a` is nondeterministic and `c` is the result."""
-
-    def __init__(self, directory):
-        self.directory = directory
-        self.tasks = {
-            "a": {"inputs": [], "results": [], "rerun": "consistent"},
-            "b": {"inputs": ["a/x"], "results": [], "rerun": "consistent"},
-            "c": {"inputs": ["b/x"], "results": ["x"], "rerun": "consistent"},
-        }
-        self.result = make_header("job", "c/x", 0, versions={"a": 1})
-        self.outcome = {"time": 200, "id": 1, "state": "finished", "errors": [], "results": [self.result]}
-        self.records = []
-        self.add_attempt("a", 1, "w1", start=10)
-        self.add_attempt("b", 1, "w2", start=30, version=1)
-        self.add_attempt("c", 1, "w3", start=100, version=1)
-        for worker in ("w1", "w2", "w3"):
-            self.add_scan(worker, 300, {})
-
-    def add_attempt(self, task, number, worker, start, version=None, exit_code=0, job=1, errors=()):
-        identity = f"job {task} {number} {len(self.records)}"
-        versions = {"a": version} if version else {}
-        read = {"versions": versions, "attempts": versions if task == "b" else {}, "errors": errors}
-        self.records.append({"kind": "start", "time": start, "id": identity, "worker": worker, "job": job})
-        self.records.append({"kind": "read", "time": start, "id": identity, **read})
-        self.records.append({"kind": "end", "time": start + 1, "id": identity, "exit_code": exit_code})
-
-    def add_activity(self, task, kind, time):
-        identity = next(record["id"] for record in self.records if record["id"].split()[1] == task)
-        self.records.append({"kind": kind, "time": time, "id": identity})
-
-    def add_scan(self, worker, time, jobs):
-        self.records.append({"kind": "scan", "time": time, "worker": worker, "jobs": jobs, "limit_bytes": 1000})
-
-    def add_fault(self, line):
-        with (self.directory / "test.faults").open("a") as log:
-            log.write(line + "\n")
-
-    def remove_records(self, task):
-        self.records = [record for record in self.records if f" {task} " not in record.get("id", "")]
-
-    def find_violations(self):
-        records = [{"kind": "submit", "time": 0, "workload": "job", "tasks": self.tasks}, *self.records]
-        records += [{"kind": "outcome", "workload": "job", **self.outcome}] if self.outcome else []
-        (self.directory / "test.history").write_text("".join(json.dumps(record) + "\n" for record in records))
-        return {violation.kind for violation in check_history(load_history(self.directory, lease=10))}
 
 
 @pytest.fixture
@@ -89,7 +40,14 @@ def script(tmp_path):
         (lambda script: script.add_scan("w1", 231, {"1": 0}), "leak"),
         (lambda script: script.add_scan("w1", 301, {"7": 5}), "leak"),
         (lambda script: script.add_scan("w1", 50, {"1": 600, "2": 401}), "disk_limit"),
-        (lambda script: script.records.pop(), "incomplete_history"),
+        (lambda script: script.records[6].update(worker="w4"), "incomplete_history"),
+        (lambda script: script.outcome.update(stray_files=[".handoff/partial-1/2"]), "wrong_result"),
+        (lambda script: script.add_record("early_results", 50, results=[{"errors": ["truncated"]}]), "wrong_result"),
+        (lambda script: script.add_replica("a/x", "w1", 11, 111), "late_delete"),
+        (
+            lambda script: [script.add_record("traffic", i, received_bytes=i * 50_000) for i in (0, 1)],
+            "scheduler_traffic",
+        ),
     ],
 )
 def test_reports_planted_violation(script, plant_violation, expected_kind):
@@ -160,12 +118,164 @@ def test_destroyed_worker_may_take_its_log_and_keep_its_files(script):
     assert script.find_violations() == set()
 
 
-@pytest.mark.parametrize(("descriptors_per_second", "expected_kinds"), [(0, set()), (0.5, {"growth"})])
-def test_usage_must_stay_level(script, descriptors_per_second, expected_kinds):
-    for time in range(200):
-        usage = {"descriptor_count": 20 + time % 7 + int(time * descriptors_per_second)}
-        script.records.append({"kind": "usage", "time": time, "name": "w1", "usage": usage})
+@pytest.mark.parametrize(
+    ("faults", "expected_kinds"),
+    [
+        (["kill w2 40 50"], {"needless_rerun"}),  # w3 has a copy.
+        (["kill w2 40 50", "kill w3 45 55"], set()),
+        (["kill w2 40 50", "slow w3 45 55"], {"needless_rerun"}),
+    ],
+)
+def test_surviving_copy_makes_a_rerun_needless(script, faults, expected_kinds):
+    script.add_replica("b/x", "w3", 35, 101)
+    script.add_fault("\n".join(faults))
+    script.add_attempt("b", 2, "w1", start=70, version=1)
     assert script.find_violations() == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("change_history", "expected_kinds"),
+    [
+        (lambda script: None, set()),
+        (lambda script: script.tasks["b"].update(disk=10), {"needless_rerun"}),
+        (lambda script: script.add_scan("w4", 0, {}, limit_bytes=999), {"needless_rerun"}),
+        (lambda script: script.add_replica("b/x", "w3", 35, 40), {"needless_rerun"}),  # It has committed.
+    ],
+)
+def test_only_a_task_without_a_hint_may_outgrow_a_tight_disk(script, change_history, expected_kinds):
+    script.has_tight_disks = True
+    script.add_attempt("b", 2, "w1", start=70, version=1)
+    change_history(script)
+    assert script.find_violations() == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("lost_workers", "holders", "expected_kinds"),
+    [
+        (["w1", "w2"], ["w1", "w2"], set()),
+        (["w1", "w3"], ["w1", "w2"], {"unexpected_end"}),
+        (["w1", "w2"], ["w1", "w2", "w3"], {"unexpected_end"}),
+        (["w1", "w2"], ["w1"], {"unexpected_end"}),
+    ],
+)
+def test_missing_input_needs_the_loss_of_two_and_all_holders(script, lost_workers, holders, expected_kinds):
+    script.outcome.update(state="failed", errors=["task c failed: input files/f has replica_count=0"])
+    for worker in lost_workers:
+        script.add_fault(f"kill {worker} 150 190")
+    for worker in holders:
+        script.add_replica("files/f", worker, 5, 195)
+    assert script.find_violations() == expected_kinds
+
+
+@pytest.mark.parametrize(("second_copy_time", "expected_kinds"), [(5, set()), (40, {"single_copy"})])
+def test_file_needs_two_copies_before_its_consumer_starts(script, second_copy_time, expected_kinds):
+    script.tasks["b"]["inputs"].append("files/f")
+    script.add_replica("files/f", "w1", 5, 150)
+    script.add_replica("files/f", "w2", second_copy_time, 150)
+    assert script.find_violations() == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_kinds"), [("", set()), ("kill w1 190 210", {"leak"}), ("partition w1 198 215", {"leak"})]
+)
+def test_returning_worker_deletes_before_it_starts_a_task(script, fault, expected_kinds):
+    script.add_fault(fault)
+    script.add_record("submit", 205, workload="next", job_name="next", tasks=script.tasks, resume=None)
+    script.add_record("start", 220, id="next a 1 0", worker="w1", job=2, job_entries=["1", "2"])
+    assert script.find_violations() - {"hang"} == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("exit_code", "jobs", "other_fault", "expected_kinds"),
+    [
+        (0, {}, "", set()),
+        (0, {"1": 5}, "", {"failed_drain"}),
+        (1, {"1": 5}, "", {"failed_drain"}),
+        (1, {"1": 5}, "kill scheduler 41 49", set()),
+        (-6, {"1": 5}, "kill scheduler 41 49", {"failed_drain"}),
+    ],
+)
+def test_drain_empties_the_directory(script, exit_code, jobs, other_fault, expected_kinds):
+    script.add_fault(f"drain w1 40 50\n{other_fault}")
+    script.add_scan("w1", 49, jobs, exit_code=exit_code)
+    assert script.find_violations() == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("previous_result", "tasks", "expected_kinds"),
+    [
+        ({}, "", set()),
+        ({}, "abc", {"needless_rerun"}),
+        (None, "abc", set()),
+        ({"errors": ["c/x is corrupt"]}, "abc", set()),
+        ({"lineage": "outdated"}, "abc", set()),
+    ],
+)
+def test_resume_runs_only_what_a_result_needs(script, previous_result, tasks, expected_kinds):
+    script.add_resume(1, [] if previous_result is None else [script.result | previous_result], tasks)
+    assert script.find_violations() == expected_kinds
+
+
+@pytest.mark.parametrize(("tasks", "expected_kinds"), [("c", set()), ("abc", {"needless_rerun"})])
+def test_resume_uploads_a_current_intermediate(script, tasks, expected_kinds):
+    script.tasks["b"]["results"] = ["x"]
+    script.outcome["results"].append(intermediate := script.result | {"name": "b/x"})
+    script.add_resume(1, [intermediate], tasks)
+    assert script.find_violations() == expected_kinds
+
+
+@pytest.mark.parametrize(
+    "kept_fields", [{"lineage": "outdated"}, {"errors": ["c/x is corrupt"]}, {"versions": {"a": 1}}]
+)
+def test_finished_resume_keeps_no_invalid_result(script, kept_fields):
+    script.add_resume(1, [script.result | {"lineage": "outdated"}], "abc")["results"][0].update(kept_fields)
+    assert script.find_violations() == {"wrong_result"}
+
+
+@pytest.mark.parametrize(
+    ("tasks", "expected_kinds"), [("a", set()), ("b", {"unexpected_end"}), ("aa", {"unexpected_end"})]
+)
+def test_only_a_nondeterministic_task_fails_a_resume_and_only_once(script, tasks, expected_kinds):
+    for index, task in enumerate(tasks, 1):
+        script.add_resume(index, [], "a").update(state="failed", errors=[f"task {task} failed: its outputs differ"])
+    assert script.find_violations() == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("name", "resource", "first_value", "last_value", "job_count", "expected_kinds"),
+    [
+        ("w1", "descriptor_count", 20, 24, 0, set()),
+        ("w1", "descriptor_count", 20, 60, 0, {"growth"}),
+        ("cluster", "process_count", 20, 40, 0, {"growth"}),
+        ("w1", "disk_bytes", 10e6, 20e6, 0, {"growth"}),
+        ("scheduler", "resident_bytes", 23e6, 24e6, 1000, set()),
+        ("scheduler", "resident_bytes", 23e6, 36e6, 1000, {"growth"}),
+        ("scheduler", "disk_bytes", 5e6, 11e6, 1000, {"growth"}),
+        ("scheduler", "disk_bytes", 5e6, 5e6, 900, {"incomplete_history"}),
+    ],
+)
+def test_usage_must_stay_level(script, name, resource, first_value, last_value, job_count, expected_kinds):
+    for index in range(job_count):
+        script.add_record("submit", 0, workload=str(index), job_name=str(index), tasks={}, resume=None)
+        script.add_record("outcome", **make_outcome(1, index + 2, []), job_name=str(index))
+    for time in range(1000):
+        usage = {resource: first_value + (last_value - first_value) * time / 1000 + time % 7}
+        script.add_record("usage", time, name=name, usage=usage)
+    assert script.find_violations(["levels"]) == expected_kinds
+
+
+def test_scanner_records_replica_lifetimes(script, tmp_path):
+    path = tmp_path / "w1/jobs/1" / f"0.1.10.{'0' * 32}"
+    write_object(str(path), make_header("job", "a/x", 10))
+    path.with_name("1.1.partial").touch()
+    scanners = [Scanner(tmp_path, "w1", tmp_path / "w1") for _ in range(2)]
+    for scanner in scanners:
+        scanner.record_scan()
+    assert [replica.end for replica in script.load_history().jobs["job"].replicas["a/x"]] == [math.inf]
+    path.unlink()
+    scanners[1].record_scan()
+    [replica] = script.load_history().jobs["job"].replicas["a/x"]
+    assert replica.start <= replica.end < math.inf
 
 
 @pytest.mark.parametrize("name", ["x", "x.d"])
@@ -194,10 +304,10 @@ def test_mixed_attempts_show_in_the_result_without_any_task_log(tmp_path, second
     environment = {f"HANDOFF_{key}": value for key, value in variables.items()} | {"HISTORY_DIRECTORY": str(tmp_path)}
     subprocess.run(workload.tasks[1]["command"], cwd=tmp_path, env=os.environ | environment, check=True)
     (tmp_path / "w1.tasks.history").unlink()
-    (tmp_path / "out").rename(tmp_path / "consumer")
+    os.renames(tmp_path / "out", tmp_path / "results/consumer")
     record_submit(tmp_path, workload)
-    record_outcome(tmp_path, workload, {"id": 1, "state": "finished", "errors": []}, tmp_path)
-    record_scan(tmp_path, "w1", tmp_path, None)
+    record_outcome(tmp_path, workload, {"id": 1, "state": "finished", "errors": []}, tmp_path / "results")
+    Scanner(tmp_path, "w1", tmp_path).record_scan()
     command = [sys.executable, Path(__file__).with_name("check_history.py"), tmp_path]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == expected_exit_code

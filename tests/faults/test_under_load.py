@@ -32,8 +32,13 @@ def test_drain_repeats_no_task(cluster, method):
 
 @pytest.mark.parametrize(
     "arguments",
-    ["--seed 1", "--seed 2 --targets workers", "--seed 3 --targets scheduler --scheduler-gap-factor 1"],
-    ids=["all", "workers", "scheduler"],
+    [
+        "--seed 1",
+        "--seed 2 --targets workers",
+        "--seed 3 --targets scheduler --scheduler-gap-factor 1",
+        "--seed 4 --resume-rate 1 --tight-disk-limit 2500000",
+    ],
+    ids=["all", "workers", "scheduler", "resume"],
 )
 def test_random_faults_break_no_promise(stopped_cluster, arguments):
     options = parse_arguments([str(stopped_cluster.directory), "--duration=25", "--job-count=2", *arguments.split()])

@@ -4,21 +4,30 @@ import argparse
 import json
 import random
 import sys
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import logged_task
-from logged_task import Record
+from logged_task import Record, compute_lineage, list_object_files
+
+# An upper bound of an object's header, and of the padding in a directory's archive.
+HEADER_BYTES = 10_000
+# A worker copies such an input if another attempt has linked it, and the copy counts as written.
+MAX_COPIED_INPUT_BYTES = 256 << 10
 
 
 class Workload:
     """A job whose tasks run logged_task.py. `name` must be unique within one history and have no spaces."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, is_resumable: bool = False) -> None:
         self.name = name
+        self.job_name = name  # Each resume is a job with its own name.
+        self.is_resumable = is_resumable
         self.tasks: list[Record] = []
         self._file_sizes: dict[str, int] = {}
+        self._revisions: Counter[str] = Counter()  # By task name or files/NAME.
 
     def add_file(self, name: str, size: int) -> str:
         self._file_sizes[name] = size
@@ -48,42 +57,86 @@ class Workload:
         sizes = {"x": 1000} if outputs is None else dict(outputs)
         spec = {"workload": self.name, "inputs": inputs, "outputs": sizes, "is_random": is_random, "rerun": rerun}
         spec |= {"uses_put": uses_put, "failure_count": failure_count, "seconds": seconds, "gate": str(gate or "")}
+        spec |= {"is_resumable": self.is_resumable, "revision": 0}
         command = [sys.executable, "-IS", str(Path(logged_task.__file__).resolve()), json.dumps(spec)]
         task = {"name": name, "command": command, "inputs": inputs, "outputs": list(sizes), "rerun": rerun}
         self.tasks.append({**task, "results": list(sizes) if is_result else [], **keys})
         return [f"{name}/{output}" for output in sizes]
 
+    def add_disk_hints(self) -> None:
+        """Sets each task's `disk` to an upper bound of the bytes that it adds to its sandbox."""
+        input_sizes = {f"files/{name}": size for name, size in self._file_sizes.items()}
+        for task in self.tasks:
+            spec = json.loads(task["command"][-1])
+            input_sizes |= {f"{task['name']}/{name}": size for name, size in spec["outputs"].items()}
+            sizes = ((size + HEADER_BYTES) * len(list_object_files(name)) for name, size in spec["outputs"].items())
+            # Each of the two puts copies an output, and a directory is stored as an archive.
+            copy_counts = (3 if spec["uses_put"] else len(list_object_files(name)) for name in spec["outputs"])
+            task["disk"] = sum(size * count for size, count in zip(sizes, copy_counts, strict=True))
+            task["disk"] += sum(
+                input_sizes[name] + HEADER_BYTES
+                for name in task["inputs"]
+                if input_sizes[name] <= MAX_COPIED_INPUT_BYTES
+            )
+
+    def edit_command(self, task: Record) -> None:
+        self._revisions[task["name"]] += 1
+        spec = json.loads(task["command"][-1]) | {"revision": self._revisions[task["name"]]}
+        task["command"][-1] = json.dumps(spec)
+
+    def edit_file(self, input_name: str) -> None:
+        """Changes the content of files/NAME, but not its size."""
+        self._revisions[input_name] += 1
+
+    def list_files(self) -> list[str]:
+        return [f"files/{name}" for name in self._file_sizes]
+
+    def compute_lineages(self) -> dict[str, str]:
+        """Returns the lineage that each file and output has if it is current, by input name."""
+        lineages = {name: compute_lineage(name, self._revisions[name], []) for name in self.list_files()}
+        for task in self.tasks:
+            input_lineages = [lineages[name] for name in task["inputs"]]
+            lineage = compute_lineage(task["name"], self._revisions[task["name"]], input_lineages)
+            lineages |= {f"{task['name']}/{output}": lineage for output in task["outputs"]}
+        return lineages
+
     def write_job(self, directory: Path) -> Path:
         files = {name: f"{self.name}.files/{name}" for name in self._file_sizes}
         for name, size in self._file_sizes.items():
-            header = logged_task.make_header(self.name, f"files/{name}", size)
+            lineage = compute_lineage(f"files/{name}", self._revisions[f"files/{name}"], [])
+            header = logged_task.make_header(self.name, f"files/{name}", size, lineage=lineage)
             logged_task.write_object(str(directory / files[name]), header)
-        lines = [{"name": self.name, "priority": 0, "files": files}, *self.tasks]
+        lines = [{"name": self.job_name, "priority": 0, "files": files}, *self.tasks]
         path = directory / f"{self.name}.jsonl"
         path.write_text("".join(json.dumps(line) + "\n" for line in lines))
         return path
 
 
-def generate_workload(name: str, seed: int, group_count: int, max_bytes: int, max_seconds: float) -> Workload:
+def generate_workload(
+    name: str, seed: int, group_count: int, max_bytes: int, max_seconds: float, is_resumable: bool = False
+) -> Workload:
     """Returns `group_count` random layered graphs that share two hot objects, and a task that gathers them.
 
-    Only roots have rerun=never, because a rollback that reaches such a task fails the job by design.
+    Only roots have rerun=never, because a rollback that reaches such a task fails the job by design. No task has a
+    spare retry, so a loss that uses one fails the job. A resumable workload has more results and fewer nondeterministic
+    tasks, so that a resume can skip a part of it.
     """
     generator = random.Random(seed)
-    workload = Workload(name)
+    workload = Workload(name, is_resumable)
+    random_rate, result_rate = (0.1, 0.5) if is_resumable else (0.3, 0.1)
 
     def add_task(task: str, inputs: Sequence[str], output_count: int, **keys: Any) -> list[str]:
         names = [f"o{index}{'.d' if generator.random() < 0.1 else ''}" for index in range(output_count)]
         defaults: Record = {
-            "is_random": generator.random() < 0.3,
+            "is_random": generator.random() < random_rate,
             "rerun": generator.choice(["consistent", "consistent", "equivalent"]),
-            "is_result": generator.random() < 0.1,
+            "is_result": generator.random() < result_rate,
             "uses_put": generator.random() < 0.15,
             "failure_count": int(generator.random() < 0.05),
             "seconds": round(max_seconds * generator.random() ** 2, 2),
         }
         sizes = {output: int(max_bytes * generator.random() ** 3) for output in names}
-        return workload.add_task(task, inputs, sizes, **(defaults | keys))
+        return workload.add_task(task, inputs, sizes, retries=defaults["failure_count"], **(defaults | keys))
 
     reference = workload.add_file("reference", max_bytes)
     hot_objects = add_task("index", [reference, workload.add_file("annotations.d", 1000)], 2)
@@ -91,7 +144,8 @@ def generate_workload(name: str, seed: int, group_count: int, max_bytes: int, ma
     for group in range(group_count):
         source = workload.add_file(f"sample-{group}", generator.randrange(max_bytes))
         rerun = generator.choice(["never", "consistent"])
-        layers = [add_task(f"g{group}-split", [source], generator.randint(2, 5), is_random=True, rerun=rerun)]
+        is_random = not is_resumable or group % 2 == 1
+        layers = [add_task(f"g{group}-split", [source], generator.randint(2, 5), is_random=is_random, rerun=rerun)]
         for depth in range(generator.randint(2, 4)):
             width = generator.randint(2, 5)
             layer = []
@@ -102,6 +156,21 @@ def generate_workload(name: str, seed: int, group_count: int, max_bytes: int, ma
             layers.append(layer)
         summaries += add_task(f"g{group}-summary", layers[-1], 1, is_result=True)
     add_task("report", summaries, 1, is_result=True)
+    return workload
+
+
+def generate_broadcast(name: str, consumer_count: int, size_bytes: int, seconds: float) -> Workload:
+    """Returns one nondeterministic producer of `size_bytes`, its consumers, and a task that gathers their outputs.
+
+    Beside them, slow tasks read outputs that are small for their cost, so that replication copies these meanwhile.
+    """
+    workload = Workload(name)
+    panel = workload.add_task("panel", outputs={"x": size_bytes}, is_random=True, retries=0)
+    outputs = [workload.add_task(f"c{index}", panel, seconds=seconds, retries=0)[0] for index in range(consumer_count)]
+    for divisor in (16, 64, 256, 1024):
+        costly = workload.add_task(f"costly{divisor}", (), {"x": size_bytes // divisor}, seconds=seconds, retries=0)
+        outputs += workload.add_task(f"reader{divisor}", costly, seconds=5 * seconds, retries=0)
+    workload.add_task("report", outputs, is_result=True, retries=0)
     return workload
 
 

@@ -1,0 +1,141 @@
+"""Checks what the workers' directories held against docs/guarantees.md and docs/workers.md."""
+
+import math
+import re
+from collections.abc import Iterator
+
+from history import DELAY_KINDS, SCHEDULER, History, Job, Violation, get_producer
+from logged_task import Record
+
+CLEANUP_SECONDS = 30
+# From the commit of an intermediate's last consumer to its deletion.
+DELETE_SECONDS = 10
+# An object with more consumers may count as widely read, and keep two copies for reruns.
+MAX_INTERMEDIATE_CONSUMER_COUNT = 8
+MISSING_INPUT_ERROR = re.compile(r"(\S+) (?:is needed and )?has replica_count=0")
+# Control messages: a share of the objects' bytes that is far below one copy, and an allowance per task.
+CONTROL_BYTES_SHARE = 0.1
+CONTROL_BYTES_PER_TASK = 16_000
+
+
+def is_input_lost(history: History, job: Job, name: str) -> bool:
+    """Returns whether two holders of `name` had faults, and no healthy worker was the last to hold it."""
+    replicas = job.replicas.get(name, [])
+    end = job.outcome["time"] if job.outcome else math.inf
+    healthy = [item for item in replicas if history.is_healthy(item.worker, item.start, min(item.end, end))]
+    faulty = [item for item in replicas if item not in healthy]
+    destroyed = {fault.target for fault in history.find_destructions(job.submit_time, end)}
+    fault_times = [
+        fault.start for item in faulty for fault in history.find_faults(item.start, min(item.end, end), item.worker)
+    ]
+    has_survivor = not destroyed and any(item.last_seen > max(fault_times, default=math.inf) for item in healthy)
+    return len({item.worker for item in faulty} | destroyed) >= 2 and not has_survivor
+
+
+def check_second_copies(history: History, job: Job) -> Iterator[Violation]:
+    """What cannot be remade is on two workers before its first consumer starts."""
+    workers = [worker for worker, scans in history.scans.items() if scans[0]["time"] < job.submit_time - history.lease]
+    for name in list(job.consumers):
+        start = min((attempt.start for attempt in job.list_consumer_attempts(name)), default=math.inf)
+        end = start + history.lease / 2
+        # A scan can miss a replica that a loss or the end of its use removes.
+        is_observable = any(attempt.end > end and attempt.read for attempt in job.list_attempts())
+        if job.can_remake(name) or not is_observable or history.find_losses(job.submit_time, end):
+            continue
+        holders = {replica.worker for replica in job.replicas.get(name, []) if replica.last_absent <= end}
+        is_kept = any(replica.start <= end < replica.last_seen for replica in job.replicas.get(name, []))
+        if len(holders) == 1 and is_kept and sum(history.is_healthy(item, start, end) for item in workers) >= 2:
+            yield Violation("single_copy", f"a consumer of {name} started at {start}, and only {holders} held it")
+
+
+def find_commit_time(job: Job, task: str) -> float:
+    """Returns when a consumer showed, by starting, that the last attempt of `task` had committed."""
+    end = job.attempts[task][-1].end if job.attempts[task] else math.inf
+    outputs = (name for name in list(job.consumers) if get_producer(name) == task)
+    starts = (attempt.start for name in outputs for attempt in job.list_consumer_attempts(name))
+    return min((start for start in starts if start > end), default=math.inf)
+
+
+def check_deletes(history: History, job: Job) -> Iterator[Violation]:
+    """An intermediate goes once its last consumer has committed."""
+    if job.outcome is None or job.outcome["state"] != "finished":
+        return
+    for name in job.replicas.keys() & job.consumers.keys() - set(job.list_results()):
+        replicas = [replica for replica in job.replicas[name] if replica.last_seen - replica.start > DELETE_SECONDS]
+        if (
+            not replicas
+            or not job.can_remake(name)
+            or not 0 < len(job.consumers[name]) <= MAX_INTERMEDIATE_CONSUMER_COUNT
+        ):
+            continue
+        release_time = max(find_commit_time(job, task) for task in job.consumers[name])
+        deadline = release_time + DELETE_SECONDS
+        for replica in (replica for replica in replicas if replica.start < release_time < deadline < replica.last_seen):
+            if all(history.is_healthy(target, release_time, deadline) for target in (SCHEDULER, replica.worker)):
+                yield Violation(
+                    "late_delete", f"{replica.worker} held {name} from {release_time} to {replica.last_seen}"
+                )
+
+
+def check_returns(history: History) -> Iterator[Violation]:
+    """A worker that was killed or lost its lease deletes the jobs that ended meanwhile before it starts a task."""
+    end_times = list_end_times(history)
+    for attempt in (attempt for job in history.jobs.values() for attempt in job.list_attempts()):
+        for entry in (entry for entry in attempt.job_entries if end_times.get(entry, math.inf) < attempt.start):
+            for fault in history.find_faults(end_times[entry] + history.clock_tolerance, attempt.start, attempt.worker):
+                # A shorter silence keeps the lease, and a later handshake may be in flight when the job ends.
+                is_lapsed = fault.kind not in DELAY_KINDS and fault.end - fault.start > 1.5 * history.lease
+                latest_end = fault.end - 1 if fault.kind == "kill" else fault.start + history.lease / 2
+                if (fault.kind == "kill" or is_lapsed) and end_times[entry] < latest_end < fault.end < attempt.start:
+                    yield Violation("leak", f"{attempt} started after a {fault.kind} while jobs/{entry} existed")
+
+
+def list_end_times(history: History) -> dict[str, float]:
+    """Returns the times at which clients saw the jobs end, by entry of jobs/."""
+    return {str(job.outcome["id"]): job.outcome["time"] for job in history.jobs.values() if job.outcome}
+
+
+def check_scans(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
+    end_times = list_end_times(history)
+    leaks: dict[str, int] = {}
+    for scan in scans:
+        since = scan["time"] - CLEANUP_SECONDS
+        late = {entry: size for entry, size in scan["jobs"].items() if end_times.get(entry, math.inf) < since}
+        faults = (fault for target in (worker, SCHEDULER) for fault in history.find_faults(since, scan["time"], target))
+        if late and all(fault.kind == "slow" for fault in faults):
+            leaks |= late
+    if all(fault.kind in DELAY_KINDS for fault in history.find_faults(math.inf, math.inf, worker)):
+        leaks |= scans[-1]["jobs"]
+    yield from (Violation("leak", f"{worker} kept {size} bytes in jobs/{entry}") for entry, size in leaks.items())
+    for scan in scans:
+        if (size := sum(scan["jobs"].values())) > (scan["limit_bytes"] or math.inf):
+            yield Violation("disk_limit", f"{worker} had {size} bytes at {scan['time']}, over {scan['limit_bytes']}")
+
+
+def check_drains(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
+    """A drain ends with exit code 0 and an empty directory, unless another fault delays it past its timeout."""
+    for scan in (scan for scan in scans if scan["exit_code"] is not None):
+        time, exit_code = scan["time"], scan["exit_code"]
+        drains = [fault for fault in history.find_faults(time, time, worker) if fault.kind == "drain"]
+        is_delayed = any(len(history.find_faults(drain.start, time)) > 1 for drain in drains)
+        if not (not scan["jobs"] if exit_code == 0 else exit_code == 1 and is_delayed):
+            yield Violation("failed_drain", f"{worker} exited at {time} with exit_code={exit_code} jobs={scan['jobs']}")
+
+
+def check_scheduler_traffic(history: History) -> Iterator[Violation]:
+    jobs = history.jobs.values()
+    object_bytes = sum(replicas[0].size_bytes for job in jobs for replicas in job.replicas.values())
+    max_bytes = CONTROL_BYTES_SHARE * object_bytes + CONTROL_BYTES_PER_TASK * sum(len(job.tasks) for job in jobs)
+    if (received_bytes := history.count_scheduler_bytes()) > max_bytes:
+        yield Violation("scheduler_traffic", f"received_bytes={received_bytes} for object_bytes={object_bytes}")
+
+
+def check_directories(history: History) -> Iterator[Violation]:
+    workers = {attempt.worker for job in history.jobs.values() for attempt in job.list_attempts()}
+    for worker in sorted(workers - set(history.scans)):
+        yield Violation("incomplete_history", f"{worker} has no directory scan")
+    for worker, scans in history.scans.items():
+        yield from check_scans(history, worker, scans)
+        yield from check_drains(history, worker, scans)
+    yield from check_returns(history)
+    yield from check_scheduler_traffic(history)

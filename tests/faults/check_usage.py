@@ -1,0 +1,38 @@
+"""Checks that disk use, descriptors, processes and memory stay level in a long run."""
+
+import math
+import statistics
+from collections.abc import Iterator
+
+from history import SCHEDULER, History, Violation
+
+# The scheduler's memory and directory grow until it holds this many ended jobs; see docs/limits.md.
+RETAINED_JOB_COUNT = 1000
+WARM_UP_SHARE = 0.25
+MIN_LEVEL_SECONDS = 300
+GROWTH_FACTOR = 1.1
+GROWTH_ALLOWANCES = {"descriptor_count": 8, "process_count": 4, "resident_bytes": 1 << 20, "disk_bytes": 1 << 20}
+
+
+def compute_levels(history: History, name: str, resource: str) -> tuple[float, float] | None:
+    """Returns the medians of the first and the last third after the warm-up, or None if that period is too short."""
+    samples = history.usage[name, resource]
+    start, end = samples[int(WARM_UP_SHARE * len(samples))][0], samples[-1][0]
+    if name == SCHEDULER and resource.endswith("_bytes"):
+        end_times = sorted(job.outcome["time"] for job in history.jobs.values() if job.outcome)
+        start = max(start, end_times[RETAINED_JOB_COUNT] if len(end_times) > RETAINED_JOB_COUNT else math.inf)
+    if end - start < MIN_LEVEL_SECONDS:
+        return None
+    values = [value for time, value in samples if time >= start]
+    return statistics.median(values[: len(values) // 3]), statistics.median(values[-(len(values) // 3) :])
+
+
+def check_usage(history: History, is_required: bool) -> Iterator[Violation]:
+    if is_required and not history.usage:
+        yield Violation("incomplete_history", "no resource use was sampled")
+    for name, resource in history.usage:
+        if levels := compute_levels(history, name, resource):
+            if levels[1] > GROWTH_FACTOR * levels[0] + GROWTH_ALLOWANCES[resource]:
+                yield Violation("growth", f"{resource} of {name} grew from {levels[0]} to {levels[1]}")
+        elif is_required:
+            yield Violation("incomplete_history", f"{resource} of {name} has under {MIN_LEVEL_SECONDS} s after warm-up")
