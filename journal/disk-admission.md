@@ -53,6 +53,44 @@ campaigns on 4 and 8 workers whose disks add up to at least 480 MB (batches that
 - Below those sizes, 4 CPUs per worker can fail where 1 CPU succeeds: every CPU runs a root before any size is known, and
   those outputs stay until their group's turn.
 
+## Leaving space to the leading group
+
+Listing the stored bytes per group in those failures showed 3 to 7 groups that each lacked some of their roots. A sweep
+then showed the same deadlock without any fault: several jobs that each fit alone failed together. Parts are admitted per
+worker, so two groups that each need all disks can each claim half of them.
+
+The rule is the banker's algorithm with one step (`root_admission.cc`): a root leaves to a started group that needs less
+than its own the space to finish. Failed runs, all simulated:
+
+- **Jobs**: 2, 3 or 6 jobs with groups of 96 MB on 4 workers with 40 to 120 MB, without faults; 120 runs.
+- **Losses**: batches that write 450 MB on disks of 480 to 640 MB in all, 8 to 30 losses per worker and hour; 108 runs.
+
+| Design; each row changes the one before | Jobs | Losses | Cost |
+|---|--:|--:|---|
+| No rule | 71 | 38 | |
+| Reserve the leader's ready roots below 80% of each disk | 44 | 15 | Would serialize all groups of a large cluster that is 80% full |
+| Reserve half a group more instead; force deferred roots only after every job had its turn; defer roots of unknown size | 21 | 15 | |
+| A group also leads while it has ready consumers | 1 | 9 | Roots of unknown size would wait for any large job |
+| Compare needs, from the peak number of stored roots in the planned order | 1 | 5 | `full` on 16 workers: 66 s became 144 s |
+| A root on its planned worker yields only to a group that may use that disk | 8 | 16 | `full` on 16 unchanged; with losses 176 s became 196 s |
+| Reserve a quarter of a group, and let the worker count as starving, not as blocked | 14 | 14 | With losses 177 s |
+| **Chosen**: the exemption holds only within one job | 3 | 16 | The other shapes and `full` without losses are within their noise |
+
+A blocked worker hands its roots to the shared queue, which scattered the deferred groups: bytes moved per byte written
+rose from 0.58 to 1.0. That, and not the wait, was most of the cost.
+
+Failed:
+
+- Parking deferred roots in a queue of their own (7 failures with losses). A worker without queued roots claims further
+  parts, so one worker could have taken the whole job. Looking up the leader's first root behind the head needs no queue.
+- Exempting only groups whose parts are all claimed: 4 and 10 failures, but 4 of 10 seeds of `full` took 2 to 5 times as long.
+- Protecting valuable second copies from eviction, since each deadlock began with lost batch outputs. It cut the failures
+  from 27 to 7 of 120 in one variant, but runs then took several times as long or did not end, and on `full` with 48
+  workers it saved no rerun work (10.7, 7.3, 8.4% against 10.9, 7.6, 8.1%).
+- Dropping the outputs of a younger group would end every such deadlock, and break the promise that a needed copy stays.
+
+Left alone: six jobs on tight disks take about three times as long together as the figures for two jobs suggest.
+
 ## Real processes
 
 One or two runs each on a busy machine. Disk-limited took 30.8 s against 28.3 s without a limit on 16 workers, and 11.5 s

@@ -45,6 +45,11 @@ like the others, is covered by random seeds only.
   during the pause, and the holder reconnected 3 ms later. A stall now postpones that deadline.
 - **"Does not fit" for a task that lacked CPUs** (seed 9004041). The only worker left was too small and, as a straggler,
   had not yet moved the task to the unfit queue. Such a task now waits.
-- **Open** (seed 9012442): the checker reports the deletion of a last copy. In the trace the only complete replica was
-  corrupt, and what the scheduler deletes are two partial downloads of it, before it reruns the producer. Whether the
-  checker or the scheduler is wrong was not settled.
+- **An error of the checker** (seed 9012442), which reported the deletion of a last copy. The first guess, the two partial
+  downloads that the scheduler deletes in that turn, was wrong. A draining worker reported its only replica as corrupt,
+  which completed its drain in the same turn. The checker applies losses at the end of a turn, so it took the `Shutdown`
+  for an order to delete that replica. A `Shutdown` now skips what the worker has reported as lost. A second reader
+  checked that this is as strict.
+
+`tests/unit/scheduler` has direct tests for the first two and for a second loss of an input; each was seen to fail with
+its fix reverted.

@@ -78,9 +78,12 @@ std::string describe_exit(const pb::AttemptExit& exit) {
   return fmt::format("exit code {}", exit.exit_code());
 }
 
-void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptExit& exit,
+void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report,
                     bool uses_retry) {
+  const pb::AttemptExit& exit = report.exit();
   TaskRow row = job.ledger.tasks[task];
+  // After a commit, the run time of that attempt stays, because estimates are derived from it.
+  if (!row.has_committed()) row.run_time_ms = report.run_time_us() / kMillisecond;
   const std::string cause =
       fmt::format("attempt {} on worker {}: {}", row.attempt_count, worker.get_name(), describe_exit(exit));
   ++state.metrics.failed_attempt_count;
@@ -254,7 +257,7 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
     } else {
       uses_retry = true;
     }
-    handle_failure(state, *job, task, worker, report.exit(), uses_retry);
+    handle_failure(state, *job, task, worker, report, uses_retry);
   }
   release_throttled_task(state, *job, job->graph->get_settings(task).array);
 }

@@ -6,6 +6,7 @@
 #include "scheduler/parts.h"
 #include "scheduler/queues.h"
 #include "scheduler/recovery.h"
+#include "scheduler/root_admission.h"
 #include "scheduler/stragglers.h"
 
 namespace handoff {
@@ -101,7 +102,11 @@ Step step_job(State& state, Job& job, WorkerEntry& worker) {
     if (group_limit == kNone || prefers_shared) open_groups(state, job);
     if (claim_next_part(state, job, worker, group_limit)) return Step::kProgress;
   }
-  const TaskIndex task = pick_task(job, prefers_shared ? shared : roots, worker);
+  TaskIndex task = pick_task(job, prefers_shared ? shared : roots, worker);
+  if (task == kNone) return Step::kNoTask;
+  if (must_defer_root(state, job, task, worker.index)) task = find_leading_task(state, job, roots, worker.index);
+  if (task == kNone) task = find_leading_task(state, job, shared, worker.index);
+  // Not kBlocked: that would scatter the deferred roots, and a starving worker can take tasks of the leading group.
   return task == kNone ? Step::kNoTask : place_task(state, job, task, worker);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "scheduler/root_admission.h"
 #include "scheduler/scheduler.h"
 
 namespace handoff {
@@ -117,6 +118,7 @@ void derive_job_tables(Job& job) {
     derive_references(job, task);
   }
   for (const TaskIndex task : graph.get_topological_order()) derive_task(job, task);
+  derive_group_roots(job);
   for (const TaskIndex task : graph.get_topological_order() | std::views::reverse) {
     const uint32_t height = ++job.tasks[task].height;
     for (const ObjectIndex input : graph.get_inputs(task)) {

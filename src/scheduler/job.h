@@ -135,6 +135,19 @@ struct JobPlacement {
   double part_count_remainder = 0;  // Rounding remainder of the groups' shares of the workers.
 };
 
+struct GroupRoots {
+  uint32_t peak_count = 0;  // The most roots whose outputs are stored at once in the planned order.
+  uint32_t ready_count = 0;
+  uint32_t ready_consumer_count = 0;
+  TaskIndex sample_task = kNone;  // Stands for all roots in size estimates.
+};
+
+struct RootAdmission {
+  std::vector<GroupRoots> groups;
+  // The ready_count and the index of each group that has a ready task and has started one since it last had none.
+  absl::btree_set<std::pair<uint32_t, uint32_t>> started_groups;
+};
+
 struct JobUploads {
   std::deque<ObjectIndex> unplaced;
   absl::btree_map<ObjectIndex, ConnectionId> in_flight;  // With the connection that was told the target.
@@ -157,6 +170,7 @@ struct Job {
   JobCounts counts;
   Estimates estimates;
   JobPlacement placement;
+  RootAdmission admission;
   JobUploads uploads;
   absl::btree_set<TaskIndex> saving_tasks;
   std::vector<uint32_t> replica_counts;              // By worker index; grown on demand.

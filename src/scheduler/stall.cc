@@ -9,6 +9,7 @@
 #include "scheduler/persistence.h"
 #include "scheduler/queues.h"
 #include "scheduler/replication.h"
+#include "scheduler/root_admission.h"
 #include "scheduler/transfers.h"
 
 namespace handoff {
@@ -136,22 +137,38 @@ bool has_collectable_results(const State& state) {
   return std::ranges::any_of(state.live_jobs, [](const Job* job) { return !job->collectable_results.empty(); });
 }
 
+// Requires a worker that accepts work.
+void claim_on_emptiest_worker(State& state, Job& job, uint32_t part) {
+  const WorkerIndex emptiest = std::ranges::max(state.live_workers, {}, [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.get_worker(index);
+    return std::pair(worker.accepts_work(), worker.get_free_bytes());
+  });
+  claim_part(state, job, part, state.get_worker(emptiest));
+}
+
 bool force_claim(State& state, Job& job) {
-  WorkerEntry* emptiest = nullptr;
-  for (const WorkerIndex index : state.live_workers) {
-    WorkerEntry& worker = state.get_worker(index);
-    if (worker.accepts_work() && (emptiest == nullptr || worker.get_free_bytes() > emptiest->get_free_bytes())) {
-      emptiest = &worker;
-    }
-  }
-  if (emptiest == nullptr) return false;
   auto& unclaimed = job.placement.unclaimed_parts;
   if (unclaimed.empty()) return open_groups(state, job);
   const auto ready = std::ranges::find_if(
       unclaimed, [&](const auto& entry) { return job.placement.parts[entry.second].has_ready_task; });
   if (ready == unclaimed.end() && job.placement.queued_groups.empty()) return false;
-  claim_part(state, job, (ready == unclaimed.end() ? unclaimed.begin() : ready)->second, *emptiest);
+  claim_on_emptiest_worker(state, job, (ready == unclaimed.end() ? unclaimed.begin() : ready)->second);
   return true;
+}
+
+// The roots of the leading group may wait behind deferred ones, or in a part that no worker has space to claim.
+bool advance_leading_group(State& state, Job& job) {
+  if (const uint32_t part = find_leading_part(job); part != kNone) {
+    claim_on_emptiest_worker(state, job, part);
+    return true;
+  }
+  const auto start_task = [&](const RankQueue& queue) {
+    const TaskIndex task = find_leading_task(state, job, queue);
+    return task != kNone && force_task(state, job, task);
+  };
+  return start_task(job.placement.shared_queue) ||
+         std::ranges::any_of(job.placement.worker_queues, start_task,
+                             [](ReadyQueue& queue) -> RankQueue& { return queue.get_lane(Lane::kRoot); });
 }
 
 // Returns the oldest of `tasks`.
@@ -168,14 +185,17 @@ bool start_fitting_task(State& state, Job& job) {
     return true;
   }
   // A later root would only fill the disks further.
-  return std::ranges::any_of(tasks, [&](TaskIndex task) {
-    return (task == oldest || job.tasks[task].lane != Lane::kRoot) && force_task(state, job, task);
-  });
+  const bool is_deferred = must_defer_root(state, job, oldest);
+  const auto start_task = [&](TaskIndex task) {
+    return ((task == oldest && !is_deferred) || job.tasks[task].lane != Lane::kRoot) && force_task(state, job, task);
+  };
+  return std::ranges::any_of(tasks, start_task) || (is_deferred && advance_leading_group(state, job));
 }
 
-bool advance_job(State& state, Job& job) {
+bool advance_job(State& state, Job& job, bool includes_deferred_roots) {
   if (start_fitting_task(state, job)) return true;
-  const std::vector<TaskIndex> tasks = list_blocked_tasks(job);
+  std::vector<TaskIndex> tasks = list_blocked_tasks(job);
+  if (!includes_deferred_roots) std::erase_if(tasks, [&](TaskIndex task) { return must_defer_root(state, job, task); });
   if (tasks.empty()) return false;
   const TaskIndex oldest = find_oldest(job, tasks);
 
@@ -259,9 +279,13 @@ void advance_stalled_jobs(State& state) {
 }
 
 void resolve_stall(State& state) {
-  const auto advance = [&](Job* job) { return job->ready_task_count > 0 && advance_job(state, *job); };
+  const auto advance_any_job = [&](bool includes_deferred_roots) {
+    return std::ranges::any_of(state.live_jobs, [&](Job* job) {
+      return job->ready_task_count > 0 && advance_job(state, *job, includes_deferred_roots);
+    });
+  };
   const std::optional<TimeUs> timeout_us = is_cluster_idle(state) ? get_stall_timeout(state) : std::nullopt;
-  if (!timeout_us || std::ranges::any_of(state.live_jobs, advance) || has_collectable_results(state)) {
+  if (!timeout_us || advance_any_job(false) || advance_any_job(true) || has_collectable_results(state)) {
     state.stalled_since = 0;
     return;
   }

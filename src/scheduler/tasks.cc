@@ -3,6 +3,7 @@
 #include "scheduler/missing_objects.h"
 #include "scheduler/persistence.h"
 #include "scheduler/queues.h"
+#include "scheduler/root_admission.h"
 
 namespace handoff {
 namespace {
@@ -99,6 +100,7 @@ void update_readiness(State& state, Job& job, TaskIndex task) {
       entry.missing_input_count == 0 && job.ledger.tasks[task].state == TaskState::kPending && !job.is_stopped;
   if (std::exchange(entry.is_ready, is_ready) == is_ready) return;
   job.ready_task_count += is_ready ? 1 : -1;
+  count_ready_task(job, task, is_ready ? 1 : -1);
   if (is_ready) {
     queue_task(state, job, task);
   } else {

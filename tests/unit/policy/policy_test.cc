@@ -39,12 +39,13 @@ JobScenario compile_job(const TaskLines& tasks, TimeUs submit_time = 50 * kMilli
   return {.graph = compile_json_lines(text).value().graph, .source = text, .submit_time = submit_time};
 }
 
-// In each cohort, 8 producers read one shared object, and 6 consumers read one output of each producer.
-TaskLines make_cohorts(int cohort_count, uint64_t object_bytes, uint64_t shared_bytes, int sleep_ms) {
+// In each cohort, the producers read one shared object, and each consumer reads one output of each producer.
+TaskLines make_cohorts(int cohort_count, uint64_t object_bytes, uint64_t shared_bytes, int sleep_ms,
+                       int producer_count = 8, int consumer_count = 6) {
   TaskLines tasks = {{"shared", {}, {shared_bytes}}};
   for (int cohort = 0; cohort < cohort_count; ++cohort) {
-    TaskLines consumers(6);
-    for (int producer = 0; producer < 8; ++producer) {
+    TaskLines consumers(consumer_count);
+    for (int producer = 0; producer < producer_count; ++producer) {
       const std::string name = fmt::format("producer-{}-{}", cohort, producer);
       tasks.push_back({name, {"shared/o0"}, std::vector(consumers.size(), object_bytes), sleep_ms});
       for (size_t index = 0; index < consumers.size(); ++index) {
@@ -183,6 +184,32 @@ TEST(DiskTest, FinishesTwoJobsWhoseCohortsExceedOneDisk) {
       EXPECT_LE(worker.statistics.peak_disk_bytes, limit_megabytes * kMegabyte);
     }
   }
+}
+
+// Each job has 4 groups in which 40 producers write 96 MB for 12 consumers.
+Scenario make_wide_group_scenario(int job_count, uint32_t cpus) {
+  Scenario scenario = make_scenario(4, {{"first"}});
+  scenario.jobs.clear();
+  for (int job = 0; job < job_count; ++job) {
+    scenario.jobs.push_back(compile_job(make_cohorts(4, 200'000, kMegabyte, 50 + 7 * job, 40, 12)));
+  }
+  for (WorkerSettings& worker : scenario.workers) worker = {.cpus = cpus, .disk_limit_bytes = 60 * kMegabyte};
+  return scenario;
+}
+
+TEST(DiskTest, FinishesJobsThatFitOnlyOneOrTwoAtATime) {
+  for (const uint32_t cpus : {1, 4}) {
+    SCOPED_TRACE(cpus);
+    run_to_success(make_wide_group_scenario(4, cpus));
+  }
+}
+
+TEST(FairnessTest, SmallJobDoesNotWaitForGroupsThatFillTheDisks) {
+  Scenario scenario = make_wide_group_scenario(3, 1);
+  scenario.jobs.push_back(compile_job(make_cohorts(1, 1000, 1000, 10), 2 * kSecond));
+  const SimulationResult result = run_to_success(scenario);
+  EXPECT_GT(result.job_statuses.at(2).elapsed_seconds(), 5);
+  EXPECT_LT(result.job_statuses.at(3).elapsed_seconds(), 2);
 }
 
 TEST(BroadcastTest, ReachesEachWorkerOnceThroughRelays) {

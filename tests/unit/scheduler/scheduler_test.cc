@@ -66,6 +66,20 @@ TEST_F(SessionTest, AttemptCounterDoesNotDecreaseAfterRetraction) {
   EXPECT_EQ(scheduler_->get_metrics().attempt_count, 1);
 }
 
+TEST_F(SchedulerTest, FailedAttemptHasItsRunTime) {
+  connect_worker(1);
+  submit_task();
+  advance_time(kSecond);
+  pb::WorkerMessage message;
+  to_proto(AttemptId{1, 0, 1}, message.mutable_attempt_finished()->mutable_id());
+  message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_TIMEOUT);
+  message.mutable_attempt_finished()->set_run_time_us(3 * kSecond);
+  send_message(1, message);
+  pb::ClientRequest request;
+  request.mutable_tasks()->set_job(1);
+  EXPECT_EQ(scheduler_->answer_query(request).tasks(0).run_seconds(), 3);
+}
+
 TEST_F(SchedulerTest, SnapshotIsUnaffectedByLaterRemovalOfItsJobs) {
   const auto submit_and_cancel = [&](JobId id) {
     submit_task();

@@ -1,0 +1,134 @@
+#include "scheduler/root_admission.h"
+
+namespace handoff {
+namespace {
+
+// A group's consumers need space for their outputs and for copies of their inputs, as a share of its roots' peak.
+constexpr double kConsumerShare = 0.25;
+// Roots fill a disk only up to about this share; see try_assign_task.
+constexpr double kRootDiskShare = 0.9;
+
+uint32_t get_last_consumer_rank(const Job& job, TaskIndex task) {
+  uint32_t rank = job.plan->task_ranks[task];
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    for (const TaskIndex consumer : job.graph->get_consumers(output)) {
+      rank = std::max(rank, job.plan->task_ranks[consumer]);
+    }
+  }
+  return rank;
+}
+
+uint32_t get_leading_group(const Job& job) {
+  return job.admission.started_groups.empty() ? kNone : job.admission.started_groups.begin()->second;
+}
+
+// Returns the output size of one root, or nothing until one like it has committed or has a hint.
+std::optional<double> estimate_root_bytes(const Job& job, const GroupRoots& roots) {
+  if (estimate_run_seconds(job, roots.sample_task)) return estimate_output_bytes(job, {&roots.sample_task, 1});
+  return estimate_disk_bytes(job, roots.sample_task);
+}
+
+// Returns the free space that the group needs to finish.
+double estimate_needed_bytes(const GroupRoots& roots, double root_bytes) {
+  return (std::min(roots.ready_count, roots.peak_count) + kConsumerShare * roots.peak_count) * root_bytes;
+}
+
+// Returns the first task of `group` in `queue`, or kNone.
+TaskIndex find_group_task(const Job& job, uint32_t group, const RankQueue& queue) {
+  const auto rank = queue.lower_bound(job.plan->task_ranks[job.plan->get_group_tasks(group).front()]);
+  if (rank == queue.end()) return kNone;
+  const TaskIndex task = job.plan->task_order[*rank];
+  return job.plan->task_groups[task] == group ? task : kNone;
+}
+
+// Whether `group` has work that is planned for `worker` or for no worker yet.
+bool may_use_worker(const Job& job, uint32_t group, WorkerIndex worker) {
+  const JobPlacement& placement = job.placement;
+  const auto unclaimed = placement.unclaimed_parts.lower_bound({group, 0});
+  if (unclaimed != placement.unclaimed_parts.end() && unclaimed->first == group) return true;
+  const auto has_task = [&](const RankQueue& queue) { return find_group_task(job, group, queue) != kNone; };
+  return has_task(placement.shared_queue) || (worker < placement.worker_queues.size() &&
+                                              std::ranges::any_of(placement.worker_queues[worker].lanes, has_task));
+}
+
+// Visits few workers unless the disks are nearly full.
+bool has_space_for_roots(const State& state, double bytes) {
+  return std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.get_worker(index);
+    const uint64_t limit_bytes = worker.get_capacity_share(kRootDiskShare);
+    if (worker.accepts_work()) bytes -= static_cast<double>(limit_bytes - std::min(limit_bytes, worker.used_bytes));
+    return bytes <= 0;
+  });
+}
+
+}  // namespace
+
+void derive_group_roots(Job& job) {
+  job.admission.groups.resize(job.plan->get_group_count());
+  for (uint32_t group = 0; group < job.admission.groups.size(); ++group) {
+    GroupRoots& roots = job.admission.groups[group];
+    MinHeap<uint32_t> release_ranks;
+    for (const TaskIndex task : job.plan->get_group_tasks(group)) {
+      if (!job.tasks[task].is_root || job.is_upload(task)) continue;
+      while (!release_ranks.empty() && release_ranks.top() < job.plan->task_ranks[task]) release_ranks.pop();
+      release_ranks.push(get_last_consumer_rank(job, task));
+      roots.peak_count = std::max<uint32_t>(roots.peak_count, release_ranks.size());
+      roots.sample_task = task;
+    }
+  }
+}
+
+void count_ready_task(Job& job, TaskIndex task, int sign) {
+  const uint32_t group = job.plan->task_groups[task];
+  GroupRoots& roots = job.admission.groups[group];
+  // With one root at a time, a group cannot be stuck halfway.
+  if (roots.peak_count <= 1) return;
+  const bool is_root = job.tasks[task].is_root;
+  const bool was_started = job.admission.started_groups.erase({roots.ready_count, group}) > 0;
+  (is_root ? roots.ready_count : roots.ready_consumer_count) += sign;
+  const bool is_started = was_started || !is_root || job.ledger.tasks[task].state == TaskState::kAssigned;
+  if (is_started && roots.ready_count + roots.ready_consumer_count > 0) {
+    job.admission.started_groups.emplace(roots.ready_count, group);
+  }
+}
+
+bool must_defer_root(const State& state, const Job& job, TaskIndex task, WorkerIndex worker) {
+  const GroupRoots& own = job.admission.groups[job.plan->task_groups[task]];
+  if (!job.tasks[task].is_root || own.peak_count <= 1) return false;
+  const std::optional<double> own_root_bytes = estimate_root_bytes(job, own);
+  // Such a root was admitted with its part. Within its job, it yields only to a group that may need the same disk.
+  const bool is_planned_here = worker != kNone && job.tasks[task].queue == worker;
+  double reserved_bytes = 0;
+  for (const Job* other : state.live_jobs) {
+    const uint32_t group = get_leading_group(*other);
+    if (group == kNone) continue;
+    const GroupRoots& leader = other->admission.groups[group];
+    const std::optional<double> root_bytes = estimate_root_bytes(*other, leader);
+    if (!root_bytes) continue;
+    const double needed_bytes = estimate_needed_bytes(leader, *root_bytes);
+    const double task_bytes = own_root_bytes.value_or(*root_bytes);
+    if (needed_bytes < estimate_needed_bytes(own, task_bytes) &&
+        (other != &job || !is_planned_here || may_use_worker(job, group, worker))) {
+      reserved_bytes = std::max(reserved_bytes, needed_bytes + task_bytes);
+    }
+  }
+  return reserved_bytes > 0 && !has_space_for_roots(state, reserved_bytes);
+}
+
+TaskIndex find_leading_task(const State& state, const Job& job, const RankQueue& queue, WorkerIndex worker) {
+  const uint32_t group = get_leading_group(job);
+  if (group == kNone) return kNone;
+  const TaskIndex task = find_group_task(job, group, queue);
+  return task != kNone && !must_defer_root(state, job, task, worker) ? task : kNone;
+}
+
+uint32_t find_leading_part(const Job& job) {
+  const uint32_t group = get_leading_group(job);
+  const auto& unclaimed = job.placement.unclaimed_parts;
+  for (auto entry = unclaimed.lower_bound({group, 0}); entry != unclaimed.end() && entry->first == group; ++entry) {
+    if (job.placement.parts[entry->second].has_ready_task) return entry->second;
+  }
+  return kNone;
+}
+
+}  // namespace handoff
