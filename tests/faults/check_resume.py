@@ -34,20 +34,26 @@ def find_nondeterministic_tasks(job: Job) -> set[str]:
     }
 
 
+def add_descendants(job: Job, tasks: set[str]) -> set[str]:
+    closure = set(tasks)
+    for name, task in job.tasks.items():
+        if any(get_producer(item) in closure for item in task["inputs"]):
+            closure.add(name)
+    return closure
+
+
 def find_runnable_tasks(job: Job) -> set[str]:
     """Returns the tasks that a result needs which is not current, or is downstream of a change of outputs."""
     assert job.resume is not None
     current = {result["name"] for result in job.resume["results"] if is_current(job, result)}
     runnable = {get_producer(name) for name in set(job.list_results()) - current}
-    nondeterministic = find_nondeterministic_tasks(job)
+    # The outputs of these may have changed before, and then a resume expects them to change again.
+    unstable = add_descendants(job, find_nondeterministic_tasks(job))
     if job.previous and not (job.previous.outcome and job.previous.outcome["state"] == "finished"):
         # The previous job may have changed outputs, or replaced only a part of the results that it had to.
         runnable |= find_runnable_tasks(job.previous)
     while True:
-        changed: set[str] = set()
-        for name, task in job.tasks.items():
-            if name in runnable & nondeterministic or any(get_producer(item) in changed for item in task["inputs"]):
-                changed.add(name)
+        changed = add_descendants(job, runnable & unstable)
         needed = {get_producer(item) for name in runnable for item in job.tasks[name]["inputs"] if item not in current}
         if not (added := (needed | changed) & job.tasks.keys() - runnable):
             return runnable
