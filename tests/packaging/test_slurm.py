@@ -3,20 +3,23 @@
 import os
 import re
 import shutil
-import socket
 import subprocess
 from contextlib import ExitStack
 
 import pytest
 from harness import BINARY, REPOSITORY, Cluster, reserve_port, wait_until
 
+# The daemons listen on the address of the host name, whatever the configuration says, and have no authentication.
+ON_LOCALHOST = ["unshare", "--uts", "sh", "-c", 'hostname localhost && exec "$@"', "sh"]
+
 pytestmark = pytest.mark.skipif(
-    os.geteuid() != 0 or not shutil.which("slurmctld"), reason="needs root and slurmctld, slurmd and slurm-client"
+    not shutil.which("slurmctld") or subprocess.run([*ON_LOCALHOST, "true"], capture_output=True).returncode != 0,
+    reason="needs slurmctld, slurmd, slurm-client and a UTS namespace (root with CAP_SYS_ADMIN)",
 )
 
 CONFIGURATION = """
 ClusterName=test
-SlurmctldHost={host}(127.0.0.1)
+SlurmctldHost=localhost(127.0.0.1)
 SlurmctldPort={controller_port}
 SlurmdPort={node_port}
 CommunicationParameters=NoCtldInAddrAny,NoInAddrAny
@@ -59,10 +62,12 @@ def run_slurm_command(cluster, tmp_path):
 
     with reserve_port() as controller, reserve_port() as node, ExitStack() as teardown:
         ports = {"controller_port": controller.getsockname()[1], "node_port": node.getsockname()[1]}
-        host = socket.gethostname().split(".")[0]
-        (tmp_path / "slurm.conf").write_text(CONFIGURATION.format(host=host, directory=tmp_path, **ports))
+        (tmp_path / "slurm.conf").write_text(CONFIGURATION.format(directory=tmp_path, **ports))
+        # No configured plugin uses cgroups, but slurmd's autodetection fails without /sys/fs/cgroup.
+        (tmp_path / "cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
         for command in (["slurmctld", "-D"], ["slurmd", "-D", "-N", "node"]):
-            teardown.callback(teardown.enter_context(subprocess.Popen(command, env=environment)).terminate)
+            daemon = teardown.enter_context(subprocess.Popen([*ON_LOCALHOST, *command], env=environment))
+            teardown.callback(daemon.terminate)
         wait_until(lambda: "idle" in run("sinfo"), "the Slurm node is idle")
         yield run
         run("scancel", "--me")
