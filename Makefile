@@ -59,7 +59,7 @@ lint: all
 	$(RUFF) format --check .
 	$(LIST_FILES) | xargs grep --files-with-matches '^#!/usr/bin/env bash' | xargs shellcheck
 	$(PYTHON) -m mypy $$($(LIST_FILES) 'python/handoff/*.py' 'examples/*.py') tests/integration/harness.py \
-	  tests/compatibility/generate_fixture.py
+	  tests/compatibility/generate_fixture.py tests/simulation/plant_bugs.py
 	MYPYPATH=tests/integration $(PYTHON) -m mypy $$($(LIST_FILES) 'tests/faults/*.py' ':!tests/faults/test_*')
 	$(PYTHON) -m mypy --config-file bench/mypy.ini bench/*.py bench/peers/*.py
 	$(LIST_FILES) '*.cc' | xargs --max-procs $(CPU_COUNT) --max-args 1 clang-tidy-19 -p $(BUILD_DIRECTORY) --quiet
@@ -73,9 +73,10 @@ package: handoff
 	mkdir -p dist
 	cp $(BUILD_DIRECTORY)/package/*.deb dist/
 
+# In the C locale Python would export LC_CTYPE, which ccache hashes, so the build of the clone would miss the cache.
 test-package: package
 	@$(INSTALL_DEPENDENCIES) demo test test-package
-	$(PYTEST) tests/packaging
+	PYTHONCOERCECLOCALE=0 $(PYTEST) tests/packaging
 
 clean:
 	rm -rf $(BUILD_DIRECTORY) dist
