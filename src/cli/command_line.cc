@@ -312,7 +312,7 @@ class CommandLine {
     drain->add_option("NAME", name_, "The worker's --name")->required();
     add_duration(drain, "--kill-after", kill_after_us_,
                  "Move the tasks that still run after this long (default: never)");
-    drain->add_flag("--wait", wait_, "Return only once the worker has exited");
+    drain->add_flag("--wait", wait_, "Return only once the worker is drained");
 
     add_text(command, "--directory", "DIR", worker_.directory, "Required. Job data lies under DIR/jobs");
     add_text(command, "--name", "TEXT", worker_.name, "Default: the host name");

@@ -72,7 +72,15 @@ void JobSession::set_detach_message(JobId id, const fs::path& results_directory)
 }
 
 absl::StatusOr<pb::JobStatus> JobSession::wait_for_end(JobId id, const fs::path& results_directory) {
-  return results_directory.empty() ? client_.wait_for_job(id) : collect_results(client_, id, results_directory);
+  if (results_directory.empty()) return client_.wait_for_job(id);
+  absl::StatusOr<pb::JobStatus> status = collect_results(client_, id, results_directory);
+  // After an error during the upload, or on a temporary cluster, the job is cancelled.
+  if (status.ok() || cluster_ != nullptr || uploading_job_ != 0) return status;
+  pb::ClientRequest request;
+  request.mutable_status()->set_job(id);
+  const absl::StatusOr<pb::ClientReply> reply = client_.call(request);
+  if (!reply.ok() || has_job_ended(reply->job_status())) return status;
+  return absl::Status(status.status().code(), fmt::format("{}\n{}", get_message(status.status()), detach_message_));
 }
 
 int JobSession::report_end(const pb::JobStatus& status) {

@@ -8,6 +8,7 @@
 
 #include "base/archive.h"
 #include "base/file.h"
+#include "base/parallel.h"
 #include "client/result_directory.h"
 #include "client/work_queue.h"
 #include "transfer/data_client.h"
@@ -16,6 +17,7 @@ namespace handoff {
 namespace {
 
 constexpr size_t kDownloadThreadCount = 4;
+constexpr size_t kUnpackThreadCount = 8;
 constexpr size_t kMaxDownloadBatch = 64;
 // Results that are listed and not yet confirmed.
 constexpr size_t kMaxActiveCount = 2048;
@@ -23,6 +25,13 @@ constexpr TimeUs kRetryDelayUs = 500 * kMillisecond;
 // Downloads also fail when a worker dies, which the scheduler repairs, so only lasting failures are reported.
 constexpr TimeUs kFailureReportDelayUs = 2 * kSecond;
 constexpr TimeUs kFailureReportIntervalUs = 30 * kSecond;
+
+// Replaces the downloaded archive of `result` by its directory.
+absl::Status unpack_result(const StagedResult& result) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor archive, open_file(result.staged_path, O_RDONLY));
+  HANDOFF_RETURN_IF_ERROR(remove_recursively(result.staged_path));
+  return add_context(unpack_directory(archive.get(), result.staged_path), result.path);
+}
 
 // A pipeline of three stages. The calling thread lists results, a pool downloads them to the staging directory, and
 // one thread installs and confirms whatever has arrived during its previous sync.
@@ -137,30 +146,32 @@ class Collector {
     return active_objects_.at(location.id().object());
   }
 
-  absl::StatusOr<StagedResult> stage_result(const pb::ObjectLocation& location) {
-    StagedResult result{get_download_path(location),
-                        location.path(),
-                        {from_proto(location.content()), location.fingerprint(), job_, location.id().attempt()},
-                        get_digest_change_count(location)};
-    if (!result.record.content.is_directory) return result;
-    HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor archive, open_file(result.staged_path, O_RDONLY));
-    HANDOFF_RETURN_IF_ERROR(remove_recursively(result.staged_path));
-    HANDOFF_RETURN_IF_ERROR(add_context(unpack_directory(archive.get(), result.staged_path), location.path()));
-    return result;
+  absl::StatusOr<std::vector<StagedResult>> stage_results(const std::vector<pb::ObjectLocation>& locations) {
+    std::vector<StagedResult> results;
+    std::vector<size_t> directory_indexes;
+    for (const pb::ObjectLocation& location : locations) {
+      if (location.content().is_directory()) directory_indexes.push_back(results.size());
+      results.push_back({get_download_path(location),
+                         location.path(),
+                         {from_proto(location.content()), location.fingerprint(), job_, location.id().attempt()},
+                         get_digest_change_count(location)});
+    }
+    std::vector<absl::Status> statuses(directory_indexes.size());
+    run_in_parallel(statuses.size(), kUnpackThreadCount,
+                    [&](size_t index) { statuses[index] = unpack_result(results[directory_indexes[index]]); });
+    for (const absl::Status& status : statuses) HANDOFF_RETURN_IF_ERROR(status);
+    return results;
   }
 
   absl::Status run_installs(const std::stop_token& stop) {
     while (true) {
       const std::vector<pb::ObjectLocation> locations = installs_.pop_items(stop, kMaxActiveCount);
       if (locations.empty()) return absl::OkStatus();
-      std::vector<StagedResult> results;
+      HANDOFF_ASSIGN_OR_RETURN(const std::vector<StagedResult> results, stage_results(locations));
       pb::ClientRequest request;
       request.mutable_collect()->set_job(job_.job);
       request.mutable_collect()->set_max_count(1);  // The reply's list is not used, and 0 would mean no limit.
-      for (const pb::ObjectLocation& location : locations) {
-        HANDOFF_ASSIGN_OR_RETURN(results.emplace_back(), stage_result(location));
-        *request.mutable_collect()->add_delivered() = location.id();
-      }
+      for (const pb::ObjectLocation& location : locations) *request.mutable_collect()->add_delivered() = location.id();
       HANDOFF_RETURN_IF_ERROR(directory_.install_results(results));
       HANDOFF_RETURN_IF_ERROR(confirming_client_.call_until_answered(request, stop).status());
       const std::lock_guard lock(mutex_);

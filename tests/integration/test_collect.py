@@ -124,7 +124,8 @@ def test_write_failure_confirms_nothing(cluster, results):
     results.mkdir()
     (results / "t").write_text("a file where the task's directory belongs")
     job_id = cluster.submit([make_task("t")])
-    assert str(results / "t") in cluster.run("collect", job_id, "--results", results, exit_code=1).stderr
+    stderr = cluster.run("collect", job_id, "--results", results, exit_code=1).stderr
+    assert str(results / "t") in stderr and f"`handoff collect {job_id} --results {results}` attaches again" in stderr
     assert cluster.get_status(job_id)["delivered_result_count"] == 0
     (results / "t").unlink()
     cluster.run("collect", job_id, "--results", results)
