@@ -42,7 +42,7 @@ so the threshold of 64 is a guess that these runs neither confirm nor refute. It
 A task is skipped if all of its results are current and come from one attempt, and every output that a running consumer
 reads is such a result. One pass in reverse topological order decides this. The stricter rule, that everything downstream
 of a task that runs again is outdated, would protect against a random splitter. It was rejected because adding one sample
-reruns the reference index, which would then realign every sample. docs/commands.md states the consequence.
+reruns the reference index, which would then realign every sample. [resume-audit.md](resume-audit.md) continues from here.
 
 ## Start-up
 
