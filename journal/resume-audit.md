@@ -44,3 +44,5 @@ collectors, and replaced workers with empty ones (`--lease=500ms --replication=n
 - A resume uploads the kept results that it needs, and they must fit on the workers twice, although the first run may
   have streamed them through smaller disks. Lifting this needs uploads that follow the task order.
 - Every resume reads every result. A cache by inode and change time would avoid that, but would miss a damaged file.
+- A deterministic task whose outputs changed only because a random ancestor reran counts as nondeterministic from then
+  on, which costs reruns. Telling the two apart needs the digest of a task's inputs in the manifest.
