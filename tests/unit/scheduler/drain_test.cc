@@ -1,0 +1,41 @@
+#include "scheduler_fixture.h"
+
+namespace handoff {
+namespace {
+
+using DrainTest = SchedulerTest;
+
+TEST_F(DrainTest, KeepsReplicaThatALossInTheSameTickMakesNeeded) {
+  responsive_worker_ids_ = {2};
+  connect_worker(2);
+  const auto job = compile_json_lines(R"({"name":"first","command":"true","outputs":["x"]}
+{"name":"second","command":"true","inputs":["first/x"],"outputs":["x"]}
+{"name":"third","command":"true","inputs":["second/x"],"cpus":8})");
+  submit_job(job.value().graph);
+  for (const TaskIndex task : {0, 1}) {
+    advance_time(kSecond);
+    pb::WorkerMessage message;
+    to_proto(AttemptId{1, task, 1}, message.mutable_attempt_finished()->mutable_id());
+    message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
+    message.mutable_attempt_finished()->add_outputs();
+    send_message(2, message);
+  }
+  advance_time(kSecond);
+  ASSERT_EQ(query_status(1).job_status().task_counts().finished(), 2);
+
+  // Worker 1 has the only copy of first/x, which is needed again once worker 2 is lost with second/x.
+  restart_scheduler();
+  responsive_worker_ids_ = {1};
+  pb::InventoryEntry replica;
+  to_proto(ObjectId{1, 0, 1}, replica.mutable_id());
+  connect_worker(1, 1, {replica});
+  pb::WorkerMessage drain;
+  drain.mutable_drain_request();
+  send_message(1, drain);
+  const std::vector<pb::SchedulerMessage> messages = advance_time(30 * kSecond);
+  EXPECT_EQ(scheduler_->get_metrics().lost_worker_count, 1);
+  EXPECT_EQ(std::ranges::count_if(messages, &pb::SchedulerMessage::has_shutdown), 0);
+}
+
+}  // namespace
+}  // namespace handoff
