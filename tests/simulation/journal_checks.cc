@@ -95,6 +95,7 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   }
   if (row.has_committed()) get_attempt({record.job(), task, row.committed_attempt}).is_committed = true;
   if (row.state == previous.state) return;
+  for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_release_if_unneeded(input);
   if (row.state == TaskState::kFailed) batch_end_checks_.push_back([this, &job, task] { check_failure(job, task); });
   const bool is_reopened = row.state == TaskState::kPending && previous.state == TaskState::kDone;
   if (is_reopened || (row.state == TaskState::kAssigned && row.has_committed())) check_rerun(job, task);
@@ -108,6 +109,8 @@ void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow
   for (const auto& [object, content] : *attempt.outputs) {
     SIMULATION_EXPECT(job.get_content(object) == content, "promise 1: {} did not write the journaled object={}", id,
                       object);
+    job.released_objects.erase(object);
+    job.record_release_if_unneeded(object);
     if (previous.state == TaskState::kAssigned)
       replicas_.list_replica(attempt.worker_id, {id.job, object, id.attempt}, content);
   }
@@ -128,7 +131,9 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
                         id);
     });
   }
-  const auto is_lost = [&](ObjectIndex output) { return job.is_needed(output) && !find_healthy_holder(job, output); };
+  const auto is_lost = [&](ObjectIndex output) {
+    return job.is_needed(output) && (job.released_objects.contains(output) || !find_healthy_holder(job, output));
+  };
   SIMULATION_EXPECT(std::ranges::any_of(job.list_outputs(task), is_lost),
                     "promise 5: {} reruns although no needed output is lost", id);
 }
@@ -182,6 +187,7 @@ void PromiseChecker::apply_delivery_record(const pb::DeliveryRecord& record) {
   JobHistory& job = get_job(record.job());
   const ObjectIndex object = record.object();
   const auto delivery = job.ledger.objects.get_mutable(object).delivery = static_cast<Delivery>(record.delivery());
+  job.record_release_if_unneeded(object);
   SIMULATION_EXPECT(delivery != Delivery::kDelivered || job.collected_results.contains(object),
                     "job={} object={} is delivered, but the collector does not have it", record.job(), object);
   SIMULATION_EXPECT(delivery != Delivery::kAbandoned || may_be_unrecoverable(job, object),
