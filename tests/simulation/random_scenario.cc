@@ -22,7 +22,6 @@ void draw_options(Random& random, Scenario& scenario) {
   options.broadcast = random.draw_choice({BroadcastShape::kAutomatic, BroadcastShape::kAutomatic,
                                           BroadcastShape::kChain, BroadcastShape::kTree, BroadcastShape::kNoRelay});
   scenario.drain_timeout_us = random.draw_choice({4 * kSecond, 30 * kSecond});
-  scenario.intercepts_writes = random.draw_bool(0.4);
   scenario.hardware = {.round_trip_us = random.draw_log_uniform(100, 10 * kMillisecond),
                        .journal_sync_us = random.draw_log_uniform(200, 20 * kMillisecond),
                        .replica_sync_us = random.draw_log_uniform(200, 30 * kMillisecond),

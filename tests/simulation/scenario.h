@@ -92,7 +92,6 @@ struct Scenario {
   uint64_t seed = 0;
   SchedulerOptions scheduler_options;
   TimeUs drain_timeout_us = 60 * kSecond;
-  bool intercepts_writes = false;  // Of every worker; otherwise their disk usage is sampled.
   HardwareSettings hardware;
   std::vector<WorkerSettings> workers;
   std::vector<JobScenario> jobs;

@@ -43,8 +43,7 @@ void TaskRunner::run_effect(const worker::PrepareAttempt& effect) {
                                                    .assign = effect.assign,
                                                    .attempt = from_proto(effect.assign->id()),
                                                    .command = parse_task_command(effect.assign->spec()),
-                                                   .reserved_bytes = effect.assign->reserved_disk_bytes(),
-                                                   .granted_bytes = effect.assign->reserved_disk_bytes()};
+                                                   .reserved_bytes = effect.assign->reserved_disk_bytes()};
   WorkerMachine& machine = host_.machine;
   machine.disk.job_directories.insert(sandbox.attempt.job);
   if (sandbox.reserved_bytes > 0) host_.check_disk_admission();
@@ -105,50 +104,25 @@ void TaskRunner::schedule_step(const Sandbox& sandbox, TimeUs duration_us, Step 
 
 void TaskRunner::write_next_outputs(Sandbox& sandbox) {
   const uint32_t index = sandbox.put_count;
-  const bool is_put = index < sandbox.command.put_count;
-  uint64_t size_bytes = 0;
-  for (uint32_t output = index; output < (is_put ? index + 1 : sandbox.outputs.size()); ++output) {
-    size_bytes += sandbox.outputs[output].size_bytes;
-  }
-  if (!admit_write(sandbox, size_bytes)) return;
-  write_bytes(sandbox, size_bytes);
-  if (is_put) {
+  if (index < sandbox.command.put_count) {
+    write_bytes(sandbox, sandbox.outputs[index].size_bytes);
     store_output(sandbox, index);
     ++sandbox.put_count;
     sandbox.is_put_answered = false;
     return host_.deliver_event(worker::PutStored{sandbox.id, index, sandbox.outputs[index]});
   }
+  for (uint32_t output = index; output < sandbox.outputs.size(); ++output) {
+    write_bytes(sandbox, sandbox.outputs[output].size_bytes);
+  }
   schedule_step(sandbox, world_.draw_duration(world_.scenario.hardware.spawn_us / 2), &TaskRunner::exit_command);
-  if (world_.random.draw_bool(0.5)) return;
-  host_.deliver_event(worker::UsageMeasured{.sandbox = sandbox.id,
-                                            .disk_bytes = sandbox.stored_bytes,
-                                            .put_bytes = sandbox.written_bytes - sandbox.stored_bytes});
-}
-
-bool TaskRunner::admit_write(Sandbox& sandbox, uint64_t size_bytes) {
-  const uint64_t total_bytes = sandbox.written_bytes + size_bytes;
-  if (total_bytes <= sandbox.granted_bytes) return true;
-  WorkerStatistics& statistics = host_.machine.statistics;
-  ++statistics.overrun_count;
-  if (!world_.scenario.intercepts_writes) return true;
-  statistics.peak_allocated_bytes =
-      std::max(statistics.peak_allocated_bytes, host_.store.get_admitted_bytes() + get_reserved_bytes() + size_bytes);
-  sandbox.requested_bytes = total_bytes;
-  host_.deliver_event(worker::DiskRequested{sandbox.id, total_bytes});
-  return false;
-}
-
-void TaskRunner::run_effect(const worker::GrantDisk& effect) {
-  Sandbox& sandbox = get_sandbox(effect.sandbox);
-  const uint64_t requested_bytes = std::exchange(sandbox.requested_bytes, 0);
-  SIMULATION_EXPECT(requested_bytes > 0, "{} gets a GrantDisk without a request", sandbox.attempt);
-  if (effect.reserved_bytes < requested_bytes) return;
-  sandbox.reserved_bytes += effect.reserved_bytes - std::exchange(sandbox.granted_bytes, effect.reserved_bytes);
-  host_.check_disk_admission();
-  schedule_step(sandbox, 0, &TaskRunner::write_next_outputs);
+  if (world_.random.draw_bool(0.5)) host_.deliver_event(worker::UsageMeasured{sandbox.id, sandbox.stored_bytes});
 }
 
 void TaskRunner::write_bytes(Sandbox& sandbox, uint64_t size_bytes) {
+  const uint64_t reservation_bytes = sandbox.assign->reserved_disk_bytes();
+  if (sandbox.written_bytes <= reservation_bytes && sandbox.written_bytes + size_bytes > reservation_bytes) {
+    ++host_.machine.statistics.overrun_count;
+  }
   sandbox.written_bytes += size_bytes;
   sandbox.stored_bytes += size_bytes;
   host_.check_disk_usage();
@@ -191,8 +165,6 @@ void TaskRunner::run_effect(const worker::KillAttempt& effect) {
   host_.process->schedule_action(world_.draw_duration(world_.scenario.hardware.spawn_us), [this, id = effect.sandbox] {
     const auto entry = sandboxes_.find(id);
     if (entry == sandboxes_.end() || !entry->second.is_running) return;
-    // The thread that reports the exit waits for the GrantDisk.
-    if (entry->second.requested_bytes > 0) return run_effect(worker::KillAttempt{id});
     end_processes(entry->second, std::nullopt);
     host_.deliver_event(make_exit_event(id, pb::OUTCOME_FAILED));
   });

@@ -24,7 +24,7 @@ class TaskRunner {
   void run_effect(const worker::PrepareAttempt& effect);
   void run_effect(const worker::StartAttempt& effect);
   void run_effect(const worker::KillAttempt& effect);
-  void run_effect(const worker::GrantDisk& effect);
+  void run_effect(const worker::GrantDisk& /*effect*/) {}  // The simulated host sends no DiskRequested.
   void run_effect(const worker::AcknowledgePut& effect);
   void run_effect(const worker::CollectOutputs& effect);
   void run_effect(const worker::RemoveSandbox& effect);
@@ -48,10 +48,8 @@ class TaskRunner {
     TimeUs step_us = 0;
     TimeUs start_leased_time = 0;
     uint32_t put_count = 0;
-    uint64_t reserved_bytes = 0;   // Not yet stored as replicas.
-    uint64_t granted_bytes = 0;    // The whole reservation.
-    uint64_t requested_bytes = 0;  // Non-zero while a DiskRequested is unanswered.
-    uint64_t stored_bytes = 0;     // Under out/.
+    uint64_t reserved_bytes = 0;
+    uint64_t stored_bytes = 0;  // Under out/.
     uint64_t written_bytes = 0;
     bool is_running = false;
     bool is_put_answered = false;
@@ -62,8 +60,6 @@ class TaskRunner {
   // Runs `step` once the task has run for another `duration_us`, unless it is killed first.
   void schedule_step(const Sandbox& sandbox, TimeUs duration_us, Step step);
   void write_next_outputs(Sandbox& sandbox);
-  // Returns false if the task must wait for a GrantDisk before it writes `size_bytes`.
-  bool admit_write(Sandbox& sandbox, uint64_t size_bytes);
   void write_bytes(Sandbox& sandbox, uint64_t size_bytes);
   void store_output(Sandbox& sandbox, uint32_t output_index);
   void exit_command(Sandbox& sandbox);

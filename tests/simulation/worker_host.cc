@@ -15,7 +15,6 @@ worker::Config make_config(WorkerMachine& machine) {
           .cpus = machine.settings.cpus,
           .memory_bytes = machine.settings.memory_bytes,
           .disk_limit_bytes = machine.settings.disk_limit_bytes,
-          .intercepts_writes = machine.world.scenario.intercepts_writes,
           .drain_timeout_us = machine.world.scenario.drain_timeout_us};
 }
 
@@ -102,9 +101,8 @@ void WorkerHost::check_disk_usage() {
   statistics.peak_disk_bytes = std::max(statistics.peak_disk_bytes, used_bytes);
   statistics.peak_allocated_bytes =
       std::max(statistics.peak_allocated_bytes, store.get_admitted_bytes() + runner.get_sandbox_bytes());
-  // A worker that samples can only react to a task that writes more than was reserved for it.
-  const bool may_exceed_limit = !world.scenario.intercepts_writes && statistics.overrun_count > 0;
-  SIMULATION_EXPECT(used_bytes <= machine.settings.disk_limit_bytes || may_exceed_limit,
+  // A worker can only react to a task that writes more than was reserved for it.
+  SIMULATION_EXPECT(used_bytes <= machine.settings.disk_limit_bytes || statistics.overrun_count > 0,
                     "disk limit: {} has used_bytes={} over disk_limit_bytes={}", machine.name, used_bytes,
                     machine.settings.disk_limit_bytes);
 }

@@ -19,7 +19,7 @@ struct WorkerStatistics {
   uint64_t peak_disk_bytes = 0;
   uint64_t peak_allocated_bytes = 0;  // Counts each download with its final size.
   double busy_cpu_seconds = 0;
-  uint64_t overrun_count = 0;  // Writes and disk requests beyond Assign.reserved_disk_bytes.
+  uint64_t overrun_count = 0;  // Attempts that wrote more than their reserved_disk_bytes.
 };
 
 class WorkerMachine {
