@@ -89,7 +89,18 @@ Failed:
   workers it saved no rerun work (10.7, 7.3, 8.4% against 10.9, 7.6, 8.1%).
 - Dropping the outputs of a younger group would end every such deadlock, and break the promise that a needed copy stays.
 
-Left alone: six jobs on tight disks take about three times as long together as the figures for two jobs suggest.
+## Several jobs on tight disks
+
+The jobs then finished, but slowly: 60 groups of 96 MB on 16 workers with 32 MB each took 15.9 s as one job and 43.2 s as
+six. Each free worker served the job with the fewest CPUs, so every job had a group that was claimed only in part.
+
+| Change | Six jobs, 1 CPU per worker | 4 CPUs |
+|---|--:|--:|
+| None | 43.2 s | 26.8 s |
+| Add up the growing parts of all jobs on a worker, instead of taking the largest (dropped) | 43.2 s | 26.8 s |
+| **A large part starts no group while the worker could claim a part of another job's started group** | 17.3 s | 14.2 s |
+
+One job with 4 CPUs takes 8.3 s. With ample disks nothing changes, because no part is large.
 
 ## Real processes
 

@@ -69,6 +69,23 @@ bool may_claim(const State& state, Job& job, const Part& part, const WorkerEntry
          !has_part_in_group(job, worker, part.group);
 }
 
+// A group keeps its disks full until all of its parts have run. So a large part does not start a group while `worker`
+// could complete a started group of another job.
+bool yields_to_started_group(const State& state, const Job& job, const Part& part, const WorkerEntry& worker) {
+  constexpr double kLargePartDiskShare = 0.25;
+  const auto is_started = [](const Job& owner, uint32_t group) {
+    return owner.placement.group_states[group] == GroupState::kClaimed;
+  };
+  if (part.peak_bytes < worker.get_capacity_share(kLargePartDiskShare) || is_started(job, part.group)) return false;
+  return std::ranges::any_of(state.live_jobs, [&](Job* other) {
+    const JobPlacement& placement = other->placement;
+    if (other == &job || placement.unclaimed_parts.empty()) return false;
+    const auto [group, index] = *placement.unclaimed_parts.begin();
+    return other->graph->get_priority() >= job.graph->get_priority() && is_started(*other, group) &&
+           may_claim(state, *other, placement.parts[index], worker);
+  });
+}
+
 }  // namespace
 
 uint64_t get_part_budget(const Job& job, const WorkerEntry& worker) {
@@ -109,7 +126,7 @@ bool claim_next_part(State& state, Job& job, WorkerEntry& worker, uint32_t group
     if (best == kNone || part.has_ready_task) best = index;
     if (part.has_ready_task) break;
   }
-  if (best == kNone) return false;
+  if (best == kNone || yields_to_started_group(state, job, job.placement.parts[best], worker)) return false;
   worker.has_idle_claim = !job.placement.parts[best].has_ready_task;
   claim_part(state, job, best, worker);
   return true;

@@ -204,6 +204,17 @@ TEST(DiskTest, FinishesJobsThatFitOnlyOneOrTwoAtATime) {
   }
 }
 
+TEST(DiskTest, SixJobsTakeAboutAsLongAsOneJobWithTheirGroups) {
+  const auto measure_jobs = [](int job_count) {
+    const TaskLines tasks = make_cohorts(60 / job_count, 200'000, kMegabyte, 50, 40, 12);
+    Scenario scenario = make_scenario(16, tasks);
+    scenario.jobs.resize(job_count, compile_job(tasks));
+    for (WorkerSettings& worker : scenario.workers) worker.disk_limit_bytes = 32 * kMegabyte;
+    return measure_seconds(scenario);
+  };
+  EXPECT_LT(measure_jobs(6), 1.6 * measure_jobs(1));
+}
+
 TEST(FairnessTest, SmallJobDoesNotWaitForGroupsThatFillTheDisks) {
   Scenario scenario = make_wide_group_scenario(3, 1);
   scenario.jobs.push_back(compile_job(make_cohorts(1, 1000, 1000, 10), 2 * kSecond));
