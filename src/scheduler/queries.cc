@@ -1,6 +1,7 @@
 #include "scheduler/queries.h"
 
 #include "base/units.h"
+#include "scheduler/root_admission.h"
 #include "scheduler/status.h"
 
 namespace handoff {
@@ -80,6 +81,9 @@ std::string explain_ready_task(const State& state, const Job& job, TaskIndex tas
     return fmt::format("its array runs max_concurrent={} tasks already",
                        job.graph->get_array(job.graph->get_settings(task).array).max_concurrent);
   }
+  if (must_defer_root(state, job, task, queue < state.workers.size() ? queue : kNone)) {
+    return "the disks are nearly full, and it leaves the free space to tasks that have started earlier";
+  }
   if (queue == kNone || queue == kSharedQueue) return "its inputs are ready, and it waits for a worker to become free";
   const WorkerEntry& worker = state.get_worker(queue);
   if (worker.disk_blocked_at == 0) return fmt::format("it waits for a slot on worker {}", worker.get_name());
@@ -107,7 +111,13 @@ void explain_task(const State& state, const Job& job, TaskIndex task, pb::TaskDe
   const TaskRow& row = job.ledger.tasks[task];
   summarize_task(state, job, task, details->mutable_summary());
   google::protobuf::RepeatedField<uint32_t> input_objects;
-  if (!job.is_upload(task)) job.graph->build_task_spec(task, details->mutable_spec(), &input_objects);
+  if (job.is_upload(task)) {
+    details->add_explanation(
+        "it does not run in this job: the submitter uploads what other tasks read of it, from [files] or from the "
+        "results that --resume kept");
+    return;
+  }
+  job.graph->build_task_spec(task, details->mutable_spec(), &input_objects);
   if (row.state == TaskState::kDone) return;
   if (!job.is_live() || row.state == TaskState::kFailed || row.state == TaskState::kPending) {
     explain_inputs(job, task, details);

@@ -74,6 +74,7 @@ def test_missing_result_is_remade_from_uploaded_results(pipeline):
     (pipeline.results / "call/calls").unlink()
     assert pipeline.resume() == ["call"]
     assert pipeline.read_calls() == "ABB1\n2\n"
+    assert "it does not run in this job" in pipeline.cluster.run("explain", "2", "merge/a").stdout
 
 
 def test_only_added_or_changed_sample_is_aligned(pipeline):
