@@ -17,7 +17,7 @@ Spare classify_replica(const State& state, const WorkerEntry& worker, Key key, c
   const ObjectIndex object = get_index(key);
   const Object& entry = job.objects[object];
   // A loss that is not processed yet may reopen the object's consumers.
-  if (entry.reference_count == 0 && !state.worklists.lost_objects.empty()) return Spare::kNo;
+  if (entry.reference_count == 0 && state.may_have_unprocessed_loss()) return Spare::kNo;
   if (!entry.is_needed()) return Spare::kUnplanned;
   if (entry.reference_count == 0 && job.can_remake(object)) return Spare::kHeld;
   const uint32_t min_count = get_min_copy_count(job, object);

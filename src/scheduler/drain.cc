@@ -46,9 +46,8 @@ void check_drains(State& state) {
       }
     }
     const auto is_redundant = [&](const auto& entry) { return is_replica_redundant(state, worker, entry.first); };
-    // A loss that is not processed yet may reopen the consumers of an unreferenced object.
-    const bool may_need_any_object = state.is_in_grace_period() || !state.worklists.lost_objects.empty();
-    if (!worker.attempts.empty() || may_need_any_object || !std::ranges::all_of(worker.replicas, is_redundant)) {
+    if (!worker.attempts.empty() || state.may_have_unprocessed_loss() ||
+        !std::ranges::all_of(worker.replicas, is_redundant)) {
       continue;
     }
     state.log_line(fmt::format("worker {} is drained", worker.get_name()));

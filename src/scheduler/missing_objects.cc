@@ -59,7 +59,7 @@ void postpone_missing_deadlines(State& state) {
 
 void record_missing_waits(State& state) {
   // Until every loss is processed, State::missing_objects lacks waits that the journal has.
-  if (state.is_in_grace_period() || !state.worklists.lost_objects.empty()) return;
+  if (state.may_have_unprocessed_loss()) return;
   bool has_changed = false;
   for (Job* job : state.live_jobs) {
     if (update_totals(state, *job)) has_changed = job->are_totals_dirty = true;

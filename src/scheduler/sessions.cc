@@ -106,8 +106,6 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
     if (reported_ids.contains({get_job_id(key), get_index(key), worker.replicas.at(key).attempt})) continue;
     forget_replica(state, state.get_job(key), get_index(key), worker);
   }
-  // A loss that is not processed yet may reopen the consumers of an unreferenced object.
-  const bool may_need_any_object = state.is_in_grace_period() || !state.worklists.lost_objects.empty();
   for (const pb::InventoryEntry& entry : hello.replicas()) {
     const ObjectId id = from_proto(entry.id());
     Job* job = state.find_live_job(id.job);
@@ -121,7 +119,8 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
     if (const Replica* listed = worker.find_replica(key)) {
       is_kept |= listed->attempt == id.attempt;
     } else if (!is_kept && row.attempt != 0 && row.size_bytes == content.size_bytes &&
-               row.checksum == content.checksum && (job->objects[id.object].is_needed() || may_need_any_object)) {
+               row.checksum == content.checksum &&
+               (job->objects[id.object].is_needed() || state.may_have_unprocessed_loss())) {
       is_kept = true;
       add_present_replica(state, *job, id.object, worker, id.attempt);
       close_if_unneeded(state, *job, producer);

@@ -21,8 +21,7 @@ constexpr uint32_t kMaxSpillCount = 32;
 constexpr size_t kMaxCandidateCount = 32;
 
 bool is_cluster_idle(const State& state) {
-  const Worklists& lists = state.worklists;
-  if (state.is_in_grace_period() || !lists.lost_objects.empty() || !lists.unreferenced_objects.empty()) return false;
+  if (state.may_have_unprocessed_loss() || !state.worklists.unreferenced_objects.empty()) return false;
   if (std::ranges::any_of(state.live_jobs, [](const Job* job) { return job->placement.planning_part_count > 0; })) {
     return false;
   }

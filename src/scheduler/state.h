@@ -99,6 +99,8 @@ struct State {
   Job& get_job(Key key) const { return *jobs.at(get_job_id(key)); }
   // Until every journaled worker has reported or is lost, no object is declared lost and none is deleted.
   bool is_in_grace_period() const { return awaited_worker_count > 0; }
+  // A loss that is unknown or unprocessed may reopen the consumers of an unreferenced object.
+  bool may_have_unprocessed_loss() const { return is_in_grace_period() || !worklists.lost_objects.empty(); }
   // Whether the scheduler itself was paused since the last tick. Valid until the current tick sets last_tick_at.
   bool was_paused() const { return now - last_tick_at > options.lease_us / 5; }
   bool is_responsive(const WorkerEntry& worker) const { return now - worker.last_heard_at < options.lease_us / 3; }
