@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "scheduler/ledger.h"
@@ -39,8 +38,8 @@ struct JobHistory {
 
   // Whether a consumer that has neither committed nor failed, or the collector, still has to read `object`.
   bool is_needed(ObjectIndex object) const;
-  void record_release_if_unneeded(ObjectIndex object) {
-    if (!is_needed(object)) released_objects.insert(object);
+  void record_release_if_unneeded(ObjectIndex object, TimeUs time) {
+    if (!is_needed(object)) release_times[object] = time;
   }
   // Whether a committed attempt of `producer` wrote all of those `inputs` that are its outputs.
   bool is_from_one_commit(TaskIndex producer, const ContentMap& inputs) const;
@@ -55,9 +54,7 @@ struct JobHistory {
   Ledger ledger;
   std::vector<std::map<uint32_t, AttemptHistory>> attempts;  // By task and attempt number.
   ContentMap collected_results;
-  // Not needed at some time since their producer's last commit. The scheduler may have deleted them, which no message
-  // shows if their holder was disconnected.
-  std::set<ObjectIndex> released_objects;
+  std::map<ObjectIndex, TimeUs> release_times;  // When each object last stopped being needed.
   std::optional<TimeUs> end_time;
 
  private:

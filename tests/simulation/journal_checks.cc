@@ -29,7 +29,7 @@ TimeUs get_longest_client_outage(const Scenario& scenario, TimeUs end_time) {
 
 void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   turn_time_ = turn.time;
-  for (const auto& [worker_id, frame] : turn.received_frames) replicas_.apply_arrivals(worker_id, frame);
+  for (const auto& [worker_id, frame] : turn.received_frames) replicas_.apply_arrivals(worker_id, frame, turn.time);
   if (!turn.journal_batch.empty()) {
     const pb::JournalBatch batch = parse_batch(turn.journal_batch);
     for (const pb::JournalRecord& record : batch.records()) apply_record(record);
@@ -95,7 +95,7 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   }
   if (row.has_committed()) get_attempt({record.job(), task, row.committed_attempt}).is_committed = true;
   if (row.state == previous.state) return;
-  for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_release_if_unneeded(input);
+  for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_release_if_unneeded(input, turn_time_);
   if (row.state == TaskState::kFailed) batch_end_checks_.push_back([this, &job, task] { check_failure(job, task); });
   const bool is_reopened = row.state == TaskState::kPending && previous.state == TaskState::kDone;
   if (is_reopened || (row.state == TaskState::kAssigned && row.has_committed())) check_rerun(job, task);
@@ -109,8 +109,7 @@ void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow
   for (const auto& [object, content] : *attempt.outputs) {
     SIMULATION_EXPECT(job.get_content(object) == content, "promise 1: {} did not write the journaled object={}", id,
                       object);
-    job.released_objects.erase(object);
-    job.record_release_if_unneeded(object);
+    job.record_release_if_unneeded(object, turn_time_);
     if (previous.state == TaskState::kAssigned)
       replicas_.list_replica(attempt.worker_id, {id.job, object, id.attempt}, content);
   }
@@ -132,7 +131,10 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
     });
   }
   const auto is_lost = [&](ObjectIndex output) {
-    return job.is_needed(output) && (job.released_objects.contains(output) || !find_healthy_holder(job, output));
+    // No message shows the delete of a released object on a holder that has been disconnected since.
+    const TimeUs release_time = job.release_times.contains(output) ? job.release_times.at(output) : -1;
+    return job.is_needed(output) &&
+           !replicas_.find_healthy_holder(id.job, output, job.get_content(output), turn_time_, release_time);
   };
   SIMULATION_EXPECT(std::ranges::any_of(job.list_outputs(task), is_lost),
                     "promise 5: {} reruns although no needed output is lost", id);
@@ -187,7 +189,7 @@ void PromiseChecker::apply_delivery_record(const pb::DeliveryRecord& record) {
   JobHistory& job = get_job(record.job());
   const ObjectIndex object = record.object();
   const auto delivery = job.ledger.objects.get_mutable(object).delivery = static_cast<Delivery>(record.delivery());
-  job.record_release_if_unneeded(object);
+  job.record_release_if_unneeded(object, turn_time_);
   SIMULATION_EXPECT(delivery != Delivery::kDelivered || job.collected_results.contains(object),
                     "job={} object={} is delivered, but the collector does not have it", record.job(), object);
   SIMULATION_EXPECT(delivery != Delivery::kAbandoned || may_be_unrecoverable(job, object),

@@ -19,8 +19,9 @@ void ReplicaHistory::list_replica(uint64_t worker_id, const ObjectId& id, const 
   listings_[worker_id].replicas[id] = content;
 }
 
-void ReplicaHistory::apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& frame) {
+void ReplicaHistory::apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& frame, TimeUs time) {
   Listing& listing = listings_[worker_id];
+  listing.last_frame_time = time;
   for (const pb::WorkerMessage& message : frame.messages()) {
     if (message.has_hello()) {
       listing.last_inventory.clear();
@@ -99,10 +100,11 @@ bool ReplicaHistory::has_listed_copy(JobId job, ObjectIndex object, const Object
 }
 
 std::optional<uint32_t> ReplicaHistory::find_healthy_holder(JobId job, ObjectIndex object, const ObjectContent& content,
-                                                            TimeUs time) const {
+                                                            TimeUs time, TimeUs heard_after) const {
   for (uint32_t worker = 0; worker < workers_.size(); ++worker) {
     const auto listing = listings_.find(get_worker_id(worker));
-    if (listing == listings_.end() || !is_healthy(worker, time)) continue;
+    if (listing == listings_.end() || !is_healthy(worker, time) || listing->second.last_frame_time <= heard_after)
+      continue;
     const auto& files = world_.workers[worker]->disk.files;
     for (const ObjectId& id : listing->second.find_ids(job, object, content)) {
       const auto file = files.find(id);

@@ -26,7 +26,7 @@ class ReplicaHistory {
 
   // A reported replica is listed until the scheduler orders its deletion, or learns that it is gone.
   void list_replica(uint64_t worker_id, const ObjectId& id, const ObjectContent& content);
-  void apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& frame);
+  void apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& frame, TimeUs time);
   // Ends the turn: unlists the replicas that the frames of apply_arrivals reported as lost.
   void apply_losses(uint64_t worker_id);
   // Calls `on_delete` after unlisting each replica that the frame deletes.
@@ -40,9 +40,10 @@ class ReplicaHistory {
   void record_fault(const Fault& fault);
   // Whether no fault could have made the worker look lost or unusable at `time`.
   bool is_healthy(uint32_t worker, TimeUs time) const;
-  // Returns a healthy worker that has an intact, listed replica with these bytes.
-  std::optional<uint32_t> find_healthy_holder(JobId job, ObjectIndex object, const ObjectContent& content,
-                                              TimeUs time) const;
+  // Returns a healthy worker that has an intact, listed replica with these bytes, and of which the scheduler has
+  // handled a frame after `heard_after`.
+  std::optional<uint32_t> find_healthy_holder(JobId job, ObjectIndex object, const ObjectContent& content, TimeUs time,
+                                              TimeUs heard_after = -1) const;
   // The workers that a fault so far could have cost a replica.
   size_t count_affected_workers() const;
   // When the last fault so far that can delay the worker's cleanup ends.
@@ -56,6 +57,7 @@ class ReplicaHistory {
     std::map<ObjectId, ObjectContent> last_inventory;
     std::set<ObjectId> reported_losses;  // In the current turn. They stay listed until it ends.
     TimeUs last_hello_time = 0;
+    TimeUs last_frame_time = 0;
 
     std::vector<ObjectId> find_ids(JobId job, ObjectIndex object, const ObjectContent& content) const;
   };
