@@ -250,17 +250,17 @@ void answer_pending_requests(State& state) {
 void expire_uploads(State& state) {
   for (Job* job : std::vector(state.live_jobs)) {
     const JobUploads& uploads = job->uploads;
-    const bool needs_submitter =
-        !uploads.in_flight.empty() || std::ranges::any_of(uploads.unplaced, [&](ObjectIndex object) {
-          return job->objects[object].holders.empty() && job->objects[object].is_needed();
-        });
-    if (!needs_submitter ||
-        state.now <
-            std::max({uploads.last_request_at, uploads.last_progress_at, state.no_loss_before}) + kUploadTimeoutUs)
-      continue;
-    add_job_error(state, *job,
-                  fmt::format("{} input files were not uploaded: the submitter was silent for {}",
-                              uploads.open_task_count, format_duration(kUploadTimeoutUs)));
+    const TimeUs last_contact_at = std::max({uploads.last_request_at, uploads.last_progress_at, state.no_loss_before});
+    if (state.now < last_contact_at + kUploadTimeoutUs) continue;
+    const auto unplaced = std::ranges::find_if(uploads.unplaced, [&](ObjectIndex object) {
+      return job->objects[object].holders.empty() && job->objects[object].is_needed();
+    });
+    if (uploads.in_flight.empty() && unplaced == uploads.unplaced.end()) continue;
+    const ObjectIndex object = uploads.in_flight.empty() ? *unplaced : uploads.in_flight.begin()->first;
+    add_job_error(
+        state, *job,
+        fmt::format("{} input files were not uploaded, such as {}: the submitter was silent for {}",
+                    uploads.open_task_count, job->graph->get_object_name(object), format_duration(kUploadTimeoutUs)));
     end_job(state, *job, "failed");
   }
 }

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "scheduler_fixture.h"
 
 namespace handoff {
@@ -64,6 +66,18 @@ TEST_F(SessionTest, AttemptCounterDoesNotDecreaseAfterRetraction) {
   message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_NOT_STARTED);
   send_message(1, message);
   EXPECT_EQ(scheduler_->get_metrics().attempt_count, 1);
+}
+
+TEST_F(SchedulerTest, JobWithSilentSubmitterFailsAndNamesAnInputFile) {
+  connect_worker(1);
+  const std::string job_text = R"({"files":{"reads":"reads"}})"
+                               "\n"
+                               R"({"name":"align","command":"true","inputs":["files/reads"]})";
+  submit_job(compile_json_lines(job_text, {.known_contents = {{"reads", {100, {7, 1}}}}}).value().graph);
+  advance_time(50 * kSecond);
+  EXPECT_EQ(query_status(1).job_status().state(), "running");
+  advance_time(30 * kSecond);
+  EXPECT_THAT(query_status(1).job_status().errors(), testing::ElementsAre(testing::HasSubstr("such as files/reads")));
 }
 
 TEST_F(SchedulerTest, FailedAttemptHasItsRunTime) {
