@@ -8,6 +8,7 @@
 #include "scheduler/recovery.h"
 #include "scheduler/root_admission.h"
 #include "scheduler/stragglers.h"
+#include "scheduler/work_budget.h"
 
 namespace handoff {
 namespace {
@@ -170,7 +171,7 @@ void step_starving_workers(State& state, const WorkBudget& budget) {
 void dispatch_tasks(State& state) {
   if (are_reconnects_expected(state)) return;
   auto& list = state.worklists.dispatch_workers;
-  for (const WorkBudget budget(state.metrics, kDispatchWorkCount); !budget.is_spent();) {
+  for (const WorkBudget budget(state, WorkBudget::kDispatch); !budget.is_spent();) {
     if (std::exchange(state.has_new_shared_work, false)) step_starving_workers(state, budget);
     if (list.empty()) break;
     // One step per worker and round spreads scarce tasks evenly.

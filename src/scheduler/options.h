@@ -20,6 +20,8 @@ struct SchedulerOptions {
   TimeUs digest_interval_us = 60 * kSecond;
   // A snapshot is due once the journal since the last one exceeds both this and about half a snapshot.
   uint64_t snapshot_interval_bytes = 16 << 20;
+  // Scales the work that one turn may do; see work_budget.h. Tests lower it, so that small jobs are sliced too.
+  uint64_t work_budget = 4096;
 
   // Off saves the partitioning time and more than doubles the bytes moved; for comparison only. journal/placement.md.
   bool use_partitioning = true;

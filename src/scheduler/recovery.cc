@@ -5,6 +5,7 @@
 #include "scheduler/missing_objects.h"
 #include "scheduler/persistence.h"
 #include "scheduler/tasks.h"
+#include "scheduler/work_budget.h"
 
 namespace handoff {
 namespace {
@@ -76,7 +77,7 @@ void recover_object(State& state, Job& job, ObjectIndex object) {
 // Returns whether the list is empty afterwards.
 template <typename Handler>
 bool process_worklist(State& state, std::deque<Key>& list, Handler handle_entry) {
-  for (const WorkBudget budget(state.metrics, kWorklistWorkCount); !list.empty() && !budget.is_spent();
+  for (const WorkBudget budget(state, WorkBudget::kWorklist); !list.empty() && !budget.is_spent();
        ++state.metrics.lookup_count) {
     const Key key = list.front();
     list.pop_front();

@@ -11,6 +11,7 @@
 #include "scheduler/queues.h"
 #include "scheduler/recovery.h"
 #include "scheduler/replication.h"
+#include "scheduler/work_budget.h"
 
 namespace handoff {
 namespace {
@@ -276,7 +277,7 @@ void remove_worker(State& state, WorkerEntry& worker, bool counts_against_tasks)
 void check_sessions(State& state) {
   extend_loss_deadline(state);
   // Losing a worker takes time in proportion to its replicas, so a mass loss is spread over several ticks.
-  const WorkBudget budget(state.metrics, kWorkerLossWorkCount);
+  const WorkBudget budget(state, WorkBudget::kWorkerLoss);
   for (const WorkerIndex index : std::vector(state.live_workers)) {
     WorkerEntry& worker = state.get_worker(index);
     const TimeUs silence_us = state.now - worker.last_heard_at;

@@ -14,7 +14,6 @@
 #include "scheduler/options.h"
 #include "scheduler/outbox.h"
 #include "scheduler/scheduler.h"
-#include "scheduler/work_budget.h"
 #include "scheduler/worker_entry.h"
 
 namespace handoff {

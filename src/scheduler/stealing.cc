@@ -5,6 +5,7 @@
 #include "scheduler/disk.h"
 #include "scheduler/health.h"
 #include "scheduler/queues.h"
+#include "scheduler/work_budget.h"
 
 namespace handoff {
 namespace {
@@ -228,7 +229,7 @@ void steal_tasks(State& state) {
   for (const WorkerIndex index : state.live_workers) {
     if (const auto candidate = find_candidate(state, state.get_worker(index))) candidates.push(*candidate);
   }
-  const WorkBudget budget(state.metrics, kStealWorkCount);
+  const WorkBudget budget(state, WorkBudget::kStealing);
   while (!candidates.empty() && !thieves.empty() && !budget.is_spent()) {
     const Candidate candidate = candidates.top();
     candidates.pop();

@@ -5,6 +5,7 @@
 #include "scheduler/health.h"
 #include "scheduler/queues.h"
 #include "scheduler/sources.h"
+#include "scheduler/work_budget.h"
 
 namespace handoff {
 namespace {
@@ -125,7 +126,7 @@ void request_download(State& state, Job& job, ObjectIndex object, WorkerEntry& w
 }
 
 void start_transfers(State& state) {
-  const WorkBudget budget(state.metrics, kTransferWorkCount);
+  const WorkBudget budget(state, WorkBudget::kTransfers);
   for (auto& list = state.worklists.transfer_workers; !list.empty(); list.pop_front()) {
     WorkerEntry& worker = state.get_worker(list.front());
     start_worker_transfers(state, worker, budget);

@@ -21,6 +21,7 @@ void draw_options(Random& random, Scenario& scenario) {
                                             ReplicationPolicy::kNone, ReplicationPolicy::kAll});
   options.broadcast = random.draw_choice({BroadcastShape::kAutomatic, BroadcastShape::kAutomatic,
                                           BroadcastShape::kChain, BroadcastShape::kTree, BroadcastShape::kNoRelay});
+  options.work_budget = random.draw_choice<uint64_t>({4, 32, 4096, 4096});
   scenario.drain_timeout_us = random.draw_choice({4 * kSecond, 30 * kSecond});
   scenario.hardware = {.round_trip_us = random.draw_log_uniform(100, 10 * kMillisecond),
                        .journal_sync_us = random.draw_log_uniform(200, 20 * kMillisecond),
