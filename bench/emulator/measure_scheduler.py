@@ -75,6 +75,13 @@ def summarize_process(cluster: EmulatedCluster) -> Figures:
     }
 
 
+def summarize_sessions(cluster: EmulatedCluster, worker_count: int) -> Figures:
+    return {
+        "lost_worker_count": cluster.get_metrics()["lost_workers_total"],
+        "reconnect_count": cluster.take_worker_report()["welcome_count"] - worker_count,
+    }
+
+
 def measure_window(cluster: EmulatedCluster, warmup_seconds: float, seconds: float) -> Figures:
     time.sleep(warmup_seconds)
     cluster.take_worker_report()
@@ -97,8 +104,21 @@ def measure_throughput(setup: Setup) -> Figures:
         "updates_per_s": count_updates(setup.cluster.get_metrics()) / status["elapsed_seconds"],
         "job_s": status["elapsed_seconds"],
         "rerun_count": status["rerun_count"],
+        **summarize_sessions(setup.cluster, setup.worker_count),
         **summarize_process(setup.cluster),
     }
+
+
+def measure_overload(setup: Setup) -> Figures:
+    """Lost workers and lapsed leases in 25 s of instant tasks on five times the workers, with a lease of 1.5 s."""
+    cluster = setup.cluster
+    worker_count = 5 * setup.worker_count
+    job_path = setup.generate_job()
+    cluster.start_scheduler("--lease", "1500ms")
+    cluster.start_workers(worker_count)
+    cluster.submit(job_path)
+    time.sleep(25)
+    return {"commit_count": cluster.get_metrics()["commits_total"], **summarize_sessions(cluster, worker_count)}
 
 
 def measure_latency(setup: Setup) -> Figures:
@@ -201,6 +221,7 @@ def measure_control(setup: Setup) -> Figures:
 
 SCENARIOS: dict[str, Callable[[Setup], Figures]] = {
     "throughput": measure_throughput,
+    "overload": measure_overload,
     "latency": measure_latency,
     "unbatched": measure_unbatched,
     "submit": measure_submit,

@@ -63,6 +63,25 @@ TEST_F(ConnectionTableTest, HelloPrecedesReportsAndIsDroppedIfItsConnectionHasCl
                                    "2: closed"));
 }
 
+TEST_F(ConnectionTableTest, FlushesOldestConnectionFirstAndMergesItsFrames) {
+  const auto first_worker = add_worker();
+  const auto second_worker = add_worker();
+  const TimeUs start_us = get_time_us();
+  pb::SchedulerFrame frame;
+  frame.add_messages()->mutable_assign();
+  table_.queue_frame({2, frame.SerializeAsString()});
+  table_.queue_frame({1, frame.SerializeAsString()});
+  frame.mutable_messages(0)->mutable_drop_job();
+  table_.queue_frame({2, frame.SerializeAsString()});
+
+  table_.flush_connections(start_us - 1, std::numeric_limits<TimeUs>::max());
+  EXPECT_EQ(second_worker->count_sent_frames(), 0);
+  table_.flush_connections(get_time_us(), /*deadline_us=*/0);
+  EXPECT_EQ(first_worker->count_sent_frames(), 0);
+  EXPECT_EQ(second_worker->count_sent_frames(), 1);
+  EXPECT_THAT(second_worker->list_sent_kinds(), ElementsAre("assign", "drop_job"));
+}
+
 TEST(FramePrefixTest, TruncatedMessageHasNoFieldNumber) {
   pb::WorkerFrame frame;
   frame.set_session_epoch(UINT64_MAX);

@@ -41,6 +41,8 @@ class FakeConnection final : public Connection {
     return kinds;
   }
 
+  size_t count_sent_frames() const { return sent_frames_.size(); }
+
   void set_callbacks(ConnectionCallbacks callbacks) override { callbacks_ = std::move(callbacks); }
   std::span<char> allocate_frame(size_t size_bytes) override { return sent_frames_.emplace_back(size_bytes, '\0'); }
   absl::Status queue_file_frame(std::string_view, int, uint64_t, size_t) override {

@@ -1,0 +1,105 @@
+// Counts the work of turns and events, which stands for their duration.
+#include <fmt/format.h>
+
+#include "scheduler_fixture.h"
+
+namespace handoff {
+namespace {
+
+constexpr uint64_t kWorkerCount = 60;
+constexpr int kOutputCount = 2000;
+constexpr uint64_t kReplicaCount = kWorkerCount * kOutputCount;
+// The budgets of all phases that these jobs reach, and the step that exceeds each.
+const uint64_t kMaxTurnWorkCount = 12 * SchedulerOptions().work_budget;
+
+class WorkBudgetTest : public SchedulerTest {
+ protected:
+  void SetUp() override {
+    SchedulerTest::SetUp();
+    for (uint64_t worker_id = 1; worker_id <= kWorkerCount; ++worker_id) {
+      connect_worker(worker_id);
+      responsive_worker_ids_.insert(worker_id);
+    }
+  }
+
+  // Commits one producer per worker. The outputs stay stored until their consumers run.
+  void store_outputs(uint32_t consumer_cpus) {
+    std::vector<std::string> outputs;
+    for (int index = 0; index < kOutputCount; ++index) outputs.push_back(fmt::format(R"("o{}")", index));
+    std::string job_text;
+    for (uint64_t index = 0; index < kWorkerCount; ++index) {
+      job_text += fmt::format(R"({{"name":"make{0}","command":"true","outputs":[{1}]}})"
+                              "\n"
+                              R"({{"name":"read{0}","command":"true","cpus":{2},"inputs":["make{0}/*"]}})"
+                              "\n",
+                              index, fmt::join(outputs, ","), consumer_cpus);
+    }
+    submit_job(compile_json_lines(job_text, {}).value().graph);
+    advance_time(kSecond);
+    for (const auto& [worker_id, attempts] : std::exchange(assigned_attempts_, {})) {
+      ASSERT_EQ(attempts.size(), 1);
+      pb::WorkerMessage message;
+      pb::AttemptFinished& report = *message.mutable_attempt_finished();
+      *report.mutable_id() = attempts[0];
+      report.mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
+      report.set_run_time_us(10 * kSecond);
+      for (int index = 0; index < kOutputCount; ++index) report.add_outputs()->set_size_bytes(1);
+      send_message(worker_id, message);
+    }
+  }
+
+  uint64_t get_work_count() const { return scheduler_->get_metrics().get_work_count(); }
+
+  uint64_t count_replicas() const {
+    pb::ClientRequest request;
+    request.mutable_workers();
+    const pb::ClientReply reply = scheduler_->answer_query(request);
+    uint64_t replica_count = 0;
+    for (const pb::WorkerStatus& worker : reply.workers()) replica_count += worker.replica_count();
+    return replica_count;
+  }
+
+  // Runs one turn per tick, and returns the work of the largest.
+  uint64_t run_turns(int turn_count) {
+    uint64_t max_work_count = 0;
+    for (int turn = 0; turn < turn_count; ++turn) {
+      const uint64_t start_count = get_work_count();
+      advance_time(Scheduler::kTickIntervalUs);
+      max_work_count = std::max(max_work_count, get_work_count() - start_count);
+    }
+    return max_work_count;
+  }
+};
+
+TEST_F(WorkBudgetTest, AssignsTasksWithManyInputsOverSeveralTurns) {
+  store_outputs(1);
+  EXPECT_LT(run_turns(20), kMaxTurnWorkCount);
+  EXPECT_EQ(assigned_attempts_.size(), kWorkerCount);
+}
+
+TEST_F(WorkBudgetTest, SpreadsMassLossOverSeveralTurns) {
+  store_outputs(8);
+  advance_time(kSecond);
+  constexpr uint64_t kLostCount = kWorkerCount / 2;
+  for (uint64_t worker_id = 1; worker_id <= kLostCount; ++worker_id) responsive_worker_ids_.erase(worker_id);
+  advance_time(12 * kSecond - Scheduler::kTickIntervalUs);
+  ASSERT_EQ(scheduler_->get_metrics().lost_worker_count, 0);
+  EXPECT_LT(run_turns(20), kMaxTurnWorkCount);
+  EXPECT_EQ(scheduler_->get_metrics().lost_worker_count, kLostCount);
+  EXPECT_EQ(query_status(1).job_status().task_counts().finished(), kWorkerCount - kLostCount);
+}
+
+TEST_F(WorkBudgetTest, EndOfJobExaminesNoReplicaUnlessWorkerHoldsTwoJobs) {
+  store_outputs(8);
+  submit_task();
+  const uint64_t start_count = get_work_count();
+  cancel_job(2);
+  EXPECT_EQ(count_replicas(), kReplicaCount);
+  cancel_job(1);
+  EXPECT_EQ(count_replicas(), 0);
+  EXPECT_LT(get_work_count() - start_count, kOutputCount);
+  EXPECT_EQ(scheduler_->check_invariants(), absl::OkStatus());
+}
+
+}  // namespace
+}  // namespace handoff
