@@ -64,6 +64,7 @@ void AttemptHost::apply_effect(PrepareAttempt effect) {
   sandbox->assign = std::move(effect.assign);
   sandbox->inputs = std::move(effect.inputs);
   attempts_[effect.sandbox].sandbox = sandbox;
+  replicas_.get_page_cache().pin_inputs(sandbox->inputs);
   asio::post(loop_.file_pool, [this, sandbox] { prepare_sandbox(*sandbox); });
 }
 
@@ -211,6 +212,7 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
 
 void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   const std::shared_ptr<Sandbox> sandbox = attempts_.extract(effect.sandbox).mapped().sandbox;
+  replicas_.get_page_cache().unpin_inputs(sandbox->inputs);
   sandbox->links.phase = Phase::kFinished;
   loop_.retry_until_success(loop_.cleanup_pool, [this, sandbox] {
     if (!sandbox->path.empty()) {

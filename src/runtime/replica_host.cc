@@ -18,6 +18,7 @@ absl::Status ReplicaHost::open_data_port(const TlsContext& tls, const DataPortOp
             loop_.post_event(DownloadProgressed{id, bytes});
             asio::post(loop_.background_pool, [this, id] { store_.start_download_writeback(id); });
           },
+      .on_replica_served = [this](const ObjectId& id) { page_cache_.record_served(id); },
       .on_replica_unreadable = [this](const ObjectId& id) { apply_effect(VerifyReplica{id}); }};
   HANDOFF_ASSIGN_OR_RETURN(data_port_, DataPort::start(tls, options, std::move(callbacks)));
   return absl::OkStatus();
@@ -33,6 +34,7 @@ void ReplicaHost::publish_replicas(const std::vector<ObjectId>& ids, SyncQueue::
   sync_queue_.sync_replicas(ids, [this, ids, on_done = std::move(on_done)](const absl::Status& status) {
     if (status.ok()) {
       for (const ObjectId& id : ids) offer_replica(id);
+      page_cache_.record_synced(ids);
     } else {
       discard_replicas(ids);
     }
@@ -79,6 +81,7 @@ void ReplicaHost::apply_effect(const SyncReplica& effect) {
   SyncQueue& queue = file->digest.size_bytes > kMaxLoggedBytes ? download_sync_queue_ : sync_queue_;
   queue.sync_replicas({effect.id}, [this, id = effect.id](const absl::Status& status) {
     if (!status.ok()) log_warning("cannot sync a download: {}", get_message(status));
+    page_cache_.record_synced({&id, 1});
     loop_.post_event(ReplicaSynced{id, status.ok()});
   });
 }
@@ -105,6 +108,7 @@ absl::Status ReplicaHost::delete_files(std::vector<ObjectId>& remaining_ids) {
     (status.ok() ? event.ids : remaining_ids).push_back(id);
     first_error.Update(status);
   }
+  page_cache_.record_deleted(event.ids);
   if (!event.ids.empty()) loop_.post_event(std::move(event));
   return first_error;
 }

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "runtime/event_loop.h"
+#include "runtime/page_cache.h"
 #include "store/replica_store.h"
 #include "store/sync_queue.h"
 #include "transfer/data_port.h"
@@ -19,12 +20,14 @@ class ReplicaHost {
   ReplicaHost(EventLoop& loop, ReplicaStore& store, bool skip_sync, uint64_t log_capacity_bytes)
       : loop_(loop),
         store_(store),
+        page_cache_(loop.background_pool, store, skip_sync),
         sync_queue_(store, skip_sync, log_capacity_bytes),
         download_sync_queue_(store, skip_sync, 0) {}
 
   // Must succeed before any other call.
   absl::Status open_data_port(const TlsContext& tls, const DataPortOptions& options);
   DataPort& get_data_port() { return *data_port_; }
+  PageCache& get_page_cache() { return page_cache_; }
 
   // Offers a complete replica on the data port.
   void offer_replica(const ObjectId& id);
@@ -48,6 +51,7 @@ class ReplicaHost {
   EventLoop& loop_;
   ReplicaStore& store_;
   absl::flat_hash_set<ObjectId> downloading_ids_;
+  PageCache page_cache_;
   std::unique_ptr<DataPort> data_port_;
   SyncQueue sync_queue_;
   SyncQueue download_sync_queue_;  // For the downloads that bypass the log, so that no output waits behind them.

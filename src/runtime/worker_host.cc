@@ -83,6 +83,7 @@ void WorkerHost::apply_effects() {
   const TimeUs now_us = get_time_us();
   std::vector<Effect> effects = worker_.take_effects(now_us);
   attempts_->set_free_disk_bytes(worker_.get_free_disk_bytes());
+  replicas_.get_page_cache().set_free_disk_bytes(worker_.get_free_disk_bytes());
   for (Effect& effect : effects) {
     std::visit(
         [this](auto& value) {

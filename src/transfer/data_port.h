@@ -44,6 +44,8 @@ struct DataPortCallbacks {
   // The partial file stays until the next start_download or a removal.
   std::function<void(const pb::FetchFailed& failure)> on_download_failed;
   std::function<void(const ObjectId& id, uint64_t fetch_id, uint64_t received_bytes)> on_download_progress;
+  // The last byte of a complete replica has been read for a peer.
+  std::function<void(const ObjectId& id)> on_replica_served;
   // The file of a complete replica is missing, truncated or unreadable. The caller verifies or drops it.
   std::function<void(const ObjectId& id)> on_replica_unreadable;
 };

@@ -63,6 +63,7 @@ class ReplicaStream final : public PortStream {
       step.end = report_read_error(*replica, status);
     } else if (replica->is_complete && offset_ == content_.size_bytes) {
       step.end = absl::OkStatus();
+      if (port_.callbacks.on_replica_served) port_.callbacks.on_replica_served(replica_id_);
     }
     return step;
   }

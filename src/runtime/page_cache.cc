@@ -1,0 +1,142 @@
+#include "runtime/page_cache.h"
+
+#include <algorithm>
+#include <asio/post.hpp>
+#include <cmath>
+
+#include "base/clock.h"
+#include "base/log.h"
+
+namespace handoff::worker {
+namespace {
+
+constexpr uint64_t kInitialLimitBytes = 512 << 20;
+// Reading a smaller replica again costs mostly the latency of the disk.
+constexpr uint64_t kMinReplicaBytes = 1 << 20;
+
+constexpr size_t kProbeFileBytes = 16 << 20;
+
+void drop_cached_pages(const std::string& path) {
+  if (const auto file = open_replica(path); file.ok()) ::posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
+double get_thread_cpu_seconds() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
+
+// Returns the CPU seconds per byte of writing a temporary file, which is deleted before it reaches the disk.
+absl::StatusOr<double> measure_write_cost(const std::filesystem::path& directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(directory, O_WRONLY | O_TMPFILE));
+  const std::string block(128 << 10, 'x');
+  const double start_seconds = get_thread_cpu_seconds();
+  for (size_t offset = 0; offset < kProbeFileBytes; offset += block.size()) {
+    HANDOFF_RETURN_IF_ERROR(write_all(file.get(), block));
+  }
+  return (get_thread_cpu_seconds() - start_seconds) / kProbeFileBytes;
+}
+
+// Returns how many CPU seconds more a byte of fresh page cache costs than a byte that was just freed. The result is too
+// low if freed pages were available, and 0 after an error.
+double measure_fresh_page_cost(const std::filesystem::path& directory) {
+  const absl::StatusOr<double> first_cost = measure_write_cost(directory);
+  const absl::StatusOr<double> second_cost = measure_write_cost(directory);
+  return first_cost.ok() && second_cost.ok() ? *first_cost - *second_cost : 0;
+}
+
+// Returns the seconds per byte of reading the start of the file from the disk, or infinity after an error.
+double measure_read_cost(const std::string& path) {
+  // Other threads and writes delay a read, so the fastest one counts.
+  constexpr int kMaxReadCount = 12;
+  constexpr TimeUs kMaxDurationUs = 200 * kMillisecond;
+  struct alignas(4096) Buffer {
+    char bytes[4 << 20];
+  };
+  const auto buffer = std::make_unique<Buffer>();
+  double min_cost = INFINITY;
+  const absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY | O_NONBLOCK | O_DIRECT);
+  if (!file.ok()) return min_cost;
+  const TimeUs deadline_us = get_time_us() + kMaxDurationUs;
+  for (int index = 0; index < kMaxReadCount && get_time_us() < deadline_us; ++index) {
+    const TimeUs start_us = get_time_us();
+    const ssize_t size_bytes = ::pread(file->get(), buffer->bytes, sizeof(Buffer), 0);
+    if (size_bytes > 0) min_cost = std::min(min_cost, to_seconds(get_time_us() - start_us) / size_bytes);
+  }
+  return min_cost;
+}
+
+}  // namespace
+
+PageCache::PageCache(asio::thread_pool& pool, const ReplicaStore& store, bool skip_sync)
+    : pool_(pool),
+      store_(store),
+      is_enabled_(!skip_sync),
+      limiter_(kInitialLimitBytes, std::bind_front(&PageCache::measure_cost_ratio, this)) {}
+
+void PageCache::set_free_disk_bytes(uint64_t free_bytes) { has_space_for_probe_ = free_bytes >= 16 * kProbeFileBytes; }
+
+void PageCache::record_synced(std::span<const ObjectId> ids) {
+  update_limiter(ids, [this](const ObjectId& id, uint64_t size_bytes) { limiter_.record_use(id, size_bytes, true); });
+}
+
+void PageCache::record_served(const ObjectId& id) {
+  update_limiter({&id, 1},
+                 [this](const ObjectId& id, uint64_t size_bytes) { limiter_.record_use(id, size_bytes, false); });
+}
+
+void PageCache::pin_inputs(std::span<const ObjectId> ids) {
+  update_limiter(ids, [this](const ObjectId& id, uint64_t) { limiter_.pin_replica(id); });
+}
+
+void PageCache::unpin_inputs(std::span<const ObjectId> ids) {
+  update_limiter(ids, [this](const ObjectId& id, uint64_t size_bytes) {
+    limiter_.unpin_replica(id);
+    limiter_.record_use(id, size_bytes, true);
+  });
+}
+
+void PageCache::record_deleted(std::span<const ObjectId> ids) {
+  if (!has_seen_large_replica_) return;
+  asio::post(pool_, [this, ids = std::vector(ids.begin(), ids.end())] {
+    for (const ObjectId& id : ids) limiter_.forget_replica(id);
+  });
+}
+
+void PageCache::update_limiter(std::span<const ObjectId> ids, std::function<void(const ObjectId&, uint64_t)> update) {
+  const auto is_large = [this](const ObjectId& id) { return find_large_replica(id).has_value(); };
+  if (!is_enabled_ || std::ranges::none_of(ids, is_large)) return;
+  has_seen_large_replica_ = true;
+  asio::post(pool_, [this, ids = std::vector(ids.begin(), ids.end()), update = std::move(update)] {
+    // A replica that is found here is forgotten after this update, if it is deleted.
+    for (const ObjectId& id : ids) {
+      if (const std::optional<ReplicaFile> replica = find_large_replica(id)) update(id, replica->digest.size_bytes);
+    }
+    for (const ObjectId& id : limiter_.take_evictions()) {
+      if (const std::optional<ReplicaFile> replica = find_large_replica(id)) drop_cached_pages(replica->path);
+    }
+  });
+}
+
+std::optional<ReplicaFile> PageCache::find_large_replica(const ObjectId& id) const {
+  std::optional<ReplicaFile> replica = store_.find_replica(id);
+  if (replica && replica->digest.size_bytes < kMinReplicaBytes) return std::nullopt;
+  return replica;
+}
+
+double PageCache::measure_cost_ratio(const ObjectId& id) {
+  // Cheaper memory needs no comparison with the disk.
+  constexpr double kMinFreshPageCost = 0.5e-9;
+  const std::optional<ReplicaFile> replica = find_large_replica(id);
+  if (replica && has_space_for_probe_) {
+    const std::filesystem::path directory = std::filesystem::path(replica->path).parent_path();
+    fresh_page_cost_ = std::max(fresh_page_cost_, measure_fresh_page_cost(directory));
+  }
+  if (fresh_page_cost_ < kMinFreshPageCost) return INFINITY;
+  if (replica) read_cost_ = std::min(read_cost_, measure_read_cost(replica->path));
+  log_debug("page cache: fresh memory costs {:.2f} s/GB more than reused memory, and disk reads cost {:.2f} s/GB",
+            fresh_page_cost_ * 1e9, read_cost_ * 1e9);
+  return read_cost_ / fresh_page_cost_;
+}
+
+}  // namespace handoff::worker

@@ -1,0 +1,76 @@
+#include "store/cache_limiter.h"
+
+#include <gmock/gmock.h>
+
+namespace handoff::worker {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint64_t kReplicaBytes = 100;
+
+class CacheLimiterTest : public testing::Test {
+ protected:
+  static ObjectId make_id(ObjectIndex object) { return {1, object, 1}; }
+
+  // Returns the indexes of the objects that the use evicts.
+  std::vector<ObjectIndex> use_replica(ObjectIndex object, bool expects_reuse = true) {
+    limiter_.record_use(make_id(object), kReplicaBytes, expects_reuse);
+    std::vector<ObjectIndex> objects;
+    for (const ObjectId& id : limiter_.take_evictions()) objects.push_back(id.object);
+    return objects;
+  }
+
+  size_t count_evictions(ObjectIndex first_object, ObjectIndex end_object) {
+    size_t eviction_count = 0;
+    for (ObjectIndex object = first_object; object < end_object; ++object) eviction_count += use_replica(object).size();
+    return eviction_count;
+  }
+
+  double cost_ratio_ = 0;
+  int probe_count_ = 0;
+  CacheLimiter limiter_{3 * kReplicaBytes, [this](const ObjectId&) {
+                          ++probe_count_;
+                          return cost_ratio_;
+                        }};
+};
+
+TEST_F(CacheLimiterTest, EvictsLeastRecentlyUsedReplicaAfterThoseWithoutExpectedReuse) {
+  EXPECT_EQ(count_evictions(0, 3), 0);
+  EXPECT_EQ(probe_count_, 0);
+  EXPECT_THAT(use_replica(0), IsEmpty());
+  EXPECT_THAT(use_replica(3), ElementsAre(1));
+  EXPECT_THAT(use_replica(3, false), IsEmpty());
+  EXPECT_THAT(use_replica(4), ElementsAre(3));
+  EXPECT_EQ(probe_count_, 1);
+}
+
+TEST_F(CacheLimiterTest, KeepsReplicaUntilItsLastPinIsRemoved) {
+  use_replica(0);
+  limiter_.pin_replica(make_id(0));
+  limiter_.pin_replica(make_id(0));
+  EXPECT_EQ(count_evictions(1, 4), 0);
+  limiter_.unpin_replica(make_id(0));
+  EXPECT_THAT(use_replica(0, false), IsEmpty());
+  limiter_.unpin_replica(make_id(0));
+  EXPECT_THAT(use_replica(0, false), ElementsAre(0));
+}
+
+TEST_F(CacheLimiterTest, EvictsNothingAndRarelyProbesIfMemoryIsCheap) {
+  cost_ratio_ = 0.6;
+  EXPECT_EQ(count_evictions(0, 10'000), 0);
+  EXPECT_LT(probe_count_, 40);
+}
+
+TEST_F(CacheLimiterTest, LimitGrowsWithEvictionsUntilEveryReplicaIsDeleted) {
+  cost_ratio_ = 0.25;
+  // Every four evictions make room for one more replica.
+  EXPECT_EQ(count_evictions(0, 103), 80);
+  for (ObjectIndex object = 0; object < 103; ++object) limiter_.forget_replica(make_id(object));
+  EXPECT_EQ(count_evictions(200, 204), 1);
+  EXPECT_EQ(probe_count_, 2);
+}
+
+}  // namespace
+}  // namespace handoff::worker
