@@ -28,10 +28,9 @@ std::string_view as_view(const unsigned char* bytes, size_t size) {
   return {reinterpret_cast<const char*>(bytes), size};
 }
 
-// Also empties the thread's error queue, as SSL_get_error requires of later calls.
+// Requires that the thread's error queue was empty before the call that failed, as SSL_get_error does.
 absl::Status take_openssl_error() {
   const unsigned long error = ERR_get_error();
-  ERR_clear_error();
   const int reason = ERR_GET_REASON(error);
   if (reason == SSL_R_BINDER_DOES_NOT_VERIFY || reason == SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER ||
       reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR) {
@@ -103,6 +102,7 @@ struct TlsSession::OpenSslCallbacks {
   static const BIO_METHOD* get_bio_method() {
     static BIO_METHOD* const method = [] {
       BIO_METHOD* const created = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "handoff");
+      HANDOFF_CHECK(created != nullptr, "{}", take_openssl_error().ToString());
       BIO_meth_set_read_ex(created, read_input);
       BIO_meth_set_write_ex(created, write_output);
       BIO_meth_set_ctrl(created, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
@@ -152,8 +152,11 @@ TlsSession::TlsSession(const TlsContext& tls, std::optional<PeerRole> role, bool
     SSL_set_connect_state(ssl_);
     // No certificate authority is trusted, so a peer that offers a certificate instead of the key fails.
     SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);
-    if (allow_plaintext_replies)
-      SSL_set_alpn_protos(ssl_, as_unsigned(kPlaintextProtocols), kPlaintextProtocols.size());
+    if (allow_plaintext_replies) {
+      // Unlike the other functions, this one returns 0 on success.
+      HANDOFF_CHECK(SSL_set_alpn_protos(ssl_, as_unsigned(kPlaintextProtocols), kPlaintextProtocols.size()) == 0, "{}",
+                    take_openssl_error().ToString());
+    }
   }
 }
 
@@ -178,6 +181,7 @@ absl::Status TlsSession::advance_handshake() {
 }
 
 absl::Status TlsSession::process_input(std::string_view input, ByteQueue& plaintext) {
+  ERR_clear_error();
   input_ = input;
   if (!is_established_) HANDOFF_RETURN_IF_ERROR(advance_handshake());
   if (!is_established_ || input_.empty()) return absl::OkStatus();
@@ -202,7 +206,13 @@ absl::Status TlsSession::process_input(std::string_view input, ByteQueue& plaint
 }
 
 absl::Status TlsSession::encrypt_bytes(std::string_view plaintext) {
+  ERR_clear_error();
   const size_t record_count = plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
+  if (key_record_count_ >= kMaxRecordsPerKey) {
+    if (SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return take_openssl_error();
+    key_record_count_ = 0;
+  }
+  key_record_count_ += record_count;
   constexpr size_t kRecordOverheadBytes = SSL3_RT_HEADER_LENGTH + 1 + EVP_GCM_TLS_TAG_LEN;
   output_->reserve_bytes(plaintext.size() + record_count * kRecordOverheadBytes);
   size_t count = 0;

@@ -14,6 +14,9 @@ namespace handoff {
 // One end of a TLS 1.3 connection, without I/O: the caller moves the bytes. Not thread-safe.
 class TlsSession {
  public:
+  // RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key, and OpenSSL does not replace the key by itself.
+  static constexpr size_t kMaxRecordsPerKey = 1 << 16;
+
   // `role` is set on the connecting side only. Bytes for the peer are appended to `*output`.
   TlsSession(const TlsContext& tls, std::optional<PeerRole> role, bool allow_plaintext_replies, ByteQueue* output);
   TlsSession(const TlsSession&) = delete;
@@ -46,6 +49,7 @@ class TlsSession {
   SSL* const ssl_;
   std::string_view input_;  // The part of process_input's argument that OpenSSL has not read.
   size_t handshake_bytes_ = 0;
+  size_t key_record_count_ = 0;  // At least the records that the current key has encrypted.
   bool is_established_ = false;
   bool has_plaintext_replies_ = false;
 };

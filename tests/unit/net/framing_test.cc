@@ -91,6 +91,22 @@ TEST(TlsSessionTest, RecordsAreEncryptedAndAnyChangedByteIsRejected) {
   }
 }
 
+TEST(TlsSessionTest, ReplacesKeyAfterMaxRecordsWithoutReplyFromPeer) {
+  TlsEnd client(PeerRole::kWorker), server(std::nullopt);
+  run_handshake(client, server);
+  size_t first_record_bytes = 0;
+  std::vector<size_t> key_update_indexes;
+  for (size_t index = 0; index < TlsSession::kMaxRecordsPerKey + 10; ++index) {
+    ASSERT_OK(client.session.encrypt_bytes("x"));
+    if (index == 0) first_record_bytes = client.output.size();
+    if (client.output.size() > first_record_bytes) key_update_indexes.push_back(index);
+    ASSERT_OK(server.receive_from(client));
+    ASSERT_EQ(server.plaintext.size(), index + 1);
+  }
+  EXPECT_EQ(key_update_indexes, std::vector{TlsSession::kMaxRecordsPerKey});
+  EXPECT_TRUE(server.output.empty());
+}
+
 TEST(TlsSessionTest, RecordedHandshakeCannotBeReplayed) {
   TlsEnd client(PeerRole::kWorker), server(std::nullopt), second_server(std::nullopt);
   std::string recording;
