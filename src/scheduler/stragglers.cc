@@ -79,12 +79,23 @@ bool has_unreachable_input(const State& state, const Job& job, TaskIndex task, c
 void check_run_time(State& state, const Job& job, TaskIndex task, WorkerEntry& worker, double run_seconds) {
   constexpr double kNoiseSeconds = 0.03;
   constexpr uint32_t kMinSlowRunCount = 2;
+  // On a worker that has kept up before, short tasks are often slow for a while because of transfers or cold caches.
+  constexpr double kMinLostSeconds = 5;
   // The run time of a consumer also depends on its inputs and on the transfers beside it.
   const std::optional<double> expected_seconds = estimate_run_seconds(job, task);
   if (!expected_seconds || !job.tasks[task].is_root) return;
+  const auto is_slow = [&] {
+    const SlowRuns& runs = worker.slow_runs;
+    return runs.count >= kMinSlowRunCount && (!runs.follows_normal_run || runs.lost_seconds >= kMinLostSeconds);
+  };
   if (run_seconds < kStragglerFactor * *expected_seconds + kNoiseSeconds) {
-    if (std::exchange(worker.slow_run_count, 0) >= kMinSlowRunCount) worker.straggler_until = 0;
-  } else if (++worker.slow_run_count >= kMinSlowRunCount) {
+    if (is_slow()) worker.straggler_until = 0;
+    worker.slow_runs = {.follows_normal_run = true};
+    return;
+  }
+  ++worker.slow_runs.count;
+  worker.slow_runs.lost_seconds += run_seconds - *expected_seconds;
+  if (is_slow()) {
     mark_straggler(
         state, worker, std::max(3 * state.options.lease_us, to_microseconds(4 * run_seconds)),
         fmt::format("its tasks take {:.0f} times the mean", run_seconds / std::max(*expected_seconds, 1e-6)));

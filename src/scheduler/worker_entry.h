@@ -115,6 +115,13 @@ struct WorkerTransfers {
   TimeUs last_success_at = 0;  // Of a download from a peer.
 };
 
+// Consecutive roots that took far longer than their estimates.
+struct SlowRuns {
+  uint32_t count = 0;
+  double lost_seconds = 0;  // Their run times minus the estimates.
+  bool follows_normal_run = false;
+};
+
 struct WorkerEntry {
   WorkerIndex index = 0;
   pb::WorkerRecord record;  // Journaled.
@@ -136,8 +143,8 @@ struct WorkerEntry {
   TimeUs suspended_until = 0;    // Non-zero: takes no tasks, because they fail here.
   TimeUs unreachable_until = 0;  // Non-zero: peers cannot reach it, so its replicas count as lost.
   TimeUs straggler_until = 0;    // Until then it claims no parts, because it is far slower than its peers.
-  uint32_t slow_run_count = 0;   // Consecutive roots that took far longer than their estimates.
-  bool is_absent = false;        // Silent or disconnected, and not yet lost.
+  SlowRuns slow_runs;
+  bool is_absent = false;  // Silent or disconnected, and not yet lost.
   uint32_t suspension_count = 0;
   uint32_t quarantine_count = 0;
   uint32_t consecutive_failure_count = 0;
