@@ -123,8 +123,6 @@ absl::Status sync_file(int descriptor) {
   return ::fdatasync(descriptor) == 0 ? absl::OkStatus() : make_errno_status(errno, "fdatasync");
 }
 
-void start_writeback(int descriptor) { ::sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE); }
-
 absl::Status sync_directory(const fs::path& directory) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file,
                            open_file(directory.empty() ? "." : directory, O_RDONLY | O_DIRECTORY));

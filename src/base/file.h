@@ -45,9 +45,6 @@ absl::Status remove_temporary_files(const std::filesystem::path& directory);
 // fdatasync(2).
 absl::Status sync_file(int descriptor);
 
-// Starts to write the file's dirty pages, so that a later sync has less to wait for. That sync reports any error.
-void start_writeback(int descriptor);
-
 // Makes the entries of `directory` durable. An empty path is the working directory.
 absl::Status sync_directory(const std::filesystem::path& directory);
 

@@ -32,7 +32,7 @@ struct EventLoop {
   asio::thread_pool file_pool;        // Work that an attempt waits for.
   asio::thread_pool cleanup_pool;     // Deletes and the identity file.
   asio::thread_pool download_pool;    // One thread: the disk calls that follow events of the data port, in their order.
-  asio::thread_pool background_pool;  // Scans, verifications and the writeback of downloads.
+  asio::thread_pool background_pool;  // Scans and verifications.
 };
 
 }  // namespace handoff::worker

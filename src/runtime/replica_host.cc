@@ -16,7 +16,6 @@ absl::Status ReplicaHost::open_data_port(const TlsContext& tls, const DataPortOp
       .on_download_progress =
           [this](const ObjectId& id, uint64_t, uint64_t bytes) {
             loop_.post_event(DownloadProgressed{id, bytes});
-            asio::post(loop_.background_pool, [this, id] { store_.start_download_writeback(id); });
           },
       .on_replica_served = [this](const ObjectId& id) { page_cache_.record_served(id); },
       .on_replica_unreadable = [this](const ObjectId& id) { apply_effect(VerifyReplica{id}); }};
@@ -76,10 +75,8 @@ void ReplicaHost::finish_download(const ObjectId& id) {
 }
 
 void ReplicaHost::apply_effect(const SyncReplica& effect) {
-  const std::optional<ReplicaFile> file = store_.find_replica(effect.id);
-  if (!file) return loop_.post_event(ReplicaSynced{effect.id, false});
-  SyncQueue& queue = file->digest.size_bytes > kMaxLoggedBytes ? download_sync_queue_ : sync_queue_;
-  queue.sync_replicas({effect.id}, [this, id = effect.id](const absl::Status& status) {
+  if (!store_.find_replica(effect.id)) return loop_.post_event(ReplicaSynced{effect.id, false});
+  sync_queue_.sync_replicas({effect.id}, [this, id = effect.id](const absl::Status& status) {
     if (!status.ok()) log_warning("cannot sync a download: {}", get_message(status));
     page_cache_.record_synced({&id, 1});
     loop_.post_event(ReplicaSynced{id, status.ok()});

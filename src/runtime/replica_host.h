@@ -21,8 +21,7 @@ class ReplicaHost {
       : loop_(loop),
         store_(store),
         page_cache_(loop.background_pool, store, skip_sync),
-        sync_queue_(store, skip_sync, log_capacity_bytes),
-        download_sync_queue_(store, skip_sync, 0) {}
+        sync_queue_(store, skip_sync, log_capacity_bytes) {}
 
   // Must succeed before any other call.
   absl::Status open_data_port(const TlsContext& tls, const DataPortOptions& options);
@@ -54,7 +53,6 @@ class ReplicaHost {
   PageCache page_cache_;
   std::unique_ptr<DataPort> data_port_;
   SyncQueue sync_queue_;
-  SyncQueue download_sync_queue_;  // For the downloads that bypass the log, so that no output waits behind them.
 };
 
 }  // namespace handoff::worker

@@ -116,7 +116,7 @@ absl::StatusOr<int> host_worker(const WorkerOptions& options) {
   HANDOFF_ASSIGN_OR_RETURN(resources.directory, open_worker_directory(options.directory, options.reset));
   const ProcessTags tags(resources.directory.lock.get());
   Supervisor::kill_abandoned_tasks(tags);
-  resources.store = std::make_unique<ReplicaStore>(resources.directory.path / "jobs", !options.skip_sync);
+  resources.store = std::make_unique<ReplicaStore>(resources.directory.path / "jobs");
   HANDOFF_ASSIGN_OR_RETURN(resources.directory_state, resources.store->reclaim_replicas());
   resources.directory_state.identity = resources.directory.identity;
   HANDOFF_RETURN_IF_ERROR(link_own_program(resources.directory.path));

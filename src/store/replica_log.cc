@@ -12,6 +12,7 @@
 namespace handoff::worker {
 namespace {
 
+constexpr uint64_t kMaxLoggedBytes = 64 << 10;
 constexpr uint64_t kSegmentBytes = 4 << 20;
 constexpr size_t kMaxSegmentRecordCount = 1024;
 constexpr size_t kMaxSegmentCount = 8;

@@ -14,7 +14,6 @@
 namespace handoff::worker {
 
 inline constexpr std::string_view kLogSuffix = ".log";
-inline constexpr uint64_t kMaxLoggedBytes = 64 << 10;
 
 // Not thread-safe.
 class ReplicaLog {

@@ -175,7 +175,6 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
   FileDigest digest;
   // A read lease is granted only while no process has the file open for writing.
   if (!must_copy && !is_symbolic_link && status.st_nlink == 1 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0) {
-    if (starts_writeback_ && static_cast<uint64_t>(status.st_size) > kMaxLoggedBytes) start_writeback(file.get());
     HANDOFF_ASSIGN_OR_RETURN(digest, hash_file(file.get()));
     const std::string replica_path = get_path({id, digest});
     if (rename_file(path, replica_path).ok()) {
@@ -199,13 +198,6 @@ std::string ReplicaStore::begin_download(const ObjectId& id, const FileDigest& d
   is_job_durable_.try_emplace(id.job);
   entries_.try_emplace(id, Entry{digest});
   return get_path({id});
-}
-
-void ReplicaStore::start_download_writeback(const ObjectId& id) const {
-  if (!starts_writeback_) return;
-  if (const absl::StatusOr<FileDescriptor> file = open_file(get_path({id}), O_RDONLY); file.ok()) {
-    start_writeback(file->get());
-  }
 }
 
 absl::Status ReplicaStore::finish_download(const ObjectId& id) {
@@ -235,7 +227,7 @@ std::vector<absl::Status> ReplicaStore::sync_replicas(std::span<const ObjectId> 
          ids.subspan(statuses.size(), std::min(ids.size() - statuses.size(), kMaxOpenFilesPerSync))) {
       const std::optional<ReplicaFile> replica = find_replica(id);
       files.push_back(replica ? open_replica(replica->path) : absl::NotFoundError("the replica is not complete"));
-      if (files.back().ok()) start_writeback(files.back()->get());
+      if (files.back().ok()) ::sync_file_range(files.back()->get(), 0, 0, SYNC_FILE_RANGE_WRITE);
     }
     const size_t first_index = statuses.size();
     statuses.resize(first_index + files.size());

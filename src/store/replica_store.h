@@ -31,9 +31,7 @@ struct ReplicaFile {
 // Thread-safe. The calls block on the disk unless they say otherwise. New replicas are not synced.
 class ReplicaStore {
  public:
-  // With `starts_writeback`, the disk receives a new replica while it is still being hashed or downloaded.
-  explicit ReplicaStore(const std::filesystem::path& jobs_directory, bool starts_writeback = false)
-      : jobs_directory_(jobs_directory.string()), starts_writeback_(starts_writeback) {}
+  explicit ReplicaStore(const std::filesystem::path& jobs_directory) : jobs_directory_(jobs_directory.string()) {}
 
   // Registers and syncs the complete replicas that an earlier process left, without reading them, and removes every
   // other file. The result has no identity.
@@ -55,7 +53,6 @@ class ReplicaStore {
 
   // Registers a partial replica unless the id is known, and returns its path. No I/O.
   std::string begin_download(const ObjectId& id, const FileDigest& digest);
-  void start_download_writeback(const ObjectId& id) const;
   // Gives a verified download its final name.
   absl::Status finish_download(const ObjectId& id);
 
@@ -93,7 +90,6 @@ class ReplicaStore {
   bool note_scanned_file(const ReplicaName& name);
 
   const std::string jobs_directory_;
-  const bool starts_writeback_;
   FreeSpace free_space_{jobs_directory_};
   mutable std::mutex mutex_;
   absl::flat_hash_map<ObjectId, Entry> entries_;
