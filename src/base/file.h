@@ -65,8 +65,9 @@ absl::StatusOr<FileDescriptor> lock_directory(const std::filesystem::path& direc
 void raise_descriptor_limit();
 
 // Removes a file or a tree of any depth, including directories without read or write permission. Follows no symbolic
-// link in the tree. A mount point is EBUSY, and its contents stay. A missing `path` is not an error.
-absl::Status remove_recursively(const std::filesystem::path& path);
+// link in the tree. A missing `path` is not an error. The contents of a mount always stay: it is EBUSY, unless
+// `detaches_mounts` is set and the process may unmount it.
+absl::Status remove_recursively(const std::filesystem::path& path, bool detaches_mounts = false);
 
 // Whether something is mounted on the open directory. Always false before Linux 5.8.
 bool is_mount_point(int directory);

@@ -1,5 +1,6 @@
 // Implements remove_recursively of file.h with a constant number of descriptors and no limit on path length.
 #include <dirent.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include "base/file.h"
@@ -14,8 +15,15 @@ struct Level {
   std::vector<std::string> subdirectories;
 };
 
+bool detach_mount(int directory) {
+  const std::string path = "/proc/self/fd/" + std::to_string(directory);
+  // The unmount of a recursive bind mount would otherwise propagate to the submounts of its source.
+  return ::mount(nullptr, path.c_str(), nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+         ::umount2(path.c_str(), MNT_DETACH) == 0;
+}
+
 // Opens the directory `name` and grants its owner full access.
-absl::StatusOr<FileDescriptor> open_for_removal(int parent, const char* name, ino_t* inode) {
+absl::StatusOr<FileDescriptor> open_for_removal(int parent, const char* name, bool detaches_mounts, ino_t* inode) {
   constexpr int kFlags = O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
   FileDescriptor directory(::openat(parent, name, kFlags));
   if (!directory.is_open() && errno == EACCES && ::fchmodat(parent, name, S_IRWXU, AT_SYMLINK_NOFOLLOW) == 0) {
@@ -23,7 +31,10 @@ absl::StatusOr<FileDescriptor> open_for_removal(int parent, const char* name, in
   }
   struct stat attributes;
   if (!directory.is_open() || ::fstat(directory.get(), &attributes) != 0) return make_errno_status(errno, name);
-  if (is_mount_point(directory.get())) return make_errno_status(EBUSY, std::string(name) + " is a mount point");
+  if (is_mount_point(directory.get())) {
+    if (detaches_mounts && detach_mount(directory.get())) return open_for_removal(parent, name, true, inode);
+    return make_errno_status(EBUSY, std::string(name) + " is a mount point");
+  }
   if ((attributes.st_mode & S_IRWXU) != S_IRWXU) ::fchmod(directory.get(), S_IRWXU);
   *inode = attributes.st_ino;
   return directory;
@@ -52,12 +63,13 @@ absl::StatusOr<std::vector<std::string>> unlink_files(int directory) {
   return subdirectories;
 }
 
-absl::Status remove_tree(const std::filesystem::path& root) {
+absl::Status remove_tree(const std::filesystem::path& root, bool detaches_mounts) {
   std::vector<Level> levels;
   FileDescriptor current;
   const auto descend = [&](std::string name) -> absl::Status {
     Level level{.name = std::move(name)};
-    auto directory = open_for_removal(levels.empty() ? AT_FDCWD : current.get(), level.name.c_str(), &level.inode);
+    auto directory =
+        open_for_removal(levels.empty() ? AT_FDCWD : current.get(), level.name.c_str(), detaches_mounts, &level.inode);
     if (!directory.ok()) return absl::IsNotFound(directory.status()) ? absl::OkStatus() : directory.status();
     current = *std::move(directory);
     HANDOFF_ASSIGN_OR_RETURN(level.subdirectories, unlink_files(current.get()));
@@ -95,9 +107,9 @@ bool is_mount_point(int directory) {
          (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
-absl::Status remove_recursively(const std::filesystem::path& path) {
+absl::Status remove_recursively(const std::filesystem::path& path, bool detaches_mounts) {
   if (::unlink(path.c_str()) == 0 || errno == ENOENT) return absl::OkStatus();
-  const absl::Status status = errno == EISDIR ? remove_tree(path) : make_errno_status(errno, "unlink");
+  const absl::Status status = errno == EISDIR ? remove_tree(path, detaches_mounts) : make_errno_status(errno, "unlink");
   return add_context(status, "remove " + path.string());
 }
 

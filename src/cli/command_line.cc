@@ -319,14 +319,6 @@ class CommandLine {
     command->add_option("--cpus", worker_.cpus, "CPUs for tasks (default: all that the process may use)");
     add_size(command, "--memory", worker_.memory_bytes, "Memory for tasks (default: the machine's)");
     add_size(command, "--disk-limit", worker_.disk_limit_bytes, "For DIR/jobs (default: 90% of the available space)");
-    const std::map<std::string, DiskEnforcement> enforcements = {{"auto", DiskEnforcement::kAutomatic},
-                                                                 {"intercept", DiskEnforcement::kIntercept},
-                                                                 {"sample", DiskEnforcement::kSample}};
-    command
-        ->add_option("--disk-enforcement", worker_.disk_enforcement,
-                     "intercept, sample, or auto: intercept writes if --disk-limit is below 2GiB")
-        ->transform(CLI::CheckedTransformer(enforcements).description(""))
-        ->type_name("MODE");
     add_text(command, "--listen", "HOST:PORT", worker_.listen_address, "The data port (default: any free port)");
     add_text(command, "--advertise", "HOST:PORT", worker_.advertise_address,
              "The data port as peers and clients reach it (default: as the scheduler does)");

@@ -13,7 +13,8 @@ namespace {
 using Phase = InputLinks::Phase;
 
 constexpr size_t kIdleSandboxesPerCpu = 16;
-// The margin of a sampled disk limit covers this much per attempt, which saves most requests for more space.
+// From this disk limit on, its margin covers kUnreservedBytes of copies per attempt.
+constexpr uint64_t kMinLimitBytesForUnreservedCopies = 1 << 30;
 constexpr uint64_t kUnreservedBytes = 1 << 20;
 
 size_t get_max_lease_count() {
@@ -32,14 +33,14 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
       replicas_(replicas),
       launcher_(launcher),
       incarnation_(config.incarnation),
-      intercepts_writes_(config.intercepts_writes),
+      allows_unreserved_copies_(config.disk_limit_bytes >= kMinLimitBytesForUnreservedCopies),
       pool_(store, kIdleSandboxesPerCpu * config.cpus),
       linker_(
           store, get_max_lease_count(), [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); },
           std::bind_front(&AttemptHost::claim_unreserved_disk, this)),
       runner_(launcher, store.get_free_space(), worker_directory, config),
       put_server_(loop.io_context, std::move(put_listener), std::bind_front(&AttemptHost::handle_put, this)),
-      monitor_(loop, config.intercepts_writes, [this] { run_periodic_work(); }) {}
+      monitor_(loop, [this] { run_periodic_work(); }) {}
 
 void AttemptHost::run_periodic_work() {
   launcher_.collect_orphans();
@@ -50,16 +51,16 @@ void AttemptHost::run_periodic_work() {
 }
 
 absl::Status AttemptHost::claim_unreserved_disk(uint64_t size_bytes) const {
-  if (!intercepts_writes_ && size_bytes <= monitor_.get_free_disk_bytes()) return absl::OkStatus();
+  if (allows_unreserved_copies_ && size_bytes <= monitor_.get_free_disk_bytes()) return absl::OkStatus();
   return make_errno_status(ENOSPC, fmt::format("{} bytes are not reserved within the disk limit", size_bytes));
 }
 
 void AttemptHost::apply_effect(PrepareAttempt effect) {
-  const auto sandbox =
-      std::make_shared<Sandbox>(effect.assign->reserved_disk_bytes() + (intercepts_writes_ ? 0 : kUnreservedBytes),
-                                [this, id = effect.sandbox](uint64_t total_bytes) {
-                                  loop_.post_event(DiskRequested{id, total_bytes});
-                                });
+  const auto sandbox = std::make_shared<Sandbox>(
+      effect.assign->reserved_disk_bytes() + (allows_unreserved_copies_ ? kUnreservedBytes : 0),
+      [this, id = effect.sandbox](uint64_t total_bytes) {
+        loop_.post_event(DiskRequested{id, total_bytes});
+      });
   sandbox->id = sandbox->links.sandbox = effect.sandbox;
   sandbox->assign = std::move(effect.assign);
   sandbox->inputs = std::move(effect.inputs);

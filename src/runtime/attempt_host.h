@@ -58,7 +58,7 @@ class AttemptHost {
   ReplicaHost& replicas_;
   ProcessLauncher& launcher_;
   const uint64_t incarnation_;
-  const bool intercepts_writes_;
+  const bool allows_unreserved_copies_;
   std::map<SandboxId, Attempt> attempts_;
   SandboxPool pool_;
   InputLinker linker_;

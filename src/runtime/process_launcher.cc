@@ -70,7 +70,6 @@ struct ProcessLauncher::ChildContext {
   const rlimit tag_limit;
   const std::span<const FileDescriptor> kill_sockets;
   ProcessExit exit;
-  int write_listener = -1;
 };
 
 void ProcessHandle::kill_processes() {
@@ -101,10 +100,7 @@ __attribute__((no_sanitize("address", "thread"))) int ProcessLauncher::run_child
   ::syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
   if (context.handle.is_killed_) ::syscall(SYS_kill, leader, SIGKILL);
   constexpr int kLogFlags = O_WRONLY | O_CREAT | O_APPEND;
-  // The listener is created in the worker's descriptor table.
-  if (command.handle_write) context.write_listener = install_write_filter();
-  if ((command.handle_write && context.write_listener < 0) || !drop_inherited_descriptors() ||
-      !open_as(STDIN_FILENO, "/dev/null", O_RDONLY) ||
+  if (!drop_inherited_descriptors() || !open_as(STDIN_FILENO, "/dev/null", O_RDONLY) ||
       !open_as(STDOUT_FILENO, command.stdout_path.c_str(), kLogFlags) ||
       !open_as(STDERR_FILENO, command.stderr_path.c_str(), kLogFlags) ||
       ::syscall(SYS_chdir, command.working_directory.c_str()) != 0) {
@@ -142,12 +138,6 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
   if (leader < 0) {
     context.exit.setup_error = errno;
   } else {
-    // It stays open until the processes are dead, because their writes would otherwise fail with ENOSYS.
-    const FileDescriptor write_listener(context.write_listener);
-    if (write_listener.is_open() && context.exit.setup_error == 0) {
-      context.exit.setup_error = serve_write_filter(write_listener.get(), leader, command.handle_write);
-      if (context.exit.setup_error != 0) ::kill(-leader, SIGKILL);
-    }
     siginfo_t information{};
     while (::waitid(P_PID, leader, &information, WEXITED | WNOWAIT) != 0 && errno == EINTR) {
     }

@@ -12,7 +12,6 @@
 
 #include "base/file_descriptor.h"
 #include "runtime/supervisor.h"
-#include "runtime/write_filter.h"
 
 namespace handoff::worker {
 
@@ -23,7 +22,6 @@ struct Command {
   std::string working_directory;
   std::string stdout_path;
   std::string stderr_path;
-  WriteHandler handle_write;  // If set, it sees the writes of all processes, on the thread that runs the command.
 };
 
 struct ProcessExit {

@@ -123,8 +123,9 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& lin
     HANDOFF_RETURN_IF_ERROR(
         make_parents(output_directory + spec.output_names(index), output_directory.size(), created_paths));
   }
+  uint64_t total_bytes = 0;
   const DiskClaim claim_disk = [&](uint64_t size_bytes) {
-    return sandbox.reservation.ensure_bytes(sandbox.prepared_bytes += size_bytes);
+    return sandbox.reservation.ensure_bytes(total_bytes += size_bytes);
   };
   const std::string input_list =
       format_path_list("in/", spec.input_paths(), spec.input_paths_size(), spec.input_labels());
@@ -184,10 +185,6 @@ absl::StatusOr<FileDigest> store_put(Sandbox& sandbox, uint32_t output_index, co
   return digest;
 }
 
-uint64_t get_allocated_bytes(const struct stat& status) {
-  return std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE);
-}
-
 SandboxUsage measure_sandbox(const Sandbox& sandbox) {
   const std::lock_guard lock(sandbox.put_sizes_mutex);
   char* const roots[] = {const_cast<char*>(sandbox.path.c_str()), nullptr};
@@ -201,7 +198,8 @@ SandboxUsage measure_sandbox(const Sandbox& sandbox) {
     const bool is_replica = sandbox.links.inodes.contains(status.st_ino) &&
                             (status.st_nlink > 1 || !sandbox.links.was_input_opened_for_writing);
     if (is_replica || sandbox.put_sizes.contains(status.st_ino)) continue;
-    usage.file_bytes += get_allocated_bytes(status) / std::max<nlink_t>(status.st_nlink, 1);
+    usage.file_bytes +=
+        std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE) / std::max<nlink_t>(status.st_nlink, 1);
   }
   return usage;
 }

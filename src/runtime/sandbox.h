@@ -1,8 +1,6 @@
 // The directory of one attempt, and the blocking operations on it.
 #pragma once
 
-#include <sys/stat.h>
-
 #include <atomic>
 #include <functional>
 #include <map>
@@ -43,7 +41,6 @@ struct Sandbox {
   std::string path;  // Empty until the pool has provided it.
   bool may_reuse_directory = false;
   TimeUs started_at_us = 0;
-  uint64_t prepared_bytes = 0;               // Written by build_sandbox.
   std::atomic<uint64_t> reported_bytes = 0;  // In the last UsageMeasured, with the puts.
   std::atomic<bool> was_killed_at_disk_limit = false;
   InputLinks links;
@@ -73,9 +70,6 @@ absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, Repli
 // Moves a file that `handoff put` has staged in the sandbox into the store, without a sync.
 absl::StatusOr<FileDigest> store_put(Sandbox& sandbox, uint32_t output_index, const std::string& staged_name,
                                      ReplicaStore& store);
-
-// Returns the size of a file without its holes.
-uint64_t get_allocated_bytes(const struct stat& status);
 
 // Returns the bytes that the attempt adds to the disk.
 SandboxUsage measure_sandbox(const Sandbox& sandbox);

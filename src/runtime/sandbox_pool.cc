@@ -144,7 +144,7 @@ absl::Status SandboxPool::release_sandbox(JobId job, const std::string& path, bo
       return absl::OkStatus();
     }
   }
-  HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
+  HANDOFF_RETURN_IF_ERROR(remove_recursively(path, /*detaches_mounts=*/true));
   const std::lock_guard lock(mutex_);
   paths_.erase(path);
   return absl::OkStatus();

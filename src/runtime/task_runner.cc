@@ -8,7 +8,6 @@
 #include "base/file.h"
 #include "runtime/process_tree.h"
 #include "runtime/put_socket.h"
-#include "runtime/write_limiter.h"
 
 namespace handoff::worker {
 namespace {
@@ -47,7 +46,6 @@ TaskRunner::TaskRunner(ProcessLauncher& launcher, FreeSpace& free_space, const s
       free_space_(free_space),
       worker_directory_(worker_directory.string()),
       incarnation_(config.incarnation),
-      intercepts_writes_(config.intercepts_writes),
       older_oom_kill_count_(read_oom_kill_count()),
       recent_oom_kill_count_(older_oom_kill_count_.load()) {
   base_environment_["PATH"] = "/usr/local/bin:/usr/bin:/bin";
@@ -87,7 +85,6 @@ pb::AttemptExit TaskRunner::run_task(Sandbox& sandbox) {
   command.arguments.push_back(nullptr);
   for (auto& [name, value] : environment) command.environment.push_back(value.insert(0, name + "=").c_str());
   command.environment.push_back(nullptr);
-  if (intercepts_writes_) command.handle_write = std::bind_front(&WriteLimiter::admit_write, WriteLimiter(sandbox));
 
   sandbox.started_at_us = get_time_us();
   const ProcessExit process_exit = launcher_.run_command(command, sandbox.process);

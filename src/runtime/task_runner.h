@@ -38,7 +38,6 @@ class TaskRunner {
   FreeSpace& free_space_;
   const std::string worker_directory_;
   const uint64_t incarnation_;
-  const bool intercepts_writes_;
   Environment base_environment_;
   std::atomic<uint64_t> older_oom_kill_count_;
   std::atomic<uint64_t> recent_oom_kill_count_;

@@ -14,8 +14,6 @@ namespace {
 constexpr TimeUs kTickIntervalUs = 250 * kMillisecond;
 constexpr TimeUs kMemoryIntervalUs = 50 * kMillisecond;
 constexpr TimeUs kMinIntervalUs = 250;
-// With intercepted writes, the samples only have to find memory-mapped and asynchronous ones.
-constexpr TimeUs kInterceptedMinIntervalUs = 2 * kMillisecond;
 // Twice the rate at which one task can fill the page cache, so that it uses at most half of the free space between
 // two measurements.
 constexpr uint64_t kWriteBytesPerUs = 8000;
@@ -48,11 +46,8 @@ uint64_t measure_task_memory(const Sandbox& sandbox) {
 
 }  // namespace
 
-UsageMonitor::UsageMonitor(EventLoop& loop, bool are_writes_intercepted, std::function<void()> on_tick)
-    : loop_(loop),
-      min_interval_us_(are_writes_intercepted ? kInterceptedMinIntervalUs : kMinIntervalUs),
-      on_tick_(std::move(on_tick)),
-      thread_([this](std::stop_token token) { run_measurements(token); }) {}
+UsageMonitor::UsageMonitor(EventLoop& loop, std::function<void()> on_tick)
+    : loop_(loop), on_tick_(std::move(on_tick)), thread_([this](std::stop_token token) { run_measurements(token); }) {}
 
 void UsageMonitor::add_sandbox(std::shared_ptr<Sandbox> sandbox) {
   const std::lock_guard lock(mutex_);
@@ -99,7 +94,7 @@ uint64_t UsageMonitor::measure_usage(Sandbox& sandbox, bool includes_memory) {
 TimeUs UsageMonitor::get_due_time(const Entry& entry) const {
   const TimeUs max_interval_us = entry.sandbox->get_spec().memory_bytes() > 0 ? kMemoryIntervalUs : kTickIntervalUs;
   const auto fill_time_us = static_cast<TimeUs>(free_disk_bytes_ / kWriteBytesPerUs / entries_.size());
-  const TimeUs interval_us = std::clamp(fill_time_us, min_interval_us_, max_interval_us);
+  const TimeUs interval_us = std::clamp(fill_time_us, kMinIntervalUs, max_interval_us);
   const bool is_urgent = entry.growth_bytes > free_disk_bytes_ / kUrgentGrowthCount;
   return entry.measured_at_us +
          std::max(interval_us, (is_urgent ? kUrgentPauseFactor : kPauseFactor) * entry.measurement_time_us);

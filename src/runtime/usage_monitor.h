@@ -19,7 +19,7 @@ namespace handoff::worker {
 class UsageMonitor {
  public:
   // `on_tick` runs on the monitor's thread about four times a second.
-  UsageMonitor(EventLoop& loop, bool are_writes_intercepted, std::function<void()> on_tick);
+  UsageMonitor(EventLoop& loop, std::function<void()> on_tick);
 
   void add_sandbox(std::shared_ptr<Sandbox> sandbox);
   void remove_sandbox(SandboxId id);
@@ -42,7 +42,6 @@ class UsageMonitor {
   TimeUs get_due_time(const Entry& entry) const;
 
   EventLoop& loop_;
-  const TimeUs min_interval_us_;
   const std::function<void()> on_tick_;
   std::atomic<uint64_t> free_disk_bytes_ = 0;
   std::atomic<uint64_t> assumed_free_disk_bytes_ = 0;  // When the thread chose its wakeup.

@@ -11,41 +11,26 @@
 #include "base/parallel.h"
 #include "base/random.h"
 #include "runtime/worker_host.h"
-#include "runtime/write_filter.h"
 
 namespace handoff::worker {
 namespace {
 
-// Tasks write this much between two samples only if the worker is not scheduled for tens of milliseconds.
-constexpr uint64_t kMinSamplingMarginBytes = 128 << 20;
-constexpr uint64_t kMaxSamplingMarginBytes = uint64_t{4} << 30;
-// Below this, the margin would be too large a part of the limit.
-constexpr uint64_t kMinSampledLimitBytes = 16 * kMinSamplingMarginBytes;
-constexpr uint64_t kMinLimitBytesForLog = 256 << 20;
+// The log's capacity and the margin for sampling are each this fraction of the disk limit, within these bounds.
+constexpr uint64_t kLimitDivisor = 32;
+constexpr uint64_t kMinLogBytes = 8 << 20;
 constexpr uint64_t kMaxLogBytes = 32 << 20;
+constexpr uint64_t kMinMarginBytes = 1 << 20;
+constexpr uint64_t kMaxMarginBytes = uint64_t{4} << 30;
 
-// Chooses how the limit is enforced, and subtracts the log's capacity and the sampling margin from it.
-absl::Status divide_disk_limit(const WorkerOptions& options, WorkerResources& resources) {
-  using enum DiskEnforcement;
-  Config& config = resources.config;
-  const uint64_t limit_bytes = config.disk_limit_bytes;
-  const bool is_explicit = options.disk_limit_bytes != 0;
-  if (options.disk_enforcement == kIntercept ||
-      (options.disk_enforcement == kAutomatic && is_explicit && limit_bytes < kMinSampledLimitBytes)) {
-    config.intercepts_writes = is_write_filter_supported();
-    constexpr std::string_view kProblem = "cannot intercept writes, which needs Linux 5.19 and seccomp(2)";
-    if (!config.intercepts_writes && options.disk_enforcement == kIntercept) {
-      return absl::FailedPreconditionError(fmt::format("--disk-enforcement=intercept: {}", kProblem));
-    }
-    if (!config.intercepts_writes) log_warning("{}; a fast task can exceed disk_limit={}", kProblem, limit_bytes);
-  }
-  resources.log_capacity_bytes = limit_bytes < kMinLimitBytesForLog ? 0 : std::min(limit_bytes / 32, kMaxLogBytes);
-  config.disk_limit_bytes -= resources.log_capacity_bytes;
-  // The default limit already leaves a tenth of the file system free.
-  if (is_explicit && !config.intercepts_writes && limit_bytes >= kMinSampledLimitBytes) {
-    config.disk_limit_bytes -= std::clamp(limit_bytes / 32, kMinSamplingMarginBytes, kMaxSamplingMarginBytes);
-  }
-  return absl::OkStatus();
+// Subtracts the log's capacity from the limit, and a margin for the bytes that tasks write between two samples. The
+// default limit needs no margin, because it leaves a tenth of the file system free. See journal/disk-limit.md.
+void divide_disk_limit(const WorkerOptions& options, WorkerResources& resources) {
+  uint64_t& limit_bytes = resources.config.disk_limit_bytes;
+  const uint64_t share_bytes = limit_bytes / kLimitDivisor;
+  if (share_bytes >= kMinLogBytes) resources.log_capacity_bytes = std::min(share_bytes, kMaxLogBytes);
+  limit_bytes -= resources.log_capacity_bytes;
+  if (options.disk_limit_bytes != 0 && share_bytes >= kMinMarginBytes)
+    limit_bytes -= std::min(share_bytes, kMaxMarginBytes);
 }
 
 Config make_config(const WorkerOptions& options, const WorkerResources& resources) {
@@ -121,8 +106,8 @@ absl::StatusOr<int> host_worker(const WorkerOptions& options) {
   resources.directory_state.identity = resources.directory.identity;
   HANDOFF_RETURN_IF_ERROR(link_own_program(resources.directory.path));
   resources.config = make_config(options, resources);
+  divide_disk_limit(options, resources);
   HANDOFF_ASSIGN_OR_RETURN(resources.supervisor, Supervisor::start(resources.config.cpus, tags));
-  HANDOFF_RETURN_IF_ERROR(divide_disk_limit(options, resources));  // It starts a thread, so it follows the fork.
   resources.launcher = std::make_unique<ProcessLauncher>(*resources.supervisor, descriptor_limit);
   return WorkerHost(resources).run_until_exit();
 }

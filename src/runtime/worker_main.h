@@ -10,10 +10,6 @@
 
 namespace handoff {
 
-// Whether the worker sees each write of a task before it happens. That makes the disk limit exact, but it delays every
-// write and disables set-user-ID programs. See journal/disk-limit.md.
-enum class DiskEnforcement : uint8_t { kAutomatic, kIntercept, kSample };
-
 struct WorkerOptions {
   std::filesystem::path access_path;
   std::filesystem::path directory;
@@ -21,7 +17,6 @@ struct WorkerOptions {
   uint32_t cpus = 0;              // 0: the CPUs that the process may use.
   uint64_t memory_bytes = 0;      // 0: the machine's memory.
   uint64_t disk_limit_bytes = 0;  // 0: 90% of the space that the file system has for the directory.
-  DiskEnforcement disk_enforcement = DiskEnforcement::kAutomatic;
   std::string listen_address;     // HOST:PORT of the data port. Empty: every interface, an ephemeral port.
   std::string advertise_address;  // Empty: the local address of the scheduler connection, with the data port.
   TimeUs idle_timeout_us = 0;     // 0: none.

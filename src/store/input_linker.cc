@@ -47,6 +47,12 @@ absl::Status check_digest(const absl::StatusOr<FileDigest>& digest, const Replic
 // False from the moment that a writer arrives: F_GETLEASE then returns the type that the lease must take.
 bool has_lease(const LeasedFile& file) { return ::fcntl(file.descriptor.get(), F_GETLEASE) == F_RDLCK; }
 
+std::vector<InputLinks*> list_running_users(const LeasedFile& file) {
+  std::vector<InputLinks*> users = file.users;
+  std::erase_if(users, [](const InputLinks* user) { return user->phase != InputLinks::Phase::kRunning; });
+  return users;
+}
+
 // Links the replica at `path` and makes sure that `file` holds a lease on that inode. On failure `path` is absent.
 bool link_with_lease(const ReplicaFile& replica, const std::string& path, LeasedFile& file) {
   if (::link(replica.path.c_str(), path.c_str()) != 0) return false;
@@ -94,6 +100,7 @@ absl::Status InputLinker::link_input(const ObjectId& id, const std::string& path
   links.files.push_back(file);
 
   std::unique_lock lock(file->mutex);
+  restore_mode(*file);
   const uint64_t size_bytes = replica.digest.size_bytes;
   const bool prefers_copy = !file->users.empty() && size_bytes <= kMaxUnsharedBytes &&
                             links.unshared_bytes + size_bytes <= kMaxUnsharedBytesPerAttempt &&
@@ -153,8 +160,27 @@ void InputLinker::handle_lease_breaks() {
 }
 
 bool InputLinker::has_seen_writer(const InputLinks& links) {
-  for (const std::shared_ptr<LeasedFile>& file : links.files) break_lease_if_pending(*file);
+  for (const std::shared_ptr<LeasedFile>& file : links.files) {
+    break_lease_if_pending(*file);
+    const std::lock_guard lock(file->mutex);
+    restore_mode(*file);
+  }
   return links.was_input_opened_for_writing;
+}
+
+void InputLinker::restore_mode(LeasedFile& file) {
+  struct stat status;
+  if (::fstat(file.descriptor.get(), &status) != 0 || (status.st_mode & ALLPERMS) == kReplicaMode) return;
+  ::fchmod(file.descriptor.get(), kReplicaMode);
+  // A sole running user has changed the mode itself.
+  const std::vector<InputLinks*> running_users = list_running_users(file);
+  if ((status.st_mode & S_IRUSR) != 0 || running_users.size() < 2) return;
+  for (InputLinks* user : running_users) invalidate_user(*user);
+}
+
+void InputLinker::invalidate_user(InputLinks& user) {
+  user.is_invalidated = true;
+  on_invalidated_(user.sandbox);
 }
 
 void InputLinker::break_lease_if_pending(LeasedFile& file) {
@@ -167,14 +193,11 @@ void InputLinker::break_lease_if_pending(LeasedFile& file) {
   if (!status.ok()) log_warning("cannot copy an input that a task opened for writing: {}", get_message(status));
 
   // The writer is blocked, so if only one user is running, it is the writer and may keep the inode.
-  std::vector<InputLinks*> running_users;
-  std::ranges::copy_if(file.users, std::back_inserter(running_users),
-                       [](const InputLinks* user) { return user->phase == kRunning; });
+  const std::vector<InputLinks*> running_users = list_running_users(file);
   for (InputLinks* user : file.users) {
     user->was_input_opened_for_writing = true;
     if (user->phase == kFinished || (status.ok() && running_users == std::vector{user})) continue;
-    user->is_invalidated = true;
-    on_invalidated_(user->sandbox);
+    invalidate_user(*user);
   }
   // Without a copy, the lease protects the replica until the invalidated attempts have been killed.
   if (status.ok()) file.descriptor.reset();

@@ -55,11 +55,16 @@ class InputLinker {
   void handle_lease_breaks();
 
   // Whether a process has tried to open one of the linked inputs for writing, even if its SIGIO is still pending.
+  // Also restores their modes.
   bool has_seen_writer(const InputLinks& links);
 
  private:
   std::shared_ptr<LeasedFile> find_or_add_file(const ObjectId& id, uint64_t serial);
   void break_lease_if_pending(LeasedFile& file);
+  // Undoes a chmod, which breaks no lease, and invalidates the running users if it may have kept one from reading.
+  // Requires the file's mutex.
+  void restore_mode(LeasedFile& file);
+  void invalidate_user(InputLinks& user);
 
   ReplicaStore& store_;
   const size_t max_lease_count_;

@@ -103,7 +103,7 @@ absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& re
       log_paths.push_back(directory + "/" + file_name);
     } else if (!parse_replica_name(job, file_name).value_or(ReplicaName{}).digest) {
       // The periodic scan and the removal of the job directory retry a failure.
-      remove_recursively(directory + "/" + file_name).IgnoreError();
+      remove_recursively(directory + "/" + file_name, /*detaches_mounts=*/true).IgnoreError();
     }
   }
   for (const std::string& path : log_paths) HANDOFF_RETURN_IF_ERROR(replay_log_segment(job, path));

@@ -8,11 +8,6 @@
 #include "worker/attempt_table.h"
 
 namespace handoff::worker {
-namespace {
-
-constexpr uint64_t kMinSurplusBytes = 1 << 20;
-
-}  // namespace
 
 std::optional<ObjectId> AttemptTable::find_input(const Attempt& attempt, int index) const {
   const pb::Assign& assign = *attempt.assign;
@@ -35,7 +30,7 @@ void AttemptTable::start_attempts() {
   uint64_t free_memory_bytes = config.memory_bytes - used_memory_bytes_;
   int64_t cpus_to_prepare = int64_t{free_cpus} + (was_last_attempt_short_ ? config.cpus : 0);
   bool is_blocked = false;
-  bool waits_for_disk = !disk_requests_.empty();
+  bool waits_for_disk = false;
   for (auto entry = queue_.begin(); entry != queue_.end() && cpus_to_prepare > 0;) {
     Attempt& attempt = *(entry++)->second;
     if (attempt.phase == Phase::kQueued) {
@@ -128,38 +123,15 @@ void AttemptTable::handle_event(const ReplicasDeleted& event) {
   }
 }
 
-void AttemptTable::handle_event(const DiskRequested& event) { disk_requests_[event.sandbox] = event.total_bytes; }
-
-void AttemptTable::answer_disk_requests() {
-  std::erase_if(disk_requests_, [this](const auto& request) {
-    return answer_disk_request(attempts_.at(request.first), request.second);
-  });
-}
-
-bool AttemptTable::answer_disk_request(Attempt& attempt, uint64_t total_bytes) {
+void AttemptTable::handle_event(const DiskRequested& event) {
+  Attempt& attempt = attempts_.at(event.sandbox);
   const uint64_t charged_bytes = std::max(attempt.reserved_bytes, attempt.sandbox_bytes + attempt.output_bytes);
-  const uint64_t extra_bytes = subtract_saturating(total_bytes, charged_bytes);
-  const uint64_t needed_bytes = context_.disk.stored_bytes + context_.disk.reserved_bytes + extra_bytes;
-  const uint64_t limit_bytes = context_.config.disk_limit_bytes;
-  if (context_.has_disk_space(extra_bytes)) {
-    // The surplus keeps the number of requests logarithmic in the size.
-    const uint64_t surplus_bytes =
-        std::min(std::max(total_bytes / 4, kMinSurplusBytes), subtract_saturating(limit_bytes, needed_bytes) / 4);
-    attempt.reserved_bytes = std::max(attempt.reserved_bytes, total_bytes + surplus_bytes);
-  } else if (attempt.phase == Phase::kRunning && attempt.kill_outcome == pb::OUTCOME_UNSPECIFIED) {
-    // The other phases never wait, because they occupy threads that the release of space may need.
-    uint64_t releasing_bytes = context_.disk.releasing_bytes;
-    for (const auto& [sandbox, other] : attempts_) {
-      const bool is_ending = other.phase >= Phase::kCollecting || other.kill_outcome != pb::OUTCOME_UNSPECIFIED;
-      releasing_bytes += is_ending ? other.charged_usage.reserved_bytes : 0;
-    }
-    if (needed_bytes <= limit_bytes + releasing_bytes) return false;
-    kill_attempt(attempt, pb::OUTCOME_DISK_FULL, describe_full_disk(total_bytes));
+  if (context_.has_disk_space(subtract_saturating(event.total_bytes, charged_bytes))) {
+    attempt.reserved_bytes = std::max(attempt.reserved_bytes, event.total_bytes);
   }
-  attempt.report.set_peak_disk_bytes(std::max(attempt.report.peak_disk_bytes(), total_bytes));
+  attempt.report.set_peak_disk_bytes(std::max(attempt.report.peak_disk_bytes(), event.total_bytes));
   update_disk_usage(attempt);
   context_.effects.emplace_back(GrantDisk{attempt.sandbox, attempt.reserved_bytes});
-  return true;
 }
 
 void AttemptTable::enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_bytes) {

@@ -254,7 +254,7 @@ void AttemptTable::handle_event(const OutputsFailed& event) {
 
 void AttemptTable::handle_event(const SharedInputWritten& event) {
   if (Attempt* attempt = find_attempt(event.sandbox)) {
-    kill_attempt(*attempt, pb::OUTCOME_INPUT_WRITTEN, "an input that several attempts share was opened for writing");
+    kill_attempt(*attempt, pb::OUTCOME_INPUT_WRITTEN, "a shared input was opened for writing or made unreadable");
   }
 }
 

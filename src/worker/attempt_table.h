@@ -45,8 +45,6 @@ class AttemptTable {
   // Prepares and starts queued attempts. Requires a lease.
   void start_attempts();
   void enforce_timeouts();
-  // Answers the disk requests that need not wait. Call it before anything else is admitted.
-  void answer_disk_requests();
   // The earliest timeout, assuming that the lease holds.
   TimeUs get_next_deadline() const;
 
@@ -114,8 +112,6 @@ class AttemptTable {
   void store_output(Attempt& attempt, uint32_t index, const ObjectContent& content);
   void report_put(const Attempt& attempt, uint32_t index, const ObjectContent& content);
   void update_disk_usage(Attempt& attempt);
-  // Returns false if the request has to wait.
-  bool answer_disk_request(Attempt& attempt, uint64_t total_bytes);
   void enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_bytes);
   std::string describe_full_disk(uint64_t needed_bytes) const;
   TimeUs get_remaining_time(const Attempt& attempt) const;
@@ -125,9 +121,8 @@ class AttemptTable {
   std::map<SandboxId, Attempt> attempts_;
   std::map<AttemptId, SandboxId> sandbox_ids_;  // The attempts that are not forgotten.
   std::map<JobId, uint32_t> job_attempt_counts_;
-  std::map<SandboxId, Attempt*> queue_;          // Not started, in the order of assignment.
-  std::map<SandboxId, Attempt*> running_;        // These occupy the CPUs and the memory.
-  std::map<SandboxId, uint64_t> disk_requests_;  // Unanswered, with their total_bytes.
+  std::map<SandboxId, Attempt*> queue_;    // Not started, in the order of assignment.
+  std::map<SandboxId, Attempt*> running_;  // These occupy the CPUs and the memory.
   uint32_t used_cpus_ = 0;
   uint64_t used_memory_bytes_ = 0;
   bool was_last_attempt_short_ = false;

@@ -14,8 +14,7 @@ struct Config {
   uint64_t incarnation = 0;  // Random, per process.
   uint32_t cpus = 1;
   uint64_t memory_bytes = 0;
-  uint64_t disk_limit_bytes = 0;   // For replicas, downloads and sandboxes.
-  bool intercepts_writes = false;  // The host sends DiskRequested before a task writes beyond its reservation.
+  uint64_t disk_limit_bytes = 0;  // For replicas, downloads and sandboxes.
   // A drain kills the attempts that still run after half of this time, and exits at its end even if it is incomplete.
   TimeUs drain_timeout_us = 60 * kSecond;
   TimeUs idle_timeout_us = 0;  // Drain after this long without an attempt. 0: never.

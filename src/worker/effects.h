@@ -59,7 +59,7 @@ struct KillAttempt {
   SandboxId sandbox = 0;
 };
 
-// The attempt's reservation. It is a refusal if it is less than was requested, and a running attempt is then killed.
+// The attempt's reservation. It is a refusal if it is less than was requested.
 struct GrantDisk {
   SandboxId sandbox = 0;
   uint64_t reserved_bytes = 0;

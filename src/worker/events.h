@@ -65,8 +65,8 @@ struct UsageMeasured {
   uint64_t put_bytes = 0;  // Of the puts that are stored or being stored.
 };
 
-// Optional, from PrepareAttempt until the outputs are stored, and one at a time. The sandbox and the puts are about to
-// grow to `total_bytes`. Answer: GrantDisk, before the host may report the end of the attempt's current phase.
+// Optional, one at a time during PrepareAttempt and CollectOutputs, which wait for the answer: GrantDisk. The host is
+// about to make a copy, with which the sandbox and the puts have `total_bytes`.
 struct DiskRequested {
   SandboxId sandbox = 0;
   uint64_t total_bytes = 0;

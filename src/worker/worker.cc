@@ -62,7 +62,6 @@ std::vector<Effect> Worker::take_effects(TimeUs now_us) {
     save_identity();
     advance_session();
     attempts_.enforce_timeouts();
-    attempts_.answer_disk_requests();
     if (now_us < applied_deadline_us_) attempts_.start_attempts();
     replicas_.issue_effects();
     remove_job_directories();

@@ -2,7 +2,6 @@
 
 import pytest
 from fault_cluster import MEGABYTE
-from harness import wait_until
 
 
 @pytest.mark.parametrize("exit_code", [120, 0])
@@ -31,7 +30,5 @@ def test_files_behind_a_mount_in_the_sandbox_are_not_deleted(cluster, mounts, tm
     (tmp_path / "data" / "genome").touch()
     command = f"mkdir -p {mount_point}; mount --bind {tmp_path}/data {mount_point}"
     cluster.run("run", cluster.write_job([{"name": "t", "command": command}]))
-    wait_until(lambda: "retrying" in cluster.read_log("worker"))
-    assert (tmp_path / "data" / "genome").exists()
-    mounts.run("umount", *cluster.directory.glob(f"worker/jobs/1/*/work/{mount_point}"))
     cluster.check_cleanup()
+    assert (tmp_path / "data" / "genome").exists()

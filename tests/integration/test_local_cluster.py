@@ -54,7 +54,8 @@ def test_start_returns_with_active_workers(directory, tmp_path):
     result = start_cluster(directory, "--workers", 3, "--cpus", 5, "--disk-limit", "64MiB")
     assert result.stdout == f"export HANDOFF_ACCESS={directory}/access\n"
     workers = json.loads(run_handoff("--access", directory / "access", "workers", "--json").stdout)
-    assert [(row["state"], row["cpus"], row["disk_limit_bytes"]) for row in workers] == [("active", 5, 64 << 20)] * 3
+    # The workers keep 1/32 of the limit as a margin.
+    assert [(row["state"], row["cpus"], row["disk_limit_bytes"]) for row in workers] == [("active", 5, 62 << 20)] * 3
     assert "already runs" in start_cluster(directory, "--workers", 1, exit_code=1).stderr
 
     shutil.copy(directory / "access", tmp_path / "copy")

@@ -194,9 +194,7 @@ def test_closed_standard_descriptors_are_not_reused(start_cluster):
     assert [os.readlink(f"/proc/{process_id}/fd/{descriptor}") for descriptor in range(3)] == ["/dev/null"] * 3
 
 
-@pytest.mark.parametrize("enforcement", ["auto", "sample"])
-def test_repeated_stops_of_busy_workers_repeat_no_attempt(start_cluster, enforcement):
-    cluster = start_cluster(worker_arguments=["--disk-limit", "1GB", "--disk-enforcement", enforcement])
+def test_repeated_stops_of_busy_workers_repeat_no_attempt(cluster):
     producers = [
         {"name": f"p{index}", "command": "head -c 300000 /dev/zero | handoff put x -", "outputs": ["x"]}
         for index in range(40)

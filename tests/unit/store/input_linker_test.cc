@@ -101,6 +101,20 @@ TEST_F(InputLinkerTest, MakesNoCopyWithoutDiskSpace) {
   EXPECT_EQ(fs::hard_link_count(get_replica_path(id)), 3);
 }
 
+TEST_F(InputLinkerTest, UnreadableModeInvalidatesOnlyUsersThatRunTogether) {
+  const ObjectId id = add_replica(1, large_bytes_);
+  link_input(id, 1, kRunning);
+  fs::permissions(get_input_path(1), fs::perms::none);
+  link_input(id, 2, kRunning);
+  fs::permissions(get_input_path(1), fs::perms::owner_read);
+  linker_.has_seen_writer(links_[1]);
+  EXPECT_TRUE(invalidated_.empty());
+  fs::permissions(get_input_path(1), fs::perms::none);
+  linker_.has_seen_writer(links_[2]);
+  EXPECT_EQ(invalidated_, (std::vector<SandboxId>{1, 2}));
+  EXPECT_EQ(fs::status(get_replica_path(id)).permissions(), fs::perms{kReplicaMode});
+}
+
 TEST_F(InputLinkerTest, RejectsCorruptReplica) {
   const ObjectId id = add_replica(1, "bytes");
   ASSERT_OK(write_file(get_replica_path(id), "bytez"));

@@ -76,37 +76,19 @@ TEST_F(AttemptTest, KillsAttemptFurthestOverItsReservationNearDiskLimit) {
 }
 
 TEST_F(AttemptTest, GrantedDiskIsNotGivenToDownload) {
-  start_task(1, "", "reserved_disk_bytes: 10");
-  EXPECT_EQ(post_event(DiskRequested{1, 600}), Lines{"GrantDisk 1 700"});
+  assign_task(1, "", "reserved_disk_bytes: 10");
+  EXPECT_EQ(post_event(DiskRequested{1, 700}), Lines{"GrantDisk 1 700"});
   EXPECT_EQ(send_fetch(4, 301), Lines{});
   EXPECT_EQ(send_fetch(5, 300), Lines{"StartDownload 5"});
 }
 
-TEST_F(AttemptTest, KillsAttemptThatRequestsReservationOfAnother) {
+TEST_F(AttemptTest, CopyOfOutputDoesNotGetReservationOfAnotherAttempt) {
   start_task(1, "", "reserved_disk_bytes: 10");
   start_task(2, "", "reserved_disk_bytes: 600");
-  EXPECT_EQ(post_event(DiskRequested{1, 401}), (Lines{"KillAttempt 1", "GrantDisk 1 10"}));
-  EXPECT_EQ(post_exit(1, pb::OUTCOME_FAILED), (Lines{"RemoveSandbox 1", "attempt_finished OUTCOME_DISK_FULL"}));
+  post_exit(1, pb::OUTCOME_SUCCEEDED);
+  EXPECT_EQ(post_event(DiskRequested{1, 401}), Lines{"GrantDisk 1 10"});
+  post_event(OutputsFailed{1, pb::OUTCOME_DISK_FULL});
   EXPECT_EQ(last_frame_.messages(0).attempt_finished().peak_disk_bytes(), 401);
-}
-
-TEST_F(AttemptTest, DiskRequestWaitsForPendingDeleteAndEndingAttempt) {
-  send_fetch(4, 400);
-  start_task(1, "", "reserved_disk_bytes: 10");
-  start_task(2, "", "reserved_disk_bytes: 500");
-  send_delete(4);
-  post_exit(2, pb::OUTCOME_FAILED);
-  EXPECT_EQ(post_event(DiskRequested{1, 1000}), Lines{});
-  EXPECT_EQ(post_event(ReplicasDeleted{{{1, 4, 1}}}), Lines{});
-  EXPECT_EQ(post_event(SandboxRemoved{2}), Lines{"GrantDisk 1 1000"});
-}
-
-TEST_F(AttemptTest, KillAnswersWaitingDiskRequest) {
-  send_fetch(4, 400);
-  start_task(1, "", "reserved_disk_bytes: 10");
-  send_delete(4);
-  EXPECT_EQ(post_event(DiskRequested{1, 1000}), Lines{});
-  EXPECT_EQ(send_message("drop_job { job: 1 }"), (Lines{"KillAttempt 1", "GrantDisk 1 10"}));
 }
 
 TEST_F(AttemptTest, PutCountsOnceBeforeAndAfterItsSync) {
