@@ -56,6 +56,34 @@ it survived a crash of the worker.
 
 The tag derives from the lock file's inode, so the next worker on a directory also finds the tasks of its predecessor.
 
+## Second review of the worker
+
+Another reader went through `src/worker`, `runtime`, `store` and `base` with the manual pages of their system calls.
+[disk-limit.md](disk-limit.md) has the findings about the disk limit.
+
+| Finding | Consequence | Fix |
+|---|---|---|
+| The removal of a sandbox crossed mount points | A task that left a bind mount had the mounted files deleted | A mount is detached, and is otherwise an error |
+| A full file system was noticed only by samples 250 ms apart and at the exit, and the worker's own deletes ended it in between | A command that could not print its error either (Python's exit code 120) used a retry. A test reproduces this; it is the likely cause of the one failure under TSan | A sample precedes every delete, and the whole run time counts |
+| A missing output was never attributed to a full file system | It used a retry | It is checked like a failure |
+| Only the first process group of a task had kill sockets | `setsid` and `timeout` survived the worker and its supervisor together | The supervisor arms a pair for each group that it finds, every 250 ms |
+| `SIGHUP` had its default action, and nothing logged a kill or a crash | A worker could end without a log line | `SIGHUP` starts a drain, and the supervisor logs the death |
+| Closed standard descriptors were reused | With all three closed, the log went to a socket whose owner gets `SIGKILL` on input | They are opened on `/dev/null` |
+| `chmod 0` on a shared input was undone only at the next link | Without root, another attempt could not open its input | The mode is restored at every exit, and running users start again |
+| The data port's thread renamed finished downloads | One more disk call that could pause all transfers. No test | It has a thread of its own. The port still opens, reads and writes files itself |
+
+The silent death after `SIGSTOP` ([fault-tests.md](fault-tests.md)) is still unexplained. The worker installs no signal handler,
+and Asio retries the `EINTR` that `epoll_wait` returns after a stop. 37,339 stops of three busy workers in 150 s, 77 of
+them for 0.5 s or more, ended none. A shorter form is now a test.
+
+Left alone:
+
+- An attempt does not end while a process of its session cannot be killed, such as one of another user.
+- The store renames under its mutex when it replaces a written input or removes an unknown job. A disk that blocks there
+  also blocks the heartbeats.
+- A command that prints "No space left on device" about another file system is repeated without a limit while the
+  worker's own has less than 1 GiB free.
+
 ## Checked without a finding
 
 - **Journal order.** A segment's header is durable before its first record, a new segment starts only after the previous one

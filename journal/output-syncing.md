@@ -30,8 +30,7 @@ One thread per worker syncs everything that arrived during the previous sync, af
   is consumed within that time never reaches the disk as a file. A restart replays the segments.
 - Larger replicas get `sync_file_range`, `fdatasync`, and one `fsync` of the directory per batch.
 
-The log is not charged to the disk limit. It holds about 32 MiB at most and is used only while 256 MiB of the limit are
-free. If an append fails, the files are synced directly.
+The log has a fixed share of the disk limit ([disk-limit.md](disk-limit.md)). If it is full or an append fails, the files are synced directly.
 
 ## Result
 
@@ -46,3 +45,31 @@ free. If an append fails, the files are synced directly.
 With the log, `--no-sync` gains nothing measurable on small objects. On large ones it saves the disk write of every
 replica that is deleted before the kernel writes it back (the table above: 1,526 against 540 MB/s). It stays off, because
 a power loss could then lose an object that was reported as saved.
+
+## Large objects on one shared disk
+
+Joint writes 5.25 GB and downloads 0.39 bytes per byte, so 8 workers on one machine sync 7.3 GB on one disk. I expected late
+writeback, and outputs that wait behind the syncs of downloads, to cost time. Commit 10cd156 has both changes. The figures are
+seconds, from three alternating runs on an idle 32-core machine, of `joint --workers 8 --cpus 2` and of
+`large-objects --link-rate 100`.
+
+| Variant | joint | large-objects |
+|---|---|---|
+| **Before** | 4.41, 5.49, 5.67 | 10.62, 9.79, 9.89 |
+| Writeback starts before the hashing and during a download; downloads have their own sync thread | 6.22, 6.00, 5.35 | 10.84, 10.30, 9.77 |
+| Only the second thread | 6.26, 5.72, 5.32 | 10.24, 13.92, 10.09 |
+| Only the early writeback | 6.85, 5.98, 5.43 | 13.64, 10.99, 11.35 |
+| Both, and large downloads are never synced (not safe) | 4.97, 4.23, 4.43 | 10.56, 10.35, 13.21 |
+
+Neither change gained anything, and both were removed. Only fewer bytes help: joint already runs at 1.3 GB/s. The earlier 7.3 s
+and 12.9 s came from a busy machine.
+
+Unsynced downloads would save a quarter of joint's time. The scheduler would then have to know which copies are durable, in
+eviction, drains, second copies and the inventory after a restart, because it must never drop the last durable one. That was
+not built. It gains nothing where tasks outlast the kernel's 30 s until writeback, or where the disk is not the limit.
+
+## Many small files
+
+A checkpoint syncs up to 1,024 replicas, each with a flush of the disk's cache. They now run on one thread per 8 files, at most
+16. Submitting 10,000 input files of 3 bytes to 3 workers took 5.6, 4.7 and 12.9 s before and 2.8, 2.3 and 9.8 s after
+(alternating, load average 47, with 10cd156's other changes, which do not affect files this small).

@@ -1,0 +1,47 @@
+# Enforcing the disk limit
+
+## Problem
+
+No worker may exceed `--disk-limit`, and a worker has no privileges, quota or cgroup. Sandboxes are sampled, and `dd` passed a
+limit of 19 MiB in 5 of 60 runs ([code-review.md](code-review.md#the-disk-limit)). One run of tight-disks was 59 kB over a
+limit of 79 MB.
+
+## Bytes that were not counted
+
+| Bytes | Fix |
+|---|---|
+| The write-ahead log | It has a fixed capacity, which is subtracted from the limit. It now also stays in use on a nearly full disk |
+| A put, from its move into the store until its sync had finished. It was then subtracted a second time | Measurements include the puts |
+| Copies of small shared inputs, of inputs without a lease, and of an input that a task writes to | They are reserved first, or avoided |
+| An input that was deleted while the sandbox of a finished attempt still linked it | It counts until the sandbox is gone |
+| Copies and archives of outputs could take the space that was reserved for others | The state machine grants them |
+
+The 59 kB were not reproduced. The log was off at that limit. The third and fourth rows can explain them, and so can a task
+that wrote more than its reservation; the margin of 2.5 MB would cover each.
+
+## Options for the writes of tasks
+
+| Option | Result |
+|---|---|
+| `RLIMIT_FSIZE` | Not tried. It bounds one file, and also files outside the sandbox |
+| inotify with `O_ASYNC` and `F_SETSIG(SIGSTOP)`, which stops the process group after each write | Not tried. The signal shortens the reads of other processes, so `dd if=/dev/urandom count=10 \| gzip` would lose bytes |
+| seccomp user notification, which suspends each write until its bytes are reserved | Built in commit 3210864, and removed |
+| The monitor kills one sample earlier | 41 of 60 runs over the limit against 52 of 60, on one busy CPU; the largest excess grew from 30 to 81 MiB |
+| **Sampling, with a margin of 1/32** | Chosen |
+
+The seccomp filter was exact and cheap. `dd bs=1M` under 19 MiB ended at 19.0 MiB in all of 120 runs, where sampling passed
+the limit in 38 of the 60 on one CPU. It also held for `fallocate`, `writev`, `sendfile`, `splice` and `copy_file_range`. On
+an idle machine, disk-limited on 4 workers took 7.54, 6.75 and 6.68 s against 6.97, 6.57 and 6.50 s with sampling.
+
+It was removed because it changed results. Until the worker has received a notification, a signal whose handler lacks
+`SA_RESTART` fails the write with `EINTR`, even on a regular file, and `WAIT_KILLABLE_RECV` covers only the time after that. I
+knew this and expected programs to retry or to fail. A reviewer's C task with a 1 ms timer and `fprintf` delivered 49,721,086 of
+50,000,000 bytes and exited with 0, because stdio drops its buffer on that error. The filter also needs `no_new_privs`, which
+disables set-user-ID programs such as some installations of Apptainer.
+
+## What remains
+
+A task writes several GB/s into the page cache, and on a busy CPU the monitor runs some milliseconds late. The largest excess
+under sampling was 30 MiB. The margin is 32 MiB at a limit of 1 GiB and 192 MiB at 6 GiB,
+and it costs 3% of the capacity. It does not help a limit of tens of megabytes, or against `fallocate`.
+[docs/workers.md](../docs/workers.md#the-disk-limit) has the figures.
