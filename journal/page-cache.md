@@ -1,0 +1,70 @@
+# The page cache
+
+## Problem
+
+Joint took 26 to 32 s on 16 one-core virtual machines, and the workers were busy for 22 to 25 s of it. Each wrote 2.6 GB
+and received 1.0 GB. A profile of one worker during shuffle had 28% of the busy time in one kernel function,
+`post_alloc_hook`, which is the first touch of a new page. The guests report free blocks of 2 MiB to the host, which takes
+them back and must supply them again. Independent writes as much as joint in a third of the time, partly because it
+deletes early and reuses its pages.
+
+160 files of 6 MiB on 15 machines at once, each synced after its last write. Seconds per GB, as median (range):
+
+| | Write | Read |
+|---|---|---|
+| Pages stay cached | 2.5 (1.5 to 3.3) | 0.1 |
+| `POSIX_FADV_DONTNEED` after each file | 0.9 (0.4 to 1.4) | 0.5 (0.3 to 0.8) |
+| The same, with `POSIX_FADV_WILLNEED` before the read | | 1.0 (0.6 to 1.5) |
+| `O_DIRECT` | 0.7 (0.3 to 1.3) | 0.6 (0.2 to 1.2) |
+
+So here a byte of fresh cache costs as much as three reads from the disk. `placement.md` had dismissed this after one run
+with a cgroup limit. One run cannot show it: the makespan follows the slowest machine and varies by 3 s. The workers' mean
+busy time varies much less, and we compared by that.
+
+## A fixed limit
+
+The worker evicts the least recently used replicas beyond a limit. Inputs of attempts are pinned. Variants alternated on
+the same machines, and every run was verified.
+
+| Joint, seeds 17 to 20 | Seconds | Mean busy seconds | Read from disk per worker, GB |
+|---|---|--:|--:|
+| No limit | 26.2, 26.3, 22.6, 24.7 | 18.9 | 0 |
+| 500 MiB | 23.3, 22.1, 23.9, 24.9 | 17.4 | 2.8 |
+| 250 MiB | 23.9, 24.6, 23.9, 22.4 | 17.4 | 3.9 |
+| Adaptive (chosen) | 21.7, 23.1, 23.0, 29.4 | 17.7 | 0.5 |
+
+| Seeds 12 and 13, 20 minutes earlier | Joint, s | Mean busy | Shuffle, s | Mean busy |
+|---|---|--:|---|--:|
+| No limit | 27.8, 25.5 | 21.6 | 30.5, 28.0 | 23.2 |
+| 1,200 MiB | 23.7, 24.1 | 19.0 | | |
+| 500 MiB | 23.8, 23.7 | 18.7 | 26.3, 27.7 | 20.0 |
+
+The gain shrank as the machines aged. After 50 runs one guest had about 1 GB free in blocks too small to be reported,
+which stay cheap. The 29.4 s was not traced; that build still had the false stragglers of `cpu-bound-workers.md`.
+
+## The adaptive limit
+
+A fixed limit would harm ordinary machines, where a page costs far less than a disk read. So the worker measures both when
+its idle replicas first exceed 512 MiB:
+
+- If a read costs more than half of what a fresh page costs over a reused one, the limit rises by a quarter, and the
+  worker measures again when it gets there. Nothing is evicted.
+- Otherwise it evicts, and raises the limit by the evicted bytes times that ratio. As in ski rental, it then spends as much on
+  memory as on reads, and a long job ends up with the whole cache.
+
+| Measurement | Result |
+|---|---|
+| Memory: touch 16 MiB of anonymous huge pages twice | **Failed.** The first one showed 1.6 to 3.6 s/GB, but most later ones 0, even in a new process. The kernel's per-CPU list probably returned the probe's own huge pages |
+| Memory: write a temporary file of 16 MiB twice (chosen) | Up to 3.6 s/GB. It takes the same path as a task's output |
+| Disk: the best of 4 buffered reads of 1 MiB | **Failed.** 0.5 to 4.1 s/GB on a busy core, so most workers never evicted |
+| Disk: the best of 12 direct reads of up to 4 MiB (chosen) | 0.1 to 1.1 s/GB |
+
+Two details made no measurable difference on joint (seeds 14 to 16; the chosen rules took 22.5, 24.7 and 27.2 s, with
+18.7 s busy):
+
+| Change | Seconds | Mean busy |
+|---|---|--:|
+| The limit does not grow with evictions | 26.0, 24.8, 25.6 | 18.8 |
+| A replica that was just sent is evicted last instead of first | 25.2, 28.3, 24.5 | 19.0 |
+
+Not measured: physical machines, and the full campaign, whose workers fill their memory anyway.
