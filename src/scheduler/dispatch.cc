@@ -51,6 +51,15 @@ uint32_t count_job_slots(const Job& job, const WorkerEntry& worker) {
   return slot_count;
 }
 
+// Whether `task` stays out of the lookahead until a task of its class has shown its output sizes.
+bool should_wait_for_sizes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  if (estimate_disk_bytes(job, task) || count_job_slots(job, worker) < worker.cpus) return false;
+  // The plan may change, and roots that ran ahead would pin their outputs.
+  if (job.tasks[task].lane == Lane::kRoot) return true;
+  // The reservation is a large guess, for which downloaded inputs of later tasks would be evicted.
+  return get_input_disk_bytes(job, task, worker) + get_output_disk_bytes(job, task, worker) > worker.get_free_bytes();
+}
+
 // Assigns `task`, or moves it to a queue where it belongs.
 Step place_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
   state.metrics.lookup_count += job.graph->get_inputs(task).size() + job.graph->get_output_count(task) / 2;
@@ -63,9 +72,7 @@ Step place_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
     move_task(state, job, task, kUnreachableQueue);
   } else if (!is_eligible(state, job, task, worker)) {
     move_to_eligible_worker(state, job, task);
-  } else if (!estimate_disk_bytes(job, task) && job.tasks[task].lane == Lane::kRoot &&
-             count_job_slots(job, worker) >= worker.cpus) {
-    // Until the first sizes are known, the plan may change, and roots that ran ahead would pin their outputs.
+  } else if (should_wait_for_sizes(job, task, worker)) {
     return Step::kWindowFull;
   } else if (!try_assign_task(state, job, task, worker)) {
     return Step::kBlocked;

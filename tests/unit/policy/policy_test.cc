@@ -167,6 +167,20 @@ TEST(ReplicationTest, CopiesIrreplaceableObjectBeforeItsAbsentHolderIsLost) {
   }
 }
 
+TEST(DiskTest, ReservationsWithoutSampleEvictNothingFromAmpleDisks) {
+  TaskLines tasks;
+  TaskLines consumers(64);
+  for (int producer = 0; producer < 8; ++producer) {
+    tasks.push_back({fmt::format("producer-{}", producer), {}, std::vector(consumers.size(), 20 * kMegabyte), 100});
+    for (size_t index = 0; index < consumers.size(); ++index) {
+      consumers[index].name = fmt::format("consumer-{}", index);
+      consumers[index].inputs.push_back(fmt::format("{}/o{}", tasks.back().name, index));
+    }
+  }
+  tasks.insert(tasks.end(), consumers.begin(), consumers.end());
+  EXPECT_EQ(run_to_success(make_scenario(4, tasks)).metrics.eviction_count, 0);
+}
+
 TEST(DiskTest, WritesTenTimesTheDisksAtLittleCost) {
   Scenario scenario = make_scenario(4, make_cohorts(96, kMegabyte, kMegabyte, 20));
   const double unlimited_seconds = measure_seconds(scenario);
