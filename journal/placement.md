@@ -35,7 +35,8 @@ Joint, 41.5 GB written. Every run is listed and was verified. The machines are n
 - **Local consumers first.** Task logs showed merges that finished at 16, 19 and 27 s although their inputs were local
   at 10 s. They were queued by rank behind calls that needed downloads.
 - **The page cache was a wrong guess.** A profile put 27% of the busy time in first touches of pages, which these
-  virtual machines fault in from the host. Limiting the cache to recycle pages gained nothing on joint.
+  virtual machines fault in from the host. Limiting the cache to recycle pages gained nothing on joint. That was one run, and
+  `page-cache.md` later found a gain.
 
 ## What is left
 

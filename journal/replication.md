@@ -95,3 +95,10 @@ One run each, all three at once.
 The cost-aware policy did not help here: it expects 2% of the workers to be lost per hour until it has seen a loss, and
 this was the first. `full-campaign.md` has the run on 400 machines, where 16% were lost in 400 s and reruns took 9.4% of
 the task time for 10% more bytes moved.
+
+## Absent holders of what cannot be remade
+
+In a chaos run on 7 workers, 4 of 24 jobs lost both copies of an input. In the two that were traced, the holders died 1.3
+and 2.4 leases apart, and the survivor was idle in between. A silent holder counted until it was declared lost, and no copy
+started during the grace period after a scheduler restart. Now a further copy starts as soon as a holder is absent, and a
+fifth of a lease into the grace period. It evicts nothing, because the holder usually returns.
