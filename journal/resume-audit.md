@@ -30,6 +30,10 @@ collectors, and replaced workers with empty ones (`--lease=500ms --replication=n
 | Reordered samples kept results that depended on `HANDOFF_TASK_INDEX` | The index is left out of fingerprints, so that a new sample outdates nothing | It is included if the command names it. A script that reads it is not seen |
 | Results of removed samples stayed, and tasks without results never ran, both silently | By design | The command counts them |
 
+The fix for the second finding first gave revision 0 to any result whose listing preceded a change of any digest. The
+soak then found resumes that reran up to 34 tasks after a finished job with a rollback. A result now gets the revision
+that the digests had at its listing.
+
 ## Options for overlapping jobs
 
 | Option | Why not |

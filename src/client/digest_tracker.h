@@ -15,25 +15,28 @@ namespace handoff {
 // Thread-safe.
 class DigestTracker {
  public:
-  struct Update {
-    std::string lines;
-    uint64_t change_count = 0;  // Of add_digests, up to the last digest that `lines` covers.
-  };
-
   // Queues the parallel `fingerprints` and `digests`. Returns how often reruns have changed a digest so far.
   uint64_t add_digests(absl::Span<const uint64_t> fingerprints, absl::Span<const uint64_t> digests);
 
   // Sets the digests of `manifest` to the job's, also where another job has changed them since the last call.
   // The caller appends the returned lines, and excludes other writers from its read of `manifest` until then.
-  Update apply_digests(Manifest* manifest);
+  std::string apply_digests(Manifest* manifest);
+  // Returns the revision of `manifest` at which its digests were the job's after `change_count` changes. Requires an
+  // apply_digests since add_digests returned that count.
+  uint64_t get_revision(const Manifest& manifest, uint64_t change_count);
 
  private:
-  using Entry = std::pair<uint64_t, uint64_t>;  // A fingerprint and its digest.
+  struct Entry {
+    uint64_t fingerprint = 0;
+    uint64_t digest = 0;
+    bool is_change = false;  // A rerun has replaced an earlier digest of this job.
+  };
 
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, uint64_t> digests_;  // By fingerprint.
   std::vector<Entry> queued_entries_;
   uint64_t change_count_ = 0;
+  std::vector<uint64_t> revisions_before_changes_;  // One per applied change.
   uint64_t applied_revision_ = 0;
 };
 

@@ -148,15 +148,15 @@ absl::Status ResultDirectory::check_target(const StagedResult& result) const {
 absl::Status ResultDirectory::append_records(std::span<const StagedResult> results) {
   HANDOFF_RETURN_IF_ERROR(update_manifest(directory_, &manifest_));
   for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(check_target(result));
-  DigestTracker::Update update = digest_tracker_.apply_digests(&manifest_);
+  std::string lines = digest_tracker_.apply_digests(&manifest_);
   for (const StagedResult& result : results) {
     ResultRecord record = result.record;
-    // A result may descend from other outputs than the digests say if a rerun followed its listing, or if a later job
-    // has remade the results that this one was given. Revision 0 outdates it if any of its ancestors has changed.
-    record.revision = result.digest_change_count == update.change_count && !is_superseded() ? manifest_.revision : 0;
-    update.lines += format_result_line(result.path, record);
+    // A later job may have remade the results that this one was given. Revision 0 outdates a result if any of its
+    // ancestors has ever changed.
+    record.revision = is_superseded() ? 0 : digest_tracker_.get_revision(manifest_, result.digest_change_count);
+    lines += format_result_line(result.path, record);
   }
-  HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory_, update.lines));
+  HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory_, lines));
   return update_manifest(directory_, &manifest_);
 }
 

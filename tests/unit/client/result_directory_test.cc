@@ -179,6 +179,29 @@ TEST_F(SplitResumeTest, OutdatesLateResultOfSupersededJob) {
   EXPECT_THAT(plan_job().kept_results, testing::IsEmpty());
 }
 
+TEST_F(SplitResumeTest, KeepsResultListedBeforeChangeOfUnrelatedTask) {
+  constexpr uint64_t kUnrelatedFingerprint = 77;
+  const auto results = open_directory(kJob);
+  add_split_digest(*results, 1);
+  results->get_digest_tracker().add_digests({kUnrelatedFingerprint}, {1});
+  const uint64_t change_count = add_split_digest(*results, 3);
+  results->get_digest_tracker().add_digests({kUnrelatedFingerprint}, {2});
+  install_copy(*results, kJob, "a", change_count);
+  install_copy(*results, kJob, "b", change_count);
+  EXPECT_THAT(plan_job().kept_results, testing::ElementsAre("a/x", "b/x"));
+}
+
+TEST_F(SplitResumeTest, OutdatesResultListedBeforeRollbackToDigestOfConcurrentJob) {
+  const auto first = open_directory(kJob);
+  const auto second = open_directory(kOtherJob);
+  const uint64_t change_count = add_split_digest(*first, 1);
+  install_copy(*first, kJob, "a", change_count);
+  install_copy(*second, kOtherJob, "b", add_split_digest(*second, 3));
+  add_split_digest(*first, 3);
+  install_copy(*first, kJob, "a", change_count);
+  EXPECT_THAT(plan_job().kept_results, testing::Not(testing::Contains("a/x")));
+}
+
 TEST_F(SplitResumeTest, OutdatesResultListedBeforeRollback) {
   const auto results = open_directory(kJob);
   const uint64_t first_change_count = add_split_digest(*results, 1);
