@@ -23,7 +23,7 @@ WAIT = 'until [ -e "$GATE_PATH" ]; do sleep 0.1; done'
 WORKER_CPUS = 8
 
 INPUT_FILES = {"samples.csv": "sample\n007\nS2\n", "007.txt": "AC\n", "S2.txt": "GT\n", "reference/chr1": "N\n"}
-# `padding` is too large for the replica log, and `bam` is small enough.
+# `padding` is too large for the replica log, and `bam` is small enough. The fingerprint of `index` covers its index.
 TOML_JOB = f"""
 tables = ["samples.csv"]
 files = {{ reads = "{{sample}}.txt", reference = "reference" }}
@@ -39,7 +39,7 @@ for = ["sample"]
 inputs = ["align/bam"]
 outputs = ["index"]
 results = ["index"]
-command = '{LOG}; mkdir -p out/index/nested; cp in/align/bam out/index/nested/$sample'
+command = '{LOG}; : $HANDOFF_TASK_INDEX; mkdir -p out/index/nested; cp in/align/bam out/index/nested/$sample'
 
 [tasks.call]
 inputs = ["align/*", "index/index", "files/reference"]
