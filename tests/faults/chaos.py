@@ -17,14 +17,32 @@ from check_history import add_requirement_argument, report_history
 from fault_cluster import LEASE_SECONDS, FaultCluster
 from harness import BINARY
 from history import SCHEDULER, History
-from load import Client, add_load_arguments
-from monitor import measure_process, record_traffic, record_usage
+from load import Client, add_load_arguments, flip_last_bit
+from monitor import list_replicas, measure_process, record_traffic, record_usage
 
 SCHEDULER_ARGUMENTS = (f"--lease={LEASE_SECONDS}s", "--snapshot-interval=64KB", "--digest-interval=2s")
 # This worker gets no faults, so that a leak in a long-lived worker shows.
 STABLE_WORKER = "w0"
-DISK_LIMIT = 200_000_000
+# A worker enforces a small limit by intercepting writes, and a large one by sampling.
+SMALL_DISK_LIMIT = 200_000_000
+LARGE_DISK_LIMIT = 4_000_000_000
 SLOW_LINK_BYTES_PER_SECOND = 500_000
+KILL_KINDS = ("kill", "wipe", "revert", "corrupt")
+
+
+def damage_directory(kind: str, directory: Path) -> None:
+    """Empties a killed worker's directory, exchanges it for that of its last `revert`, or corrupts replicas."""
+    if kind == "wipe":
+        shutil.rmtree(directory, ignore_errors=True)
+    elif kind == "revert" and directory.exists():
+        old, current = directory.with_suffix(".old"), directory.with_suffix(".current")
+        directory.rename(current)
+        if old.exists():
+            old.rename(directory)
+        current.rename(old)
+    elif kind == "corrupt":
+        for path in sorted(list_replicas(directory / "jobs"))[::2]:
+            flip_last_bit(directory / "jobs" / path)
 
 
 class Chaos:
@@ -58,8 +76,8 @@ class Chaos:
         return history
 
     def _start_worker(self, name: str) -> None:
-        is_tight = self._options.tight_disk_limit is not None and int(name[1:]) % 3 == 1
-        disk_limit = self._options.tight_disk_limit if is_tight else DISK_LIMIT
+        disk_limits = (LARGE_DISK_LIMIT, self._options.tight_disk_limit or SMALL_DISK_LIMIT, SMALL_DISK_LIMIT)
+        disk_limit = disk_limits[int(name[1:]) % len(disk_limits)]
         self._cluster.create_data_link(name).to_client.max_bytes_per_second = self._options.link_rate
         self._cluster.add_worker(name, "--drain-timeout=20s", shape=1, disk_limit=disk_limit, wait=False)
 
@@ -73,7 +91,7 @@ class Chaos:
             if target == SCHEDULER:
                 self._inject_scheduler_fault(generator.choice(["kill", "kill", "hang"]), seconds)
             else:
-                kinds = ["kill", "wipe", "hang", "both", "inbound", "outbound", "cut", "drain", "slow"]
+                kinds = [*KILL_KINDS, "hang", "both", "inbound", "outbound", "cut", "drain", "slow"]
                 self._inject_worker_fault(generator.choice(kinds), target, seconds)
 
     def _inject_scheduler_fault(self, kind: str, seconds: float) -> None:
@@ -88,11 +106,10 @@ class Chaos:
     def _inject_worker_fault(self, kind: str, name: str, seconds: float) -> None:
         cluster = self._cluster
         cluster.check_running(name)
-        if kind in ("kill", "wipe"):
+        if kind in KILL_KINDS:
             cluster.kill_worker(name)
             time.sleep(seconds)
-            if kind == "wipe":
-                shutil.rmtree(cluster.workers[name].directory, ignore_errors=True)
+            damage_directory(kind, cluster.workers[name].directory)
             self._start_worker(name)
         elif kind == "drain":
             cluster.begin_fault("drain", name)

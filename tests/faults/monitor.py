@@ -37,6 +37,12 @@ def scan_directory(root: Path) -> dict[str, int]:
     return {entry: sum(inodes.values()) for entry, inodes in sizes.items()}
 
 
+def list_replicas(jobs_directory: Path) -> set[str]:
+    """Returns the relative paths of the complete replicas."""
+    paths = glob.glob("*/*", root_dir=jobs_directory)
+    return {path for path in paths if REPLICA_FILE_NAME.fullmatch(os.path.basename(path))}
+
+
 class Scanner:
     """Records the bytes of each job in a worker's directory, and the replicas added and removed between scans."""
 
@@ -50,17 +56,13 @@ class Scanner:
     def record_scan(self, sent_bytes: int = 0, exit_code: int | None = None) -> None:
         """`sent_bytes` is a counter that includes the worker's uploads. `exit_code` is that of a finished drain."""
         fields: Record = {"time": round(get_time(), 3), "jobs": scan_directory(self._jobs_directory)}
-        paths = self._list_replicas()
+        paths = list_replicas(self._jobs_directory)
         new_paths = sorted(paths - (self._replica_paths or set()))
         fields["added"] = {path: self._read_object_name(path) for path in new_paths}
         fields["removed"] = None if self._replica_paths is None else sorted(self._replica_paths - paths)
         fields |= {"limit_bytes": self.limit_bytes, "sent_bytes": sent_bytes, "exit_code": exit_code}
         append_record(self._log_path, "scan", worker=self._worker, **fields)
         self._replica_paths = paths
-
-    def _list_replicas(self) -> set[str]:
-        paths = glob.glob("*/*", root_dir=self._jobs_directory)
-        return {path for path in paths if REPLICA_FILE_NAME.fullmatch(os.path.basename(path))}
 
     def _read_object_name(self, path: str) -> str:
         """Returns the input name in the replica's header, or "" if it has none or was deleted."""

@@ -14,8 +14,6 @@ from logged_task import Record, compute_lineage, list_object_files
 
 # An upper bound of an object's header, and of the padding in a directory's archive.
 HEADER_BYTES = 10_000
-# A worker copies such an input if another attempt has linked it, and the copy counts as written.
-MAX_COPIED_INPUT_BYTES = 256 << 10
 
 
 class Workload:
@@ -65,19 +63,12 @@ class Workload:
 
     def add_disk_hints(self) -> None:
         """Sets each task's `disk` to an upper bound of the bytes that it adds to its sandbox."""
-        input_sizes = {f"files/{name}": size for name, size in self._file_sizes.items()}
         for task in self.tasks:
             spec = json.loads(task["command"][-1])
-            input_sizes |= {f"{task['name']}/{name}": size for name, size in spec["outputs"].items()}
             sizes = ((size + HEADER_BYTES) * len(list_object_files(name)) for name, size in spec["outputs"].items())
             # Each of the two puts copies an output, and a directory is stored as an archive.
             copy_counts = (3 if spec["uses_put"] else len(list_object_files(name)) for name in spec["outputs"])
             task["disk"] = sum(size * count for size, count in zip(sizes, copy_counts, strict=True))
-            task["disk"] += sum(
-                input_sizes[name] + HEADER_BYTES
-                for name in task["inputs"]
-                if input_sizes[name] <= MAX_COPIED_INPUT_BYTES
-            )
 
     def edit_command(self, task: Record) -> None:
         self._revisions[task["name"]] += 1
