@@ -185,7 +185,12 @@ class Client:
             workload.job_name = f"{workload.name}.{index}"
             command = ("run", workload.write_job(directory), "--results", results_directory, "--resume")
             deadline = time.monotonic() + self.options.job_timeout
-            resume = {"results": read_results(workload, results_directory), "lineages": workload.compute_lineages()}
+            resume: Record = {
+                "results": read_results(workload, results_directory),
+                "lineages": workload.compute_lineages(),
+            }
+            if (manifest := results_directory / ".handoff/manifest").exists():
+                resume["manifest"] = manifest.read_text()  # Only for the diagnosis of a violation.
             record_submit(self.history_directory, workload, resume)
             if generator.random() < self.options.interrupt_rate / 2:
                 seconds = generator.uniform(0, 5 * self.options.max_seconds)
@@ -201,13 +206,18 @@ class Client:
 
     def _interrupt_run(self, deadline: float, workload: Workload, seconds: float, *arguments: Argument) -> Any:
         """Kills the command `seconds` after its job is listed, cancels the job, and returns its status."""
-        command = self._make_command(*arguments)
-        with subprocess.Popen(
-            command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env=self.environment
-        ) as run:
-            jobs = self._retry_command(deadline, "jobs", "--prefix", workload.job_name)
-            time.sleep(seconds)
-            run.kill()
+        command, jobs = self._make_command(*arguments), None
+        # The command exits without a job if the scheduler is down at its start.
+        while not jobs and time.monotonic() < deadline:
+            with subprocess.Popen(
+                command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, env=self.environment
+            ) as run:
+                has_exited = False
+                while not (jobs or has_exited and jobs is not None) and (timeout := deadline - time.monotonic()) > 0:
+                    has_exited = run.poll() is not None
+                    jobs = self._run_command(timeout, "jobs", "--prefix", workload.job_name)
+                time.sleep(seconds)
+                run.kill()
         return jobs and self._cancel_job(deadline, workload, jobs[0]["id"])
 
 
