@@ -23,7 +23,7 @@ from monitor import list_replicas, measure_process, record_traffic, record_usage
 SCHEDULER_ARGUMENTS = (f"--lease={LEASE_SECONDS}s", "--snapshot-interval=64KB", "--digest-interval=2s")
 # This worker gets no faults, so that a leak in a long-lived worker shows.
 STABLE_WORKER = "w0"
-# A worker enforces a small limit by intercepting writes, and a large one by sampling.
+# Only a worker with a large limit keeps a write-ahead log and copies small inputs.
 SMALL_DISK_LIMIT = 200_000_000
 LARGE_DISK_LIMIT = 4_000_000_000
 SLOW_LINK_BYTES_PER_SECOND = 500_000

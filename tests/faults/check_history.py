@@ -19,6 +19,7 @@ from check_storage import (
     check_directories,
     check_second_copies,
     is_input_lost,
+    list_scans_over_limit,
 )
 from check_usage import check_usage, compute_levels
 from features import count_features
@@ -138,6 +139,7 @@ def summarize_history(history: History, violations: list[Violation]) -> Record:
         "rerun_count": sum(previous.exit_code == 0 for previous, _ in pairs),
         "fault_counts": Counter(f"{f.kind} {SCHEDULER if f.target == SCHEDULER else 'worker'}" for f in history.faults),
         "scan_count": len(scans),
+        "over_limit_scan_count": len(list_scans_over_limit(scans)),
         "peak_worker_bytes": max((sum(scan["jobs"].values()) for scan in scans), default=0),
         "scheduler_received_bytes": history.count_scheduler_bytes(),
         "replica_bytes": sum(item.size_bytes for job in jobs for items in job.replicas.values() for item in items),

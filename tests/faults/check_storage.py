@@ -12,6 +12,8 @@ CLEANUP_SECONDS = 30
 DELETE_SECONDS = 10
 # An object with more consumers may count as widely read, and keep two copies for reruns.
 MAX_INTERMEDIATE_CONSUMER_COUNT = 8
+# A scan takes a while, and a sandbox outlives the last record of its attempt.
+SANDBOX_SECONDS = 1
 MISSING_INPUT_ERROR = re.compile(r"(\S+) (?:is needed and )?has replica_count=0")
 # Control messages: a share of the objects' bytes that is far below one copy, and an allowance per task.
 CONTROL_BYTES_SHARE = 0.1
@@ -107,9 +109,30 @@ def check_scans(history: History, worker: str, scans: list[Record]) -> Iterator[
     if all(fault.kind in DELAY_KINDS for fault in history.find_faults(math.inf, math.inf, worker)):
         leaks |= scans[-1]["jobs"]
     yield from (Violation("leak", f"{worker} kept {size} bytes in jobs/{entry}") for entry, size in leaks.items())
-    for scan in scans:
-        if (size := sum(scan["jobs"].values())) > (scan["limit_bytes"] or math.inf):
-            yield Violation("disk_limit", f"{worker} had {size} bytes at {scan['time']}, over {scan['limit_bytes']}")
+
+
+def list_scans_over_limit(scans: list[Record]) -> list[Record]:
+    return [scan for scan in scans if sum(scan["jobs"].values()) > (scan["limit_bytes"] or math.inf)]
+
+
+def check_disk_limit(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
+    """Only the sandbox of a task that outgrows a tight disk may exceed the limit, until the worker samples it."""
+    jobs = history.jobs.values()
+    for scan in list_scans_over_limit(scans):
+        time, limit_bytes = scan["time"], scan["limit_bytes"]
+        replicas = (item for job in jobs for items in job.replicas.values() for item in items if item.worker == worker)
+        replica_bytes = sum(replica.size_bytes for replica in replicas if replica.start < time < replica.last_seen)
+        is_outgrown = any(
+            attempt.start - SANDBOX_SECONDS < time < attempt.activity_times[-1] + SANDBOX_SECONDS
+            and history.may_outgrow_disk(job, attempt)
+            for job in jobs
+            for attempt in job.list_attempts()
+            if attempt.worker == worker and str(attempt.job_id) in scan["jobs"]
+        )
+        if replica_bytes > limit_bytes or not is_outgrown:
+            yield Violation(
+                "disk_limit", f"{worker} had {sum(scan['jobs'].values())} bytes at {time}, over {limit_bytes}"
+            )
 
 
 def check_drains(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
@@ -136,6 +159,7 @@ def check_directories(history: History) -> Iterator[Violation]:
         yield Violation("incomplete_history", f"{worker} has no directory scan")
     for worker, scans in history.scans.items():
         yield from check_scans(history, worker, scans)
+        yield from check_disk_limit(history, worker, scans)
         yield from check_drains(history, worker, scans)
     yield from check_returns(history)
     yield from check_scheduler_traffic(history)

@@ -137,13 +137,16 @@ def test_surviving_copy_makes_a_rerun_needless(script, faults, expected_kinds):
     ("change_history", "expected_kinds"),
     [
         (lambda script: None, set()),
-        (lambda script: script.tasks["b"].update(disk=10), {"needless_rerun"}),
-        (lambda script: script.add_scan("w4", 0, {}, limit_bytes=999), {"needless_rerun"}),
+        (lambda script: script.tasks["b"].update(disk=10), {"needless_rerun", "disk_limit"}),
+        (lambda script: script.add_scan("w4", 0, {}, limit_bytes=999), {"needless_rerun", "disk_limit"}),
         (lambda script: script.add_replica("b/x", "w3", 35, 40), {"needless_rerun"}),  # It has committed.
+        (lambda script: script.add_replica("a/x", "w2", 25, 35, size=1001), {"disk_limit"}),
+        (lambda script: script.add_scan("w2", 35, {"1": 1001}), {"disk_limit"}),
     ],
 )
 def test_only_a_task_without_a_hint_may_outgrow_a_tight_disk(script, change_history, expected_kinds):
     script.has_tight_disks = True
+    script.add_scan("w2", 31, {"1": 1001})
     script.add_attempt("b", 2, "w1", start=70, version=1)
     change_history(script)
     assert script.find_violations() == expected_kinds

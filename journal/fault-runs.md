@@ -1,0 +1,59 @@
+# Runs of the history checker
+
+The checker is described in [history-checker.md](history-checker.md). The first three sections used its first version,
+which saw neither replicas nor resumes.
+
+## On 16 machines
+
+One run at commit 2f354bc: 16 workers, a scheduler and a client on one-core virtual machines, default lease, four jobs
+at a time of about 150 tasks, outputs up to 12 MB. Power loss dropped unsynced writes.
+
+| Phase | Faults | Jobs finished / cancelled | Results | Attempts | Interrupted | Finished tasks rerun |
+|---|---|---|---|---|---|---|
+| Scheduler only, 165 s | Power loss for 2, 45 and 8 s; a 16 s pause; a 20 s partition; its clock +3 h and back; one worker's -2 h and back | 14 / 2 | 664 | 2,030 | 0 | 0 |
+| Everything, 265 s | Workers: 4 power losses, 2 pauses, 2 partitions (one of 3 workers), 2 one-way partitions, one cut from its peers only, a drain, 2 destroyed. Scheduler: power loss for 5 and 35 s. Then power loss on all at once | 33 / 2 | 1,440 | 5,077 | 24 | 86 |
+
+The checker found 0 wrong results, 0 overlaps, 0 duplicates, 0 needless reruns, 0 hangs and 0 leaked bytes. The logs of
+the two destroyed workers were lost, so their attempts are not counted. On workers without a fault at the time, no scan
+(one a second) saw a job's directory later than 0.01 s after the client had seen the job end. A job's `elapsed_seconds`
+follows the time of day, so it was wrong across the clock steps.
+
+## On one machine
+
+The machine had 32 cores and a load average near 50.
+
+| Run | Outcome |
+|---|---|
+| The 153 tests, 11 processes | 94 s |
+| The same on 2 cores, 8 processes / 2 processes | 160 s / 434 s, so `make test` gives them more processes than cores |
+| ASan with UBSan, and TSan | No report. Two tests failed in each, which gave the full-disk finding and two of the wrong expectations |
+| `chaos.py`, 300 s, 6 MB disks | 144 faults, 3,315 attempts, peak 5.9 MB, 0 violations |
+| `chaos.py`, 300 s, outputs up to 6 MB | 144 faults, 3,144 attempts, 0 violations |
+
+In each of those two chaos runs, one job failed with the missing-input error for a `rerun = "never"` output. The checker
+accepts that error if two workers had faults during the job; it cannot tell whether they were the two holders.
+
+The full-disk failure is intermittent: the ASan build from before the fix passed that test in three further runs. The
+fixed release build passed it in three runs of the suite, which does not prove the fix.
+
+A soak of 720 s on 7 workers had 351 faults, 250 jobs (35 cancelled, 3 failed with the missing-input error) and 10,447
+attempts, with 0 violations. Between the second and the last quarter, the medians of descriptors, processes, and the
+stable worker's memory and disk stayed level. The scheduler's memory went from 18.9 to 25.5 MB and its directory from 3.1
+to 5.8 MB. That is within the checker's allowance but not level. The likely cause is the record of ended jobs, whose
+bound of 1,000 the run did not reach.
+
+## The repeat on the later code
+
+The run on 16 machines was repeated with the same faults after the reviews: 42 jobs, 5,980 attempts, 39 faults and 0
+violations, with every `jobs/` empty at the end. Three small scheduler fixes came later: the reset described below, and
+the last two of `simulator-bugs.md`.
+
+A soak of 1,830 s on `37a0c0b` had 902 faults, 528 jobs and 22,569 attempts. Descriptors, processes and the stable
+worker stayed level. The scheduler's memory rose from 23 to 36 MB and its directory from 5 to 11 MB, with fewer ended
+jobs than the 1,000 that it keeps. **Three jobs hung** for more than 240 s. Each had lost both copies of an input, and
+every scheduler restart began the 20 s wait for a holder anew, while the soak killed the scheduler every 13 s. The wait
+is now journaled. A review of that fix found that the journaled wait outlived the return of a holder, so a second loss
+could fail early; it is now reset. A soak of 480 s with both changes had 233 faults, 210 jobs and 0 violations.
+
+`test_producers_wait_for_slow_consumers` failed once because it took the first 8 producers from the order of their logs,
+and a first-wave process logged late. It now names them. An independent reading found the new form as strict.
