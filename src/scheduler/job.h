@@ -67,7 +67,7 @@ struct Object {
 struct Component {
   uint32_t open_count = 0;  // Open tasks and undelivered results.
   bool has_holds = false;
-  TaskIndex first_task = kNone;  // The others follow in Job::next_component_task.
+  TaskIndex first_task = kNone;  // Whose holds are not released. The others follow in Job::next_component_task.
 };
 
 enum class GroupState : uint8_t { kClosed, kQueued, kPlanning, kOpen, kClaimed };

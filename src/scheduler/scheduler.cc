@@ -53,6 +53,11 @@ void handle_worker_message(State& state, WorkerEntry& worker, const pb::WorkerMe
   }
 }
 
+bool has_listed_work(const Worklists& lists) {
+  return !(lists.lost_objects.empty() && lists.unreferenced_objects.empty() && lists.finished_components.empty() &&
+           lists.under_replicated.empty() && lists.dispatch_workers.empty() && lists.transfer_workers.empty());
+}
+
 // Rechecks the conditions that no single event announces.
 void handle_slow_tick(State& state) {
   for (Job* job : state.live_jobs) {
@@ -178,11 +183,7 @@ Effects Scheduler::take_effects() {
   if (state.outbox.has_records()) record_dirty_totals(state);
   Effects effects = state.outbox.take_effects();
   effects.has_starving_workers = !state.starving_workers.empty();
-  const Worklists& lists = state.worklists;
-  effects.has_deferred_work =
-      !state.is_in_grace_period() &&
-      !(lists.dispatch_workers.empty() && lists.transfer_workers.empty() && lists.lost_objects.empty() &&
-        lists.unreferenced_objects.empty() && lists.under_replicated.empty());
+  effects.has_deferred_work = !state.is_in_grace_period() && has_listed_work(state.worklists);
   state.bytes_since_snapshot += effects.journal_batch.size();
   return effects;
 }

@@ -4,6 +4,7 @@
 #include "scheduler/persistence.h"
 #include "scheduler/queues.h"
 #include "scheduler/root_admission.h"
+#include "scheduler/work_budget.h"
 
 namespace handoff {
 namespace {
@@ -110,8 +111,11 @@ void update_readiness(State& state, Job& job, TaskIndex task) {
 
 void release_holds(State& state, Job& job, uint32_t component) {
   Component& entry = job.components[component];
-  if (entry.open_count > 0 || !std::exchange(entry.has_holds, false)) return;
-  for (TaskIndex task = entry.first_task; task != kNone; task = job.next_component_task[task]) {
+  if (entry.open_count > 0 || !entry.has_holds) return;
+  for (const WorkBudget budget(state, WorkBudget::kWorklist); entry.first_task != kNone;) {
+    if (budget.is_spent()) return state.worklists.finished_components.push_front(make_key(job.get_id(), component));
+    const TaskIndex task = std::exchange(entry.first_task, job.next_component_task[entry.first_task]);
+    state.metrics.lookup_count += 1 + job.graph->get_inputs(task).size();
     if (!job.can_rerun(task)) continue;
     for (const ObjectIndex input : job.graph->get_inputs(task)) {
       if (job.is_held_for_reruns(input) && --job.objects[input].hold_count == 0) {
@@ -119,6 +123,7 @@ void release_holds(State& state, Job& job, uint32_t component) {
       }
     }
   }
+  entry.has_holds = false;
 }
 
 }  // namespace handoff

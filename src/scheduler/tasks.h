@@ -18,7 +18,7 @@ void update_availability(State& state, Job& job, ObjectIndex object);
 // Queues or unqueues `task` if its readiness has changed.
 void update_readiness(State& state, Job& job, TaskIndex task);
 
-// Releases the holds of the component's tasks if none of them can rerun any more.
+// Releases the holds of the component's tasks if none of them can rerun any more. Requeues a large component.
 void release_holds(State& state, Job& job, uint32_t component);
 
 }  // namespace handoff

@@ -100,7 +100,7 @@ void start_worker_transfers(State& state, WorkerEntry& worker, const WorkBudget&
     transfers.waiters.pop_front();
     if (try_download(state, state.get_worker(destination), key) == worker.index) break;
   }
-  while (worker.can_serve() && is_download_window_open(worker)) {
+  while (worker.can_serve() && is_download_window_open(worker) && !budget.is_spent()) {
     auto& queue = transfers.urgent_queue.empty() ? transfers.background_queue : transfers.urgent_queue;
     if (queue.empty()) {
       if (!admit_early_transfer(state, worker, budget)) return;

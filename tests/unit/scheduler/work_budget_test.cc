@@ -12,6 +12,12 @@ constexpr uint64_t kReplicaCount = kWorkerCount * kOutputCount;
 // The budgets of all phases that these jobs reach, and the step that exceeds each.
 const uint64_t kMaxTurnWorkCount = 12 * SchedulerOptions().work_budget;
 
+std::string format_output_names() {
+  std::vector<std::string> names;
+  for (int index = 0; index < kOutputCount; ++index) names.push_back(fmt::format(R"("o{}")", index));
+  return fmt::format("{}", fmt::join(names, ","));
+}
+
 class WorkBudgetTest : public SchedulerTest {
  protected:
   void SetUp() override {
@@ -24,27 +30,31 @@ class WorkBudgetTest : public SchedulerTest {
 
   // Commits one producer per worker. The outputs stay stored until their consumers run.
   void store_outputs(uint32_t consumer_cpus) {
-    std::vector<std::string> outputs;
-    for (int index = 0; index < kOutputCount; ++index) outputs.push_back(fmt::format(R"("o{}")", index));
     std::string job_text;
     for (uint64_t index = 0; index < kWorkerCount; ++index) {
       job_text += fmt::format(R"({{"name":"make{0}","command":"true","outputs":[{1}]}})"
                               "\n"
                               R"({{"name":"read{0}","command":"true","cpus":{2},"inputs":["make{0}/*"]}})"
                               "\n",
-                              index, fmt::join(outputs, ","), consumer_cpus);
+                              index, format_output_names(), consumer_cpus);
     }
     submit_job(compile_json_lines(job_text, {}).value().graph);
     advance_time(kSecond);
+    ASSERT_EQ(assigned_attempts_.size(), kWorkerCount);
+    commit_attempts(kOutputCount);
+  }
+
+  void commit_attempts(int output_count) {
     for (const auto& [worker_id, attempts] : std::exchange(assigned_attempts_, {})) {
-      ASSERT_EQ(attempts.size(), 1);
-      pb::WorkerMessage message;
-      pb::AttemptFinished& report = *message.mutable_attempt_finished();
-      *report.mutable_id() = attempts[0];
-      report.mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
-      report.set_run_time_us(10 * kSecond);
-      for (int index = 0; index < kOutputCount; ++index) report.add_outputs()->set_size_bytes(1);
-      send_message(worker_id, message);
+      for (const pb::AttemptId& id : attempts) {
+        pb::WorkerMessage message;
+        pb::AttemptFinished& report = *message.mutable_attempt_finished();
+        *report.mutable_id() = id;
+        report.mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
+        report.set_run_time_us(10 * kSecond);
+        for (int index = 0; index < output_count; ++index) report.add_outputs()->set_size_bytes(1);
+        send_message(worker_id, message);
+      }
     }
   }
 
@@ -87,6 +97,33 @@ TEST_F(WorkBudgetTest, SpreadsMassLossOverSeveralTurns) {
   EXPECT_LT(run_turns(20), kMaxTurnWorkCount);
   EXPECT_EQ(scheduler_->get_metrics().lost_worker_count, kLostCount);
   EXPECT_EQ(query_status(1).job_status().task_counts().finished(), kWorkerCount - kLostCount);
+}
+
+TEST_F(WorkBudgetTest, ReleasesHoldsOfLargeComponentOverSeveralTurns) {
+  // The readers hold the outputs of `make`, which are hot. `unfit` keeps the job live.
+  constexpr uint32_t kReaderCount = 300;
+  std::string job_text = fmt::format(R"({{"name":"make","command":"true","outputs":[{}]}})", format_output_names());
+  for (uint32_t index = 0; index < kReaderCount; ++index) {
+    job_text += "\n" + fmt::format(R"({{"name":"read{}","command":"true","inputs":["make/*"]}})", index);
+  }
+  job_text +=
+      "\n"
+      R"({"name":"unfit","command":"true","cpus":8})";
+  submit_job(compile_json_lines(job_text, {}).value().graph);
+  advance_time(kSecond);
+  commit_attempts(kOutputCount);
+  const auto count_finished_tasks = [&] { return query_status(1).job_status().task_counts().finished(); };
+  for (int turn = 0; turn < 1000 && count_finished_tasks() <= kReaderCount; ++turn) {
+    take_messages();
+    commit_attempts(0);
+  }
+  ASSERT_EQ(count_finished_tasks(), kReaderCount + 1);
+  for (bool has_deferred_work = true; has_deferred_work;) {
+    const uint64_t start_count = get_work_count();
+    has_deferred_work = scheduler_->take_effects().has_deferred_work;
+    ASSERT_LT(get_work_count() - start_count, kMaxTurnWorkCount);
+  }
+  EXPECT_EQ(count_replicas(), 0);
 }
 
 TEST_F(WorkBudgetTest, EndOfJobExaminesNoReplicaUnlessWorkerHoldsTwoJobs) {
