@@ -99,9 +99,13 @@ void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   fail_task(state, job, task, row, cause);
 }
 
-void handle_disk_full(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes,
-                      uint64_t peak_bytes) {
-  if (peak_bytes < reserved_bytes - reserved_bytes / 8) return suspend_worker(state, worker, "its disk is full");
+// Otherwise a disk that was full is the worker's error.
+bool has_outgrown_reservation(const pb::AttemptFinished& report, uint64_t reserved_bytes) {
+  return report.exit().outcome() == pb::OUTCOME_DISK_FULL &&
+         report.peak_disk_bytes() >= reserved_bytes - reserved_bytes / 8;
+}
+
+void raise_min_disk_bytes(Job& job, TaskIndex task, uint64_t reserved_bytes, uint64_t peak_bytes) {
   // Both numbers include the inputs in the sandbox, which admission adds separately.
   const uint64_t input_bytes = get_sandbox_input_bytes(job, task);
   const uint64_t insufficient_bytes = std::max({peak_bytes, reserved_bytes, input_bytes}) - input_bytes;
@@ -249,9 +253,10 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
     bool uses_retry = false;
     if (outcome == pb::OUTCOME_INPUT_WRITTEN) {
       job->tasks[task].needs_input_copies = true;
-    } else if (outcome == pb::OUTCOME_DISK_FULL) {
-      handle_disk_full(state, *job, task, worker, reserved_bytes, report.peak_disk_bytes());
-    } else if (outcome == pb::OUTCOME_WORKER_ERROR && job->tasks[task].worker_error_count < kMaxWorkerErrors) {
+    } else if (has_outgrown_reservation(report, reserved_bytes)) {
+      raise_min_disk_bytes(*job, task, reserved_bytes, report.peak_disk_bytes());
+    } else if ((outcome == pb::OUTCOME_WORKER_ERROR || outcome == pb::OUTCOME_DISK_FULL) &&
+               job->tasks[task].worker_error_count < kMaxWorkerErrors) {
       ++job->tasks[task].worker_error_count;
       suspend_worker(state, worker, describe_exit(report.exit()));
     } else {

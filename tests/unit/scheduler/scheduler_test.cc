@@ -80,6 +80,22 @@ TEST_F(SchedulerTest, JobWithSilentSubmitterFailsAndNamesAnInputFile) {
   EXPECT_THAT(query_status(1).job_status().errors(), testing::ElementsAre(testing::HasSubstr("such as files/reads")));
 }
 
+TEST_F(SchedulerTest, TaskThatAlwaysReportsFullDiskFailsAfterTenErrorsAndItsRetries) {
+  connect_worker(1);
+  submit_task();
+  for (int round = 0; round < 20; ++round) {
+    advance_time(40 * kSecond);
+    for (const pb::AttemptId& id : std::exchange(assigned_attempts_[1], {})) {
+      pb::WorkerMessage message;
+      *message.mutable_attempt_finished()->mutable_id() = id;
+      message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_DISK_FULL);
+      send_message(1, message);
+    }
+  }
+  EXPECT_EQ(query_status(1).job_status().state(), "failed");
+  EXPECT_EQ(query_status(1).job_status().attempt_count(), 13);
+}
+
 TEST_F(SchedulerTest, FailedAttemptHasItsRunTime) {
   connect_worker(1);
   submit_task();
