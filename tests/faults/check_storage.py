@@ -35,7 +35,9 @@ def is_input_lost(history: History, job: Job, name: str) -> bool:
 
 
 def check_second_copies(history: History, job: Job) -> Iterator[Violation]:
-    """What cannot be remade is on two workers before its first consumer starts."""
+    """What cannot be remade is on two workers before its first consumer starts. This needs every worker's scans."""
+    if any(fault.target not in history.scans for fault in history.find_destructions(job.submit_time, math.inf)):
+        return
     workers = [worker for worker, scans in history.scans.items() if scans[0]["time"] < job.submit_time - history.lease]
     for name in list(job.consumers):
         start = min((attempt.start for attempt in job.list_consumer_attempts(name)), default=math.inf)
@@ -59,11 +61,15 @@ def find_commit_time(job: Job, task: str) -> float:
 
 
 def check_deletes(history: History, job: Job) -> Iterator[Violation]:
-    """An intermediate goes once its last consumer has committed."""
+    """An intermediate goes once its last consumer has committed, unless a rerun has made it during a rollback."""
     if job.outcome is None or job.outcome["state"] != "finished":
         return
+    versions = {item for attempt in job.list_attempts() if attempt.read for item in attempt.read["versions"].items()}
+    has_rollback = len(versions) > len(dict(versions))
     for name in job.replicas.keys() & job.consumers.keys() - set(job.list_results()):
         replicas = [replica for replica in job.replicas[name] if replica.last_seen - replica.start > DELETE_SECONDS]
+        if has_rollback and any(attempt.number > 1 for attempt in job.attempts[get_producer(name)]):
+            continue
         if (
             not replicas
             or not job.can_remake(name)

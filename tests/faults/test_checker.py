@@ -178,6 +178,21 @@ def test_file_needs_two_copies_before_its_consumer_starts(script, second_copy_ti
     assert script.find_violations() == expected_kinds
 
 
+def test_second_copy_may_be_on_a_worker_whose_records_are_lost(script):
+    script.tasks["b"]["inputs"].append("files/f")
+    script.add_replica("files/f", "w1", 5, 150)
+    script.add_fault("destroy w4 250 inf")
+    assert script.find_violations() == set()
+
+
+@pytest.mark.parametrize(("attempt_number", "expected_kinds"), [(1, {"late_delete"}), (2, set())])
+def test_only_the_output_of_a_rerun_may_stay_during_a_rollback(script, attempt_number, expected_kinds):
+    script.records[0]["id"] = script.records[1]["id"] = script.records[2]["id"] = f"job a {attempt_number} 0"
+    script.records[7]["versions"] = script.result["versions"] = {"a": 2}
+    script.add_replica("a/x", "w1", 11, 111)
+    assert script.find_violations() == expected_kinds
+
+
 @pytest.mark.parametrize(
     ("fault", "expected_kinds"), [("", set()), ("kill w1 190 210", {"leak"}), ("partition w1 198 215", {"leak"})]
 )
