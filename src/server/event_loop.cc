@@ -138,9 +138,10 @@ void EventLoop::run_turn() {
   const TimeUs start_us = first_event_us_.value_or(get_time_us());
   release_durable_effects();
   read_connections();
-  // Once a heartbeat may have been unread for a heartbeat interval, the sockets get nearly all the time.
+  // Once a heartbeat may have been unread for a heartbeat interval, the backlog gets its minimum. With
+  // less, a scheduler that cannot read all heartbeats would stop admitting workers and committing tasks.
   const bool is_reading_late = get_read_delay_us() > lease_us_ / 10 && next_read_us_ == 0;
-  connections_.process_backlog(is_reading_late ? 0 : get_time_us() + backlog_budget_us_);
+  connections_.process_backlog(get_time_us() + (is_reading_late ? kMinBacklogBudgetUs : backlog_budget_us_));
   const TimeUs tick_start_us = get_time_us();
   if (tick_start_us >= next_tick_us_) run_tick();
 
