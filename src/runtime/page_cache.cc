@@ -20,21 +20,15 @@ void drop_cached_pages(const std::string& path) {
   if (const auto file = open_replica(path); file.ok()) ::posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
-double get_thread_cpu_seconds() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
-}
-
 // Returns the CPU seconds per byte of writing a temporary file, which is deleted before it reaches the disk.
 absl::StatusOr<double> measure_write_cost(const std::filesystem::path& directory) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(directory, O_WRONLY | O_TMPFILE));
   const std::string block(128 << 10, 'x');
-  const double start_seconds = get_thread_cpu_seconds();
+  const TimeUs start_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
   for (size_t offset = 0; offset < kProbeFileBytes; offset += block.size()) {
     HANDOFF_RETURN_IF_ERROR(write_all(file.get(), block));
   }
-  return (get_thread_cpu_seconds() - start_seconds) / kProbeFileBytes;
+  return to_seconds(read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_us) / kProbeFileBytes;
 }
 
 // Returns how many CPU seconds more a byte of fresh page cache costs than a byte that was just freed. The result is too
