@@ -74,14 +74,56 @@ Both changes together, with `--lease 1500ms` and 2,000 saturating workers for 25
 | Before | 0, 806, 617 | 0, 10,746, 7,539 | 134,000, 100,000, 118,000 |
 | After | 36, 0, 5 | 5, 0, 3 | 125,000, 47,000, 105,000 |
 
-The run with 47,000 commits spent its time on 23,000 handshakes. Overload still costs time, because heartbeats share
-the backlog with everything else; answering them ahead of it was not tried.
+The run with 47,000 commits spent its time on 23,000 handshakes. Heartbeats now bypass the backlog
+([heartbeats.md](heartbeats.md)).
 
 ## The loss of 100 workers
 
 The longest turn took 88, 127 and 118 ms of CPU time. The guess was the slices of the worklists, but smaller ones gave
 128, 124 and 141 ms and were reverted. Limiting the second copies that fall due per tick gave 92, 111 and 93 ms, at a
-higher load. What makes the remaining long turn is not known.
+higher load. Timers around each phase later found the cause; see the next section.
+
+## Budgets by work
+
+The longest turns of `loss` spent up to 92 ms in dispatch, over half of it in eviction scans. The limit of 512 steps
+applied to each of three calls per turn, and one step could scan a whole disk. In the turn of a cancel, half of the time
+went to popping the job's stale early transfers, and the rest to a scan of every replica in the cluster. Every job's end
+made that scan, however small the job.
+
+Each phase now stops after a count of table entries (`work_budget.h`). A clock would bound time better, but the state
+machine would no longer be deterministic.
+
+| Change | Longest turn in CPU time | Before | After |
+|---|---|---|---|
+| 8,192 entries for every phase | `loss`, load average 34 and 46 | 111 ms | 85 ms |
+| 4,096 for dispatch, 12,288 for transfers and deletes, and a limit on stealing (d59c562); includes the longer flush delay | `throughput`, load average 12 and 64 | 88 ms | 48 ms |
+| A job's end drops whole tables and skips workers without its replicas (d59c562); not measured without the budgets | `cancel`, before on 400 workers and after on 1,000, load average about 35 | 82 ms | 55 ms, and the cancel's own turn was not the longest |
+| A component's holds are released in slices (f05292f) | `throughput --scale 10`, quiet machine | 127 ms | See [the current figures](../docs/scheduler-scale.md) |
+
+The simulator's jobs never exhausted the default budget: its history hash was the same with and without the slicing.
+Seeds now draw budgets of 4 and 32 too.
+
+## Ten times the job
+
+Profiles of df242f7 by kind of function, in seconds of CPU time, at load averages of 12 and of up to 46:
+
+| | 400 workers | 4,000 workers | Ratio |
+|---|---|---|---|
+| State machine and the rest | 19.8 | 367 | 18.5 |
+| Kernel | 7.8 | 196 | 25 |
+| TLS, Asio and connections | 2.7 | 97 | 36 |
+| Protocol Buffers | 2.3 | 35 | 15 |
+| Partitioning | 7.9 | 84 | 10.7 |
+| Total | 40 | 778 | 19 |
+
+The guess was a scan over all workers per event. None showed. Instead, sockets were flushed every 50 ms whatever their
+number, while a round over all workers took ten times as long. Each frame therefore carried less, and each worker's
+tables had left the cache before its next frame. Now the flush delay of a saturated loop grows with the connections, the
+oldest go first, and a connection's frames are merged into one (222b7b5).
+
+With that and the budgets, four times the job cost 3.7 times the CPU on the busy machine (167 s against 45 s; sockets and
+TLS 31 s against 9.5 s). The flush delay and the merging were not measured apart. The other users' load explains part of
+the old ratio, and df242f7 was not run at ten times the size on the quiet machine.
 
 ## What failed
 
@@ -89,8 +131,9 @@ higher load. What makes the remaining long turn is not known.
 |---|---|
 | Transparent huge pages (`MALLOC_CONF=thp:always`), half-size job | Loop CPU 12.4 and 12.5 s against 14.2 and 13.4 s, but 48 MiB more memory and a turn of 122 to 140 ms in each run. Not used |
 | Software prefetches of the object, row and replica entries of each task and frame | 27.1 and 26.9 s against 27.2 and 28.5 s. Not worth a file of its own; not measured on 4,000 workers |
+| Huge pages again, on 4,000 workers, both runs at once | Loop CPU 84 s for 470,000 tasks against 88 s for 459,000. Not worth the risk of long page faults |
+| Prefetches again, on 1,600 workers, both runs at once | No gain at first: GCC 12 had removed the calls of `flat_hash_map::prefetch`, which it takes for pure. With them forced inline, loop CPU 114 against 117 s. Not used |
 | The flag for sole copies, on 400 workers | 33.7 against 33.9 s: a placement change had removed most scans by then. It was dropped, and restored for 4,000 workers |
 
 The profile that remains is flat: no function has more than 6% of the loop's samples, and the largest are lookups in the
-per-worker hash tables. An update costs 2.5 to 3 microseconds on 400 workers and about 5 on 4,000, probably through
-cache misses; the machine has no hardware counters to confirm it.
+per-worker hash tables. The machine has no hardware counters to confirm that these are cache misses.
