@@ -45,3 +45,6 @@ A task writes several GB/s into the page cache, and on a busy CPU the monitor ru
 under sampling was 30 MiB. The margin is 32 MiB at a limit of 1 GiB and 192 MiB at 6 GiB,
 and it costs 3% of the capacity. It does not help a limit of tens of megabytes, or against `fallocate`.
 [docs/workers.md](../docs/workers.md#the-disk-limit) has the figures.
+
+The margin has no measurable cost in time. In three alternating runs on an idle machine, tight-disks on 8 workers took 11.96,
+12.73 and 13.32 s with it and 12.55, 12.46 and 12.79 s without it.

@@ -62,7 +62,8 @@ seconds, from three alternating runs on an idle 32-core machine, of `joint --wor
 | Both, and large downloads are never synced (not safe) | 4.97, 4.23, 4.43 | 10.56, 10.35, 13.21 |
 
 Neither change gained anything, and both were removed. Only fewer bytes help: joint already runs at 1.3 GB/s. The earlier 7.3 s
-and 12.9 s came from a busy machine.
+and 12.9 s came from a busy machine. After the removal, joint took 4.70, 5.30 and 5.69 s against 3.46, 5.01 and 5.39 s before.
+Each of these six alternating runs was slower than the previous one, so they show no difference between the versions.
 
 Unsynced downloads would save a quarter of joint's time. The scheduler would then have to know which copies are durable, in
 eviction, drains, second copies and the inventory after a restart, because it must never drop the last durable one. That was
