@@ -175,8 +175,7 @@ void collect_garbage(State& state, Job& job, ObjectIndex object) {
   std::vector<WorkerIndex> spare_holders;
   for (const WorkerIndex holder : entry.holders) {
     const WorkerEntry& worker = state.get_worker(holder);
-    const bool is_safe = worker.keeps_replicas() && state.is_responsive(worker) &&
-                         worker.has_present_replica(make_key(job.get_id(), object));
+    const bool is_safe = state.is_safe_holder(worker) && worker.has_present_replica(make_key(job.get_id(), object));
     if (is_safe && safe_count < kHeldCopyCount) {
       ++safe_count;
     } else {
@@ -192,7 +191,7 @@ void collect_garbage(State& state, Job& job, ObjectIndex object) {
 uint32_t count_safe_copies(const State& state, const Job& job, ObjectIndex object) {
   return std::ranges::count_if(job.objects[object].holders, [&](WorkerIndex holder) {
     const WorkerEntry& worker = state.get_worker(holder);
-    return worker.keeps_replicas() && worker.has_present_replica(make_key(job.get_id(), object));
+    return state.is_safe_holder(worker) && worker.has_present_replica(make_key(job.get_id(), object));
   });
 }
 

@@ -25,8 +25,7 @@ Spare classify_replica(const State& state, const WorkerEntry& worker, Key key, c
   uint32_t other_count = 0;
   for (const WorkerIndex index : entry.holders) {
     const WorkerEntry& other = state.get_worker(index);
-    const bool is_safe = other.keeps_replicas() && other.can_serve() && state.is_responsive(other);
-    if (&other != &worker && is_safe && other.has_present_replica(key) && ++other_count == 2) break;
+    if (&other != &worker && state.is_safe_holder(other) && other.has_present_replica(key) && ++other_count == 2) break;
   }
   if (other_count < min_count) return Spare::kNo;
   if (job.is_hot(object) || (entry.needs_second_copy && other_count < 2)) return Spare::kSecondCopy;

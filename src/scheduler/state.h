@@ -104,6 +104,11 @@ struct State {
   bool was_paused() const { return now - last_tick_at > options.lease_us / 5; }
   bool is_responsive(const WorkerEntry& worker) const { return now - worker.last_heard_at < options.lease_us / 3; }
 
+  // Whether another replica may be deleted in reliance on one that `worker` has.
+  bool is_safe_holder(const WorkerEntry& worker) const {
+    return worker.keeps_replicas() && worker.can_serve() && is_responsive(worker);
+  }
+
   bool is_straggler(const WorkerEntry& worker) const { return now < worker.straggler_until; }
 
   void request_dispatch(WorkerEntry& worker) {

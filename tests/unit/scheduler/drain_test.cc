@@ -37,5 +37,30 @@ TEST_F(DrainTest, KeepsReplicaThatALossInTheSameTickMakesNeeded) {
   EXPECT_EQ(std::ranges::count_if(messages, &pb::SchedulerMessage::has_shutdown), 0);
 }
 
+TEST_F(DrainTest, DoesNotRelyOnDisconnectedHolder) {
+  responsive_worker_ids_ = {2};
+  connect_worker(2);
+  const auto job = compile_json_lines(R"({"name":"first","command":"true","outputs":["x"]}
+{"name":"second","command":"true","inputs":["first/x"],"cpus":8})");
+  submit_job(job.value().graph);
+  advance_time(kSecond);
+  pb::WorkerMessage message;
+  to_proto(AttemptId{1, 0, 1}, message.mutable_attempt_finished()->mutable_id());
+  message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
+  message.mutable_attempt_finished()->add_outputs();
+  send_message(2, message);
+  pb::InventoryEntry replica;
+  to_proto(ObjectId{1, 0, 1}, replica.mutable_id());
+  connect_worker(1, 1, {replica});
+
+  responsive_worker_ids_ = {1};
+  scheduler_->handle_disconnect(2);
+  message.mutable_drain_request();
+  send_message(1, message);
+  EXPECT_EQ(std::ranges::count_if(advance_time(5 * kSecond), &pb::SchedulerMessage::has_shutdown), 0);
+  connect_worker(2, 1, {replica});
+  EXPECT_EQ(std::ranges::count_if(advance_time(kSecond), &pb::SchedulerMessage::has_shutdown), 1);
+}
+
 }  // namespace
 }  // namespace handoff
