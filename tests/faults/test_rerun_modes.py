@@ -91,6 +91,28 @@ def test_irreplaceable_input_is_copied_again_after_each_loss(cluster, workload, 
     cluster.check_promises()
 
 
+def test_spare_copies_of_a_file_stay_while_its_first_holders_are_disconnected(cluster, workload, gate, tmp_path):
+    file = workload.add_file("reference", MEGABYTE)
+    outputs = [workload.add_task(f"reader-{shape}", [file], gate=gate, **pin_task(shape))[0] for shape in (1, 2)]
+    workload.add_task("gather", outputs, gate=tmp_path / "last-gate", is_result=True)
+    for name in ("first", "second"):
+        cluster.add_worker(name)
+    cluster.submit_workload(workload)
+    for shape in (1, 2):
+        cluster.add_worker(f"survivor-{shape}", shape=shape)
+        cluster.wait_for_start(f"reader-{shape}")
+    for name in ("first", "second"):
+        cluster.kill_worker(name)
+    cluster.wait_for_workers(["first", "second"], "disconnected")
+    gate.touch()
+    cluster.wait_for_workers(["first", "second"], "lost")
+    # A rerun of either reader would need the file.
+    assert cluster.list_holders(MEGABYTE) == ["survivor-1", "survivor-2"]
+    (tmp_path / "last-gate").touch()
+    cluster.finish_workload(workload)
+    cluster.check_promises()
+
+
 @pytest.mark.parametrize("kind", ["file", "never"])
 @pytest.mark.scheduler_arguments("--missing-input-timeout=1s")
 def test_consumer_fails_and_names_the_missing_input(cluster, workload, kind):
