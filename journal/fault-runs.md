@@ -57,3 +57,41 @@ could fail early; it is now reset. A soak of 480 s with both changes had 233 fau
 
 `test_producers_wait_for_slow_consumers` failed once because it took the first 8 producers from the order of their logs,
 and a first-wave process logged late. It now names them. An independent reading found the new form as strict.
+
+## The growth reaches a plateau
+
+One scheduler without restarts (`df242f7`) ran 6,299 jobs and 80,907 attempts in 1,500 s under worker faults.
+
+| Ended jobs | 250 | 760 | 1,080 | 1,700 | 2,900 | 4,500 | Last quarter |
+|---|---|---|---|---|---|---|---|
+| Memory, MB | 21.2 | 33.5 | 40.1 | 45.4 | 46.0 | 46.5 | 46.6 |
+| State directory, MB | 2.0 | 6.2 | 9.0 | 9.0 | 9.0 | 9.0 | 9.0 |
+
+So the growth is the record of the last 1,000 ended jobs. A soak of 1,800 s with the earlier settings ended only 788
+jobs, and grew from 28 to 44 MB and from 7 to 15 MB with no violation under the old allowance. The soak now adds one-task
+jobs, and measures from the 1,000th job on. Its retained jobs are then mostly small, so its levels are lower.
+
+## Runs with the second version
+
+[fault-tests.md](fault-tests.md#with-replicas-and-resumes-in-the-history) explains the findings. The local machine was
+shared, with a load average of 30 to 120 on 32 cores. A failed job is one that lost every holder of an input, or a resume
+that found a nondeterministic task.
+
+| Run | Commit | Faults | Jobs finished / cancelled / failed | Attempts | Finished tasks rerun | Product violations |
+|---|---|---|---|---|---|---|
+| Soak, 1,500 s | `df242f7` | 717 | 13,336 / 111 / 42 | 29,309 | 962 | 1 scan over the limit |
+| Soak, 1,800 s | `46a8195` | 881 | 14,459 / 131 / 36 | 39,232 | 1,326 | 1 needless resume, 2 restarts within a hint |
+| 16 machines | `5aa758c` | 62 | 125 / 23 / 26 | 7,657 | 184 | Undocumented retention during a rollback |
+| Soak, 1,200 s | After `5facfc8` | 582 | 4,434 / 84 / 26 | 21,897 | 1,512 | Live copies deleted |
+
+The machines have one core each, except the client with four, and five of the workers have a limit of 70 MB. Seven jobs
+run at a time, with about 100 tasks and outputs up to 8 MB, or a broadcast of 100 MB.
+
+| Phase | Faults |
+|---|---|
+| No worker is lost, 220 s | Scheduler: 3 power losses of up to 35 s, a pause, a partition, steps of its clock and of a worker's, and 100 IOPS with 3% packet loss. Workers: links of 20 and 40 Mbit/s, 5% loss with delay and reordering, a disk of 8 MiB/s, and 5 drains. The client: 2% loss |
+| Everything, 310 s | Workers: 7 power losses, 2 pauses, 5 partitions (one-way, of three workers, from peers only), 4 drains, slow and lossy links, capped disks, and one that never returns. Scheduler: 2 power losses. Then power loss on all of them at once. At the end, a power loss of the client after a delivery |
+
+The first of these runs also showed two errors of the check. The load waited for a job that `run` had never submitted,
+which was reported as a hang. And 31 objects seemed to have a single copy because a destroyed machine had taken its scans
+along; that machine now only loses power for good.

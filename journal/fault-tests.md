@@ -15,6 +15,20 @@
 | An outdated journal would pass for current once new submits had lengthened it (found by reading, then tested) | The worker's position was compared with the present one | A worker's first connection is compared with the restored position |
 | The scheduler said nothing about a worker of another cluster | Only permanent refusals were logged | It is logged once per worker |
 
+### With replicas and resumes in the history
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| **Both live copies of a `rerun = "never"` output were deleted**, once in a soak of 21,897 attempts | When its last consumer committed, the object was trimmed to two copies. Its first two holders had been killed a second earlier and were known to be disconnected, but counted as safe for a third of a lease after their last message | Only a connected worker is a safe holder (`dc131cc`). `test_spare_copies_of_a_file_stay_while_its_first_holders_are_disconnected` fails without it |
+| 4 of 24 jobs of one run lost a file or a `never` output. In the two that were traced, the holders died 1.3 and 2.4 leases apart | A third copy started only once a holder was declared lost, and never during the grace period | It starts once a holder is absent |
+| A resume after a finished job reran 34 tasks although every result was intact | A regression: any changed digest between a result's listing and its install, which is the rule during a rollback, marked the result as outdated | `e4305fa`. A repeat with the same seed had 614 resumes and no violation |
+| A task with an exact `disk` hint was killed on a tight disk, twice in 1,991 attempts | The worker's private copies of small inputs counted as written, and nothing reserved them | Workers with small limits share the links |
+| The same, three times in 42,000 attempts of a later build | For the one that was traced, a task with puts was counted at four times its output. Probably the write interception's estimate | Interception was removed for other reasons; not seen since |
+| Intermediates stayed 13 s after their last consumer | By design during a rollback, but undocumented | The manual says so, and the checker allows it |
+| `run` exited when the scheduler was down at its start | The manual promised more | The manual was corrected |
+| One deleted result reran its whole group of 12 tasks | A deterministic task counts as nondeterministic once a random ancestor has changed its outputs | None: it is documented, and only wasteful. The checker's first model was stricter than the manual |
+| A worker with a limit of 2.5 MB held 5.3 MB in one of 43,042 scans | A task without a hint wrote 6 MB at once, and sandboxes are sampled | None: it is a documented limit. Each run reports `over_limit_scan_count` |
+
 ## Audit of the relaxed tests
 
 The tests' author relaxed four expectations. A model instance that wrote neither the code nor the tests judged each
@@ -54,15 +68,24 @@ the sync. 12 runs with delayed syncs did not reproduce it on the old code, so no
 ## Open
 
 - That task of seed 2. It puts each output a second time, and whether the refused put takes space was not checked.
-- Once, in a test run on the busy machine, a worker ended without a log line 0.5 s after SIGSTOP, and the test did not
-  print the exit code then. 508 further stops under load did not repeat it, and the audit found no cause in the code:
 
-  | Suspect | Evidence against it |
-  |---|---|
-  | SIGHUP to an orphaned stopped process group | The tests' workers share pytest's group, and its other members lived |
-  | SIGIO from a file lease, whose default action is a silent exit | `SigBlk` of every thread of a live worker includes it |
-  | `EINTR` after the stop | The worker died before SIGCONT, and a stopped process runs no code |
-  | The supervisor | It signals only after the lease has lapsed or the worker has died, and exempts the worker |
-  | The OOM killer | `oom_kill` in `/proc/vmstat` was 0 |
+## A worker that died after SIGSTOP
 
-  That leaves a signal from outside as the likeliest cause. The machine was shared, and had `pid_max = 32768`.
+Once, in a test run on the busy machine, a worker ended without a log line 0.5 s after SIGSTOP, and the test did not
+print the exit code then. 508 further stops under load did not repeat it, and the audit found no cause in the code:
+
+| Suspect | Evidence against it |
+|---|---|
+| SIGHUP to an orphaned stopped process group | The tests' workers share pytest's group, and its other members lived |
+| SIGIO from a file lease, whose default action is a silent exit | `SigBlk` of every thread of a live worker includes it |
+| `EINTR` after the stop | The worker died before SIGCONT, and a stopped process runs no code |
+| The supervisor | It signals only after the lease has lapsed or the worker has died, and exempts the worker |
+| The OOM killer | `oom_kill` in `/proc/vmstat` was 0 |
+
+That leaves a signal from outside as the likeliest cause. The machine was shared, and had `pid_max = 32768`.
+
+It happened again once SIGHUP had become a drain: a stopped worker logged "draining after a signal" at about the time
+when the shell that had started the soak in the background exited. A script with one stopped and two running processes
+showed the mechanism. When the group became orphaned, all three got SIGCONT from the kernel, but on this kernel only the
+stopped one got SIGHUP, so the evidence in the first row was wrong. That the first case had this cause is an inference.
+Start long runs with `setsid`.
