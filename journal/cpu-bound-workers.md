@@ -101,3 +101,27 @@ These figures are arithmetic on the measured costs.
 - **Moving consumers away from a slow worker early.** Adjacent regions share inputs. Moving one region's calls to another
   group saves the slow worker about 2 s and costs the others 7 s.
 - **Faster ciphers.** AES-GCM takes about 1.1 s per worker. OpenSSL 3.0 does not use the machines' VAES instructions.
+
+## Result
+
+Another 16 machines, which were slower than those above. The systems alternated on seeds 31 to 33; the time for the
+remaining runs ran out. Every run with a time was verified.
+
+| Workload | `08edaf8`, s | `df242f7`, s | Baseline `b80b38d`, s | TaskVine 7.16.4, s |
+|---|---|---|---|---|
+| joint | 35.3, 29.9, 30.2 | 32.1, 34.7, 34.9 | 41.0, 34.8, 37.9 | 64.8, failed, 65.8 |
+| shuffle | 37.6, 33.3, 39.7 | | 39.8, 43.3, 42.0 | 38.9, 39.6 |
+| independent | 8.2, 8.7 | | 7.6, 9.1 | 60.6 |
+
+| Workload | Bytes moved per byte: `08edaf8` | Baseline | TaskVine, GB sent | Mean busy seconds: `08edaf8` | `df242f7` | Baseline |
+|---|--:|--:|--:|--:|--:|--:|
+| joint | 0.38 to 0.40 | 0.41 to 0.43 | 64 | 22.4 | 23.5 | 27.6 |
+| shuffle | 1.05 to 1.07 | 1.19 to 1.25 | 29 | 23.5 | | 30.8 |
+| independent | 0.01 | 0.01 | 50 | 5.2 | | 5.5 |
+
+- **Both goals are missed:** joint is 2.2 times as fast as TaskVine, and shuffle about as fast.
+- One machine was the busiest in every run of the new code on joint and shuffle. On shuffle it was busy for 33 to 39 s and the
+  next one for 29 s. It also read almost nothing from its disk there, so its page cache was hardly limited. We did not find out why.
+- The 35.3 s was the first run on the new machines. The first run on the earlier ones was also their slowest.
+- `df242f7` marked 12 stragglers in its three runs, and the new code none.
+- The failed TaskVine run moved no bytes and produced no result in about two minutes. Its cause was not examined.
