@@ -66,6 +66,7 @@ They also found two false alarms. A second reader checked both corrections of th
 | cff1667 | 100,000 | 0 |
 | e73bf77, with small work budgets | 100,000 | 0 |
 | 08edaf8 | 100,000 | 2 |
+| dc131cc | 50,000 | 0 |
 
 These three remain. None loses data or gives a wrong result.
 
