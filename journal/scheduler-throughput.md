@@ -98,7 +98,7 @@ machine would no longer be deterministic.
 | 8,192 entries for every phase | `loss`, load average 34 and 46 | 111 ms | 85 ms |
 | 4,096 for dispatch, 12,288 for transfers and deletes, and a limit on stealing (d59c562); includes the longer flush delay | `throughput`, load average 12 and 64 | 88 ms | 48 ms |
 | A job's end drops whole tables and skips workers without its replicas (d59c562); not measured without the budgets | `cancel`, before on 400 workers and after on 1,000, load average about 35 | 82 ms | 55 ms, and the cancel's own turn was not the longest |
-| A component's holds are released in slices (f05292f) | `throughput --scale 10`, quiet machine | 127 ms | See [the current figures](../docs/scheduler-scale.md) |
+| A component's holds are released in slices (f05292f) | `throughput --scale 10`, quiet machine | 127 ms | 105 ms, in a turn of which 36 ms were placement |
 
 The simulator's jobs never exhausted the default budget: its history hash was the same with and without the slicing.
 Seeds now draw budgets of 4 and 32 too.
@@ -123,7 +123,12 @@ oldest go first, and a connection's frames are merged into one (222b7b5).
 
 With that and the budgets, four times the job cost 3.7 times the CPU on the busy machine (167 s against 45 s; sockets and
 TLS 31 s against 9.5 s). The flush delay and the merging were not measured apart. The other users' load explains part of
-the old ratio, and df242f7 was not run at ten times the size on the quiet machine.
+the old ratio, and df242f7 was not run at ten times the size on the quiet machine. There, the new code took 306 and 328 s
+against 26 to 35 s; the second run waited 27 s for its host's CPUs.
+
+The control workload's 51 µs per task was not optimized: its profile is flat, and the quiet machine gave 31 to 45 µs. So
+the miss probably came from the other users' load. Turns after a restart took up to 82 ms on the quiet machine and up to
+46 ms on the busy one; the cause is not known.
 
 ## What failed
 
