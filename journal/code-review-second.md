@@ -74,7 +74,7 @@ These three remain. None loses data or gives a wrong result.
 |---|---|---|
 | 165971 | A delayed upload request reopens lost uploads after the submitter has left. The job had to fail, and does so 40 s late | Ignore a request of a closed connection |
 | 458460 | Two workers, and 68 s of corruption in transit to one. The healthy one is quarantined for 30 s, longer than the wait for a missing input, so a job fails for files that it has intact | Do not let the wait expire during that quarantine |
-| 426698 | Journal syncs take longer than the lease. A restarted worker is silent until its `Welcome` leaves, so it is declared lost and its outputs rerun | Count its silence from then |
+| 426698 | Journal syncs take longer than the lease. A restarted worker is silent until its `Welcome` leaves, so it is declared lost and its outputs rerun | Fixed: between `Hello` and `Ready`, the loss timeout is at least 12 s |
 
 ## The changes for 0.2.0
 

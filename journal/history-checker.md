@@ -55,7 +55,7 @@ As a control, a run of 200 s with `--broadcast no-relay --no-early-transfers --r
 
 ## The promises
 
-The sources are the design brief, the README and `docs/`. A check is a kind of violation that `check_history.py`
+The sources are the original design, the README and `docs/`. A check is a kind of violation that `check_history.py`
 reports; `test_checker.py` plants each one.
 
 | Promise | Check | Judged from |

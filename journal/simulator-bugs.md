@@ -51,5 +51,8 @@ like the others, is covered by random seeds only.
   for an order to delete that replica. A `Shutdown` now skips what the worker has reported as lost. A second reader
   checked that this is as strict.
 
+A later 100,000 seeds had one more error of the checker (seed 30039054): pauses and scheduler outages delayed a requested
+drain beyond its timeout, and its end counted as the loss of a healthy worker. Each requested drain may now end one session.
+
 `tests/unit/scheduler` has direct tests for the first two and for a second loss of an input; each was seen to fail with
 its fix reverted.

@@ -12,6 +12,8 @@
 namespace handoff {
 
 inline constexpr uint32_t kProtocolVersion = 1;
+// A worker that does not know the lease yet is silent for this long after its Hello.
+inline constexpr TimeUs kWelcomeTimeoutUs = 10 * kSecond;
 
 using JobId = uint32_t;        // 1, 2, ... within one cluster id.
 using TaskIndex = uint32_t;    // Dense within a job.

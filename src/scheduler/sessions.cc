@@ -182,7 +182,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   worker.record.set_is_live(true);
   worker.record.set_is_drained(false);
   record_worker(state, worker);
-  worker.has_connected = true;
+  worker.has_connected = worker.is_ready_pending = true;
   worker.data_address = hello.data_address();
   worker.cpus = hello.cpus();
   worker.memory_bytes = hello.memory_bytes();
@@ -208,6 +208,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
 void handle_ready(State& state, WorkerEntry& worker) {
   if (worker.session != SessionState::kConnecting) return;
   set_session(state, worker, SessionState::kActive);
+  worker.is_ready_pending = false;
   worker.digest_due_at = state.now + state.options.digest_interval_us;
   state.log_line(fmt::format("worker {} is active: address={} cpus={} disk_limit={} replica_count={}",
                              worker.get_name(), worker.data_address, worker.cpus, format_size(worker.capacity_bytes),
@@ -281,7 +282,10 @@ void check_sessions(State& state) {
   for (const WorkerIndex index : std::vector(state.live_workers)) {
     WorkerEntry& worker = state.get_worker(index);
     const TimeUs silence_us = state.now - worker.last_heard_at;
-    if (silence_us > get_loss_timeout(state.options.lease_us) && state.now > state.no_loss_before) {
+    // A Welcome waits for the journal, and a slow journal is not the worker's fault.
+    const TimeUs min_timeout_us = worker.is_ready_pending ? kWelcomeTimeoutUs : 0;
+    if (silence_us > get_loss_timeout(std::max(state.options.lease_us, min_timeout_us)) &&
+        state.now > state.no_loss_before) {
       if (budget.is_spent()) continue;
       state.log_line(fmt::format("worker {} is lost: silent for {}", worker.get_name(), format_duration(silence_us)));
       ++state.metrics.lost_worker_count;

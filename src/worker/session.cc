@@ -14,7 +14,6 @@ constexpr TimeUs kReportIntervalUs = 12 * kMillisecond;
 constexpr TimeUs kMinBackoffUs = 20 * kMillisecond;
 constexpr TimeUs kMaxBackoffUs = kSecond;
 constexpr TimeUs kConnectTimeoutUs = 5 * kSecond;
-constexpr TimeUs kWelcomeTimeoutUs = 10 * kSecond;
 constexpr int kHungDiskLeaseCount = 6;
 
 // A worker that waits longer than a lease for a dead connection is declared lost by the restarted scheduler.

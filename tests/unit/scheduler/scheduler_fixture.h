@@ -21,7 +21,7 @@ class SchedulerTest : public testing::Test {
 
   // Restores a new scheduler from the journal. No worker is connected to it.
   void restart_scheduler() {
-    scheduler_ = std::make_unique<Scheduler>(SchedulerOptions{});
+    scheduler_ = std::make_unique<Scheduler>(options_);
     for (const std::string& batch : journal_) ASSERT_EQ(scheduler_->replay_batch(batch), absl::OkStatus());
     scheduler_->set_time(now_, 0);
     ASSERT_EQ(scheduler_->start(1, [&](const std::string& token) { return graphs_.at(token); }), absl::OkStatus());
@@ -34,7 +34,7 @@ class SchedulerTest : public testing::Test {
     scheduler_->handle_worker_frame(worker_id, frame);
   }
 
-  void connect_worker(uint64_t worker_id, uint32_t cpus = 1, const std::vector<pb::InventoryEntry>& replicas = {}) {
+  void send_hello(uint64_t worker_id, uint32_t cpus = 1, const std::vector<pb::InventoryEntry>& replicas = {}) {
     pb::WorkerMessage message;
     pb::Hello& hello = *message.mutable_hello();
     hello.set_protocol_version(kProtocolVersion);
@@ -46,6 +46,11 @@ class SchedulerTest : public testing::Test {
     hello.mutable_replicas()->Add(replicas.begin(), replicas.end());
     send_message(worker_id, message);
     ++session_epochs_[worker_id];
+  }
+
+  void connect_worker(uint64_t worker_id, uint32_t cpus = 1, const std::vector<pb::InventoryEntry>& replicas = {}) {
+    send_hello(worker_id, cpus, replicas);
+    pb::WorkerMessage message;
     message.mutable_ready();
     send_message(worker_id, message);
   }
@@ -106,6 +111,7 @@ class SchedulerTest : public testing::Test {
     return scheduler_->answer_query(request);
   }
 
+  SchedulerOptions options_;  // Applied by restart_scheduler.
   TimeUs now_ = kSecond;
   std::map<uint64_t, std::vector<pb::AttemptId>> assigned_attempts_;  // By worker id.
   std::set<uint64_t> responsive_worker_ids_ = {1};                    // Only these send heartbeats.

@@ -30,6 +30,19 @@ TEST_F(SessionTest, WorkerThatIsLostDuringItsDrainIsNotReportedAsDrained) {
   EXPECT_EQ(list_workers().workers(2).state(), "drained");
 }
 
+TEST_F(SessionTest, WorkerThatAwaitsItsWelcomeIsNotLostBeforeItsOwnTimeout) {
+  options_.lease_us = 2 * kSecond;
+  restart_scheduler();
+  connect_worker(1);
+  send_hello(2);
+  advance_time(kWelcomeTimeoutUs);
+  scheduler_->handle_disconnect(2);
+  advance_time(kSecond);
+  EXPECT_EQ(list_workers().workers(1).state(), "disconnected");
+  advance_time(2 * kSecond);
+  EXPECT_EQ(list_workers().workers(1).state(), "lost");
+}
+
 TEST_F(SessionTest, ListsOnlyTheLatestDepartedWorkers) {
   for (uint64_t worker_id = 1; worker_id <= 1200; ++worker_id) connect_worker(worker_id);
   advance_time(30 * kSecond);
