@@ -54,5 +54,9 @@ like the others, is covered by random seeds only.
 A later 100,000 seeds had one more error of the checker (seed 30039054): pauses and scheduler outages delayed a requested
 drain beyond its timeout, and its end counted as the loss of a healthy worker. Each requested drain may now end one session.
 
+The next 100,000 found a bug (seed 31005343). The submitter was pushing a lost input file again when its old holders
+returned. The file then counted as saved and the submitter left, but the push stayed listed, and a minute later the job
+failed for lack of a submitter. A push is now dropped once the file has a complete replica.
+
 `tests/unit/scheduler` has direct tests for the first two and for a second loss of an input; each was seen to fail with
 its fix reverted.

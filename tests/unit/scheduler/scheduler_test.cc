@@ -93,6 +93,27 @@ TEST_F(SchedulerTest, JobWithSilentSubmitterFailsAndNamesAnInputFile) {
   EXPECT_THAT(query_status(1).job_status().errors(), testing::ElementsAre(testing::HasSubstr("such as files/reads")));
 }
 
+TEST_F(SchedulerTest, JobNeedsNoSubmitterOnceHoldersReturnWithTheFileThatItPushes) {
+  connect_worker(1);
+  const auto job = compile_json_lines(R"({"files":{"reads":"reads"}}
+{"name":"align","command":"true","inputs":["files/reads"],"cpus":8})",
+                                      {.known_contents = {{"reads", {100, {7, 1}}}}});
+  submit_job(job.value().graph);
+  pb::ClientRequest request;
+  request.set_protocol_version(kProtocolVersion);
+  request.mutable_upload()->set_job(1);
+  scheduler_->handle_client_request(kClientConnection, request);
+  ASSERT_EQ(std::ranges::count_if(advance_time(kSecond), &pb::SchedulerMessage::has_fetch), 1);
+
+  pb::InventoryEntry replica;
+  to_proto(ObjectId{1, 0, 1}, replica.mutable_id());
+  to_proto(ObjectContent{100, {7, 1}}, replica.mutable_content());
+  responsive_worker_ids_ = {1, 2, 3};
+  for (const uint64_t worker_id : {2, 3}) connect_worker(worker_id, 1, {replica});
+  advance_time(100 * kSecond);
+  EXPECT_EQ(query_status(1).job_status().state(), "running");
+}
+
 TEST_F(SchedulerTest, TaskThatAlwaysReportsFullDiskFailsAfterTenErrorsAndItsRetries) {
   connect_worker(1);
   submit_task();
