@@ -90,7 +90,7 @@ run at a time, with about 100 tasks and outputs up to 8 MB, or a broadcast of 10
 | Phase | Faults |
 |---|---|
 | No worker is lost, 220 s | Scheduler: 3 power losses of up to 35 s, a pause, a partition, steps of its clock and of a worker's, and 100 IOPS with 3% packet loss. Workers: links of 20 and 40 Mbit/s, 5% loss with delay and reordering, a disk of 8 MiB/s, and 5 drains. The client: 2% loss |
-| Everything, 310 s | Workers: 7 power losses, 2 pauses, 5 partitions (one-way, of three workers, from peers only), 4 drains, slow and lossy links, capped disks, and one that never returns. Scheduler: 2 power losses. Then power loss on all of them at once. At the end, a power loss of the client after a delivery |
+| Everything, 310 s | Workers: 8 power losses, 2 pauses, 5 partitions (one-way, of three workers, from peers only), 4 drains, slow and lossy links, capped disks, and one that never returns. Scheduler: 2 power losses. Then power loss on all of them at once. At the end, a power loss of the client after a delivery |
 
 The first of these runs also showed two errors of the check. The load waited for a job that `run` had never submitted,
 which was reported as a hang. And 31 objects seemed to have a single copy because a destroyed machine had taken its scans

@@ -23,7 +23,7 @@
 | 4 of 24 jobs of one run lost a file or a `never` output. In the two that were traced, the holders died 1.3 and 2.4 leases apart | A third copy started only once a holder was declared lost, and never during the grace period | It starts once a holder is absent |
 | A resume after a finished job reran 34 tasks although every result was intact | A regression: any changed digest between a result's listing and its install, which is the rule during a rollback, marked the result as outdated | `e4305fa`. A repeat with the same seed had 614 resumes and no violation |
 | A task with an exact `disk` hint was killed on a tight disk, twice in 1,991 attempts | The worker's private copies of small inputs counted as written, and nothing reserved them | Workers with small limits share the links |
-| The same, three times in 42,000 attempts of a later build | For the one that was traced, a task with puts was counted at four times its output. Probably the write interception's estimate | Interception was removed for other reasons; not seen since |
+| The same, three times in 42,000 attempts of a later build | For the one that was traced, a task with puts was counted at four times its output. Probably the write interception's estimate | Interception has been removed; not seen since |
 | Intermediates stayed 13 s after their last consumer | By design during a rollback, but undocumented | The manual says so, and the checker allows it |
 | `run` exited when the scheduler was down at its start | The manual promised more | The manual was corrected |
 | One deleted result reran its whole group of 12 tasks | A deterministic task counts as nondeterministic once a random ancestor has changed its outputs | None: it is documented, and only wasteful. The checker's first model was stricter than the manual |
