@@ -144,7 +144,7 @@ def summarize_history(history: History, violations: list[Violation]) -> Record:
         "scheduler_received_bytes": history.count_scheduler_bytes(),
         "replica_bytes": sum(item.size_bytes for job in jobs for items in job.replicas.values() for item in items),
         "feature_counts": count_features(history),
-        "usage": {" ".join(key): compute_levels(history, *key) for key in sorted(history.usage)},
+        "usage": {" ".join(key): levels for key, levels in compute_levels(history).items()},
         "violation_counts": Counter(violation.kind for violation in violations),
     }
 

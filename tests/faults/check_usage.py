@@ -4,6 +4,7 @@ import math
 import statistics
 from collections.abc import Iterator
 
+from check_storage import list_end_times
 from history import SCHEDULER, History, Violation
 
 # The scheduler's memory and directory grow until it holds this many ended jobs; see docs/limits.md.
@@ -11,12 +12,37 @@ RETAINED_JOB_COUNT = 1000
 WARM_UP_SHARE = 0.25
 MIN_LEVEL_SECONDS = 300
 GROWTH_FACTOR = 1.1
-GROWTH_ALLOWANCES = {"descriptor_count": 8, "process_count": 4, "resident_bytes": 1 << 20, "disk_bytes": 1 << 20}
+GROWTH_ALLOWANCES = {
+    "descriptor_count": 8,
+    "process_count": 4,
+    "resident_bytes": 1 << 20,
+    "disk_bytes": 1 << 20,
+    "ended_job_bytes": 0,
+}
 
 
-def compute_levels(history: History, name: str, resource: str) -> tuple[float, float] | None:
+def collect_samples(history: History) -> dict[tuple[str, str], list[tuple[float, int]]]:
+    """Adds the bytes of ended jobs to history.usage. Those of running jobs vary with the random load."""
+    samples, end_times = dict(history.usage), list_end_times(history)
+    for worker in {name for name, _ in history.usage} & history.scans.keys():
+        samples[worker, "ended_job_bytes"] = [
+            (
+                scan["time"],
+                sum(size for job, size in scan["jobs"].items() if end_times.get(job, math.inf) < scan["time"]),
+            )
+            for scan in history.scans[worker]
+        ]
+    return samples
+
+
+def compute_levels(history: History) -> dict[tuple[str, str], tuple[float, float] | None]:
+    return {key: compare_thirds(history, *key, samples) for key, samples in sorted(collect_samples(history).items())}
+
+
+def compare_thirds(
+    history: History, name: str, resource: str, samples: list[tuple[float, int]]
+) -> tuple[float, float] | None:
     """Returns the medians of the first and the last third after the warm-up, or None if that period is too short."""
-    samples = history.usage[name, resource]
     start, end = samples[int(WARM_UP_SHARE * len(samples))][0], samples[-1][0]
     if name == SCHEDULER and resource.endswith("_bytes"):
         end_times = sorted(job.outcome["time"] for job in history.jobs.values() if job.outcome)
@@ -30,8 +56,8 @@ def compute_levels(history: History, name: str, resource: str) -> tuple[float, f
 def check_usage(history: History, is_required: bool) -> Iterator[Violation]:
     if is_required and not history.usage:
         yield Violation("incomplete_history", "no resource use was sampled")
-    for name, resource in history.usage:
-        if levels := compute_levels(history, name, resource):
+    for (name, resource), levels in compute_levels(history).items():
+        if levels:
             if levels[1] > GROWTH_FACTOR * levels[0] + GROWTH_ALLOWANCES[resource]:
                 yield Violation("growth", f"{resource} of {name} grew from {levels[0]} to {levels[1]}")
         elif is_required:

@@ -82,7 +82,7 @@ def record_usage(history_directory: Path, name: str, **usage: int) -> None:
 
 
 def measure_process(process_id: int, directory: Path) -> dict[str, int]:
-    """Returns a process's descriptors and memory and the bytes in its `directory`, or nothing if it has exited."""
+    """Returns a process's descriptors and memory and the bytes outside jobs/, or nothing if it has exited."""
     try:
         resident_pages = int(Path(f"/proc/{process_id}/statm").read_text().split()[1])
         descriptor_count = len(os.listdir(f"/proc/{process_id}/fd"))
@@ -91,7 +91,7 @@ def measure_process(process_id: int, directory: Path) -> dict[str, int]:
     return {
         "descriptor_count": descriptor_count,
         "resident_bytes": resident_pages * os.sysconf("SC_PAGE_SIZE"),
-        "disk_bytes": sum(scan_directory(directory).values()),
+        "disk_bytes": sum(size for entry, size in scan_directory(directory).items() if entry != "jobs"),
     }
 
 

@@ -279,6 +279,17 @@ def test_usage_must_stay_level(script, name, resource, first_value, last_value, 
     for time in range(1000):
         usage = {resource: first_value + (last_value - first_value) * time / 1000 + time % 7}
         script.add_record("usage", time, name=name, usage=usage)
+        script.add_scan("w1", time, {})
+    assert script.find_violations(["levels"]) == expected_kinds
+
+
+@pytest.mark.parametrize(("job_entry", "expected_kinds"), [("2", set()), ("1", {"growth"})])
+def test_bytes_of_ended_jobs_must_not_accumulate(script, job_entry, expected_kinds):
+    script.add_fault("kill scheduler 200 1000")  # It excuses each single scan.
+    for time in range(1000):
+        script.add_record("usage", time, name="w1", usage={"descriptor_count": 20})
+        script.add_scan("w1", time, {job_entry: time})
+    script.add_scan("w1", 1000, {})
     assert script.find_violations(["levels"]) == expected_kinds
 
 
