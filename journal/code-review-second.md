@@ -54,11 +54,11 @@ The later runs found two bugs in the product.
 | A connect was pending when the scheduler's machine lost power. With a lease of 2 s, the worker was declared lost before its timeout of 5 s | 3 in 40,000 seeds | The timeout is at most one lease |
 | A drain ended in the tick that lost another worker, and deleted the last copy of an object that the rerun needed | 1 in 20,000 | A drain waits for unprocessed losses |
 
-They also found two false alarms. A second reader checked both corrections of the checker.
+They also found two false alarms. A separate review checked both corrections of the checker.
 
 - A job may fail after its submitter was down for a minute.
 - No message shows a delete on a disconnected worker. The first correction excused every rerun of an object that had been
-  released, which the second reader rejected: a connected holder gets the delete. The holder must have been silent since.
+  released, which that review rejected: a connected holder gets the delete. The holder must have been silent since.
 
 | Commit | Seeds | Failing |
 |---|--:|--:|

@@ -58,7 +58,7 @@ The tag derives from the lock file's inode, so the next worker on a directory al
 
 ## Second review of the worker
 
-Another reader went through `src/worker`, `runtime`, `store` and `base` with the manual pages of their system calls.
+A second review compared `src/worker`, `runtime`, `store` and `base` with the manual pages of their system calls.
 [disk-limit.md](disk-limit.md) has the findings about the disk limit.
 
 | Finding | Consequence | Fix |

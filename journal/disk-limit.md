@@ -35,7 +35,7 @@ an idle machine, disk-limited on 4 workers took 7.54, 6.75 and 6.68 s against 6.
 
 It was removed because it changed results. Until the worker has received a notification, a signal whose handler lacks
 `SA_RESTART` fails the write with `EINTR`, even on a regular file, and `WAIT_KILLABLE_RECV` covers only the time after that. I
-knew this and expected programs to retry or to fail. A reviewer's C task with a 1 ms timer and `fprintf` delivered 49,721,086 of
+knew this and expected programs to retry or to fail. A C task with a 1 ms timer and `fprintf` delivered 49,721,086 of
 50,000,000 bytes and exited with 0, because stdio drops its buffer on that error. The filter also needs `no_new_privs`, which
 disables set-user-ID programs such as some installations of Apptainer.
 

@@ -48,7 +48,7 @@ like the others, is covered by random seeds only.
 - **An error of the checker** (seed 9012442), which reported the deletion of a last copy. The first guess, the two partial
   downloads that the scheduler deletes in that turn, was wrong. A draining worker reported its only replica as corrupt,
   which completed its drain in the same turn. The checker applies losses at the end of a turn, so it took the `Shutdown`
-  for an order to delete that replica. A `Shutdown` now skips what the worker has reported as lost. A second reader
+  for an order to delete that replica. A `Shutdown` now skips what the worker has reported as lost. A separate review
   checked that this is as strict.
 
 A later 100,000 seeds had one more error of the checker (seed 30039054): pauses and scheduler outages delayed a requested
