@@ -136,9 +136,9 @@ def test_resume_accepts_stored_results(cluster):
     shutil.rmtree(cluster.state_directory)
     cluster.start_scheduler()
     cluster.start_worker(name="new")
-    for job in cluster.list_jobs("ended"):
-        if job["state"] != "finished":
-            continue
+    finished_jobs = [job for job in cluster.list_jobs("ended") if job["state"] == "finished"]
+    assert finished_jobs
+    for job in finished_jobs:
         assert cluster.resume_job(job) == []
         (cluster.get_results_directory(job) / "call/calls").unlink()
         # `align` must reproduce its stored digest, and the results of `index` are uploaded.

@@ -1,5 +1,7 @@
 """--disk-limit against tasks that write more than was reserved for them."""
 
+import re
+
 import pytest
 from harness import wait_until
 
@@ -16,7 +18,8 @@ from harness import wait_until
 def test_task_that_exceeds_limit_fails_with_numbers(start_cluster, command):
     cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit", "50MB"])
     cluster.run("run", cluster.write_job([{"name": "t", "command": command, "outputs": ["x"]}]), exit_code=1)
-    assert "disk" in str(cluster.get_status(1)["errors"])
+    [error] = cluster.get_status(1)["errors"]
+    assert re.search(r"task t needs .* more than [\d.]+ MiB for its outputs; .* disk limits of 46\.2 MiB", error)
     wait_until(lambda: not cluster.workers["worker-0"].list_job_entries())
 
 

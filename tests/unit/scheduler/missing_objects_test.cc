@@ -47,7 +47,11 @@ class MissingObjectsTest : public SchedulerTest {
     responsive_worker_ids_.erase(kHolderId);
     scheduler_->handle_disconnect(kHolderId);
     const uint64_t loss_count = scheduler_->get_metrics().lost_worker_count;
-    while (scheduler_->get_metrics().lost_worker_count == loss_count) advance_time(Scheduler::kTickIntervalUs);
+    const TimeUs deadline = now_ + 3 * options_.lease_us;
+    while (scheduler_->get_metrics().lost_worker_count == loss_count) {
+      ASSERT_LT(now_, deadline) << "the holder is not declared lost";
+      advance_time(Scheduler::kTickIntervalUs);
+    }
   }
 
   void restart_and_reconnect() {
@@ -75,7 +79,8 @@ TEST_F(MissingObjectsTest, ConsumerFailsAfterTheTimeoutAndNamesTheInput) {
 }
 
 TEST_F(MissingObjectsTest, RestartsContinueTheWait) {
-  for (start_job(1500); const TimeUs duration_us : {kTimeoutUs / 4, kTimeoutUs / 2}) {
+  start_job(1500);
+  for (const TimeUs duration_us : {kTimeoutUs / 4, kTimeoutUs / 2}) {
     advance_time(duration_us);
     now_ += 100 * kSecond;
     restart_and_reconnect();
