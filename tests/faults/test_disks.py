@@ -86,6 +86,7 @@ def test_producers_wait_for_slow_consumers(cluster, workload):
 
 @pytest.mark.parametrize("is_input_large", [False, True])
 def test_task_that_needs_nearly_a_whole_disk_runs_after_sole_copies_have_moved(cluster, workload, is_input_large):
+    cluster.has_tight_disks = True
     outputs = []
     for shape in range(3):
         cluster.add_worker(f"worker-{shape}", shape=shape, disk_limit=10 * MEGABYTE)
