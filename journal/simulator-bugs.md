@@ -52,7 +52,7 @@ like the others, is covered by random seeds only.
   checked that this is as strict.
 
 A later 100,000 seeds had one more error of the checker (seed 30039054): pauses and scheduler outages delayed a requested
-drain beyond its timeout, and its end counted as the loss of a healthy worker. Each requested drain may now end one session.
+drain beyond its timeout, and its end counted as the loss of a healthy worker. Each drain that was requested of the current process may now end one session.
 
 The next 100,000 found a bug (seed 31005343). The submitter was pushing a lost input file again when its old holders
 returned. The file then counted as saved and the submitter left, but the push stayed listed, and a minute later the job

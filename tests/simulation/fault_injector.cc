@@ -156,6 +156,7 @@ void FaultInjector::drain_worker(const Fault& fault) {
   WorkerHost* host = machine.get_host();
   if (!host) return;
   machine.restart_delay_after_drain_us = fault.duration_us;
+  ++host->requested_drain_count;
   // A requested drain has no end while no peer can take the replicas, so SIGTERM follows.
   host->process->schedule_action(fault.kind == FaultKind::kDrain ? 0 : world_.scenario.drain_timeout_us,
                                  [host] { host->deliver_event(worker::DrainRequested{}); });

@@ -4,6 +4,7 @@
 
 #include "simulation/journal_reader.h"
 #include "simulation/promise_checker.h"
+#include "simulation/worker_host.h"
 #include "simulation/worker_machine.h"
 
 namespace handoff::simulation {
@@ -71,12 +72,10 @@ void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
   session_epochs_[worker_id] = record.session_epoch();
   if (record.is_live()) return;
   const uint32_t worker = world_.get_worker(record.name() + ":1").index;
-  // Other faults can delay a drain beyond its timeout. Each requested drain ends one session.
-  const auto requested_drain_count = std::ranges::count_if(world_.scenario.faults, [&](const Fault& fault) {
-    return (fault.kind == FaultKind::kDrain || fault.kind == FaultKind::kDrainRequest) && fault.worker == worker &&
-           fault.time <= turn_time_;
-  });
-  const bool is_drained = record.is_drained() && ++finished_drain_counts_[worker] <= requested_drain_count;
+  // Other faults can delay a drain beyond its timeout. Each drain requested of the current process ends one session.
+  const WorkerHost* host = world_.workers[worker]->get_host();
+  const bool is_drained =
+      record.is_drained() && host && ++finished_drain_counts_[worker] <= host->requested_drain_count;
   SIMULATION_EXPECT(replicas_.get_worker_id(worker) != worker_id || !has_had_lease_[worker] || is_drained ||
                         !replicas_.is_healthy(worker, turn_time_),
                     "promise 5: the healthy worker w{} is declared lost", worker);

@@ -71,6 +71,7 @@ void PromiseChecker::observe_lease(uint32_t worker, TimeUs deadline) {
 void PromiseChecker::observe_worker_exit(uint32_t worker) {
   lease_deadlines_[worker] = 0;
   has_had_lease_[worker] = false;
+  finished_drain_counts_.erase(worker);
   for (JobHistory& job : jobs_ | std::views::values) {
     for (AttemptHistory& attempt : job.attempts | std::views::join | std::views::values) {
       attempt.has_worker_fault |= attempt.worker == worker;

@@ -66,7 +66,7 @@ class PromiseChecker : public Observer {
   std::vector<bool> has_had_lease_;                    // By worker, for its current process.
   std::vector<std::set<AttemptId>> running_attempts_;  // By worker; frozen ones too.
   std::map<uint64_t, uint64_t> session_epochs_;        // By worker_id.
-  std::map<uint32_t, int64_t> finished_drain_counts_;  // By worker.
+  std::map<uint32_t, int64_t> finished_drain_counts_;  // By worker, for its current process.
   TimeUs turn_time_ = 0;
   std::vector<Action> batch_end_checks_;
   std::vector<Action> turn_end_updates_;  // Run after those checks.

@@ -37,6 +37,7 @@ class WorkerHost {
   const std::shared_ptr<Process> process;
   ReplicaStore store;
   TaskRunner runner;
+  int64_t requested_drain_count = 0;  // Drain faults that reached this process.
 
  private:
   void run_effects();
