@@ -22,8 +22,9 @@ CONTROL_BYTES_PER_TASK = 16_000
 
 def is_input_lost(history: History, job: Job, name: str) -> bool:
     """Returns whether two holders of `name` had faults, and no healthy worker was the last to hold it."""
-    replicas = job.replicas.get(name, [])
     end = job.outcome["time"] if job.outcome else math.inf
+    # A worker that restarts on an old directory can bring a replica back after the job has ended.
+    replicas = [item for item in job.replicas.get(name, []) if item.start <= end]
     healthy = [item for item in replicas if history.is_healthy(item.worker, item.start, min(item.end, end))]
     faulty = [item for item in replicas if item not in healthy]
     destroyed = {fault.target for fault in history.find_destructions(job.submit_time, end)}
@@ -128,8 +129,12 @@ def check_disk_limit(history: History, worker: str, scans: list[Record]) -> Iter
         time, limit_bytes = scan["time"], scan["limit_bytes"]
         replicas = (item for job in jobs for items in job.replicas.values() for item in items if item.worker == worker)
         replica_bytes = sum(replica.size_bytes for replica in replicas if replica.start < time < replica.last_seen)
+        # A stopped worker takes no sample, and keeps the sandboxes of the tasks that end meanwhile.
+        hangs = (fault for fault in history.find_faults(time, time, worker) if fault.kind == "hang")
+        sample_time = min([time, *(fault.start for fault in hangs)])
         is_outgrown = any(
-            attempt.start - SANDBOX_SECONDS < time < attempt.activity_times[-1] + SANDBOX_SECONDS
+            attempt.start - SANDBOX_SECONDS < time
+            and sample_time < attempt.activity_times[-1] + SANDBOX_SECONDS
             and history.may_outgrow_disk(job, attempt)
             for job in jobs
             for attempt in job.list_attempts()
