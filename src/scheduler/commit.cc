@@ -100,8 +100,12 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
     add_attempt_report(state, job, task, worker, report.exit());
   }
   const std::vector<ObjectIndex> changed_outputs = store_output_rows(state, job, task, report);
+  // Like any consumer, the collector gets all results from one attempt, so it keeps only a complete set.
+  const bool keeps_results = keeps_consumers && std::ranges::none_of(job.get_outputs(task), [&](ObjectIndex output) {
+                               return job.is_pending_result(output);
+                             });
   for (const ObjectIndex output : changed_outputs) {
-    if (!keeps_consumers && job.graph->is_result(output)) set_delivery(state, job, output, Delivery::kPending);
+    if (!keeps_results && job.graph->is_result(output)) set_delivery(state, job, output, Delivery::kPending);
     for (const TaskIndex consumer : job.graph->get_consumers(output)) {
       roll_back_consumer(state, job, consumer, output, keeps_consumers);
     }
