@@ -121,6 +121,8 @@ def check_history(history: History, requirements: Collection[str] = ()) -> list[
             violations += [Violation(kind, f"{job.name}: {message}") for kind, message in check(history, job)]
     violations += [*check_directories(history), *check_usage(history, "levels" in requirements)]
     if "features" in requirements:
+        if history.count_scheduler_bytes() == 0:
+            violations.append(Violation("incomplete_history", "the traffic to the scheduler was not recorded"))
         unused = (feature for feature, count in count_features(history).items() if count == 0)
         violations += [Violation("unused_feature", f"no {feature} happened during a fault") for feature in unused]
     return violations

@@ -23,7 +23,10 @@ def count_sent_bytes(history: History, replica: Replica, end: float) -> float:
     first, last = (history.find_scan_index(replica.worker, time) for time in (replica.start, end))
     if first == 0 or last == len(scans):
         return math.inf
-    return max(int(scans[last]["sent_bytes"] - scans[first - 1]["sent_bytes"]), 0)
+    if last < first:
+        return 0
+    sent_bytes: int = scans[last]["sent_bytes"] - scans[first - 1]["sent_bytes"]
+    return sent_bytes if sent_bytes >= 0 else math.inf  # A reboot resets the counter.
 
 
 def find_relays(history: History, job: Job) -> Iterator[Interval]:

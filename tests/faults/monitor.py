@@ -105,6 +105,8 @@ def main() -> None:
     parser.add_argument("--exit-code", type=int, help="the exit code of the worker, if its drain has just ended")
     parser.add_argument("--interval", type=float, default=0, help="seconds between scans; 0 scans once")
     options = parser.parse_args()
+    if bool(options.worker) != bool(options.directory):
+        parser.error("--worker and --directory must be given together")
     counters = Path("/sys/class/net", options.interface, "statistics")
     scanner = options.worker and Scanner(
         options.history_directory, options.worker, options.directory, options.limit_bytes

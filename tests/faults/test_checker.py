@@ -178,6 +178,26 @@ def test_file_needs_two_copies_before_its_consumer_starts(script, second_copy_ti
     assert script.find_violations() == expected_kinds
 
 
+def test_replica_that_returns_after_the_job_is_no_survivor(script):
+    script.outcome.update(state="failed", errors=["task c failed: input files/f has replica_count=0"])
+    for worker in ("w1", "w2"):
+        script.add_fault(f"kill {worker} 150 160")
+        script.add_replica("files/f", worker, 5, 160)
+    script.add_replica("files/f", "w1", 280, 281)
+    assert script.find_violations() == set()
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_kinds"),
+    [("hang w2 30.5 36", set()), ("hang w2 33 36", {"disk_limit"}), ("partition w2 30.5 36", {"disk_limit"})],
+)
+def test_stopped_worker_keeps_the_excess_of_a_task_that_ran_meanwhile(script, fault, expected_kinds):
+    script.has_tight_disks = True
+    script.add_fault(fault)
+    script.add_scan("w2", 35, {"1": 1001})
+    assert script.find_violations() == expected_kinds
+
+
 def test_second_copy_may_be_on_a_worker_whose_records_are_lost(script):
     script.tasks["b"]["inputs"].append("files/f")
     script.add_replica("files/f", "w1", 5, 150)

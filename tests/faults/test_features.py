@@ -81,4 +81,15 @@ def test_feature_needs_an_active_fault(tmp_path, fault):
     script.add_fault(fault)
     plant_eviction(script)
     assert count_features(script.load_history())["eviction"] == 0
+    assert script.find_violations(["features"]) == {"unused_feature", "incomplete_history"}
+    for time in (0, 1):
+        script.add_record("traffic", time, received_bytes=time)
     assert script.find_violations(["features"]) == {"unused_feature"}
+
+
+def test_reset_of_a_byte_counter_shows_no_relay(tmp_path):
+    script = Script(tmp_path)
+    script.add_fault("slow w3 0 300")
+    script.add_scan("w1", 10.95, {}, sent_bytes=9_000_000)
+    plant_broadcast(script)
+    assert count_features(script.load_history())["relayed_broadcast"] == 0
