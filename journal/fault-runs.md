@@ -83,6 +83,27 @@ that found a nondeterministic task.
 | Soak, 1,800 s | `46a8195` | 881 | 14,459 / 131 / 36 | 39,232 | 1,326 | 1 needless resume, 2 restarts within a hint |
 | 16 machines | `5aa758c` | 62 | 125 / 23 / 26 | 7,657 | 184 | Undocumented retention during a rollback |
 | Soak, 1,200 s | After `5facfc8` | 582 | 4,434 / 84 / 26 | 21,897 | 1,512 | Live copies deleted |
+| 16 machines | `dc131cc` | 62 | 125 / 22 / 11 | 7,815 | 229 | None |
+| 16 machines | `d29a513` | 62 | 111 / 33 / 16 | 7,507 | 353 | None |
+| Soak, 1,800 s | `d29a513` | 882 | 12,238 / 113 / 37 | 32,062 | 1,936 | None; 1 of 49,433 scans was over a limit, within the sampling exception |
+| Soak, 1,800 s, one scheduler process | `d29a513` | 707 | 11,295 / 121 / 25 | 30,732 | 1,257 | None |
+| 16 machines | `61367dd` | 62 | 111 / 18 / 13 | 7,262 | 259 | None. The results were not read after the client's power loss, so the checker lists that step's two submits as hangs |
+
+In each run on machines, and in each soak with tight disks, all 14 features occurred during faults. The rarest on the
+machines were a drain that moves a sole copy (7 to 9 times) and an interrupted resume (5 to 9).
+
+| Medians of the first and last third after warm-up, `d29a513` | With scheduler restarts | One scheduler process |
+|---|---|---|
+| Scheduler memory, MB | 27.0, 27.7 | 36.1, 39.7 |
+| State directory, MB | 3.1, 4.0 | 3.0, 3.7 |
+| Scheduler descriptors | 30, 29 | 24, 24 |
+| Stable worker's memory, MB | 21.6, 22.0 | 20.8, 20.5 |
+| Its descriptors | 42, 39 | 38, 38 |
+| Its bytes of ended jobs | 0, 0 | 0, 0 |
+| Processes | 23, 22 | 16, 16 |
+
+The single scheduler's 10% is close to the allowance. It rose together with the state directory, to 40.1 MB, when the
+rate of one-task jobs fell, and was 39.3 MB at the end. So the retained jobs were probably larger; that was not measured.
 
 The machines have one core each, except the client with four, and five of the workers have a limit of 70 MB. Seven jobs
 run at a time, with about 100 tasks and outputs up to 8 MB, or a broadcast of 100 MB.
@@ -95,3 +116,22 @@ run at a time, with about 100 tasks and outputs up to 8 MB, or a broadcast of 10
 The first of these runs also showed two errors of the check. The load waited for a job that `run` had never submitted,
 which was reported as a hang. And 31 objects seemed to have a single copy because a destroyed machine had taken its scans
 along; that machine now only loses power for good.
+
+Three further alarms were errors of the check. A model instance other than the author of each correction was asked to
+read it.
+
+| Alarm | Cause | Correction |
+|---|---|---|
+| The stable worker's disk grew from 5.1 to 8.1 MB in a soak that was stopped after 15 minutes for a newer commit | The median of all its bytes followed the share of time with a broadcast on it, 16% to 81%. Without broadcasts it stayed between 2.9 and 4.1 MB | Only bytes outside `jobs/` and bytes of ended jobs count, the latter with no allowance |
+| An input was missing although a healthy worker held it (seed 6301, `d29a513`, 15,253 jobs) | Both holders were wiped, and an old directory brought the replica back 95 s after the job had ended | Replicas that appear after the job's end do not count |
+| A worker was 25 kB over its limit (the same soak) | It was stopped, so it took no sample while a task without a hint finished | The sampling exception lasts as long as the stop |
+
+**One clean soak proves little.** The two soaks of `d29a513` above missed a wrong result that a soak of `61367dd` with
+seed 6302 then found: a job delivered results of two attempts of one `rerun = "equivalent"` task. `e18859f` fixes it.
+
+## Known limits of the check
+
+- A feature counts during a fault on any machine, not only on one that takes part in it.
+- With `--tight-disks` and equal limits, every worker counts as tight. The excess of a task without a hint has no bound.
+- The resume case in CI does not assert that a second resume ran. Only runs with `--require features` do.
+- The fault log is complete only at the end of a run, so checking a run in progress gives false alarms.
