@@ -27,4 +27,7 @@ workers in 293 s with machines that differ by 2 times in CPU speed and 1.5 times
 - On 16 machines, joint went from 37.9 s to 30.2 s and shuffle from 42.0 s to 37.6 s, in medians.
 - The peers are faster than we had recorded, on an idle machine and with their best settings: Ray runs control in 4.4 s, not
   6.9 s, so the lead is 3.8 times and not 6.3.
+- A repeat with the final commit, `e18859f`, and seeds 51 to 53 agrees. Baseline against final, in seconds: control 3.7, 12.1,
+  5.5 against 1.16, 1.01, 1.05; joint over loopback 3.8, 5.3, 5.5 against 4.3, 5.1, 5.2; and over links 9.0, 11.2, 10.3 against
+  9.3, 9.5, 10.6.
 - The other shapes, the broadcast and the full campaign were not run again.

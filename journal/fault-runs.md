@@ -88,6 +88,9 @@ that found a nondeterministic task.
 | Soak, 1,800 s | `d29a513` | 882 | 12,238 / 113 / 37 | 32,062 | 1,936 | None; 1 of 49,433 scans was over a limit, within the sampling exception |
 | Soak, 1,800 s, one scheduler process | `d29a513` | 707 | 11,295 / 121 / 25 | 30,732 | 1,257 | None |
 | 16 machines | `61367dd` | 62 | 111 / 18 / 13 | 7,262 | 259 | None. The results were not read after the client's power loss, so the checker lists that step's two submits as hangs |
+| Soak, 1,830 s | `61367dd` | 886 | 12,811 / 112 / 31 | 34,172 | 1,751 | Results of two attempts mixed, and the needless resume that followed |
+| Soak, 1,810 s | `61367dd` | 858 | 9,954 / 118 / 33 | 29,199 | 1,473 | None |
+| 16 machines | `e18859f` | 62 | 112 / 36 / 19 | 9,208 | 291 | None |
 
 In each run on machines, and in each soak with tight disks, all 14 features occurred during faults. The rarest on the
 machines were a drain that moves a sole copy (7 to 9 times) and an interrupted resume (5 to 9).
@@ -127,7 +130,12 @@ read it.
 | A worker was 25 kB over its limit (the same soak) | It was stopped, so it took no sample while a task without a hint finished | The sampling exception lasts as long as the stop |
 
 **One clean soak proves little.** The two soaks of `d29a513` above missed a wrong result that a soak of `61367dd` with
-seed 6302 then found: a job delivered results of two attempts of one `rerun = "equivalent"` task. `e18859f` fixes it.
+seed 6302 then found: a job delivered results of two attempts of one `rerun = "equivalent"` task. `e18859f` fixes it: the
+collector now counts as a consumer that has committed only once it has all results of the task.
+
+That soak also failed the level check: the state directory grew from 2.9 to 4.3 MB. It held exactly 1,000 graphs, of which
+38 were of large jobs at first and up to 98 later, because one-task jobs had slowed from 90 to 600 ms. Three soaks of different
+ages slowed in the same minutes, so other work on the machine was the cause.
 
 ## Known limits of the check
 

@@ -34,8 +34,9 @@ The one needless rerun of the earlier chroot run remains unexplained. Its log wa
 runs of the fault suite, 8 of them on 2 cores.
 
 One flaky test is left. In 1 of those 20 runs on 2 cores, `test_producers_wait_for_slow_consumers` saw a second attempt of
-`producer-9`, and it allows that only for the first 8. The attempt had reserved 1.9 MB for an output of 2 MB. It was
-probably assigned ahead of a free slot, before any size was known; that is not confirmed.
+`producer-9`, and it allows that only for the first 8. The attempt had reserved 1.9 MB for an output of 2 MB. It recurred
+in 1 of 34 further runs, with `producer-8` as the only repeated task, on a worker that stored five outputs. So the first
+producers, which outgrew their guessed reservations, probably displaced a later one; that is not confirmed.
 
 A wrong guess: the peer's `Permission denied` after `chmod 0` looked like the loss of a sole copy. The worker then verifies
 the replica, which restores the mode, so it costs one failed download.

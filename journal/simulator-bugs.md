@@ -58,5 +58,8 @@ The next 100,000 found a bug (seed 31005343). The submitter was pushing a lost i
 returned. The file then counted as saved and the submitter left, but the push stayed listed, and a minute later the job
 failed for lack of a submitter. A push is now dropped once the file has a complete replica.
 
+After that fix, 200,000 seeds passed. One of a further 15,000 is open (seed 33010715 at `e18859f`): a download was damaged
+on the receiver's disk several times in a row, the scheduler quarantined the healthy source, and its outputs reran.
+
 `tests/unit/scheduler` has direct tests for the first two and for a second loss of an input; each was seen to fail with
 its fix reverted.
