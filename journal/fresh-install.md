@@ -20,6 +20,7 @@ with `unshare` and `pivot_root`.
 | A user with sudo, 8 cores | `dc131cc` | 140 s | Passed, 15 skipped, 284 s |
 | root, 10 cores | `d29a513` | 153 s | Passed, none skipped, 290 s |
 | root, 12 cores | `61367dd` | 121 s | Passed, none skipped, 247 s |
+| root, 16 cores, on tmpfs | `a2a46dc` | 144 s | Passed, none skipped, 214 s |
 
 | Failure | Cause | Fix |
 |---|---|---|
