@@ -91,6 +91,7 @@ that found a nondeterministic task.
 | Soak, 1,830 s | `61367dd` | 886 | 12,811 / 112 / 31 | 34,172 | 1,751 | Results of two attempts mixed, and the needless resume that followed |
 | Soak, 1,810 s | `61367dd` | 858 | 9,954 / 118 / 33 | 29,199 | 1,473 | None |
 | 16 machines | `e18859f` | 62 | 112 / 36 / 19 | 9,208 | 291 | None |
+| Soak, 1,800 s, seed 6302 again | `e18859f` | 884 | 13,488 / 123 / 39 | 36,583 | 2,019 | None, and every resource was level |
 
 In each run on machines, and in each soak with tight disks, all 14 features occurred during faults. The rarest on the
 machines were a drain that moves a sole copy (7 to 9 times) and an interrupted resume (5 to 9).
