@@ -55,6 +55,15 @@ class SchedulerTest : public testing::Test {
     send_message(worker_id, message);
   }
 
+  // Reports the end of an attempt without outputs.
+  void send_attempt_finished(uint64_t worker_id, const AttemptId& id, pb::Outcome outcome, TimeUs run_time_us = 0) {
+    pb::WorkerMessage message;
+    to_proto(id, message.mutable_attempt_finished()->mutable_id());
+    message.mutable_attempt_finished()->mutable_exit()->set_outcome(outcome);
+    message.mutable_attempt_finished()->set_run_time_us(run_time_us);
+    send_message(worker_id, message);
+  }
+
   void submit_job(const std::shared_ptr<const JobGraph>& graph) {
     const std::string token = std::to_string(graphs_.size());
     graphs_[token] = graph;

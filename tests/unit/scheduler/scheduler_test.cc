@@ -74,10 +74,7 @@ TEST_F(SessionTest, AttemptCounterDoesNotDecreaseAfterRetraction) {
   connect_worker(1);
   submit_task();
   advance_time(kSecond);
-  pb::WorkerMessage message;
-  to_proto(AttemptId{1, 0, 1}, message.mutable_attempt_finished()->mutable_id());
-  message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_NOT_STARTED);
-  send_message(1, message);
+  send_attempt_finished(1, {1, 0, 1}, pb::OUTCOME_NOT_STARTED);
   EXPECT_EQ(scheduler_->get_metrics().attempt_count, 1);
 }
 
@@ -149,10 +146,7 @@ TEST_F(SchedulerTest, TaskThatAlwaysReportsFullDiskFailsAfterTenErrorsAndItsRetr
   for (int round = 0; round < 20; ++round) {
     advance_time(40 * kSecond);
     for (const pb::AttemptId& id : std::exchange(assigned_attempts_[1], {})) {
-      pb::WorkerMessage message;
-      *message.mutable_attempt_finished()->mutable_id() = id;
-      message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_DISK_FULL);
-      send_message(1, message);
+      send_attempt_finished(1, from_proto(id), pb::OUTCOME_DISK_FULL);
     }
   }
   EXPECT_EQ(query_status(1).job_status().state(), "failed");
@@ -163,11 +157,7 @@ TEST_F(SchedulerTest, FailedAttemptHasItsRunTime) {
   connect_worker(1);
   submit_task();
   advance_time(kSecond);
-  pb::WorkerMessage message;
-  to_proto(AttemptId{1, 0, 1}, message.mutable_attempt_finished()->mutable_id());
-  message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_TIMEOUT);
-  message.mutable_attempt_finished()->set_run_time_us(3 * kSecond);
-  send_message(1, message);
+  send_attempt_finished(1, {1, 0, 1}, pb::OUTCOME_TIMEOUT, 3 * kSecond);
   pb::ClientRequest request;
   request.mutable_tasks()->set_job(1);
   EXPECT_EQ(scheduler_->answer_query(request).tasks(0).run_seconds(), 3);

@@ -8,11 +8,7 @@ class StallTest : public SchedulerTest {
   // Reports a success for each attempt that was assigned to the worker since the last call.
   void finish_attempts(uint64_t worker_id, TimeUs run_time_us) {
     for (const pb::AttemptId& id : std::exchange(assigned_attempts_[worker_id], {})) {
-      pb::WorkerMessage message;
-      *message.mutable_attempt_finished()->mutable_id() = id;
-      message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
-      message.mutable_attempt_finished()->set_run_time_us(run_time_us);
-      send_message(worker_id, message);
+      send_attempt_finished(worker_id, from_proto(id), pb::OUTCOME_SUCCEEDED, run_time_us);
     }
   }
 };
