@@ -9,7 +9,5 @@ void handle_submit(State& state, ConnectionId connection, const std::string& tok
 void handle_request(State& state, ConnectionId connection, const pb::ClientRequest& request);
 // Replies to the waiting requests whose event or deadline has come.
 void answer_pending_requests(State& state);
-// Fails the jobs whose submitter stopped uploading.
-void expire_uploads(State& state);
 
 }  // namespace handoff

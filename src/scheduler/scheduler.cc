@@ -22,6 +22,7 @@
 #include "scheduler/stealing.h"
 #include "scheduler/stragglers.h"
 #include "scheduler/transfers.h"
+#include "scheduler/uploads.h"
 
 namespace handoff {
 namespace {

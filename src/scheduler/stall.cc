@@ -11,6 +11,7 @@
 #include "scheduler/replication.h"
 #include "scheduler/root_admission.h"
 #include "scheduler/transfers.h"
+#include "scheduler/uploads.h"
 
 namespace handoff {
 namespace {
@@ -209,10 +210,8 @@ bool advance_job(State& state, Job& job, bool includes_deferred_roots) {
 
 // Whether the next upload fits, and the submitter has yet to ask for it.
 bool waits_for_submitter(State& state, Job& job) {
-  const auto upload = std::ranges::find_if(job.uploads.unplaced, [&](ObjectIndex object) {
-    return job.objects[object].holders.empty() && job.objects[object].is_needed();
-  });
-  return upload != job.uploads.unplaced.end() && choose_copy_target(state, job, *upload, true) != nullptr;
+  const std::optional<ObjectIndex> upload = find_unplaced_upload(job);
+  return upload && choose_copy_target(state, job, *upload, true) != nullptr;
 }
 
 // Returns why `job` can never go on, or nothing if it does not wait for disk space.

@@ -1,0 +1,135 @@
+#include "scheduler/uploads.h"
+
+#include "base/units.h"
+#include "scheduler/directory.h"
+#include "scheduler/jobs.h"
+#include "scheduler/locations.h"
+#include "scheduler/missing_objects.h"
+#include "scheduler/persistence.h"
+#include "scheduler/replication.h"
+#include "scheduler/tasks.h"
+#include "scheduler/transfers.h"
+
+namespace handoff {
+namespace {
+
+constexpr size_t kMaxUploadsInFlight = 64;
+constexpr TimeUs kUploadTimeoutUs = 60 * kSecond;
+
+bool needs_push(const Object& upload) { return upload.holders.empty() && upload.is_needed(); }
+
+// Requires that the upload of `object` is in flight.
+WorkerEntry& find_upload_target(const State& state, const Job& job, ObjectIndex object) {
+  return state.get_worker(*std::ranges::find_if(job.objects[object].holders, [&](WorkerIndex holder) {
+    const auto& downloads = state.get_worker(holder).transfers.downloads;
+    const auto download = downloads.find(make_key(job.get_id(), object));
+    return download != downloads.end() && download->second.source == kClientSource;
+  }));
+}
+
+void place_uploads(State& state, Job& job) {
+  JobUploads& uploads = job.uploads;
+  for (; !uploads.unplaced.empty() && uploads.in_flight.size() < kMaxUploadsInFlight; uploads.unplaced.pop_front()) {
+    const ObjectIndex object = uploads.unplaced.front();
+    if (!needs_push(job.objects[object])) continue;
+    WorkerEntry* target = choose_copy_target(state, job, object, true);
+    if (target == nullptr) return;
+    add_incoming_replica(state, job, object, *target);
+    attach_download(state, *target, make_key(job.get_id(), object), kClientSource);
+    uploads.in_flight[object] = 0;
+  }
+}
+
+// Once a holder has returned with the object, the submitter may leave without completing its push.
+void drop_redundant_uploads(State& state, Job& job) {
+  for (const auto& [object, connection] : absl::btree_map(job.uploads.in_flight)) {
+    if (job.objects[object].present_count > 0)
+      delete_replica(state, job, object, find_upload_target(state, job, object));
+  }
+}
+
+// Makes the submitter push `object` again if it is a saved upload that is needed and has lost every replica.
+void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
+  const TaskIndex task = job.graph->get_producer(object);
+  if (state.is_in_grace_period() || !job.is_upload(task) || job.ledger.tasks[task].state != TaskState::kDone ||
+      !job.objects[object].is_needed() || job.objects[object].present_count > 0) {
+    return;
+  }
+  set_task_state(state, job, task, TaskState::kSaving);
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    end_missing_wait(state, job, output);
+    state.worklists.lost_objects.push_back(make_key(job.get_id(), output));
+  }
+}
+
+// Reopens lost uploads, and returns for how many the submitter must stay: those that are not saved, and those whose
+// holders are all disconnected and may be lost next.
+uint32_t review_uploads(State& state, Job& job) {
+  std::vector<ObjectIndex> missing_objects;
+  for (const auto& [key, deadline] : get_missing_objects(state, job)) missing_objects.push_back(get_index(key));
+  for (const ObjectIndex object : missing_objects) reopen_lost_upload(state, job, object);
+  // The scan of all uploads runs only when the submitter would otherwise leave.
+  if (job.uploads.open_task_count > 0) return job.uploads.open_task_count;
+  uint32_t remaining_count = 0;
+  for (const UploadRecord& upload : job.graph->get_uploads()) {
+    const auto can_serve_upload = [&](WorkerIndex holder) {
+      const WorkerEntry& worker = state.get_worker(holder);
+      return worker.can_serve() && worker.has_present_replica(make_key(job.get_id(), upload.object));
+    };
+    const Object& entry = job.objects[upload.object];
+    if (!entry.is_needed() || std::ranges::any_of(entry.holders, can_serve_upload)) continue;
+    reopen_lost_upload(state, job, upload.object);
+    ++remaining_count;
+  }
+  return remaining_count;
+}
+
+}  // namespace
+
+void handle_upload(State& state, Job& job, ConnectionId connection, const pb::UploadRequest& request,
+                   pb::ClientReply* reply) {
+  JobUploads& uploads = job.uploads;
+  uploads.last_request_at = state.now;
+  for (const pb::ObjectId& id : request.failed()) {
+    const auto upload = uploads.in_flight.find(id.object());
+    if (upload == uploads.in_flight.end() || upload->second == 0) continue;
+    WorkerEntry& target = find_upload_target(state, job, id.object());
+    target.transfers.avoided_until = state.now + 6 * state.options.lease_us;
+    delete_replica(state, job, id.object(), target);
+  }
+  place_uploads(state, job);
+  // A push that the submitter completed may have gone to an earlier Fetch, whose replica was then deleted.
+  const bool is_stalled = state.now - uploads.last_progress_at > state.options.lease_us;
+  for (auto& [object, informed_connection] : uploads.in_flight) {
+    if (std::exchange(informed_connection, connection) == connection && !is_stalled) continue;
+    uploads.last_progress_at = state.now;
+    add_location(job, object, reply)->add_addresses(find_upload_target(state, job, object).data_address);
+  }
+  reply->set_remaining_upload_count(review_uploads(state, job));
+}
+
+std::optional<ObjectIndex> find_unplaced_upload(const Job& job) {
+  for (const ObjectIndex object : job.uploads.unplaced) {
+    if (needs_push(job.objects[object])) return object;
+  }
+  return std::nullopt;
+}
+
+void expire_uploads(State& state) {
+  for (Job* job : std::vector(state.live_jobs)) {
+    drop_redundant_uploads(state, *job);
+    const JobUploads& uploads = job->uploads;
+    const TimeUs last_contact_at = std::max({uploads.last_request_at, uploads.last_progress_at, state.no_loss_before});
+    if (state.now < last_contact_at + kUploadTimeoutUs) continue;
+    const std::optional<ObjectIndex> unplaced = find_unplaced_upload(*job);
+    if (uploads.in_flight.empty() && !unplaced) continue;
+    const ObjectIndex object = uploads.in_flight.empty() ? *unplaced : uploads.in_flight.begin()->first;
+    add_job_error(
+        state, *job,
+        fmt::format("{} input files were not uploaded, such as {}: the submitter was silent for {}",
+                    uploads.open_task_count, job->graph->get_object_name(object), format_duration(kUploadTimeoutUs)));
+    end_job(state, *job, "failed");
+  }
+}
+
+}  // namespace handoff

@@ -1,0 +1,18 @@
+// Directs the submitter's pushes of a job's input files.
+#pragma once
+
+#include <optional>
+
+#include "scheduler/state.h"
+
+namespace handoff {
+
+// Adds to `reply` the targets of the next pushes, and the number of uploads for which the submitter must stay.
+void handle_upload(State& state, Job& job, ConnectionId connection, const pb::UploadRequest& request,
+                   pb::ClientReply* reply);
+// Returns the first upload that waits for the submitter to request a target.
+std::optional<ObjectIndex> find_unplaced_upload(const Job& job);
+// Fails the jobs whose submitter stopped uploading.
+void expire_uploads(State& state);
+
+}  // namespace handoff
