@@ -73,3 +73,11 @@ every 3 s.
 Roots without a size sample were held back whenever the worker's slots were full, and another job's lookahead always kept
 them full: a job of four 0.1 s tasks took 21 s. The limit now counts the job's own attempts. The first version of that fix
 let a job of lower priority into the lookahead, which an integration test caught.
+
+## A retraction hit the running attempt
+
+The scheduler is not told when an attempt starts, so a thief retracts the latest assignment. If that one had overtaken an
+earlier one, the worker ignored the retraction, and the scheduler no longer counted its slot. The worker then seemed to have
+no queue, and the earlier attempt waited for the whole run while other workers idled. I found this by reading, when
+[priorities](priorities.md) made overtaking common. A retraction without an answer now counts as a running attempt after
+0.5 s. A start message would be exact, but would add a message to every task.

@@ -165,12 +165,13 @@ void assign_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker, ui
   assign->set_first_output_object(job.graph->get_first_output(task));
   assign->set_reserved_disk_bytes(reserved_bytes);
   assign->set_copy_inputs(job.tasks[task].needs_input_copies);
+  assign->set_priority(job.graph->get_priority());
   if (worker.attempts.at(make_key(job.get_id(), task)).absent_input_count == 0) return;
   for (const ObjectIndex input : job.graph->get_inputs(task)) request_download(state, job, input, worker, true);
 }
 
 void resume_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
-  worker.attempts.at(make_key(job.get_id(), task)).is_retracting = false;
+  worker.attempts.at(make_key(job.get_id(), task)).retracted_at.reset();
   if (job.ledger.tasks[task].is_revoked) return send_kill(state, job, task, false);
   for (const ObjectIndex input : job.graph->get_inputs(task)) {
     if (job.objects[input].present_count == 0) state.worklists.lost_objects.push_back(make_key(job.get_id(), input));
@@ -179,7 +180,9 @@ void resume_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker)
 }
 
 void retract_attempt(State& state, WorkerEntry& worker, Key attempt_key) {
-  if (std::exchange(worker.attempts.at(attempt_key).is_retracting, true)) return;
+  Attempt& attempt = worker.attempts.at(attempt_key);
+  if (attempt.retracted_at) return;
+  attempt.retracted_at = state.now;
   send_kill(state, state.get_job(attempt_key), get_index(attempt_key), true);
 }
 

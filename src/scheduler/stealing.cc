@@ -14,6 +14,8 @@ namespace {
 constexpr double kMinSavedShare = 0.5;
 // The round trips of a retraction or a transfer.
 constexpr double kMoveOverheadSeconds = 0.005;
+// A worker ignores the retraction of a running attempt, so one that is not returned within this time occupies a slot.
+constexpr TimeUs kRetractionTimeoutUs = 500 * kMillisecond;
 
 struct Candidate {
   double wait_seconds = 0;       // Until the task would start on the victim.
@@ -90,9 +92,9 @@ std::optional<Candidate> find_candidate(State& state, const WorkerEntry& worker,
     TimeUs latest = -1;
     uint32_t slot_count = 0;
     for (const auto& [key, attempt] : worker.attempts) {
-      if (attempt.is_retracting) continue;
+      if (attempt.retracted_at && state.now - *attempt.retracted_at < kRetractionTimeoutUs) continue;
       slot_count += attempt.slot_count;
-      if (attempt.assigned_at < latest) continue;
+      if (attempt.retracted_at || attempt.assigned_at < latest) continue;
       latest = attempt.assigned_at;
       std::tie(candidate.job, candidate.task) = std::pair(&state.get_job(key), get_index(key));
     }

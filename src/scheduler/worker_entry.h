@@ -77,7 +77,7 @@ struct Attempt {
   uint32_t slot_count = 0;
   uint32_t absent_input_count = 0;  // Inputs without a complete replica on the worker.
   bool is_critical = false;         // The rest of its path takes longer than the rest of the job would.
-  bool is_retracting = false;
+  std::optional<TimeUs> retracted_at;
 };
 
 enum class SessionState : uint8_t {

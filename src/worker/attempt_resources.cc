@@ -31,8 +31,13 @@ void AttemptTable::start_attempts() {
   int64_t cpus_to_prepare = int64_t{free_cpus} + (was_last_attempt_short_ ? config.cpus : 0);
   bool is_blocked = false;
   bool waits_for_disk = false;
+  int32_t priority = 0;
+  uint32_t preparing_cpus = 0;  // Of attempts with `priority` that let their equals go ahead.
   for (auto entry = queue_.begin(); entry != queue_.end() && cpus_to_prepare > 0;) {
     Attempt& attempt = *(entry++)->second;
+    if (std::exchange(priority, attempt.assign->priority()) != attempt.assign->priority()) {
+      free_cpus -= std::min(free_cpus, std::exchange(preparing_cpus, 0));
+    }
     if (attempt.phase == Phase::kQueued) {
       if (context_.is_removing_directory(attempt.id.job) || !has_local_inputs(attempt)) continue;
       if (waits_for_disk) continue;
@@ -45,9 +50,13 @@ void AttemptTable::start_attempts() {
     }
     cpus_to_prepare -= attempt.cpus;
     is_blocked = is_blocked || attempt.cpus > free_cpus || attempt.memory_bytes > free_memory_bytes;
-    // An attempt that any free slot can run does not starve, so it holds no slot while it is being prepared.
-    const bool fits_any_slot = attempt.cpus == 1 && attempt.memory_bytes == 0;
-    if (is_blocked || (attempt.phase == Phase::kPreparing && fits_any_slot)) continue;
+    if (is_blocked) continue;
+    // An attempt that any free slot can run does not starve, so while it is being prepared, it holds a slot only
+    // against lower priorities.
+    if (attempt.phase == Phase::kPreparing && attempt.cpus == 1 && attempt.memory_bytes == 0) {
+      ++preparing_cpus;
+      continue;
+    }
     free_cpus -= attempt.cpus;
     free_memory_bytes -= attempt.memory_bytes;
     if (attempt.phase == Phase::kPrepared) start_attempt(attempt);

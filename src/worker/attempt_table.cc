@@ -40,7 +40,7 @@ void AttemptTable::add_attempt(pb::Assign assign) {
   attempt.reserved_bytes = assign.reserved_disk_bytes();
   attempt.assign = std::make_shared<const pb::Assign>(std::move(assign));
   ++job_attempt_counts_[id.job];
-  queue_.emplace(attempt.sandbox, &attempt);
+  queue_.emplace(attempt.get_queue_key(), &attempt);
 }
 
 void AttemptTable::handle_kill(const pb::KillAttempt& kill) {
@@ -89,7 +89,7 @@ void AttemptTable::forget_job(JobId job) {
 }
 
 void AttemptTable::end_attempts(bool includes_running) {
-  for (const auto& [sandbox, attempt] : std::map(queue_)) kill_attempt(*attempt, pb::OUTCOME_NOT_STARTED, "");
+  for (const auto& [key, attempt] : std::map(queue_)) kill_attempt(*attempt, pb::OUTCOME_NOT_STARTED, "");
   if (!includes_running) return;
   for (const auto& [sandbox, attempt] : running_) {
     kill_attempt(*attempt, pb::OUTCOME_KILLED, "the worker reached its drain deadline");
@@ -109,7 +109,7 @@ void AttemptTable::kill_attempt(Attempt& attempt, pb::Outcome outcome, std::stri
     update_disk_usage(attempt);
   } else if (attempt.phase == Phase::kPreparing) {
     attempt.kill_outcome = pb::OUTCOME_NOT_STARTED;
-    queue_.erase(attempt.sandbox);
+    queue_.erase(attempt.get_queue_key());
   } else {
     finish_attempt(attempt, pb::OUTCOME_NOT_STARTED, "");
   }
@@ -117,7 +117,7 @@ void AttemptTable::kill_attempt(Attempt& attempt, pb::Outcome outcome, std::stri
 
 void AttemptTable::finish_attempt(Attempt& attempt, pb::Outcome outcome, std::string message) {
   attempt.phase = Phase::kFinished;
-  queue_.erase(attempt.sandbox);
+  queue_.erase(attempt.get_queue_key());
   if (attempt.has_sandbox) context_.effects.emplace_back(RemoveSandbox{attempt.sandbox});
   update_disk_usage(attempt);
   if (attempt.is_forgotten) return;
@@ -165,7 +165,7 @@ void AttemptTable::unpin_inputs(Attempt& attempt) {
 void AttemptTable::start_attempt(Attempt& attempt) {
   attempt.phase = Phase::kRunning;
   attempt.started_at_us = context_.leased_time_us;
-  queue_.erase(attempt.sandbox);
+  queue_.erase(attempt.get_queue_key());
   running_.emplace(attempt.sandbox, &attempt);
   used_cpus_ += attempt.cpus;
   used_memory_bytes_ += attempt.memory_bytes;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "worker/context.h"
@@ -67,7 +68,11 @@ class AttemptTable {
     bool is_acknowledged = false;
   };
 
+  // Sorts by descending priority, and then in the order of assignment.
+  using QueueKey = std::pair<int64_t, SandboxId>;
+
   struct Attempt {
+    QueueKey get_queue_key() const { return {-int64_t{assign->priority()}, sandbox}; }
     ObjectId get_output_id(uint32_t index) const { return {id.job, assign->first_output_object() + index, id.attempt}; }
 
     SandboxId sandbox = 0;
@@ -121,7 +126,7 @@ class AttemptTable {
   std::map<SandboxId, Attempt> attempts_;
   std::map<AttemptId, SandboxId> sandbox_ids_;  // The attempts that are not forgotten.
   std::map<JobId, uint32_t> job_attempt_counts_;
-  std::map<SandboxId, Attempt*> queue_;    // Not started, in the order of assignment.
+  std::map<QueueKey, Attempt*> queue_;     // Not started.
   std::map<SandboxId, Attempt*> running_;  // These occupy the CPUs and the memory.
   uint32_t used_cpus_ = 0;
   uint64_t used_memory_bytes_ = 0;

@@ -38,6 +38,39 @@ TEST_F(AttemptTest, WideAttemptIsNotOvertaken) {
   EXPECT_THAT(post_exit(1, pb::OUTCOME_FAILED), testing::Contains("StartAttempt 2"));
 }
 
+TEST_F(AttemptTest, AttemptInPreparationHoldsSlotAgainstLowerPriority) {
+  start_task(1);
+  start_task(2);
+  post_exit(2, pb::OUTCOME_FAILED);
+  EXPECT_EQ(assign_task(3, "", "priority: 1"), Lines{"PrepareAttempt 3"});
+  EXPECT_EQ(assign_task(4), Lines{"PrepareAttempt 4"});
+  EXPECT_EQ(post_event(AttemptPrepared{4}), Lines{});
+  EXPECT_EQ(post_event(AttemptPrepared{3}), Lines{"StartAttempt 3"});
+}
+
+TEST_F(AttemptTest, AttemptInPreparationYieldsSlotToEqualPriority) {
+  start_task(1);
+  start_task(2);
+  post_exit(2, pb::OUTCOME_FAILED);
+  EXPECT_EQ(assign_task(3, "", "priority: 1"), Lines{"PrepareAttempt 3"});
+  start_task(4, "", "priority: 1");
+}
+
+TEST_F(AttemptTest, LowerPriorityUsesSlotThatNoPreparationNeeds) {
+  EXPECT_EQ(assign_task(1, "", "priority: 1"), Lines{"PrepareAttempt 1"});
+  start_task(2);
+}
+
+TEST_F(AttemptTest, HigherPriorityOvertakesQueuedAttempt) {
+  start_task(1);
+  start_task(2);
+  EXPECT_EQ(assign_task(3, "", "priority: -1"), Lines{});
+  EXPECT_EQ(assign_task(4), Lines{});
+  post_exit(2, pb::OUTCOME_FAILED);
+  EXPECT_EQ(post_event(AttemptPrepared{3}), Lines{});
+  EXPECT_EQ(post_event(AttemptPrepared{4}), Lines{"StartAttempt 4"});
+}
+
 TEST_F(AttemptTest, SkipsAttemptUntilItsInputIsVerified) {
   EXPECT_EQ(assign_consumer(1, 4), Lines{});
   start_task(2);

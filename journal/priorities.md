@@ -1,0 +1,21 @@
+# Priorities on the worker
+
+## Problem
+
+`test_higher_priority_runs_first` failed in CI under TSan: one worker with one CPU ran jobs in the order 223233111, where
+222333111 was expected. With 12 copies of the test on 4 busy cores, the release build failed 23 of 200 runs.
+
+The scheduler had assigned in the right order, and I had assumed that this was enough. But a worker prepares sandboxes on
+several threads and starts whichever is ready, and it did not know the priorities. For the same reason, an attempt of a
+high priority waited behind all that were queued ahead, and those may turn out to be long.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Start strictly in the order of assignment | Not built. A slot would idle while a large input is verified, and a later job would still wait behind the queue |
+| Queue nothing of a lower priority while a higher one has attempts on the worker | Not built. It does not help a job that arrives later |
+| **`Assign` carries the priority** | Chosen: 0 failures in 200 runs of the unchanged test |
+
+The worker sorts its queue by priority. An attempt in preparation holds a slot against lower priorities only, so jobs of
+equal priority behave as before. An attempt that waits for a download holds none.
