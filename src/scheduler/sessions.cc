@@ -11,6 +11,7 @@
 #include "scheduler/queues.h"
 #include "scheduler/recovery.h"
 #include "scheduler/replication.h"
+#include "scheduler/uploads.h"
 #include "scheduler/work_budget.h"
 
 namespace handoff {
@@ -124,6 +125,7 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
                (job->objects[id.object].is_needed() || state.may_have_unprocessed_loss())) {
       is_kept = true;
       add_present_replica(state, *job, id.object, worker, id.attempt);
+      cancel_push(state, *job, id.object);
       close_if_unneeded(state, *job, producer);
       if (job->objects[id.object].reference_count == 0) state.worklists.unreferenced_objects.push_back(key);
       if (job->objects[id.object].present_count == 1) send_to_planned_consumers(state, *job, id.object);

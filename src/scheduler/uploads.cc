@@ -40,14 +40,6 @@ void place_uploads(State& state, Job& job) {
   }
 }
 
-// Once a holder has returned with the object, the submitter may leave without completing its push.
-void drop_redundant_uploads(State& state, Job& job) {
-  for (const auto& [object, connection] : absl::btree_map(job.uploads.in_flight)) {
-    if (job.objects[object].present_count > 0)
-      delete_replica(state, job, object, find_upload_target(state, job, object));
-  }
-}
-
 // Makes the submitter push `object` again if it is a saved upload that is needed and has lost every replica.
 void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
   const TaskIndex task = job.graph->get_producer(object);
@@ -115,9 +107,13 @@ std::optional<ObjectIndex> find_unplaced_upload(const Job& job) {
   return std::nullopt;
 }
 
+void cancel_push(State& state, Job& job, ObjectIndex object) {
+  if (job.uploads.in_flight.contains(object))
+    delete_replica(state, job, object, find_upload_target(state, job, object));
+}
+
 void expire_uploads(State& state) {
   for (Job* job : std::vector(state.live_jobs)) {
-    drop_redundant_uploads(state, *job);
     const JobUploads& uploads = job->uploads;
     const TimeUs last_contact_at = std::max({uploads.last_request_at, uploads.last_progress_at, state.no_loss_before});
     if (state.now < last_contact_at + kUploadTimeoutUs) continue;

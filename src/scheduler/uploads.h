@@ -12,6 +12,9 @@ void handle_upload(State& state, Job& job, ConnectionId connection, const pb::Up
                    pb::ClientReply* reply);
 // Returns the first upload that waits for the submitter to request a target.
 std::optional<ObjectIndex> find_unplaced_upload(const Job& job);
+// Cancels the push of `object`, if one is in flight. Call when a holder returns with the object, because the submitter
+// may then leave without completing the push.
+void cancel_push(State& state, Job& job, ObjectIndex object);
 // Fails the jobs whose submitter stopped uploading.
 void expire_uploads(State& state);
 
