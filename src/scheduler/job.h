@@ -152,6 +152,7 @@ struct JobUploads {
   std::deque<ObjectIndex> unplaced;
   absl::btree_map<ObjectIndex, ConnectionId> in_flight;  // With the connection that was told the target.
   uint32_t open_task_count = 0;
+  ConnectionId polling_connection = 0;  // Of the last request, unless its reply let the submitter leave.
   TimeUs last_request_at = 0;
   TimeUs last_progress_at = 0;  // A target was listed, or received bytes.
 };

@@ -54,12 +54,14 @@ void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
   }
 }
 
-// Reopens lost uploads, and returns for how many the submitter must stay: those that are not saved, and those whose
-// holders are all disconnected and may be lost next.
-uint32_t review_uploads(State& state, Job& job) {
-  std::vector<ObjectIndex> missing_objects;
-  for (const auto& [key, deadline] : get_missing_objects(state, job)) missing_objects.push_back(get_index(key));
-  for (const ObjectIndex object : missing_objects) reopen_lost_upload(state, job, object);
+// Reopens lost uploads if `has_submitter`. Returns for how many uploads the submitter must stay: those that are not
+// saved, and those that are lost or whose holders are all disconnected.
+uint32_t review_uploads(State& state, Job& job, bool has_submitter) {
+  if (has_submitter) {
+    std::vector<ObjectIndex> missing_objects;
+    for (const auto& [key, deadline] : get_missing_objects(state, job)) missing_objects.push_back(get_index(key));
+    for (const ObjectIndex object : missing_objects) reopen_lost_upload(state, job, object);
+  }
   // The scan of all uploads runs only when the submitter would otherwise leave.
   if (job.uploads.open_task_count > 0) return job.uploads.open_task_count;
   uint32_t remaining_count = 0;
@@ -70,7 +72,7 @@ uint32_t review_uploads(State& state, Job& job) {
     };
     const Object& entry = job.objects[upload.object];
     if (!entry.is_needed() || std::ranges::any_of(entry.holders, can_serve_upload)) continue;
-    reopen_lost_upload(state, job, upload.object);
+    if (has_submitter) reopen_lost_upload(state, job, upload.object);
     ++remaining_count;
   }
   return remaining_count;
@@ -97,7 +99,10 @@ void handle_upload(State& state, Job& job, ConnectionId connection, const pb::Up
     uploads.last_progress_at = state.now;
     add_location(job, object, reply)->add_addresses(find_upload_target(state, job, object).data_address);
   }
-  reply->set_remaining_upload_count(review_uploads(state, job));
+  // A request on an abandoned connection can arrive after the submitter has left. Each connection has at most one such
+  // request, so only a second request in a row on one connection shows that the submitter is still there.
+  reply->set_remaining_upload_count(review_uploads(state, job, uploads.polling_connection == connection));
+  uploads.polling_connection = reply->remaining_upload_count() > 0 ? connection : 0;
 }
 
 std::optional<ObjectIndex> find_unplaced_upload(const Job& job) {

@@ -14,7 +14,7 @@ namespace handoff {
 // A worker's id is also its connection and its name.
 class SchedulerTest : public testing::Test {
  protected:
-  static constexpr ConnectionId kClientConnection = 1'000'000;
+  static constexpr ConnectionId kClientConnection = 1'000'000;  // Higher ids are clients too.
   static constexpr uint64_t kDiskLimitBytes = 1 << 30;
 
   void SetUp() override { restart_scheduler(); }
@@ -90,7 +90,7 @@ class SchedulerTest : public testing::Test {
     std::vector<pb::SchedulerMessage> messages;
     for (const OutgoingFrame& outgoing : effects.frames) {
       pb::SchedulerFrame frame;
-      if (outgoing.connection == kClientConnection || !frame.ParseFromString(outgoing.payload)) continue;
+      if (outgoing.connection >= kClientConnection || !frame.ParseFromString(outgoing.payload)) continue;
       for (const pb::SchedulerMessage& message : frame.messages()) {
         if (message.has_assign()) assigned_attempts_[outgoing.connection].push_back(message.assign().id());
         if (outgoing.connection == 1) messages.push_back(message);

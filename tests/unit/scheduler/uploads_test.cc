@@ -1,0 +1,67 @@
+#include <gmock/gmock.h>
+
+#include "scheduler_fixture.h"
+
+namespace handoff {
+namespace {
+
+// Every test starts with the job's input file saved on worker 1. Its consumer fits no worker, so it stays pending.
+class UploadsTest : public SchedulerTest {
+ protected:
+  void SetUp() override {
+    SchedulerTest::SetUp();
+    connect_worker(1);
+    const auto job = compile_json_lines(R"({"files":{"reads":"reads"}}
+{"name":"align","command":"true","inputs":["files/reads"],"cpus":8})",
+                                        {.known_contents = {{"reads", {100, {7, 1}}}}});
+    submit_job(job.value().graph);
+    request_uploads(kClientConnection);
+    const std::vector<pb::SchedulerMessage> messages = advance_time(kSecond);
+    const auto fetch = std::ranges::find_if(messages, &pb::SchedulerMessage::has_fetch);
+    ASSERT_NE(fetch, messages.end());
+    pb::WorkerMessage message;
+    *message.mutable_fetch_finished()->mutable_id() = file_id_ = fetch->fetch().id();
+    message.mutable_fetch_finished()->set_fetch_id(fetch->fetch().fetch_id());
+    send_message(1, message);
+  }
+
+  void request_uploads(ConnectionId connection) {
+    pb::ClientRequest request;
+    request.set_protocol_version(kProtocolVersion);
+    request.mutable_upload()->set_job(1);
+    scheduler_->handle_client_request(connection, request);
+  }
+
+  void lose_replica() {
+    pb::WorkerMessage message;
+    *message.mutable_replica_lost()->mutable_id() = file_id_;
+    send_message(1, message);
+    advance_time(kSecond);
+  }
+
+  pb::ObjectId file_id_;
+};
+
+TEST_F(UploadsTest, RequestsThatArriveAfterTheSubmitterHasLeftReopenNoUpload) {
+  request_uploads(kClientConnection + 1);  // Its reply has remaining_upload_count=0.
+  lose_replica();
+  request_uploads(kClientConnection);
+  request_uploads(kClientConnection + 2);
+  advance_time(options_.missing_input_timeout_us);
+  EXPECT_THAT(query_status(1).job_status().errors(),
+              testing::ElementsAre(testing::HasSubstr("input files/reads has replica_count=0")));
+}
+
+TEST_F(UploadsTest, SubmitterThatMissedItsLastReplyPushesALostFileAgain) {
+  request_uploads(kClientConnection);
+  lose_replica();
+  int64_t fetch_count = 0;
+  for (int request_count = 0; request_count < 3; ++request_count) {
+    request_uploads(kClientConnection + 1);
+    fetch_count += std::ranges::count_if(take_messages(), &pb::SchedulerMessage::has_fetch);
+  }
+  EXPECT_EQ(fetch_count, 1);
+}
+
+}  // namespace
+}  // namespace handoff
