@@ -57,6 +57,17 @@ void postpone_missing_deadlines(State& state) {
   }
 }
 
+void restart_quarantined_waits(State& state) {
+  if (state.missing_objects.empty()) return;
+  const TimeUs deadline = state.now + std::max<TimeUs>(state.options.missing_input_timeout_us, 1);
+  for (const WorkerIndex index : state.live_workers) {
+    for (const Key key : state.get_worker(index).transfers.quarantined_replicas) {
+      if (const auto wait = state.missing_objects.find(key); wait != state.missing_objects.end())
+        wait->second = deadline;
+    }
+  }
+}
+
 void record_missing_waits(State& state) {
   // Until every loss is processed, State::missing_objects lacks waits that the journal has.
   if (state.may_have_unprocessed_loss()) return;

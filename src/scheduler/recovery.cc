@@ -131,6 +131,7 @@ void review_all_objects(State& state) {
 }
 
 void expire_missing_objects(State& state) {
+  restart_quarantined_waits(state);
   record_missing_waits(state);
   std::vector<Key> expired_keys;
   for (const auto& [key, deadline] : state.missing_objects) {

@@ -150,7 +150,8 @@ bool has_enough_copies(const State& state, const Job& job, ObjectIndex object) {
   if (safe_count != 1) return safe_count > 1;
   return std::ranges::none_of(state.live_workers, [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
-    return worker.keeps_replicas() && !worker.has_present_replica(make_key(job.get_id(), object)) &&
+    return worker.keeps_replicas() && state.now >= worker.transfers.cannot_receive_until &&
+           !worker.has_present_replica(make_key(job.get_id(), object)) &&
            (worker.session == SessionState::kAwaited || worker.configured_capacity_bytes >= job.get_size(object));
   });
 }

@@ -191,8 +191,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   worker.configured_capacity_bytes = worker.capacity_bytes = hello.disk_limit_bytes();
   worker.last_heard_at = state.now;
   worker.last_heartbeat.set_sent_at_us(hello.sent_at_us());
-  worker.unreachable_until = 0;
-  worker.transfers.failed_sources.clear();
+  forget_transfer_failures(state, worker);
 
   pb::Welcome welcome;
   welcome.set_cluster_id(state.cluster.cluster_id());
@@ -274,7 +273,8 @@ void remove_worker(State& state, WorkerEntry& worker, bool counts_against_tasks)
   worker.transfers.urgent_queue.clear();
   worker.transfers.background_queue.clear();
   worker.last_heartbeat.set_bytes_stored(0);
-  worker.suspended_until = worker.unreachable_until = 0;
+  worker.suspended_until = 0;
+  forget_transfer_failures(state, worker);
 }
 
 void check_sessions(State& state) {

@@ -241,8 +241,7 @@ void handle_fetch_finished(State& state, WorkerEntry& worker, const pb::FetchFin
   if (download->source == kClientSource) {
     state.worklists.under_replicated.push_back(make_key(job.get_id(), object));
   } else {
-    worker.transfers.failed_sources.erase(download->source);
-    worker.transfers.last_success_at = state.now;
+    record_transfer_success(state, worker, download->source);
     job.ledger.totals.set_bytes_transferred(job.ledger.totals.bytes_transferred() + job.get_size(object));
     job.are_totals_dirty = true;
     ++state.metrics.transfer_count;
@@ -274,7 +273,7 @@ void handle_fetch_failed(State& state, WorkerEntry& worker, const pb::FetchFaile
   // Another source is tried at once, and the same one after a pause.
   if (download->avoided_source != kNone) download->retry_at = state.now + state.options.lease_us / 20;
   reroute_download(state, worker, key);
-  record_transfer_failure(state, worker, source);
+  record_transfer_failure(state, worker, source, message.cause());
 }
 
 }  // namespace handoff

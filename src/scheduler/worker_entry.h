@@ -109,10 +109,15 @@ struct WorkerTransfers {
   struct FailurePeriod {
     TimeUs first_at = 0;
     TimeUs last_at = 0;
-    uint32_t count = 0;
+    uint32_t count = 0;             // 0: the next failure starts a new period.
+    uint32_t suspension_count = 0;  // Of this worker for failures with this source, in all periods.
   };
   absl::btree_map<WorkerIndex, FailurePeriod> failed_sources;
-  TimeUs last_success_at = 0;  // Of a download from a peer.
+  TimeUs last_success_at = 0;                 // Of a download from a peer.
+  TimeUs cannot_receive_until = 0;            // Until then it is suspended because its downloads fail.
+  uint32_t consecutive_suspension_count = 0;  // For failed downloads, since its last download from a peer.
+  uint32_t consecutive_quarantine_count = 0;  // Since a peer last downloaded from it.
+  std::vector<Key> quarantined_replicas;      // They cannot be remade, and their consumers wait for the next handshake.
 };
 
 // Consecutive roots that took far longer than their estimates.

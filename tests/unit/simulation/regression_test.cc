@@ -88,6 +88,28 @@ TEST(RegressionTest, RollbackRerunsEachTaskABoundedNumberOfTimes) {
   EXPECT_LE(max_rerun_count, 2 * kStepCount);
 }
 
+TEST(RegressionTest, ReceiverThatCorruptsItsDownloadsCausesNoRerun) {
+  // Only worker 1 fits `wide` and `merge`, so both workers hold an only copy and the job must wait for the fault's end.
+  const std::string wide_key = R"(,"cpus":2)";
+  const std::string job = make_task("narrow", "") + make_task("wide", "", wide_key) +
+                          make_task("merge", R"("narrow/a","wide/a")", wide_key + kResultKey);
+  Scenario scenario = make_scenario(job, 2, {{0, FaultKind::kCorruptTransfer, 1, 120 * kSecond}});
+  scenario.workers[1] = {.cpus = 2, .start_time = 2 * kSecond};
+  const pb::JobStatus status = run_job(scenario);
+  EXPECT_EQ(status.state(), "finished");
+  EXPECT_EQ(status.rerun_count(), 0);
+}
+
+TEST(RegressionTest, JobWithAnInputFileFinishesWhileOneOfTwoWorkersCorruptsEveryDownload) {
+  for (const uint32_t worker : {0, 1}) {
+    SCOPED_TRACE(worker);
+    const pb::JobStatus status =
+        run_job(make_scenario(kUploadJob, 2, {{0, FaultKind::kCorruptTransfer, worker, 500 * kSecond}}));
+    EXPECT_EQ(status.state(), "finished");
+    EXPECT_LT(status.elapsed_seconds(), 30);
+  }
+}
+
 TEST(RegressionTest, SlowJournalLosesNoWorker) {
   const std::string job = make_task("long", "", kResultKey, 0, 60'000) + make_task("other", "", kResultKey, 0, 60'000);
   for (uint64_t seed = 0; seed < 20; ++seed) {

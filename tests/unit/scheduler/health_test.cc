@@ -1,0 +1,91 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "scheduler_fixture.h"
+
+namespace handoff {
+namespace {
+
+constexpr uint64_t kReceiverId = 1;
+constexpr uint64_t kHolderId = 2;
+const TimeUs kLeaseUs = SchedulerOptions().lease_us;
+
+// The holder has the only copy of an output, whose consumer fits only the receiver. The parameter is the cause with
+// which the downloads fail.
+class TransferFailureTest : public SchedulerTest, public testing::WithParamInterface<pb::FetchFailed::Cause> {
+ protected:
+  void start_job(std::string_view rerun_mode) {
+    const std::string job_text =
+        fmt::format(R"({{"name":"make","command":"true","rerun":"{}","outputs":["x"]}})", rerun_mode) + "\n" +
+        R"({"name":"read","command":"true","cpus":8,"inputs":["make/x"]})";
+    responsive_worker_ids_ = {kReceiverId, kHolderId};
+    connect_worker(kHolderId);
+    submit_job(compile_json_lines(job_text, {}).value().graph);
+    advance_time(kSecond);
+
+    to_proto(ObjectId{1, 0, 1}, replica_.mutable_id());
+    replica_.mutable_content()->set_size_bytes(1);
+    pb::WorkerMessage message;
+    to_proto(AttemptId{1, 0, 1}, message.mutable_attempt_finished()->mutable_id());
+    message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
+    *message.mutable_attempt_finished()->add_outputs() = replica_.content();
+    send_message(kHolderId, message);
+    connect_worker(kReceiverId, 8);
+  }
+
+  // Plays both workers for `duration_us`, or until the receiver is assigned a rerun. Returns whether it was.
+  bool fail_downloads(TimeUs duration_us) {
+    for (const TimeUs end = now_ + duration_us; now_ < end;) {
+      if (get_holder_state() == "disconnected") connect_worker(kHolderId, 1, {replica_});
+      for (const pb::SchedulerMessage& order : advance_time(kSecond)) {
+        if (order.has_assign() && order.assign().id().task() == 0) return true;
+        if (order.has_kill_attempt()) {
+          send_attempt_finished(kReceiverId, from_proto(order.kill_attempt().id()), pb::OUTCOME_NOT_STARTED);
+        }
+        if (order.has_fetch()) send_fetch_failed(order.fetch());
+      }
+    }
+    return false;
+  }
+
+  std::string get_holder_state() const {
+    pb::ClientRequest request;
+    request.mutable_workers();
+    return scheduler_->answer_query(request).workers(0).state();
+  }
+
+ private:
+  void send_fetch_failed(const pb::Fetch& fetch) {
+    pb::WorkerMessage message;
+    pb::FetchFailed& failure = *message.mutable_fetch_failed();
+    *failure.mutable_id() = fetch.id();
+    failure.set_fetch_id(fetch.fetch_id());
+    failure.set_source_worker_id(fetch.source_worker_id());
+    failure.set_cause(GetParam());
+    send_message(kReceiverId, message);
+  }
+
+  pb::InventoryEntry replica_;
+};
+
+TEST_P(TransferFailureTest, LastingFailureRerunsTheProducer) {
+  start_job("consistent");
+  const TimeUs expected_us = GetParam() == pb::FetchFailed::CAUSE_CORRUPT ? 17 * kLeaseUs : 2 * kLeaseUs;
+  EXPECT_FALSE(fail_downloads(expected_us - kLeaseUs));
+  EXPECT_TRUE(fail_downloads(2 * kLeaseUs));
+}
+
+TEST_P(TransferFailureTest, JobFailsForAnIrreplaceableInputOnlyAfterBothEndsWereExcludedRepeatedly) {
+  start_job("never");
+  fail_downloads(33 * kLeaseUs);
+  EXPECT_EQ(query_status(1).job_status().state(), "running");
+  fail_downloads(3 * kLeaseUs);
+  EXPECT_THAT(query_status(1).job_status().errors(),
+              testing::ElementsAre(testing::HasSubstr("input make/x has replica_count=0")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Causes, TransferFailureTest,
+                         testing::Values(pb::FetchFailed::CAUSE_UNREACHABLE, pb::FetchFailed::CAUSE_CORRUPT));
+
+}  // namespace
+}  // namespace handoff
