@@ -114,22 +114,6 @@ std::optional<uint32_t> ReplicaHistory::find_healthy_holder(JobId job, ObjectInd
   return std::nullopt;
 }
 
-// The scheduler cannot tell which end of a transfer damages it, nor two blocked sources from one faulty receiver. And
-// if a source of objects that cannot be remade is still blocked after one quarantine, it suspects the receiver next.
-bool ReplicaHistory::is_cause_ambiguous(const Fault& fault) const {
-  if (fault.kind != FaultKind::kBlockedDataPort) return fault.kind == FaultKind::kCorruptTransfer;
-  const Scenario& scenario = world_.scenario;
-  const auto is_second_block = [&](const Fault& other) { return other.kind == fault.kind && &other != &fault; };
-  const auto has_never_task = [](const JobScenario& job) {
-    return std::ranges::any_of(job.graph->get_topological_order(), [&](TaskIndex task) {
-      return job.graph->get_settings(task).rerun == RerunMode::kNever;
-    });
-  };
-  return std::ranges::any_of(scenario.faults, is_second_block) ||
-         (fault.duration_us > 3 * scenario.scheduler_options.lease_us &&
-          std::ranges::any_of(scenario.jobs, has_never_task));
-}
-
 void ReplicaHistory::record_fault(const Fault& fault) {
   const TimeUs end_time = get_fault_end_time(world_.scenario, fault);
   const auto extend = [&](TimeUs& time) { time = std::max(time, end_time); };
@@ -155,7 +139,8 @@ void ReplicaHistory::record_fault(const Fault& fault) {
       }
       return;
     default:
-      if (is_cause_ambiguous(fault)) {
+      // The scheduler cannot tell which end of a transfer damages it.
+      if (fault.kind == FaultKind::kCorruptTransfer) {
         for (WorkerHistory& worker : workers_) extend(worker.data_fault_end_time);
       }
       extend(target.recovery_time);

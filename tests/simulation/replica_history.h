@@ -69,8 +69,6 @@ class ReplicaHistory {
     bool has_had_corruption = false;
   };
 
-  bool is_cause_ambiguous(const Fault& fault) const;
-
   const World& world_;
   const ReplicaPredicate is_saved_;
   std::map<uint64_t, Listing> listings_;  // By worker_id.
