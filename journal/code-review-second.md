@@ -68,13 +68,13 @@ They also found two false alarms. A separate review checked both corrections of 
 | 08edaf8 | 100,000 | 2 |
 | dc131cc | 50,000 | 0 |
 
-These three remain. None loses data or gives a wrong result.
+The three failures lost no data and gave no wrong result. All were fixed later.
 
-| Seed | What happens | Possible fix |
+| Seed | What happens | Fix |
 |---|---|---|
-| 165971 | A delayed upload request reopens lost uploads after the submitter has left. The job had to fail, and does so 40 s late | Ignore a request of a closed connection |
-| 458460 | Two workers, and 68 s of corruption in transit to one. The healthy one is quarantined for 30 s, longer than the wait for a missing input, so a job fails for files that it has intact | Do not let the wait expire during that quarantine |
-| 426698 | Journal syncs take longer than the lease. A restarted worker is silent until its `Welcome` leaves, so it is declared lost and its outputs rerun | Fixed: between `Hello` and `Ready`, the loss timeout is at least 12 s |
+| 165971 | A delayed upload request reopens lost uploads after the submitter has left. The job had to fail, and does so 40 s late | Only a submitter that still polls reopens one; see [simulator-bugs.md](simulator-bugs.md#a-delayed-upload-request) |
+| 458460 | Two workers, and 68 s of corruption in transit to one. The healthy one is quarantined for 30 s, longer than the wait for a missing input, so a job fails for files that it has intact | The wait does not run during the first three quarantines; see [simulator-bugs.md](simulator-bugs.md#the-wrong-end-of-a-failing-transfer) |
+| 426698 | Journal syncs take longer than the lease. A restarted worker is silent until its `Welcome` leaves, so it is declared lost and its outputs rerun | Between `Hello` and `Ready`, the loss timeout is at least 12 s |
 
 ## The changes for 0.2.0
 

@@ -58,8 +58,48 @@ The next 100,000 found a bug (seed 31005343). The submitter was pushing a lost i
 returned. The file then counted as saved and the submitter left, but the push stayed listed, and a minute later the job
 failed for lack of a submitter. A push is now dropped once the file has a complete replica.
 
-After that fix, 200,000 seeds passed. One of a further 15,000 is open (seed 33010715 at `e18859f`): a download was damaged
-on the receiver's disk several times in a row, the scheduler quarantined the healthy source, and its outputs reran.
+After that fix, 200,000 seeds passed. One of a further 15,000 failed; the next section has it.
 
 `tests/unit/scheduler` has direct tests for the first two and for a second loss of an input; each was seen to fail with
 its fix reverted.
+
+## The wrong end of a failing transfer
+
+Both seeds reproduce at `05ddcaa`. In 33010715, a download was damaged on the receiver's disk four times in a row, the
+healthy source was quarantined, and its outputs reran. In 458460, one of two workers corrupted its downloads for 68 s. The
+other's second quarantine lasted 30 s and the wait for a missing input 20 s, so a job failed for intact files.
+
+| Cause | Fix |
+|---|---|
+| A tie counted against the source, although it rehashes its replica after each mismatch | Mismatches count against the receiver, three times |
+| A suspected receiver was quarantined too, so blaming it would only have moved the reruns | It is suspended, and keeps its replicas and attempts |
+| The wait for a missing input ran while the scheduler itself excluded the holder | It runs from the fourth quarantine in a row |
+| A failure period outlasted a quarantine of 15 s, so the next exclusion followed within 0.3 s | Each exclusion ends the period |
+
+The second fix made the checker stricter: a blocked data port no longer excuses a rerun on any other worker.
+
+Rejected on paper:
+
+- Never quarantining a sole holder. If it is really unreachable, the job hangs.
+- Restarting the count of quarantines when the holder commits a task. Other jobs would keep a stuck one waiting without end.
+- Keeping irreplaceable replicas listed during a quarantine. Their consumers would be assigned, and fill the fetch windows.
+
+The cost is time: a source that really corrupts what it sends to its only peer is replaced after 17 leases instead of 2,
+and a job whose sole holder is unreachable fails after about 35 leases instead of about a minute. These limits remain:
+
+- If connections between one pair fail, the source is still suspected first, and its outputs rerun.
+- If one of two workers never receives again, a job that needs an input of the other for over 35 leases fails.
+- By reading, not by a run: a receiver that fails with more sources than they have failing receivers is always the suspect.
+  A task that fits only that worker waits for as long as two holders of its inputs stay blocked.
+
+## A delayed upload request
+
+In seed 165971 at `05ddcaa`, a partition ended and a dozen retries of one upload request arrived. One reply let the submitter
+leave, two files were then found corrupt, and a later copy of the request reopened their uploads.
+
+| Option | Outcome |
+|---|---|
+| Ignore a request of a closed connection | The trace rules it out: each close arrives after its request |
+| Ignore a connection older than the newest | Likewise: abandoned connections were accepted after the current one |
+| Reopen nothing once a reply has let the submitter leave | Rejected: if that reply is lost, the job fails although its submitter could push the file |
+| Reopen only at the second request in a row on one connection | Chosen. An abandoned connection has at most one request, and a submitter loses one poll |
