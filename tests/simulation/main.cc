@@ -61,6 +61,7 @@ void add_scheduler_options(CLI::App& command, SchedulerOptions& options) {
 void add_performance_options(CLI::App& command, PerformanceOptions& options) {
   command.add_option("workload", options.workload_path, "A job file of synthetic_task commands")->required();
   command.add_option("--seed", options.seed);
+  command.add_option("--jobs", options.job_count, "Copies of the workload to run at once")->check(CLI::PositiveNumber);
   add_machine_options(command, options);
   add_scheduler_options(command, options.scheduler);
   command.add_option("--loss-rate", options.losses_per_worker_hour, "Losses per worker and hour, such as 0.02");

@@ -12,10 +12,11 @@ namespace {
 TimeUs convert_seconds(double seconds) { return static_cast<TimeUs>(seconds * kSecond); }
 
 Scenario build_scenario(const PerformanceOptions& options, std::shared_ptr<const JobGraph> graph) {
+  const JobScenario job = {.graph = std::move(graph), .submit_time = 50 * kMillisecond, .may_exceed_disks = true};
   Scenario scenario{.seed = options.seed,
                     .scheduler_options = options.scheduler,
                     .hardware = options.hardware,
-                    .jobs = {{.graph = std::move(graph), .submit_time = 50 * kMillisecond, .may_exceed_disks = true}},
+                    .jobs = std::vector(options.job_count, job),
                     .event_batching_probability = 1,
                     .max_batching_delay_us = 200,
                     .deadline = convert_seconds(options.timeout_seconds),
@@ -89,8 +90,25 @@ WorkloadTotals sum_workload(const JobGraph& graph, const HardwareSettings& hardw
   return totals;
 }
 
+// The state is "finished" only if every job has finished.
+pb::JobStatus sum_statuses(const SimulationResult& result) {
+  pb::JobStatus sum;
+  sum.set_state("finished");
+  for (const pb::JobStatus& status : result.job_statuses) {
+    if (status.state() != "finished") sum.set_state(status.state());
+    sum.set_attempt_count(sum.attempt_count() + status.attempt_count());
+    sum.set_rerun_count(sum.rerun_count() + status.rerun_count());
+    sum.set_task_seconds(sum.task_seconds() + status.task_seconds());
+    sum.set_rerun_seconds(sum.rerun_seconds() + status.rerun_seconds());
+    sum.mutable_errors()->MergeFrom(status.errors());
+  }
+  return sum;
+}
+
 void print_figures(const Scenario& scenario, const SimulationResult& result) {
-  const WorkloadTotals workload = sum_workload(*scenario.jobs[0].graph, scenario.hardware);
+  WorkloadTotals workload = sum_workload(*scenario.jobs[0].graph, scenario.hardware);
+  workload.cpu_seconds *= scenario.jobs.size();
+  workload.output_bytes *= scenario.jobs.size();
   double moved_bytes = 0, max_sent_bytes = 0, peak_disk_bytes = 0, busy_cpu_seconds = 0, work_cpu_seconds = 0;
   double cpu_count = 0, max_link_seconds = 0;
   for (size_t index = 0; index < result.workers.size(); ++index) {
@@ -105,7 +123,7 @@ void print_figures(const Scenario& scenario, const SimulationResult& result) {
     work_cpu_seconds += worker.statistics.busy_cpu_seconds / settings.slowdown;
     cpu_count += settings.cpus;
   }
-  const pb::JobStatus& status = result.job_statuses[0];
+  const pb::JobStatus status = sum_statuses(result);
   const double makespan_seconds = (result.makespan_us - scenario.jobs[0].submit_time) / 1e6;
   const auto fault_count =
       std::ranges::count_if(scenario.faults, [&](const Fault& fault) { return fault.time < result.makespan_us; });
@@ -141,7 +159,7 @@ int run_performance_mode(const PerformanceOptions& options) {
     return 1;
   }
   print_figures(scenario, result);
-  return result.job_statuses[0].state() == "finished" ? 0 : 1;
+  return sum_statuses(result).state() == "finished" ? 0 : 1;
 }
 
 }  // namespace handoff::simulation

@@ -12,6 +12,7 @@ namespace handoff::simulation {
 struct PerformanceOptions {
   std::string workload_path;
   uint64_t seed = 1;
+  uint32_t job_count = 1;  // Copies of the workload that are submitted at once.
   uint32_t worker_count = 16;
   WorkerSettings worker;
   HardwareSettings hardware;
