@@ -117,6 +117,7 @@ void raise_min_disk_bytes(Job& job, TaskIndex task, uint64_t reserved_bytes, uin
 void register_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes) {
   const TaskSettings& settings = job.graph->get_settings(task);
   Attempt attempt = {.reserved_bytes = reserved_bytes,
+                     .initial_reserved_bytes = reserved_bytes,
                      .assigned_at = state.now,
                      .slot_count = count_slots(settings, worker),
                      .is_critical = is_critical(state, job, task, worker)};
@@ -129,10 +130,12 @@ void register_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worke
   worker.used_bytes += reserved_bytes;
   job.assigned_cpus += settings.cpus;
   worker.attempts[make_key(job.get_id(), task)] = attempt;
+  if (!estimate_disk_bytes(job, task)) worker.unestimated_attempts.push_back(make_key(job.get_id(), task));
 }
 
 void unregister_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
   const Attempt attempt = worker.attempts.extract(make_key(job.get_id(), task)).mapped();
+  std::erase(worker.unestimated_attempts, make_key(job.get_id(), task));
   for (const ObjectIndex input : job.graph->get_inputs(task)) {
     const auto users = worker.input_users.find(make_key(job.get_id(), input));
     users->second.erase(std::ranges::find(users->second, task));
@@ -236,7 +239,7 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
   *ack->mutable_id() = report.id();
   ack->set_is_committed(is_committed);
 
-  const uint64_t reserved_bytes = worker.attempts.at(make_key(id.job, task)).reserved_bytes;
+  const uint64_t reserved_bytes = worker.attempts.at(make_key(id.job, task)).initial_reserved_bytes;
   unregister_attempt(state, *job, task, worker);
   pb::JobTotals& totals = job->ledger.totals;
   totals.set_task_time_us(totals.task_time_us() + report.run_time_us());

@@ -35,6 +35,20 @@ Spare classify_replica(const State& state, const WorkerEntry& worker, Key key, c
   return is_planned_here ? Spare::kPlannedHere : Spare::kUnplanned;
 }
 
+// An attempt whose reservation was guessed will write about as much as the first one of its class to commit. Without
+// this, that space would be reserved for a further attempt, which the worker would then have to kill.
+void raise_guessed_reservations(const State& state, WorkerEntry& worker) {
+  std::erase_if(worker.unestimated_attempts, [&](Key key) {
+    const Job& job = state.get_job(key);
+    const std::optional<uint64_t> estimate = estimate_disk_bytes(job, get_index(key));
+    if (!estimate) return false;
+    uint64_t& reserved_bytes = worker.attempts.at(key).reserved_bytes;
+    const uint64_t raised_bytes = std::max(reserved_bytes, *estimate + get_sandbox_input_bytes(job, get_index(key)));
+    worker.used_bytes += raised_bytes - std::exchange(reserved_bytes, raised_bytes);
+    return true;
+  });
+}
+
 }  // namespace
 
 uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task) {
@@ -62,6 +76,7 @@ void assign_with_reservation(State& state, Job& job, TaskIndex task, WorkerEntry
 }
 
 bool try_assign_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
+  raise_guessed_reservations(state, worker);
   const uint64_t output_bytes = get_output_disk_bytes(job, task, worker);
   const uint64_t needed_bytes = get_input_disk_bytes(job, task, worker) + output_bytes;
   uint64_t limit_bytes = worker.capacity_bytes;

@@ -72,7 +72,8 @@ struct Download {
 };
 
 struct Attempt {
-  uint64_t reserved_bytes = 0;
+  uint64_t reserved_bytes = 0;          // Its share of WorkerEntry::used_bytes.
+  uint64_t initial_reserved_bytes = 0;  // The reservation that the worker knows.
   TimeUs assigned_at = 0;
   uint32_t slot_count = 0;
   uint32_t absent_input_count = 0;  // Inputs without a complete replica on the worker.
@@ -166,6 +167,8 @@ struct WorkerEntry {
   WorkerTransfers transfers;
 
   absl::btree_map<Key, Attempt> attempts;
+  // Those whose reservation is a guess, because their class had no size estimate.
+  std::vector<Key> unestimated_attempts;
   absl::flat_hash_map<Key, absl::InlinedVector<TaskIndex, 2>> input_users;  // The attempts that read each object.
   uint32_t runnable_slots = 0;                                              // Of attempts whose inputs are all present.
   uint32_t fetching_slots = 0;                                              // Of the others.
