@@ -140,11 +140,12 @@ struct GroupRoots {
   uint32_t ready_count = 0;
   uint32_t ready_consumer_count = 0;
   TaskIndex sample_task = kNone;  // Stands for all roots in size estimates.
+  bool is_started = false;        // A root was assigned or a consumer was ready, so the group may have outputs stored.
 };
 
 struct RootAdmission {
   std::vector<GroupRoots> groups;
-  // The ready_count and the index of each group that has a ready task and has started one since it last had none.
+  // The ready_count and the index of each started group that has a ready task.
   absl::btree_set<std::pair<uint32_t, uint32_t>> started_groups;
 };
 

@@ -18,6 +18,10 @@ uint32_t get_last_consumer_rank(const Job& job, TaskIndex task) {
   return rank;
 }
 
+bool is_deferrable_root(const Job& job, TaskIndex task) {
+  return job.tasks[task].is_root && job.admission.groups[job.plan->task_groups[task]].peak_count > 1;
+}
+
 uint32_t get_leading_group(const Job& job) {
   return job.admission.started_groups.empty() ? kNone : job.admission.started_groups.begin()->second;
 }
@@ -61,6 +65,20 @@ bool has_space_for_roots(const State& state, double bytes) {
   });
 }
 
+// Whether `job` and other jobs together have a root of unknown size for each CPU of `worker`. Their outputs stay until
+// their groups have a turn. Dispatch applies the same limit to a single job.
+bool has_max_unestimated_roots(const State& state, const Job& job, const WorkerEntry& worker) {
+  uint32_t slot_count = 0;
+  bool has_other_job = false;
+  for (const Key key : worker.unestimated_attempts) {
+    const Job& owner = state.get_job(key);
+    if (!is_deferrable_root(owner, get_index(key))) continue;
+    slot_count += worker.attempts.at(key).slot_count;
+    has_other_job |= &owner != &job;
+  }
+  return has_other_job && slot_count >= worker.cpus;
+}
+
 }  // namespace
 
 void derive_group_roots(Job& job) {
@@ -74,6 +92,7 @@ void derive_group_roots(Job& job) {
       release_ranks.push(get_last_consumer_rank(job, task));
       roots.peak_count = std::max<uint32_t>(roots.peak_count, release_ranks.size());
       roots.sample_task = task;
+      roots.is_started |= job.ledger.tasks[task].attempt_count > 0;
     }
   }
 }
@@ -84,20 +103,25 @@ void count_ready_task(Job& job, TaskIndex task, int sign) {
   // With one root at a time, a group cannot be stuck halfway.
   if (roots.peak_count <= 1) return;
   const bool is_root = job.tasks[task].is_root;
-  const bool was_started = job.admission.started_groups.erase({roots.ready_count, group}) > 0;
+  job.admission.started_groups.erase({roots.ready_count, group});
   (is_root ? roots.ready_count : roots.ready_consumer_count) += sign;
-  const bool is_started = was_started || !is_root || job.ledger.tasks[task].state == TaskState::kAssigned;
-  if (is_started && roots.ready_count + roots.ready_consumer_count > 0) {
+  roots.is_started |= !is_root || job.ledger.tasks[task].state == TaskState::kAssigned;
+  if (roots.is_started && roots.ready_count + roots.ready_consumer_count > 0) {
     job.admission.started_groups.emplace(roots.ready_count, group);
   }
 }
 
 bool must_defer_root(const State& state, const Job& job, TaskIndex task, WorkerIndex worker) {
+  if (!is_deferrable_root(job, task)) return false;
+  if (worker != kNone && !estimate_disk_bytes(job, task) &&
+      has_max_unestimated_roots(state, job, state.get_worker(worker))) {
+    return true;
+  }
   const GroupRoots& own = job.admission.groups[job.plan->task_groups[task]];
-  if (!job.tasks[task].is_root || own.peak_count <= 1) return false;
   const std::optional<double> own_root_bytes = estimate_root_bytes(job, own);
   // Such a root was admitted with its part. Within its job, it yields only to a group that may need the same disk.
-  const bool is_planned_here = worker != kNone && job.tasks[task].queue == worker;
+  // The admission of parts does not cover reruns, which need the space of their groups for a second time.
+  const bool is_planned_here = worker != kNone && job.tasks[task].queue == worker && job.counts.rerun_count == 0;
   double reserved_bytes = 0;
   for (const Job* other : state.live_jobs) {
     const uint32_t group = get_leading_group(*other);

@@ -13,8 +13,8 @@ void derive_group_roots(Job& job);
 // Call when `task` becomes ready (sign = 1) or stops being ready (sign = -1).
 void count_ready_task(Job& job, TaskIndex task, int sign);
 
-// Whether the ready `task` is a root that would take space which a leading group needs.
-// `worker` is the one that would run it, or kNone for any.
+// Whether the ready `task` is a root that would take space which a leading group needs, or a further one of unknown
+// size for a worker that has one per CPU. `worker` is the one that would run it, or kNone for any.
 bool must_defer_root(const State& state, const Job& job, TaskIndex task, WorkerIndex worker = kNone);
 // Returns the first task of the job's leading group in `queue`, unless it must be deferred, or else kNone.
 TaskIndex find_leading_task(const State& state, const Job& job, const RankQueue& queue, WorkerIndex worker = kNone);
