@@ -27,7 +27,7 @@ Seconds for `handoff collect` of a job whose tasks had finished, with 4 workers 
 alternating runs. The machine was very busy (load average about 60 on 32 cores, with other builds writing to the same
 disk), so only large differences mean anything.
 
-| Results | `fsync` each, 8 threads | One `syncfs` | `fsync` up to 64 paths, else `syncfs` (chosen) |
+| Results | `fsync` each, 8 threads | One `syncfs` | `fsync` up to 64 paths, else `syncfs` (0.1.0) |
 |---|---|---|---|
 | 10 of 1 kB | 0.051, 0.051, 0.044 | 0.182, 0.114, 0.083 | 0.046, 0.036, 0.046 |
 | 20,000 of 1 kB | 10.3, 6.8, 9.6 | 4.5, 17.5, 2.2 | 7.6, 32.1, 7.1 |
@@ -35,7 +35,26 @@ disk), so only large differences mean anything.
 
 `syncfs` waits for everyone's dirty data. That makes it two to four times slower for the small batch, which is the one at
 the end of a job, and it probably explains the 17 s and 32 s runs. For large batches it gave the best runs and the worst,
-so the threshold of 64 is a guess that these runs neither confirm nor refute. It should be measured on a quiet disk.
+so the threshold of 64 was a guess. Any directory result also took a `syncfs`, which saved listing its entries.
+
+That was wrong. In a fault test beside several compilers, a directory of two small files blocked the collector for 65 s (by
+the files' timestamps), and the test timed out. So the collector now calls `fsync` on every file and directory, on up to 32
+threads. Only a tree with a symbolic link still takes a `syncfs`, because a link cannot be opened for an `fsync`.
+
+Milliseconds for the same command on an idle machine, three alternating runs of `bbcb514` and of its successor with this
+change. "Dirty" means that `dd` had just written 4 GB to another file.
+
+| Results | 0.1.0's rule | `fsync` each (chosen) | 0.1.0's rule, dirty | `fsync` each, dirty |
+|---|---|---|---|---|
+| 10 of 1 kB | 22, 26, 36 | 34, 36, 37 | 22, 27, 36 | 39, 39, 34 |
+| 1,000 of 1 kB | 171, 190, 168 | 356, 258, 252 | 1,100, 1,102, 1,157 | 233, 225, 224 |
+| 20,000 of 1 kB | 1,545, 1,748, 2,555 | 3,180, 3,474, 5,200 | 3,884, 4,245, 6,352 | 4,045, 5,202, 6,638 |
+| 20 of 50 MB | 634, 645, 726 | 556, 700, 685 | 682, 650, 674 | 639, 650, 761 |
+| A directory of 2 files | 22, 27, 33 | 19, 30, 30 | 967, 817, 998 | 21, 23, 28 |
+| A directory of 10,000 files | 584, 704, 608 | 903, 1,021, 981 | 1,313, 1,472, 1,556 | 896, 986, 1,073 |
+
+The price is a factor of two for a backlog of small results on a quiet disk, or about 90 µs per result. That cost is bounded
+by the job, whereas the wait for other programs has no bound.
 
 ## Resume
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/file.h"
-#include "base/parallel.h"
+#include "client/path_sync.h"
 
 namespace handoff {
 namespace {
@@ -17,9 +17,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kStagingPrefix = "partial-";
-// Above this many paths, one syncfs is cheaper than an fsync each, although it also waits for unrelated writes.
-constexpr size_t kMaxIndividualSyncs = 64;
-constexpr size_t kSyncThreadCount = 8;
 
 // Creates the metadata directory and waits for its lock, which collectors hold while they change the directory.
 absl::StatusOr<FileDescriptor> lock_metadata(const fs::path& directory) {
@@ -37,25 +34,6 @@ absl::Status remove_stale_staging_directories(const fs::path& metadata_directory
       HANDOFF_RETURN_IF_ERROR(remove_recursively(metadata_directory / name));
     }
   }
-  return absl::OkStatus();
-}
-
-absl::Status sync_file_system(const fs::path& directory) {
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(directory, O_RDONLY));
-  return syncfs(file.get()) == 0 ? absl::OkStatus() : make_errno_status(errno, "syncfs " + directory.string());
-}
-
-absl::Status sync_path(const fs::path& path) {
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
-  return fsync(file.get()) == 0 ? absl::OkStatus() : make_errno_status(errno, "fsync " + path.string());
-}
-
-// `paths` are files or directories on the file system of `directory`.
-absl::Status sync_paths(const fs::path& directory, const std::vector<fs::path>& paths) {
-  if (paths.size() > kMaxIndividualSyncs) return sync_file_system(directory);
-  std::vector<absl::Status> statuses(paths.size());
-  run_in_parallel(paths.size(), kSyncThreadCount, [&](size_t index) { statuses[index] = sync_path(paths[index]); });
-  for (const absl::Status& status : statuses) HANDOFF_RETURN_IF_ERROR(status);
   return absl::OkStatus();
 }
 
@@ -80,7 +58,7 @@ absl::Status ResultDirectory::prepare(const fs::path& directory) {
     changed_directories.push_back(path);
   }
   HANDOFF_RETURN_IF_ERROR(add_context(lock_metadata(directory).status(), "cannot write to the results directory"));
-  return sync_paths(directory, changed_directories);
+  return sync_paths(changed_directories);
 }
 
 absl::Status ResultDirectory::allow_overwrite(const fs::path& directory, JobKey job) {
@@ -186,8 +164,7 @@ absl::Status ResultDirectory::install_results(std::span<const StagedResult> resu
       target_directories.insert(directory_ / path);
     }
   }
-  const bool has_tree = std::ranges::any_of(results, [](const auto& item) { return item.record.content.is_directory; });
-  HANDOFF_RETURN_IF_ERROR(has_tree ? sync_file_system(directory_) : sync_paths(directory_, staged_paths));
+  HANDOFF_RETURN_IF_ERROR(sync_trees(std::move(staged_paths)));
   {
     HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
     // The records come first, so that after a crash the job still owns every file that it has renamed.
@@ -195,7 +172,7 @@ absl::Status ResultDirectory::install_results(std::span<const StagedResult> resu
     for (const fs::path& path : target_directories) HANDOFF_RETURN_IF_ERROR(make_directories(path));
     for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(rename_result(result));
   }
-  return sync_paths(directory_, {target_directories.begin(), target_directories.end()});
+  return sync_paths({target_directories.begin(), target_directories.end()});
 }
 
 absl::Status ResultDirectory::invalidate_digests(absl::Span<const uint64_t> fingerprints) {

@@ -1,10 +1,12 @@
 """The collector, and clients across scheduler restarts."""
 
+import re
 import shutil
 import signal
+import subprocess
 
 import pytest
-from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, wait_until
+from harness import BINARY, TIMEOUT_SECONDS, make_wait_command, read_tree, wait_until
 
 
 def make_task(name, prefix="true"):
@@ -31,6 +33,32 @@ def wait_for_state(cluster, job_id, state):
 
 def wait_for_first_delivery(cluster):
     wait_until(lambda: any(job["delivered_result_count"] for job in cluster.get_json("jobs")), "a result is delivered")
+
+
+def trace_collector_syncs(cluster, results, command):
+    """Collects the result `x` of `command`, and returns the collector's sync calls with their paths."""
+    job_id = cluster.submit([{"name": "t", "command": command, "outputs": ["x"], "results": ["x"]}])
+    tracer = ["strace", "--follow-forks", "--quiet=all", "--decode-fds=path", "--trace=fsync,syncfs"]
+    return subprocess.run(
+        [*tracer, BINARY, "collect", str(job_id), "--results", results],
+        env={**cluster.environment, "LSAN_OPTIONS": "detect_leaks=0"},  # LeakSanitizer fails under ptrace.
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+        check=True,
+    ).stderr
+
+
+def test_directory_result_is_synced_without_the_rest_of_the_file_system(cluster, results):
+    trace = trace_collector_syncs(cluster, results, "mkdir -p out/x/nested; touch out/x/nested/{0..99}")
+    assert "syncfs(" not in trace
+    staged_paths = set(re.findall(r"fsync\(\d+<[^>]*/partial-[^/>]+/\d+([^>]*)>", trace))
+    assert staged_paths == {"", "/nested", *(f"/nested/{index}" for index in range(100))}
+
+
+def test_symbolic_link_in_a_result_is_synced_with_its_file_system(cluster, results):
+    assert "syncfs(" in trace_collector_syncs(cluster, results, "mkdir out/x; touch out/x/file; ln -s file out/x/link")
+    assert (results / "t/x/link").is_symlink()
 
 
 def test_job_waits_for_collector(cluster, results):
