@@ -71,6 +71,7 @@ absl::StatusOr<std::unique_ptr<ResultDirectory>> ResultDirectory::open(const fs:
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
   const fs::path metadata_directory = directory / kMetadataDirectoryName;
   HANDOFF_RETURN_IF_ERROR(remove_stale_staging_directories(metadata_directory));
+  HANDOFF_RETURN_IF_ERROR(remove_temporary_files(metadata_directory));
   const fs::path staging = metadata_directory / fmt::format("{}{:016x}-{}", kStagingPrefix, job.cluster_id, job.job);
   if (has_entry(staging)) {
     return absl::AlreadyExistsError(

@@ -55,6 +55,14 @@ TEST_F(ManifestTest, IgnoresLineTruncatedAtAnyByte) {
   }
 }
 
+TEST_F(ManifestTest, NextCollectorRemovesInterruptedCreation) {
+  ASSERT_OK(ResultDirectory::prepare(directory_.get_path()));
+  const fs::path path = directory_ / ".handoff/.handoff-0123456789abcdef.tmp";
+  ASSERT_OK(write_file(path, ""));
+  open_directory(kJob);
+  EXPECT_FALSE(has_entry(path));
+}
+
 TEST_F(ManifestTest, RefusesUnknownVersion) {
   ASSERT_OK(ResultDirectory::prepare(directory_.get_path()));
   ASSERT_OK(write_file(directory_ / ".handoff/manifest", "handoff-results\t2\n"));
