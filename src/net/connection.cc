@@ -204,6 +204,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     if (!was_established || !ciphertext_.empty()) flush();
     if (was_established || !session_.is_established() || !is_open()) return;
     timer_.cancel();
+    if (get_role() == PeerRole::kWorker) limit_retransmission_backoff(socket_.native_handle());
     run_callback(&ConnectionCallbacks::on_connected);
   }
 

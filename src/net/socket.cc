@@ -109,6 +109,13 @@ void set_connection_options(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
 }
 
+void limit_retransmission_backoff(int socket) {
+  constexpr int kTcpRtoMaxMs = 44;  // TCP_RTO_MAX_MS, from Linux 6.15.
+  set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 1000);
+  // Older kernels have only this, which covers six retransmissions while fewer than four segments are in flight.
+  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+}
+
 Address get_socket_address(int socket) { return query_address(socket, ::getsockname); }
 
 Address get_socket_peer_address(int socket) { return query_address(socket, ::getpeername); }

@@ -30,6 +30,10 @@ absl::Status get_connect_status(int socket);
 // Sets TCP_NODELAY, and keep-alive probes that end a connection to a dead machine after about a minute.
 void set_connection_options(int socket);
 
+// Retransmits lost segments without exponential backoff, which on a congested link outlasts a lease. The connection
+// may then fail after about 15 s without an acknowledgement.
+void limit_retransmission_backoff(int socket);
+
 Address get_socket_address(int socket);
 Address get_socket_peer_address(int socket);
 

@@ -1,6 +1,9 @@
 #include "net/connection.h"
 
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
+
+#include <filesystem>
 
 #include "echo_server.h"
 
@@ -20,6 +23,26 @@ TEST(ConnectionTest, ListenerLearnsTheRole) {
   const EchoServer server;
   for (const PeerRole role : {PeerRole::kWorker, PeerRole::kClient, PeerRole::kData}) {
     EXPECT_EQ(exchange_frame(*server.connect(role), "role"), std::to_string(static_cast<int>(role)));
+  }
+}
+
+int count_sockets_with_linear_timeouts() {
+  int count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    int value = 0;
+    socklen_t size = sizeof(value);
+    getsockopt(std::stoi(entry.path().filename()), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &value, &size);
+    count += value;
+  }
+  return count;
+}
+
+TEST(ConnectionTest, LimitsRetransmissionBackoffAtBothEndsOfWorkerConnectionOnly) {
+  for (const PeerRole role : {PeerRole::kWorker, PeerRole::kClient, PeerRole::kData}) {
+    const EchoServer server;
+    const auto connection = server.connect(role);
+    EXPECT_EQ(exchange_frame(*connection, "hello"), "hello");
+    EXPECT_EQ(count_sockets_with_linear_timeouts(), role == PeerRole::kWorker ? 2 : 0);
   }
 }
 
