@@ -126,6 +126,8 @@ void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry
   if (period.count == 0) period.first_at = state.now;
   period.last_at = state.now;
   if (++period.count < kMinTransferFailures || state.now - period.first_at < 3 * lease_us / 2) return;
+  // A report that waited through a pause of the scheduler may describe a fault that has ended.
+  if (state.was_paused() || state.now <= state.no_loss_before) return;
 
   period.count = 0;
   if (should_suspect_receiver(state, destination, source, cause)) return suspend_receiver(state, destination, source);

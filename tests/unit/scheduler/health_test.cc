@@ -84,6 +84,14 @@ TEST_P(TransferFailureTest, JobFailsForAnIrreplaceableInputOnlyAfterBothEndsWere
               testing::ElementsAre(testing::HasSubstr("input make/x has replica_count=0")));
 }
 
+TEST_P(TransferFailureTest, SchedulerPauseDoesNotHastenAQuarantine) {
+  start_job("consistent");
+  fail_downloads(kLeaseUs / 2);
+  now_ += kLeaseUs;
+  EXPECT_FALSE(fail_downloads(kLeaseUs / 2));
+  EXPECT_TRUE(fail_downloads(20 * kLeaseUs));
+}
+
 INSTANTIATE_TEST_SUITE_P(Causes, TransferFailureTest,
                          testing::Values(pb::FetchFailed::CAUSE_UNREACHABLE, pb::FetchFailed::CAUSE_CORRUPT));
 
