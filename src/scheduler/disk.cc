@@ -35,21 +35,34 @@ Spare classify_replica(const State& state, const WorkerEntry& worker, Key key, c
   return is_planned_here ? Spare::kPlannedHere : Spare::kUnplanned;
 }
 
-// An attempt whose reservation was guessed will write about as much as the first one of its class to commit. Without
-// this, that space would be reserved for a further attempt, which the worker would then have to kill.
+// An attempt whose reservation was guessed will write about as much as the first one of its class to commit.
+// Returns the bytes by which that exceeds its reservation, or nothing while the class has no estimate.
+std::optional<uint64_t> estimate_overrun_bytes(const State& state, const WorkerEntry& worker, Key attempt_key) {
+  const Job& job = state.get_job(attempt_key);
+  const std::optional<uint64_t> estimate = estimate_disk_bytes(job, get_index(attempt_key));
+  if (!estimate) return std::nullopt;
+  const uint64_t needed_bytes = *estimate + get_sandbox_input_bytes(job, get_index(attempt_key));
+  return needed_bytes - std::min(needed_bytes, worker.attempts.at(attempt_key).reserved_bytes);
+}
+
+// Otherwise the space for an overrun would go to a further attempt, which the worker would then have to kill.
 void raise_guessed_reservations(const State& state, WorkerEntry& worker) {
   std::erase_if(worker.unestimated_attempts, [&](Key key) {
-    const Job& job = state.get_job(key);
-    const std::optional<uint64_t> estimate = estimate_disk_bytes(job, get_index(key));
-    if (!estimate) return false;
-    uint64_t& reserved_bytes = worker.attempts.at(key).reserved_bytes;
-    const uint64_t raised_bytes = std::max(reserved_bytes, *estimate + get_sandbox_input_bytes(job, get_index(key)));
-    worker.used_bytes += raised_bytes - std::exchange(reserved_bytes, raised_bytes);
+    const std::optional<uint64_t> overrun_bytes = estimate_overrun_bytes(state, worker, key);
+    if (!overrun_bytes) return false;
+    worker.attempts.at(key).reserved_bytes += *overrun_bytes;
+    worker.used_bytes += *overrun_bytes;
     return true;
   });
 }
 
 }  // namespace
+
+uint64_t estimate_used_bytes(const State& state, const WorkerEntry& worker) {
+  uint64_t bytes = worker.used_bytes;
+  for (const Key key : worker.unestimated_attempts) bytes += estimate_overrun_bytes(state, worker, key).value_or(0);
+  return bytes;
+}
 
 uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task) {
   uint64_t bytes = 0;

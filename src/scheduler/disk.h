@@ -5,6 +5,8 @@
 
 namespace handoff {
 
+// Returns used_bytes plus what attempts are expected to write beyond their guessed reservations.
+uint64_t estimate_used_bytes(const State& state, const WorkerEntry& worker);
 // Returns the space for private copies of inputs and for unpacked directories.
 uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task);
 // Returns the space for the inputs that `worker` lacks and for those in the sandbox.

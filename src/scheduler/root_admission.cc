@@ -1,5 +1,7 @@
 #include "scheduler/root_admission.h"
 
+#include "scheduler/disk.h"
+
 namespace handoff {
 namespace {
 
@@ -60,7 +62,8 @@ bool has_space_for_roots(const State& state, double bytes) {
   return std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
     const uint64_t limit_bytes = worker.get_capacity_share(kRootDiskShare);
-    if (worker.accepts_work()) bytes -= static_cast<double>(limit_bytes - std::min(limit_bytes, worker.used_bytes));
+    const uint64_t used_bytes = estimate_used_bytes(state, worker);
+    if (worker.accepts_work()) bytes -= static_cast<double>(limit_bytes - std::min(limit_bytes, used_bytes));
     return bytes <= 0;
   });
 }

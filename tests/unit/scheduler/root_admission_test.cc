@@ -84,21 +84,42 @@ TEST_F(RootAdmissionTest, JobsShareTheLimitOfOneUnestimatedRootPerCpu) {
   EXPECT_EQ(assigned_attempts_[1].size(), 2);
 }
 
-TEST(MustDeferRootTest, RootOnItsPlannedWorkerYieldsOnceTheJobHasReruns) {
-  constexpr WorkerIndex kWorker = 0;
-  constexpr TaskIndex kFirstMerge = 4;
-  constexpr TaskIndex kLaterRoot = 5;
-  const std::shared_ptr<Job> job = prepare_job(compile_groups(2, kDiskHint));
-  State state;
-  state.workers.push_back(std::make_unique<WorkerEntry>());  // Without free space.
-  state.live_workers = {kWorker};
-  state.live_jobs = {job.get()};
-  count_ready_task(*job, kFirstMerge, 1);
-  count_ready_task(*job, kLaterRoot, 1);
-  job->tasks[kLaterRoot].queue = kWorker;
-  EXPECT_FALSE(must_defer_root(state, *job, kLaterRoot, kWorker));
-  job->counts.rerun_count = 1;
-  EXPECT_TRUE(must_defer_root(state, *job, kLaterRoot, kWorker));
+// The first group leads and needs the space of one root. The only worker has no capacity.
+class MustDeferRootTest : public testing::Test {
+ protected:
+  static constexpr WorkerIndex kWorker = 0;
+  static constexpr TaskIndex kFirstMerge = 4;
+  static constexpr TaskIndex kLaterRoot = 5;
+
+  void SetUp() override {
+    state_.workers.push_back(std::make_unique<WorkerEntry>());
+    state_.get_worker(kWorker).session = SessionState::kActive;
+    state_.live_workers = {kWorker};
+    state_.live_jobs = {job_.get()};
+    count_ready_task(*job_, kFirstMerge, 1);
+    count_ready_task(*job_, kLaterRoot, 1);
+  }
+
+  std::shared_ptr<Job> job_ = prepare_job(compile_groups(2, kDiskHint));
+  State state_;
+};
+
+TEST_F(MustDeferRootTest, RootOnItsPlannedWorkerYieldsOnceTheJobHasReruns) {
+  job_->tasks[kLaterRoot].queue = kWorker;
+  EXPECT_FALSE(must_defer_root(state_, *job_, kLaterRoot, kWorker));
+  job_->counts.rerun_count = 1;
+  EXPECT_TRUE(must_defer_root(state_, *job_, kLaterRoot, kWorker));
+}
+
+TEST_F(MustDeferRootTest, ExpectedOverrunOfAGuessedReservationIsNotFreeSpace) {
+  WorkerEntry& worker = state_.get_worker(kWorker);
+  worker.capacity_bytes = 3 * kRootBytes;
+  EXPECT_FALSE(must_defer_root(state_, *job_, kLaterRoot));
+  const Key key = make_key(job_->get_id(), kLaterRoot + 1);
+  state_.jobs[job_->get_id()] = job_;
+  worker.attempts[key] = {.reserved_bytes = 0};
+  worker.unestimated_attempts = {key};
+  EXPECT_TRUE(must_defer_root(state_, *job_, kLaterRoot));
 }
 
 }  // namespace
