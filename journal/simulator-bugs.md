@@ -103,3 +103,22 @@ leave, two files were then found corrupt, and a later copy of the request reopen
 | Ignore a connection older than the newest | Likewise: abandoned connections were accepted after the current one |
 | Reopen nothing once a reply has let the submitter leave | Rejected: if that reply is lost, the job fails although its submitter could push the file |
 | Reopen only at the second request in a row on one connection | Chosen. An abandoned connection has at most one request, and a submitter loses one poll |
+
+## Seeds after these fixes
+
+The weighted runs used a scratch copy in which two thirds of the fault kinds are corrupt transfers and blocked data ports.
+
+| Code | First seed | Seeds | Failing |
+|---|--:|--:|--:|
+| `f791121` without `c3dd922` | 52000000 | 100,000 | 0 |
+| The same | 53000000 | 150,000 | 1 |
+| `f791121` | 60000000 | 300,000 | 0 |
+| `71f92ce`, weighted | 61000000 | 100,000 | 1 |
+| The same with the fix of `88e6f7e` | 61000000 | 100,000 | 0 |
+| `88e6f7e` | 62000000 | 250,000 | 0 |
+
+- **Seed 61069974, fixed.** Reports of failed downloads waited through a scheduler pause of 16 s, which counted as time
+  of failure. The source was quarantined 7 s after its port had reopened. No worker is now excluded for 1.2 leases after a pause.
+- **Seed 53017854, open.** Two handshakes shared a turn. The first `Welcome` dropped a replica that nothing needed, and the
+  second `Hello` reported a loss that needed it again, so its producer reran. In two turns the same events pass, but the
+  checker treats a turn as atomic. It costs one rerun and its ancestors. Neither the scheduler nor the check was changed.
