@@ -141,6 +141,10 @@ ages slowed in the same minutes, so other work on the machine was the cause.
 ## Known limits of the check
 
 - A feature counts during a fault on any machine, not only on one that takes part in it.
-- With `--tight-disks` and equal limits, every worker counts as tight. The excess of a task without a hint has no bound.
-- The resume case in CI does not assert that a second resume ran. Only runs with `--require features` do.
+- With `--tight-disks` and equal limits, every worker counts as tight. A task without a hint may
+  [exceed the limit briefly](history-checker.md#the-exception-to-the-disk-limit) there, and may start again once it has
+  begun to write, however full the disk is. An excess between two scans is not seen.
+- Growth is judged only after 300 s beyond the warm-up, and the scheduler's only after 1,000 ended jobs. The runs on
+  machines do not sample it.
+- `--max-priority` mixes job priorities, but nothing checks the order in which their tasks start.
 - The fault log is complete only at the end of a run, so checking a run in progress gives false alarms.

@@ -65,8 +65,18 @@ logs, a first producer had written 2 MB on a smaller reservation and exited with
 took half a second, and meanwhile the worker admitted another producer. Outputs beyond the reservation now count before
 the sync. 12 runs with delayed syncs did not reproduce it on the old code, so no test proves this fix.
 
+## Defects of the load and the fault injection
+
+| Defect | Correction |
+|---|---|
+| `list_stray_files` ignored every file called `lock`, and every file directly in any `.handoff` directory | It ignores only the lock, the manifest and the collector's logs |
+| `invalidate_results` could delete the result that it had just corrupted. Without any result it raised `IndexError`, before the checker could report them missing | It chooses different results, if any exist |
+| On a slow machine, the resume case in CI could end before any second `run --resume` | The load continues until a resume has repaired a result of a finished job, and the test asserts it |
+| `failed_drain` with exit code -15, in 4 of 10 runs of the `workers` case with sanitizers at a load average near 200. SIGTERM reached a restarted worker before it had set up its signals | `chaos.py` waits for the worker's signalfd. The check is unchanged |
+
 ## Open
 
+- A power loss of the client just after a job can bring back `.handoff/partial-*/lock`, whose removal is not synced.
 - That task of seed 2. It puts each output a second time, and whether the refused put takes space was not checked.
 
 ## A worker that died after SIGSTOP

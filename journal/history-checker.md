@@ -53,6 +53,22 @@ As a control, a run of 200 s with `--broadcast no-relay --no-early-transfers --r
 | Directories | One from `[files]` is read, one from a task is read on another worker, and one is delivered |
 | Resume | A finished resume repaired a missing, a corrupt and an outdated result, followed a killed one, and uploaded a result |
 
+## The exception to the disk limit
+
+At `df242f7`, every scan over `--disk-limit` was a violation. The product cannot meet that, because it samples what tasks
+write ([disk-limit.md](disk-limit.md)). `c368df4`, `57ab262` and `af7ea93` then accepted more than sampling explains. A
+model instance that wrote none of them narrowed the exception. It applies only with `--tight-disks`, on the workers with
+the smallest limit, and to tasks without a `disk` hint; replicas alone never have it.
+
+| | After those commits | Now |
+|---|---|---|
+| Which attempt explains an excess or its own restart | Any, even one that had written nothing | One that has logged the start of its writes |
+| Size of the excess | Any | At most what those attempts write |
+| Duration | As long as any such attempt ran | 1 s of successive scans, plus the time that the worker process is stopped |
+| `test_task_that_needs_nearly_a_whole_disk_runs_after_sole_copies_have_moved` | Five tasks could explain an excess, and `needless_rerun` was ignored | Only an attempt of `large` that is then repeated. Two new cases give `large` a hint, and allow no excess and no restart |
+
+`test_checker.py` plants a violation of each of the first three rows.
+
 ## The promises
 
 The sources are the original design, the README and `docs/`. A check is a kind of violation that `check_history.py`
@@ -75,7 +91,7 @@ reports; `test_checker.py` plants each one.
 | An intermediate goes after its last consumer | `late_delete` | Replica lifetimes, with 10 s of allowance |
 | 30 s after a job ends, no reachable worker holds a file of it | `leak` | Scans. At the end also open files and processes |
 | A returning worker deletes before it starts a task | `leak` | Each task lists its worker's `jobs/` |
-| No worker passes `--disk-limit`, except briefly through a task that writes more than expected | `disk_limit` | Scans. Replicas alone and tasks with hints have no exception |
+| No worker passes `--disk-limit`, except briefly through a task that writes more than expected | `disk_limit` | Scans and task logs; see [the exception](#the-exception-to-the-disk-limit) |
 | A scheduler outage or a step of the clock reruns nothing; one submit is one job | `duplicate` | Task logs |
 | Two attempts of a task never run at once | `overlap` | A record every 100 ms |
 | A drain reruns no finished task, and ends with exit code 0 and an empty directory | `needless_rerun`, `failed_drain` | Exit code, scan |

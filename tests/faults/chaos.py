@@ -15,7 +15,7 @@ from pathlib import Path
 
 from check_history import add_requirement_argument, report_history
 from fault_cluster import LEASE_SECONDS, FaultCluster
-from harness import BINARY
+from harness import BINARY, wait_until
 from history import SCHEDULER, History
 from load import Client, add_load_arguments, flip_last_bit
 from monitor import list_replicas, measure_process, record_traffic, record_usage
@@ -43,6 +43,15 @@ def damage_directory(kind: str, directory: Path) -> None:
     elif kind == "corrupt":
         for path in sorted(list_replicas(directory / "jobs"))[::2]:
             flip_last_bit(directory / "jobs" / path)
+
+
+def has_signal_descriptor(process_id: int) -> bool:
+    """Until a starting worker has its signalfd, SIGTERM kills it instead of draining it."""
+    for link in Path(f"/proc/{process_id}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if link.readlink().name == "anon_inode:[signalfd]":
+                return True
+    return False
 
 
 class Chaos:
@@ -112,6 +121,7 @@ class Chaos:
             damage_directory(kind, cluster.workers[name].directory)
             self._start_worker(name)
         elif kind == "drain":
+            wait_until(lambda: has_signal_descriptor(cluster.get_process(name).pid), f"{name} handles SIGTERM")
             cluster.begin_fault("drain", name)
             cluster.get_process(name).terminate()
             cluster.scan_worker(name, cluster.wait_for_exit(name))

@@ -1,10 +1,11 @@
 """Checks what the workers' directories held against docs/guarantees.md and docs/workers.md."""
 
+import itertools
 import math
 import re
 from collections.abc import Iterator
 
-from history import DELAY_KINDS, SCHEDULER, History, Job, Violation, get_producer
+from history import DELAY_KINDS, SCHEDULER, Attempt, History, Job, Violation, get_producer
 from logged_task import Record
 
 CLEANUP_SECONDS = 30
@@ -14,6 +15,8 @@ DELETE_SECONDS = 10
 MAX_INTERMEDIATE_CONSUMER_COUNT = 8
 # A scan takes a while, and a sandbox outlives the last record of its attempt.
 SANDBOX_SECONDS = 1
+# For the next sample, which is due within 250 ms, the kill, and the deletion of the sandbox.
+MAX_EXCESS_SECONDS = 1
 MISSING_INPUT_ERROR = re.compile(r"(\S+) (?:is needed and )?has replica_count=0")
 # Control messages: a share of the objects' bytes that is far below one copy, and an allowance per task.
 CONTROL_BYTES_SHARE = 0.1
@@ -118,32 +121,55 @@ def check_scans(history: History, worker: str, scans: list[Record]) -> Iterator[
     yield from (Violation("leak", f"{worker} kept {size} bytes in jobs/{entry}") for entry, size in leaks.items())
 
 
+def is_over_limit(scan: Record) -> bool:
+    return bool(sum(scan["jobs"].values()) > (scan["limit_bytes"] or math.inf))
+
+
 def list_scans_over_limit(scans: list[Record]) -> list[Record]:
-    return [scan for scan in scans if sum(scan["jobs"].values()) > (scan["limit_bytes"] or math.inf)]
+    return list(filter(is_over_limit, scans))
 
 
-def check_disk_limit(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
-    """Only the sandbox of a task that outgrows a tight disk may exceed the limit, until the worker samples it."""
+def list_outgrowing_attempts(history: History, scan: Record) -> list[Attempt]:
+    """Returns the attempts that may outgrow the disk and whose writes may be in a sandbox during `scan`."""
+    time, worker = scan["time"], scan["worker"]
+    # A stopped worker takes no sample, and keeps the sandboxes of the tasks that end meanwhile.
+    hangs = (fault for fault in history.find_faults(time, time, worker) if fault.kind == "hang")
+    sample_time = min([time, *(fault.start for fault in hangs)])
+    return [
+        attempt
+        for job in history.jobs.values()
+        for attempt in job.list_attempts()
+        if attempt.worker == worker
+        and str(attempt.job_id) in scan["jobs"]
+        and attempt.write_start - SANDBOX_SECONDS < time
+        and sample_time < attempt.activity_times[-1] + SANDBOX_SECONDS
+        and history.may_outgrow_disk(job, attempt)
+    ]
+
+
+def check_excess_bytes(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
+    """Without the writes of the attempts that may outgrow a tight disk, every scan is within the limit."""
     jobs = history.jobs.values()
     for scan in list_scans_over_limit(scans):
-        time, limit_bytes = scan["time"], scan["limit_bytes"]
+        time, limit_bytes, used_bytes = scan["time"], scan["limit_bytes"], sum(scan["jobs"].values())
         replicas = (item for job in jobs for items in job.replicas.values() for item in items if item.worker == worker)
         replica_bytes = sum(replica.size_bytes for replica in replicas if replica.start < time < replica.last_seen)
-        # A stopped worker takes no sample, and keeps the sandboxes of the tasks that end meanwhile.
-        hangs = (fault for fault in history.find_faults(time, time, worker) if fault.kind == "hang")
-        sample_time = min([time, *(fault.start for fault in hangs)])
-        is_outgrown = any(
-            attempt.start - SANDBOX_SECONDS < time
-            and sample_time < attempt.activity_times[-1] + SANDBOX_SECONDS
-            and history.may_outgrow_disk(job, attempt)
-            for job in jobs
-            for attempt in job.list_attempts()
-            if attempt.worker == worker and str(attempt.job_id) in scan["jobs"]
-        )
-        if replica_bytes > limit_bytes or not is_outgrown:
-            yield Violation(
-                "disk_limit", f"{worker} had {sum(scan['jobs'].values())} bytes at {time}, over {limit_bytes}"
-            )
+        sampled_bytes = sum(attempt.disk_bytes for attempt in list_outgrowing_attempts(history, scan))
+        if max(replica_bytes, used_bytes - sampled_bytes) > limit_bytes:
+            yield Violation("disk_limit", f"{worker} had {used_bytes=} at {time}, with {limit_bytes=} {sampled_bytes=}")
+
+
+def check_excess_duration(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
+    """Successive scans exceed the limit for at most MAX_EXCESS_SECONDS, not counting the time in a `hang`."""
+    for has_excess, group in itertools.groupby(scans, is_over_limit):
+        if not has_excess:
+            continue
+        times = [scan["time"] for scan in group]
+        start, end = times[0], times[-1]
+        hangs = (fault for fault in history.find_faults(start, end, worker) if fault.kind == "hang")
+        stopped_seconds = sum(min(end, hang.end) - max(start, hang.start) for hang in hangs)
+        if end - start - stopped_seconds > MAX_EXCESS_SECONDS:
+            yield Violation("disk_limit", f"{worker} was over its limit in {len(times)} scans from {start} to {end}")
 
 
 def check_drains(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
@@ -170,7 +196,8 @@ def check_directories(history: History) -> Iterator[Violation]:
         yield Violation("incomplete_history", f"{worker} has no directory scan")
     for worker, scans in history.scans.items():
         yield from check_scans(history, worker, scans)
-        yield from check_disk_limit(history, worker, scans)
+        yield from check_excess_bytes(history, worker, scans)
+        yield from check_excess_duration(history, worker, scans)
         yield from check_drains(history, worker, scans)
     yield from check_returns(history)
     yield from check_scheduler_traffic(history)

@@ -50,6 +50,8 @@ class Attempt:
     job_entries: list[str]  # Of the worker's jobs/ directory at the start.
     activity_times: list[float] = field(default_factory=list)
     read: Record | None = None  # Its `versions` and `attempts` are those of this job; `all_versions` has earlier jobs'.
+    write_start: float = math.inf  # Before this, it has written nothing to its sandbox.
+    disk_bytes: int = 0  # An upper bound of what it writes from then on.
     end: float = math.inf
     exit_code: int | None = None
     has_second_put: bool = False
@@ -157,8 +159,8 @@ class History:
         return bisect.bisect_left(self.scans.get(worker, []), time, key=itemgetter("time"))
 
     def may_outgrow_disk(self, job: Job, attempt: Attempt) -> bool:
-        """A task without a `disk` hint may be placed on a tight disk that it outgrows, and start again."""
-        if not self.has_tight_disks or job.tasks[attempt.task].get("disk"):
+        """A task without a `disk` hint may outgrow a tight disk once it writes, and start again."""
+        if not self.has_tight_disks or job.tasks[attempt.task].get("disk") or attempt.disk_bytes == 0:
             return False
         limits = {worker: scans[0]["limit_bytes"] or math.inf for worker, scans in self.scans.items()}
         return limits.get(attempt.worker) == min(limits.values())
@@ -202,6 +204,8 @@ def _add_task_records(jobs_by_workload: dict[str, list[Job]], records: list[Reco
         if kind == "read":
             own = {key: _select_own_attempts(record[key], attempt.job_id) for key in ("versions", "attempts")}
             attempt.read = {**record, **own, "all_versions": record["versions"]}
+        elif kind == "write":
+            attempt.write_start, attempt.disk_bytes = time, record["disk_bytes"]
         elif kind == "end":
             attempt.end, attempt.exit_code = time, record["exit_code"]
         elif kind == "second_put":

@@ -48,10 +48,15 @@ class Script:
         self.add_record(
             "read", start, id=identity, versions=versions, attempts=versions if task == "b" else {}, errors=[]
         )
+        self.add_record("write", start + 0.9, id=identity, disk_bytes=100)
         self.add_record("end", start + 1, id=identity, exit_code=0)
 
+    def find_record(self, task: str, kind: str) -> Record:
+        """Returns the record of this kind of the task's first attempt."""
+        return next(item for item in self.records if item["kind"] == kind and item["id"].split()[1] == task)
+
     def add_activity(self, task: str, kind: str, time: float) -> None:
-        self.add_record(kind, time, id=next(item["id"] for item in self.records if item["id"].split()[1] == task))
+        self.add_record(kind, time, id=self.find_record(task, "start")["id"])
 
     def add_scan(self, worker: str, time: float, jobs: dict[str, int], **fields: Any) -> None:
         defaults: Record = {"added": {}, "removed": [], "limit_bytes": 1000, "sent_bytes": 0, "exit_code": None}

@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import subprocess
 import tempfile
@@ -23,6 +24,8 @@ BROADCAST_CONSUMER_COUNT = 48
 RESUME_COUNT = 8
 # The share of workloads whose tasks declare their sizes. The scheduler has to learn those of the others.
 DISK_HINT_RATE = 0.6
+INVALIDATION_KINDS = ("delete", "corrupt", "edit_command", "edit_file")
+METADATA_PATH = re.compile(r"\.handoff/(lock|manifest|collect-\d+\.log)")
 
 Argument = str | int | Path
 
@@ -39,13 +42,10 @@ def read_results(workload: Workload, results_directory: Path) -> list[Record]:
 
 
 def list_stray_files(workload: Workload, results_directory: Path) -> list[str]:
-    """Returns the files that are neither a part of a result, a lock, nor directly in .handoff/."""
-    paths = list_result_paths(workload, results_directory).values()
-    expected = {file for path in paths for file in list_object_files(str(path))}
-    files = (path for path in results_directory.rglob("*") if path.is_file() and path.parent.name != ".handoff")
-    return [
-        str(path.relative_to(results_directory)) for path in files if str(path) not in expected and path.name != "lock"
-    ]
+    """Returns the relative paths of the files that are neither a part of a result nor metadata."""
+    expected = {file for name in list_result_paths(workload, results_directory) for file in list_object_files(name)}
+    files = (str(path.relative_to(results_directory)) for path in results_directory.rglob("*") if not path.is_dir())
+    return [file for file in files if file not in expected and not METADATA_PATH.fullmatch(file)]
 
 
 def record_client_event(history_directory: Path, kind: str, workload: Workload, /, **fields: Any) -> None:
@@ -66,18 +66,21 @@ def record_outcome(history_directory: Path, workload: Workload, status: Record, 
     record_client_event(history_directory, "outcome", workload, **outcome)
 
 
-def invalidate_results(generator: random.Random, workload: Workload, results_directory: Path) -> None:
-    """Deletes, corrupts or outdates up to three results."""
-    for kind in generator.sample(["delete", "corrupt", "edit_command", "edit_file"], generator.randint(0, 3)):
-        path = generator.choice(list(list_result_paths(workload, results_directory).values()))
-        if kind == "delete":
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
-        elif kind == "corrupt":
-            flip_last_bit(Path(generator.choice(list_object_files(str(path)))))
-        elif kind == "edit_command":
+def invalidate_results(generator: random.Random, kinds: list[str], workload: Workload, results_directory: Path) -> None:
+    """Applies `kinds`, which are of INVALIDATION_KINDS. It deletes and corrupts different results, if any exist."""
+    paths = list(list_result_paths(workload, results_directory).values())
+    for kind in kinds:
+        path = generator.choice(paths) if paths else None
+        if kind == "edit_command":
             workload.edit_command(generator.choice(workload.tasks))
-        else:
+        elif kind == "edit_file":
             workload.edit_file(generator.choice(workload.list_files()))
+        elif path:
+            paths.remove(path)
+            if kind == "delete":
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+            else:
+                flip_last_bit(Path(generator.choice(list_object_files(str(path)))))
 
 
 def flip_last_bit(path: Path) -> None:
@@ -97,6 +100,7 @@ class Client:
     def run_jobs(self) -> None:
         """Keeps jobs running until options.duration has passed, and waits for the last ones."""
         self._deadline = time.monotonic() + self.options.duration
+        self._has_repaired_result = False
         runners = [self._run_random_job] * self.options.job_count + [self._run_small_job] * self.options.small_job_count
 
         def run_sequence(first_index: int, run_job: Callable[[str, Path], None]) -> None:
@@ -147,6 +151,8 @@ class Client:
             workload = generate_broadcast(name, BROADCAST_CONSUMER_COUNT, options.broadcast_bytes, options.max_seconds)
         else:
             workload = generate_workload(name, *shape)
+        # With its own generator, so that a seed gives the same jobs for every options.max_priority.
+        workload.priority = random.Random(f"{name} priority").randint(-options.max_priority, options.max_priority)
         if generator.random() < DISK_HINT_RATE:
             workload.add_disk_hints()
         if workload.is_resumable:
@@ -179,8 +185,11 @@ class Client:
         return self._retry_command(deadline, "cancel", job_id)
 
     def _run_resumes(self, generator: random.Random, workload: Workload, directory: Path) -> None:
-        """Repeats `run --resume` on one results directory, and invalidates some results after each finished job."""
-        results_directory = directory / "results"
+        """Repeats `run --resume` on one results directory, and invalidates some results after each finished job.
+
+        It continues past options.duration until one resume of the load has repaired a result, even if jobs are slow.
+        """
+        results_directory, has_finished = directory / "results", False
         for index in range(RESUME_COUNT):
             workload.job_name = f"{workload.name}.{index}"
             command = ("run", workload.write_job(directory), "--results", results_directory, "--resume")
@@ -197,12 +206,17 @@ class Client:
                 status = self._interrupt_run(deadline, workload, seconds, *command)
             else:
                 status = self._retry_command(deadline, *command)
-            if status:
-                record_outcome(self.history_directory, workload, status, results_directory)
-            if not status or time.monotonic() >= self._deadline:
+            if not status:
+                return
+            record_outcome(self.history_directory, workload, status, results_directory)
+            if status["state"] == "finished" and has_finished and status["attempt_count"] > 0:
+                self._has_repaired_result = True
+            if self._has_repaired_result and time.monotonic() >= self._deadline:
                 return
             if status["state"] == "finished":
-                invalidate_results(generator, workload, results_directory)
+                has_finished = True
+                kinds = generator.sample(INVALIDATION_KINDS, generator.randint(0, 3))
+                invalidate_results(generator, kinds, workload, results_directory)
 
     def _interrupt_run(self, deadline: float, workload: Workload, seconds: float, *arguments: Argument) -> Any:
         """Kills the command `seconds` after its job is listed, cancels the job, and returns its status."""
@@ -226,6 +240,7 @@ def add_load_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--duration", type=float, default=60, help="seconds during which new jobs start")
     parser.add_argument("--job-count", type=int, default=3, help="concurrent random jobs")
     parser.add_argument("--small-job-count", type=int, default=0, help="concurrent further jobs of one task")
+    parser.add_argument("--max-priority", type=int, default=0, help="the largest magnitude of a random job priority")
     parser.add_argument("--job-timeout", type=float, default=240, help="seconds after which a job counts as a hang")
     parser.add_argument(
         "--interrupt-rate", type=float, default=0.4, help="share of jobs whose collector is killed; half are cancelled"

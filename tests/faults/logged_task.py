@@ -22,6 +22,8 @@ DIRECTORY_SUFFIX = ".d"
 DIRECTORY_MEMBERS = ("first", "nested/second")
 # Objects of a resumable workload outlive their job, so their headers name an attempt as job_id * JOB_STRIDE + attempt.
 JOB_STRIDE = 1000
+# An upper bound of an object's header, and of the padding in a directory's archive.
+HEADER_BYTES = 10_000
 
 
 def get_time() -> float:
@@ -46,6 +48,16 @@ def encode_object(header: Record) -> bytes:
 
 def list_object_files(path: str) -> list[str]:
     return [f"{path}/{member}" for member in DIRECTORY_MEMBERS] if path.endswith(DIRECTORY_SUFFIX) else [path]
+
+
+def compute_disk_bytes(spec: Record) -> int:
+    """Returns an upper bound of the bytes that the task adds to its sandbox."""
+    total_bytes = 0
+    for name, size in spec["outputs"].items():
+        file_count = len(list_object_files(name))
+        # Each of the two puts copies an output, and a directory is stored as an archive.
+        total_bytes += (size + HEADER_BYTES) * file_count * (3 if spec["uses_put"] else file_count)
+    return total_bytes
 
 
 def make_header(workload: str, name: str, size: int, **fields: Any) -> Record:
@@ -140,6 +152,7 @@ def run_task(spec: Record) -> int:
     if spec["is_random"] and spec["rerun"] != "equivalent":
         versions[task] = version
     lineage = compute_lineage(task, spec["revision"], [header["lineage"] for header in headers])
+    append_record(log_path, "write", id=identity, disk_bytes=compute_disk_bytes(spec))
     for name, size in spec["outputs"].items():
         header = make_header(workload, f"{task}/{name}", size, versions=versions, lineage=lineage, errors=errors)
         header["attempt"] = version if spec["is_random"] else 0

@@ -2,6 +2,7 @@
 
 import math
 import os
+import random
 import subprocess
 import sys
 from pathlib import Path
@@ -9,7 +10,7 @@ from pathlib import Path
 import logged_task
 import pytest
 from history_script import Script, make_outcome
-from load import record_outcome, record_submit
+from load import invalidate_results, list_stray_files, read_results, record_outcome, record_submit
 from logged_task import make_header, read_object, write_object
 from monitor import Scanner
 from workload import Workload
@@ -31,16 +32,16 @@ def script(tmp_path):
         (lambda script: script.outcome.update(results=[]), "wrong_result"),
         (lambda script: script.result.update(errors=["b/x is corrupt"]), "wrong_result"),
         (lambda script: script.outcome["results"].append({**script.result, "versions": {"a": 2}}), "wrong_result"),
-        (lambda script: script.records[4].update(errors=["a/x is corrupt"]), "wrong_input"),
-        (lambda script: script.records[2].update(exit_code=1), "wrong_input"),
-        (lambda script: script.records[2].update(time=40), "wrong_input"),
+        (lambda script: script.find_record("b", "read").update(errors=["a/x is corrupt"]), "wrong_input"),
+        (lambda script: script.find_record("a", "end").update(exit_code=1), "wrong_input"),
+        (lambda script: script.find_record("a", "end").update(time=40), "wrong_input"),
         (lambda script: script.add_activity("a", "second_put", 10.5), "second_put"),
         (lambda script: script.add_attempt("c", 1, "w3", start=110, version=1), "duplicate"),
-        (lambda script: script.records[0].update(job=2), "duplicate"),
+        (lambda script: script.find_record("a", "start").update(job=2), "duplicate"),
         (lambda script: script.add_scan("w1", 231, {"1": 0}), "leak"),
         (lambda script: script.add_scan("w1", 301, {"7": 5}), "leak"),
         (lambda script: script.add_scan("w1", 50, {"1": 600, "2": 401}), "disk_limit"),
-        (lambda script: script.records[6].update(worker="w4"), "incomplete_history"),
+        (lambda script: script.find_record("c", "start").update(worker="w4"), "incomplete_history"),
         (lambda script: script.outcome.update(stray_files=[".handoff/partial-1/2"]), "wrong_result"),
         (lambda script: script.add_record("early_results", 50, results=[{"errors": ["truncated"]}]), "wrong_result"),
         (lambda script: script.add_replica("a/x", "w1", 11, 111), "late_delete"),
@@ -142,6 +143,10 @@ def test_surviving_copy_makes_a_rerun_needless(script, faults, expected_kinds):
         (lambda script: script.add_replica("b/x", "w3", 35, 40), {"needless_rerun"}),  # It has committed.
         (lambda script: script.add_replica("a/x", "w2", 25, 35, size=1001), {"disk_limit"}),
         (lambda script: script.add_scan("w2", 35, {"1": 1001}), {"disk_limit"}),
+        (lambda script: script.add_scan("w2", 31.1, {"1": 1100}), set()),
+        (lambda script: script.add_scan("w2", 31.1, {"1": 1101}), {"disk_limit"}),  # It writes only 100 bytes.
+        (lambda script: script.records.remove(script.find_record("b", "write")), {"needless_rerun", "disk_limit"}),
+        (lambda script: script.find_record("b", "write").update(time=33), {"disk_limit"}),
     ],
 )
 def test_only_a_task_without_a_hint_may_outgrow_a_tight_disk(script, change_history, expected_kinds):
@@ -198,6 +203,25 @@ def test_stopped_worker_keeps_the_excess_of_a_task_that_ran_meanwhile(script, fa
     assert script.find_violations() == expected_kinds
 
 
+@pytest.mark.parametrize(
+    ("used_bytes", "fault", "expected_kinds"),
+    [
+        ([1001, 1001, 1001, 1000, 1001, 1001], "", set()),
+        ([1001] * 4, "", {"disk_limit"}),
+        ([1001] * 8, "hang w2 31.2 34", set()),
+        ([1001] * 8, "hang w2 31.2 33", {"disk_limit"}),
+        ([1001] * 8, "slow w2 31.2 34", {"disk_limit"}),
+    ],
+)
+def test_excess_must_end_although_its_task_still_runs(script, used_bytes, fault, expected_kinds):
+    script.has_tight_disks = True
+    script.add_fault(fault)
+    script.find_record("b", "end")["time"] = 60
+    for index, size in enumerate(used_bytes):
+        script.add_scan("w2", 31 + index / 2, {"1": size})
+    assert script.find_violations() == expected_kinds
+
+
 def test_second_copy_may_be_on_a_worker_whose_records_are_lost(script):
     script.tasks["b"]["inputs"].append("files/f")
     script.add_replica("files/f", "w1", 5, 150)
@@ -207,8 +231,9 @@ def test_second_copy_may_be_on_a_worker_whose_records_are_lost(script):
 
 @pytest.mark.parametrize(("attempt_number", "expected_kinds"), [(1, {"late_delete"}), (2, set())])
 def test_only_the_output_of_a_rerun_may_stay_during_a_rollback(script, attempt_number, expected_kinds):
-    script.records[0]["id"] = script.records[1]["id"] = script.records[2]["id"] = f"job a {attempt_number} 0"
-    script.records[7]["versions"] = script.result["versions"] = {"a": 2}
+    for kind in ("start", "read", "write", "end"):
+        script.find_record("a", kind)["id"] = f"job a {attempt_number} 0"
+    script.find_record("c", "read")["versions"] = script.result["versions"] = {"a": 2}
     script.add_replica("a/x", "w1", 11, 111)
     assert script.find_violations() == expected_kinds
 
@@ -311,6 +336,33 @@ def test_bytes_of_ended_jobs_must_not_accumulate(script, job_entry, expected_kin
         script.add_scan("w1", time, {job_entry: time})
     script.add_scan("w1", 1000, {})
     assert script.find_violations(["levels"]) == expected_kinds
+
+
+def write_results(directory, names):
+    workload = Workload("job")
+    inputs = [workload.add_file("f", 10)]
+    for name in workload.add_task("task", inputs, dict.fromkeys(names, 10), is_result=True):
+        write_object(str(directory / name), make_header("job", name, 10))
+    return workload
+
+
+@pytest.mark.parametrize(
+    "path", ["task/z", "task/lock", "task/y.d/third", "task/.handoff/manifest", ".handoff/1", ".handoff/partial-1/lock"]
+)
+def test_only_results_and_metadata_are_not_stray(tmp_path, path):
+    workload = write_results(tmp_path, ["x", "y.d"])
+    for name in (".handoff/lock", ".handoff/manifest", ".handoff/collect-1.log", path):
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).touch()
+    assert list_stray_files(workload, tmp_path) == [path]
+
+
+@pytest.mark.parametrize("names", [[], ["x"], ["x", "y.d"]])
+@pytest.mark.parametrize("seed", range(4))
+def test_invalidation_does_not_delete_the_result_that_it_corrupted(tmp_path, names, seed):
+    workload = write_results(tmp_path, names)
+    invalidate_results(random.Random(seed), ["corrupt", "delete"], workload, tmp_path)
+    assert [bool(result["errors"]) for result in read_results(workload, tmp_path)] == ([True] if names else [])
 
 
 def test_scanner_records_replica_lifetimes(script, tmp_path):

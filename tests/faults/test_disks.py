@@ -5,9 +5,11 @@ import shutil
 import time
 
 import pytest
+from check_storage import list_outgrowing_attempts, list_scans_over_limit
 from fault_cluster import LEASE_SECONDS, MEGABYTE, pin_task
 from harness import wait_until
 from history import SCHEDULER
+from logged_task import HEADER_BYTES
 from workload import generate_workload
 
 SYNC_CALLS = "fsync,fdatasync,syncfs"
@@ -84,9 +86,12 @@ def test_producers_wait_for_slow_consumers(cluster, workload):
     cluster.check_promises("needless_rerun")
 
 
+@pytest.mark.parametrize("has_hint", [False, True])
 @pytest.mark.parametrize("is_input_large", [False, True])
-def test_task_that_needs_nearly_a_whole_disk_runs_after_sole_copies_have_moved(cluster, workload, is_input_large):
-    cluster.has_tight_disks = True
+def test_task_that_needs_nearly_a_whole_disk_runs_after_sole_copies_have_moved(
+    cluster, workload, is_input_large, has_hint
+):
+    cluster.has_tight_disks = not has_hint
     outputs = []
     for shape in range(3):
         cluster.add_worker(f"worker-{shape}", shape=shape, disk_limit=10 * MEGABYTE)
@@ -95,13 +100,17 @@ def test_task_that_needs_nearly_a_whole_disk_runs_after_sole_copies_have_moved(c
     if is_input_large:
         inputs = workload.add_task("source", inputs, {"x": 5 * MEGABYTE}, disk="5.1MB")
     sizes = {"signal": 1000, "x": int((4.5 if is_input_large else 9.5) * MEGABYTE)}
-    signal, _ = workload.add_task("large", inputs, sizes, retries=0)
+    hint = {"disk": sum(sizes.values()) + HEADER_BYTES} if has_hint else {}
+    signal, _ = workload.add_task("large", inputs, sizes, retries=0, **hint)
     workload.add_task("last", [*outputs[::2], signal], is_result=True)
     cluster.submit_workload(workload)
     assert cluster.finish_workload(workload)["rerun_count"] == 0
-    # Its size is unknown, so `large` may be killed where it does not fit.
+    # Without a hint its size is unknown, so `large` may be killed where it does not fit.
     assert {task for task, count in cluster.count_attempts().items() if count > 1} <= {"large"}
-    cluster.check_promises("needless_rerun")
+    cluster.check_promises()
+    history, killed_attempts = cluster.load_history(), cluster.list_attempts("large")[:-1]
+    for scan in (scan for scans in history.scans.values() for scan in list_scans_over_limit(scans)):
+        assert any(attempt in killed_attempts for attempt in list_outgrowing_attempts(history, scan)), scan
 
 
 def test_job_that_cannot_fit_fails_with_the_numbers(cluster, workload):

@@ -3,6 +3,7 @@
 import pytest
 from chaos import Chaos, parse_arguments
 from check_history import check_history
+from check_resume import list_previous_jobs
 from harness import wait_until
 from workload import generate_workload
 
@@ -37,11 +38,19 @@ def test_drain_repeats_no_task(cluster, method):
         "--seed 2 --targets workers",
         "--seed 3 --targets scheduler --scheduler-gap-factor 1",
         "--seed 4 --resume-rate 1 --tight-disk-limit 2500000",
+        "--seed 5 --max-priority 2 --job-count 3",
     ],
-    ids=["all", "workers", "scheduler", "resume"],
+    ids=["all", "workers", "scheduler", "resume", "priorities"],
 )
 def test_random_faults_break_no_promise(stopped_cluster, arguments):
     options = parse_arguments([str(stopped_cluster.directory), "--duration=25", "--job-count=2", *arguments.split()])
     history = Chaos(stopped_cluster, options).run()
     assert not (violations := check_history(history)), "\n".join(map(str, violations))
-    assert history.faults and any(job.outcome["state"] == "finished" for job in history.jobs.values())
+    finished_jobs = {name: job for name, job in history.jobs.items() if job.outcome["state"] == "finished"}
+    assert history.faults and finished_jobs
+    if options.resume_rate == 1:
+        assert any(
+            job.list_attempts() and previous.name in finished_jobs
+            for job in finished_jobs.values()
+            for previous in list_previous_jobs(job)
+        ), "no resume repaired a result of a finished job"

@@ -10,10 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import logged_task
-from logged_task import Record, compute_lineage, list_object_files
-
-# An upper bound of an object's header, and of the padding in a directory's archive.
-HEADER_BYTES = 10_000
+from logged_task import Record, compute_disk_bytes, compute_lineage
 
 
 class Workload:
@@ -23,6 +20,7 @@ class Workload:
         self.name = name
         self.job_name = name  # Each resume is a job with its own name.
         self.is_resumable = is_resumable
+        self.priority = 0
         self.tasks: list[Record] = []
         self._file_sizes: dict[str, int] = {}
         self._revisions: Counter[str] = Counter()  # By task name or files/NAME.
@@ -62,13 +60,8 @@ class Workload:
         return [f"{name}/{output}" for output in sizes]
 
     def add_disk_hints(self) -> None:
-        """Sets each task's `disk` to an upper bound of the bytes that it adds to its sandbox."""
         for task in self.tasks:
-            spec = json.loads(task["command"][-1])
-            sizes = ((size + HEADER_BYTES) * len(list_object_files(name)) for name, size in spec["outputs"].items())
-            # Each of the two puts copies an output, and a directory is stored as an archive.
-            copy_counts = (3 if spec["uses_put"] else len(list_object_files(name)) for name in spec["outputs"])
-            task["disk"] = sum(size * count for size, count in zip(sizes, copy_counts, strict=True))
+            task["disk"] = compute_disk_bytes(json.loads(task["command"][-1]))
 
     def edit_command(self, task: Record) -> None:
         self._revisions[task["name"]] += 1
@@ -97,7 +90,7 @@ class Workload:
             lineage = compute_lineage(f"files/{name}", self._revisions[f"files/{name}"], [])
             header = logged_task.make_header(self.name, f"files/{name}", size, lineage=lineage)
             logged_task.write_object(str(directory / files[name]), header)
-        lines = [{"name": self.job_name, "priority": 0, "files": files}, *self.tasks]
+        lines = [{"name": self.job_name, "priority": self.priority, "files": files}, *self.tasks]
         path = directory / f"{self.name}.jsonl"
         path.write_text("".join(json.dumps(line) + "\n" for line in lines))
         return path
