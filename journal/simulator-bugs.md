@@ -110,9 +110,9 @@ The weighted runs used a scratch copy in which two thirds of the fault kinds are
 
 | Code | First seed | Seeds | Failing |
 |---|--:|--:|--:|
-| `f791121` without `c3dd922` | 52000000 | 100,000 | 0 |
+| `f791121` | 52000000 | 100,000 | 0 |
 | The same | 53000000 | 150,000 | 1 |
-| `f791121` | 60000000 | 300,000 | 0 |
+| The same | 60000000 | 300,000 | 0 |
 | `71f92ce`, weighted | 61000000 | 100,000 | 1 |
 | The same with the fix of `88e6f7e` | 61000000 | 100,000 | 0 |
 | `88e6f7e` | 62000000 | 250,000 | 0 |
