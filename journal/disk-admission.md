@@ -102,6 +102,70 @@ six. Each free worker served the job with the fewest CPUs, so every job had a gr
 
 One job with 4 CPUs takes 8.3 s. With ample disks nothing changes, because no part is large.
 
+## Guessed reservations
+
+`test_producers_wait_for_slow_consumers` failed in 2 of 160 runs, with four copies at once on two cores. Both times a worker
+with 10 MB stored five outputs of 2 MB. Four producers had started on guesses of about 1 MB, the first commit gave an
+estimate, and a fifth was admitted while the other three still counted with their guesses. The worker then killed an attempt
+within its reservation: once the fifth producer, once a consumer of 1 kB.
+
+Admission now first raises the worker's guessed reservations to the estimate. After that 0 of 480 runs failed (160 each on
+three commits). The worker still knows only the guess, so a kill for disk space is judged against the guess.
+
+The worker's choice of a victim is unchanged. It prefers a running attempt that is over its reservation, and kills another
+only if the limit is already exceeded and no such attempt is running. Sparing it would leave the disk over its limit.
+
+## Why groups still took the leader's space
+
+Every final stall that we listed had disks full of last copies of several unfinished groups, so the causes lie in admission
+and not in `stall.cc`. Two sweeps of `handoff_simulator performance --link-rate 1GB`, harder than those above:
+
+- **Jobs**, 45 runs per seed: `--jobs` 2, 3 or 6 of `--cohorts 10 --min-bytes 75000 --max-bytes 1500000`, with tasks of 0 or
+  200 ms, on 4 workers with 40, 50, 60, 80 or 120 MB and 1, 2 or 4 CPUs.
+- **Losses**, 18 runs per seed: `--cohorts 32 --batch-size 4 --min-bytes 100000 --max-bytes 2000000 --sleep-ms 300` on 4 or 8
+  workers with 480, 560 or 640 MB in all and 1 or 4 CPUs, `--loss-rate` 8, 15 or 30, and `--replacement-s 10`.
+
+Failed runs of seeds 1 to 8. In each row up to 3 more runs with losses were unfinished after 4,000 s.
+
+| Change | Jobs, of 360 | Losses, of 144 |
+|---|--:|--:|
+| None | 96 | 16 |
+| A: all jobs share the limit of one root of unknown size per CPU; each had queued its own | 29 | 16 |
+| A and B: a group stays started while it has no ready task, and after a restart | 28 | 16 |
+| A and C: a root on its planned worker also yields once its job has had a rerun | 29 | 16 |
+| **A, B and C** | 28 | 4 |
+| Also, a stall tries the leader's roots behind the heads of the queues (dropped) | 28 | 4 |
+| Also, a rerun resets the limit of 32 spills (dropped) | 28 | 4 |
+| Also, a stall opens the leading group out of order (dropped) | 27 | 4 |
+| As two rows above, but C only for roots that are reruns themselves (dropped) | 28 | 11 |
+
+Choosing the leader by its stored outputs as well as by its ready roots gained nothing (17 failures with losses against 15).
+
+A, B and C alone made another shape worse: three jobs of independent on 8 workers with 4 CPUs and 140 MB failed in 13 of 80
+runs instead of none. The other workers' guessed reservations were not raised yet, so the cluster looked emptier than it was.
+With **D**, which counts their expected overruns, 1 of 80 fails. At 125 MB, 1 fails where 12 did before A to D, and with
+2 CPUs and 100 MB, 1 where 38 did.
+
+A to D on the new seeds 201 to 212, with every run continued to its end:
+
+| Sweep | Runs | Failed before | Failed after | Makespan ratio where both finished |
+|---|--:|--:|--:|--:|
+| Jobs, with 1, 2 and 4 CPUs | 180 each | 14, 44, 76 | 0, 5, 20 | 0.95 |
+| Losses | 216 | 41 | 16 | 0.91 |
+
+Without losses, the makespans of joint, independent, shuffle, disk-limited, tight-disks and `full` are unchanged (8 or 12
+seeds). With losses, the mean ratios of `full`, disk-limited and tight-disks on 16 workers are 0.90 to 1.00.
+
+What remains:
+
+- 24 of the 25 failures without losses are on disks of 40 MB, and 16 occur with a single job too. A `disk` hint on the roots
+  cured only 12 of 43 such runs before D.
+- 14 of the 17 runs with losses that failed or took over 4,000 s have 480 MB in all, for batches that write 450 MB.
+- A prototype deleted, instead of failing the job, the root outputs of all groups but the one with the most stored bytes, at
+  most 64 times. With A to C on seeds 101 to 112, none of 756 runs failed instead of 53, and 5 instead of 3 were unfinished
+  after 4,000 s. It is not committed: it deletes last copies that pending consumers need, which promise 3 forbids and the
+  simulator checks.
+
 ## Real processes
 
 One or two runs each on a busy machine. Disk-limited took 30.8 s against 28.3 s without a limit on 16 workers, and 11.5 s

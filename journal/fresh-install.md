@@ -37,7 +37,8 @@ runs of the fault suite, 8 of them on 2 cores.
 One flaky test is left. In 1 of those 20 runs on 2 cores, `test_producers_wait_for_slow_consumers` saw a second attempt of
 `producer-9`, and it allows that only for the first 8. The attempt had reserved 1.9 MB for an output of 2 MB. It recurred
 in 1 of 34 further runs, with `producer-8` as the only repeated task, on a worker that stored five outputs. So the first
-producers, which outgrew their guessed reservations, probably displaced a later one; that is not confirmed.
+producers, which outgrew their guessed reservations, probably displaced a later one; [disk-admission.md](disk-admission.md#guessed-reservations)
+has the confirmation and the fix.
 
 A wrong guess: the peer's `Permission denied` after `chmod 0` looked like the loss of a sole copy. The worker then verifies
 the replica, which restores the mode, so it costs one failed download.
