@@ -39,6 +39,18 @@ knew this and expected programs to retry or to fail. A C task with a 1 ms timer 
 50,000,000 bytes and exited with 0, because stdio drops its buffer on that error. The filter also needs `no_new_privs`, which
 disables set-user-ID programs such as some installations of Apptainer.
 
+## Whose space an overrun may take
+
+The history checker saw a task restart within its exact hint, in 1 of about 50 runs. Another task had finished with
+outputs beyond its reservation. They were accepted because they fitted beside the stored bytes, although the space was reserved.
+
+Counting every reservation against such outputs would discard finished work for the sake of a guess, and the guesses take
+up to half of the disk. So only hinted reservations count. The first version counted them in full, and 4 of 15,000 seeds
+failed: a generous hint discarded work on a disk that was 20% full. They now count up to half of the limit.
+
+Reading this code showed a second gap: outputs within their reservation were always kept, even if an overrun had used the
+space since. They are now checked too.
+
 ## What remains
 
 A task writes several GB/s into the page cache, and on a busy CPU the monitor runs some milliseconds late. The largest excess

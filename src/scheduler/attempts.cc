@@ -169,6 +169,7 @@ void assign_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker, ui
   assign->set_reserved_disk_bytes(reserved_bytes);
   assign->set_copy_inputs(job.tasks[task].needs_input_copies);
   assign->set_priority(job.graph->get_priority());
+  assign->set_has_disk_hint(job.graph->get_settings(task).disk_hint_bytes > 0);
   if (worker.attempts.at(make_key(job.get_id(), task)).absent_input_count == 0) return;
   for (const ObjectIndex input : job.graph->get_inputs(task)) request_download(state, job, input, worker, true);
 }

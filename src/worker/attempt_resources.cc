@@ -91,15 +91,19 @@ void AttemptTable::update_disk_usage(Attempt& attempt) {
   }
   const bool is_ending = attempt.phase == Phase::kFinished || attempt.kill_outcome != pb::OUTCOME_UNSPECIFIED;
   const uint64_t stored_bytes = attempt.sandbox_bytes + attempt.deleted_input_bytes;
-  const DiskUsage usage{
-      .stored_bytes = stored_bytes,
-      .releasing_bytes = is_ending ? stored_bytes : 0,
-      // Until the sandbox is gone, it may hold bytes that were never measured.
-      .reserved_bytes = attempt.has_sandbox ? subtract_saturating(attempt.reserved_bytes, written_bytes) : 0};
+  // Until the sandbox is gone, it may hold bytes that were never measured.
+  const uint64_t reserved_bytes = attempt.has_sandbox ? subtract_saturating(attempt.reserved_bytes, written_bytes) : 0;
+  const DiskUsage usage{.stored_bytes = stored_bytes,
+                        .releasing_bytes = is_ending ? stored_bytes : 0,
+                        .reserved_bytes = reserved_bytes,
+                        .hinted_bytes = !is_ending && attempt.assign->has_disk_hint() ? reserved_bytes : 0,
+                        .overrun_bytes = is_ending ? 0 : subtract_saturating(written_bytes, attempt.reserved_bytes)};
   const DiskUsage previous_usage = std::exchange(attempt.charged_usage, usage);
   context_.disk.stored_bytes += usage.stored_bytes - previous_usage.stored_bytes;
   context_.disk.releasing_bytes += usage.releasing_bytes - previous_usage.releasing_bytes;
   context_.disk.reserved_bytes += usage.reserved_bytes - previous_usage.reserved_bytes;
+  context_.disk.hinted_bytes += usage.hinted_bytes - previous_usage.hinted_bytes;
+  context_.disk.overrun_bytes += usage.overrun_bytes - previous_usage.overrun_bytes;
 }
 
 void AttemptTable::handle_event(const UsageMeasured& event) {
@@ -143,22 +147,39 @@ void AttemptTable::handle_event(const DiskRequested& event) {
   context_.effects.emplace_back(GrantDisk{attempt.sandbox, attempt.reserved_bytes});
 }
 
-void AttemptTable::enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_bytes) {
+uint64_t AttemptTable::get_disk_threshold(bool is_within_hint, uint64_t growth_bytes) const {
   const uint64_t limit_bytes = context_.config.disk_limit_bytes;
-  const uint64_t retained_bytes = context_.disk.stored_bytes - context_.disk.releasing_bytes;
   // The margin covers the growth until the next measurement and the kill.
-  if (retained_bytes + std::min(4 * growth_bytes, limit_bytes / 4) <= limit_bytes) return;
-  Attempt* victim = retained_bytes > limit_bytes ? &grown_attempt : nullptr;
-  uint64_t largest_excess_bytes = 0;
+  const uint64_t margin_bytes = std::min(4 * growth_bytes, limit_bytes / 4);
+  // A hint may be generous, so no work is discarded for it on a disk that is half empty.
+  return limit_bytes - std::min(margin_bytes + (is_within_hint ? 0 : context_.disk.hinted_bytes), limit_bytes / 2);
+}
+
+void AttemptTable::enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_bytes) {
+  const bool is_within_hint = grown_attempt.assign->has_disk_hint() && grown_attempt.charged_usage.overrun_bytes == 0;
+  const uint64_t retained_bytes = context_.disk.get_retained_bytes();
+  if (retained_bytes <= get_disk_threshold(is_within_hint, growth_bytes)) return;
+  // An overrun of an attempt that has exited is discarded after its sync.
+  const uint64_t transient_bytes = is_within_hint ? context_.disk.overrun_bytes : 0;
+  Attempt* victim = retained_bytes > context_.config.disk_limit_bytes + transient_bytes ? &grown_attempt : nullptr;
+  uint64_t largest_overrun_bytes = 0;
   for (const auto& [sandbox, attempt] : running_) {
-    const uint64_t excess_bytes =
-        subtract_saturating(attempt->sandbox_bytes + attempt->output_bytes, attempt->reserved_bytes);
-    if (attempt->kill_outcome != pb::OUTCOME_UNSPECIFIED || excess_bytes <= largest_excess_bytes) continue;
-    largest_excess_bytes = excess_bytes;
+    if (attempt->charged_usage.overrun_bytes <= largest_overrun_bytes) continue;
+    largest_overrun_bytes = attempt->charged_usage.overrun_bytes;
     victim = attempt;
   }
   if (victim == nullptr) return;
   kill_attempt(*victim, pb::OUTCOME_DISK_FULL, describe_full_disk(victim->sandbox_bytes + victim->output_bytes));
+}
+
+bool AttemptTable::can_keep_outputs(const Attempt& attempt) const {
+  if (attempt.output_bytes == 0) return true;
+  const bool is_reserved = attempt.output_bytes <= attempt.reserved_bytes;
+  // Attempts that exceed their reservations yield first.
+  const uint64_t transient_bytes =
+      attempt.sandbox_bytes + (is_reserved ? context_.disk.overrun_bytes - attempt.charged_usage.overrun_bytes : 0);
+  return subtract_saturating(context_.disk.get_retained_bytes(), transient_bytes) <=
+         get_disk_threshold(is_reserved && attempt.assign->has_disk_hint(), 0);
 }
 
 std::string AttemptTable::describe_full_disk(uint64_t needed_bytes) const {

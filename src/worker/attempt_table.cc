@@ -236,10 +236,7 @@ void AttemptTable::handle_event(const OutputsStored& event) {
     attempt.sandbox_bytes = subtract_saturating(attempt.sandbox_bytes, event.outputs[index].size_bytes);
   }
   update_disk_usage(attempt);
-  const DiskUsage& disk = context_.disk;
-  if (attempt.output_bytes > attempt.reserved_bytes &&
-      subtract_saturating(disk.stored_bytes, disk.releasing_bytes + attempt.sandbox_bytes) >
-          context_.config.disk_limit_bytes) {
+  if (!can_keep_outputs(attempt)) {
     std::string message = describe_full_disk(attempt.sandbox_bytes + attempt.output_bytes);
     for (const ObjectId& id : attempt.stored_outputs) replicas_.remove_replica(id);
     return finish_attempt(attempt, pb::OUTCOME_DISK_FULL, std::move(message));

@@ -117,7 +117,10 @@ class AttemptTable {
   void store_output(Attempt& attempt, uint32_t index, const ObjectContent& content);
   void report_put(const Attempt& attempt, uint32_t index, const ObjectContent& content);
   void update_disk_usage(Attempt& attempt);
+  // Returns the retained bytes above which an attempt that has grown by `growth_bytes` causes a kill or a discard.
+  uint64_t get_disk_threshold(bool is_within_hint, uint64_t growth_bytes) const;
   void enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_bytes);
+  bool can_keep_outputs(const Attempt& attempt) const;
   std::string describe_full_disk(uint64_t needed_bytes) const;
   TimeUs get_remaining_time(const Attempt& attempt) const;
 

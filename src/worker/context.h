@@ -19,6 +19,10 @@ struct DiskUsage {
   uint64_t stored_bytes = 0;     // Replicas, downloads at their full size, and sandboxes.
   uint64_t releasing_bytes = 0;  // The part of stored_bytes that is being deleted.
   uint64_t reserved_bytes = 0;   // What attempts have reserved and not written yet.
+  uint64_t hinted_bytes = 0;     // The part of reserved_bytes that `disk` hints have requested.
+  uint64_t overrun_bytes = 0;    // What attempts that may still succeed have written beyond their reservations.
+
+  uint64_t get_retained_bytes() const { return stored_bytes - releasing_bytes; }
 };
 
 enum class JobDirectoryState : uint8_t { kInUse, kDropped, kRemoving, kRemovingThenInUse };

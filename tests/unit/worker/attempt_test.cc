@@ -108,6 +108,51 @@ TEST_F(AttemptTest, KillsAttemptFurthestOverItsReservationNearDiskLimit) {
   EXPECT_EQ(last_frame_.messages(0).attempt_finished().peak_disk_bytes(), 400);
 }
 
+TEST_F(AttemptTest, KillsAttemptThatGrowsIntoHintedReservation) {
+  start_task(1, "", "reserved_disk_bytes: 10");
+  start_task(2, "", "reserved_disk_bytes: 400 has_disk_hint: true");
+  EXPECT_EQ(post_event(UsageMeasured{1, 601}), Lines{"KillAttempt 1"});
+}
+
+TEST_F(AttemptTest, OutputsDoNotTakeHintedReservation) {
+  start_task(1, "", "reserved_disk_bytes: 10");
+  start_task(2, "", "reserved_disk_bytes: 400 has_disk_hint: true");
+  post_exit(1, pb::OUTCOME_SUCCEEDED);
+  EXPECT_THAT(post_event(OutputsStored{1, {ObjectContent{601}}}),
+              testing::Contains("attempt_finished OUTCOME_DISK_FULL"));
+}
+
+TEST_F(AttemptTest, HintDiscardsNothingOnHalfEmptyDiskAndDoesNotOverrideTheLimit) {
+  start_task(1, "", "reserved_disk_bytes: 10");
+  start_task(2, "", "reserved_disk_bytes: 900 has_disk_hint: true");
+  post_exit(1, pb::OUTCOME_SUCCEEDED);
+  EXPECT_THAT(post_event(OutputsStored{1, {ObjectContent{500}}}),
+              testing::Contains("attempt_finished OUTCOME_SUCCEEDED"));
+  EXPECT_EQ(post_event(UsageMeasured{2, 501}), Lines{"KillAttempt 2"});
+}
+
+TEST_F(AttemptTest, AttemptWithinItsHintOutlastsOverrunThatIsBeingSynced) {
+  start_task(1, "", "reserved_disk_bytes: 10");
+  start_task(2, "", "reserved_disk_bytes: 400 has_disk_hint: true");
+  post_exit(1, pb::OUTCOME_SUCCEEDED);
+  post_event(UsageMeasured{1, 700});
+  EXPECT_EQ(post_event(UsageMeasured{2, 400}), Lines{});
+}
+
+TEST_F(AttemptTest, OutputsWithinEstimateYieldOnlyToFinishedOverrun) {
+  start_task(1, "", "reserved_disk_bytes: 10");
+  start_task(2, "", "reserved_disk_bytes: 20");
+  post_exit(1, pb::OUTCOME_SUCCEEDED);
+  start_task(3, "", "reserved_disk_bytes: 600");
+  post_event(UsageMeasured{1, 995});
+  finish_task(2);
+  EXPECT_THAT(post_event(OutputsStored{1, {ObjectContent{500}}}),
+              testing::Contains("attempt_finished OUTCOME_SUCCEEDED"));
+  post_exit(3, pb::OUTCOME_SUCCEEDED);
+  EXPECT_THAT(post_event(OutputsStored{3, {ObjectContent{500}}}),
+              testing::Contains("attempt_finished OUTCOME_DISK_FULL"));
+}
+
 TEST_F(AttemptTest, GrantedDiskIsNotGivenToDownload) {
   assign_task(1, "", "reserved_disk_bytes: 10");
   EXPECT_EQ(post_event(DiskRequested{1, 700}), Lines{"GrantDisk 1 700"});
