@@ -116,9 +116,15 @@ The weighted runs used a scratch copy in which two thirds of the fault kinds are
 | `71f92ce`, weighted | 61000000 | 100,000 | 1 |
 | The same with the fix of `88e6f7e` | 61000000 | 100,000 | 0 |
 | `88e6f7e` | 62000000 | 250,000 | 0 |
+| `e82b103` | 63000000 | 100,000 | 2 |
 
 - **Seed 61069974, fixed.** Reports of failed downloads waited through a scheduler pause of 16 s, which counted as time
   of failure. The source was quarantined 7 s after its port had reopened. No worker is now excluded for 1.2 leases after a pause.
 - **Seed 53017854, open.** Two handshakes shared a turn. The first `Welcome` dropped a replica that nothing needed, and the
   second `Hello` reported a loss that needed it again, so its producer reran. In two turns the same events pass, but the
   checker treats a turn as atomic. It costs one rerun and its ancestors. Neither the scheduler nor the check was changed.
+- **Seed 63020643, fixed.** A slow journal made the submitter repeat its submit for 26 s, and it was then down for 50 s.
+  The repeats did not count as contact, so the job failed for a minute of silence. They count now.
+- **Seed 63081041, open.** [The endless rollback](#the-endless-rollback) on one small disk: a nondeterministic root reached
+  attempt 190, because outputs of its reruns were deleted before the rollback needed them. The job neither finishes nor
+  fails. The seed fails at `05ddcaa` too. A limit on such reruns would turn it into an explicit failure.

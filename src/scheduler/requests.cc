@@ -110,6 +110,8 @@ bool try_answer(State& state, ConnectionId connection, const PendingRequest& pen
 void handle_submit(State& state, ConnectionId connection, const std::string& token, std::shared_ptr<Job> job) {
   pb::ClientReply reply;
   if (const absl::StatusOr<JobId> id = accept_job(state, token, std::move(job)); id.ok()) {
+    // A repeated submit shows that the submitter is still there.
+    if (Job* live_job = state.find_live_job(*id)) live_job->uploads.last_request_at = state.now;
     *reply.mutable_job_status() = build_job_status(state, *state.jobs.at(*id));
   } else {
     reply.set_error(std::string(get_message(id.status())));

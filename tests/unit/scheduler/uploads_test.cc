@@ -63,5 +63,17 @@ TEST_F(UploadsTest, SubmitterThatMissedItsLastReplyPushesALostFileAgain) {
   EXPECT_EQ(fetch_count, 1);
 }
 
+TEST_F(SchedulerTest, RepeatedSubmitCountsAsContactWithTheSubmitter) {
+  connect_worker(1);
+  const auto job = compile_json_lines(R"({"files":{"reads":"reads"}}
+{"name":"align","command":"true","inputs":["files/reads"]})",
+                                      {.known_contents = {{"reads", {100, {7, 1}}}}});
+  for (int submit_count = 0; submit_count < 2; ++submit_count) {
+    scheduler_->handle_submit(kClientConnection, "token", prepare_job(job.value().graph));
+    advance_time(50 * kSecond);
+  }
+  EXPECT_EQ(query_status(1).job_status().state(), "running");
+}
+
 }  // namespace
 }  // namespace handoff
