@@ -101,3 +101,15 @@ These changes by others make a check accept more. Each was compared with the cod
 
 `cppcheck --enable=unusedFunction` and a count of identifiers and protocol fields found `OUTCOME_WORKER_LOST`, one function
 and two counters of the simulator, and the planner's function above. All are removed. Only tests call `set_log_level`.
+
+## The last changes for 0.2.0
+
+A model instance that had not written them read `e18859f` and the changes to `src/` from `05ddcaa` to `b55ec4e`. It reproduced
+the first three findings. Each fix has a unit test that fails without it.
+
+| Finding | Fix |
+|---|---|
+| Results of two attempts could still mix. An equivalent rerun keeps delivered results, so the journal no longer describes them, and a later rollback replaced only those that differed from the journal | Such a rollback delivers all results of the task again |
+| With two unreachable holders, the receiver was always the suspect. A task that fitted only there still waited after six simulated hours | After three suspensions, a source that has served nobody since is suspected |
+| An overtaken wide attempt throttled a higher priority | [priorities.md](priorities.md) |
+| A worker that was excluded for up to an hour stopped the resolution of disk stalls on all others | Beyond four leases, an exclusion postpones only the job's failure |

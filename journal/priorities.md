@@ -19,3 +19,9 @@ high priority waited behind all that were queued ahead, and those may turn out t
 
 The worker sorts its queue by priority. An attempt in preparation holds a slot against lower priorities only, so jobs of
 equal priority behave as before. An attempt that waits for a download holds none.
+
+## What the first version broke
+
+A queued attempt with `cpus = 16` and a low priority never started while short tasks overtook it, but its slots filled the
+worker's window. So 400 tasks of the higher priority took 21.5 s instead of 5.8 s (two runs each). Assigning a task now retracts
+queued attempts of a lower priority that need several slots, which gave 5.5 s (one run). A review found this, not a test.

@@ -30,8 +30,11 @@ once, because its consumer is only suspect and holds no reference. When the roll
 deleted output, so the root reruns, changes its first output again, and the rollback restarts.
 
 Letting suspect tasks hold references was rejected on paper: the ancestors of their lost inputs have the same problem.
-Instead, outputs of reruns are not collected while any rollback is open in the job. They can still be evicted, so disks
-that are too small for one rollback can still repeat it.
+Instead, outputs of reruns are not collected while any rollback is open in the job. They could still be evicted, and in
+seed 63081041 that repeated the rollback without end. Now, once reruns on unchanged inputs have twice changed a task's
+outputs, their last copies are not evicted during a rollback either. That seed's job then fails for space after 53 reruns in
+all. A chain of ten steps on a disk of 16 MB, which had failed for space, now finishes. Pinning the outputs of every task after
+four reruns also ended the seed, after 62 reruns, but holds more bytes.
 
 ## Regression tests
 
@@ -89,8 +92,6 @@ and a job whose sole holder is unreachable fails after about 35 leases instead o
 
 - If connections between one pair fail, the source is still suspected first, and its outputs rerun.
 - If one of two workers never receives again, a job that needs an input of the other for over 35 leases fails.
-- By reading, not by a run: a receiver that fails with more sources than they have failing receivers is always the suspect.
-  A task that fits only that worker waits for as long as two holders of its inputs stay blocked.
 
 ## A delayed upload request
 
@@ -125,6 +126,5 @@ The weighted runs used a scratch copy in which two thirds of the fault kinds are
   checker treats a turn as atomic. It costs one rerun and its ancestors. Neither the scheduler nor the check was changed.
 - **Seed 63020643, fixed.** A slow journal made the submitter repeat its submit for 26 s, and it was then down for 50 s.
   The repeats did not count as contact, so the job failed for a minute of silence. They count now.
-- **Seed 63081041, open.** [The endless rollback](#the-endless-rollback) on one small disk: a nondeterministic root reached
-  attempt 190, because outputs of its reruns were deleted before the rollback needed them. The job neither finishes nor
-  fails. The seed fails at `05ddcaa` too. A limit on such reruns would turn it into an explicit failure.
+- **Seed 63081041, fixed.** [The endless rollback](#the-endless-rollback) on one small disk: a nondeterministic root reached
+  attempt 190, because outputs of its reruns were deleted before the rollback needed them. It fails at `05ddcaa` too.

@@ -94,8 +94,9 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   TaskRow row = job.ledger.tasks[task];
   const bool is_rerun = row.has_committed();
   const bool is_rollback_in_progress = job.counts.stale_task_count > 0;
+  const bool is_equivalent = job.graph->get_settings(task).rerun == RerunMode::kEquivalent;
   // After a stale task's rerun, different bytes are a real change even with rerun=equivalent.
-  const bool keeps_consumers = job.graph->get_settings(task).rerun == RerunMode::kEquivalent && !row.is_stale;
+  const bool keeps_consumers = is_equivalent && !row.is_stale;
   if (!report.exit().stdout_tail().empty() || !report.exit().stderr_tail().empty() || row.failure_count > 0) {
     add_attempt_report(state, job, task, worker, report.exit());
   }
@@ -110,7 +111,14 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
       roll_back_consumer(state, job, consumer, output, keeps_consumers);
     }
   }
+  if (is_equivalent && row.is_stale && row.rerun_count > 0) {
+    // An earlier rerun may have kept the delivered results, so even an unchanged output may differ from them.
+    for (const ObjectIndex output : job.get_outputs(task)) {
+      if (job.graph->is_result(output)) set_delivery(state, job, output, Delivery::kPending);
+    }
+  }
   if (!changed_outputs.empty()) {
+    if (!keeps_consumers && !row.is_stale) ++job.tasks[task].rollback_count;
     invalidate_sent_digests(job, task);
     add_job_event(state, job, "output_changed", task,
                   fmt::format("attempt {} changed {} outputs, such as {}; committed consumers {}", row.attempt_count,

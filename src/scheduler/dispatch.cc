@@ -1,5 +1,6 @@
 #include "scheduler/dispatch.h"
 
+#include "scheduler/attempts.h"
 #include "scheduler/directory.h"
 #include "scheduler/disk.h"
 #include "scheduler/groups.h"
@@ -60,6 +61,18 @@ bool should_wait_for_sizes(const Job& job, TaskIndex task, const WorkerEntry& wo
   return get_input_disk_bytes(job, task, worker) + get_output_disk_bytes(job, task, worker) > worker.get_free_bytes();
 }
 
+// A queued attempt that needs several slots cannot start while `job` overtakes it, yet it fills the worker's window.
+// Requires that State::live_jobs is sorted.
+void retract_overtaken_attempts(State& state, const Job& job, WorkerEntry& worker) {
+  const auto has_lower_priority = [&](const Job& other) {
+    return other.graph->get_priority() < job.graph->get_priority();
+  };
+  if (!has_lower_priority(*state.live_jobs.back())) return;
+  for (const auto& [key, attempt] : worker.attempts) {
+    if (attempt.slot_count > 1 && has_lower_priority(state.get_job(key))) retract_attempt(state, worker, key);
+  }
+}
+
 // Assigns `task`, or moves it to a queue where it belongs.
 Step place_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
   state.metrics.lookup_count += job.graph->get_inputs(task).size() + job.graph->get_output_count(task) / 2;
@@ -74,7 +87,9 @@ Step place_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
     move_to_eligible_worker(state, job, task);
   } else if (should_wait_for_sizes(job, task, worker)) {
     return Step::kWindowFull;
-  } else if (!try_assign_task(state, job, task, worker)) {
+  } else if (try_assign_task(state, job, task, worker)) {
+    retract_overtaken_attempts(state, job, worker);
+  } else {
     return Step::kBlocked;
   }
   return Step::kProgress;

@@ -54,7 +54,9 @@ void suspend_receiver(State& state, WorkerEntry& worker, const WorkerEntry& sour
       state, worker, get_exclusion_duration(state, transfers.consecutive_suspension_count++),
       fmt::format("its downloads from worker {} at {} keep failing", source.get_name(), source.data_address));
   transfers.cannot_receive_until = worker.suspended_until;
-  ++transfers.failed_sources.at(source.index).suspension_count;
+  WorkerTransfers::FailurePeriod& source_period = transfers.failed_sources.at(source.index);
+  ++source_period.suspension_count;
+  source_period.suspended_at = state.now;
   for (auto& [index, period] : transfers.failed_sources) period.count = 0;
   for (const Key key : worker.list_downloads()) delete_replica(state, state.get_job(key), get_index(key), worker);
 }
@@ -82,13 +84,17 @@ bool should_suspect_receiver(const State& state, const WorkerEntry& destination,
     const auto failure = failures.find(source.index);
     return failure != failures.end() && is_recent(failure->second);
   });
+  const WorkerTransfers::FailurePeriod& period = destination.transfers.failed_sources.at(source.index);
+  if (period.suspension_count >= kMaxTrialExclusions) {
+    // A further suspension helps only if another worker could download from the source after the previous one.
+    return source_count > destination_count && source.transfers.last_served_at > period.suspended_at;
+  }
   if (source_count != destination_count) return source_count > destination_count;
-  const uint32_t suspension_count = destination.transfers.failed_sources.at(source.index).suspension_count;
-  if (suspension_count >= kMaxTrialExclusions) return false;
   // The source has rehashed its replica after each checksum mismatch, and has reported no loss.
   if (cause == pb::FetchFailed::CAUSE_CORRUPT) return true;
   // Otherwise the source is the likelier cause. But if that guess has not helped, repeating it could fail a job.
-  return suspension_count < source.transfers.consecutive_quarantine_count && has_irreplaceable_replica(state, source);
+  return period.suspension_count < source.transfers.consecutive_quarantine_count &&
+         has_irreplaceable_replica(state, source);
 }
 
 }  // namespace
@@ -139,7 +145,9 @@ void record_transfer_success(State& state, WorkerEntry& destination, WorkerIndex
   destination.transfers.consecutive_suspension_count = 0;
   if (source == kNone) return;
   destination.transfers.failed_sources.erase(source);
-  state.get_worker(source).transfers.consecutive_quarantine_count = 0;
+  WorkerTransfers& source_transfers = state.get_worker(source).transfers;
+  source_transfers.last_served_at = state.now;
+  source_transfers.consecutive_quarantine_count = 0;
 }
 
 void forget_transfer_failures(const State& state, WorkerEntry& worker) {

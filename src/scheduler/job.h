@@ -43,6 +43,7 @@ struct Task {
   WorkerIndex failed_worker = kNone;     // Where the last failed attempt ran.
   float recompute_seconds = 0;           // Run time of the task and of the ancestors that a rerun would need.
   uint8_t worker_error_count = 0;
+  uint8_t rollback_count = 0;       // Reruns that changed its outputs although its inputs were the same.
   bool is_ready = false;            // Pending, and every input is available.
   bool has_stale_ancestor = false;  // Set only for a committed task.
   bool is_root = false;             // Running it frees no disk space, so it is admitted last.

@@ -258,9 +258,15 @@ std::optional<TimeUs> get_stall_timeout(const State& state) {
   TimeUs timeout_us = state.options.lease_us / 2;
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
+    if (std::max(worker.suspended_until, worker.unreachable_until) > state.now + 4 * state.options.lease_us) {
+      // The other workers do not wait out a long exclusion, but no job fails during it.
+      timeout_us = std::numeric_limits<TimeUs>::max();
+      continue;
+    }
     if (!worker.can_serve() || worker.suspended_until != 0 || !state.is_responsive(worker)) return std::nullopt;
     // Something else fills its file system, which may pass.
-    if (worker.capacity_bytes < worker.configured_capacity_bytes) timeout_us = 30 * state.options.lease_us;
+    if (worker.capacity_bytes < worker.configured_capacity_bytes)
+      timeout_us = std::max(timeout_us, 30 * state.options.lease_us);
   }
   return timeout_us;
 }

@@ -73,7 +73,7 @@ struct Download {
 
 struct Attempt {
   uint64_t reserved_bytes = 0;          // Its share of WorkerEntry::used_bytes.
-  uint64_t initial_reserved_bytes = 0;  // The reservation that the worker knows.
+  uint64_t initial_reserved_bytes = 0;  // As assigned, or as estimated after a restart.
   TimeUs assigned_at = 0;
   uint32_t slot_count = 0;
   uint32_t absent_input_count = 0;  // Inputs without a complete replica on the worker.
@@ -112,9 +112,11 @@ struct WorkerTransfers {
     TimeUs last_at = 0;
     uint32_t count = 0;             // 0: the next failure starts a new period.
     uint32_t suspension_count = 0;  // Of this worker for failures with this source, in all periods.
+    TimeUs suspended_at = 0;        // The start of the last of them.
   };
   absl::btree_map<WorkerIndex, FailurePeriod> failed_sources;
   TimeUs last_success_at = 0;                 // Of a download from a peer.
+  TimeUs last_served_at = 0;                  // When a peer last completed a download from it.
   TimeUs cannot_receive_until = 0;            // Until then it is suspended because its downloads fail.
   uint32_t consecutive_suspension_count = 0;  // For failed downloads, since its last download from a peer.
   uint32_t consecutive_quarantine_count = 0;  // Since a peer last downloaded from it.
@@ -147,7 +149,7 @@ struct WorkerEntry {
   pb::Heartbeat rate_sample;  // The heartbeat at which the current sample of the link rate began.
   uint64_t peak_bytes_stored = 0;
   TimeUs drain_deadline = 0;     // 0: running attempts may take any time.
-  TimeUs suspended_until = 0;    // Non-zero: takes no tasks, because they fail here.
+  TimeUs suspended_until = 0;    // Non-zero: takes no tasks, because they or their downloads fail here.
   TimeUs unreachable_until = 0;  // Non-zero: peers cannot reach it, so its replicas count as lost.
   TimeUs straggler_until = 0;    // Until then it claims no parts, because it is far slower than its peers.
   SlowRuns slow_runs;

@@ -25,11 +25,7 @@ class TransferFailureTest : public SchedulerTest, public testing::WithParamInter
 
     to_proto(ObjectId{1, 0, 1}, replica_.mutable_id());
     replica_.mutable_content()->set_size_bytes(1);
-    pb::WorkerMessage message;
-    to_proto(AttemptId{1, 0, 1}, message.mutable_attempt_finished()->mutable_id());
-    message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
-    *message.mutable_attempt_finished()->add_outputs() = replica_.content();
-    send_message(kHolderId, message);
+    send_attempt_succeeded(kHolderId, {1, 0, 1}, {1});
     connect_worker(kReceiverId, 8);
   }
 
@@ -90,6 +86,35 @@ TEST_P(TransferFailureTest, SchedulerPauseDoesNotHastenAQuarantine) {
   now_ += kLeaseUs;
   EXPECT_FALSE(fail_downloads(kLeaseUs / 2));
   EXPECT_TRUE(fail_downloads(20 * kLeaseUs));
+}
+
+TEST_P(TransferFailureTest, LastingFailureOfTwoHoldersRerunsAProducer) {
+  constexpr uint64_t kOtherHolderId = 3;
+  responsive_worker_ids_ = {kReceiverId, kHolderId, kOtherHolderId};
+  connect_worker(kHolderId);
+  connect_worker(kOtherHolderId);
+  const auto job = compile_json_lines(R"({"name":"a","command":"true","outputs":["x"]}
+{"name":"b","command":"true","outputs":["x"]}
+{"name":"read","command":"true","cpus":8,"inputs":["a/x","b/x"]})");
+  submit_job(job.value().graph);
+  advance_time(5 * kSecond);
+  for (const uint64_t worker_id : {kHolderId, kOtherHolderId}) {
+    send_attempt_succeeded(worker_id, from_proto(assigned_attempts_[worker_id].at(0)), {1});
+  }
+  connect_worker(kReceiverId, 8);
+  fail_downloads(30 * kLeaseUs);
+  EXPECT_TRUE(std::ranges::any_of(assigned_attempts_ | std::views::values | std::views::join,
+                                  [](const pb::AttemptId& id) { return id.attempt() == 2; }));
+}
+
+TEST_P(TransferFailureTest, LongSuspensionOfOneWorkerDoesNotProlongAStall) {
+  start_job("never");
+  // Both durations end early in the receiver's third suspension, which lasts 6 leases.
+  fail_downloads((GetParam() == pb::FetchFailed::CAUSE_CORRUPT ? 10 : 25) * kLeaseUs);
+  // Only the stall resolution assigns a task whose hint exceeds every disk.
+  submit_job(compile_json_lines(R"({"name":"large","command":"true","disk":"2GiB"})").value().graph);
+  advance_time(kSecond);
+  EXPECT_EQ(assigned_attempts_[kHolderId].back().job(), 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Causes, TransferFailureTest,

@@ -64,6 +64,14 @@ class SchedulerTest : public testing::Test {
     send_message(worker_id, message);
   }
 
+  void send_attempt_succeeded(uint64_t worker_id, const AttemptId& id, const std::vector<uint64_t>& output_sizes) {
+    pb::WorkerMessage message;
+    to_proto(id, message.mutable_attempt_finished()->mutable_id());
+    message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
+    for (const uint64_t size : output_sizes) message.mutable_attempt_finished()->add_outputs()->set_size_bytes(size);
+    send_message(worker_id, message);
+  }
+
   void submit_job(const std::shared_ptr<const JobGraph>& graph) {
     const std::string token = std::to_string(graphs_.size());
     graphs_[token] = graph;

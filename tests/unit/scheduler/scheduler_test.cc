@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <gmock/gmock.h>
 
 #include "scheduler_fixture.h"
@@ -111,33 +113,26 @@ TEST_F(SchedulerTest, JobNeedsNoSubmitterOnceHoldersReturnWithTheFileThatItPushe
   EXPECT_EQ(query_status(1).job_status().state(), "running");
 }
 
-TEST_F(SchedulerTest, EquivalentRerunReplacesResultsThatWereOnlyPartlyDelivered) {
-  connect_worker(1);
-  const auto job = compile_json_lines(
-      R"({"name":"sort","command":"true","rerun":"equivalent","outputs":["bam","bai"],"results":["bam","bai"]})");
-  submit_job(job.value().graph);
-  const auto finish_attempt = [&](uint32_t attempt) {
-    advance_time(kSecond);
-    pb::WorkerMessage message;
-    to_proto(AttemptId{1, 0, attempt}, message.mutable_attempt_finished()->mutable_id());
-    message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
-    for (int index = 0; index < 2; ++index) message.mutable_attempt_finished()->add_outputs()->set_size_bytes(attempt);
-    send_message(1, message);
-  };
-  finish_attempt(1);
-  pb::ClientRequest request;
-  request.set_protocol_version(kProtocolVersion);
-  request.mutable_collect()->set_job(1);
-  to_proto(ObjectId{1, 0, 1}, request.mutable_collect()->add_delivered());
-  scheduler_->handle_client_request(kClientConnection, request);
-  ASSERT_EQ(query_status(1).job_status().delivered_result_count(), 1);
+TEST_F(SchedulerTest, QueuedWideAttemptReturnsItsSlotsToHigherPriority) {
+  connect_worker(1, 8);
+  std::string job_text = R"({"name":"urgent","priority":1}
+{"name":"split","command":"true","outputs":["x"]}
+{"name":"long","command":"true"})";
+  for (int index = 0; index < 200; ++index) {
+    job_text += fmt::format(
+        "\n"
+        R"({{"name":"read-{}","command":"true","disk":"1kB","inputs":["split/x"]}})",
+        index);
+  }
+  submit_job(compile_json_lines(job_text).value().graph);
+  submit_job(compile_json_lines(R"({"name":"wide","command":"true","cpus":8,"disk":"1kB"})").value().graph);
+  advance_time(kSecond);
+  ASSERT_EQ(assigned_attempts_[1].back().job(), 2);
 
-  pb::WorkerMessage message;
-  to_proto(ObjectId{1, 1, 1}, message.mutable_replica_lost()->mutable_id());
-  send_message(1, message);
-  finish_attempt(2);
-  EXPECT_EQ(query_status(1).job_status().delivered_result_count(), 0);
-  EXPECT_EQ(query_status(1).job_status().uncollected_result_count(), 2);
+  send_attempt_succeeded(1, {1, 0, 1}, {1});
+  EXPECT_TRUE(std::ranges::any_of(advance_time(kSecond), [](const pb::SchedulerMessage& message) {
+    return message.kill_attempt().id().job() == 2 && message.kill_attempt().only_if_queued();
+  }));
 }
 
 TEST_F(SchedulerTest, TaskThatAlwaysReportsFullDiskFailsAfterTenErrorsAndItsRetries) {

@@ -33,6 +33,7 @@ pb::JobStatus run_job(const Scenario& scenario) {
   return result.job_statuses.empty() ? pb::JobStatus() : result.job_statuses[0];
 }
 
+constexpr int kStepCount = 10;
 const std::string kResultKey = R"(,"results":["a"])";
 const std::string kUploadJob = R"({"files":{"file":"file"}})"
                                "\n" +
@@ -59,13 +60,12 @@ TEST(RegressionTest, ShortPartitionsAtAnyMomentOfAnUploadDoNotStopIt) {
 }
 
 // Each step reads its own output of one root, and the root's first output differs in every rerun.
-TEST(RegressionTest, RollbackRerunsEachTaskABoundedNumberOfTimes) {
-  constexpr int kStepCount = 10;
-  std::string outputs = R"("o0")", sizes = R"("o0:1000")";
+int64_t count_max_rollback_reruns(uint64_t size_bytes, uint64_t disk_limit_bytes) {
+  std::string outputs = R"("o0")", sizes = fmt::format(R"("o0:{}")", size_bytes);
   std::string job = make_task("step0", R"("root/o0")");
   for (int step = 1; step < kStepCount; ++step) {
     outputs += fmt::format(R"(,"o{}")", step);
-    sizes += fmt::format(R"(,"o{}:1000")", step);
+    sizes += fmt::format(R"(,"o{}:{}")", step, size_bytes);
     job += make_task(fmt::format("step{}", step), fmt::format(R"("root/o{}","step{}/a")", step, step - 1));
   }
   job += fmt::format(R"({{"name":"root","outputs":[{}],"command":["task","root","--random-outputs","1",{}]}})"
@@ -80,12 +80,24 @@ TEST(RegressionTest, RollbackRerunsEachTaskABoundedNumberOfTimes) {
                               FaultKind::kCorruptReplica};
     Scenario scenario = make_scenario(job, 1, {corruption});
     scenario.seed = seed;
+    scenario.workers[0].disk_limit_bytes = disk_limit_bytes;
     const pb::JobStatus status = run_job(scenario);
     EXPECT_EQ(status.state(), "finished");
     max_rerun_count = std::max<int64_t>(max_rerun_count, status.rerun_count());
   }
+  return max_rerun_count;
+}
+
+TEST(RegressionTest, RollbackRerunsEachTaskABoundedNumberOfTimes) {
+  const int64_t max_rerun_count = count_max_rollback_reruns(1000, WorkerSettings().disk_limit_bytes);
   EXPECT_GT(max_rerun_count, kStepCount);
   EXPECT_LE(max_rerun_count, 2 * kStepCount);
+}
+
+TEST(RegressionTest, EvictionsDoNotKeepRestartingARollback) {
+  const int64_t max_rerun_count = count_max_rollback_reruns(1'000'000, 16'000'000);
+  EXPECT_GT(max_rerun_count, kStepCount);
+  EXPECT_LE(max_rerun_count, 4 * kStepCount);
 }
 
 TEST(RegressionTest, ReceiverThatCorruptsItsDownloadsCausesNoRerun) {
