@@ -79,7 +79,11 @@ other's second quarantine lasted 30 s and the wait for a missing input 20 s, so 
 | The wait for a missing input ran while the scheduler itself excluded the holder | It runs from the fourth quarantine in a row |
 | A failure period outlasted a quarantine of 15 s, so the next exclusion followed within 0.3 s | Each exclusion ends the period |
 
-The second fix made the checker stricter: a blocked data port no longer excuses a rerun on any other worker.
+A later run on machines, with three links capped to 20 Mbit/s, had 6 quarantines in 200 s: single connections stalled while
+the links moved other data. A source that has served any peer during the failures is therefore not the first suspect, and a
+stall after some progress restarts the period.
+
+The second fix of the table made the checker stricter: a blocked data port no longer excuses a rerun on any other worker.
 
 Rejected on paper:
 

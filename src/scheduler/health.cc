@@ -89,6 +89,7 @@ bool should_suspect_receiver(const State& state, const WorkerEntry& destination,
     // A further suspension helps only if another worker could download from the source after the previous one.
     return source_count > destination_count && source.transfers.last_served_at > period.suspended_at;
   }
+  if (source.transfers.last_served_at > period.first_at) return true;
   if (source_count != destination_count) return source_count > destination_count;
   // The source has rehashed its replica after each checksum mismatch, and has reported no loss.
   if (cause == pb::FetchFailed::CAUSE_CORRUPT) return true;
@@ -138,6 +139,10 @@ void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry
   period.count = 0;
   if (should_suspect_receiver(state, destination, source, cause)) return suspend_receiver(state, destination, source);
   quarantine_worker(state, source);
+}
+
+void record_transfer_progress(WorkerEntry& destination, WorkerIndex source) {
+  destination.transfers.failed_sources[source].count = 0;
 }
 
 void record_transfer_success(State& state, WorkerEntry& destination, WorkerIndex source) {

@@ -15,6 +15,9 @@ void suspend_worker(State& state, WorkerEntry& worker, std::string_view reason);
 // When downloads between two responsive workers keep failing, excludes the likelier cause for a time: it quarantines
 // the source or suspends the destination.
 void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& source, pb::FetchFailed::Cause cause);
+// A download stalled after it had received bytes, so the link is slow and not broken. Restarts the pair's failure
+// period.
+void record_transfer_progress(WorkerEntry& destination, WorkerIndex source);
 // `source` is kNone if the download was detached from it before the report arrived.
 void record_transfer_success(State& state, WorkerEntry& destination, WorkerIndex source);
 // Ends the worker's exclusion for failed transfers, for a new or a lost session. The counts of exclusions stay.

@@ -269,7 +269,11 @@ void handle_fetch_failed(State& state, WorkerEntry& worker, const pb::FetchFaile
   }
   WorkerEntry& source = state.get_worker(download->source);
   if (source.record.worker_id() != message.source_worker_id()) return;
-  if (message.cause() != pb::FetchFailed::CAUSE_UNREACHABLE) request_verification(state, source, key);
+  if (message.cause() != pb::FetchFailed::CAUSE_UNREACHABLE) {
+    request_verification(state, source, key);
+  } else if (download->received_bytes > download->offered_offset) {
+    record_transfer_progress(worker, source.index);
+  }
   // Another source is tried at once, and the same one after a pause.
   if (download->avoided_source != kNone) download->retry_at = state.now + state.options.lease_us / 20;
   reroute_download(state, worker, key);

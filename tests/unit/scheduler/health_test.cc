@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "scheduler/health.h"
 #include "scheduler_fixture.h"
 
 namespace handoff {
@@ -24,8 +25,8 @@ class TransferFailureTest : public SchedulerTest, public testing::WithParamInter
     advance_time(kSecond);
 
     to_proto(ObjectId{1, 0, 1}, replica_.mutable_id());
-    replica_.mutable_content()->set_size_bytes(1);
-    send_attempt_succeeded(kHolderId, {1, 0, 1}, {1});
+    replica_.mutable_content()->set_size_bytes(1000);
+    send_attempt_succeeded(kHolderId, {1, 0, 1}, {1000});
     connect_worker(kReceiverId, 8);
   }
 
@@ -50,9 +51,16 @@ class TransferFailureTest : public SchedulerTest, public testing::WithParamInter
     return scheduler_->answer_query(request).workers(0).state();
   }
 
+  uint64_t bytes_per_fetch_ = 0;  // What a download receives before each failure.
+
  private:
   void send_fetch_failed(const pb::Fetch& fetch) {
     pb::WorkerMessage message;
+    pb::FetchProgress& progress = *message.mutable_fetch_progress();
+    *progress.mutable_id() = fetch.id();
+    progress.set_fetch_id(fetch.fetch_id());
+    progress.set_received_bytes(received_bytes_ += bytes_per_fetch_);
+    send_message(kReceiverId, message);
     pb::FetchFailed& failure = *message.mutable_fetch_failed();
     *failure.mutable_id() = fetch.id();
     failure.set_fetch_id(fetch.fetch_id());
@@ -62,6 +70,7 @@ class TransferFailureTest : public SchedulerTest, public testing::WithParamInter
   }
 
   pb::InventoryEntry replica_;
+  uint64_t received_bytes_ = 0;
 };
 
 TEST_P(TransferFailureTest, LastingFailureRerunsTheProducer) {
@@ -115,6 +124,30 @@ TEST_P(TransferFailureTest, LongSuspensionOfOneWorkerDoesNotProlongAStall) {
   submit_job(compile_json_lines(R"({"name":"large","command":"true","disk":"2GiB"})").value().graph);
   advance_time(kSecond);
   EXPECT_EQ(assigned_attempts_[kHolderId].back().job(), 2);
+}
+
+TEST_P(TransferFailureTest, ProgressExcusesStallsButNotCorruption) {
+  bytes_per_fetch_ = 1;
+  start_job("consistent");
+  EXPECT_EQ(fail_downloads(20 * kLeaseUs), GetParam() == pb::FetchFailed::CAUSE_CORRUPT);
+}
+
+TEST(HealthTest, SourceThatServesAnotherPeerIsNotQuarantined) {
+  State state;
+  for (WorkerIndex index = 0; index < 3; ++index) {
+    state.workers.push_back(std::make_unique<WorkerEntry>(WorkerEntry{.index = index}));
+    state.get_worker(index).session = SessionState::kActive;
+    state.live_workers.insert(state.live_workers.end(), index);
+  }
+  WorkerEntry& source = state.get_worker(0);
+  WorkerEntry& receiver = state.get_worker(1);
+  for (state.now = kSecond; state.now < 2 * kLeaseUs; state.now += kSecond) {
+    source.last_heard_at = state.last_tick_at = state.now;
+    record_transfer_success(state, state.get_worker(2), source.index);
+    record_transfer_failure(state, receiver, source, pb::FetchFailed::CAUSE_UNREACHABLE);
+  }
+  EXPECT_TRUE(source.can_serve());
+  EXPECT_FALSE(receiver.accepts_work());
 }
 
 INSTANTIATE_TEST_SUITE_P(Causes, TransferFailureTest,
