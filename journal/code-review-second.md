@@ -113,3 +113,7 @@ the first three findings. Each fix has a unit test that fails without it.
 | With two unreachable holders, the receiver was always the suspect. A task that fitted only there still waited after six simulated hours | After three suspensions, a source that has served nobody since is suspected |
 | An overtaken wide attempt throttled a higher priority | [priorities.md](priorities.md) |
 | A worker that was excluded for up to an hour stopped the resolution of disk stalls on all others | Beyond four leases, an exclusion postpones only the job's failure |
+
+Another instance then read these fixes, up to `0741ff0`. It found that the retraction was too eager, and that the new check of
+reserved outputs ([disk-limit.md](disk-limit.md)) discarded them for an unused hint or for the put of a killed attempt. All
+three are fixed; nobody else read those last 10 lines.

@@ -24,4 +24,5 @@ equal priority behave as before. An attempt that waits for a download holds none
 
 A queued attempt with `cpus = 16` and a low priority never started while short tasks overtook it, but its slots filled the
 worker's window. So 400 tasks of the higher priority took 21.5 s instead of 5.8 s (two runs each). Assigning a task now retracts
-queued attempts of a lower priority that need several slots, which gave 5.5 s (one run). A review found this, not a test.
+queued attempts of a lower priority that need several slots, which gave 5.5 s (one run). Doing so even with free slots then
+restarted the preparation of such an attempt at every assignment (19.7 s instead of 1.3 s, one run each). Reviews found both.

@@ -67,7 +67,7 @@ void retract_overtaken_attempts(State& state, const Job& job, WorkerEntry& worke
   const auto has_lower_priority = [&](const Job& other) {
     return other.graph->get_priority() < job.graph->get_priority();
   };
-  if (!has_lower_priority(*state.live_jobs.back())) return;
+  if (worker.runnable_slots <= worker.cpus || !has_lower_priority(*state.live_jobs.back())) return;
   for (const auto& [key, attempt] : worker.attempts) {
     if (attempt.slot_count > 1 && has_lower_priority(state.get_job(key))) retract_attempt(state, worker, key);
   }

@@ -173,13 +173,16 @@ void AttemptTable::enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_by
 }
 
 bool AttemptTable::can_keep_outputs(const Attempt& attempt) const {
-  if (attempt.output_bytes == 0) return true;
-  const bool is_reserved = attempt.output_bytes <= attempt.reserved_bytes;
-  // Attempts that exceed their reservations yield first.
-  const uint64_t transient_bytes =
-      attempt.sandbox_bytes + (is_reserved ? context_.disk.overrun_bytes - attempt.charged_usage.overrun_bytes : 0);
-  return subtract_saturating(context_.disk.get_retained_bytes(), transient_bytes) <=
-         get_disk_threshold(is_reserved && attempt.assign->has_disk_hint(), 0);
+  const uint64_t retained_bytes = subtract_saturating(context_.disk.get_retained_bytes(), attempt.sandbox_bytes);
+  if (attempt.output_bytes > attempt.reserved_bytes) return retained_bytes <= get_disk_threshold(false, 0);
+  const uint64_t limit_bytes = context_.config.disk_limit_bytes;
+  if (attempt.output_bytes == 0 || retained_bytes <= limit_bytes) return true;
+  // Attempts that exceed their reservations yield first, and the puts of killed ones go with their acknowledgement.
+  uint64_t transient_bytes = context_.disk.overrun_bytes - attempt.charged_usage.overrun_bytes;
+  for (const auto& [sandbox, other] : attempts_) {
+    if (other.kill_outcome != pb::OUTCOME_UNSPECIFIED && !other.is_forgotten) transient_bytes += other.output_bytes;
+  }
+  return retained_bytes <= limit_bytes + transient_bytes;
 }
 
 std::string AttemptTable::describe_full_disk(uint64_t needed_bytes) const {

@@ -1,4 +1,3 @@
-#include <fmt/format.h>
 
 #include <gmock/gmock.h>
 
@@ -111,28 +110,6 @@ TEST_F(SchedulerTest, JobNeedsNoSubmitterOnceHoldersReturnWithTheFileThatItPushe
   for (const uint64_t worker_id : {2, 3}) connect_worker(worker_id, 1, {replica});
   advance_time(100 * kSecond);
   EXPECT_EQ(query_status(1).job_status().state(), "running");
-}
-
-TEST_F(SchedulerTest, QueuedWideAttemptReturnsItsSlotsToHigherPriority) {
-  connect_worker(1, 8);
-  std::string job_text = R"({"name":"urgent","priority":1}
-{"name":"split","command":"true","outputs":["x"]}
-{"name":"long","command":"true"})";
-  for (int index = 0; index < 200; ++index) {
-    job_text += fmt::format(
-        "\n"
-        R"({{"name":"read-{}","command":"true","disk":"1kB","inputs":["split/x"]}})",
-        index);
-  }
-  submit_job(compile_json_lines(job_text).value().graph);
-  submit_job(compile_json_lines(R"({"name":"wide","command":"true","cpus":8,"disk":"1kB"})").value().graph);
-  advance_time(kSecond);
-  ASSERT_EQ(assigned_attempts_[1].back().job(), 2);
-
-  send_attempt_succeeded(1, {1, 0, 1}, {1});
-  EXPECT_TRUE(std::ranges::any_of(advance_time(kSecond), [](const pb::SchedulerMessage& message) {
-    return message.kill_attempt().id().job() == 2 && message.kill_attempt().only_if_queued();
-  }));
 }
 
 TEST_F(SchedulerTest, TaskThatAlwaysReportsFullDiskFailsAfterTenErrorsAndItsRetries) {

@@ -153,6 +153,22 @@ TEST_F(AttemptTest, OutputsWithinEstimateYieldOnlyToFinishedOverrun) {
               testing::Contains("attempt_finished OUTCOME_DISK_FULL"));
 }
 
+TEST_F(AttemptTest, ReservedOutputsDoNotYieldToUnusedHint) {
+  start_task(1, "", "reserved_disk_bytes: 10");
+  start_task(2, "", "reserved_disk_bytes: 100");
+  post_exit(1, pb::OUTCOME_SUCCEEDED);
+  start_task(3, "", "reserved_disk_bytes: 600 has_disk_hint: true");
+  post_event(OutputsStored{1, {ObjectContent{495}}});
+  finish_task(2);
+}
+
+TEST_F(AttemptTest, ReservedOutputsDoNotYieldToPutOfKilledAttempt) {
+  start_task(1, "", "reserved_disk_bytes: 10");
+  start_task(2, "", "reserved_disk_bytes: 100");
+  EXPECT_THAT(post_event(PutStored{1, 0, ObjectContent{1001}}), testing::Contains("KillAttempt 1"));
+  finish_task(2);
+}
+
 TEST_F(AttemptTest, GrantedDiskIsNotGivenToDownload) {
   assign_task(1, "", "reserved_disk_bytes: 10");
   EXPECT_EQ(post_event(DiskRequested{1, 700}), Lines{"GrantDisk 1 700"});
