@@ -138,6 +138,57 @@ That soak also failed the level check: the state directory grew from 2.9 to 4.3 
 38 were of large jobs at first and up to 98 later, because one-task jobs had slowed from 90 to 600 ms. Three soaks of different
 ages slowed in the same minutes, so other work on the machine was the cause.
 
+## Runs with mixed priorities
+
+A model instance that wrote none of the product [narrowed the check](history-checker.md#the-exception-to-the-disk-limit),
+and ran two similar phases on 16 machines with new seeds and this load:
+
+```sh
+python3 load.py HISTORY --seed SEED --duration 560 --job-count 7 --group-count 8 --max-bytes 8000000 \
+  --broadcast-bytes 100000000 --resume-rate 0.2 --max-priority 2
+```
+
+Both runs had the same 60 faults, counted per target: 29 power losses, 8 partitions, 3 pauses, 10 slow links or disks and
+10 drains. They also had steps of two clocks, and a power loss of the client after a delivery.
+
+| Commit | Seed | Jobs finished / cancelled / failed | Attempts | Finished tasks rerun | Violations |
+|---|---|---|---|---|---|
+| `05ddcaa` | 8101 | 151 / 30 / 18 | 10,871 | 256 | 4 `duplicate`, because a worker on a slow link was [declared lost](heartbeats.md#on-a-congested-link) |
+| `2fddafb` | 9207 | 126 / 19 / 13 | 9,370 | 144 | None |
+
+In both, all 14 features occurred during faults, no scan was over a limit, and every failed job was a resume that found a
+nondeterministic task. The rarest feature in the second was an interrupted resume, twice. In both, the client's power loss
+left the results intact and brought back an empty `.handoff/partial-*/lock`. The checker reported it in the first run. Its
+removal is not promised to be durable, so the second run deleted it before the check.
+
+### Three congested links
+
+The same load (seed 8101) ran with three workers capped at 20 Mbit/s and no other fault, once per commit. Single
+connections then stall for over 5 s while the link carries other data. No result was wrong.
+
+| Commit | Duration | Attempts | Lapsed leases | Quarantines | `needless_rerun` |
+|---|---|---|---|---|---|
+| `05ddcaa` | 100 s | 1,377 | 1 | 1 | 3 |
+| `88e6f7e`, with a limited retransmission backoff | 200 s | 2,446 | 0 | 6, of which 2 hit workers without a cap | 34 |
+| `2fddafb`, which spares a reachable holder | 200 s, and 20 s without caps | 2,826 | 0 | 1 | 4 |
+
+**The last run still fails the check.** Downloads from one capped worker to another stalled three times in 18 s, and the
+holder was quarantined although its interface sent 1.6 MB/s. The first two runs were stopped with jobs in progress, so
+their hangs and leaks do not count. The second also had 2 `late_delete` on a quarantined worker.
+
+### Repeats of the changed tests
+
+The nine cases of `test_random_faults_break_no_promise` and of the task that needs nearly a whole disk ran 20 times in
+each of the release, ASan and TSan builds of `05ddcaa`, all on the same 8 cores. Six of the 540 failed:
+
+| Count | Cause | Fix |
+|---|---|---|
+| 4 | SIGTERM before a worker's start-up had ended | [In `chaos.py`](fault-tests.md#defects-of-the-load-and-the-fault-injection), during these repeats |
+| 1 | A killed collector left the manifest's temporary file, which the remaining repeats ignored | `4208f9f` |
+| 1 | A task within its `disk` hint started again, because one without a hint had taken its space | `7c27f68` |
+
+With those fixes (`1ba3abc`), 20 repeats in the release build had no failure.
+
 ## Known limits of the check
 
 - A feature counts during a fault on any machine, not only on one that takes part in it.

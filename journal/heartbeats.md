@@ -42,3 +42,23 @@ In the last row, 13,000 heartbeats per second are about all that a third of a co
 While reading was late, the first version handled only one backlog entry per turn, to give the sockets all the time. On
 the shared core they never ran out of heartbeats, and only 1,554 of the 2,000 workers were active after 70 s. The backlog
 now keeps 5 ms per turn (148f728).
+
+## On a congested link
+
+In a [run on 16 machines](fault-runs.md#runs-with-mixed-priorities), a worker whose only fault was a link of 20 Mbit/s
+was declared lost. The first guess, that its downloads delayed the heartbeats, was wrong. The machines use BBR and an MTU
+of 60,000. Up to 12 concurrent uploads kept the link's queue full, and about 40% of their bytes were retransmissions. The
+control connection lost segments too, and TCP doubled its retransmission timeout each time.
+
+`0a35aa6` sets `TCP_RTO_MAX_MS` to 1 s and `TCP_THIN_LINEAR_TIMEOUTS`. Each build below ran once, on Linux 7.3, with the
+same load and three of 16 workers capped at 20 Mbit/s. `ss -ti` sampled their control sockets once a second.
+
+| | `05ddcaa`, 100 s | `88e6f7e`, 200 s |
+|---|---|---|
+| Largest retransmission timeout | 5.9 s | 1.0 s |
+| Samples with a timeout above 1 s | 46 of 297 | 0 of 595 |
+| Longest time without data from a worker, at the scheduler | 8.6 s | 3.2 s |
+| Lapsed leases | 1 | 0 |
+
+Kernels before 6.15 have only the second option, which was not measured alone. A loss-based congestion control for the
+data connections was not tried.
