@@ -132,3 +132,5 @@ The weighted runs used a scratch copy in which two thirds of the fault kinds are
   The repeats did not count as contact, so the job failed for a minute of silence. They count now.
 - **Seed 63081041, fixed.** [The endless rollback](#the-endless-rollback) on one small disk: a nondeterministic root reached
   attempt 190, because outputs of its reruns were deleted before the rollback needed them. It fails at `05ddcaa` too.
+- **Seed 81238303, fixed**, the only failure of 300,000 at `2fddafb`. The workers with enough CPUs for a task were all
+  draining, and its job failed as not fitting on nearly empty disks. Such a task now waits for a worker.

@@ -230,7 +230,8 @@ std::optional<std::string> describe_shortage(State& state, Job& job) {
     const TaskIndex task = find_oldest(job, tasks);
     // A task that lacks CPUs or memory waits for a larger worker.
     const auto can_fit = [&](WorkerIndex index) {
-      return state.get_worker(index).can_fit(job.graph->get_settings(task));
+      const WorkerEntry& worker = state.get_worker(index);
+      return worker.accepts_work() && worker.can_fit(job.graph->get_settings(task));
     };
     if (std::ranges::none_of(state.live_workers, can_fit)) return std::nullopt;
     need =

@@ -14,7 +14,7 @@ class StallTest : public SchedulerTest {
 };
 
 // A straggler takes no shared task, so it does not find out that the task lacks CPUs.
-TEST_F(StallTest, TaskThatLacksCpusWaitsWhileOnlyAStragglerIsLeft) {
+TEST_F(StallTest, TaskThatLacksCpusWaitsWhileOnlyAStragglerAcceptsWork) {
   responsive_worker_ids_ = {1, 2, 3, 4};
   for (const uint64_t worker_id : responsive_worker_ids_) connect_worker(worker_id);
   submit_job(compile_plain_array("1-1000", {"true"})->graph);
@@ -27,9 +27,22 @@ TEST_F(StallTest, TaskThatLacksCpusWaitsWhileOnlyAStragglerIsLeft) {
   responsive_worker_ids_ = {1};
   advance_time(30 * kSecond);
 
+  // This worker has the CPUs, but it keeps draining, because its output fits nowhere else.
+  connect_worker(6, 8);
+  responsive_worker_ids_.insert(6);
+  const auto holding_job = compile_json_lines(R"({"name":"make","command":"true","cpus":8,"outputs":["x"]}
+{"name":"read","command":"true","cpus":64,"inputs":["make/x"]})");
+  submit_job(holding_job.value().graph);
+  advance_time(kSecond);
+  send_attempt_succeeded(6, {2, 0, 1}, {kDiskLimitBytes + 1});
+  pb::ClientRequest request;
+  request.set_protocol_version(kProtocolVersion);
+  request.mutable_drain_worker()->set_name("6");
+  scheduler_->handle_client_request(kClientConnection, request);
+
   submit_job(compile_json_lines(R"({"name":"wide","command":"true","cpus":8})", {}).value().graph);
   advance_time(30 * kSecond);
-  EXPECT_EQ(query_status(2).job_status().state(), "running");
+  EXPECT_EQ(query_status(3).job_status().state(), "running");
   connect_worker(5, 8);
   advance_time(kSecond);
   EXPECT_EQ(assigned_attempts_[5].size(), 1);
