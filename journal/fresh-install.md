@@ -21,6 +21,7 @@ with `unshare` and `pivot_root`.
 | root, 10 cores | `d29a513` | 153 s | Passed, none skipped, 290 s |
 | root, 12 cores | `61367dd` | 121 s | Passed, none skipped, 247 s |
 | root, 16 cores, on tmpfs | `a2a46dc` | 144 s | Passed, none skipped, 214 s |
+| root, on tmpfs; builds on 16 cores, tests on 2 | `2fddafb` | 128 s | Passed, none skipped, 356 s |
 
 | Failure | Cause | Fix |
 |---|---|---|
@@ -34,7 +35,7 @@ with `unshare` and `pivot_root`.
 The one needless rerun of the earlier chroot run remains unexplained. Its log was not found, and it did not recur in 19
 runs of the fault suite, 8 of them on 2 cores.
 
-One flaky test is left. In 1 of those 20 runs on 2 cores, `test_producers_wait_for_slow_consumers` saw a second attempt of
+One test was flaky until the fix in [disk-admission.md](disk-admission.md). In 1 of those 20 runs on 2 cores, `test_producers_wait_for_slow_consumers` saw a second attempt of
 `producer-9`, and it allows that only for the first 8. The attempt had reserved 1.9 MB for an output of 2 MB. It recurred
 in 1 of 34 further runs, with `producer-8` as the only repeated task, on a worker that stored five outputs. So the first
 producers, which outgrew their guessed reservations, probably displaced a later one; [disk-admission.md](disk-admission.md#guessed-reservations)

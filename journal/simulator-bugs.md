@@ -134,3 +134,10 @@ The weighted runs used a scratch copy in which two thirds of the fault kinds are
   attempt 190, because outputs of its reruns were deleted before the rollback needed them. It fails at `05ddcaa` too.
 - **Seed 81238303, fixed**, the only failure of 300,000 at `2fddafb`. The workers with enough CPUs for a task were all
   draining, and its job failed as not fitting on nearly empty disks. Such a task now waits for a worker.
+
+At `d0121a2`, 2 of 400,000 seeds from 82000000 fail. Both are open, and both fail at `05ddcaa` too.
+
+- **Seed 82160915.** A late result of the verification of a corrupt replica deleted its fresh replacement. The real host
+  compares the replica's serial number after hashing, so there the window is only the delivery of the event.
+- **Seed 82337396.** After a loss, a rollback of nearly the whole job did not fit on the one remaining disk, and the job
+  failed for space.
