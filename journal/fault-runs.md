@@ -161,6 +161,19 @@ nondeterministic task. The rarest feature in the second was an interrupted resum
 left the results intact and brought back an empty `.handoff/partial-*/lock`. The checker reported it in the first run. Its
 removal is not promised to be durable, so the second run deleted it before the check.
 
+A repeat after the last fix (`d0121a2`, seed 9311) had the same faults and all features, 141 / 26 / 20 jobs, 9,460 attempts and
+no violation. The empty lock file came back, and was again deleted before the check.
+
+| Soak of 1,800 s | Seed | Faults | Jobs finished / cancelled / failed | Attempts | Violations |
+|---|---|---|---|---|---|
+| `0741ff0` | 9101 | 877 | 13,488 / 107 / 39 | 34,739 | 1 `needless_rerun` |
+| `2fddafb` | 9102 | 868 | 11,341 / 117 / 41 | 33,572 | None |
+| `d0121a2` | 9103 | 881 | 12,412 / 137 / 41 | 35,333 | None |
+
+All three passed the level check. **The rerun is unexplained.** A task with a directory output and a hint of half of its worker's
+2.5 MB exited with 0, its outputs were dropped, and it ran again elsewhere. That worker had no fault then, and the results were
+right. `2fddafb` changed the check of such outputs, but I could not show that this was the cause; the soak keeps no job events.
+
 ### Three congested links
 
 The same load (seed 8101) ran with three workers capped at 20 Mbit/s and no other fault, once per commit. Single
