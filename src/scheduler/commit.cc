@@ -118,7 +118,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
     }
   }
   if (!changed_outputs.empty()) {
-    if (!keeps_consumers && !row.is_stale) ++job.tasks[task].rollback_count;
+    if (!is_equivalent && !row.is_stale) ++job.tasks[task].rollback_count;
     invalidate_sent_digests(job, task);
     add_job_event(state, job, "output_changed", task,
                   fmt::format("attempt {} changed {} outputs, such as {}; committed consumers {}", row.attempt_count,

@@ -17,10 +17,6 @@ RankQueue& get_rank_queue(Job& job, TaskIndex task, uint32_t queue) {
   return get_ready_queue(job, queue).get_lane(job.tasks[task].lane);
 }
 
-bool is_usable(const Job& job, TaskIndex task, const WorkerEntry& worker) {
-  return worker.accepts_work() && worker.can_fit(job.graph->get_settings(task));
-}
-
 bool is_avoided(const State& state, const Job& job, TaskIndex task, const WorkerEntry& worker) {
   const TaskRow& row = job.ledger.tasks[task];
   if (row.failure_count > 0) {
@@ -42,6 +38,10 @@ void queue_by_locality(State& state, Job& job, TaskIndex task) {
 }
 
 }  // namespace
+
+bool is_usable(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  return worker.accepts_work() && worker.can_fit(job.graph->get_settings(task));
+}
 
 WorkerIndex get_planned_worker(const Job& job, TaskIndex task) {
   const Task& entry = job.tasks[task];

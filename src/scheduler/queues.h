@@ -29,4 +29,7 @@ void follow_producer(Job& job, TaskIndex task, const WorkerEntry& worker);
 void send_to_planned_consumers(State& state, Job& job, ObjectIndex object);
 void queue_early_transfer(State& state, Job& job, ObjectIndex object, TaskIndex consumer);
 
+// Whether `worker` accepts work and has the CPUs and the memory for `task`.
+bool is_usable(const Job& job, TaskIndex task, const WorkerEntry& worker);
+
 }  // namespace handoff

@@ -61,7 +61,7 @@ std::vector<WorkerEntry*> list_possible_workers(const State& state, const Job& j
   std::vector<std::pair<int64_t, WorkerIndex>> shortfalls;
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
-    if (!worker.accepts_work() || !worker.can_fit(job.graph->get_settings(task)) || min_bytes > worker.capacity_bytes) {
+    if (!is_usable(job, task, worker) || min_bytes > worker.capacity_bytes) {
       continue;
     }
     shortfalls.emplace_back(worker.used_bytes + get_input_disk_bytes(job, task, worker) - worker.capacity_bytes, index);
@@ -229,10 +229,7 @@ std::optional<std::string> describe_shortage(State& state, Job& job) {
   if (const std::vector<TaskIndex> tasks = list_blocked_tasks(job); !tasks.empty()) {
     const TaskIndex task = find_oldest(job, tasks);
     // A task that lacks CPUs or memory waits for a larger worker.
-    const auto can_fit = [&](WorkerIndex index) {
-      const WorkerEntry& worker = state.get_worker(index);
-      return worker.accepts_work() && worker.can_fit(job.graph->get_settings(task));
-    };
+    const auto can_fit = [&](WorkerIndex index) { return is_usable(job, task, state.get_worker(index)); };
     if (std::ranges::none_of(state.live_workers, can_fit)) return std::nullopt;
     need =
         fmt::format("task {} needs {} for its inputs and more than {} for its outputs", job.graph->get_task_name(task),

@@ -19,12 +19,6 @@ class EquivalentRerunTest : public SchedulerTest {
     to_proto(id, request.mutable_collect()->add_delivered());
     scheduler_->handle_client_request(kClientConnection, request);
   }
-
-  void lose_replica(const ObjectId& id) {
-    pb::WorkerMessage message;
-    to_proto(id, message.mutable_replica_lost()->mutable_id());
-    send_message(1, message);
-  }
 };
 
 TEST_F(EquivalentRerunTest, ReplacesResultsThatWereOnlyPartlyDelivered) {
@@ -36,7 +30,7 @@ TEST_F(EquivalentRerunTest, ReplacesResultsThatWereOnlyPartlyDelivered) {
   deliver_result({1, 0, 1});
   ASSERT_EQ(query_status(1).job_status().delivered_result_count(), 1);
 
-  lose_replica({1, 1, 1});
+  send_replica_lost(1, {1, 1, 1});
   commit_attempt({1, 0, 2}, {2, 2});
   EXPECT_EQ(query_status(1).job_status().delivered_result_count(), 0);
   EXPECT_EQ(query_status(1).job_status().uncollected_result_count(), 2);
@@ -52,12 +46,12 @@ TEST_F(EquivalentRerunTest, RollbackReplacesEveryResultThatAnEarlierRerunKept) {
   commit_attempt({1, 1, 1}, {1, 1});
   for (const ObjectIndex object : {1, 2}) deliver_result({1, object, 1});
 
-  for (const ObjectIndex object : {0, 1}) lose_replica({1, object, 1});
+  for (const ObjectIndex object : {0, 1}) send_replica_lost(1, {1, object, 1});
   commit_attempt({1, 0, 2}, {1});
   commit_attempt({1, 1, 2}, {2, 2});
   ASSERT_EQ(query_status(1).job_status().delivered_result_count(), 2);
 
-  for (const ObjectIndex object : {0, 1}) lose_replica({1, object, 2});
+  for (const ObjectIndex object : {0, 1}) send_replica_lost(1, {1, object, 2});
   commit_attempt({1, 0, 3}, {3});
   commit_attempt({1, 1, 3}, {3, 2});
   EXPECT_EQ(query_status(1).job_status().uncollected_result_count(), 2);

@@ -34,11 +34,7 @@ class RootAdmissionTest : public SchedulerTest {
       pb::InventoryEntry& replica = replicas_.emplace_back();
       to_proto(ObjectId{1, id.task(), 1}, replica.mutable_id());
       replica.mutable_content()->set_size_bytes(kRootBytes);
-      pb::WorkerMessage message;
-      *message.mutable_attempt_finished()->mutable_id() = id;
-      message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
-      *message.mutable_attempt_finished()->add_outputs() = replica.content();
-      send_message(1, message);
+      send_attempt_succeeded(1, from_proto(id), {kRootBytes});
     }
     advance_time(kSecond);
     return from_proto(ids.at(3));

@@ -72,6 +72,12 @@ class SchedulerTest : public testing::Test {
     send_message(worker_id, message);
   }
 
+  void send_replica_lost(uint64_t worker_id, const ObjectId& id) {
+    pb::WorkerMessage message;
+    to_proto(id, message.mutable_replica_lost()->mutable_id());
+    send_message(worker_id, message);
+  }
+
   void submit_job(const std::shared_ptr<const JobGraph>& graph) {
     const std::string token = std::to_string(graphs_.size());
     graphs_[token] = graph;

@@ -33,9 +33,7 @@ class UploadsTest : public SchedulerTest {
   }
 
   void lose_replica() {
-    pb::WorkerMessage message;
-    *message.mutable_replica_lost()->mutable_id() = file_id_;
-    send_message(1, message);
+    send_replica_lost(1, from_proto(file_id_));
     advance_time(kSecond);
   }
 
