@@ -6,6 +6,7 @@
 #include <asio/ip/host_name.hpp>
 #include <csignal>
 
+#include "base/checksum.h"
 #include "base/file.h"
 #include "base/log.h"
 #include "base/parallel.h"
@@ -33,6 +34,12 @@ void divide_disk_limit(const WorkerOptions& options, WorkerResources& resources)
     limit_bytes -= std::min(share_bytes, kMaxMarginBytes);
 }
 
+// Containers share the boot id of their kernel, and machines that were cloned from one image do not.
+uint64_t read_machine_id() {
+  const absl::StatusOr<std::string> boot_id = read_file("/proc/sys/kernel/random/boot_id");
+  return boot_id.ok() ? hash_bytes(*boot_id).low : 0;
+}
+
 Config make_config(const WorkerOptions& options, const WorkerResources& resources) {
   uint64_t capacity_bytes = std::min(resources.store->get_free_space().measure_bytes(), UINT64_MAX / 4);
   for (const StoredReplica& replica : resources.directory_state.replicas) {
@@ -41,6 +48,7 @@ Config make_config(const WorkerOptions& options, const WorkerResources& resource
   const uint64_t machine_memory_bytes = uint64_t(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
   return {.name = options.name.empty() ? asio::ip::host_name() : options.name,
           .incarnation = generate_random_id(),
+          .machine_id = read_machine_id(),
           .cpus = options.cpus != 0 ? options.cpus : count_usable_cpus(),
           .memory_bytes = options.memory_bytes != 0 ? options.memory_bytes : machine_memory_bytes,
           .disk_limit_bytes = options.disk_limit_bytes != 0 ? options.disk_limit_bytes : capacity_bytes / 10 * 9,

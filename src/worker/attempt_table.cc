@@ -75,6 +75,7 @@ void AttemptTable::keep_only(const std::set<AttemptId>& resumed_ids) {
       forget_attempt(attempt, true);
       continue;
     }
+    if (attempt.phase == Phase::kRunning || attempt.phase == Phase::kCollecting) report_start(attempt);
     for (const auto& [index, put] : attempt.puts) {
       if (!put.is_acknowledged) report_put(attempt, index, put.content);
     }
@@ -170,6 +171,11 @@ void AttemptTable::start_attempt(Attempt& attempt) {
   used_cpus_ += attempt.cpus;
   used_memory_bytes_ += attempt.memory_bytes;
   context_.effects.emplace_back(StartAttempt{attempt.sandbox});
+  report_start(attempt);
+}
+
+void AttemptTable::report_start(const Attempt& attempt) {
+  to_proto(attempt.id, context_.add_report()->mutable_attempt_started()->mutable_id());
 }
 
 void AttemptTable::handle_event(const AttemptPrepared& event) {

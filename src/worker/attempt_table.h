@@ -115,6 +115,7 @@ class AttemptTable {
   void forget_attempt(Attempt& attempt, bool keeps_outputs);
   void erase_if_complete(Attempt& attempt);
   void store_output(Attempt& attempt, uint32_t index, const ObjectContent& content);
+  void report_start(const Attempt& attempt);
   void report_put(const Attempt& attempt, uint32_t index, const ObjectContent& content);
   void update_disk_usage(Attempt& attempt);
   // Returns the retained bytes above which an attempt that has grown by `growth_bytes` causes a kill or a discard.

@@ -44,6 +44,7 @@ void Worker::dispatch_event(const Connected& event) {
   hello->set_journal_position(identity_.journal_position);
   hello->set_worker_id(identity_.worker_id);
   hello->set_incarnation(context_.config.incarnation);
+  hello->set_machine_id(context_.config.machine_id);
   hello->set_name(context_.config.name);
   hello->set_data_address(event.data_address);
   hello->set_cpus(context_.config.cpus);

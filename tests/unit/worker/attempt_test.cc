@@ -45,7 +45,7 @@ TEST_F(AttemptTest, AttemptInPreparationHoldsSlotAgainstLowerPriority) {
   EXPECT_EQ(assign_task(3, "", "priority: 1"), Lines{"PrepareAttempt 3"});
   EXPECT_EQ(assign_task(4), Lines{"PrepareAttempt 4"});
   EXPECT_EQ(post_event(AttemptPrepared{4}), Lines{});
-  EXPECT_EQ(post_event(AttemptPrepared{3}), Lines{"StartAttempt 3"});
+  EXPECT_EQ(post_event(AttemptPrepared{3}), (Lines{"StartAttempt 3", "attempt_started"}));
 }
 
 TEST_F(AttemptTest, AttemptInPreparationYieldsSlotToEqualPriority) {
@@ -68,7 +68,7 @@ TEST_F(AttemptTest, HigherPriorityOvertakesQueuedAttempt) {
   EXPECT_EQ(assign_task(4), Lines{});
   post_exit(2, pb::OUTCOME_FAILED);
   EXPECT_EQ(post_event(AttemptPrepared{3}), Lines{});
-  EXPECT_EQ(post_event(AttemptPrepared{4}), Lines{"StartAttempt 4"});
+  EXPECT_EQ(post_event(AttemptPrepared{4}), (Lines{"StartAttempt 4", "attempt_started"}));
 }
 
 TEST_F(AttemptTest, SkipsAttemptUntilItsInputIsVerified) {
@@ -78,7 +78,7 @@ TEST_F(AttemptTest, SkipsAttemptUntilItsInputIsVerified) {
   EXPECT_EQ(post_event(DownloadVerified{{1, 4, 1}}), (Lines{"SyncReplica 4", "PrepareAttempt 1"}));
   EXPECT_EQ(post_event(ReplicaSynced{{1, 4, 1}}), Lines{"fetch_finished"});
   EXPECT_EQ(send_delete(4), Lines{}) << "the preparation pins the input";
-  EXPECT_EQ(post_event(AttemptPrepared{1}), (Lines{"StartAttempt 1", "DeleteReplicas 4"}));
+  EXPECT_EQ(post_event(AttemptPrepared{1}), (Lines{"StartAttempt 1", "DeleteReplicas 4", "attempt_started"}));
 }
 
 TEST_F(AttemptTest, RetractsOnlyAttemptThatHasNotStarted) {

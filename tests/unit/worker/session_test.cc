@@ -63,6 +63,20 @@ TEST_F(SessionTest, RepeatsUnacknowledgedReportsAfterReady) {
             (Lines{"SetLease", "ready", "put", "attempt_finished OUTCOME_FAILED"}));
 }
 
+TEST_F(SessionTest, RepeatsStartOfRunningAttemptOnly) {
+  config_.machine_id = 9;
+  start_session();
+  start_task(1, "cpus: 2");
+  assign_task(2);
+  post_event(Disconnected{});
+  advance_time(kSecond);
+  post_event(Connected{});
+  EXPECT_EQ(last_frame_.messages(0).hello().machine_id(), 9);
+  EXPECT_EQ(send_welcome("live_jobs: 1 resumed_attempts { job: 1 task: 1 attempt: 1 } "
+                         "resumed_attempts { job: 1 task: 2 attempt: 1 }"),
+            (Lines{"SetLease", "ready", "attempt_started"}));
+}
+
 TEST_F(SessionTest, KillsAttemptThatIsNotResumedBeforeThawing) {
   start_session();
   start_task(1);

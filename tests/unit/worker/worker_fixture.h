@@ -73,7 +73,7 @@ class WorkerTest : public testing::Test {
   // Requires that the sandbox id equals `task`.
   void start_task(TaskIndex task, const std::string& spec_fields = "", const std::string& assign_fields = "") {
     EXPECT_EQ(assign_task(task, spec_fields, assign_fields), Lines{fmt::format("PrepareAttempt {}", task)});
-    EXPECT_EQ(post_event(AttemptPrepared{task}), Lines{fmt::format("StartAttempt {}", task)});
+    EXPECT_EQ(post_event(AttemptPrepared{task}), (Lines{fmt::format("StartAttempt {}", task), "attempt_started"}));
   }
 
   Lines post_exit(SandboxId sandbox, pb::Outcome outcome) {
