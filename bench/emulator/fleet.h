@@ -34,7 +34,7 @@ class Fleet {
 
   Fleet(const FleetOptions& fleet_options, const Access& access)
       : options(fleet_options),
-        scheduler_address(access.scheduler),
+        scheduler_address(access.schedulers.front()),
         tls(access.secret),
         members(options.worker_count) {}
 

@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 pb::ClusterDescription describe_cluster(const fs::path& access_path, const Access& access) {
   pb::ClusterDescription description;
   description.set_access_file(fs::absolute(access_path).lexically_normal());
-  description.set_scheduler(format_address(access.scheduler));
+  description.set_scheduler(format_address(access.schedulers.front()));
   return description;
 }
 
@@ -45,7 +45,7 @@ CommandResult run_access_create_command(const CommonArguments& common, const std
     return absl::AlreadyExistsError(
         fmt::format("--output {} exists; remove it first if no cluster needs its secret", output.string()));
   }
-  const Access access = generate_access(address);
+  const Access access = generate_access({address});
   HANDOFF_RETURN_IF_ERROR(write_access_file(output, access));
   if (common.print_json) print_output(format_json(describe_cluster(output, access)));
   return kExitSuccess;

@@ -66,7 +66,7 @@ class Launcher {
       const std::string name = fmt::format("worker-{}", index);
       arguments = options_.worker_arguments;
       arguments.insert(arguments.begin(), {"worker", "--directory", options_.directory / name, "--name", name, "--cpus",
-                                           cpus, "--listen", format_address({access.scheduler.host, 0})});
+                                           cpus, "--listen", format_address({access.schedulers.front().host, 0})});
       HANDOFF_RETURN_IF_ERROR(spawn_child(name, arguments).status());
     }
     return wait_for_workers(options_.worker_count);
@@ -201,7 +201,7 @@ void watch_temporary_cluster(int parent_socket, Launcher& launcher) {
 
 absl::StatusOr<FileDescriptor> start_launcher(const LocalClusterOptions& options, Access* access,
                                               const FileDescriptor& stop_listener) {
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor reservation, reserve_port(&access->scheduler));
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor reservation, reserve_port(&access->schedulers.front()));
   HANDOFF_RETURN_IF_ERROR(write_access_file(get_cluster_access_path(options.directory), *access));
   int sockets[2];
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets) != 0)

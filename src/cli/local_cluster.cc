@@ -27,7 +27,7 @@ absl::StatusOr<FileDescriptor> open_stop_socket(const Access& access, int (*atta
   return result;
 }
 
-Access generate_loopback_access() { return generate_access({"127.0.0.1", 0}); }
+Access generate_loopback_access() { return generate_access({{"127.0.0.1", 0}}); }
 
 }  // namespace
 
@@ -46,7 +46,7 @@ absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, s
   const absl::StatusOr<FileDescriptor> listener = open_stop_socket(*access, &bind);
   if (get_errno(listener.status()) == EADDRINUSE) {
     return absl::AlreadyExistsError(fmt::format("a local cluster already runs at {}; `handoff cluster stop` stops it",
-                                                format_address(access->scheduler)));
+                                                format_address(access->schedulers.front())));
   }
   HANDOFF_RETURN_IF_ERROR(listener.status());
   if (listen(listener->get(), SOMAXCONN) != 0) return make_errno_status(errno, "listen");
@@ -63,7 +63,7 @@ absl::Status stop_local_cluster(const Access& access) {
   }
   if (get_errno(connection.status()) != ECONNREFUSED) return connection.status();
   return absl::NotFoundError(fmt::format("no cluster of `handoff cluster start` runs on this machine with scheduler={}",
-                                         format_address(access.scheduler)));
+                                         format_address(access.schedulers.front())));
 }
 
 absl::StatusOr<std::unique_ptr<TemporaryCluster>> TemporaryCluster::start(LocalClusterOptions options) {

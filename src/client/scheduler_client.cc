@@ -28,7 +28,7 @@ bool has_job_ended(const pb::JobStatus& status) {
 }
 
 SchedulerClient::SchedulerClient(const Access& access, ProgressObserver observer)
-    : address_(access.scheduler), tls_(access.secret), observer_(std::move(observer)) {}
+    : address_(access.schedulers.front()), tls_(access.secret), observer_(std::move(observer)) {}
 
 SchedulerClient::SchedulerClient(const SchedulerClient& other)
     : address_(other.address_), tls_(other.tls_), observer_(other.observer_), cluster_id_(other.cluster_id_) {}

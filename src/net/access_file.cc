@@ -38,7 +38,7 @@ absl::StatusOr<Access> parse_access(std::string_view text) {
   if (secret.size() != 2 * kSecretBytes || !std::ranges::all_of(secret, absl::ascii_isxdigit)) {
     return absl::InvalidArgumentError(fmt::format("key \"secret\" must be {} hexadecimal digits", 2 * kSecretBytes));
   }
-  return Access{*scheduler, absl::AsciiStrToLower(secret)};
+  return Access{{*scheduler}, absl::AsciiStrToLower(secret)};
 }
 
 absl::StatusOr<Access> check_and_parse_access(const std::filesystem::path& path) {
@@ -58,13 +58,15 @@ absl::StatusOr<Access> check_and_parse_access(const std::filesystem::path& path)
 
 }  // namespace
 
-Access generate_access(Address scheduler) { return {std::move(scheduler), generate_random_hex(kSecretBytes)}; }
+Access generate_access(std::vector<Address> schedulers) {
+  return {std::move(schedulers), generate_random_hex(kSecretBytes)};
+}
 
 absl::Status write_access_file(const std::filesystem::path& path, const Access& access) {
   const std::string text = fmt::format(
       "# handoff access file. Whoever can read it can run commands on every worker.\n"
       "version = {}\nscheduler = \"{}\"\nsecret = \"{}\"\n",
-      kAccessFileVersion, format_address(access.scheduler), access.secret);
+      kAccessFileVersion, format_address(access.schedulers.front()), access.secret);
   return replace_file_durably(path, text, 0600);
 }
 

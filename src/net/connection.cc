@@ -27,7 +27,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
  public:
   TlsConnection(asio::io_context& io_context, const TlsContext& tls, std::optional<PeerRole> role,
                 ConnectionCallbacks callbacks, const ConnectionOptions& options)
-      : io_context_(io_context),
+      : io_context_(&io_context),
         options_(options),
         socket_(io_context),
         timer_(io_context),
@@ -36,13 +36,13 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
 
   std::shared_ptr<Connection> make_handle() {
     return {this, [self = shared_from_this()](Connection*) {
-              if (self->state_ != State::kLingering) self->close();
+              if (self->state_ != State::kLingering && !self->on_moved_) self->close();
             }};
   }
 
   void start_connecting(const Address& address) {
     start_timer(options_.handshake_timeout_us);
-    resolve_address_async(io_context_, address, [self = shared_from_this()](Endpoints endpoints) {
+    resolve_address_async(*io_context_, address, [self = shared_from_this()](Endpoints endpoints) {
       if (!endpoints.ok()) return self->fail(endpoints.status());
       self->endpoints_ = *std::move(endpoints);
       self->connect_to_endpoint(0, absl::UnavailableError("the host has no address"));
@@ -56,6 +56,12 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
 
   void set_callbacks(ConnectionCallbacks callbacks) override {
     if (callbacks_) callbacks_ = std::make_shared<ConnectionCallbacks>(std::move(callbacks));
+  }
+
+  void move_to(asio::io_context& io_context, std::function<void(std::shared_ptr<Connection>)> on_moved) override {
+    if (is_waiting_to_write_) return close();  // The handler of that wait belongs to this thread.
+    io_context_ = &io_context;
+    on_moved_ = std::move(on_moved);
   }
 
   std::span<char> allocate_frame(size_t size_bytes) override {
@@ -191,8 +197,21 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     } else {
       decrypt_input({destination, static_cast<size_t>(count)});
     }
+    if (on_moved_) return complete_move();
     deliver_frames();
     wait_for_input();
+  }
+
+  void complete_move() {
+    FileDescriptor socket(socket_.release());
+    socket_ = Socket(*io_context_);
+    timer_ = asio::steady_timer(*io_context_);
+    asio::post(*io_context_, [this, self = shared_from_this(), socket = std::move(socket)]() mutable {
+      if (!adopt_socket(std::move(socket))) return;
+      std::exchange(on_moved_, nullptr)(make_handle());
+      deliver_frames();
+      wait_for_input();
+    });
   }
 
   void decrypt_input(std::string_view input) {
@@ -204,7 +223,9 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     if (!was_established || !ciphertext_.empty()) flush();
     if (was_established || !session_.is_established() || !is_open()) return;
     timer_.cancel();
-    if (get_role() == PeerRole::kWorker) limit_retransmission_backoff(socket_.native_handle());
+    if (get_role() == PeerRole::kWorker || get_role() == PeerRole::kMember) {
+      limit_retransmission_backoff(socket_.native_handle());
+    }
     run_callback(&ConnectionCallbacks::on_connected);
   }
 
@@ -284,13 +305,13 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   void fail(const absl::Status& cause) {
     if (state_ == State::kClosed) return;
     close_socket();
-    asio::post(io_context_, [self = shared_from_this(), cause] {
+    asio::post(*io_context_, [self = shared_from_this(), cause] {
       self->run_callback(&ConnectionCallbacks::on_closed, cause);
       self->callbacks_.reset();
     });
   }
 
-  asio::io_context& io_context_;
+  asio::io_context* io_context_;
   const ConnectionOptions options_;
   Socket socket_;
   asio::steady_timer timer_;
@@ -299,6 +320,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   ByteQueue ciphertext_;  // TLS records that the kernel has not taken yet.
   TlsSession session_;
   std::shared_ptr<ConnectionCallbacks> callbacks_;
+  std::function<void(std::shared_ptr<Connection>)> on_moved_;  // Set during a move.
   std::vector<Endpoint> endpoints_;
   Address local_address_;
   Address peer_address_;

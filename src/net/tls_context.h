@@ -13,6 +13,7 @@ enum class PeerRole {
   kWorker,  // A worker, to the scheduler.
   kClient,  // A client, to the scheduler.
   kData,    // A worker or a client, to a data port.
+  kMember,  // Anyone, to a member of a scheduler group: see protocol/group.proto.
 };
 
 // TLS 1.3 settings with a pre-shared key derived from the cluster secret. Copies are cheap and share one OpenSSL

@@ -12,7 +12,8 @@ namespace handoff {
 namespace {
 
 // Indexed by PeerRole.
-constexpr std::string_view kIdentities[] = {"handoff/1/worker", "handoff/1/client", "handoff/1/data"};
+constexpr std::string_view kIdentities[] = {"handoff/1/worker", "handoff/1/client", "handoff/1/data",
+                                            "handoff/1/member"};
 constexpr std::string_view kKeyLabel = "handoff TLS pre-shared key 1";
 // An ALPN protocol list with one name, which its length precedes.
 constexpr std::string_view kPlaintextProtocols = "\x11plaintext-replies";

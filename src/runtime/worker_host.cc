@@ -109,7 +109,7 @@ void WorkerHost::apply_effects() {
 }
 
 void WorkerHost::apply_effect(const Connect& /*effect*/) {
-  connection_ = Connection::connect(loop_.io_context, tls_, resources_.access.scheduler, PeerRole::kWorker,
+  connection_ = Connection::connect(loop_.io_context, tls_, resources_.access.schedulers.front(), PeerRole::kWorker,
                                     {.on_connected = [this] { handle_event(Connected{get_data_address()}); },
                                      .on_frame = [this](std::string_view frame) { handle_frame(frame); },
                                      .on_closed = [this](const absl::Status& cause) { handle_close(cause); }},
@@ -135,7 +135,7 @@ void WorkerHost::handle_frame(std::string_view frame) {
 
 void WorkerHost::handle_close(const absl::Status& cause) {
   if (std::exchange(last_connection_error_, get_message(cause)) != get_message(cause)) {
-    log_warning("scheduler {}: {}", format_address(resources_.access.scheduler), get_message(cause));
+    log_warning("scheduler {}: {}", format_address(resources_.access.schedulers.front()), get_message(cause));
   }
   apply_effect(Disconnect{});
   handle_event(Disconnected{});

@@ -87,7 +87,7 @@ absl::Status parse_addresses(const WorkerOptions& options, WorkerResources& reso
   resources.data_port_options.allow_plaintext = options.plaintext_data;
   if (!options.listen_address.empty()) {
     HANDOFF_ASSIGN_OR_RETURN(resources.data_port_options.listen_address, parse_address(options.listen_address));
-  } else if (resources.access.scheduler.host.find(':') != std::string::npos) {
+  } else if (resources.access.schedulers.front().host.find(':') != std::string::npos) {
     resources.data_port_options.listen_address.host = "::";
   }
   if (!options.advertise_address.empty()) {

@@ -30,7 +30,7 @@ ConnectionTable::ConnectionTable(ConnectionHandler* handler, uint64_t cluster_id
       arena_(arena_block_.data(), arena_block_.size()) {}
 
 void ConnectionTable::add_connection(std::shared_ptr<Connection> connection) {
-  if (connection->get_role() == PeerRole::kData) return;
+  if (connection->get_role() != PeerRole::kWorker && connection->get_role() != PeerRole::kClient) return;
   const ConnectionId id = ++last_id_;
   ConnectionCallbacks callbacks;
   if (connection->get_role() == PeerRole::kWorker) {

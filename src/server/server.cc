@@ -33,7 +33,8 @@ absl::Status run_scheduler(const ServerOptions& options) {
   std::signal(SIGXFSZ, SIG_IGN);  // A write past RLIMIT_FSIZE then fails like one on a full disk.
   raise_descriptor_limit();
   HANDOFF_ASSIGN_OR_RETURN(const Access access, read_access_file(options.access_path));
-  HANDOFF_ASSIGN_OR_RETURN(const Address address, choose_listen_address(options.listen_address, access.scheduler));
+  HANDOFF_ASSIGN_OR_RETURN(const Address address,
+                           choose_listen_address(options.listen_address, access.schedulers.front()));
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_state_directory(options.state_directory));
 
   const TlsContext tls(access.secret);

@@ -21,11 +21,11 @@ TEST(AddressTest, ParsesAndFormats) {
 
 TEST(AccessFileTest, RoundTripsAndRequiresPrivateMode) {
   const TemporaryDirectory directory;
-  const Access access = generate_access({"scheduler.example", 7000});
-  EXPECT_NE(access.secret, generate_access(access.scheduler).secret);
+  const Access access = generate_access({{"scheduler.example", 7000}});
+  EXPECT_NE(access.secret, generate_access(access.schedulers).secret);
   ASSERT_OK(write_access_file(directory / "access", access));
   const Access loaded = get_value(read_access_file(directory / "access"));
-  EXPECT_EQ(loaded.scheduler, access.scheduler);
+  EXPECT_EQ(loaded.schedulers, access.schedulers);
   EXPECT_EQ(loaded.secret, access.secret);
   std::filesystem::permissions(directory / "access", std::filesystem::perms(0640));
   EXPECT_THAT(get_message(read_access_file(directory / "access").status()), HasSubstr("chmod 600"));

@@ -26,6 +26,32 @@ TEST(ConnectionTest, ListenerLearnsTheRole) {
   }
 }
 
+TEST(ConnectionTest, DeliversEarlyFramesOnTheThreadThatItMovedTo) {
+  const TlsContext tls("secret");
+  asio::io_context accepting_context, target_context;
+  std::shared_ptr<Connection> moved_connection;
+  std::vector<std::string> frames;
+  const auto adopt_connection = [&](std::shared_ptr<Connection> connection) {
+    connection->set_callbacks({.on_frame = [&](std::string_view frame) {
+      EXPECT_TRUE(target_context.get_executor().running_in_this_thread());
+      frames.emplace_back(frame);
+      if (frames.size() == 2) target_context.stop();
+    }});
+    moved_connection = std::move(connection);
+  };
+  const auto listener = get_value(Listener::listen(accepting_context, tls, {"127.0.0.1", 0}, [&](auto connection) {
+    connection->move_to(target_context, adopt_connection);
+  }));
+  const auto client = Connection::connect(accepting_context, tls, listener->get_address(), PeerRole::kClient, {});
+  client->send_frame("first");
+  client->send_frame(std::string(1'000'000, 'x'));
+  const std::jthread accepting_thread([&] { accepting_context.run(); });
+  const auto work = asio::make_work_guard(target_context);
+  target_context.run_for(std::chrono::microseconds(kTestTimeoutUs));
+  accepting_context.stop();
+  EXPECT_TRUE(frames == (std::vector<std::string>{"first", std::string(1'000'000, 'x')}));
+}
+
 int count_sockets_with_linear_timeouts() {
   int count = 0;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {

@@ -48,6 +48,7 @@ class FakeConnection final : public Connection {
   absl::Status queue_file_frame(std::string_view, int, uint64_t, size_t) override {
     return absl::UnimplementedError("a control connection sends no files");
   }
+  void move_to(asio::io_context&, std::function<void(std::shared_ptr<Connection>)>) override { close(); }
   void flush() override {}
   void close() override { is_open_ = false; }
   void close_after_flush() override { close(); }

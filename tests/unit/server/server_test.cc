@@ -54,7 +54,7 @@ class ServerTest : public testing::Test {
     setsockopt(reserved_socket_.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
     const Endpoint endpoint(asio::ip::address_v4::loopback(), 0);
     ASSERT_EQ(bind(reserved_socket_.get(), endpoint.data(), endpoint.size()), 0);
-    access_ = generate_access(get_socket_address(reserved_socket_.get()));
+    access_ = generate_access({get_socket_address(reserved_socket_.get())});
     ASSERT_TRUE(make_directories(directory_).ok());
     ASSERT_TRUE(write_access_file(options_.access_path, access_).ok());
   }
@@ -83,7 +83,8 @@ class ServerTest : public testing::Test {
   std::unique_ptr<BlockingConnection> connect(PeerRole role = PeerRole::kClient) {
     const TimeUs deadline_us = get_time_us() + kTimeoutUs;
     while (true) {
-      auto connection = BlockingConnection::connect(TlsContext(access_.secret), access_.scheduler, role, kTimeoutUs);
+      auto connection =
+          BlockingConnection::connect(TlsContext(access_.secret), access_.schedulers.front(), role, kTimeoutUs);
       if (connection.ok() || get_time_us() > deadline_us) return std::move(connection).value();
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
     }
