@@ -23,9 +23,13 @@ using ObjectIndex = uint32_t;  // Dense within a job; the outputs of one task ar
 struct ObjectContent {
   uint64_t size_bytes = 0;
   Checksum checksum;
-  bool is_directory = false;  // The bytes are an archive of a directory.
+  bool is_directory = false;   // The bytes are an archive of a directory.
+  int64_t modified_at_ns = 0;  // Since 1970; 0: unknown.
 
-  bool operator==(const ObjectContent&) const = default;
+  // Ignores the modification time, which differs between attempts that write the same bytes.
+  bool operator==(const ObjectContent& other) const {
+    return size_bytes == other.size_bytes && checksum == other.checksum && is_directory == other.is_directory;
+  }
 };
 
 // Names one attempt's version of an output. `object` identifies both the task and the output.
@@ -56,7 +60,10 @@ struct AttemptId {
 inline ObjectId from_proto(const pb::ObjectId& id) { return {id.job(), id.object(), id.attempt()}; }
 inline AttemptId from_proto(const pb::AttemptId& id) { return {id.job(), id.task(), id.attempt()}; }
 inline ObjectContent from_proto(const pb::ObjectContent& content) {
-  return {content.size_bytes(), {content.checksum_low(), content.checksum_high()}, content.is_directory()};
+  return {content.size_bytes(),
+          {content.checksum_low(), content.checksum_high()},
+          content.is_directory(),
+          content.modified_at_ns()};
 }
 
 inline void to_proto(const ObjectId& id, pb::ObjectId* message) {
@@ -76,6 +83,7 @@ inline void to_proto(const ObjectContent& content, pb::ObjectContent* message) {
   message->set_checksum_low(content.checksum.low);
   message->set_checksum_high(content.checksum.high);
   message->set_is_directory(content.is_directory);
+  message->set_modified_at_ns(content.modified_at_ns);
 }
 
 // The finalizer of SplitMix64: a bijection that is the same in every process.
