@@ -56,6 +56,11 @@ def get_control_options(width: int) -> str:
     return f"--cohorts {100 * width // DEFAULT_WORKER_COUNT} --min-bytes 1000 --max-bytes 20000 --panel-bytes 1000000"
 
 
+def get_fleet_options(width: int) -> str:
+    sizes = "--min-bytes 20000000 --max-bytes 500000000 --panel-bytes 500000000"
+    return f"--cohorts {width} --batch-size 4 --aligners 8 --regions 8 {sizes}"
+
+
 write_joint = make_campaign(lambda width: f"--cohorts {2 * width} --batch-size 8")
 write_full = make_campaign(lambda width: f"--cohorts {25 * width // 2} --outputs-per-region 2 --batch-size 25")
 WORKLOADS = {
@@ -66,6 +71,9 @@ WORKLOADS = {
     "shuffle": Workload("one wide cohort: all to all", make_campaign(get_shuffle_options), 0.25),
     "control": Workload(
         "4,001 tasks with outputs of 1 to 20 kB", make_campaign(get_control_options), 1, 2, grows_with_workers=False
+    ),
+    "fleet": Workload(
+        "joint calling with objects of 20 to 500 MB; 12 GB per worker", make_campaign(get_fleet_options), 0.05, 8
     ),
     "full": Workload("500 tasks and 4,700 objects per worker, in batches of 25 cohorts", write_full, 0.015),
     "broadcast": make_broadcast(20),
