@@ -135,7 +135,11 @@ void FaultInjector::inject_fault(const Fault& fault) {
 
 void FaultInjector::restart_worker(const Fault& fault) {
   WorkerMachine& machine = *world_.workers[fault.worker];
-  machine.stop_process(/*is_power_loss=*/fault.kind != FaultKind::kWorkerCrash);
+  if (fault.kind == FaultKind::kWorkerCrash) {
+    machine.kill_process();
+  } else {
+    machine.stop_process(/*is_power_loss=*/true);
+  }
   if (fault.kind == FaultKind::kEmptyDisk) machine.disk = {};
   machine.schedule_start(fault.duration_us);
 }

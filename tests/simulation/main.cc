@@ -20,6 +20,14 @@ void add_fault_options(CLI::App& command, FaultModeOptions& options) {
 void add_machine_options(CLI::App& command, PerformanceOptions& options) {
   const CLI::AsSizeValue size(/*kb_is_1000=*/true);
   HardwareSettings& hardware = options.hardware;
+  const std::map<std::string, MachinePreset> presets = {{"one-core", MachinePreset::kOneCore},
+                                                        {"eight-core", MachinePreset::kEightCore}};
+  // Options take effect in the order of their definition, so the others override the preset.
+  command
+      .add_option_function<MachinePreset>(
+          "--preset", [&](MachinePreset preset) { apply_preset(preset, options); },
+          "Measured machines, with their costs")
+      ->transform(CLI::CheckedTransformer(presets));
   command.add_option("--workers", options.worker_count)->check(CLI::PositiveNumber);
   command.add_option("--cpus", options.worker.cpus, "Per worker")->check(CLI::PositiveNumber);
   command.add_option("--disk-limit", options.worker.disk_limit_bytes, "Per worker")->transform(size);
@@ -33,10 +41,18 @@ void add_machine_options(CLI::App& command, PerformanceOptions& options) {
   command.add_option("--journal-sync-us", hardware.journal_sync_us);
   command.add_option("--replica-sync-us", hardware.replica_sync_us);
   command.add_option("--spawn-us", hardware.spawn_us);
+  command.add_option("--background-work-us", hardware.background_work_us,
+                     "Time of each of the scheduler's computations");
+  command.add_option("--transfer-cpu-s-per-gb", hardware.transfer_cpu_seconds_per_gb, "At each end of a transfer");
+  command.add_option("--store-cpu-s-per-gb", hardware.store_cpu_seconds_per_gb, "To hash and sync a durable replica");
+  command.add_option("--sync-rate", hardware.sync_bytes_per_second, "Per second and worker; 0: no limit")
+      ->transform(size);
+  command.add_option("--workers-per-machine", options.workers_per_machine)->check(CLI::PositiveNumber);
   command.add_option("--max-speed-ratio", options.max_speed_ratio, "Workers are up to this many times slower");
   command.add_option("--max-link-ratio", options.max_link_ratio, "Links are up to this many times slower");
   command.add_option("--slow-worker", options.slow_worker_factor, "One worker is this many times slower");
   command.add_option("--slow-link", options.slow_link_factor, "One link is this many times slower");
+  command.add_option("--slow-from-s", options.slow_from_seconds, "Time at which that worker or link becomes slow");
 }
 
 void add_scheduler_options(CLI::App& command, SchedulerOptions& options) {
@@ -67,6 +83,11 @@ void add_performance_options(CLI::App& command, PerformanceOptions& options) {
   command.add_option("--loss-rate", options.losses_per_worker_hour, "Losses per worker and hour, such as 0.02");
   command.add_option("--returning-share", options.returning_share, "Share of lost workers that keep their disk");
   command.add_option("--replacement-s", options.replacement_seconds, "Time until a lost worker starts again");
+  command.add_option("--lose-workers", options.lost_worker_count, "Workers that are lost and not replaced");
+  command.add_option("--lose-from-s", options.lose_from_seconds, "Time of those losses");
+  command.add_option("--lose-until-s", options.lose_until_seconds, "Spread those losses evenly until this time");
+  command.add_option("--silent-share", options.silent_share, "Share of them that lose power; the others are killed")
+      ->check(CLI::Range(0.0, 1.0));
   command.add_option("--scheduler-crash-s", options.scheduler_crash_seconds, "Time of one scheduler power loss");
   command.add_option("--scheduler-outage-s", options.scheduler_outage_seconds);
   command.add_option("--timeout-s", options.timeout_seconds, "In simulated time");
@@ -81,7 +102,7 @@ void add_performance_options(CLI::App& command, PerformanceOptions& options) {
 int main(int argc, char** argv) {
   using namespace handoff::simulation;
   CLI::App app("Runs handoff's scheduler and worker state machines on a simulated cluster");
-  app.option_defaults()->always_capture_default();
+  app.option_defaults()->always_capture_default()->take_last();
   app.require_subcommand(1);
   FaultModeOptions fault_options;
   CLI::App* faults = app.add_subcommand("faults", "Check the promises on random graphs under random faults");

@@ -67,7 +67,8 @@ void Socket::dispatch_packet(const Packet& packet) {
 Network::Network(EventQueue& events, Random& random, const Scenario& scenario)
     : events_(events), random_(random), hardware_(scenario.hardware) {
   nodes_.assign(kFirstWorkerNode, {hardware_.client_link_bytes_per_second});
-  for (const WorkerSettings& worker : scenario.workers) nodes_.push_back({worker.link_bytes_per_second});
+  for (const WorkerSettings& worker : scenario.workers)
+    nodes_.push_back({worker.link_bytes_per_second, worker.degradation});
 }
 
 void Network::listen(std::shared_ptr<Process> process, AcceptHandler on_accept) {
@@ -91,8 +92,11 @@ Socket& Network::connect(NodeId node, std::shared_ptr<Process> process, TimeUs t
 }
 
 void Network::block_path(NodeId source, NodeId target, TimeUs duration_us) {
-  const auto entry = blocked_paths_.emplace(blocked_paths_.end(), source, target);
-  events_.schedule_action(duration_us, [this, entry] { blocked_paths_.erase(entry); });
+  const std::pair path(source, target);
+  ++block_counts_[path];
+  events_.schedule_action(duration_us, [this, path] {
+    if (--block_counts_[path] == 0) block_counts_.erase(path);
+  });
 }
 
 void Network::block_data_port(NodeId node, TimeUs duration_us) {
@@ -106,9 +110,9 @@ void Network::delay_packets(NodeId node, TimeUs max_delay_us, TimeUs duration_us
 }
 
 bool Network::is_path_blocked(NodeId source, NodeId target) const {
-  return std::ranges::any_of(blocked_paths_, [&](const auto& path) {
-    return (path.first == kAnyNode || path.first == source) && (path.second == kAnyNode || path.second == target);
-  });
+  return !block_counts_.empty() &&
+         (block_counts_.contains({source, target}) || block_counts_.contains({source, kAnyNode}) ||
+          block_counts_.contains({kAnyNode, target}));
 }
 
 bool Network::can_reach_data_port(NodeId client, NodeId server) const {
@@ -127,7 +131,9 @@ TimeUs Network::draw_latency(NodeId source, NodeId target) {
 }
 
 TimeUs Network::get_transmission_time(NodeId node, uint64_t size_bytes) const {
-  return static_cast<TimeUs>(size_bytes / nodes_[node].bytes_per_second * kSecond);
+  const Degradation& degradation = nodes_[node].degradation;
+  const double factor = events_.get_time() >= degradation.start_time ? degradation.link_factor : 1;
+  return static_cast<TimeUs>(size_bytes / nodes_[node].bytes_per_second * kSecond * factor);
 }
 
 void Network::send_chunk(NodeId source, NodeId target, uint64_t size_bytes, std::shared_ptr<Process> receiver,

@@ -1,10 +1,11 @@
 // The simulated network: ordered control connections, rate-limited links and partitions.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <list>
 #include <memory>
 #include <string>
 #include <vector>
@@ -74,7 +75,7 @@ class Network {
   // Connects to kSchedulerNode. The socket lives as long as the network.
   Socket& connect(NodeId node, std::shared_ptr<Process> process, TimeUs timeout_us);
 
-  // Loses packets from `source` to `target` for `duration_us`. Either may be kAnyNode.
+  // Loses packets from `source` to `target` for `duration_us`. One of them may be kAnyNode.
   void block_path(NodeId source, NodeId target, TimeUs duration_us);
   void block_data_port(NodeId node, TimeUs duration_us);
   void delay_packets(NodeId node, TimeUs max_delay_us, TimeUs duration_us);
@@ -93,6 +94,7 @@ class Network {
   friend class Socket;
   struct Node {
     double bytes_per_second = 0;
+    Degradation degradation;
     uint64_t sent_bytes = 0;
     uint64_t received_bytes = 0;
     TimeUs uplink_free_time = 0;
@@ -109,7 +111,7 @@ class Network {
   Random& random_;
   const HardwareSettings& hardware_;
   std::vector<Node> nodes_;
-  std::list<std::pair<NodeId, NodeId>> blocked_paths_;
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, uint32_t> block_counts_;  // By source and target.
   std::deque<Socket> sockets_;
   std::shared_ptr<Process> listener_process_;
   AcceptHandler on_accept_;

@@ -14,6 +14,7 @@ struct PerformanceOptions {
   uint64_t seed = 1;
   uint32_t job_count = 1;  // Copies of the workload that are submitted at once.
   uint32_t worker_count = 16;
+  uint32_t workers_per_machine = 1;  // Affects only Hello.machine_id.
   WorkerSettings worker;
   HardwareSettings hardware;
   SchedulerOptions scheduler;
@@ -24,6 +25,13 @@ struct PerformanceOptions {
   // Applied to the second worker.
   double slow_worker_factor = 1;
   double slow_link_factor = 1;
+  double slow_from_seconds = 0;
+
+  // These workers never return. Their losses are spread evenly between the two times.
+  uint32_t lost_worker_count = 0;
+  double lose_from_seconds = 0;
+  std::optional<double> lose_until_seconds;
+  double silent_share = 0;  // Those whose machine is cut off and loses power. Of the others only the process dies.
 
   double losses_per_worker_hour = 0;
   double returning_share = 0;  // Of the lost workers, those that return with their disk. The others get an empty one.
@@ -35,6 +43,11 @@ struct PerformanceOptions {
   bool is_checked = false;
   bool is_traced = false;
 };
+
+// Machines that were measured; journal/simulator-calibration.md has the figures.
+enum class MachinePreset : uint8_t { kOneCore, kEightCore };
+
+void apply_preset(MachinePreset preset, PerformanceOptions& options);
 
 // Returns the exit code.
 int run_performance_mode(const PerformanceOptions& options);

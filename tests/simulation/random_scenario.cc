@@ -44,6 +44,8 @@ void draw_workers(Random& random, Scenario& scenario) {
         .link_bytes_per_second = link_bytes_per_second * random.draw_choice({1.0, 1.0, 1.0, 0.2}),
         .slowdown = random.draw_choice({1.0, 1.0, 1.0, 3.0}),
         .start_time = random.draw_bool(0.1) ? random.draw_integer(0, 10 * kSecond) : 0,
+        .machine_id = random.draw_choice<uint64_t>({0, 1, 2, 3}),
+        .reports_exit = random.draw_bool(0.8),
     });
   }
 }

@@ -120,14 +120,13 @@ void ReplicaStore::finish_download(const ObjectId& id, std::optional<pb::FetchFa
   }
   if (failure) return host_.deliver_event(worker::DownloadFailed{id, token, *failure});
   file.is_complete = true;
-  host_.deliver_event(worker::StatisticsUpdated{world_.network.get_sent_bytes(host_.machine.node),
-                                                world_.network.get_received_bytes(host_.machine.node)});
+  host_.update_statistics();
   host_.deliver_event(worker::DownloadVerified{id});
 }
 
 void ReplicaStore::run_effect(const worker::SyncReplica& effect) {
-  const TimeUs duration_us = host_.machine.draw_disk_duration(world_.scenario.hardware.replica_sync_us);
-  host_.process->schedule_action(duration_us, [this, id = effect.id] {
+  SIMULATION_EXPECT(disk_.files.contains(effect.id), "{} syncs {}, which it lacks", host_.machine.name, effect.id);
+  host_.machine.sync_bytes(disk_.files.at(effect.id).stored_bytes, [this, id = effect.id] {
     SIMULATION_EXPECT(disk_.files.contains(id), "{} deleted {} during its sync", host_.machine.name, id);
     const bool succeeded = world_.get_time() >= host_.machine.failing_disk_until;
     disk_.files.at(id).is_synced = succeeded;

@@ -13,6 +13,13 @@
 
 namespace handoff::simulation {
 
+// From `start_time` on, a worker's new tasks and its link are this many times slower.
+struct Degradation {
+  TimeUs start_time = 0;
+  double cpu_factor = 1;
+  double link_factor = 1;
+};
+
 struct WorkerSettings {
   uint32_t cpus = 1;
   uint64_t memory_bytes = 4ULL << 30;
@@ -20,6 +27,9 @@ struct WorkerSettings {
   double link_bytes_per_second = 100e6;  // Each way.
   double slowdown = 1;                   // Multiplies task run times.
   TimeUs start_time = 0;
+  Degradation degradation;
+  uint64_t machine_id = 0;
+  bool reports_exit = true;  // Whether its supervisor survives a crash of the worker process and sends WorkerExited.
 };
 
 struct HardwareSettings {
@@ -35,6 +45,13 @@ struct HardwareSettings {
   double write_bytes_per_second = 1.25e9;
   double client_link_bytes_per_second = 1e9;
   uint64_t chunk_bytes = 1 << 20;  // The unit in which transfers share links and relays forward.
+
+  // Machine costs; 0 turns one off. With a CPU cost, the tasks' reads and writes share the cores with that work.
+  double transfer_cpu_seconds_per_gb = 0;  // At the sender, and again at the receiver.
+  double store_cpu_seconds_per_gb = 0;     // To hash and sync an output or a durable download.
+  double sync_bytes_per_second = 0;        // Shared by the syncs of one worker.
+
+  bool has_cpu_costs() const { return transfer_cpu_seconds_per_gb > 0 || store_cpu_seconds_per_gb > 0; }
 };
 
 struct JobScenario {
@@ -105,6 +122,7 @@ struct Scenario {
   TimeUs deadline = 0;                  // Every job must have ended by then.
   bool is_checked = true;  // Whether PromiseChecker observes the run. Its cost grows with the number of workers.
   bool is_traced = false;
+  bool is_measured = false;       // Whether to record the TaskTimeline and the scheduler's CPU time.
   TimeUs status_interval_us = 0;  // How often to print the status of the running job. 0: never.
 };
 

@@ -1,5 +1,7 @@
 #include "simulation/scheduler_host.h"
 
+#include <ctime>
+
 #include "simulation/journal_reader.h"
 
 namespace handoff::simulation {
@@ -17,6 +19,12 @@ pb::SchedulerFrame parse_frame(const OutgoingFrame& frame) {
   SIMULATION_EXPECT(message.ParseFromString(frame.payload), "a frame for connection={} does not parse",
                     frame.connection);
   return message;
+}
+
+double get_thread_cpu_seconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec + time.tv_nsec / 1e9;
 }
 
 }  // namespace
@@ -99,6 +107,12 @@ void SchedulerHost::update_time() {
   scheduler_->set_time(world_.get_time() + clock_offset_us_, world_.get_time() / kMillisecond);
 }
 
+double SchedulerHost::measure_cpu_time(const Action& action) const {
+  const double start_seconds = scenario_.is_measured ? get_thread_cpu_seconds() : 0;
+  action();
+  return scenario_.is_measured ? get_thread_cpu_seconds() - start_seconds : 0;
+}
+
 void SchedulerHost::accept_socket(Socket& socket) {
   const ConnectionId connection = next_connection_++;
   sockets_[connection] = &socket;
@@ -149,7 +163,8 @@ void SchedulerHost::handle_worker_frame(ConnectionId connection, uint32_t worker
   if (ignored_connections_.contains(connection)) return;
   SIMULATION_TRACE(world_, kName, "<- w{} connection={} {}", worker, connection, frame.ShortDebugString());
   if (frame.messages(0).has_hello()) worker_ids_[connection] = frame.messages(0).hello().worker_id();
-  if (scenario_.is_checked) turn_.received_frames.emplace_back(worker_ids_.at(connection), frame);
+  if (scenario_.is_checked && !frame.messages(0).has_worker_exited())
+    turn_.received_frames.emplace_back(worker_ids_.at(connection), frame);
   handle_event([&] { scheduler_->handle_worker_frame(connection, frame); });
 }
 
@@ -166,8 +181,10 @@ void SchedulerHost::store_graph(ConnectionId connection, const std::string& toke
   process_->schedule_action(world_.draw_duration(scenario_.hardware.background_work_us), [this, connection, token] {
     const auto graph = graphs_[token] = scenario_.jobs[parse_submit_token(token)].graph;
     ++graph_reference_counts_[token];
+    decltype(prepare_job(graph)) job;
+    cpu_time_.background_seconds += measure_cpu_time([&] { job = prepare_job(graph); });
     handle_event([&] {
-      scheduler_->handle_submit(connection, token, prepare_job(graph));
+      scheduler_->handle_submit(connection, token, std::move(job));
       if (!sockets_.contains(connection)) scheduler_->handle_disconnect(connection);
     });
   });
@@ -175,7 +192,7 @@ void SchedulerHost::store_graph(ConnectionId connection, const std::string& toke
 
 void SchedulerHost::handle_event(const std::function<void()>& handler) {
   update_time();
-  handler();
+  turn_cpu_seconds_ += measure_cpu_time(handler);
   if (is_turn_end_scheduled_) return;
   if (!world_.random.draw_bool(scenario_.event_batching_probability)) return end_turn();
   is_turn_end_scheduled_ = true;
@@ -186,7 +203,10 @@ void SchedulerHost::handle_event(const std::function<void()>& handler) {
 }
 
 void SchedulerHost::end_turn() {
-  Effects effects = scheduler_->take_effects();
+  Effects effects;
+  turn_cpu_seconds_ += measure_cpu_time([&] { effects = scheduler_->take_effects(); });
+  cpu_time_.turn_seconds += turn_cpu_seconds_;
+  cpu_time_.longest_turn_seconds = std::max(cpu_time_.longest_turn_seconds, std::exchange(turn_cpu_seconds_, 0));
   SIMULATION_EXPECT(effects.fatal_error.empty(), "the scheduler stops: {}", effects.fatal_error);
   for (const std::string& line : effects.log_lines) SIMULATION_TRACE(world_, kName, "log: {}", line);
   for (BackgroundWork& work : effects.background_work) start_background_work(std::move(work));
@@ -224,7 +244,7 @@ void SchedulerHost::end_turn() {
 void SchedulerHost::start_background_work(BackgroundWork work) {
   process_->schedule_action(world_.draw_duration(scenario_.hardware.background_work_us),
                             [this, work = std::move(work)] {
-                              work.run();
+                              cpu_time_.background_seconds += measure_cpu_time(work.run);
                               if (work.complete) handle_event(work.complete);
                             });
 }

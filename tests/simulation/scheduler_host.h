@@ -13,6 +13,13 @@
 
 namespace handoff::simulation {
 
+// Real CPU time in the state machine, over all scheduler processes. It takes no simulated time.
+struct SchedulerCpuTime {
+  double turn_seconds = 0;
+  double longest_turn_seconds = 0;
+  double background_seconds = 0;
+};
+
 class SchedulerHost {
  public:
   explicit SchedulerHost(World& world);
@@ -31,6 +38,7 @@ class SchedulerHost {
   // Null while no process runs.
   const Scheduler* get_scheduler() const { return scheduler_.get(); }
   uint64_t get_journal_bytes() const { return journal_bytes_; }
+  const SchedulerCpuTime& get_cpu_time() const { return cpu_time_; }
   void check_invariants() const;
 
  private:
@@ -41,6 +49,8 @@ class SchedulerHost {
 
   void start_process();
   void update_time();
+  // Runs `action`. Returns its CPU time in seconds, or 0 unless Scenario::is_measured.
+  double measure_cpu_time(const Action& action) const;
   void accept_socket(Socket& socket);
   void receive_worker_frame(ConnectionId connection, uint32_t worker, const std::string& payload);
   void handle_worker_frame(ConnectionId connection, uint32_t worker, const pb::WorkerFrame& frame);
@@ -61,6 +71,8 @@ class SchedulerHost {
 
   World& world_;
   const Scenario& scenario_;
+  SchedulerCpuTime cpu_time_;
+  double turn_cpu_seconds_ = 0;
 
   // The state directory.
   std::string snapshot_;

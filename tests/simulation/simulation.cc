@@ -30,6 +30,8 @@ class Simulation {
     }
     result_.history_hash = world_.history_hash;
     result_.step_count = world_.events.get_step_count();
+    result_.timeline = std::move(world_.timeline);
+    result_.scheduler_cpu = scheduler_.get_cpu_time();
     result_.journal_bytes = scheduler_.get_journal_bytes();
     if (scheduler_.get_scheduler()) result_.metrics = scheduler_.get_scheduler()->get_metrics();
     for (const auto& machine : world_.workers) {

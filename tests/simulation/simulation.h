@@ -8,6 +8,7 @@
 #include "protocol/client.pb.h"
 #include "scheduler/scheduler.h"
 #include "simulation/scenario.h"
+#include "simulation/scheduler_host.h"
 #include "simulation/worker_machine.h"
 
 namespace handoff::simulation {
@@ -27,6 +28,8 @@ struct SimulationResult {
   uint64_t peak_cluster_bytes = 0;  // Sampled.
   std::vector<pb::JobStatus> job_statuses;
   std::vector<WorkerResult> workers;
+  TaskTimeline timeline;
+  SchedulerCpuTime scheduler_cpu;
   SchedulerMetrics metrics;  // Of the last scheduler process.
 };
 

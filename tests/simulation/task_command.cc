@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "protocol/worker.pb.h"
 
 namespace handoff::simulation {
 namespace {
@@ -40,6 +41,12 @@ TaskCommand parse_task_command(const pb::TaskSpec& spec) {
     command.output_sizes[output] = parse_number(argument.substr(separator + 1));
   }
   return command;
+}
+
+TaskCommand parse_task_command(const JobGraph& graph, TaskIndex task) {
+  pb::Assign assign;
+  graph.build_task_spec(task, assign.mutable_spec(), assign.mutable_input_objects());
+  return parse_task_command(assign.spec());
 }
 
 }  // namespace handoff::simulation

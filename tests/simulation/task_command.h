@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "job/job_graph.h"
 #include "protocol/ids.h"
 
 namespace handoff::simulation {
@@ -20,5 +21,6 @@ struct TaskCommand {
 
 // Aborts if the command is not of the form PROGRAM NAME [OPTION VALUE]... OUTPUT:BYTES...
 TaskCommand parse_task_command(const pb::TaskSpec& spec);
+TaskCommand parse_task_command(const JobGraph& graph, TaskIndex task);
 
 }  // namespace handoff::simulation

@@ -38,6 +38,11 @@ TaskRunner::Sandbox& TaskRunner::get_sandbox(worker::SandboxId id) {
   return entry->second;
 }
 
+TaskRunner::Sandbox* TaskRunner::find_running_sandbox(worker::SandboxId id) {
+  const auto entry = sandboxes_.find(id);
+  return entry != sandboxes_.end() && entry->second.is_running ? &entry->second : nullptr;
+}
+
 void TaskRunner::run_effect(const worker::PrepareAttempt& effect) {
   Sandbox& sandbox = sandboxes_[effect.sandbox] = {.id = effect.sandbox,
                                                    .assign = effect.assign,
@@ -69,7 +74,7 @@ void TaskRunner::run_effect(const worker::PrepareAttempt& effect) {
 
 void TaskRunner::run_effect(const worker::StartAttempt& effect) {
   Sandbox& sandbox = get_sandbox(effect.sandbox);
-  const WorkerMachine& machine = host_.machine;
+  WorkerMachine& machine = host_.machine;
   SIMULATION_EXPECT(host_.has_lease(), "{} starts {} without a lease", machine.name, sandbox.attempt);
   host_.check_cleanup("starts an attempt");
   sandbox.is_running = true;
@@ -84,21 +89,32 @@ void TaskRunner::run_effect(const worker::StartAttempt& effect) {
   double io_seconds = 0;
   for (const ObjectContent& input : sandbox.inputs) io_seconds += input.size_bytes / hardware.read_bytes_per_second;
   for (const ObjectContent& output : sandbox.outputs) io_seconds += output.size_bytes / hardware.write_bytes_per_second;
-  sandbox.step_us =
-      (sandbox.command.sleep_us + io_seconds * kSecond) * machine.settings.slowdown / (sandbox.command.put_count + 1);
+  const double io_us = io_seconds * kSecond, shared_us = hardware.has_cpu_costs() ? io_us : 0;
+  sandbox.slowdown = machine.get_slowdown();
+  sandbox.step_us = (sandbox.command.sleep_us + io_us - shared_us) * sandbox.slowdown / (sandbox.command.put_count + 1);
+  sandbox.start_time = world_.get_time();
   sandbox.start_leased_time = host_.get_leased_time();
-  schedule_step(sandbox, sandbox.step_us, &TaskRunner::write_next_outputs);
+  if (world_.scenario.is_measured) world_.timeline.record_cpu_change(world_.get_time(), sandbox.assign->spec().cpus());
+  if (shared_us == 0) return schedule_step(sandbox, sandbox.step_us, &TaskRunner::write_next_outputs);
+  const Action start_first_step = [this, id = sandbox.id, shared_us] {
+    Sandbox* sandbox = find_running_sandbox(id);
+    if (!sandbox) return;
+    sandbox->core_wait_us = world_.get_time() - sandbox->start_time - shared_us * sandbox->slowdown;
+    schedule_step(*sandbox, sandbox->step_us, &TaskRunner::write_next_outputs);
+  };
+  machine.cores.add_request(shared_us * sandbox.slowdown,
+                            [process = host_.process, start_first_step] { process->run_action(start_first_step); });
 }
 
 void TaskRunner::schedule_step(const Sandbox& sandbox, TimeUs duration_us, Step step) {
   const TimeUs due_leased_time = host_.get_leased_time() + duration_us;
   const TimeUs delay_us = host_.has_lease() ? duration_us : std::max(duration_us, 100 * kMillisecond);
   host_.process->schedule_action(delay_us, [this, id = sandbox.id, due_leased_time, step] {
-    const auto entry = sandboxes_.find(id);
-    if (entry == sandboxes_.end() || !entry->second.is_running) return;
+    Sandbox* sandbox = find_running_sandbox(id);
+    if (!sandbox) return;
     const TimeUs remaining_us = due_leased_time - host_.get_leased_time();
-    if (remaining_us > 0) return schedule_step(entry->second, remaining_us, step);
-    (this->*step)(entry->second);
+    if (remaining_us > 0) return schedule_step(*sandbox, remaining_us, step);
+    (this->*step)(*sandbox);
   });
 }
 
@@ -155,7 +171,10 @@ void TaskRunner::end_processes(Sandbox& sandbox, std::optional<int> exit_code) {
   sandbox.is_running = false;
   sandbox.reserved_bytes = std::min(sandbox.reserved_bytes, sandbox.stored_bytes);
   const TimeUs run_time_us = host_.get_leased_time() - sandbox.start_leased_time;
-  host_.machine.statistics.busy_cpu_seconds += sandbox.assign->spec().cpus() * run_time_us / 1e6;
+  const int64_t cpus = sandbox.assign->spec().cpus();
+  host_.machine.statistics.busy_cpu_seconds += cpus * run_time_us / 1e6;
+  host_.machine.statistics.work_cpu_seconds += cpus * (run_time_us - sandbox.core_wait_us) / sandbox.slowdown / 1e6;
+  if (world_.scenario.is_measured) world_.timeline.record_cpu_change(world_.get_time(), -cpus);
   world_.observer->observe_attempt_exit(sandbox.attempt, exit_code);
 }
 
@@ -163,22 +182,23 @@ void TaskRunner::run_effect(const worker::KillAttempt& effect) {
   if (!get_sandbox(effect.sandbox).is_running) return;
   // The processes take a moment to die, and may exit by themselves first.
   host_.process->schedule_action(world_.draw_duration(world_.scenario.hardware.spawn_us), [this, id = effect.sandbox] {
-    const auto entry = sandboxes_.find(id);
-    if (entry == sandboxes_.end() || !entry->second.is_running) return;
-    end_processes(entry->second, std::nullopt);
+    Sandbox* sandbox = find_running_sandbox(id);
+    if (!sandbox) return;
+    end_processes(*sandbox, std::nullopt);
     host_.deliver_event(make_exit_event(id, pb::OUTCOME_FAILED));
   });
 }
 
 void TaskRunner::run_effect(const worker::CollectOutputs& effect) {
-  const TimeUs duration_us = host_.machine.draw_disk_duration(world_.scenario.hardware.replica_sync_us);
-  host_.process->schedule_action(duration_us, [this, id = effect.sandbox] {
+  host_.machine.sync_bytes(get_sandbox(effect.sandbox).stored_bytes, [this, id = effect.sandbox] {
     Sandbox& sandbox = get_sandbox(id);
     if (world_.get_time() < host_.machine.failing_disk_until) {
       world_.observer->observe_disk_error(sandbox.attempt);
       return host_.deliver_event(worker::OutputsFailed{id, pb::OUTCOME_WORKER_ERROR, "Input/output error"});
     }
     for (uint32_t index = sandbox.put_count; index < sandbox.outputs.size(); ++index) store_output(sandbox, index);
+    if (world_.scenario.is_measured)
+      world_.timeline.record_success(*sandbox.assign, sandbox.start_time, world_.get_time());
     world_.observer->observe_outputs(sandbox.attempt, sandbox.outputs);
     host_.deliver_event(worker::OutputsStored{id, sandbox.outputs});
   });

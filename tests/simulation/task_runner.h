@@ -46,6 +46,9 @@ class TaskRunner {
     std::vector<ObjectContent> inputs;
     std::vector<ObjectContent> outputs;
     TimeUs step_us = 0;
+    double slowdown = 1;
+    double core_wait_us = 0;  // The time that it lost to other work on the cores.
+    TimeUs start_time = 0;
     TimeUs start_leased_time = 0;
     uint32_t put_count = 0;
     uint64_t reserved_bytes = 0;
@@ -57,6 +60,7 @@ class TaskRunner {
   using Step = void (TaskRunner::*)(Sandbox&);
 
   Sandbox& get_sandbox(worker::SandboxId id);
+  Sandbox* find_running_sandbox(worker::SandboxId id);
   // Runs `step` once the task has run for another `duration_us`, unless it is killed first.
   void schedule_step(const Sandbox& sandbox, TimeUs duration_us, Step step);
   void write_next_outputs(Sandbox& sandbox);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulation/worker_machine.h"
+
 namespace handoff::simulation {
 namespace {
 
@@ -46,10 +48,7 @@ void Transfer::send_chunks() {
       const uint64_t size_bytes = std::min(world_.scenario.hardware.chunk_bytes, source.available_bytes - sent_offset_);
       sent_offset_ += size_bytes;
       ++chunks_in_transit_;
-      world_.network.send_chunk(request_.source, request_.target, size_bytes, request_.receiver,
-                                [self = shared_from_this(), size_bytes, is_corrupt = source.is_corrupt] {
-                                  self->receive_chunk(size_bytes, is_corrupt);
-                                });
+      send_chunk(size_bytes, source.is_corrupt);
     }
   }
   if (chunks_in_transit_ > 0) return;
@@ -63,6 +62,21 @@ void Transfer::send_chunks() {
   // A real relay wakes its children when bytes arrive, so a long interval would add a false delay to each hop.
   const TimeUs max_interval_us = (source.kind == SourceState::kServing ? 5 : 200) * kMillisecond;
   schedule_poll(std::clamp((now - last_progress_time_) / 4, kMillisecond, max_interval_us));
+}
+
+void Transfer::send_chunk(uint64_t size_bytes, bool is_corrupt) {
+  spend_cpu_time(request_.source, size_bytes, [=, this, self = shared_from_this()] {
+    world_.network.send_chunk(request_.source, request_.target, size_bytes, request_.receiver, [=, this] {
+      spend_cpu_time(request_.target, size_bytes, [=] { self->receive_chunk(size_bytes, is_corrupt); });
+    });
+  });
+}
+
+void Transfer::spend_cpu_time(NodeId node, uint64_t size_bytes, Action action) {
+  const double cpu_us = size_bytes * world_.scenario.hardware.transfer_cpu_seconds_per_gb / 1e3;
+  if (cpu_us == 0 || node < kFirstWorkerNode) return action();
+  world_.workers[node - kFirstWorkerNode]->queue_background_work(
+      cpu_us, [receiver = request_.receiver, action = std::move(action)] { receiver->run_action(action); });
 }
 
 void Transfer::receive_chunk(uint64_t size_bytes, bool is_corrupt) {

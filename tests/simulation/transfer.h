@@ -42,6 +42,9 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
  private:
   void schedule_poll(TimeUs delay_us);
   void send_chunks();
+  void send_chunk(uint64_t size_bytes, bool is_corrupt);
+  // Runs `action` in the receiver once `node` has spent the CPU time for a chunk of `size_bytes`.
+  void spend_cpu_time(NodeId node, uint64_t size_bytes, Action action);
   void receive_chunk(uint64_t size_bytes, bool is_corrupt);
   void finish_transfer(std::optional<pb::FetchFailed::Cause> failure);
 

@@ -7,11 +7,11 @@
 namespace handoff::simulation {
 namespace {
 
-constexpr TimeUs kConnectTimeoutUs = 10 * kSecond;  // The handshake timeout of src/net.
+constexpr TimeUs kStatisticsIntervalUs = 500 * kMillisecond;
 
-worker::Config make_config(WorkerMachine& machine) {
+worker::Config make_config(const WorkerMachine& machine, uint64_t incarnation) {
   return {.name = machine.name,
-          .incarnation = machine.world.random.draw_bits(),
+          .incarnation = incarnation,
           .cpus = machine.settings.cpus,
           .memory_bytes = machine.settings.memory_bytes,
           .disk_limit_bytes = machine.settings.disk_limit_bytes,
@@ -31,10 +31,25 @@ WorkerHost::WorkerHost(WorkerMachine& machine)
     : machine(machine),
       world(machine.world),
       process(std::make_shared<Process>(world.events)),
+      incarnation(world.random.draw_bits()),
       store(*this),
       runner(*this),
-      state_machine_(make_config(machine), read_directory(machine.disk), world.get_time()) {
+      state_machine_(make_config(machine, incarnation), read_directory(machine.disk), world.get_time()) {
   schedule_effects(world.get_time());
+  if (!world.scenario.hardware.has_cpu_costs()) return;
+  process->schedule_periodic_action(kStatisticsIntervalUs, [this, busy_us = machine.cores.get_busy_us()]() mutable {
+    constexpr double kMinIdleCpus = 0.25;  // As in src/runtime.
+    const double previous_busy_us = std::exchange(busy_us, this->machine.cores.get_busy_us());
+    are_cpus_saturated_ =
+        this->machine.settings.cpus - (busy_us - previous_busy_us) / kStatisticsIntervalUs < kMinIdleCpus;
+    update_statistics();
+  });
+}
+
+void WorkerHost::update_statistics() {
+  deliver_event(worker::StatisticsUpdated{.bytes_sent = world.network.get_sent_bytes(machine.node),
+                                          .bytes_received = world.network.get_received_bytes(machine.node),
+                                          .are_cpus_saturated = are_cpus_saturated_});
 }
 
 void WorkerHost::deliver_event(worker::Event event) {

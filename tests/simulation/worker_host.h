@@ -15,11 +15,14 @@ namespace handoff::simulation {
 
 class WorkerHost {
  public:
+  static constexpr TimeUs kConnectTimeoutUs = 10 * kSecond;  // The handshake timeout of src/net.
+
   explicit WorkerHost(WorkerMachine& machine);
 
   void deliver_event(worker::Event event);
   void stop_process(bool closes_socket);
   void reset_connection();
+  void update_statistics();
 
   bool has_lease() const { return world.get_time() < lease_deadline_; }
   // A clock that runs only during leases, as the tasks do.
@@ -35,6 +38,7 @@ class WorkerHost {
   WorkerMachine& machine;
   World& world;
   const std::shared_ptr<Process> process;
+  const uint64_t incarnation;
   ReplicaStore store;
   TaskRunner runner;
   int64_t requested_drain_count = 0;  // Drain faults that reached this process.
@@ -55,6 +59,7 @@ class WorkerHost {
   worker::Worker state_machine_;
   Socket* socket_ = nullptr;
   bool is_hello_next_ = false;
+  bool are_cpus_saturated_ = false;
   absl::btree_set<TimeUs> timer_times_;
   TimeUs lease_deadline_ = 0;
   TimeUs lease_update_time_ = 0;

@@ -9,7 +9,9 @@ WorkerMachine::WorkerMachine(World& world, uint32_t index)
       index(index),
       node(kFirstWorkerNode + index),
       name(fmt::format("w{}", index)),
-      settings(world.scenario.workers[index]) {}
+      settings(world.scenario.workers[index]),
+      cores(world.events, settings.cpus),
+      disk_bandwidth_(world.events, 1) {}
 
 WorkerMachine::~WorkerMachine() = default;
 
@@ -40,6 +42,26 @@ void WorkerMachine::stop_process(bool is_power_loss) {
   }
 }
 
+void WorkerMachine::kill_process() {
+  if (!get_host()) return;
+  stop_process(/*is_power_loss=*/false);
+  if (!settings.reports_exit) return;
+  pb::WorkerFrame frame;
+  pb::WorkerExited* message = frame.add_messages()->mutable_worker_exited();
+  message->set_worker_id(disk.identity.worker_id);
+  message->set_incarnation(host_->incarnation);
+  const auto supervisor = std::make_shared<Process>(world.events);
+  constexpr TimeUs kKillDurationUs = 20 * kMillisecond;
+  supervisor->schedule_action(world.draw_duration(kKillDurationUs), [this, supervisor, frame] {
+    Socket& socket = world.network.connect(node, supervisor, WorkerHost::kConnectTimeoutUs);
+    socket.on_close = [] {};
+    socket.on_open = [&socket, frame] {
+      socket.send_frame(frame.SerializeAsString());
+      socket.close();
+    };
+  });
+}
+
 WorkerHost* WorkerMachine::get_host() const { return host_ && host_->process->is_alive() ? host_.get() : nullptr; }
 
 bool WorkerMachine::has_settled() const { return get_host() && world.get_time() - start_time_ > 5 * kSecond; }
@@ -57,6 +79,42 @@ SourceState WorkerMachine::get_source_state(NodeId client, const ObjectId& id, c
 TimeUs WorkerMachine::draw_disk_duration(TimeUs base_us) {
   const TimeUs delay_us = world.get_time() < slow_disk_until ? world.random.draw_integer(0, max_disk_delay_us) : 0;
   return world.draw_duration(base_us) + delay_us;
+}
+
+double WorkerMachine::get_slowdown() const {
+  return settings.slowdown *
+         (world.get_time() >= settings.degradation.start_time ? settings.degradation.cpu_factor : 1);
+}
+
+void WorkerMachine::queue_background_work(double cpu_us, Action on_end) {
+  background_queue_.emplace_back(cpu_us, std::move(on_end));
+  start_background_work();
+}
+
+void WorkerMachine::start_background_work() {
+  // One thread per core, and the kernel's network processing.
+  if (background_queue_.empty() || busy_thread_count_ > settings.cpus) return;
+  auto [cpu_us, on_end] = std::move(background_queue_.front());
+  background_queue_.pop_front();
+  ++busy_thread_count_;
+  cores.add_request(cpu_us * get_slowdown(), [this, on_end = std::move(on_end)] {
+    --busy_thread_count_;
+    start_background_work();
+    on_end();
+  });
+}
+
+void WorkerMachine::sync_bytes(uint64_t size_bytes, Action on_end) {
+  const HardwareSettings& hardware = world.scenario.hardware;
+  Action action = [process = host_->process, duration_us = draw_disk_duration(hardware.replica_sync_us),
+                   on_end = std::move(on_end)] { process->schedule_action(duration_us, on_end); };
+  if (hardware.sync_bytes_per_second > 0) {
+    action = [this, disk_us = size_bytes / hardware.sync_bytes_per_second * kSecond, action] {
+      disk_bandwidth_.add_request(disk_us, action);
+    };
+  }
+  if (hardware.store_cpu_seconds_per_gb == 0) return action();
+  cores.add_request(size_bytes * hardware.store_cpu_seconds_per_gb / 1e3 * get_slowdown(), std::move(action));
 }
 
 }  // namespace handoff::simulation

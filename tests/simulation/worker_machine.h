@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
 
+#include "simulation/shared_resource.h"
 #include "simulation/transfer.h"
 #include "simulation/worker_disk.h"
 #include "simulation/world.h"
@@ -19,7 +21,8 @@ struct WorkerStatistics {
   uint64_t peak_disk_bytes = 0;
   uint64_t peak_allocated_bytes = 0;  // Counts each download with its final size.
   double busy_cpu_seconds = 0;
-  uint64_t overrun_count = 0;  // Attempts that wrote more than their reserved_disk_bytes.
+  double work_cpu_seconds = 0;  // What the commands would have taken at full speed on idle cores.
+  uint64_t overrun_count = 0;   // Attempts that wrote more than their reserved_disk_bytes.
 };
 
 class WorkerMachine {
@@ -31,6 +34,8 @@ class WorkerMachine {
   void schedule_start(TimeUs delay_us);
   // Ends the process and its tasks, if there is one.
   void stop_process(bool is_power_loss);
+  // Like stop_process, and the supervisor then tells the scheduler.
+  void kill_process();
   // Null while no process runs.
   WorkerHost* get_host() const;
 
@@ -40,6 +45,12 @@ class WorkerMachine {
   // Whether and how far `client` could download these bytes from this machine now.
   SourceState get_source_state(NodeId client, const ObjectId& id, const ObjectContent& content) const;
   TimeUs draw_disk_duration(TimeUs base_us);
+  double get_slowdown() const;
+
+  // Calls `on_end` once one of the worker's threads has had `cpu_us` of a core at full speed.
+  void queue_background_work(double cpu_us, Action on_end);
+  // Calls `on_end` in the running process once `size_bytes` are hashed and durable.
+  void sync_bytes(uint64_t size_bytes, Action on_end);
 
   World& world;
   const uint32_t index;
@@ -47,6 +58,7 @@ class WorkerMachine {
   const std::string name;
   const WorkerSettings& settings;
   WorkerDisk disk;
+  SharedResource cores;
   WorkerStatistics statistics;
 
   // The faults that are in effect.
@@ -57,6 +69,11 @@ class WorkerMachine {
   std::optional<TimeUs> restart_delay_after_drain_us;  // Set by the first drain.
 
  private:
+  void start_background_work();
+
+  SharedResource disk_bandwidth_;
+  std::deque<std::pair<double, Action>> background_queue_;
+  uint32_t busy_thread_count_ = 0;
   std::unique_ptr<WorkerHost> host_;
   TimeUs start_time_ = 0;
   bool is_powered_off_ = false;

@@ -14,6 +14,7 @@
 #include "simulation/observer.h"
 #include "simulation/random.h"
 #include "simulation/scenario.h"
+#include "simulation/task_timeline.h"
 #include "simulation/violation.h"
 
 namespace handoff::simulation {
@@ -37,6 +38,7 @@ struct World {
   Network network;
   std::vector<std::unique_ptr<WorkerMachine>> workers;
   std::unique_ptr<Observer> observer;
+  TaskTimeline timeline;
   uint64_t history_hash = 0;  // Equal in two runs only if they behaved identically.
 };
 
