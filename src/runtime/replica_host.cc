@@ -18,7 +18,7 @@ absl::Status ReplicaHost::open_data_port(const TlsContext& tls, const DataPortOp
             loop_.post_event(DownloadProgressed{id, bytes});
           },
       .on_replica_served = [this](const ObjectId& id) { page_cache_.record_served(id); },
-      .on_replica_unreadable = [this](const ObjectId& id) { apply_effect(VerifyReplica{id}); }};
+      .on_replica_unreadable = [this](const ObjectId& id) { loop_.post_event(ReplicaUnreadable{id}); }};
   HANDOFF_ASSIGN_OR_RETURN(data_port_, DataPort::start(tls, options, std::move(callbacks)));
   return absl::OkStatus();
 }
@@ -46,10 +46,10 @@ void ReplicaHost::discard_replicas(const std::vector<ObjectId>& ids) {
   for (const ObjectId& id : ids) store_.delete_replica(id).IgnoreError();
 }
 
-bool ReplicaHost::report_if_corrupt(const ObjectId& id) {
+bool ReplicaHost::report_if_corrupt(const ObjectId& id, std::optional<uint64_t> token) {
   if (!store_.is_corrupt(id)) return false;
   log_warning("dropping a corrupt or missing replica: job={} object={} attempt={}", id.job, id.object, id.attempt);
-  loop_.post_event(ReplicaCorrupt{id});
+  loop_.post_event(ReplicaCorrupt{id, token});
   return true;
 }
 
@@ -84,7 +84,7 @@ void ReplicaHost::apply_effect(const SyncReplica& effect) {
 }
 
 void ReplicaHost::apply_effect(const VerifyReplica& effect) {
-  asio::post(loop_.background_pool, [this, id = effect.id] { report_if_corrupt(id); });
+  asio::post(loop_.background_pool, [this, effect] { report_if_corrupt(effect.id, effect.token); });
 }
 
 void ReplicaHost::apply_effect(const DeleteReplicas& effect) {

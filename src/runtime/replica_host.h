@@ -36,7 +36,7 @@ class ReplicaHost {
   // Deletes new replicas that the state machine does not know. Blocking and thread-safe.
   void discard_replicas(const std::vector<ObjectId>& ids);
   // Posts ReplicaCorrupt and returns true if the replica fails its checksum. Blocking and thread-safe.
-  bool report_if_corrupt(const ObjectId& id);
+  bool report_if_corrupt(const ObjectId& id, std::optional<uint64_t> token = std::nullopt);
 
   void apply_effect(const StartDownload& effect);
   void apply_effect(const SyncReplica& effect);

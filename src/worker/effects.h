@@ -100,10 +100,11 @@ struct SyncReplica {
 // Rehashes a complete replica. Answer: ReplicaCorrupt, or nothing if it is intact.
 struct VerifyReplica {
   ObjectId id;
+  uint64_t token = 0;
 };
 
 // Cancels the downloads of these replicas and deletes their files, if any; the host retries until it succeeds.
-// Answer: ReplicasDeleted, in one event or several. No event about a replica follows that, except ReplicaCorrupt.
+// Answer: ReplicasDeleted, in one event or several. Only ReplicaCorrupt and ReplicaUnreadable may follow that.
 struct DeleteReplicas {
   std::vector<ObjectId> ids;
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -107,6 +108,14 @@ struct ReplicaSynced {
 // A complete replica is missing, unreadable, or fails its checksum. The state machine deletes and reports it.
 struct ReplicaCorrupt {
   ObjectId id;
+  // From VerifyReplica. The event is ignored if another download has replaced the replica since then. PrepareAttempt
+  // needs none, because its inputs are pinned.
+  std::optional<uint64_t> token;
+};
+
+// The data port could not read a replica. The state machine has it verified.
+struct ReplicaUnreadable {
+  ObjectId id;
 };
 
 struct ReplicasDeleted {
@@ -141,7 +150,7 @@ struct DrainRequested {};
 using Event =
     std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited, PutStored,
                  OutputsStored, OutputsFailed, UsageMeasured, DiskRequested, SharedInputWritten, SandboxRemoved,
-                 DownloadProgressed, DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaCorrupt, ReplicasDeleted,
-                 JobDirectoryRemoved, DiskScanned, StatisticsUpdated, DiskProbed, DrainRequested>;
+                 DownloadProgressed, DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaCorrupt, ReplicaUnreadable,
+                 ReplicasDeleted, JobDirectoryRemoved, DiskScanned, StatisticsUpdated, DiskProbed, DrainRequested>;
 
 }  // namespace handoff::worker

@@ -226,12 +226,14 @@ void ReplicaTable::handle_event(const ReplicasDeleted& event) {
 
 void ReplicaTable::verify_replica(const ObjectId& id) {
   const Replica* replica = find_value(replicas_, id);
-  if (replica != nullptr && replica->state >= State::kSyncing) context_.effects.emplace_back(VerifyReplica{id});
+  if (replica == nullptr || replica->state < State::kSyncing) return;
+  context_.effects.emplace_back(VerifyReplica{id, replica->token});
 }
 
-SandboxId ReplicaTable::drop_corrupt_replica(const ObjectId& id) {
+SandboxId ReplicaTable::drop_corrupt_replica(const ReplicaCorrupt& event) {
+  const auto& [id, token] = event;
   Replica* replica = find_value(replicas_, id);
-  if (replica == nullptr || replica->state < State::kSyncing) return 0;
+  if (replica == nullptr || replica->state < State::kSyncing || (token && token != replica->token)) return 0;
   if (replica->state == State::kSyncing) {
     release_file(id, *replica);
     fail_download(id, *replica, pb::FetchFailed::CAUSE_LOCAL_DISK);

@@ -41,8 +41,9 @@ class ReplicaTable {
   void handle_event(const DownloadFailed& event);
   void handle_event(const ReplicaSynced& event);
   void handle_event(const ReplicasDeleted& event);
+  void handle_event(const ReplicaUnreadable& event) { verify_replica(event.id); }
   // Returns the owner that has to report the loss, or 0.
-  SandboxId drop_corrupt_replica(const ObjectId& id);
+  SandboxId drop_corrupt_replica(const ReplicaCorrupt& event);
 
   // Emits ScanDisk unless a scan is running.
   void start_scan();

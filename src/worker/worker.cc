@@ -144,7 +144,7 @@ void Worker::handle_message(pb::SchedulerMessage& message) {
 }
 
 void Worker::dispatch_event(const ReplicaCorrupt& event) {
-  const SandboxId owner = replicas_.drop_corrupt_replica(event.id);
+  const SandboxId owner = replicas_.drop_corrupt_replica(event);
   if (owner != 0) attempts_.record_lost_output(owner, event.id);
 }
 

@@ -137,8 +137,9 @@ void ReplicaStore::run_effect(const worker::SyncReplica& effect) {
 void ReplicaStore::run_effect(const worker::VerifyReplica& effect) {
   const auto entry = disk_.files.find(effect.id);
   if (entry != disk_.files.end() && !entry->second.is_corrupt) return;
-  host_.process->schedule_action(host_.machine.draw_disk_duration(kMillisecond),
-                                 [this, id = effect.id] { host_.deliver_event(worker::ReplicaCorrupt{id}); });
+  host_.process->schedule_action(host_.machine.draw_disk_duration(kMillisecond), [this, effect] {
+    host_.deliver_event(worker::ReplicaCorrupt{effect.id, effect.token});
+  });
 }
 
 void ReplicaStore::run_effect(const worker::DeleteReplicas& effect) {
