@@ -1,5 +1,7 @@
 #include "scheduler/directory.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "scheduler/attempts.h"
 #include "scheduler/tasks.h"
 #include "scheduler/transfers.h"
@@ -158,18 +160,36 @@ void forget_job_replicas(State& state, const Job& job) {
   for (const WorkerIndex index : state.live_workers) state.request_dispatch(state.get_worker(index));
 }
 
+bool is_retained_for_rollback(State& state, const Job& job, ObjectIndex object) {
+  const TaskIndex producer = job.graph->get_producer(object);
+  if (job.counts.open_stale_task_count == 0 || job.ledger.tasks[producer].rerun_count == 0) return false;
+  if (job.is_pinned_for_rollback(object)) return true;
+  absl::flat_hash_set<TaskIndex> visited_tasks;
+  for (std::vector<ObjectIndex> stack = {object}; !stack.empty();) {
+    const ObjectIndex next = stack.back();
+    stack.pop_back();
+    for (const TaskIndex consumer : job.graph->get_consumers(next)) {
+      ++state.metrics.lookup_count;
+      if (!job.ledger.tasks[consumer].has_committed() || !visited_tasks.insert(consumer).second) continue;
+      if (!job.is_current(consumer)) return true;
+      std::ranges::copy(job.get_outputs(consumer), std::back_inserter(stack));
+    }
+  }
+  return false;
+}
+
 void collect_garbage(State& state, Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   if (entry.reference_count > 0) return;
-  // A later step of a rollback may need the output of a rerun. Remaking it could change its producer's other outputs
-  // again, and so restart the rollback without end.
-  const bool is_retained =
-      job.counts.open_stale_task_count > 0 && job.ledger.tasks[job.graph->get_producer(object)].rerun_count > 0;
+  const bool is_retained = is_retained_for_rollback(state, job, object);
   if (entry.hold_count == 0 && !is_retained) return delete_all_replicas(state, job, object);
   if (entry.holders.size() == 1) {
     state.get_worker(entry.holders[0]).replicas.at(make_key(job.get_id(), object)).is_only_copy = false;
   }
-  if (is_retained) return job.retained_objects.push_back(object);
+  if (is_retained) {
+    job.retained_objects.insert(object);
+    return;
+  }
   constexpr uint32_t kHeldCopyCount = 2;
   uint32_t safe_count = 0;
   std::vector<WorkerIndex> spare_holders;

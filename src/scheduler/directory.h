@@ -32,4 +32,8 @@ bool has_all_inputs(const Job& job, TaskIndex task, const WorkerEntry& worker);
 // Returns the bytes of the inputs of `task` that `worker` neither has nor is downloading.
 uint64_t count_absent_input_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker);
 
+// A later step of a rollback may need the output of a rerun. Remaking it could change its producer's other outputs
+// again, and so restart the rollback without end.
+bool is_retained_for_rollback(State& state, const Job& job, ObjectIndex object);
+
 }  // namespace handoff

@@ -11,11 +11,6 @@ namespace {
 // Spare replicas in the order of eviction.
 enum class Spare : uint8_t { kUnplanned, kPlannedHere, kSecondCopy, kHeld, kNo };
 
-// Remaking an evicted output of a nondeterministic task can restart the rollback that needs it, without end.
-bool is_pinned_for_rollback(const Job& job, ObjectIndex object) {
-  return job.counts.open_stale_task_count > 0 && job.tasks[job.graph->get_producer(object)].rollback_count > 1;
-}
-
 Spare classify_replica(const State& state, const WorkerEntry& worker, Key key, const Replica& replica) {
   if (replica.upload_count > 0 || worker.input_users.contains(key)) return Spare::kNo;
   const Job& job = state.get_job(key);
@@ -23,7 +18,7 @@ Spare classify_replica(const State& state, const WorkerEntry& worker, Key key, c
   const Object& entry = job.objects[object];
   // A loss that is not processed yet may reopen the object's consumers.
   if (entry.reference_count == 0 && state.may_have_unprocessed_loss()) return Spare::kNo;
-  if (!is_pinned_for_rollback(job, object)) {
+  if (!job.is_pinned_for_rollback(object)) {
     if (!entry.is_needed()) return Spare::kUnplanned;
     if (entry.reference_count == 0 && job.can_remake(object)) return Spare::kHeld;
   }

@@ -177,7 +177,7 @@ struct Job {
   JobUploads uploads;
   absl::btree_set<TaskIndex> saving_tasks;
   std::vector<uint32_t> replica_counts;              // By worker index; grown on demand.
-  std::vector<ObjectIndex> retained_objects;         // Unreferenced, and kept until the rollback ends.
+  std::set<ObjectIndex> retained_objects;            // Unreferenced, and kept for a rollback.
   absl::btree_set<ObjectIndex> collectable_results;  // Available and not delivered.
   ConnectionId digest_connection = 0;                // The collector that `is_digest_sent` refers to.
   std::vector<bool> is_digest_sent;                  // By task. Also set for those in `digest_stack`.
@@ -206,6 +206,10 @@ struct Job {
     return graph->is_result(object) && ledger.objects[object].delivery == Delivery::kPending;
   }
   // Whether the task's outputs, if committed, descend from current bytes only.
+  // Remaking a deleted output of a nondeterministic task can restart the rollback that needs it, without end.
+  bool is_pinned_for_rollback(ObjectIndex object) const {
+    return counts.open_stale_task_count > 0 && tasks[graph->get_producer(object)].rollback_count > 1;
+  }
   bool is_current(TaskIndex task) const { return !ledger.tasks[task].is_stale && !tasks[task].has_stale_ancestor; }
 };
 

@@ -93,15 +93,20 @@ void release_object(State& state, Job& job, ObjectIndex object) {
 
 }  // namespace
 
+void review_retained_objects(State& state, Job& job) {
+  std::erase_if(job.retained_objects, [&](ObjectIndex object) {
+    if (is_retained_for_rollback(state, job, object)) return false;
+    state.worklists.unreferenced_objects.push_back(make_key(job.get_id(), object));
+    return true;
+  });
+}
+
 void process_object_worklists(State& state) {
   Worklists& lists = state.worklists;
   // A rerun may need an unreferenced object, so nothing is deleted while a loss is unprocessed.
   if (state.is_in_grace_period() || !process_worklist(state, lists.lost_objects, recover_object)) return;
   for (Job* job : state.live_jobs) {
-    if (job->counts.open_stale_task_count > 0) continue;
-    for (const ObjectIndex object : std::exchange(job->retained_objects, {})) {
-      lists.unreferenced_objects.push_back(make_key(job->get_id(), object));
-    }
+    if (job->counts.open_stale_task_count == 0) review_retained_objects(state, *job);
   }
   process_worklist(state, lists.finished_components, release_holds);
   process_worklist(state, lists.unreferenced_objects, release_object);

@@ -21,4 +21,7 @@ void fail_task(State& state, Job& job, TaskIndex task, TaskRow row, const std::s
 // Schedules the recovery of the unavailable inputs of `task`, which fails the task if that is impossible.
 void review_inputs(State& state, const Job& job, TaskIndex task);
 
+// Has the objects that were kept for a rollback collected, unless one still needs them.
+void review_retained_objects(State& state, Job& job);
+
 }  // namespace handoff

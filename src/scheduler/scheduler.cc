@@ -66,6 +66,7 @@ void handle_slow_tick(State& state) {
       finish_saving(state, *job, task);
     }
     for (uint32_t array = 0; array < job->arrays.size(); ++array) release_throttled_task(state, *job, array);
+    review_retained_objects(state, *job);
   }
   for (const WorkerIndex index : state.live_workers) state.request_dispatch(state.get_worker(index));
   expire_missing_objects(state);

@@ -100,7 +100,8 @@ void reconcile_attempts(State& state, WorkerEntry& worker, const pb::Hello& hell
   }
 }
 
-// Adopts the reported replicas that are valid, and forgets the listed ones that were not reported.
+// Adopts the reported replicas that are valid, and forgets the listed ones that were not reported. An unneeded replica
+// is deleted only at the end of the turn, because a later event of the turn may report a loss that needs it.
 void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hello, pb::Welcome* welcome) {
   absl::flat_hash_set<ObjectId> reported_ids;
   for (const pb::InventoryEntry& entry : hello.replicas()) reported_ids.insert(from_proto(entry.id()));
@@ -121,8 +122,7 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
     if (const Replica* listed = worker.find_replica(key)) {
       is_kept |= listed->attempt == id.attempt;
     } else if (!is_kept && row.attempt != 0 && row.size_bytes == content.size_bytes &&
-               row.checksum == content.checksum &&
-               (job->objects[id.object].is_needed() || state.may_have_unprocessed_loss())) {
+               row.checksum == content.checksum) {
       is_kept = true;
       add_present_replica(state, *job, id.object, worker, id.attempt);
       cancel_push(state, *job, id.object);

@@ -122,13 +122,70 @@ TEST(RegressionTest, JobWithAnInputFileFinishesWhileOneOfTwoWorkersCorruptsEvery
   }
 }
 
-TEST(RegressionTest, SlowJournalLosesNoWorker) {
+// The lease is 2 s.
+void expect_no_worker_loss(const std::vector<Fault>& faults, int64_t max_attempt_count) {
   const std::string job = make_task("long", "", kResultKey, 0, 60'000) + make_task("other", "", kResultKey, 0, 60'000);
   for (uint64_t seed = 0; seed < 20; ++seed) {
-    Scenario scenario = make_scenario(job, 5, {{kSecond, FaultKind::kSlowJournal, 0, 40 * kSecond, 2 * kSecond}});
+    SCOPED_TRACE(seed);
+    Scenario scenario = make_scenario(job, 3, faults);
     scenario.seed = seed;
     scenario.scheduler_options.lease_us = 2 * kSecond;
-    EXPECT_EQ(run_job(scenario).attempt_count(), 2);
+    const SimulationResult result = run_simulation(scenario);
+    ASSERT_EQ(result.violation, "");
+    EXPECT_EQ(result.metrics.lost_worker_count, 0);
+    EXPECT_LE(result.job_statuses[0].attempt_count(), max_attempt_count);
+  }
+}
+
+constexpr Fault kSlowJournal = {kSecond, FaultKind::kSlowJournal, 0, 40 * kSecond, 4 * kSecond};
+
+// Only a handshake waits for the journal, so the later cases add one.
+TEST(RegressionTest, SlowJournalLosesNoWorker) {
+  expect_no_worker_loss({kSlowJournal}, 2);
+  expect_no_worker_loss({kSlowJournal, {2 * kSecond, FaultKind::kConnectionReset}}, 2);
+  // A restarted worker does not know the lease, and has lost its attempt.
+  expect_no_worker_loss({kSlowJournal, {2 * kSecond, FaultKind::kWorkerCrash, 0, 100 * kMillisecond}}, 3);
+  // The Welcome never arrives, and the next scheduler process waits for 1.2 leases.
+  expect_no_worker_loss({kSlowJournal,
+                         {2 * kSecond, FaultKind::kConnectionReset},
+                         {2100 * kMillisecond, FaultKind::kSchedulerPowerLoss, 0, 100 * kMillisecond}},
+                        2);
+}
+
+// Worker 0 misses the delete of root/a. Its Hello shares a turn with that of worker 1, which has lost middle/a.
+TEST(RegressionTest, WelcomeKeepsAReplicaThatALossInTheSameTurnNeeds) {
+  const std::string job = make_task("root", "", R"(,"memory":"6GiB")") +
+                          make_task("middle", R"("root/a")", R"(,"cpus":2)") +
+                          make_task("last", R"("middle/a")", R"(,"cpus":2)" + kResultKey);
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario scenario = make_scenario(job, 2,
+                                      {{1500 * kMillisecond, FaultKind::kSchedulerPause, 0, 2 * kSecond},
+                                       {1600 * kMillisecond, FaultKind::kConnectionReset, 0},
+                                       {2500 * kMillisecond, FaultKind::kStaleDisk, 1, 100 * kMillisecond}});
+    scenario.seed = seed;
+    scenario.workers[0].memory_bytes = 8ULL << 30;
+    scenario.workers[1].cpus = 2;
+    scenario.event_batching_probability = 1;
+    scenario.max_batching_delay_us = 200;
+    EXPECT_EQ(run_job(scenario).state(), "finished");
+  }
+}
+
+// Each failed copy of the corrupt upload starts a slow verification, and the file is pushed again after the first.
+TEST(RegressionTest, LateVerificationSparesTheReplacementOfACorruptReplica) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario scenario = make_scenario(kUploadJob, 2, {});
+    for (const uint32_t worker : {0, 1}) {
+      scenario.faults.push_back(
+          {2100 * kMillisecond, FaultKind::kSlowWorkerDisk, worker, 200 * kMillisecond, 3 * kSecond});
+      scenario.faults.push_back({2050 * kMillisecond, FaultKind::kCorruptReplica, worker});
+    }
+    scenario.seed = seed;
+    scenario.jobs[0].submit_time = 2 * kSecond;
+    scenario.hardware.replica_sync_us = 100 * kMillisecond;
+    EXPECT_EQ(run_job(scenario).state(), "finished");
   }
 }
 
