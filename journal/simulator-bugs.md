@@ -39,8 +39,10 @@ four reruns also ended the seed, after 62 reruns, but holds more bytes.
 ## Regression tests
 
 `tests/unit/simulation/regression_test.cc` has scenarios for the drain, both upload bugs and the endless rollback; each
-was seen to fail with its fix reverted. Its slow-fsync scenario passed with the `Welcome` timeout reverted, so that bug,
-like the others, is covered by random seeds only.
+was seen to fail with its fix reverted. Its slow-fsync scenario passed with the `Welcome` timeout reverted, because only a
+handshake waits for the journal and the scenario had none. It now has its original delay of 4 s again, and adds a reset, a
+worker restart and a power loss of the scheduler. It fails if either the worker's or the scheduler's `Welcome` timeout is
+reverted. The other bugs of the table are covered by random seeds only.
 
 ## Found by the last 100,000 seeds
 
@@ -125,9 +127,9 @@ The weighted runs used a scratch copy in which two thirds of the fault kinds are
 
 - **Seed 61069974, fixed.** Reports of failed downloads waited through a scheduler pause of 16 s, which counted as time
   of failure. The source was quarantined 7 s after its port had reopened. No worker is now excluded for 1.2 leases after a pause.
-- **Seed 53017854, open.** Two handshakes shared a turn. The first `Welcome` dropped a replica that nothing needed, and the
+- **Seed 53017854, [fixed](#decisions-on-outdated-facts).** Two handshakes shared a turn. The first `Welcome` dropped a replica that nothing needed, and the
   second `Hello` reported a loss that needed it again, so its producer reran. In two turns the same events pass, but the
-  checker treats a turn as atomic. It costs one rerun and its ancestors. Neither the scheduler nor the check was changed.
+  checker treats a turn as atomic. It costs one rerun and its ancestors.
 - **Seed 63020643, fixed.** A slow journal made the submitter repeat its submit for 26 s, and it was then down for 50 s.
   The repeats did not count as contact, so the job failed for a minute of silence. They count now.
 - **Seed 63081041, fixed.** [The endless rollback](#the-endless-rollback) on one small disk: a nondeterministic root reached
@@ -135,9 +137,34 @@ The weighted runs used a scratch copy in which two thirds of the fault kinds are
 - **Seed 81238303, fixed**, the only failure of 300,000 at `2fddafb`. The workers with enough CPUs for a task were all
   draining, and its job failed as not fitting on nearly empty disks. Such a task now waits for a worker.
 
-At `d0121a2`, 2 of 400,000 seeds from 82000000 fail. Both are open, and both fail at `05ddcaa` too.
+At `d0121a2`, 2 of 400,000 seeds from 82000000 fail. Both fail at `05ddcaa` too.
 
-- **Seed 82160915.** A late result of the verification of a corrupt replica deleted its fresh replacement. The real host
+- **Seed 82160915, [fixed](#decisions-on-outdated-facts).** A late result of the verification of a corrupt replica deleted its fresh replacement. The real host
   compares the replica's serial number after hashing, so there the window is only the delivery of the event.
 - **Seed 82337396.** After a loss, a rollback of nearly the whole job did not fit on the one remaining disk, and the job
   failed for space.
+
+## Decisions on outdated facts
+
+Seeds 53017854 and 82160915 both replay on 0.2.0. In each, a delete rested on a fact that no longer held when the delete
+took effect. Each has a scenario in `tests/unit/simulation` that fails on 0.2.0 (2 of 20 and 22 of 40 seeds).
+
+| Seed | Rule | Fix | Rejected on paper |
+|---|---|---|---|
+| 53017854 | A replica is judged unneeded in one place: at the end of a turn, after that turn's losses | `Welcome` adopts every replica with current content. The delete of an unneeded one follows in the same frame | Ending the turn after each `Hello`: a mass reconnect would need one journal record per worker |
+| 82160915 | An answer names the file that it is about, not only the replica id, which a later download reuses | `VerifyReplica` and `ReplicaCorrupt` carry the download's token. The data port asks the state machine for a verification instead of starting one | Pinning the replica during the hash: its delete would wait for every queued verification |
+
+The worker's other answers cannot outlive their file: syncs and sandboxes pin it, a failed download has a token, and a scan
+excludes what was deleted meanwhile.
+
+## Which outputs a rollback keeps
+
+0.2.0 kept the output of every rerun while any rollback was open in the job, and the history checker was taught to skip
+those objects for the whole job. The checker again requires each delete within 10 s. It counts from the end of a rollback
+only for a rerun's output from which a rolled-back task derives, and the scheduler keeps only those.
+
+That rule alone can loop: two nondeterministic roots, each of whose rollbacks needs a deleted output of the other. So the
+outputs of a task that has caused two rollbacks still stay during every rollback.
+
+The first version put all retained objects back on the worklist at each slow tick. A non-empty worklist postpones the
+verdict on a disk stall, so seed 91000621 hung. Only objects that are no longer retained go back now.

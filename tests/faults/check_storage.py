@@ -39,9 +39,8 @@ def is_input_lost(history: History, job: Job, name: str) -> bool:
 
 
 def check_second_copies(history: History, job: Job) -> Iterator[Violation]:
-    """What cannot be remade is on two workers before its first consumer starts. This needs every worker's scans."""
-    if any(fault.target not in history.scans for fault in history.find_destructions(job.submit_time, math.inf)):
-        return
+    """What cannot be remade is on two workers before its first consumer starts."""
+    unscanned = {fault.target for fault in history.find_destructions(job.submit_time, math.inf)} - history.scans.keys()
     workers = [worker for worker, scans in history.scans.items() if scans[0]["time"] < job.submit_time - history.lease]
     for name in list(job.consumers):
         start = min((attempt.start for attempt in job.list_consumer_attempts(name)), default=math.inf)
@@ -53,7 +52,11 @@ def check_second_copies(history: History, job: Job) -> Iterator[Violation]:
         holders = {replica.worker for replica in job.replicas.get(name, []) if replica.last_absent <= end}
         is_kept = any(replica.start <= end < replica.last_seen for replica in job.replicas.get(name, []))
         if len(holders) == 1 and is_kept and sum(history.is_healthy(item, start, end) for item in workers) >= 2:
-            yield Violation("single_copy", f"a consumer of {name} started at {start}, and only {holders} held it")
+            message = f"a consumer of {name} started at {start}, and only {holders} held it"
+            if unscanned:
+                yield Violation("incomplete_history", f"{message}; the scans of {unscanned} are missing")
+            else:
+                yield Violation("single_copy", message)
 
 
 def find_commit_time(job: Job, task: str) -> float:
@@ -64,23 +67,53 @@ def find_commit_time(job: Job, task: str) -> float:
     return min((start for start in starts if start > end), default=math.inf)
 
 
+def list_descendants(job: Job, name: str) -> set[str]:
+    """Returns the tasks that read the object `name`, directly or through other tasks."""
+    descendants = set(job.consumers[name])
+    for task_name, task in job.tasks.items():
+        if any(get_producer(input_name) in descendants for input_name in task["inputs"]):
+            descendants.add(task_name)
+    return descendants
+
+
+def list_rollback_periods(job: Job, task: str) -> Iterator[tuple[float, float]]:
+    """Yields the periods from the end of a rerun that changed an ancestor's output until `task` has committed again."""
+    versions = (attempt.read["versions"] for attempt in job.attempts[task] if attempt.read)
+    for old_versions, new_versions in itertools.pairwise(versions):
+        for ancestor, number in old_versions.items() - new_versions.items():
+            rerun_ends = (attempt.end for attempt in job.attempts[ancestor] if attempt.number > number)
+            yield min(rerun_ends, default=-math.inf), find_commit_time(job, task)
+
+
+def find_release_time(job: Job, name: str) -> float:
+    """Returns when the last consumer of `name` committed. The output of a rerun is released only once no rollback can
+    need it: that of a descendant or, from the producer's second rerun on, any rollback.
+    """
+    release_time = max(find_commit_time(job, task) for task in job.consumers[name])
+    attempts = job.attempts[get_producer(name)]
+    failure_count = sum(bool(attempt.exit_code) for attempt in attempts)
+    rerun_count = max((attempt.number for attempt in attempts), default=1) - failure_count - 1
+    if rerun_count > 0:
+        tasks = job.tasks if rerun_count > 1 else list_descendants(job, name)
+        for start, end in sorted(period for task in tasks for period in list_rollback_periods(job, task)):
+            if start <= release_time < end:
+                release_time = end
+    return release_time
+
+
 def check_deletes(history: History, job: Job) -> Iterator[Violation]:
-    """An intermediate goes once its last consumer has committed, unless a rerun has made it during a rollback."""
+    """An intermediate goes soon after its release."""
     if job.outcome is None or job.outcome["state"] != "finished":
         return
-    versions = {item for attempt in job.list_attempts() if attempt.read for item in attempt.read["versions"].items()}
-    has_rollback = len(versions) > len(dict(versions))
     for name in job.replicas.keys() & job.consumers.keys() - set(job.list_results()):
         replicas = [replica for replica in job.replicas[name] if replica.last_seen - replica.start > DELETE_SECONDS]
-        if has_rollback and any(attempt.number > 1 for attempt in job.attempts[get_producer(name)]):
-            continue
         if (
             not replicas
             or not job.can_remake(name)
             or not 0 < len(job.consumers[name]) <= MAX_INTERMEDIATE_CONSUMER_COUNT
         ):
             continue
-        release_time = max(find_commit_time(job, task) for task in job.consumers[name])
+        release_time = find_release_time(job, name)
         deadline = release_time + DELETE_SECONDS
         for replica in (replica for replica in replicas if replica.start < release_time < deadline < replica.last_seen):
             if all(history.is_healthy(target, release_time, deadline) for target in (SCHEDULER, replica.worker)):

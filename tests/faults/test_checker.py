@@ -222,20 +222,44 @@ def test_excess_must_end_although_its_task_still_runs(script, used_bytes, fault,
     assert script.find_violations() == expected_kinds
 
 
-def test_second_copy_may_be_on_a_worker_whose_records_are_lost(script):
+@pytest.mark.parametrize(
+    ("destroyed_worker", "holders", "expected_kinds"),
+    [("w4", ["w1", "w2"], set()), ("w4", ["w1"], {"incomplete_history"}), ("w3", ["w1"], {"single_copy"})],
+)
+def test_destroyed_worker_excuses_no_single_copy(script, destroyed_worker, holders, expected_kinds):
     script.tasks["b"]["inputs"].append("files/f")
-    script.add_replica("files/f", "w1", 5, 150)
-    script.add_fault("destroy w4 250 inf")
-    assert script.find_violations() == set()
-
-
-@pytest.mark.parametrize(("attempt_number", "expected_kinds"), [(1, {"late_delete"}), (2, set())])
-def test_only_the_output_of_a_rerun_may_stay_during_a_rollback(script, attempt_number, expected_kinds):
-    for kind in ("start", "read", "write", "end"):
-        script.find_record("a", kind)["id"] = f"job a {attempt_number} 0"
-    script.find_record("c", "read")["versions"] = script.result["versions"] = {"a": 2}
-    script.add_replica("a/x", "w1", 11, 111)
+    for worker in holders:
+        script.add_replica("files/f", worker, 5, 150)
+    script.add_fault(f"destroy {destroyed_worker} 250 inf")
     assert script.find_violations() == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("attempt_number", "is_ancestor", "rollback_start", "delete_time", "is_late"),
+    [
+        (2, True, 40, 110, False),
+        (2, True, 40, 112, True),
+        (2, True, 70, 110, True),
+        (1, True, 40, 110, True),
+        (2, False, 40, 110, True),
+        (3, False, 40, 110, False),
+        (3, False, 40, 112, True),
+    ],
+)
+def test_output_of_a_rerun_stays_only_while_a_rollback_can_need_it(
+    script, attempt_number, is_ancestor, rollback_start, delete_time, is_late
+):
+    """p/x is released at 50, and the rollback of b ends at 100."""
+    task = {"results": [], "rerun": "consistent"}
+    chain = {"p": [], "q": ["p/x"], "r": ["q/x"]}
+    script.tasks = {name: {**task, "inputs": inputs} for name, inputs in chain.items()} | script.tasks
+    if is_ancestor:
+        script.tasks["b"]["inputs"].append("q/x")
+    for name, number, start in [("p", attempt_number, 2), ("q", 1, 45), ("r", 1, 50), ("a", 2, rollback_start)]:
+        script.add_attempt(name, number, "w1", start)
+    script.add_attempt("b", 2, "w2", 90, version=2)
+    script.add_replica("p/x", "w1", 3, delete_time)
+    assert ("late_delete" in script.find_violations()) == is_late
 
 
 @pytest.mark.parametrize(
