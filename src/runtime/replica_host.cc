@@ -55,32 +55,35 @@ bool ReplicaHost::report_if_corrupt(const ObjectId& id, std::optional<uint64_t> 
 
 void ReplicaHost::apply_effect(const StartDownload& effect) {
   downloading_ids_.insert(effect.id);
-  data_port_->start_download(
-      {.id = effect.id,
-       .fetch_id = effect.token,
-       .content = effect.content,
-       .source_address = effect.source_address,
-       .source_worker_id = effect.source_worker_id,
-       .path = store_.begin_download(effect.id, {effect.content.size_bytes, effect.content.checksum})});
+  data_port_->start_download({.id = effect.id,
+                              .fetch_id = effect.token,
+                              .content = effect.content,
+                              .source_address = effect.source_address,
+                              .source_worker_id = effect.source_worker_id,
+                              .path = store_.begin_download(
+                                  effect.id, {effect.content.size_bytes, effect.content.checksum}, effect.is_cache)});
 }
 
 void ReplicaHost::finish_download(const ObjectId& id) {
-  // After a failure the replica stays partial in the store, and its sync fails.
   if (absl::Status status = store_.finish_download(id); !status.ok()) log_warning("{}", get_message(status));
   asio::post(loop_.io_context, [this, id] {
     if (downloading_ids_.erase(id) == 0) return;
     offer_replica(id);
     loop_.handle_event(DownloadVerified{id});
+    if (!store_.find_replica(id)) loop_.handle_event(ReplicaCorrupt{id});
   });
 }
 
 void ReplicaHost::apply_effect(const SyncReplica& effect) {
-  if (!store_.find_replica(effect.id)) return loop_.post_event(ReplicaSynced{effect.id, false});
-  sync_queue_.sync_replicas({effect.id}, [this, id = effect.id](const absl::Status& status) {
+  const std::optional<ReplicaFile> replica = store_.find_replica(effect.id);
+  if (!replica) return loop_.post_event(ReplicaSynced{effect.id, false});
+  const auto report_status = [this, id = effect.id](const absl::Status& status) {
     if (!status.ok()) log_warning("cannot sync a download: {}", get_message(status));
     page_cache_.record_synced({&id, 1});
     loop_.post_event(ReplicaSynced{id, status.ok()});
-  });
+  };
+  if (!replica->is_cache) return sync_queue_.sync_replicas({effect.id}, report_status);
+  asio::post(promotion_pool_, [this, id = effect.id, report_status] { report_status(store_.promote_replica(id)); });
 }
 
 void ReplicaHost::apply_effect(const VerifyReplica& effect) {

@@ -23,6 +23,8 @@ class ReplicaHost {
         page_cache_(loop.background_pool, store, skip_sync),
         sync_queue_(store, skip_sync, log_capacity_bytes) {}
 
+  ~ReplicaHost() { promotion_pool_.stop(); }
+
   // Must succeed before any other call.
   absl::Status open_data_port(const TlsContext& tls, const DataPortOptions& options);
   DataPort& get_data_port() { return *data_port_; }
@@ -53,6 +55,7 @@ class ReplicaHost {
   PageCache page_cache_;
   std::unique_ptr<DataPort> data_port_;
   SyncQueue sync_queue_;
+  asio::thread_pool promotion_pool_{4};  // A promotion reads a whole replica, which must not delay the sync of outputs.
 };
 
 }  // namespace handoff::worker

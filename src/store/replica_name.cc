@@ -10,8 +10,8 @@ namespace handoff::worker {
 
 std::string format_replica_name(const ReplicaName& name) {
   if (!name.digest) return fmt::format("{}.{}.partial", name.id.object, name.id.attempt);
-  return fmt::format("{}.{}.{}.{}", name.id.object, name.id.attempt, name.digest->size_bytes,
-                     format_checksum(name.digest->checksum));
+  return fmt::format("{}.{}.{}.{}{}", name.id.object, name.id.attempt, name.digest->size_bytes,
+                     format_checksum(name.digest->checksum), name.is_cache ? ".cache" : "");
 }
 
 std::optional<ReplicaName> parse_replica_name(JobId job, const std::string& text) {
@@ -23,8 +23,9 @@ std::optional<ReplicaName> parse_replica_name(JobId job, const std::string& text
   }
   uint64_t size_bytes = 0;
   absl::uint128 checksum;
-  if (fields.size() == 4 && absl::SimpleAtoi(fields[2], &size_bytes) && absl::SimpleHexAtoi(fields[3], &checksum)) {
+  if (fields.size() >= 4 && absl::SimpleAtoi(fields[2], &size_bytes) && absl::SimpleHexAtoi(fields[3], &checksum)) {
     name.digest = FileDigest{size_bytes, {absl::Uint128Low64(checksum), absl::Uint128High64(checksum)}};
+    name.is_cache = fields.size() > 4;
   }
   if (format_replica_name(name) != text) return std::nullopt;
   return name;

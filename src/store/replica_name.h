@@ -12,11 +12,12 @@ namespace handoff::worker {
 struct ReplicaName {
   ObjectId id;
   std::optional<FileDigest> digest;  // Empty for a partial replica.
+  bool is_cache = false;             // Requires a digest.
 
   bool operator==(const ReplicaName&) const = default;
 };
 
-// Returns OBJECT.ATTEMPT.SIZE.CHECKSUM, or OBJECT.ATTEMPT.partial.
+// Returns OBJECT.ATTEMPT.SIZE.CHECKSUM, the same with .cache, or OBJECT.ATTEMPT.partial.
 std::string format_replica_name(const ReplicaName& name);
 
 // Accepts exactly the results of format_replica_name.

@@ -21,6 +21,8 @@ constexpr size_t kMaxOpenFilesPerSync = 128;
 // Concurrent syncs share the flushes of the disk's cache.
 constexpr size_t kFilesPerSyncThread = 8;
 constexpr std::string_view kCopySuffix = ".copy";
+// An empty file with a cache copy's name and this suffix shows that the copy is durable.
+constexpr std::string_view kMarkerSuffix = ".synced";
 
 std::optional<JobId> parse_job_name(const std::string& name) {
   JobId job = 0;
@@ -49,6 +51,42 @@ bool remove_stray_entry(const std::string& path) {
   return ::lstat(path.c_str(), &status) == 0 && remove_recursively(path).ok();
 }
 
+// Gives the promoted cache copies of a job directory the names of durable replicas.
+absl::Status rename_promoted_copies(JobId job, const std::string& directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> file_names, list_directory(directory));
+  bool has_renamed = false;
+  for (const std::string& file_name : file_names) {
+    std::optional<ReplicaName> name = parse_replica_name(job, file_name);
+    if (!name || !name->is_cache || !std::ranges::binary_search(file_names, file_name + std::string(kMarkerSuffix))) {
+      continue;
+    }
+    name->is_cache = false;
+    HANDOFF_RETURN_IF_ERROR(rename_file(directory + "/" + file_name, directory + "/" + format_replica_name(*name)));
+    has_renamed = true;
+  }
+  // The new names must be durable before the markers are removed.
+  return has_renamed ? sync_directory(directory) : absl::OkStatus();
+}
+
+// Hashes the file without the page cache, which keeps the right bytes after a failed writeback. A file system that
+// refuses O_DIRECT is read after its cached pages are dropped.
+absl::StatusOr<FileDigest> hash_from_disk(int descriptor) {
+  if (::fcntl(descriptor, F_SETFL, O_DIRECT) != 0) ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+  struct alignas(4096) Buffer {
+    char bytes[1 << 20];
+  };
+  const auto buffer = std::make_unique_for_overwrite<Buffer>();
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t size_bytes, get_file_size(descriptor));
+  Hasher hasher;
+  for (uint64_t offset = 0; offset < size_bytes;) {
+    const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor, buffer->bytes, sizeof(Buffer), offset));
+    if (count <= 0) return make_errno_status(count < 0 ? errno : EIO, "read");
+    hasher.add_bytes({buffer->bytes, static_cast<size_t>(count)});
+    offset += count;
+  }
+  return FileDigest{size_bytes, hasher.get_checksum()};
+}
+
 }  // namespace
 
 absl::StatusOr<FileDescriptor> open_replica(const std::string& path) {
@@ -71,9 +109,9 @@ std::string ReplicaStore::get_path(const ReplicaName& name) const {
   return fmt::format("{}/{}/{}", jobs_directory_, name.id.job, format_replica_name(name));
 }
 
-void ReplicaStore::register_replica(const ObjectId& id, const FileDigest& digest) {
+void ReplicaStore::register_replica(const ObjectId& id, const FileDigest& digest, bool is_cache) {
   const std::lock_guard lock(mutex_);
-  entries_[id] = {digest, ++last_serial_, true};
+  entries_[id] = {digest, ++last_serial_, true, is_cache};
 }
 
 absl::StatusOr<DirectoryState> ReplicaStore::reclaim_replicas() {
@@ -96,12 +134,14 @@ absl::StatusOr<DirectoryState> ReplicaStore::reclaim_replicas() {
 
 absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& replicas) {
   HANDOFF_ASSIGN_OR_RETURN(const std::string directory, make_job_directory(job));
+  HANDOFF_RETURN_IF_ERROR(rename_promoted_copies(job, directory));
   HANDOFF_ASSIGN_OR_RETURN(std::vector<std::string> file_names, list_directory(directory));
   std::vector<std::string> log_paths;
   for (const std::string& file_name : file_names) {
+    const ReplicaName name = parse_replica_name(job, file_name).value_or(ReplicaName{});
     if (file_name.ends_with(kLogSuffix)) {
       log_paths.push_back(directory + "/" + file_name);
-    } else if (!parse_replica_name(job, file_name).value_or(ReplicaName{}).digest) {
+    } else if (!name.digest || name.is_cache) {
       // The periodic scan and the removal of the job directory retry a failure.
       remove_recursively(directory + "/" + file_name, /*detaches_mounts=*/true).IgnoreError();
     }
@@ -113,7 +153,7 @@ absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& re
   for (const std::string& file_name : file_names) {
     const std::string path = directory + "/" + file_name;
     const std::optional<ReplicaName> name = parse_replica_name(job, file_name);
-    if (!name || !name->digest) continue;
+    if (!name || !name->digest || name->is_cache) continue;
     std::error_code error;
     if (find_replica(name->id) || std::filesystem::file_size(path, error) != name->digest->size_bytes) {
       remove_recursively(path).IgnoreError();
@@ -193,19 +233,19 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
   return digest;
 }
 
-std::string ReplicaStore::begin_download(const ObjectId& id, const FileDigest& digest) {
+std::string ReplicaStore::begin_download(const ObjectId& id, const FileDigest& digest, bool is_cache) {
   const std::lock_guard lock(mutex_);
   is_job_durable_.try_emplace(id.job);
-  entries_.try_emplace(id, Entry{digest});
+  entries_.try_emplace(id, Entry{.digest = digest, .is_cache = is_cache});
   return get_path({id});
 }
 
 absl::Status ReplicaStore::finish_download(const ObjectId& id) {
   std::unique_lock lock(mutex_);
-  const FileDigest digest = entries_.at(id).digest;
+  const Entry entry = entries_.at(id);
   lock.unlock();
-  HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path({id, digest})));
-  register_replica(id, digest);
+  HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path({id, entry.digest, entry.is_cache})));
+  register_replica(id, entry.digest, entry.is_cache);
   return absl::OkStatus();
 }
 
@@ -215,7 +255,7 @@ std::optional<ReplicaFile> ReplicaStore::find_replica(const ObjectId& id) const 
   if (found == entries_.end() || !found->second.is_complete) return std::nullopt;
   const Entry entry = found->second;
   lock.unlock();
-  return ReplicaFile{get_path({id, entry.digest}), entry.digest, entry.serial};
+  return ReplicaFile{get_path({id, entry.digest, entry.is_cache}), entry.digest, entry.serial, entry.is_cache};
 }
 
 std::vector<absl::Status> ReplicaStore::sync_replicas(std::span<const ObjectId> ids) {
@@ -253,6 +293,25 @@ absl::Status ReplicaStore::sync_job_directory(JobId job) {
   return absl::OkStatus();
 }
 
+absl::Status ReplicaStore::promote_replica(const ObjectId& id) {
+  const std::optional<ReplicaFile> replica = find_replica(id);
+  if (!replica) return absl::NotFoundError("the replica is not complete");
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_replica(replica->path));
+  HANDOFF_RETURN_IF_ERROR(sync_file(file.get()));
+  HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest, hash_from_disk(file.get()));
+  {
+    const std::lock_guard lock(mutex_);
+    Entry& entry = entries_.at(id);
+    // A task may have written to the old inode after replace_file, which verifies and syncs the new one.
+    if (digest != replica->digest && entry.serial == replica->serial) {
+      return absl::DataLossError(fmt::format("{} fails its checksum", replica->path));
+    }
+    entry.may_have_marker = true;
+  }
+  HANDOFF_RETURN_IF_ERROR(write_file(replica->path + std::string(kMarkerSuffix), ""));
+  return sync_job_directory(id.job);
+}
+
 bool ReplicaStore::is_corrupt(const ObjectId& id) const {
   const std::optional<ReplicaFile> replica = find_replica(id);
   if (!replica) return false;
@@ -288,10 +347,12 @@ absl::Status ReplicaStore::replace_file(const ObjectId& id, uint64_t serial, int
 
 absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
   ReplicaName name{id};
+  bool may_have_marker = false;
   {
     const std::lock_guard lock(mutex_);
     if (const auto entry = entries_.extract(id)) {
-      if (entry.mapped().is_complete) name.digest = entry.mapped().digest;
+      if (entry.mapped().is_complete) name = {id, entry.mapped().digest, entry.mapped().is_cache};
+      may_have_marker = entry.mapped().may_have_marker;
       orphans_.erase(id);
     } else if (const auto orphan = orphans_.extract(id)) {
       name = orphan.mapped();
@@ -299,6 +360,10 @@ absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
   }
   const std::string path = get_path(name);
   free_space_.measure_bytes();
+  // A marker that a power loss restores must not vouch for a later, unsynced copy with the same name.
+  if (may_have_marker && ::unlink((path + std::string(kMarkerSuffix)).c_str()) == 0) {
+    sync_directory(get_job_path(id.job)).IgnoreError();
+  }
   if (::unlink(path.c_str()) == 0 || errno == ENOENT) return absl::OkStatus();
   const absl::Status status = remove_recursively(path);
   const std::lock_guard lock(mutex_);
@@ -321,7 +386,9 @@ bool ReplicaStore::remove_unknown_job(const std::string& name) {
 bool ReplicaStore::note_scanned_file(const ReplicaName& name) {
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.find(name.id);
-  if (entry != entries_.end()) return !name.digest || *name.digest == entry->second.digest;
+  if (entry != entries_.end()) {
+    return !name.digest || (*name.digest == entry->second.digest && name.is_cache == entry->second.is_cache);
+  }
   orphans_.try_emplace(name.id, name);
   return true;
 }
@@ -340,7 +407,8 @@ DiskScanned ReplicaStore::scan_disk(const std::function<bool(const std::string&)
       const std::optional<ReplicaName> name = parse_replica_name(*job, file_name);
       if (name && note_scanned_file(*name)) {
         scan.replicas.push_back(name->id);
-      } else if (!file_name.ends_with(kCopySuffix) && !file_name.ends_with(kLogSuffix) && !is_in_use(path)) {
+      } else if (!file_name.ends_with(kCopySuffix) && !file_name.ends_with(kLogSuffix) &&
+                 !file_name.ends_with(kMarkerSuffix) && !is_in_use(path)) {
         scan.stray_file_count += remove_stray_entry(path);
       }
     }

@@ -25,7 +25,8 @@ inline constexpr mode_t kReplicaMode = 0755;
 struct ReplicaFile {
   std::string path;
   FileDigest digest;
-  uint64_t serial = 0;  // Identifies the inode: it changes when the file is replaced.
+  uint64_t serial = 0;    // Identifies the inode: it changes when the file is replaced.
+  bool is_cache = false;  // Stored as a cache copy, whether or not it has been promoted since.
 };
 
 // Thread-safe. The calls block on the disk unless they say otherwise. New replicas are not synced.
@@ -34,7 +35,7 @@ class ReplicaStore {
   explicit ReplicaStore(const std::filesystem::path& jobs_directory) : jobs_directory_(jobs_directory.string()) {}
 
   // Registers and syncs the complete replicas that an earlier process left, without reading them, and removes every
-  // other file. The result has no identity.
+  // other file, including cache copies that were not promoted. The result has no identity.
   absl::StatusOr<DirectoryState> reclaim_replicas();
 
   FreeSpace& get_free_space() { return free_space_; }
@@ -51,8 +52,9 @@ class ReplicaStore {
   absl::StatusOr<FileDigest> add_file(const ObjectId& id, const std::string& path, bool must_copy = false,
                                       const DiskClaim& claim_disk = {});
 
-  // Registers a partial replica unless the id is known, and returns its path. No I/O.
-  std::string begin_download(const ObjectId& id, const FileDigest& digest);
+  // Registers a partial replica unless the id is known, and returns its path. The first call decides whether the
+  // replica is stored as a cache copy. No I/O.
+  std::string begin_download(const ObjectId& id, const FileDigest& digest, bool is_cache = false);
   // Gives a verified download its final name.
   absl::Status finish_download(const ObjectId& id);
 
@@ -61,6 +63,10 @@ class ReplicaStore {
 
   // Makes the replicas and their directory entries durable, and returns one status for each.
   std::vector<absl::Status> sync_replicas(std::span<const ObjectId> ids);
+
+  // Syncs a cache copy, verifies the bytes on the disk, and records durably that it outlives a restart. Its path stays
+  // the same, because other threads may be about to open it. Must not overlap with delete_replica.
+  absl::Status promote_replica(const ObjectId& id);
 
   // Rehashes a replica. False if it is intact, unknown, or cannot be checked for lack of memory or descriptors.
   bool is_corrupt(const ObjectId& id) const;
@@ -79,11 +85,13 @@ class ReplicaStore {
     FileDigest digest;
     uint64_t serial = 0;
     bool is_complete = false;
+    bool is_cache = false;
+    bool may_have_marker = false;  // Of a promotion.
   };
 
   std::string get_job_path(JobId job) const;
   std::string get_path(const ReplicaName& name) const;
-  void register_replica(const ObjectId& id, const FileDigest& digest);
+  void register_replica(const ObjectId& id, const FileDigest& digest, bool is_cache = false);
   absl::Status reclaim_job(JobId job, std::vector<StoredReplica>& replicas);
   // Returns true if the entry of jobs/ existed and belonged to no known job.
   bool remove_unknown_job(const std::string& name);

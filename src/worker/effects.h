@@ -90,9 +90,11 @@ struct StartDownload {
   ObjectContent content;
   std::string source_address;  // Empty: a client will push the bytes.
   uint64_t source_worker_id = 0;
+  bool is_cache = false;  // Without a SyncReplica, the host does not list the replica after a restart.
 };
 
-// Makes a verified download durable. Answer: ReplicaSynced.
+// Makes a verified download durable. One that was stored as a cache copy is also verified again, from the disk.
+// Answer: ReplicaSynced.
 struct SyncReplica {
   ObjectId id;
 };

@@ -111,10 +111,16 @@ void ReplicaTable::set_state(const ObjectId& id, Replica& replica, State state) 
 
 void ReplicaTable::handle_fetch(const pb::Fetch& fetch) {
   const ObjectId id = from_proto(fetch.id());
-  const auto [entry, is_new] = replicas_.try_emplace(id, Replica{.content = from_proto(fetch.content())});
+  const auto [entry, is_new] =
+      replicas_.try_emplace(id, Replica{.content = from_proto(fetch.content()), .is_cache = fetch.is_cache()});
   Replica& replica = entry->second;
   const bool is_repeat = std::exchange(replica.fetch_id, fetch.fetch_id()) == fetch.fetch_id();
-  if (replica.state == State::kComplete && !is_repeat) report_completion(id, replica);
+  if (!fetch.is_cache() && replica.is_cache) {
+    replica.owes_fetch_report = true;
+    require_durability(id, replica);
+  } else if (replica.state == State::kComplete && !is_repeat) {
+    report_completion(id, replica);
+  }
   if (replica.state >= State::kSyncing) return;
   replica.source_address = fetch.source_address();
   replica.source_worker_id = fetch.source_worker_id();
@@ -126,12 +132,40 @@ void ReplicaTable::handle_fetch(const pb::Fetch& fetch) {
   }
 }
 
+void ReplicaTable::handle_sync_request(const ObjectId& id) {
+  Replica* replica = find_value(replicas_, id);
+  if (replica == nullptr) return report_loss(id);
+  replica->owes_sync_report = true;
+  if (replica->is_cache) return require_durability(id, *replica);
+  if (replica->state == State::kComplete) send_owed_reports(id, *replica);
+}
+
+void ReplicaTable::require_durability(const ObjectId& id, Replica& replica) {
+  if (replica.state != State::kComplete) {
+    replica.is_cache = false;
+  } else if (!std::exchange(replica.is_promoting, true)) {
+    start_sync(id);
+  }
+}
+
+void ReplicaTable::start_sync(const ObjectId& id) {
+  pin_replica(id);
+  context_.effects.emplace_back(SyncReplica{id});
+}
+
+void ReplicaTable::send_owed_reports(const ObjectId& id, Replica& replica) {
+  if (std::exchange(replica.owes_fetch_report, false)) report_completion(id, replica);
+  if (std::exchange(replica.owes_sync_report, false)) {
+    to_proto(id, context_.add_report()->mutable_replica_synced()->mutable_id());
+  }
+}
+
 void ReplicaTable::start_download(const ObjectId& id, Replica& replica) {
   if (!std::exchange(replica.has_file, true)) context_.disk.stored_bytes += replica.content.size_bytes;
   set_state(id, replica, State::kDownloading);
   replica.token = ++last_token_;
-  context_.effects.emplace_back(
-      StartDownload{id, replica.token, replica.content, replica.source_address, replica.source_worker_id});
+  context_.effects.emplace_back(StartDownload{id, replica.token, replica.content, replica.source_address,
+                                              replica.source_worker_id, replica.is_cache});
 }
 
 void ReplicaTable::admit_downloads() {
@@ -166,6 +200,7 @@ void ReplicaTable::report_completion(const ObjectId& id, const Replica& replica)
   pb::FetchFinished* report = context_.add_report()->mutable_fetch_finished();
   to_proto(id, report->mutable_id());
   report->set_fetch_id(replica.fetch_id);
+  report->set_is_cache(replica.is_cache);
 }
 
 void ReplicaTable::report_progress() {
@@ -189,9 +224,14 @@ void ReplicaTable::handle_event(const DownloadProgressed& event) {
 void ReplicaTable::handle_event(const DownloadVerified& event) {
   Replica* replica = find_value(replicas_, event.id);
   if (replica == nullptr || !replica->has_file || replica->state >= State::kSyncing) return;
-  set_state(event.id, *replica, State::kSyncing);
-  pin_replica(event.id);
-  context_.effects.emplace_back(SyncReplica{event.id});
+  if (replica->is_cache) {
+    set_state(event.id, *replica, State::kComplete);
+    report_completion(event.id, *replica);
+  } else {
+    set_state(event.id, *replica, State::kSyncing);
+    replica->owes_fetch_report = true;
+    start_sync(event.id);
+  }
 }
 
 void ReplicaTable::handle_event(const DownloadFailed& event) {
@@ -203,14 +243,14 @@ void ReplicaTable::handle_event(const DownloadFailed& event) {
 void ReplicaTable::handle_event(const ReplicaSynced& event) {
   unpin_replica(event.id);
   Replica* replica = find_value(replicas_, event.id);
-  if (replica == nullptr || replica->state != State::kSyncing) return;
-  if (event.succeeded) {
-    set_state(event.id, *replica, State::kComplete);
-    report_completion(event.id, *replica);
-  } else {
-    release_file(event.id, *replica);
-    fail_download(event.id, *replica, pb::FetchFailed::CAUSE_LOCAL_DISK);
+  if (replica == nullptr || (replica->state != State::kSyncing && !replica->is_promoting)) return;
+  if (!event.succeeded) {
+    drop_corrupt_replica({event.id});
+    return;
   }
+  set_state(event.id, *replica, State::kComplete);
+  replica->is_cache = replica->is_promoting = false;
+  send_owed_reports(event.id, *replica);
 }
 
 void ReplicaTable::handle_event(const ReplicasDeleted& event) {
@@ -278,6 +318,7 @@ void ReplicaTable::list_inventory(pb::Hello* hello) const {
     pb::InventoryEntry* entry = hello->add_replicas();
     to_proto(id, entry->mutable_id());
     to_proto(replica.content, entry->mutable_content());
+    entry->set_is_cache(replica.is_cache);
   }
 }
 

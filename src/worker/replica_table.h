@@ -35,6 +35,7 @@ class ReplicaTable {
   void report_loss(const ObjectId& id);
 
   void handle_fetch(const pb::Fetch& fetch);
+  void handle_sync_request(const ObjectId& id);
   void verify_replica(const ObjectId& id);
   void handle_event(const DownloadProgressed& event);
   void handle_event(const DownloadVerified& event);
@@ -68,8 +69,12 @@ class ReplicaTable {
   struct Replica {
     ObjectContent content;
     State state = State::kWaiting;
-    bool has_file = false;       // Counted in DiskUsage.
-    bool predates_scan = false;  // Complete when the running scan began.
+    bool has_file = false;           // Counted in DiskUsage.
+    bool predates_scan = false;      // Complete when the running scan began.
+    bool is_cache = false;           // Not synced, or to be left so. Never changes to true.
+    bool is_promoting = false;       // A complete cache copy with a pending SyncReplica effect.
+    bool owes_fetch_report = false;  // FetchFinished is due when the replica becomes durable.
+    bool owes_sync_report = false;   // Likewise ReplicaSynced.
     SandboxId owner = 0;
     uint64_t fetch_id = 0;
     uint64_t token = 0;
@@ -83,6 +88,10 @@ class ReplicaTable {
   void start_download(const ObjectId& id, Replica& replica);
   void fail_download(const ObjectId& id, Replica& replica, pb::FetchFailed::Cause cause);
   void report_completion(const ObjectId& id, const Replica& replica);
+  void start_sync(const ObjectId& id);
+  // Makes the replica durable: now if it is complete, and otherwise when its download ends.
+  void require_durability(const ObjectId& id, Replica& replica);
+  void send_owed_reports(const ObjectId& id, Replica& replica);
   void release_file(const ObjectId& id, Replica& replica);
   void delete_file(const ObjectId& id, uint64_t size_bytes);
   void admit_downloads();

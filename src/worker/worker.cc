@@ -132,6 +132,8 @@ void Worker::handle_message(pb::SchedulerMessage& message) {
       return drop_job(message.drop_job().job());
     case pb::SchedulerMessage::kVerifyReplica:
       return replicas_.verify_replica(from_proto(message.verify_replica().id()));
+    case pb::SchedulerMessage::kSyncReplica:
+      return replicas_.handle_sync_request(from_proto(message.sync_replica().id()));
     case pb::SchedulerMessage::kCheckDigest:
       context_.add_report()->mutable_digest_result()->set_matches(replicas_.compute_digest() ==
                                                                   message.check_digest().digest());

@@ -12,7 +12,7 @@ from pathlib import Path
 from logged_task import Record, append_record, get_time
 
 # OBJECT.ATTEMPT.SIZE.CHECKSUM, as in docs/formats.md.
-REPLICA_FILE_NAME = re.compile(r"\d+\.\d+\.\d+\.[0-9a-f]{32}")
+REPLICA_FILE_NAME = re.compile(r"\d+\.\d+\.\d+\.[0-9a-f]{32}(\.cache)?")
 OBJECT_NAME = re.compile(rb'"name": "([^"]+)"')
 # Covers the start of an object's header, also inside the archive of a directory.
 NAME_SEARCH_BYTES = 4096

@@ -45,7 +45,7 @@ void ReplicaStore::run_effect(const worker::StartDownload& effect) {
   const ObjectId id = effect.id;
   SIMULATION_EXPECT(!deleting_ids_.contains(id), "{} downloads {} during its delete", host_.machine.name, id);
   if (!disk_.files.contains(id)) {
-    create_file(id, effect.content);
+    create_file(id, effect.content).is_cache = effect.is_cache;
     if (effect.content.size_bytes > 0) host_.check_disk_admission();
   }
   const ReplicaFile& file = disk_.files.at(id);
@@ -116,7 +116,7 @@ void ReplicaStore::finish_download(const ObjectId& id, std::optional<pb::FetchFa
   if (!failure && file.is_corrupt) {
     failure = pb::FetchFailed::CAUSE_CORRUPT;
     stored_bytes_ -= file.stored_bytes;
-    file = {file.content};
+    file = {.content = file.content, .is_cache = file.is_cache};
   }
   if (failure) return host_.deliver_event(worker::DownloadFailed{id, token, *failure});
   file.is_complete = true;
@@ -128,9 +128,11 @@ void ReplicaStore::run_effect(const worker::SyncReplica& effect) {
   SIMULATION_EXPECT(disk_.files.contains(effect.id), "{} syncs {}, which it lacks", host_.machine.name, effect.id);
   host_.machine.sync_bytes(disk_.files.at(effect.id).stored_bytes, [this, id = effect.id] {
     SIMULATION_EXPECT(disk_.files.contains(id), "{} deleted {} during its sync", host_.machine.name, id);
-    const bool succeeded = world_.get_time() >= host_.machine.failing_disk_until;
-    disk_.files.at(id).is_synced = succeeded;
-    host_.deliver_event(worker::ReplicaSynced{id, succeeded});
+    ReplicaFile& file = disk_.files.at(id);
+    // The promotion of a cache copy also verifies it.
+    file.is_synced = world_.get_time() >= host_.machine.failing_disk_until && !(file.is_cache && file.is_corrupt);
+    if (file.is_synced) file.is_cache = false;
+    host_.deliver_event(worker::ReplicaSynced{id, file.is_synced});
   });
 }
 
@@ -178,7 +180,13 @@ void ReplicaStore::run_effect(const worker::ScanDisk&) {
 
 void ReplicaStore::record_inventory(const pb::Hello& hello) {
   unanswered_ids_.clear();
-  for (const pb::InventoryEntry& entry : hello.replicas()) unanswered_ids_.insert(from_proto(entry.id()));
+  for (const pb::InventoryEntry& entry : hello.replicas()) {
+    const ObjectId id = from_proto(entry.id());
+    const auto file = disk_.files.find(id);
+    SIMULATION_EXPECT(entry.is_cache() || file == disk_.files.end() || file->second.is_synced,
+                      "{} lists {} as durable, and it is not synced", host_.machine.name, id);
+    unanswered_ids_.insert(id);
+  }
 }
 
 void ReplicaStore::mark_unlisted_replicas(const pb::Welcome& welcome) {

@@ -18,6 +18,7 @@ struct ReplicaFile {
   bool is_complete = false;
   bool is_synced = false;
   bool is_corrupt = false;
+  bool is_cache = false;  // Stored as a cache copy and not promoted.
 };
 
 struct WorkerDisk {

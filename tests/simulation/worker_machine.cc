@@ -32,7 +32,7 @@ void WorkerMachine::stop_process(bool is_power_loss) {
   is_powered_off_ = is_power_loss;
   for (auto entry = disk.files.begin(); entry != disk.files.end();) {
     ReplicaFile& file = entry->second;
-    if (!file.is_complete || (!file.is_synced && world.random.draw_bool(0.5))) {
+    if (!file.is_complete || file.is_cache || (!file.is_synced && world.random.draw_bool(0.5))) {
       entry = disk.files.erase(entry);
       continue;
     }

@@ -16,7 +16,8 @@ constexpr uint64_t kLogCapacityBytes = 8 << 20;
 
 TEST(ReplicaNameTest, ParsesOnlyCanonicalNames) {
   for (const ReplicaName& name :
-       {ReplicaName{{3, 4, 5}}, ReplicaName{{3, UINT32_MAX, 1}, FileDigest{7, {1, UINT64_MAX}}}}) {
+       {ReplicaName{{3, 4, 5}}, ReplicaName{{3, UINT32_MAX, 1}, FileDigest{7, {1, UINT64_MAX}}},
+        ReplicaName{{3, 4, 5}, FileDigest{7}, true}}) {
     EXPECT_EQ(parse_replica_name(3, format_replica_name(name)), name);
   }
   for (const char* text : {"", "sandbox-1", "4.5", "04.5.partial", "4.5.7.abc", "4.5.partial.copy", "-4.5.partial"}) {
@@ -59,6 +60,37 @@ TEST_F(StoreTest, ReclaimsOnlyCompleteReplicas) {
   EXPECT_EQ(state.replicas[0].id, complete_id);
   EXPECT_EQ(state.replicas[0].content, (ObjectContent{5, hash_bytes("bytes")}));
   EXPECT_EQ(list_job_files().size(), 1);
+}
+
+TEST_F(StoreTest, RestartKeepsOnlyPromotedCacheCopies) {
+  const std::string bytes = generate_bytes(3'000'001, 1);
+  add_cache_copy(1, bytes);
+  const ObjectId promoted_id = add_cache_copy(2, bytes);
+  const std::string path = get_replica_path(promoted_id);
+  ASSERT_OK(store_.promote_replica(promoted_id));
+  EXPECT_EQ(get_replica_path(promoted_id), path);
+  EXPECT_EQ(store_.scan_disk([](const std::string&) { return false; }).stray_file_count, 0);
+
+  ReplicaStore restarted(directory_ / "jobs");
+  const DirectoryState state = get_value(restarted.reclaim_replicas());
+  ASSERT_EQ(state.replicas.size(), 1);
+  EXPECT_EQ(state.replicas[0].id, promoted_id);
+  EXPECT_FALSE(restarted.is_corrupt(promoted_id));
+  EXPECT_EQ(list_job_files().size(), 1);
+}
+
+TEST_F(StoreTest, PromotionRefusesChangedCacheCopy) {
+  const ObjectId id = add_cache_copy(1, "bytes");
+  ASSERT_OK(write_file(get_replica_path(id), "bytez"));
+  EXPECT_TRUE(absl::IsDataLoss(store_.promote_replica(id)));
+  EXPECT_TRUE(get_value(ReplicaStore(directory_ / "jobs").reclaim_replicas()).replicas.empty());
+}
+
+TEST_F(StoreTest, DeleteRemovesPromotedCopyWithItsMarker) {
+  const ObjectId id = add_cache_copy(1, "");
+  ASSERT_OK(store_.promote_replica(id));
+  ASSERT_OK(store_.delete_replica(id));
+  EXPECT_TRUE(list_job_files().empty());
 }
 
 TEST_F(StoreTest, ScanRemovesStrayEntriesAndListsOrphans) {
