@@ -16,6 +16,7 @@ def main() -> None:
     parser.add_argument("--program", required=True, help="absolute path of synthetic_task on the workers")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--max-tasks", type=int, default=10_000, help="approximate limit (default: 10000)")
+    parser.add_argument("--disk-hints", action="store_true", help="give each task its exact output size as `disk`")
     parser.add_argument("--describe", action="store_true", help="print the stages instead of the job")
     arguments = parser.parse_args()
     pipeline = draw_pipeline(arguments.seed, arguments.max_tasks)
@@ -23,7 +24,7 @@ def main() -> None:
     if arguments.describe:
         pprint.pprint(pipeline, width=240)
     else:
-        write_nodes(WorkloadWriter(arguments.program), nodes)
+        write_nodes(WorkloadWriter(arguments.program), nodes, arguments.disk_hints)
     print(*get_simulator_arguments(pipeline, nodes), file=sys.stderr)
 
 

@@ -216,10 +216,11 @@ def build_nodes(pipeline: Pipeline) -> list[Node]:
     return [node for node in PipelineBuilder(pipeline).nodes if node.inputs or node.outputs]
 
 
-def write_nodes(writer: WorkloadWriter, nodes: list[Node]) -> None:
+def write_nodes(writer: WorkloadWriter, nodes: list[Node], has_disk_hints: bool = False) -> None:
     for node in nodes:
         keys = {"cpus": node.cpus} if node.cpus > 1 else {}
         outputs, sleep_ms = node.outputs or {"summary": 1024}, round(node.seconds * 1000)
+        keys |= {"disk": sum(outputs.values())} if has_disk_hints else {}
         writer.add_task(
             node.name, node.inputs, outputs, sleep_ms=sleep_ms, fail_attempts=0, is_result=not node.outputs, **keys
         )

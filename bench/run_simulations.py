@@ -22,7 +22,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from simulation_cases import SUITES, Case
-from simulator import BUILD_DIRECTORY, Run, Simulator
+from simulator import BUILD_DIRECTORY, DEFAULT_PROGRAM, Run, Simulator
 
 BENCH_DIRECTORY = Path(__file__).resolve().parent
 DEFAULT_SUITES = ["random", "traces", "references", "standard", "shapes"]
@@ -96,7 +96,7 @@ def run_case(case: Case, simulators: dict[str, Simulator], arguments: argparse.N
     generated = subprocess.run(command, capture_output=True, text=True, check=True)
     job, result = generated.stdout, Result(case)
     for seed in range(1, arguments.seeds + 1) if case.seed is None else [case.seed]:
-        options = shlex.split(f"{case.options} {generated.stderr} {arguments.options} --seed {seed}")
+        options = shlex.split(f"{generated.stderr} {case.options} {arguments.options} --seed {seed}")
         for name, simulator in simulators.items():
             if case.faults:
                 run, ratio = run_with_faults(simulator, case, job, options, name == SUBJECT)
@@ -171,8 +171,9 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> int:
     arguments = parse_arguments()
     arguments.cache_directory.mkdir(parents=True, exist_ok=True)
-    program = os.path.relpath(BUILD_DIRECTORY / "handoff_simulator")
-    subject = Simulator(program, (), arguments.cache_directory, arguments.timeout).make_variant(arguments.simulator)
+    subject = Simulator(DEFAULT_PROGRAM, (), arguments.cache_directory, arguments.timeout).make_variant(
+        arguments.simulator
+    )
     simulators = {SUBJECT: subject}
     for name, _, text in (comparison.partition("=") for comparison in arguments.compare):
         simulators[name] = subject.make_variant(text)

@@ -16,7 +16,7 @@ DISK_LIMITS = {"disk-limited": "94MB", "tight-disks": "79MB"}  # A tenth of the 
 @dataclass(frozen=True)
 class Case:
     name: str
-    generator: str  # A script of this directory and its arguments. Its stderr has further simulator options.
+    generator: str  # A script and its arguments. Its stderr has simulator options, which `options` overrides.
     options: str = ""  # Of `handoff_simulator performance`.
     faults: str = ""  # Further options, in which a value such as 0.3T is a share of the fault-free makespan.
     # The options of the run that the one with faults is compared to. None: the fault-free run, on the mean capacity.
@@ -103,7 +103,7 @@ def list_fleet_cases(arguments: argparse.Namespace) -> Iterator[Case]:
     """The full campaign with real sizes and run times, for about 8 hours."""
     count, seed = arguments.workers, arguments.first_seed
     generator = (
-        f"generate_campaign.py --cohorts {25 * count // 2} --outputs-per-region 2 --batch-size 25 --sleep-ms 320000 "
+        f"generate_campaign.py --cohorts {25 * count // 2} --outputs-per-region 2 --batch-size 25 --sleep-ms 260000 "
         f"--min-bytes 20000000 --max-bytes 500000000 --panel-bytes 500000000 --seed {seed}"
     )
     options = f"--preset eight-core --workers {count} --disk-limit 400GB --chunk-size 128MB"
@@ -133,6 +133,14 @@ def list_disk_cases(arguments: argparse.Namespace) -> Iterator[Case]:
             yield Case(f"losses-{workers}-{megabytes}MB-{rate}#{seed}", generator, options, seed=seed)
 
 
+def list_admission_cases(arguments: argparse.Namespace) -> Iterator[Case]:
+    """Random pipelines on the smallest disks with which they must not fail."""
+    for seed in range(arguments.first_seed, arguments.first_seed + arguments.count):
+        generator = f"generate_pipeline.py --seed {seed} --max-tasks 1000{' --disk-hints' if seed % 2 else ''}"
+        options = f"--minimal-disks --workers {[1, 2, 5][seed % 3]} --jobs {3 if seed % 5 == 0 else 1} --timeout-s 1e7"
+        yield Case(f"admission-{seed}", generator, options, seed=seed)
+
+
 SUITES: dict[str, Callable[[argparse.Namespace], Iterator[Case]]] = {
     "random": list_random_cases,
     "traces": list_trace_cases,
@@ -142,6 +150,7 @@ SUITES: dict[str, Callable[[argparse.Namespace], Iterator[Case]]] = {
     "losses": list_loss_cases,
     "slow": list_slow_cases,
     "disks": list_disk_cases,
+    "admission": list_admission_cases,
     "full": list_full_cases,
     "fleet": list_fleet_cases,
 }

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import hashlib
+import os
 import re
 import shlex
 import subprocess
@@ -12,6 +13,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "build"
+DEFAULT_PROGRAM = os.path.relpath(BUILD_DIRECTORY / "handoff_simulator")
+TIMEOUT_ERROR = "no result within the real-time limit"
 
 
 @dataclass(frozen=True)
@@ -19,6 +22,10 @@ class Run:
     command: str  # For the job in job.jsonl.
     error: str  # Empty if the job finished.
     figures: dict[str, float]
+
+    @property
+    def has_timed_out(self) -> bool:
+        return self.error.startswith(TIMEOUT_ERROR)
 
     @property
     def makespan_seconds(self) -> float:
@@ -84,7 +91,7 @@ class Simulator:
             try:
                 result = subprocess.run(command, capture_output=True, text=True, timeout=self.timeout_seconds)
             except subprocess.TimeoutExpired:
-                return f"no result within timeout_seconds={self.timeout_seconds}"
+                return f"{TIMEOUT_ERROR} of {self.timeout_seconds} s"
         return result.stdout + result.stderr or f"exit_code={result.returncode}"
 
 

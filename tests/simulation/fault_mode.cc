@@ -46,10 +46,11 @@ void print_scenario(const Scenario& scenario) {
   }
 }
 
-int run_seed(uint64_t seed, bool is_traced, Totals& totals) {
+int run_seed(uint64_t seed, const FaultModeOptions& options, Totals& totals) {
   Scenario scenario = generate_random_scenario(seed);
-  scenario.is_traced = is_traced;
-  if (is_traced) {
+  scenario.is_traced = options.is_traced;
+  scenario.has_strict_admission = options.has_strict_admission;
+  if (options.is_traced) {
     std::setvbuf(stdout, nullptr, _IOLBF, 0);  // An abort must not lose the end of the trace.
     print_scenario(scenario);
   }
@@ -72,14 +73,14 @@ int run_seed(uint64_t seed, bool is_traced, Totals& totals) {
 }
 
 // Each seed has its own process, so that an abort or an endless loop fails only that seed.
-pid_t start_seed(uint64_t seed, bool is_traced, Totals& totals) {
+pid_t start_seed(uint64_t seed, const FaultModeOptions& options, Totals& totals) {
   std::fflush(stdout);
   const pid_t child = fork();
   HANDOFF_CHECK(child >= 0, "fork failed: {}", std::strerror(errno));
   if (child > 0) return child;
   const rlimit cpu_limit = {kMaxCpuSecondsPerSeed, kMaxCpuSecondsPerSeed};
   setrlimit(RLIMIT_CPU, &cpu_limit);
-  const int exit_code = run_seed(seed, is_traced, totals);
+  const int exit_code = run_seed(seed, options, totals);
   std::fflush(stdout);
   _exit(exit_code);
 }
@@ -97,7 +98,7 @@ int run_fault_mode(const FaultModeOptions& options) {
     while (running_seeds.size() < options.process_count && started_count < options.seed_count &&
            failure_count < options.max_failure_count) {
       const uint64_t seed = options.first_seed + started_count++;
-      running_seeds[start_seed(seed, options.is_traced, totals)] = seed;
+      running_seeds[start_seed(seed, options, totals)] = seed;
     }
     if (running_seeds.empty()) break;
     int status = 0;

@@ -10,6 +10,7 @@ struct FaultModeOptions {
   uint64_t seed_count = 1;
   uint32_t process_count = 1;
   uint64_t max_failure_count = 20;
+  bool has_strict_admission = false;
   bool is_traced = false;
 };
 

@@ -217,6 +217,7 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
     const bool has_lost_submitter = !status.errors().empty() &&
                                     status.errors(0).find("were not uploaded") != std::string::npos &&
                                     get_longest_client_outage(world_.scenario, turn_time_) >= kUploadTimeoutUs;
+    if (world_.scenario.has_strict_admission && has_failed_for_disk_space(status)) check_disk_failure(job);
     const bool has_cause = has_lost_submitter ||
                            std::ranges::count(job.ledger.tasks, TaskState::kFailed, &TaskRow::state) > 0 ||
                            std::ranges::any_of(std::views::iota(size_t{0}, job.ledger.objects.size()), is_abandoned) ||

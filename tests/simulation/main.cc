@@ -14,6 +14,8 @@ void add_fault_options(CLI::App& command, FaultModeOptions& options) {
   command.add_option("--count", options.seed_count, "The number of consecutive seeds");
   command.add_option("--processes", options.process_count, "Seeds to run in parallel")->check(CLI::PositiveNumber);
   command.add_option("--max-failures", options.max_failure_count, "Stop after this many failing seeds");
+  command.add_flag("--strict-admission", options.has_strict_admission,
+                   "Accept no failure for space of a job that fits");
   command.add_flag("--trace", options.is_traced, "Print the scenario, and every message, record, event and effect");
 }
 
@@ -31,6 +33,7 @@ void add_machine_options(CLI::App& command, PerformanceOptions& options) {
   command.add_option("--workers", options.worker_count)->check(CLI::PositiveNumber);
   command.add_option("--cpus", options.worker.cpus, "Per worker")->check(CLI::PositiveNumber);
   command.add_option("--disk-limit", options.worker.disk_limit_bytes, "Per worker")->transform(size);
+  command.add_flag("--minimal-disks", options.has_minimal_disks, "The smallest limit with which the job must not fail");
   command.add_option("--link-rate", options.worker.link_bytes_per_second, "Per second, each way")->transform(size);
   command.add_option("--read-rate", hardware.read_bytes_per_second, "Per second of task time")->transform(size);
   command.add_option("--write-rate", hardware.write_bytes_per_second, "Per second of task time")->transform(size);

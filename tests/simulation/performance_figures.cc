@@ -141,11 +141,10 @@ void print_figures(const Scenario& scenario, const SimulationResult& result) {
              workload.remote_bytes / cluster.link_bytes_per_second,
              1 - sum_lost_cpu_seconds(scenario, result.makespan_us) / cluster.full_speed_cpu_count /
                      (result.makespan_us / 1e6));
-  fmt::print(
-      "half_idle_share={:.4f} wait_median_s={:.3f} wait_p99_s={:.3f} wait_max_s={:.3f}\n",
-      result.timeline.get_time_below(cluster.cpu_count / 2, submit_time, result.makespan_us) / 1e6 / makespan_seconds,
-      result.timeline.get_wait_quantile(0.5) / 1e6, result.timeline.get_wait_quantile(0.99) / 1e6,
-      result.timeline.get_wait_quantile(1) / 1e6);
+  fmt::print("half_idle_share={:.4f} wait_median_s={:.3f} wait_p99_s={:.3f} wait_max_s={:.3f}\n",
+             1 - result.timeline.get_half_busy_us() / 1e6 / makespan_seconds,
+             result.timeline.get_wait_quantile(0.5) / 1e6, result.timeline.get_wait_quantile(0.99) / 1e6,
+             result.timeline.get_wait_quantile(1) / 1e6);
   fmt::print("written_gb={:.3f} moved_gb={:.3f} moved_per_written={:.4f} max_copies_sent={:.2f}\n",
              workload.output_bytes / 1e9, cluster.moved_bytes / 1e9, cluster.moved_bytes / workload.output_bytes,
              cluster.max_sent_bytes / workload.hottest_object_bytes);

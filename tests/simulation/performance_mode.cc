@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "job/job_file.h"
+#include "simulation/disk_demand.h"
 #include "simulation/performance_figures.h"
 #include "simulation/simulation.h"
 
@@ -72,6 +73,11 @@ Scenario build_scenario(const PerformanceOptions& options, std::shared_ptr<const
                     .status_interval_us = convert_seconds(options.status_interval_seconds)};
   Random random(~options.seed);
   add_workers(options, random, scenario);
+  if (options.has_minimal_disks) {
+    const DiskDemand demand(*job.graph);
+    const uint64_t limit_bytes = demand.get_peak_factor() * demand.compute_peak_bytes();
+    for (WorkerSettings& worker : scenario.workers) worker.disk_limit_bytes = limit_bytes;
+  }
   add_random_losses(options, random, scenario);
   add_permanent_losses(options, scenario);
   if (options.scheduler_crash_seconds) {

@@ -16,6 +16,7 @@ struct PerformanceOptions {
   uint32_t worker_count = 16;
   uint32_t workers_per_machine = 1;  // Affects only Hello.machine_id.
   WorkerSettings worker;
+  bool has_minimal_disks = false;  // Overrides worker.disk_limit_bytes.
   HardwareSettings hardware;
   SchedulerOptions scheduler;
 

@@ -59,6 +59,11 @@ class PromiseChecker : public Observer {
   bool may_be_unrecoverable(const JobHistory& job, ObjectIndex object) const;
   size_t count_faults(std::initializer_list<FaultKind> kinds) const;
 
+  // admission_checks.cc.
+  void check_disk_failure(const JobHistory& job) const;
+  // Returns, by task, whether it has yet to run or rerun. Adds the existing objects that those read to `is_stored`.
+  std::vector<bool> find_remaining_tasks(const JobHistory& job, std::vector<bool>& is_stored) const;
+
   World& world_;
   ReplicaHistory replicas_;
   std::map<JobId, JobHistory> jobs_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulation/disk_demand.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random_job.h"
 
@@ -58,6 +59,7 @@ TimeUs draw_jobs(Random& random, Scenario& scenario) {
   TimeUs serial_time_us = 0;
   uint64_t working_set_bytes = 1;
   uint64_t largest_task_bytes = 1;
+  uint64_t promised_bytes = 1, upload_bytes = 0;
   for (int count = random.draw_choice({1, 1, 1, 2, 3}); count > 0; --count) {
     RandomJob job = generate_random_job(random, max_cpus, favors_rollback(scenario));
     const TimeUs job_time_us = job.total_sleep_us + job.total_bytes / link_bytes_per_second * kSecond +
@@ -71,15 +73,21 @@ TimeUs draw_jobs(Random& random, Scenario& scenario) {
     serial_time_us += job_time_us;
     working_set_bytes += job.working_set_bytes;
     largest_task_bytes = std::max(largest_task_bytes, job.largest_task_bytes);
+    const DiskDemand demand(*job.scenario.graph);
+    promised_bytes = std::max(promised_bytes, demand.get_peak_factor() * demand.compute_peak_bytes());
+    upload_bytes += demand.get_upload_bytes();
   }
 
-  enum DiskSize { kLarge, kSufficient, kTight };
-  const DiskSize size = random.draw_choice({kLarge, kLarge, kSufficient, kTight});
+  enum DiskSize { kLarge, kSufficient, kMinimal, kTight };
+  const DiskSize size = random.draw_choice({kLarge, kLarge, kSufficient, kMinimal, kTight});
+  // The smallest disk on which no job may fail for space without a loss.
+  const uint64_t minimal_bytes = promised_bytes + (scenario.jobs.size() > 1 ? 2 * upload_bytes : 0);
   for (WorkerSettings& worker : scenario.workers) {
     if (size == kSufficient) worker.disk_limit_bytes = 2 * working_set_bytes;
+    if (size == kMinimal) worker.disk_limit_bytes = minimal_bytes * random.draw_choice({1.0, 1.0, 1.2});
     if (size == kTight) worker.disk_limit_bytes = random.draw_log_uniform(largest_task_bytes, 4 * largest_task_bytes);
   }
-  for (JobScenario& job : scenario.jobs) job.may_exceed_disks = size == kTight;
+  for (JobScenario& job : scenario.jobs) job.may_exceed_disks = size >= kMinimal;
   return serial_time_us;
 }
 

@@ -121,6 +121,7 @@ struct Scenario {
   uint32_t invariant_check_period = 0;  // Scheduler::check_invariants runs once in this many turns. 0: never.
   TimeUs deadline = 0;                  // Every job must have ended by then.
   bool is_checked = true;  // Whether PromiseChecker observes the run. Its cost grows with the number of workers.
+  bool has_strict_admission = false;  // Whether PromiseChecker applies check_disk_failure.
   bool is_traced = false;
   bool is_measured = false;       // Whether to record the TaskTimeline and the scheduler's CPU time.
   TimeUs status_interval_us = 0;  // How often to print the status of the running job. 0: never.

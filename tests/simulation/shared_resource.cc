@@ -28,6 +28,7 @@ void SharedResource::update_progress() {
 }
 
 void SharedResource::schedule_next_end() {
+  on_change_();
   if (requests_.empty()) return;
   const double delay_us = std::max(0.0, requests_.begin()->first - service_clock_us_) / get_speed();
   events_.schedule_action(std::llround(delay_us), [this, generation = ++timer_generation_] {

@@ -94,7 +94,7 @@ void TaskRunner::run_effect(const worker::StartAttempt& effect) {
   sandbox.step_us = (sandbox.command.sleep_us + io_us - shared_us) * sandbox.slowdown / (sandbox.command.put_count + 1);
   sandbox.start_time = world_.get_time();
   sandbox.start_leased_time = host_.get_leased_time();
-  if (world_.scenario.is_measured) world_.timeline.record_cpu_change(world_.get_time(), sandbox.assign->spec().cpus());
+  host_.machine.add_command_cpus(sandbox.assign->spec().cpus());
   if (shared_us == 0) return schedule_step(sandbox, sandbox.step_us, &TaskRunner::write_next_outputs);
   const Action start_first_step = [this, id = sandbox.id, shared_us] {
     Sandbox* sandbox = find_running_sandbox(id);
@@ -174,7 +174,7 @@ void TaskRunner::end_processes(Sandbox& sandbox, std::optional<int> exit_code) {
   const int64_t cpus = sandbox.assign->spec().cpus();
   host_.machine.statistics.busy_cpu_seconds += cpus * run_time_us / 1e6;
   host_.machine.statistics.work_cpu_seconds += cpus * (run_time_us - sandbox.core_wait_us) / sandbox.slowdown / 1e6;
-  if (world_.scenario.is_measured) world_.timeline.record_cpu_change(world_.get_time(), -cpus);
+  host_.machine.add_command_cpus(-cpus);
   world_.observer->observe_attempt_exit(sandbox.attempt, exit_code);
 }
 

@@ -17,16 +17,10 @@ void TaskTimeline::record_success(const pb::Assign& assign, TimeUs start_time, T
   if (ready_time >= 0) waits_us_.push_back(start_time - ready_time);
 }
 
-TimeUs TaskTimeline::get_time_below(double cpu_count, TimeUs start_time, TimeUs end_time) const {
-  TimeUs total_us = 0, previous_time = start_time;
-  int64_t busy_cpu_count = 0;
-  for (const auto& [change_time, cpu_change] : cpu_changes_) {
-    const TimeUs time = std::clamp(change_time, start_time, end_time);
-    if (busy_cpu_count < cpu_count) total_us += time - previous_time;
-    previous_time = time;
-    busy_cpu_count += cpu_change;
-  }
-  return total_us + (busy_cpu_count < cpu_count ? end_time - previous_time : 0);
+void TaskTimeline::record_cpu_change(TimeUs time, int64_t cpu_change) {
+  if (2 * busy_cpu_count_ >= cpu_count_) half_busy_us_ += time - last_change_time_;
+  last_change_time_ = time;
+  busy_cpu_count_ += cpu_change;
 }
 
 TimeUs TaskTimeline::get_wait_quantile(double fraction) const {

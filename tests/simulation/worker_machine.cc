@@ -1,5 +1,7 @@
 #include "simulation/worker_machine.h"
 
+#include <algorithm>
+
 #include "simulation/worker_host.h"
 
 namespace handoff::simulation {
@@ -10,7 +12,7 @@ WorkerMachine::WorkerMachine(World& world, uint32_t index)
       node(kFirstWorkerNode + index),
       name(fmt::format("w{}", index)),
       settings(world.scenario.workers[index]),
-      cores(world.events, settings.cpus),
+      cores(world.events, settings.cpus, [this] { add_command_cpus(0); }),
       disk_bandwidth_(world.events, 1) {}
 
 WorkerMachine::~WorkerMachine() = default;
@@ -84,6 +86,12 @@ TimeUs WorkerMachine::draw_disk_duration(TimeUs base_us) {
 double WorkerMachine::get_slowdown() const {
   return settings.slowdown *
          (world.get_time() >= settings.degradation.start_time ? settings.degradation.cpu_factor : 1);
+}
+
+void WorkerMachine::add_command_cpus(int64_t cpu_change) {
+  command_cpu_count_ += cpu_change;
+  const int64_t count = std::clamp<int64_t>(cores.get_request_count(), command_cpu_count_, settings.cpus);
+  world.timeline.record_cpu_change(world.get_time(), count - std::exchange(busy_cpu_count_, count));
 }
 
 void WorkerMachine::queue_background_work(double cpu_us, Action on_end) {

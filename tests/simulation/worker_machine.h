@@ -46,6 +46,8 @@ class WorkerMachine {
   SourceState get_source_state(NodeId client, const ObjectId& id, const ObjectContent& content) const;
   TimeUs draw_disk_duration(TimeUs base_us);
   double get_slowdown() const;
+  // Call when a command starts or ends. A CPU is busy while a command has it or it does the work of a machine cost.
+  void add_command_cpus(int64_t cpu_change);
 
   // Calls `on_end` once one of the worker's threads has had `cpu_us` of a core at full speed.
   void queue_background_work(double cpu_us, Action on_end);
@@ -74,6 +76,8 @@ class WorkerMachine {
   SharedResource disk_bandwidth_;
   std::deque<std::pair<double, Action>> background_queue_;
   uint32_t busy_thread_count_ = 0;
+  int64_t command_cpu_count_ = 0;
+  int64_t busy_cpu_count_ = 0;
   std::unique_ptr<WorkerHost> host_;
   TimeUs start_time_ = 0;
   bool is_powered_off_ = false;

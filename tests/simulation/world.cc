@@ -12,6 +12,9 @@ World::World(const Scenario& scenario)
       random(scenario.seed),
       network(events, random, scenario),
       observer(std::make_unique<Observer>()) {
+  int64_t cpu_count = 0;
+  for (const WorkerSettings& worker : scenario.workers) cpu_count += worker.cpus;
+  timeline = TaskTimeline(cpu_count);
   for (uint32_t index = 0; index < scenario.workers.size(); ++index) {
     workers.push_back(std::make_unique<WorkerMachine>(*this, index));
   }

@@ -1,9 +1,11 @@
-// The simulator itself: exact replay, and the links on which performance mode's figures rest.
+// The simulator itself: exact replay, and the models on which performance mode's figures rest.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <cstdio>
 
+#include "job/job_file.h"
+#include "simulation/disk_demand.h"
 #include "simulation/random_scenario.h"
 #include "simulation/simulation.h"
 #include "simulation/transfer.h"
@@ -35,9 +37,10 @@ TEST(ReplayTest, TracingDoesNotChangeTheHistory) {
 }
 
 // Returns when the last of the transfers of 100 MB has ended, on links of 100 MB/s.
-double measure_transfer_seconds(const std::vector<std::pair<uint32_t, uint32_t>>& sources_and_targets) {
+double measure_transfer_seconds(const std::vector<std::pair<uint32_t, uint32_t>>& sources_and_targets,
+                                const HardwareSettings& hardware = {}) {
   constexpr uint64_t kSizeBytes = 100'000'000;
-  const Scenario scenario = {.workers = std::vector<WorkerSettings>(4)};
+  const Scenario scenario = {.hardware = hardware, .workers = std::vector<WorkerSettings>(4)};
   World world(scenario);
   size_t running_count = sources_and_targets.size();
   for (const auto& [source, target] : sources_and_targets) {
@@ -61,6 +64,62 @@ TEST(LinkTest, TransfersShareEachDirectionOfALink) {
   EXPECT_NEAR(measure_transfer_seconds({{0, 1}, {1, 0}, {2, 3}}), 1, 0.02);
   EXPECT_NEAR(measure_transfer_seconds({{0, 1}, {0, 2}, {0, 3}}), 3, 0.02);
   EXPECT_NEAR(measure_transfer_seconds({{1, 0}, {2, 0}, {3, 0}}), 3, 0.02);
+}
+
+TEST(MachineCostTest, SendingAndReceivingShareOneCore) {
+  const HardwareSettings hardware = {.transfer_cpu_seconds_per_gb = 50};
+  EXPECT_NEAR(measure_transfer_seconds({{0, 1}, {0, 2}}, hardware), 10, 0.2);
+  EXPECT_NEAR(measure_transfer_seconds({{0, 1}, {0, 2}, {2, 0}, {3, 0}}, hardware), 20, 0.4);
+}
+
+// Chains of three tasks, which take 1 s each and write 4, 40 and 1 MB.
+std::shared_ptr<const JobGraph> make_chains(int chain_count, bool has_hints) {
+  std::string text;
+  for (int chain = 0; chain < chain_count; ++chain) {
+    std::string input;
+    for (const int megabytes : {4, 40, 1}) {
+      const std::string name = fmt::format("t{}-{}", megabytes, chain);
+      text += fmt::format(R"({{"name":"{0}","inputs":[{1}],"outputs":["o"]{2},)"
+                          R"("command":["task","{0}","--sleep-ms","1000","o:{3}000000"]}})"
+                          "\n",
+                          name, input, has_hints ? fmt::format(R"(,"disk":"{}MB")", megabytes) : "", megabytes);
+      input = fmt::format(R"("{}/o")", name);
+    }
+  }
+  return compile_json_lines(text, {}).value().graph;
+}
+
+SimulationResult run_chain(const HardwareSettings& hardware, const WorkerSettings& worker = {}) {
+  return run_simulation({.hardware = hardware,
+                         .workers = {worker},
+                         .jobs = {{.graph = make_chains(1, true)}},
+                         .deadline = 100 * kSecond,
+                         .is_measured = true});
+}
+
+TEST(MachineCostTest, SyncsDelayConsumersAndLeaveTheCpuIdle) {
+  const SimulationResult result = run_chain({.sync_bytes_per_second = 10e6});
+  EXPECT_NEAR(result.makespan_us / 1e6, 3 + 4.5, 0.2);
+  EXPECT_NEAR(result.timeline.get_half_busy_us() / 1e6, 3, 0.1);
+  EXPECT_LT(result.timeline.get_wait_quantile(1), 20 * kMillisecond);
+}
+
+TEST(MachineCostTest, DegradationSlowsTheTasksThatStartLater) {
+  EXPECT_NEAR(run_chain({}, {.degradation = {1500 * kMillisecond, 10}}).makespan_us / 1e6, 2 + 10, 0.4);
+}
+
+TEST(DiskDemandTest, ChainsNeedTheSpaceOfOneChain) {
+  const auto graph = make_chains(60, /*has_hints=*/true);
+  const DiskDemand demand(*graph);
+  EXPECT_EQ(demand.compute_peak_bytes(), 44'000'000);
+  EXPECT_EQ(demand.get_peak_factor(), 1);
+  EXPECT_EQ(DiskDemand(*make_chains(60, /*has_hints=*/false)).get_peak_factor(), 2);
+
+  std::vector<bool> is_remaining(graph->get_task_count(), true), is_stored(graph->get_object_count());
+  const TaskIndex saved_task = graph->find_task("t4-59").value();
+  is_remaining[saved_task] = false;
+  is_stored[graph->get_first_output(saved_task)] = true;
+  EXPECT_EQ(demand.compute_peak_bytes(is_remaining, is_stored), 48'000'000);
 }
 
 }  // namespace
