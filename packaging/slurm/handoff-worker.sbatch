@@ -11,7 +11,14 @@
 set -euo pipefail
 
 directory=$(mktemp -d "${HANDOFF_SCRATCH:-${TMPDIR:-/tmp}}/handoff-XXXXXX")
-trap 'rm -rf "$directory"' EXIT
+
+# The worker's supervisor holds the lock until the tasks are dead. They may have left read-only directories.
+remove_directory() {
+  trap '' TERM
+  flock --wait 1 "$directory/lock" true || true
+  rm -rf "$directory" 2> /dev/null || { chmod -R u+rwX "$directory" && rm -rf "$directory"; }
+}
+trap remove_directory EXIT
 
 options=(--directory "$directory" --name "$SLURMD_NODENAME-$SLURM_JOB_ID" --cpus "$SLURM_CPUS_ON_NODE")
 options+=(--idle-timeout "${HANDOFF_IDLE_TIMEOUT:-10m}")
@@ -25,7 +32,22 @@ if [[ $(squeue --noheader --job "$SLURM_JOB_ID" --Format TimeLimit | head -n 1) 
   options+=(--time-limit "$((end_time - $(date +%s) - margin_seconds))s")
 fi
 
-# scancel signals the worker itself, which then drains. This shell stays to remove the directory.
-trap : TERM
+# scancel and preemption send SIGTERM to every process, and SIGKILL after KillWait seconds. The worker drains for the
+# first half of that time, and is killed if it still runs after two thirds. The rest is for removing the directory.
+kill_wait_seconds=$(scontrol show config | awk '$1 == "KillWait" { print $3 }')
+[[ $* == *--drain-timeout* ]] || options+=(--drain-timeout "$((kill_wait_seconds * 500 + 1))ms")
+
 echo "handoff worker ${options[*]} $*"
-handoff worker "${options[@]}" "$@"
+is_cancelled=false
+trap is_cancelled=true TERM
+handoff worker "${options[@]}" "$@" &
+worker_id=$!
+wait "$worker_id" && exit || exit_code=$?
+$is_cancelled || exit "$exit_code"
+trap '' TERM
+for ((count = 0; count < kill_wait_seconds * 20 / 3; ++count)); do
+  kill -0 "$worker_id" 2> /dev/null || break
+  sleep 0.1
+done
+kill -KILL "$worker_id" 2> /dev/null || true
+wait "$worker_id"

@@ -181,6 +181,13 @@ void watch_temporary_cluster(int parent_socket, Launcher& launcher) {
   const int null_descriptor = open("/dev/null", O_RDWR | O_CLOEXEC);
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null_descriptor, descriptor);
   const bool is_temporary = stop_listener < 0;
+  if (is_temporary) {
+    // A batch system signals every process of a job, and this one must outlive the others to remove the directory.
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int signal_number : {SIGTERM, SIGINT, SIGHUP, SIGPIPE}) sigaddset(&signals, signal_number);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  }
   Launcher launcher(options, access);
   const absl::Status status = launcher.start_processes(access);
   const bool is_reported = write_all(parent_socket, status.ok() ? kReadyMessage : get_message(status)).ok();

@@ -72,6 +72,14 @@ def test_home_of_tasks_is_a_directory_that_systemd_creates_for_the_worker():
     assert home in re.search(r"^StateDirectory=(.*)", unit, re.MULTILINE)[1].split()
 
 
+def test_systemd_waits_for_the_default_drain():
+    unit = (REPOSITORY / "packaging/systemd/handoff-worker.service").read_text()
+    usage = run_command(BINARY, "worker", "--help", directory=REPOSITORY)
+    minutes, seconds = re.search(r"--drain-timeout DURATION=(?:(\d+)m)?(\d+)s", usage).groups(default=0)
+    drain_seconds = 60 * int(minutes) + int(seconds)
+    assert int(re.search(r"^TimeoutStopSec=(\d+)$", unit, re.MULTILINE)[1]) >= 1.5 * drain_seconds
+
+
 def test_upgrade_keeps_units_enabled_and_removal_disables_them(tmp_path):
     root = tmp_path / "root"
     install_package(root)

@@ -89,3 +89,32 @@ def test_array_of_workers_runs_job_and_drains_on_cancel(cluster, run_slurm_comma
     run_slurm_command("scancel", "--me")
     wait_until(lambda: [row["state"] for row in cluster.get_json("workers")] == ["drained"] * 2, "both are drained")
     wait_until(lambda: not list((tmp_path / "scratch").iterdir()), "the workers' directories are removed")
+
+
+def test_cancel_leaves_nothing_although_no_peer_takes_the_replicas(cluster, run_slurm_command, tmp_path):
+    """KillWait has its default. One worker has a --drain-timeout beyond it."""
+    script = REPOSITORY / "packaging/slurm/handoff-worker.sbatch"
+    for options in ([], ["--drain-timeout", "10m"]):
+        run_slurm_command("sbatch", "--cpus-per-task=1", "--mem=500M", script, "--listen", "127.0.0.1:0", *options)
+    wait_until(lambda: [row["state"] for row in cluster.get_json("workers")] == ["active"] * 2, "two workers")
+    tasks = [{"name": "root", "command": "echo genome > out/x", "outputs": ["x"], "rerun": "never"}]
+    command = f"touch {tmp_path}/started; sleep 600"
+    job_id = cluster.submit([*tasks, {"name": "reader", "command": command, "inputs": ["root/x"], "retries": 0}])
+    wait_until((tmp_path / "started").exists)
+
+    run_slurm_command("scancel", "--me")
+    wait_until(lambda: not run_slurm_command("squeue", "--noheader"), "every Slurm job has ended")
+    assert list((tmp_path / "scratch").iterdir()) == []
+    # Slurm's SIGTERM is no failure of the task.
+    assert cluster.get_tasks(job_id)["reader"]["state"] != "failed"
+
+
+def test_cancel_of_a_local_run_removes_its_temporary_cluster(run_slurm_command, tmp_path):
+    command = (
+        f"TMPDIR={tmp_path}/scratch handoff run --local 1 --array 1 -- sh -c 'touch {tmp_path}/started; sleep 600'"
+    )
+    run_slurm_command("sbatch", "--mem=500M", "--wrap", command)
+    wait_until((tmp_path / "started").exists)
+    run_slurm_command("scancel", "--me")
+    wait_until(lambda: not run_slurm_command("squeue", "--noheader"), "every Slurm job has ended")
+    wait_until(lambda: not list((tmp_path / "scratch").iterdir()), "the directory is removed", timeout=10)
