@@ -156,12 +156,12 @@ absl::Status unpack_entry(archive* reader, archive_entry* entry, const fs::path&
   const fs::path path = root / relative_path;
   const mode_t mode = archive_entry_hardlink(entry) == nullptr ? archive_entry_mode(entry) : 0;
   if (S_ISREG(mode)) {
-    HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file,
-                             open_file(path, O_WRONLY | O_CREAT | O_EXCL, normalize_permissions(mode)));
+    HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL,
+                                                                  (mode & S_IXUSR) != 0 ? ACCESSPERMS : kUserFileMode));
     return check_result(reader, archive_read_data_into_fd(reader, file.get()));
   }
   if (S_ISDIR(mode)) {
-    if (::mkdir(path.c_str(), 0755) != 0) return make_errno_status(errno, path.native());
+    if (::mkdir(path.c_str(), kUserDirectoryMode) != 0) return make_errno_status(errno, path.native());
     directories.insert(relative_path.native());
     return absl::OkStatus();
   }
@@ -189,7 +189,7 @@ absl::Status pack_directory(const fs::path& directory, int archive_descriptor, c
 
 // archive_write_disk is not used, because it changes the umask, which all threads share.
 absl::Status unpack_directory(int archive_descriptor, const fs::path& directory) {
-  if (::mkdir(directory.c_str(), 0755) != 0) return make_errno_status(errno, directory.native());
+  if (::mkdir(directory.c_str(), kUserDirectoryMode) != 0) return make_errno_status(errno, directory.native());
   const ArchiveHandle reader(archive_read_new(), archive_free);
   archive_read_support_format_tar(reader.get());
   HANDOFF_RETURN_IF_ERROR(

@@ -1,6 +1,7 @@
 #include "base/file.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -43,6 +44,16 @@ absl::Status write_and_rename(const fs::path& temporary_path, const fs::path& pa
   HANDOFF_RETURN_IF_ERROR(sync_file(file.get()));
   if (::rename(temporary_path.c_str(), path.c_str()) != 0) return make_errno_status(errno, "rename");
   return sync_directory(path.parent_path());
+}
+
+// A missing `path` is not an error.
+absl::Status restrict_to_owner(const fs::path& path) {
+  struct stat attributes;
+  if (::stat(path.c_str(), &attributes) != 0 || (attributes.st_mode & (S_IRWXG | S_IRWXO)) == 0 ||
+      ::chmod(path.c_str(), attributes.st_mode & S_IRWXU) == 0) {
+    return absl::OkStatus();
+  }
+  return make_errno_status(errno, "chmod " + path.string());
 }
 
 }  // namespace
@@ -142,11 +153,28 @@ absl::Status make_directory_durably(const fs::path& directory) {
   if (parent.has_relative_path() && !fs::exists(parent, error)) {
     HANDOFF_RETURN_IF_ERROR(make_directory_durably(parent));
   }
-  HANDOFF_RETURN_IF_ERROR(make_directories(directory));
+  // An error other than EEXIST recurs here, with its message.
+  if (::mkdir(directory.c_str(), kPrivateDirectoryMode) != 0) HANDOFF_RETURN_IF_ERROR(make_directories(directory));
   HANDOFF_RETURN_IF_ERROR(sync_directory(directory));
   // A parent that another user created may be unreadable, and then its entries are not ours to sync.
   const absl::Status status = sync_directory(directory / "..");
   return get_errno(status) == EACCES ? absl::OkStatus() : status;
+}
+
+absl::Status make_private_directory(const fs::path& directory, std::initializer_list<const char*> patterns) {
+  HANDOFF_RETURN_IF_ERROR(make_directory_durably(directory));
+  struct stat attributes;
+  if (::stat(directory.c_str(), &attributes) != 0) return make_errno_status(errno, directory.native());
+  bool is_shared = attributes.st_uid != ::geteuid() || (attributes.st_mode & S_ISVTX) != 0;
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory));
+  for (const std::string& name : names) {
+    if (std::ranges::any_of(patterns, [&](const char* pattern) { return ::fnmatch(pattern, name.c_str(), 0) == 0; })) {
+      HANDOFF_RETURN_IF_ERROR(restrict_to_owner(directory / name));
+    } else if (!name.starts_with(kTemporaryPrefix)) {
+      is_shared = true;
+    }
+  }
+  return is_shared ? absl::OkStatus() : restrict_to_owner(directory);
 }
 
 absl::StatusOr<std::vector<std::string>> list_directory(const fs::path& directory) {

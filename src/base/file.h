@@ -1,4 +1,5 @@
 // Blocking file operations. Functions that take a path name it in their errors. All are thread-safe.
+// New files are private to the user by default; one that is the user's own, such as a result, needs kUserFileMode.
 #pragma once
 
 #include <fcntl.h>
@@ -16,11 +17,17 @@
 
 namespace handoff {
 
+inline constexpr mode_t kPrivateFileMode = 0600;
+inline constexpr mode_t kPrivateDirectoryMode = 0700;
+// These leave the permissions to the umask.
+inline constexpr mode_t kUserFileMode = 0666;
+inline constexpr mode_t kUserDirectoryMode = 0777;
+
 // Is called before `size_bytes` are written, and refuses them with an error. An empty one refuses nothing.
 using DiskClaim = std::function<absl::Status(uint64_t size_bytes)>;
 
 // open(2) with O_CLOEXEC added to `flags`.
-absl::StatusOr<FileDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode = 0644);
+absl::StatusOr<FileDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode = kPrivateFileMode);
 
 // These retry short transfers and EINTR. The reads return less than buffer.size() only at the end of the file.
 absl::Status write_all(int descriptor, std::string_view bytes);
@@ -34,10 +41,11 @@ absl::StatusOr<uint64_t> get_file_size(int descriptor);
 absl::StatusOr<std::string> read_file(const std::filesystem::path& path);
 
 // Creates or truncates `path`, without a sync.
-absl::Status write_file(const std::filesystem::path& path, std::string_view contents, mode_t mode = 0644);
+absl::Status write_file(const std::filesystem::path& path, std::string_view contents, mode_t mode = kPrivateFileMode);
 
 // Writes a temporary file beside `path`, syncs it, renames it to `path` and syncs the directory.
-absl::Status replace_file_durably(const std::filesystem::path& path, std::string_view contents, mode_t mode = 0644);
+absl::Status replace_file_durably(const std::filesystem::path& path, std::string_view contents,
+                                  mode_t mode = kPrivateFileMode);
 
 // Removes the files that an interrupted replace_file_durably has left in `directory`.
 absl::Status remove_temporary_files(const std::filesystem::path& directory);
@@ -48,11 +56,17 @@ absl::Status sync_file(int descriptor);
 // Makes the entries of `directory` durable. An empty path is the working directory.
 absl::Status sync_directory(const std::filesystem::path& directory);
 
-// Creates `directory` and its missing ancestors, without a sync.
+// Creates `directory` and its missing ancestors with kUserDirectoryMode, without a sync.
 absl::Status make_directories(const std::filesystem::path& directory);
 
-// Like make_directories, but syncs `directory` and the entries that lead to it.
+// Creates `directory` and its missing ancestors with kPrivateDirectoryMode, and syncs the entries that lead to it.
 absl::Status make_directory_durably(const std::filesystem::path& directory);
+
+// Like make_directory_durably. In an existing directory, removes the group's and others' permissions from the entries
+// that match one of the fnmatch(3) `patterns`, and from the directory itself unless it is shared: it has other entries,
+// another owner or the sticky bit.
+absl::Status make_private_directory(const std::filesystem::path& directory,
+                                    std::initializer_list<const char*> patterns);
 
 // Returns the sorted names in `directory`, without "." and "..".
 absl::StatusOr<std::vector<std::string>> list_directory(const std::filesystem::path& directory);

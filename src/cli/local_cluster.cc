@@ -50,7 +50,8 @@ absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, s
   }
   HANDOFF_RETURN_IF_ERROR(listener.status());
   if (listen(listener->get(), SOMAXCONN) != 0) return make_errno_status(errno, "listen");
-  HANDOFF_RETURN_IF_ERROR(make_directories(options.directory));
+  HANDOFF_RETURN_IF_ERROR(
+      make_private_directory(options.directory, {"access", "scheduler", "scheduler.log", "worker-[0-9]*"}));
   HANDOFF_RETURN_IF_ERROR(start_launcher(options, &*access, *listener).status());
   return *access;
 }

@@ -106,7 +106,8 @@ std::string format_overwrite_line(JobKey job) {
 absl::Status append_to_manifest(const std::filesystem::path& results_directory, std::string_view lines) {
   const std::filesystem::path path = get_manifest_path(results_directory);
   const absl::StatusOr<FileDescriptor> file = open_file(path, O_WRONLY | O_APPEND);
-  if (absl::IsNotFound(file.status())) return replace_file_durably(path, fmt::format("{}{}", kHeader, lines), 0666);
+  if (absl::IsNotFound(file.status()))
+    return replace_file_durably(path, fmt::format("{}{}", kHeader, lines), kUserFileMode);
   HANDOFF_RETURN_IF_ERROR(file.status());
   // The leading newline ends a line that a crash has truncated.
   absl::Status status = write_all(file->get(), fmt::format("\n{}", lines));

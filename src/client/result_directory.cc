@@ -22,7 +22,7 @@ constexpr std::string_view kStagingPrefix = "partial-";
 absl::StatusOr<FileDescriptor> lock_metadata(const fs::path& directory) {
   const fs::path lock_path = directory / kMetadataDirectoryName / "lock";
   HANDOFF_RETURN_IF_ERROR(make_directories(lock_path.parent_path()));
-  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor lock, open_file(lock_path, O_RDWR | O_CREAT, 0666));
+  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor lock, open_file(lock_path, O_RDWR | O_CREAT, kUserFileMode));
   if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0) return make_errno_status(errno, lock_path.string());
   return lock;
 }

@@ -26,7 +26,7 @@ absl::StatusOr<std::string> load_or_create_token(const std::filesystem::path& pa
   absl::StatusOr<std::string> token = read_file(path);
   if (absl::IsNotFound(token.status())) {
     token = generate_random_hex(kTokenBytes);
-    HANDOFF_RETURN_IF_ERROR(replace_file_durably(path, *token + "\n", 0600));
+    HANDOFF_RETURN_IF_ERROR(replace_file_durably(path, *token + "\n"));
   }
   HANDOFF_RETURN_IF_ERROR(token.status());
   absl::StripAsciiWhitespace(&*token);
@@ -81,7 +81,7 @@ absl::StatusOr<std::unique_ptr<Dashboard>> Dashboard::start(const std::string& h
   if (is_wildcard_host(address.host)) address.host = "localhost";
   const std::filesystem::path url_path = state_directory / kUrlFileName;
   const std::string url = fmt::format("http://{}/", format_address(address));
-  HANDOFF_RETURN_IF_ERROR(replace_file_durably(url_path, fmt::format("{}?token={}\n", url, token), 0600));
+  HANDOFF_RETURN_IF_ERROR(replace_file_durably(url_path, fmt::format("{}?token={}\n", url, token)));
   log_info("the dashboard is at {}; the URL with its token is in {}", url, url_path.string());
 
   dashboard->thread_ = std::jthread([self = dashboard.get()](std::stop_token stop_token) {

@@ -41,7 +41,7 @@ absl::Status write_checksummed_file(const std::filesystem::path& path, const Fil
   std::string contents;
   contents.reserve(sizeof(header) + payload.size());
   contents.append(view_bytes(header)).append(payload);
-  return replace_file_durably(path, contents, 0600);
+  return replace_file_durably(path, contents);
 }
 
 absl::StatusOr<std::string> read_checksummed_file(const std::filesystem::path& path, const FileMagic& magic) {

@@ -79,7 +79,7 @@ absl::StatusOr<Segment> Segment::create(const std::filesystem::path& path, uint6
   segment.first_position_ = segment.next_position_ = first_position;
   segment.end_offset_ = segment.allocated_bytes_ = sizeof(FileHeader);
   const FileHeader header = make_file_header(kSegmentMagic, {first_position, segment.salt_});
-  HANDOFF_RETURN_IF_ERROR(replace_file_durably(path, view_bytes(header), 0600));
+  HANDOFF_RETURN_IF_ERROR(replace_file_durably(path, view_bytes(header)));
   HANDOFF_ASSIGN_OR_RETURN(segment.file_, open_file(path, O_RDWR));
   set_direct_io(segment.file_.get(), true);
   segment.last_block_ = view_bytes(header);

@@ -67,7 +67,7 @@ absl::Status write_access_file(const std::filesystem::path& path, const Access& 
       "# handoff access file. Whoever can read it can run commands on every worker.\n"
       "version = {}\nscheduler = \"{}\"\nsecret = \"{}\"\n",
       kAccessFileVersion, format_address(access.schedulers.front()), access.secret);
-  return replace_file_durably(path, text, 0600);
+  return replace_file_durably(path, text);
 }
 
 absl::StatusOr<Access> read_access_file(const std::filesystem::path& path) {

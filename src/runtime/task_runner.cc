@@ -138,7 +138,7 @@ absl::Status link_own_program(const std::filesystem::path& worker_directory) {
   const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
   if (error) return make_errno_status(error.value(), "/proc/self/exe");
   if (std::filesystem::equivalent(program, link_path, error)) return absl::OkStatus();
-  HANDOFF_RETURN_IF_ERROR(make_directories(link_path.parent_path()));
+  HANDOFF_RETURN_IF_ERROR(make_directory_durably(link_path.parent_path()));
   ::unlink(link_path.c_str());
   return ::symlink(program.c_str(), link_path.c_str()) == 0 ? absl::OkStatus()
                                                             : make_errno_status(errno, link_path.string());

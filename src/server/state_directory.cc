@@ -13,7 +13,7 @@
 namespace handoff {
 
 absl::StatusOr<FileDescriptor> lock_state_directory(const std::filesystem::path& directory) {
-  HANDOFF_RETURN_IF_ERROR(make_directory_durably(directory));
+  HANDOFF_RETURN_IF_ERROR(make_private_directory(directory, {"lock", "journal", "graphs", "dashboard-*"}));
   return lock_directory(directory);
 }
 

@@ -183,7 +183,7 @@ absl::StatusOr<std::string> ReplicaStore::make_job_directory(JobId job) {
     const std::lock_guard lock(mutex_);
     is_job_durable_.try_emplace(job);
   }
-  const bool is_new = ::mkdir(path.c_str(), 0755) == 0;
+  const bool is_new = ::mkdir(path.c_str(), kPrivateDirectoryMode) == 0;
   if (!is_new) HANDOFF_RETURN_IF_ERROR(make_directories(path));
   spread_subdirectories(path);
   const std::lock_guard lock(mutex_);

@@ -65,7 +65,7 @@ absl::StatusOr<Identity> create_identity(const fs::path& directory) {
 }  // namespace
 
 absl::StatusOr<WorkerDirectory> open_worker_directory(const fs::path& path, bool reset) {
-  HANDOFF_RETURN_IF_ERROR(make_directory_durably(path));
+  HANDOFF_RETURN_IF_ERROR(make_private_directory(path, {"lock", "identity", "jobs", "bin", "probe", "put.socket"}));
   std::error_code error;
   WorkerDirectory directory{.path = fs::canonical(path, error)};
   if (error) return make_errno_status(error.value(), path.string());

@@ -7,12 +7,12 @@ namespace handoff {
 absl::Status IncomingFile::create_file() {
   // An existing file is unlinked instead of truncated, because it may have other hard links.
   constexpr int kFlags = O_RDWR | O_CREAT | O_EXCL;
-  absl::StatusOr<FileDescriptor> file = open_file(path_, kFlags);
+  absl::StatusOr<FileDescriptor> file = open_file(path_, kFlags, kUserFileMode);
   if (!file.ok()) {
     HANDOFF_RETURN_IF_ERROR(get_errno(file.status()) == ENOENT ? make_directories(path_.parent_path())
                                                                : absl::OkStatus());
     ::unlink(path_.c_str());
-    file = open_file(path_, kFlags);
+    file = open_file(path_, kFlags, kUserFileMode);
   }
   HANDOFF_ASSIGN_OR_RETURN(file_, std::move(file));
   return absl::OkStatus();
