@@ -24,8 +24,11 @@ absl::StatusOr<CompiledJob> compile_job(const JobArguments& arguments, bool hash
   options.priority = arguments.priority;
   options.max_failed_tasks = arguments.max_failed_tasks;
   if (!arguments.array.empty()) return compile_plain_array(arguments.array, arguments.job, options);
-  if (arguments.job.size() == 1) return load_job_file(arguments.job[0], options);
-  return absl::InvalidArgumentError(fmt::format("expected one job file and got {}", arguments.job.size()));
+  if (arguments.job.size() != 1)
+    return absl::InvalidArgumentError(fmt::format("expected one job file and got {}", arguments.job.size()));
+  HANDOFF_ASSIGN_OR_RETURN(CompiledJob job, load_job_file(arguments.job[0], options));
+  for (const std::string& warning : job.warnings) print_notice("warning: " + warning);
+  return job;
 }
 
 void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {

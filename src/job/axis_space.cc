@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <numeric>
+
 #include "job/job_error.h"
 #include "job/job_limits.h"
 #include "job/sample_sheet.h"
@@ -75,6 +77,27 @@ std::vector<uint32_t> Relation::find_columns(const AxisList& selected_axes) cons
   return columns;
 }
 
+std::vector<uint32_t> Relation::select_rows(const RowFilter& filter) const {
+  std::vector<uint32_t> rows(get_row_count());
+  std::iota(rows.begin(), rows.end(), 0);
+  for (const RowCondition& condition : filter) {
+    if (!contains_axis(axes, condition.axis)) continue;
+    const uint32_t column = find_columns({condition.axis})[0];
+    std::erase_if(rows, [&](uint32_t row) {
+      const StringId value = get_cells(row)[column];
+      return ((value == kNoValue ? kEmptyString : value) == condition.value) == condition.is_negated;
+    });
+  }
+  return rows;
+}
+
+AxisList concatenate_axes(AxisList axes, const AxisList& more_axes) {
+  for (const AxisId axis : more_axes) {
+    if (!contains_axis(axes, axis)) axes.push_back(axis);
+  }
+  return axes;
+}
+
 void AxisSpace::add_table(AxisTable table) {
   Relation relation{.cells = std::move(table.cells)};
   std::set<size_t> joined_relations;
@@ -124,7 +147,8 @@ std::string AxisSpace::locate_value(AxisId axis, StringId value) const {
   return "";
 }
 
-Selection::Selection(const AxisSpace& space, const AxisList& bound_axes, const AxisList& target_axes) {
+Selection::Selection(const AxisSpace& space, const AxisList& bound_axes, const AxisList& target_axes,
+                     const RowFilter& filter) {
   for (const AxisId axis : target_axes) {
     if (contains_axis(bound_axes, axis)) continue;
     auto factor = std::ranges::find_if(
@@ -139,7 +163,7 @@ Selection::Selection(const AxisSpace& space, const AxisList& bound_axes, const A
     axes.insert(axes.end(), factor.free_axes.begin(), factor.free_axes.end());
     const std::vector<uint32_t> columns = relation.find_columns(axes);
     absl::flat_hash_set<Tuple> distinct_rows;
-    for (size_t row = 0; row < relation.get_row_count(); ++row) {
+    for (const uint32_t row : relation.select_rows(filter)) {
       const Tuple tuple = select_values(relation.get_cells(row), columns);
       if (std::ranges::count(tuple, kNoValue) > 0) continue;
       if (relation.axes.size() > 1 && !distinct_rows.insert(tuple).second) continue;
@@ -169,13 +193,14 @@ bool Selection::is_unique() const {
   });
 }
 
-RowGroups::RowGroups(const AxisSpace& space, AxisList key_axes) : key_axes_(std::move(key_axes)) {
+RowGroups::RowGroups(const AxisSpace& space, AxisList key_axes, const RowFilter& filter)
+    : key_axes_(std::move(key_axes)) {
   constexpr StringId kDisagreement = kNoValue - 1;
   const Relation& relation = space.get_relation(key_axes_[0]);
   const std::vector<uint32_t> key_columns = relation.find_columns(key_axes_);
   common_values_.axes = relation.axes;
   std::vector<StringId>& cells = common_values_.cells;
-  for (size_t row = 0; row < relation.get_row_count(); ++row) {
+  for (const uint32_t row : relation.select_rows(filter)) {
     const auto values = relation.get_cells(row);
     const auto [group, is_new] = group_rows_.try_emplace(select_values(values, key_columns), group_rows_.size());
     if (is_new) cells.resize(cells.size() + values.size(), kNoValue);

@@ -33,6 +33,17 @@ inline Tuple select_values(std::span<const StringId> values, std::span<const uin
 
 inline bool contains_axis(const AxisList& axes, AxisId axis) { return std::ranges::find(axes, axis) != axes.end(); }
 
+// Returns `axes`, followed by those of `more_axes` that it lacks.
+AxisList concatenate_axes(AxisList axes, const AxisList& more_axes);
+
+// An element of `where`. A row without a value for `axis` has the empty one.
+struct RowCondition {
+  AxisId axis = 0;
+  StringId value = kEmptyString;
+  bool is_negated = false;
+};
+using RowFilter = std::vector<RowCondition>;
+
 // Rows of values for some axes.
 struct Relation {
   AxisList axes;
@@ -44,6 +55,8 @@ struct Relation {
   }
   // Returns the column of each of `selected_axes`.
   std::vector<uint32_t> find_columns(const AxisList& selected_axes) const;
+  // Returns the rows that meet those conditions of `filter` whose axes the relation has.
+  std::vector<uint32_t> select_rows(const RowFilter& filter) const;
 };
 
 // A sample sheet, or an entry of [axes] as a table with one column.
@@ -69,6 +82,8 @@ class AxisSpace {
   bool are_related(AxisId left, AxisId right) const { return axes_[left].relation == axes_[right].relation; }
   // Returns those of `axes` that share a relation with one of `others`.
   AxisList select_related(const AxisList& axes, const AxisList& others) const;
+  // Whether some row has `value` for `axis`.
+  bool has_value(AxisId axis, StringId value) const { return !get_relation(axis).select_rows({{axis, value}}).empty(); }
   // Returns FILE:LINE of the first row that has `value` for `axis`.
   std::string locate_value(AxisId axis, StringId value) const;
 
@@ -85,10 +100,12 @@ class AxisSpace {
 };
 
 // Enumerates the distinct values of `target_axes` that occur together with given values of `bound_axes`. Within a
-// relation they come in row order; the relation of the first target axis varies slowest.
+// relation they come in row order; the relation of the first target axis varies slowest. Rows that do not meet
+// `filter` are left out.
 class Selection {
  public:
-  Selection(const AxisSpace& space, const AxisList& bound_axes, const AxisList& target_axes);
+  Selection(const AxisSpace& space, const AxisList& bound_axes, const AxisList& target_axes,
+            const RowFilter& filter = {});
 
   // Calls `function` with each match written to `assignment`. Target axes that are also bound keep their values.
   template <typename Function>
@@ -121,11 +138,15 @@ class Selection {
   std::vector<Factor> factors_;
 };
 
-// The rows of one relation, grouped by the values of `key_axes`, which must be non-empty and belong to it.
+// The rows of one relation that meet `filter`, grouped by the values of `key_axes`, which must be non-empty and belong
+// to it.
 class RowGroups {
  public:
-  RowGroups(const AxisSpace& space, AxisList key_axes);
+  RowGroups(const AxisSpace& space, AxisList key_axes, const RowFilter& filter);
 
+  bool has_group(const Assignment& assignment) const {
+    return group_rows_.contains(select_values(assignment, key_axes_));
+  }
   // Sets each axis of the relation to the value on which the rows of the assignment's group agree, or to kNoValue.
   // Requires that the group exists.
   void assign_common_values(Assignment* assignment) const;

@@ -1,8 +1,11 @@
 #include "job/graph_builder.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <filesystem>
 
+#include "base/parallel.h"
 #include "job/job_error.h"
 #include "job/job_limits.h"
 #include "job/local_files.h"
@@ -75,6 +78,13 @@ void GraphBuilder::set_job_keys(const JobKeys& keys) {
   data_.job.max_failed_tasks = keys.max_failed_tasks;
 }
 
+void GraphBuilder::add_warning(std::string_view location, std::string_view message) {
+  constexpr size_t kMaxWarningCount = 20;
+  const auto has_message = [&](const std::string& warning) { return warning.ends_with(message); };
+  if (warnings_.size() < kMaxWarningCount && std::ranges::none_of(warnings_, has_message))
+    warnings_.push_back(fmt::format("{}: {}", location, message));
+}
+
 uint32_t GraphBuilder::add_array(std::string_view name, uint32_t max_concurrent) {
   const auto [entry, is_new] = array_indexes_.try_emplace(intern_string(name), data_.arrays.size());
   if (is_new) {
@@ -91,9 +101,16 @@ uint32_t GraphBuilder::add_array(std::string_view name, uint32_t max_concurrent)
   return entry->second;
 }
 
+TaskTemplate GraphBuilder::make_template(const TaskCommand& command) {
+  TaskTemplate task_template = command.settings;
+  task_template.retry_memory = intern_string(command.retry_memory);
+  task_template.resources = intern_string(command.resources);
+  return task_template;
+}
+
 uint32_t GraphBuilder::add_template(std::string_view name, uint32_t array, const TaskCommand& command,
                                     size_t axis_count, std::string_view variable_names) {
-  TaskTemplate task_template = command.settings;
+  TaskTemplate task_template = make_template(command);
   task_template.name = add_string(name);
   task_template.arguments = add_string(command.arguments);
   task_template.environment = intern_string(command.environment);
@@ -102,6 +119,30 @@ uint32_t GraphBuilder::add_template(std::string_view name, uint32_t array, const
   task_template.axis_count = axis_count;
   data_.templates.push_back(task_template);
   return data_.templates.size() - 1;
+}
+
+uint32_t GraphBuilder::add_template_variant(uint32_t original, const TaskCommand& command) {
+  TaskTemplate variant = make_template(command);
+  for (const auto field : {&TaskTemplate::name, &TaskTemplate::arguments, &TaskTemplate::environment,
+                           &TaskTemplate::variable_names, &TaskTemplate::array}) {
+    variant.*field = data_.templates[original].*field;
+  }
+  variant.axis_count = data_.templates[original].axis_count;
+  data_.templates.push_back(variant);
+  return data_.templates.size() - 1;
+}
+
+void GraphBuilder::add_job_environment(std::string_view environment) {
+  if (environment.empty()) return;
+  absl::flat_hash_map<StringId, StringId> merged_ids;
+  const size_t original_bytes = data_.string_bytes.size();
+  for (TaskTemplate& task_template : data_.templates) {
+    const auto [entry, is_new] = merged_ids.try_emplace(task_template.environment);
+    if (is_new) entry->second = add_string(merge_environments(environment, data_.get_string(entry->first)));
+    task_template.environment = entry->second;
+    check_limit(data_.string_bytes.size() - original_bytes, kMaxJsonLinesBytes,
+                "or more bytes of \"env\" in all tasks");
+  }
 }
 
 uint32_t GraphBuilder::add_file_template(size_t axis_count) {
@@ -137,7 +178,7 @@ uint32_t GraphBuilder::add_output_list(std::vector<OutputRecord> outputs,
     const auto position = output_positions_.find({output_list, find_string(name).value_or(kNoValue)});
     if (position != output_positions_.end()) {
       outputs[position->second].is_result = true;
-    } else if (name == "*") {
+    } else if (name == "*" && !outputs.empty()) {
       for (OutputRecord& output : outputs) output.is_result = true;
     } else {
       reject_key({"results"}, "result {} is not in \"outputs\"{}", quote_text(name), suggest_name(name, names));
@@ -183,10 +224,8 @@ TaskIndex GraphBuilder::add_file(uint32_t template_index, uint32_t output_list, 
   File file{first_outputs_[task], resolve_path(job_path_, path), std::move(location)};
   if (const auto known = options_.known_contents.find(std::string(path)); known != options_.known_contents.end()) {
     file.known_content = known->second;
-  } else if (const absl::Status status =
-                 path.empty() ? absl::InvalidArgumentError("the path is empty") : check_upload(file.path);
-             !status.ok()) {
-    reject_at(file.location, "cannot read {}: {}", data_.get_task_name(task), get_message(status));
+  } else {
+    file.status = path.empty() ? absl::InvalidArgumentError("the path is empty") : check_upload(file.path);
   }
   files_.push_back(std::move(file));
   return task;
@@ -215,11 +254,14 @@ void GraphBuilder::reserve_inputs(uint64_t input_count) {
   is_current_input_.resize(first_outputs_.back());
 }
 
-void GraphBuilder::add_input(ObjectIndex object, AxisMask mask, bool is_distinct_path) {
+void GraphBuilder::add_input(ObjectIndex object, AxisMask mask, bool is_optional, bool is_distinct_path) {
   if (is_current_input_[object] && !is_distinct_path) return;
   is_current_input_[object] = true;
   data_.input_objects.push_back(object);
   data_.input_masks.push_back(mask);
+  if (!is_optional) return;
+  data_.is_input_optional.resize(data_.input_objects.size());
+  data_.is_input_optional.back() = 1;
 }
 
 void GraphBuilder::finish_inputs() {
@@ -230,25 +272,65 @@ void GraphBuilder::finish_inputs() {
   data_.input_offsets.push_back(data_.input_objects.size());
 }
 
-void GraphBuilder::add_uploads(JobGraph* graph, CompiledJob* job) const {
+// A file of a row that no task reads need not exist, unless no task reads any file of its entry.
+std::vector<const GraphBuilder::File*> GraphBuilder::list_used_files(const JobGraph& graph) {
+  const GraphData& data = graph.get_data();
+  const auto get_entry_name = [&](const File& file) {
+    return data.get_outputs(graph.get_producer(file.object))[0].name;
+  };
+  const auto is_used = [&](const File& file) { return !graph.get_consumers(file.object).empty(); };
+  absl::flat_hash_set<StringId> used_entries;
+  for (const File& file : files_) {
+    if (is_used(file)) used_entries.insert(get_entry_name(file));
+  }
   std::vector<const File*> used_files;
+  for (const File& file : files_) {
+    if (!is_used(file) && used_entries.contains(get_entry_name(file))) continue;
+    if (!file.status.ok())
+      reject_at(file.location, "cannot read {}: {}", graph.get_object_name(file.object), get_message(file.status));
+    if (is_used(file)) {
+      used_files.push_back(&file);
+    } else {
+      add_warning(file.location, fmt::format("no task gets file \"{0}\"; add \"files/{0}\" to \"inputs\"",
+                                             data.get_string(get_entry_name(file))));
+    }
+  }
+  return used_files;
+}
+
+std::vector<bool> GraphBuilder::find_index_readers(std::span<const File* const> files) const {
+  constexpr size_t kMaxThreadCount = 8;
+  std::vector<uint8_t> is_reader(files.size());
+  run_in_parallel(files.size(), kMaxThreadCount, [&](size_t index) {
+    const File& file = *files[index];
+    is_reader[index] = options_.hash_files && !file.known_content && has_script_with_text(file.path, kIndexVariable);
+  });
+  std::vector<bool> readers;
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (!is_reader[index]) continue;
+    readers.resize(first_outputs_.back());
+    readers[files[index]->object] = true;
+  }
+  return readers;
+}
+
+void GraphBuilder::add_uploads(std::span<const File* const> files, JobGraph* graph, CompiledJob* job) const {
   std::vector<std::string> hashed_paths;
   const auto is_hashed = [&](const File& file) { return options_.hash_files && !file.known_content; };
-  for (const File& file : files_) {
-    if (graph->get_consumers(file.object).empty()) continue;
-    used_files.push_back(&file);
-    if (is_hashed(file)) hashed_paths.push_back(file.path);
+  for (const File* file : files) {
+    if (is_hashed(*file)) hashed_paths.push_back(file->path);
   }
   const std::vector<absl::StatusOr<ObjectContent>> hashes = hash_uploads(hashed_paths);
   auto next_hash = hashes.begin();
-  for (const File* file : used_files) {
+  for (const File* file : files) {
     const absl::StatusOr<ObjectContent> content =
         is_hashed(*file) ? *next_hash++ : file->known_content.value_or(ObjectContent());
     if (!content.ok()) {
       reject_at(file->location, "cannot read {}: {}", graph->get_object_name(file->object),
                 get_message(content.status()));
     }
-    graph->data_.uploads.push_back({content->size_bytes, content->checksum, file->object, content->is_directory});
+    graph->data_.uploads.push_back(
+        {content->size_bytes, content->checksum, file->object, content->is_directory, content->modified_at_ns});
     job->upload_paths.emplace(file->object, file->path);
   }
 }
@@ -258,6 +340,7 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   data_.job.priority = options_.priority.value_or(data_.job.priority);
   data_.job.max_failed_tasks = options_.max_failed_tasks.value_or(data_.job.max_failed_tasks);
   data_.input_offsets.resize(data_.tasks.size() + 1, data_.input_objects.size());
+  if (!data_.is_input_optional.empty()) data_.is_input_optional.resize(data_.input_objects.size());
   const std::shared_ptr<JobGraph> graph(new JobGraph(std::move(data_)));
   if (const std::vector<TaskIndex> cycle = graph->sort_topologically(); !cycle.empty()) {
     reject_at(get_location(cycle.front()), "dependency cycle, in which each task reads an output of the next: {}",
@@ -266,9 +349,10 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   if (const std::optional<OversizedTask> oversized = find_oversized_task(*graph)) {
     reject_at(get_location(oversized->task), "{}", oversized->message);
   }
-  CompiledJob job{graph};
-  add_uploads(graph.get(), &job);
-  graph->compute_fingerprints();
+  const std::vector<const File*> used_files = list_used_files(*graph);
+  CompiledJob job{.graph = graph, .warnings = std::move(warnings_)};
+  add_uploads(used_files, graph.get(), &job);
+  graph->compute_fingerprints(find_index_readers(used_files), is_plain_array_);
   return job;
 }
 

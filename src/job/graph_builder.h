@@ -30,11 +30,19 @@ class GraphBuilder {
   std::optional<StringId> find_string(std::string_view text) const;
 
   void set_job_keys(const JobKeys& keys);
+  // Every task gets HANDOFF_TASK_INDEX, because its name has the same number.
+  void mark_plain_array() { is_plain_array_ = true; }
+  // Keeps the first few warnings with distinct messages.
+  void add_warning(std::string_view location, std::string_view message);
   // Returns the index of the array, which may exist already.
   uint32_t add_array(std::string_view name, uint32_t max_concurrent);
   // `variable_names` is a list, as in TaskTemplate.
   uint32_t add_template(std::string_view name, uint32_t array, const TaskCommand& command, size_t axis_count = 0,
                         std::string_view variable_names = "");
+  // Adds a template with the name, the command and the variables of `original`, and the settings of `command`.
+  uint32_t add_template_variant(uint32_t original, const TaskCommand& command);
+  // Adds the job's `env` to every template so far.
+  void add_job_environment(std::string_view environment);
   uint32_t add_file_template(size_t axis_count);
   // Marks `result_names` ("*" for all) as results and appends the log outputs.
   uint32_t add_output_list(std::vector<OutputRecord> outputs, std::span<const std::string_view> result_names,
@@ -57,8 +65,9 @@ class GraphBuilder {
 
   // Must precede the first add_input. `input_count` is an estimate for the whole job.
   void reserve_inputs(uint64_t input_count);
-  // Ignores an object that the current task reads already, unless `mask` is known to give it a distinct path.
-  void add_input(ObjectIndex object, AxisMask mask, bool is_distinct_path = false);
+  // Ignores an object that the current task reads already, unless `mask` is known to give it a distinct path. The
+  // required inputs of a task must precede its optional ones.
+  void add_input(ObjectIndex object, AxisMask mask, bool is_optional, bool is_distinct_path = false);
   void finish_inputs();
 
   // get_location(task) is the location of an error in the inputs of `task`.
@@ -70,10 +79,15 @@ class GraphBuilder {
     std::string path;
     std::string location;
     std::optional<ObjectContent> known_content;
+    absl::Status status;  // Of check_upload.
   };
 
   StringId add_string(std::string_view text);
-  void add_uploads(JobGraph* graph, CompiledJob* job) const;
+  TaskTemplate make_template(const TaskCommand& command);
+  std::vector<const File*> list_used_files(const JobGraph& graph);
+  void add_uploads(std::span<const File* const> files, JobGraph* graph, CompiledJob* job) const;
+  // Returns for each object whether it is a script that names HANDOFF_TASK_INDEX, or nothing if none is.
+  std::vector<bool> find_index_readers(std::span<const File* const> files) const;
 
   const std::string job_path_;
   const CompileOptions& options_;
@@ -85,6 +99,8 @@ class GraphBuilder {
   std::vector<ObjectIndex> first_outputs_ = {0};
   std::vector<bool> is_current_input_;  // By object.
   std::vector<File> files_;
+  std::vector<std::string> warnings_;
+  bool is_plain_array_ = false;
 };
 
 // Rejects a name that cannot be the first part of a path in a sandbox and in the results directory.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <charconv>
+#include <cstddef>
 #include <type_traits>
 
 #include "base/checksum.h"
@@ -19,12 +21,12 @@ static_assert(std::endian::native == std::endian::little);
 
 struct Header {
   char magic[8] = {'H', 'O', 'F', 'G', 'R', 'A', 'P', 'H'};
-  uint32_t version = 1;
+  uint32_t version = 2;
   JobRecord job;
 };
 
 template <typename Data, typename Function>
-void for_each_array(Data& data, const Function& function) {
+void for_each_array(Data& data, uint32_t version, const Function& function) {
   function(data.string_offsets);
   function(data.string_bytes);
   function(data.arrays);
@@ -38,7 +40,18 @@ void for_each_array(Data& data, const Function& function) {
   function(data.input_masks);
   function(data.uploads);
   function(data.expected_digests);
+  if (version == 1) return;
+  function(data.is_input_optional);
+  function(data.hides_index);
 }
+
+// The stored size of an element in version 1, which has a prefix of the fields.
+template <typename Element>
+constexpr size_t kVersion1Bytes = sizeof(Element);
+template <>
+constexpr size_t kVersion1Bytes<TaskTemplate> = offsetof(TaskTemplate, retry_memory);
+template <>
+constexpr size_t kVersion1Bytes<UploadRecord> = offsetof(UploadRecord, modified_at_ns);
 
 template <typename Element>
 void append_elements(const Element* elements, size_t count, std::string* bytes) {
@@ -57,6 +70,25 @@ void take_elements(std::string_view* bytes, Element* elements, size_t count) {
   bytes->remove_prefix(bytes->copy(reinterpret_cast<char*>(elements), count * sizeof(Element)));
 }
 
+template <typename Array>
+void take_array(std::string_view* bytes, uint32_t version, Array* array) {
+  using Element = Array::value_type;
+  const size_t element_bytes = version == 1 ? kVersion1Bytes<Element> : sizeof(Element);
+  uint64_t count = 0;
+  take_elements(bytes, &count, 1);
+  require_valid(count <= bytes->size() / element_bytes, "length");
+  array->resize(count);
+  if (element_bytes == sizeof(Element)) return take_elements(bytes, array->data(), count);
+  for (Element& element : *array) take_elements(bytes, reinterpret_cast<char*>(&element), element_bytes);
+}
+
+template <typename Number>
+Number decode_positive_number(std::string_view text) {
+  Number number = 0;
+  require_valid(std::from_chars(text.begin(), text.end(), number).ptr == text.end() && number > 0, "number");
+  return number;
+}
+
 class GraphValidator {
  public:
   explicit GraphValidator(const GraphData& data) : data_(data) {}
@@ -71,6 +103,9 @@ class GraphValidator {
     require_valid(!data_.tasks.empty() && data_.tasks.size() <= kMaxTaskCount, "task count");
     require_valid(data_.expected_digests.empty() || data_.expected_digests.size() == data_.tasks.size(),
                   "digest count");
+    require_valid(data_.hides_index.empty() || data_.hides_index.size() == data_.tasks.size(), "index flags");
+    require_valid(data_.is_input_optional.empty() || data_.is_input_optional.size() == data_.input_objects.size(),
+                  "input flags");
     require_valid(data_.input_objects.size() <= kMaxInputCount, "input count");
     require_valid(!find_text_problem(get_string(data_.job.name)), "job name");
     for (const ArrayRecord& array : data_.arrays)
@@ -115,6 +150,8 @@ class GraphValidator {
     require_valid(task_template.kind <= TemplateKind::kSkipped, "task kind");
     require_valid(!get_list(task_template.arguments).empty() || task_template.kind == TemplateKind::kFile, "command");
     get_list(task_template.environment);
+    decode_retry_memory(get_list(task_template.retry_memory));
+    decode_resources(get_list(task_template.resources));
     value_counts_.push_back(std::ranges::count(get_list(task_template.variable_names), '\0'));
     require_valid(task_template.axis_count <= std::min(kMaxAxesPerArray, value_counts_.back()), "axis count");
     require_valid(task_template.array < data_.arrays.size(), "array index");
@@ -156,14 +193,33 @@ class GraphValidator {
 
 }  // namespace
 
+std::vector<uint64_t> decode_retry_memory(std::string_view list) {
+  std::vector<uint64_t> sizes;
+  while (!list.empty()) sizes.push_back(decode_positive_number<uint64_t>(take_element(&list)));
+  return sizes;
+}
+
+std::vector<ResourceCount> decode_resources(std::string_view list) {
+  std::vector<ResourceCount> resources;
+  while (!list.empty()) {
+    const std::vector<std::string_view> parts = split_text(take_element(&list), '=');
+    require_valid(parts.size() == 2 && !find_component_problem(parts[0]) &&
+                      (resources.empty() || resources.back().name < parts[0]),
+                  "resource");
+    resources.push_back({std::string(parts[0]), decode_positive_number<uint32_t>(parts[1])});
+  }
+  return resources;
+}
+
 std::string encode_graph(const GraphData& data) {
+  const Header header{.job = data.job};
   size_t size_bytes = sizeof(Header) + sizeof(Checksum);
-  for_each_array(data, [&](const auto& array) { size_bytes += sizeof(uint64_t) + array.size() * sizeof(array[0]); });
+  for_each_array(data, header.version,
+                 [&](const auto& array) { size_bytes += sizeof(uint64_t) + array.size() * sizeof(array[0]); });
   std::string bytes;
   bytes.reserve(size_bytes);
-  const Header header{.job = data.job};
   append_elements(&header, 1, &bytes);
-  for_each_array(data, [&](const auto& array) {
+  for_each_array(data, header.version, [&](const auto& array) {
     const uint64_t count = array.size();
     append_elements(&count, 1, &bytes);
     append_elements(array.data(), count, &bytes);
@@ -179,18 +235,12 @@ absl::StatusOr<GraphData> decode_graph(std::string_view bytes) {
     Header header;
     take_elements(&remaining, &header, 1);
     require_valid(std::ranges::equal(header.magic, Header().magic), "magic number");
-    if (header.version != Header().version) {
-      reject_job("job graph has format version {}, but this program reads version {}", header.version,
+    if (header.version == 0 || header.version > Header().version) {
+      reject_job("job graph has format version {}, but this program reads versions 1 to {}", header.version,
                  Header().version);
     }
     GraphData data{.job = header.job};
-    for_each_array(data, [&](auto& array) {
-      uint64_t count = 0;
-      take_elements(&remaining, &count, 1);
-      require_valid(count <= remaining.size() / sizeof(array[0]), "length");
-      array.resize(count);
-      take_elements(&remaining, array.data(), count);
-    });
+    for_each_array(data, header.version, [&](auto& array) { take_array(&remaining, header.version, &array); });
     Checksum checksum;
     take_elements(&remaining, &checksum, 1);
     require_valid(remaining.empty() && checksum == hash_bytes(bytes.substr(0, bytes.size() - sizeof(Checksum))),

@@ -23,8 +23,8 @@ enum class TemplateKind : uint8_t {
   kSkipped,  // A task that --resume replaces with an upload.
 };
 
-// What the tasks of one TOML array share. A JSON Lines task has a template of its own.
-// The three lists are strings in which every element ends with a NUL byte.
+// What the tasks of one TOML array with equal resources share. A JSON Lines task has a template of its own.
+// The lists are strings in which every element ends with a NUL byte.
 struct TaskTemplate {
   uint64_t memory_bytes = 0;
   uint64_t disk_hint_bytes = 0;
@@ -40,6 +40,12 @@ struct TaskTemplate {
   uint8_t rerun = 0;       // A RerunMode.
   uint8_t keep_logs = 0;
   TemplateKind kind = TemplateKind::kCommand;
+  // Version 1 of the stored format ends here.
+  StringId retry_memory = kEmptyString;  // A list of decimal byte counts: the values of `memory` after the first.
+  StringId resources = kEmptyString;     // A list of NAME=COUNT, sorted by name.
+  uint32_t retry_delay_ms = 0;
+  uint16_t copy_inputs = 0;
+  uint16_t has_wrapper = 0;
 };
 
 struct TaskRecord {
@@ -66,6 +72,8 @@ struct UploadRecord {
   Checksum checksum;
   ObjectIndex object = 0;
   uint32_t is_directory = 0;
+  // Version 1 of the stored format ends here.
+  int64_t modified_at_ns = 0;
 };
 
 struct JobRecord {
@@ -102,6 +110,9 @@ struct GraphData {
   std::vector<AxisMask> input_masks;
   std::vector<UploadRecord> uploads;       // Sorted by object.
   std::vector<uint64_t> expected_digests;  // Empty, or one per task.
+  // Version 1 of the stored format ends here.
+  std::vector<uint8_t> is_input_optional;  // Empty, or one per input path.
+  std::vector<uint8_t> hides_index;        // Empty, or one per task: HANDOFF_TASK_INDEX is unset.
 
   std::string_view get_string(StringId id) const {
     return {string_bytes.data() + string_offsets[id], string_bytes.data() + string_offsets[id + 1]};
@@ -136,6 +147,17 @@ struct GraphData {
     return name;
   }
 };
+
+struct ResourceCount {
+  std::string name;
+  uint32_t count = 0;
+
+  bool operator==(const ResourceCount&) const = default;
+};
+
+// These decode the lists of a TaskTemplate. They throw JobError.
+std::vector<uint64_t> decode_retry_memory(std::string_view list);
+std::vector<ResourceCount> decode_resources(std::string_view list);
 
 std::string encode_graph(const GraphData& data);
 // Checks the framing, every index and every name. JobGraph::create checks the rest.

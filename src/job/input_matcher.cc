@@ -5,17 +5,13 @@
 #include <algorithm>
 #include <optional>
 
+#include "job/input_scope.h"
 #include "job/job_error.h"
 #include "job/job_limits.h"
 #include "job/names.h"
 
 namespace handoff {
 namespace {
-
-struct Binding {
-  AxisId axis;
-  NamePattern value;
-};
 
 struct MatchContext {
   const ExpandedArray& consumer;
@@ -24,62 +20,75 @@ struct MatchContext {
   GraphBuilder& builder;
 };
 
-AxisList concatenate_axes(AxisList axes, const AxisList& more_axes) {
-  for (const AxisId axis : more_axes) {
-    if (!contains_axis(axes, axis)) axes.push_back(axis);
-  }
-  return axes;
-}
+// One element of `inputs` or `optional_inputs`.
+struct InputElement {
+  KeyPath key_path;
+  std::string_view text;
+  bool is_optional = false;
+};
 
-// One element of `inputs`, for one producer. A match has two steps: the consumer's axes select the placeholders of the
-// bindings, and then its axes and the bindings select the producer's axes and the placeholders of the output name.
+enum class ProducerKind { kTasks, kNamedFile, kAnyFile };
+
+// One InputElement, for one producer. A match has two steps: the consumer's axes select the placeholders of the
+// bindings, and then its InputScope and the bindings select the producer's axes and the placeholders of the output
+// name.
 class InputMatcher {
  public:
   // Without `output`, matches all outputs.
-  InputMatcher(const MatchContext& context, size_t element, const ExpandedArray& producer, bool is_file,
-               std::vector<Binding> bindings, std::optional<NamePattern> output)
+  InputMatcher(const MatchContext& context, const InputElement& element, const ExpandedArray& producer,
+               ProducerKind kind, std::vector<Binding> bindings, std::optional<NamePattern> output)
       : context_(context),
         element_(element),
         producer_(producer),
-        is_file_(is_file),
+        kind_(kind),
         bindings_(std::move(bindings)),
-        output_(std::move(output)) {
+        output_(std::move(output)),
+        target_axes_(concatenate_axes(producer.axes, output_ ? output_->get_axes() : AxisList())) {
     const AxisSpace& space = context.space;
-    const AxisList target_axes = concatenate_axes(producer.axes, output_ ? output_->get_axes() : AxisList());
     AxisList binding_axes;
-    AxisList placeholders;
     for (const Binding& binding : bindings_) {
       if (contains_axis(binding_axes, binding.axis))
         reject_job("axis {} has two bindings", quote_text(space.get_name(binding.axis)));
-      if (space.select_related(target_axes, {binding.axis}).empty()) {
+      if (space.select_related(target_axes_, {binding.axis}).empty()) {
         reject_job("the binding of {} selects nothing, because {} does not vary with it",
                    quote_text(space.get_name(binding.axis)), quote_text(producer.name));
       }
       binding_axes.push_back(binding.axis);
-      placeholders = concatenate_axes(placeholders, binding.value.get_axes());
+      placeholders_ = concatenate_axes(placeholders_, binding.value.get_axes());
     }
-    // A binding selects other rows than the consumer's own, so in its table only the axes that both use are matched.
-    AxisList matched_axes = context.consumer.axes;
-    std::erase_if(matched_axes, [&](AxisId axis) {
-      return contains_axis(binding_axes, axis) ||
-             (!space.select_related(binding_axes, {axis}).empty() && !contains_axis(target_axes, axis));
-    });
-    bound_axes_ = concatenate_axes(binding_axes, matched_axes);
-    placeholder_selection_.emplace(space, context.consumer.axes, placeholders);
-    producer_selection_.emplace(space, bound_axes_, target_axes);
+    scope_ = find_input_scope(context.consumer, target_axes_, bindings_, space);
+    bound_axes_ = concatenate_axes(binding_axes, scope_.matched_axes);
+    placeholder_selection_.emplace(space, context.consumer.axes, placeholders_, context.consumer.filter);
+    RowFilter filter = scope_.filter;
+    // A producer expands its output names over the rows that meet its own conditions.
+    if (target_axes_.size() > producer.axes.size()) std::ranges::copy(producer.filter, std::back_inserter(filter));
+    producer_selection_.emplace(space, bound_axes_, target_axes_, filter);
+    for (const AxisId axis : binding_axes) {
+      if (space.select_related(binding_axes, {axis})[0] == axis)
+        bound_rows_.emplace_back(space, space.select_related(bound_axes_, {axis}), scope_.filter);
+    }
     for (size_t index = 0; index < producer.axes.size(); ++index) {
       const AxisId axis = producer.axes[index];
-      if (!contains_axis(matched_axes, axis) && !is_row_attribute(axis)) mask_ |= 1 << index;
+      if (!contains_axis(scope_.matched_axes, axis) && !is_row_attribute(axis)) mask_ |= 1 << index;
     }
   }
 
-  size_t get_element() const { return element_; }
+  const InputElement& get_element() const { return element_; }
   AxisMask get_mask() const { return mask_; }
-  std::string_view get_directory() const { return is_file_ ? kFilesName : producer_.name; }
+  bool is_file() const { return kind_ != ProducerKind::kTasks; }
+  std::string_view get_directory() const { return is_file() ? kFilesName : producer_.name; }
+
+  // Whether the consumer's `condition` affects the matches.
+  bool uses_condition(const RowCondition& condition) const {
+    const AxisList related_targets = context_.space.select_related(target_axes_, {condition.axis});
+    return !context_.space.select_related(placeholders_, {condition.axis}).empty() ||
+           (!related_targets.empty() && std::ranges::count(scope_.filter, condition.axis, &RowCondition::axis) > 0);
+  }
 
   // Estimates the inputs of one task without enumerating them.
   uint64_t count_inputs(const Assignment& assignment) const {
     if (!bindings_.empty()) return placeholder_selection_->count_matches(assignment);
+    if (producer_.task_count == 0) return 0;
     const uint64_t output_count = output_ ? 1 : context_.builder.get_declared_output_count(producer_.first_task);
     return std::min(producer_selection_->count_matches(assignment), kMaxInputCount) * output_count;
   }
@@ -89,11 +98,19 @@ class InputMatcher {
   void for_each_input(TaskIndex task, Assignment* assignment, const Function& function) {
     if (bindings_.empty()) return match_producers(task, assignment, function);
     const GraphData& data = context_.builder.get_data();
-    if (placeholder_selection_->count_matches(*assignment) == 0) {
+    if (placeholder_selection_->count_matches(*assignment) == 0 && !element_.is_optional) {
       reject_job("the tables have no value for a placeholder in a binding of task {}",
                  quote_text(data.get_task_name(task)));
     }
     placeholder_selection_->for_each_match(assignment, [&] {
+      // Two rows with an empty cell, such as two samples without a family, have nothing in common.
+      for (const AxisId axis : placeholders_) {
+        if ((*assignment)[axis] != kEmptyString) continue;
+        if (element_.is_optional) return;
+        reject_job("input {} needs {}, which is empty in a row of task {}; use \"where\" or \"optional_inputs\"",
+                   quote_text(element_.text), quote_text(context_.space.get_name(axis)),
+                   quote_text(data.get_task_name(task)));
+      }
       bound_assignment_ = *assignment;
       for (const Binding& binding : bindings_) {
         binding.value.render_text(*assignment, data, &text_);
@@ -107,51 +124,76 @@ class InputMatcher {
   // Whether `axis` is a column such as a file's path, which the consumer's row determines and no array varies over.
   bool is_row_attribute(AxisId axis) const {
     const auto is_used = [&](const ExpandedArray& array) { return contains_axis(array.axes, axis); };
-    return is_file_ && bindings_.empty() && std::ranges::none_of(context_.arrays.tasks, is_used) &&
+    return is_file() && bindings_.empty() && std::ranges::none_of(context_.arrays.tasks, is_used) &&
            !context_.space.select_related(bound_axes_, {axis}).empty() &&
-           Selection(context_.space, bound_axes_, {axis}).is_unique();
+           Selection(context_.space, bound_axes_, {axis}, scope_.filter).is_unique();
   }
 
   template <typename Function>
   void match_producers(TaskIndex task, Assignment* assignment, const Function& function) {
-    const GraphBuilder& builder = context_.builder;
     bool is_matched = false;
-    check_limit(producer_selection_->count_matches(*assignment), kMaxInputsPerTask, "inputs of one task");
-    producer_selection_->for_each_match(assignment, [&] {
-      const auto entry = producer_.tasks.find(select_values(*assignment, producer_.axes));
-      if (entry == producer_.tasks.end()) return;
-      const TaskIndex producer = entry->second;
-      is_matched = true;
-      if (!output_) {
-        const uint32_t output_count = builder.get_declared_output_count(producer);
-        if (output_count == 0)
-          reject_job("task {} has no outputs", quote_text(builder.get_data().get_task_name(producer)));
-        for (uint32_t index = 0; index < output_count; ++index)
-          function(producer, builder.get_first_output(producer) + index);
-        return;
+    const auto match_producer = [&] {
+      if (const auto entry = producer_.tasks.find(select_values(*assignment, producer_.axes));
+          entry != producer_.tasks.end()) {
+        is_matched = true;
+        match_outputs(entry->second, *assignment, function);
+      } else if (is_file()) {
+        is_matched = true;
+        if (kind_ == ProducerKind::kNamedFile && !element_.is_optional) reject_empty_cell(task, *assignment);
       }
-      output_->render_text(*assignment, builder.get_data(), &text_);
-      const std::optional<ObjectIndex> object = builder.find_output(producer, text_);
-      if (!object) reject_job("unknown input: {}", builder.describe_missing_output(producer, text_));
-      function(producer, *object);
-    });
-    if (is_matched) return;
-    const AxisList axes = context_.space.select_related(
-        bound_axes_, concatenate_axes(producer_.axes, output_ ? output_->get_axes() : AxisList()));
-    reject_job("task {} has an input that matches nothing: {} has no {} with {}",
-               quote_text(builder.get_data().get_task_name(task)), quote_text(producer_.name),
-               is_file_ ? "file" : "task", format_assignment(axes, *assignment, context_.space, builder.get_data()));
+    };
+    if (std::ranges::all_of(bound_rows_, [&](const RowGroups& rows) { return rows.has_group(*assignment); })) {
+      check_limit(producer_selection_->count_matches(*assignment), kMaxInputsPerTask, "inputs of one task");
+      producer_selection_->for_each_match(assignment, match_producer);
+    }
+    if (is_matched || element_.is_optional) return;
+    const GraphData& data = context_.builder.get_data();
+    const AxisList axes = context_.space.select_related(bound_axes_, target_axes_);
+    reject_job("task {} has an input that matches nothing: {} has no {}{}{}{}", quote_text(data.get_task_name(task)),
+               quote_text(producer_.name), is_file() ? "file" : "task", axes.empty() ? "" : " with ",
+               format_assignment(axes, *assignment, context_.space, data),
+               scope_.filter.empty() ? "" : " in the rows that meet \"where\"");
+  }
+
+  template <typename Function>
+  void match_outputs(TaskIndex producer, const Assignment& assignment, const Function& function) {
+    const GraphBuilder& builder = context_.builder;
+    if (!output_) {
+      const uint32_t output_count = builder.get_declared_output_count(producer);
+      if (output_count == 0)
+        reject_job("task {} has no outputs", quote_text(builder.get_data().get_task_name(producer)));
+      for (uint32_t index = 0; index < output_count; ++index)
+        function(producer, builder.get_first_output(producer) + index);
+      return;
+    }
+    output_->render_text(assignment, builder.get_data(), &text_);
+    if (const std::optional<ObjectIndex> object = builder.find_output(producer, text_))
+      return function(producer, *object);
+    if (!element_.is_optional || output_->get_axes().empty())
+      reject_job("unknown input: {}", builder.describe_missing_output(producer, text_));
+  }
+
+  [[noreturn]] void reject_empty_cell(TaskIndex task, const Assignment& assignment) const {
+    const AxisId axis = *std::ranges::find(producer_.axes, kEmptyString, [&](AxisId id) { return assignment[id]; });
+    reject_job("task {} needs file {}, but column {} is empty in one of its rows; use \"optional_inputs\" or \"where\"",
+               quote_text(context_.builder.get_data().get_task_name(task)), quote_text(producer_.name),
+               quote_text(context_.space.get_name(axis)));
   }
 
   const MatchContext& context_;
-  const size_t element_;
+  const InputElement element_;
   const ExpandedArray& producer_;
-  const bool is_file_;
+  const ProducerKind kind_;
   const std::vector<Binding> bindings_;
   const std::optional<NamePattern> output_;
+  const AxisList target_axes_;
+  AxisList placeholders_;  // Of the bindings.
+  InputScope scope_;
   AxisList bound_axes_;
   std::optional<Selection> placeholder_selection_;
   std::optional<Selection> producer_selection_;
+  // One per table with a binding. A Selection does not look at a table in which all target axes are bound.
+  std::vector<RowGroups> bound_rows_;
   AxisMask mask_ = 0;
   Assignment bound_assignment_;
   std::string text_;
@@ -163,13 +205,13 @@ std::string suggest_array(std::string_view name, const std::vector<ExpandedArray
   return suggest_name(name, names);
 }
 
-void add_matchers(const MatchContext& context, std::string_view input, size_t element,
-                  std::vector<InputMatcher>* matchers) {
+void add_matchers(const MatchContext& context, const InputElement& element, std::vector<InputMatcher>* matchers) {
+  const std::string_view input = element.text;
   const ExpandedArrays& arrays = context.arrays;
   const InputReference reference = parse_input_reference(input);
   std::vector<Binding> bindings;
-  for (const auto& [axis, value] : reference.bindings)
-    bindings.push_back({context.space.find_axis(axis), NamePattern(value, context.space)});
+  for (const Comparison& binding : reference.bindings)
+    bindings.push_back({context.space.find_axis(binding.column), NamePattern(binding.value, context.space)});
   if (reference.producer != kFilesName) {
     const auto producer = arrays.tasks_by_name.find(reference.producer);
     if (producer == arrays.tasks_by_name.end()) {
@@ -178,12 +220,12 @@ void add_matchers(const MatchContext& context, std::string_view input, size_t el
     }
     std::optional<NamePattern> output;
     if (reference.output != "*") output.emplace(reference.output, context.space);
-    matchers->emplace_back(context, element, *producer->second, false, bindings, output);
+    matchers->emplace_back(context, element, *producer->second, ProducerKind::kTasks, bindings, output);
   } else if (reference.output == "*" && !arrays.files.empty()) {
     for (const ExpandedArray& file : arrays.files)
-      matchers->emplace_back(context, element, file, true, bindings, std::nullopt);
+      matchers->emplace_back(context, element, file, ProducerKind::kAnyFile, bindings, std::nullopt);
   } else if (const auto file = arrays.files_by_name.find(reference.output); file != arrays.files_by_name.end()) {
-    matchers->emplace_back(context, element, *file->second, true, bindings, std::nullopt);
+    matchers->emplace_back(context, element, *file->second, ProducerKind::kNamedFile, bindings, std::nullopt);
   } else {
     reject_job("unknown input {}: [files] has no entry {}{}", quote_text(input), quote_text(reference.output),
                suggest_array(reference.output, arrays.files));
@@ -228,16 +270,34 @@ class SandboxPaths {
   absl::flat_hash_map<std::string, ObjectIndex> objects_;
 };
 
+void check_conditions_used(const ExpandedArray& array, const std::vector<InputMatcher>& matchers,
+                           const AxisSpace& space) {
+  for (size_t index = 0; index < array.filter.size(); ++index) {
+    const RowCondition& condition = array.filter[index];
+    if (!space.select_related(concatenate_axes(array.axes, array.output_axes), {condition.axis}).empty() ||
+        std::ranges::any_of(matchers, [&](const InputMatcher& matcher) { return matcher.uses_condition(condition); })) {
+      continue;
+    }
+    reject_key({"where", index}, "the condition on {} selects nothing, because no axis, input or output varies with it",
+               quote_text(space.get_name(condition.axis)));
+  }
+}
+
 }  // namespace
 
-void add_array_inputs(const ExpandedArray& consumer, const std::vector<std::string_view>& inputs,
-                      const ExpandedArrays& arrays, const AxisSpace& space, GraphBuilder* builder) {
+void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const ExpandedArrays& arrays,
+                      const AxisSpace& space, GraphBuilder* builder) {
   const MatchContext context{consumer, arrays, space, *builder};
   const GraphData& data = builder->get_data();
   std::vector<InputMatcher> matchers;
-  for (size_t element = 0; element < inputs.size(); ++element) {
-    attribute_errors({"inputs", element}, [&] { add_matchers(context, inputs[element], element, &matchers); });
+  for (const bool is_optional : {false, true}) {
+    const std::vector<std::string_view>& texts = is_optional ? keys->optional_inputs : keys->inputs;
+    for (size_t index = 0; index < texts.size(); ++index) {
+      const InputElement element{{is_optional ? "optional_inputs" : "inputs", index}, texts[index], is_optional};
+      attribute_errors(element.key_path, [&] { add_matchers(context, element, &matchers); });
+    }
   }
+  check_conditions_used(consumer, matchers, space);
   Assignment assignment(space.get_axis_count());
   const auto for_each_task = [&](const auto& function) {
     for (TaskIndex task = consumer.first_task; task < consumer.first_task + consumer.task_count; ++task) {
@@ -250,23 +310,32 @@ void add_array_inputs(const ExpandedArray& consumer, const std::vector<std::stri
   for_each_task([&](TaskIndex) {
     for (const InputMatcher& matcher : matchers) {
       check_limit(input_count += matcher.count_inputs(assignment), kMaxInputCount, "or more inputs",
-                  {"inputs", matcher.get_element()});
+                  matcher.get_element().key_path);
     }
   });
   const bool is_mixed = has_mixed_layouts(matchers);
+  std::vector<bool> has_matched(matchers.size());
   for_each_task([&](TaskIndex task) {
     SandboxPaths paths(*builder);
     for (InputMatcher& matcher : matchers) {
-      attribute_errors({"inputs", matcher.get_element()}, [&] {
+      const InputElement& element = matcher.get_element();
+      attribute_errors(element.key_path, [&] {
         matcher.for_each_input(task, &assignment, [&](TaskIndex producer, ObjectIndex object) {
+          has_matched[&matcher - matchers.data()] = true;
           if (!is_mixed || paths.add_path(producer, object, matcher.get_mask()))
-            builder->add_input(object, matcher.get_mask(), is_mixed);
+            builder->add_input(object, matcher.get_mask(), element.is_optional, is_mixed);
         });
       });
     }
     paths.check_collisions();
     builder->finish_inputs();
   });
+  for (size_t index = 0; index < matchers.size(); ++index) {
+    if (has_matched[index] || matchers[index].is_file() || consumer.task_count == 0) continue;
+    const InputElement& element = matchers[index].get_element();
+    keys->warnings.push_back(
+        {fmt::format("optional input {} exists for no task", quote_text(element.text)), "", element.key_path});
+  }
 }
 
 }  // namespace handoff

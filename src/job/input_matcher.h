@@ -15,8 +15,8 @@ struct ExpandedArrays {
   absl::flat_hash_map<std::string_view, const ExpandedArray*> files_by_name;
 };
 
-// Adds the inputs of every task of `consumer`. Throws JobError.
-void add_array_inputs(const ExpandedArray& consumer, const std::vector<std::string_view>& inputs,
-                      const ExpandedArrays& arrays, const AxisSpace& space, GraphBuilder* builder);
+// Adds the inputs of every task of `consumer`, and appends to keys->warnings. Throws JobError.
+void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const ExpandedArrays& arrays,
+                      const AxisSpace& space, GraphBuilder* builder);
 
 }  // namespace handoff

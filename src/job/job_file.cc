@@ -9,6 +9,7 @@
 #include "job/graph_builder.h"
 #include "job/job_error.h"
 #include "job/job_limits.h"
+#include "job/json_lines_parser.h"
 #include "job/local_files.h"
 #include "job/names.h"
 
@@ -47,6 +48,7 @@ CompiledJob build_plain_array(std::string_view ranges, const std::vector<std::st
   if (command.empty() || command.front().empty()) reject_job("the command is empty");
 
   GraphBuilder builder(command.front(), options);
+  builder.mark_plain_array();
   TaskCommand task_command;
   for (const std::string& argument : command) append_element(argument, &task_command.arguments);
   // The axis has an empty name, so it is no environment variable.
@@ -64,8 +66,13 @@ CompiledJob build_plain_array(std::string_view ranges, const std::vector<std::st
 absl::StatusOr<CompiledJob> load_job_file(const std::string& path, const CompileOptions& options) {
   const std::string extension = absl::AsciiStrToLower(std::filesystem::path(path).extension().string());
   const bool is_json_lines = extension == ".jsonl" || extension == ".ndjson" || extension == ".json";
-  absl::StatusOr<std::string> text = read_limited_file(path, is_json_lines ? kMaxJsonLinesBytes : kMaxTomlBytes);
-  if (!text.ok()) return absl::InvalidArgumentError(text.status().message());
+  absl::StatusOr<std::string> text = convert_errors([&] {
+    if (is_json_lines) check_line_lengths(path);
+    absl::StatusOr<std::string> bytes = read_limited_file(path, is_json_lines ? kMaxJsonLinesBytes : kMaxTomlBytes);
+    if (!bytes.ok()) reject_job("{}", get_message(bytes.status()));
+    return *std::move(bytes);
+  });
+  HANDOFF_RETURN_IF_ERROR(text.status());
   return is_json_lines ? compile_json_lines(*std::move(text), options, path) : compile_toml(*text, options, path);
 }
 

@@ -71,20 +71,38 @@ JobGraph::JobGraph(GraphData data) : data_(std::move(data)), name_(data_.get_str
   index_settings();
   index_outputs();
   index_edges();
+  index_optional_inputs();
+  const auto is_used = [&](ObjectIndex object) { return is_result(object) || !get_consumers(object).empty(); };
+  for (TaskIndex task = 0; task < get_task_count(); ++task) {
+    if (!get_settings(task).is_upload && std::ranges::none_of(get_outputs(task), is_used)) checks_.push_back(task);
+  }
 }
 
 void JobGraph::index_settings() {
-  absl::flat_hash_map<std::tuple<uint32_t, uint64_t, uint64_t, uint32_t, RerunMode, bool, uint32_t>, uint32_t> indexes;
+  const auto make_key = [](const TaskTemplate& source) {
+    return std::tuple(source.cpus, source.memory_bytes, source.disk_hint_bytes, source.retries, source.rerun,
+                      source.kind == TemplateKind::kCommand, source.array, source.copy_inputs, source.retry_delay_ms,
+                      source.retry_memory, source.resources);
+  };
+  absl::flat_hash_map<decltype(make_key({})), uint32_t> indexes;
   std::vector<uint32_t> indexes_by_template;
   indexes_by_template.reserve(data_.templates.size());
   for (const TaskTemplate& source : data_.templates) {
-    const bool is_upload = source.kind != TemplateKind::kCommand;
-    const RerunMode rerun = is_upload ? RerunMode::kNever : static_cast<RerunMode>(source.rerun);
-    const auto key = std::tuple(source.cpus, source.memory_bytes, source.disk_hint_bytes, source.retries, rerun,
-                                is_upload, source.array);
-    const auto [entry, is_new] = indexes.try_emplace(key, settings_.size());
-    if (is_new) settings_.push_back(std::apply([](auto... fields) { return TaskSettings{fields...}; }, key));
+    const auto [entry, is_new] = indexes.try_emplace(make_key(source), settings_.size());
     indexes_by_template.push_back(entry->second);
+    if (!is_new) continue;
+    const bool is_upload = source.kind != TemplateKind::kCommand;
+    settings_.push_back({.cpus = source.cpus,
+                         .memory_bytes = source.memory_bytes,
+                         .disk_hint_bytes = source.disk_hint_bytes,
+                         .retries = source.retries,
+                         .rerun = is_upload ? RerunMode::kNever : static_cast<RerunMode>(source.rerun),
+                         .is_upload = is_upload,
+                         .array = source.array,
+                         .copy_inputs = source.copy_inputs != 0,
+                         .retry_delay_us = source.retry_delay_ms * kMillisecond,
+                         .retry_memory_bytes = decode_retry_memory(data_.get_string(source.retry_memory)),
+                         .resources = decode_resources(data_.get_string(source.resources))});
   }
   settings_indexes_.reserve(data_.tasks.size());
   for (const TaskRecord& task : data_.tasks) settings_indexes_.push_back(indexes_by_template[task.template_index]);
@@ -117,6 +135,24 @@ void JobGraph::index_edges() {
   consumers_.resize(consumer_offsets_.back());
   for (TaskIndex task = get_task_count(); task-- > 0;) {
     for (const ObjectIndex object : get_inputs(task)) consumers_[--consumer_offsets_[object]] = task;
+  }
+}
+
+void JobGraph::index_optional_inputs() {
+  if (data_.is_input_optional.empty()) return;
+  std::vector<std::pair<ObjectIndex, uint8_t>> inputs;
+  for (TaskIndex task = 0; task < get_task_count(); ++task) {
+    const auto flags = get_row(data_.input_offsets, data_.is_input_optional, task);
+    if (std::ranges::all_of(flags, std::logical_not())) continue;
+    inputs.clear();
+    for (const ObjectIndex object : get_row(data_.input_offsets, data_.input_objects, task))
+      inputs.emplace_back(object, flags[inputs.size()]);
+    // A required path of an object sorts before its optional ones.
+    std::ranges::sort(inputs);
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      const auto [object, is_optional] = inputs[index];
+      if (is_optional && (index == 0 || inputs[index - 1].first != object)) optional_inputs_.emplace_back(task, object);
+    }
   }
 }
 
@@ -194,13 +230,16 @@ std::vector<TaskIndex> JobGraph::sort_topologically() {
   return {};
 }
 
-// Nothing that changes when an unrelated task is added, such as an index, may enter a fingerprint, unless
-// the command names HANDOFF_TASK_INDEX.
-void JobGraph::compute_fingerprints() {
+// Nothing that changes when an unrelated task is added, such as an index, may enter a fingerprint. A task gets
+// HANDOFF_TASK_INDEX only if its fingerprint covers the index: if its command, `env` or an input file names it.
+void JobGraph::compute_fingerprints(const std::vector<bool>& does_object_name_index, bool is_plain_array) {
   std::vector<uint64_t> template_hashes;
   std::vector<bool> uses_index;
   for (const TaskTemplate& source : data_.templates) {
-    uses_index.push_back(data_.get_string(source.arguments).find("HANDOFF_TASK_INDEX") != std::string_view::npos);
+    const auto names_index = [&](StringId list) {
+      return data_.get_string(list).find(kIndexVariable) != std::string::npos;
+    };
+    uses_index.push_back(names_index(source.arguments) || names_index(source.environment));
     template_hashes.push_back(Fingerprint()
                                   .add_text(data_.get_string(source.name))
                                   .add_text(data_.get_string(source.arguments))
@@ -213,11 +252,18 @@ void JobGraph::compute_fingerprints() {
   // The fingerprint of an object's producer, combined with the object's name.
   std::vector<uint64_t> object_hashes(get_object_count());
   std::vector<uint64_t> variable_hashes;
+  data_.hides_index.resize(get_task_count());
+  const auto names_index = [&](ObjectIndex input) { return does_object_name_index[input]; };
   for (const TaskIndex task : topological_order_) {
     TaskRecord& record = data_.tasks[task];
     Fingerprint fingerprint;
     fingerprint.add_number(template_hashes[record.template_index]);
-    if (uses_index[record.template_index]) fingerprint.add_number(record.index_in_array);
+    if (uses_index[record.template_index] ||
+        (!does_object_name_index.empty() && std::ranges::any_of(get_inputs(task), names_index))) {
+      fingerprint.add_number(record.index_in_array);
+    } else {
+      data_.hides_index[task] = !is_plain_array;
+    }
     for (const StringId value : data_.get_axis_values(task)) fingerprint.add_text(data_.get_string(value));
     // Neither the order of a table's columns nor the letter case of its header matters.
     variable_hashes.clear();
@@ -256,7 +302,7 @@ const UploadRecord* JobGraph::find_upload(ObjectIndex object) const {
 ObjectContent JobGraph::get_upload_content(ObjectIndex object) const {
   const UploadRecord* upload = find_upload(object);
   HANDOFF_CHECK(upload != nullptr, "object={} is not an upload with consumers", object);
-  return {upload->size_bytes, upload->checksum, upload->is_directory != 0};
+  return {upload->size_bytes, upload->checksum, upload->is_directory != 0, upload->modified_at_ns};
 }
 
 std::string JobGraph::get_task_name(TaskIndex task) const { return data_.get_task_name(task); }
@@ -279,7 +325,8 @@ std::optional<TaskIndex> JobGraph::find_task(std::string_view name) const {
 }
 
 void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
-                               google::protobuf::RepeatedField<uint32_t>* input_objects) const {
+                               google::protobuf::RepeatedField<uint32_t>* input_objects,
+                               const std::function<bool(ObjectIndex)>& is_absent) const {
   const TaskTemplate& source = data_.get_template(task);
   spec->Clear();
   spec->set_name(get_task_name(task));
@@ -288,6 +335,14 @@ void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
   spec->set_memory_bytes(source.memory_bytes);
   spec->set_timeout_ms(source.timeout_ms);
   spec->set_keep_logs(source.keep_logs);
+  spec->set_copy_inputs(source.copy_inputs);
+  spec->set_has_wrapper(source.has_wrapper);
+  spec->set_hides_index(!data_.hides_index.empty() && data_.hides_index[task]);
+  for (const auto& [name, count] : get_settings(task).resources) {
+    pb::ResourceCount& resource = *spec->add_resources();
+    resource.set_name(name);
+    resource.set_count(count);
+  }
   add_elements(data_.get_string(source.arguments), spec->mutable_arguments());
   for_each_variable(data_, task, [&](std::string_view name, std::string_view value) {
     spec->add_environment()->append(name).append(1, '=').append(value);
@@ -301,20 +356,22 @@ void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
   };
   const auto objects = get_row(data_.input_offsets, data_.input_objects, task);
   const auto masks = get_row(data_.input_offsets, data_.input_masks, task);
-  input_objects->Add(objects.begin(), objects.end());
+  input_objects->Reserve(input_objects->size() + objects.size());
   spec->mutable_input_paths()->Reserve(objects.size());
   for (size_t index = 0; index < objects.size(); ++index) {
+    if (is_absent && is_absent(objects[index])) continue;
+    input_objects->Add(objects[index]);
     const TaskIndex producer = producers_[objects[index]];
     const OutputRecord& output = data_.outputs[get_output_record_index(objects[index])];
     data_.append_object_path(producer, masks[index], output, spec->add_input_paths());
     const auto add_label = [&](StringId value) {
-      std::string* label = pad_labels(spec->mutable_input_labels(), index + 1);
+      std::string* label = pad_labels(spec->mutable_input_labels(), spec->input_paths_size());
       label->append(label->empty() ? 0 : 1, '\t').append(data_.get_string(value));
     };
     std::ranges::for_each(data_.get_axis_values(producer), add_label);
     if (output.label != kEmptyString) add_label(output.label);
   }
-  if (!spec->input_labels().empty()) pad_labels(spec->mutable_input_labels(), objects.size());
+  if (!spec->input_labels().empty()) pad_labels(spec->mutable_input_labels(), spec->input_paths_size());
 
   spec->mutable_output_names()->Reserve(get_output_count(task));
   for (const OutputRecord& output : data_.get_outputs(task)) {

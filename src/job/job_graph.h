@@ -3,7 +3,9 @@
 
 #include <absl/status/statusor.h>
 
+#include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <ranges>
@@ -12,6 +14,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/clock.h"
 #include "job/graph_data.h"
 #include "protocol/ids.h"
 
@@ -30,6 +33,16 @@ struct TaskSettings {
   // Such a task has no inputs and no results, and its `rerun` is kNever.
   bool is_upload = false;
   uint32_t array = 0;  // Index for get_array.
+  bool copy_inputs = false;
+  TimeUs retry_delay_us = 0;                 // Before the first retry. It doubles with each further one.
+  std::vector<uint64_t> retry_memory_bytes;  // The values of `memory` after the first. Non-decreasing.
+  std::vector<ResourceCount> resources;      // Sorted by name. Every count is positive.
+
+  // The memory of an attempt after `out_of_memory_count` attempts of its task have run out of memory.
+  uint64_t get_memory_bytes(size_t out_of_memory_count) const {
+    const size_t step = std::min(out_of_memory_count, retry_memory_bytes.size());
+    return step == 0 ? memory_bytes : retry_memory_bytes[step - 1];
+  }
 };
 
 struct TaskArray {
@@ -57,10 +70,15 @@ class JobGraph {
   const TaskArray& get_array(uint32_t array) const { return arrays_[array]; }
 
   const TaskSettings& get_settings(TaskIndex task) const { return settings_[settings_indexes_[task]]; }
-  // Distinct objects.
+  // Distinct objects, including the optional ones.
   std::span<const ObjectIndex> get_inputs(TaskIndex task) const {
     return distinct_input_offsets_.empty() ? get_row(data_.input_offsets, data_.input_objects, task)
                                            : get_row(distinct_input_offsets_, distinct_inputs_, task);
+  }
+  bool has_optional_inputs() const { return !optional_inputs_.empty(); }
+  // Whether `task` reads `object` through optional_inputs only. Takes logarithmic time.
+  bool is_optional_input(TaskIndex task, ObjectIndex object) const {
+    return std::ranges::binary_search(optional_inputs_, std::pair(task, object));
   }
   ObjectIndex get_first_output(TaskIndex task) const { return first_outputs_[task]; }
   uint32_t get_output_count(TaskIndex task) const { return first_outputs_[task + 1] - first_outputs_[task]; }
@@ -88,6 +106,8 @@ class JobGraph {
   std::span<const UploadRecord> get_uploads() const { return data_.uploads; }
   // Every task after all of its producers.
   std::span<const TaskIndex> get_topological_order() const { return topological_order_; }
+  // The tasks that have neither results nor consumers, so that only their success matters. Without uploads. Ascending.
+  std::span<const TaskIndex> get_checks() const { return checks_; }
 
   std::string get_task_name(TaskIndex task) const;
   // Returns TASK/OUTPUT, or only TASK for a [files] entry, whose task is named files/[AXIS VALUES/]NAME.
@@ -95,9 +115,10 @@ class JobGraph {
   // Takes at most a few milliseconds for 200,000 tasks.
   std::optional<TaskIndex> find_task(std::string_view name) const;
 
-  // Fills `spec`, and appends the object of each of its input_paths to `input_objects`.
-  void build_task_spec(TaskIndex task, pb::TaskSpec* spec,
-                       google::protobuf::RepeatedField<uint32_t>* input_objects) const;
+  // Fills `spec`, and appends the object of each of its input_paths to `input_objects`. Leaves out the objects for
+  // which `is_absent` is true.
+  void build_task_spec(TaskIndex task, pb::TaskSpec* spec, google::protobuf::RepeatedField<uint32_t>* input_objects,
+                       const std::function<bool(ObjectIndex)>& is_absent = nullptr) const;
 
   const GraphData& get_data() const { return data_; }
 
@@ -109,11 +130,13 @@ class JobGraph {
   void index_settings();
   void index_outputs();
   void index_edges();
+  void index_optional_inputs();
   void remove_repeated_inputs();
   absl::Status check_uploads() const;
   // Returns the tasks of a cycle, each an input of the one before it, or nothing if there is no cycle.
   std::vector<TaskIndex> sort_topologically();
-  void compute_fingerprints();
+  // `does_object_name_index` is empty or has one element per object. In a plain array, the task's name is its index.
+  void compute_fingerprints(const std::vector<bool>& does_object_name_index, bool is_plain_array);
 
   // An index into GraphData::outputs.
   uint32_t get_output_record_index(ObjectIndex object) const;
@@ -133,6 +156,8 @@ class JobGraph {
   std::vector<uint32_t> consumer_offsets_;
   std::vector<TaskIndex> consumers_;
   std::vector<TaskIndex> topological_order_;
+  std::vector<std::pair<TaskIndex, ObjectIndex>> optional_inputs_;  // Sorted.
+  std::vector<TaskIndex> checks_;
 };
 
 }  // namespace handoff

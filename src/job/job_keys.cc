@@ -1,11 +1,13 @@
 #include "job/job_keys.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <array>
 #include <cmath>
 #include <map>
+#include <span>
 
 #include "base/units.h"
 #include "job/job_error.h"
@@ -72,7 +74,7 @@ uint64_t parse_quantity(const Value& value, std::string_view key, const Parse& p
 
 // Returns the members of an object by name.
 std::map<std::string_view, const Value*> parse_members(const Value& value, std::string_view key) {
-  if (!value.IsObject()) reject_key({key}, "\"{}\" must map names to strings", key);
+  if (!value.IsObject()) reject_key({key}, "\"{}\" must map names to values", key);
   std::map<std::string_view, const Value*> members;
   for (const auto& member : value.GetObject()) {
     const std::string_view name = parse_string(member.name, {key});
@@ -87,6 +89,7 @@ void parse_environment(const Value& value, std::string_view key, std::string* en
       reject_key({key, {}, name}, "\"env\" name {} is empty, contains \"=\" or has the reserved prefix HANDOFF_",
                  quote_text(name));
     }
+    if (name == "PWD") reject_key({key, {}, name}, "\"env\" cannot set PWD, which is the task's working directory");
     if (!member->IsString() && !member->IsInt64()) {
       reject_key({key, {}, name}, "\"env\" value of {} must be a string; put it in quotes", quote_text(name));
     }
@@ -108,7 +111,7 @@ void parse_command(const Value& value, std::string_view key, TaskKeys* keys) {
 }
 
 // A string is shell text, to which the command is appended as arguments. "$0" is the name "wrapper".
-std::string parse_wrapper(const Value& value, std::string_view key) {
+void parse_wrapper(const Value& value, std::string_view key, TaskKeys* keys) {
   std::string arguments;
   if (!value.IsString()) {
     for_each_string(value, key, [&](std::string_view text) { append_element(text, &arguments); });
@@ -117,7 +120,8 @@ std::string parse_wrapper(const Value& value, std::string_view key) {
     append_element(fmt::format("{} \"$@\"", script), &arguments);
     append_element(key, &arguments);
   }
-  return arguments;
+  keys->command.settings.has_wrapper = !arguments.empty();
+  keys->command.arguments.insert(0, arguments);
 }
 
 RerunMode parse_rerun(const Value& value, std::string_view key) {
@@ -129,11 +133,89 @@ RerunMode parse_rerun(const Value& value, std::string_view key) {
   return static_cast<RerunMode>(name - kNames.begin());
 }
 
+uint64_t parse_memory_size(const Value& value, std::string_view key, TaskKeys* keys) {
+  constexpr uint64_t kMinPlausibleBytes = 1 << 20;
+  const uint64_t size_bytes = parse_quantity(value, key, parse_size);
+  const bool has_unit = value.IsString() && std::ranges::any_of(get_view(value), absl::ascii_isalpha);
+  if (!has_unit && size_bytes > 0 && size_bytes < kMinPlausibleBytes) {
+    keys->warnings.push_back(
+        {fmt::format("memory={0} means {0} bytes, in which no program runs; add a unit, as in \"{0}M\" or \"{0}G\"",
+                     size_bytes),
+         "",
+         {key}});
+  }
+  return size_bytes;
+}
+
+uint64_t parse_milliseconds(const Value& value, std::string_view key) {
+  return (parse_quantity(value, key, parse_duration) + kMillisecond - 1) / kMillisecond;
+}
+
+void parse_memory(const Value& value, std::string_view key, TaskKeys* keys) {
+  constexpr uint64_t kMaxValueCount = 100;
+  if (value.IsArray() && value.Empty()) reject_key({key}, "\"memory\" is an empty list");
+  uint64_t previous_bytes = parse_memory_size(value.IsArray() ? value[0] : value, key, keys);
+  keys->command.settings.memory_bytes = previous_bytes;
+  if (!value.IsArray()) return;
+  check_limit(value.Size(), kMaxValueCount, "values of \"memory\"", {key});
+  for (size_t index = 1; index < value.Size(); ++index) {
+    const uint64_t size_bytes = parse_memory_size(value[index], key, keys);
+    if (previous_bytes == 0 || size_bytes < previous_bytes) {
+      reject_key({key}, "the values of \"memory\" must be positive and ascending, but {} follows {}",
+                 format_size(size_bytes), format_size(previous_bytes));
+    }
+    append_element(std::to_string(previous_bytes = size_bytes), &keys->command.retry_memory);
+  }
+}
+
+void parse_resources(const Value& value, std::string_view key, TaskKeys* keys) {
+  const auto is_name_character = [](char c) { return absl::ascii_islower(c) || absl::ascii_isdigit(c) || c == '_'; };
+  for (const auto& [name, member] : parse_members(value, key)) {
+    if (find_component_problem(name) || !absl::ascii_islower(name[0]) ||
+        !std::ranges::all_of(name, is_name_character)) {
+      reject_key({key}, "\"resources\" name {} must be a lower-case letter followed by lower-case letters, digits or _",
+                 quote_text(name));
+    }
+    if (name == "cpus" || name == "memory" || name == "disk")
+      reject_key({key}, "{} is a key of its own and does not belong in \"resources\"", quote_text(name));
+    if (const int64_t count = parse_integer(*member, key, 0, 65536); count > 0)
+      append_element(fmt::format("{}={}", name, count), &keys->command.resources);
+  }
+}
+
+void parse_retry_delay(const Value& value, std::string_view key, TaskKeys* keys) {
+  constexpr uint64_t kMaxDelayMs = 24 * 3600 * 1000;
+  const uint64_t delay_ms = parse_milliseconds(value, key);
+  if (delay_ms > kMaxDelayMs) reject_key({key}, "\"retry_delay\" exceeds the limit of 24h");
+  keys->command.settings.retry_delay_ms = delay_ms;
+}
+
+// Every value of `memory` after the first takes a retry.
+void set_retries(TaskKeys* keys) {
+  const uint32_t step_count = std::ranges::count(keys->command.retry_memory, '\0');
+  TaskTemplate& settings = keys->command.settings;
+  settings.retries = keys->retries.value_or(std::max(TaskTemplate().retries, step_count));
+  if (settings.retries < step_count) {
+    reject_key({"retries"}, "retries={} never reaches the last of the {} values of \"memory\"", settings.retries,
+               step_count + 1);
+  }
+  if (settings.retries == 0 && settings.retry_delay_ms > 0)
+    keys->warnings.push_back({"\"retry_delay\" has no effect with retries=0", "", {"retry_delay"}});
+}
+
+bool has_placeholder(const Value& value) {
+  if (value.IsArray()) return std::ranges::any_of(value.GetArray(), has_placeholder);
+  if (!value.IsObject()) return value.IsString() && get_view(value).find('{') != std::string_view::npos;
+  return std::any_of(value.MemberBegin(), value.MemberEnd(),
+                     [](auto& member) { return has_placeholder(member.value); });
+}
+
 template <typename Keys>
 struct KeyParser {
   std::string_view key;
   void (*parse)(const Value& value, std::string_view key, Keys* keys);
   std::optional<JobFormat> only_format;
+  bool allows_placeholders = false;  // In TOML.
 };
 
 // A null value is the same as an absent key.
@@ -152,6 +234,12 @@ void parse_keys(const Value& object, const KeyParser<Keys> (&parsers)[kCount], J
       reject_key({key}, "unknown key {}{}", quote_text(key), suggest_name(key, known_keys));
     }
     if (std::exchange(is_parsed[parser - parsers], true)) reject_key({key}, "duplicate key \"{}\"", key);
+    if constexpr (std::is_same_v<Keys, TaskKeys>) {
+      if (parser->allows_placeholders && format == JobFormat::kToml && has_placeholder(member.value)) {
+        keys->column_resources.emplace_back(key, &member.value);
+        continue;
+      }
+    }
     if (!member.value.IsNull()) parser->parse(member.value, key, keys);
   }
 }
@@ -166,20 +254,28 @@ const KeyParser<TaskKeys> kTaskParsers[] = {
     {"name", HANDOFF_KEY_PARSER(keys->name = parse_string(value, {key})), JobFormat::kJsonLines},
     {"command", parse_command},
     {"inputs", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->inputs))},
+    {"optional_inputs", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->optional_inputs))},
     {"outputs", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->outputs))},
     {"results", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->results))},
     {"for", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->axes)), JobFormat::kToml},
+    {"where", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->conditions)), JobFormat::kToml},
+    {"columns", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->columns.emplace())), JobFormat::kToml},
     {"array", HANDOFF_KEY_PARSER(keys->array = parse_string(value, {key})), JobFormat::kJsonLines},
-    {"cpus", HANDOFF_KEY_PARSER(keys->command.settings.cpus = parse_integer(value, key, 1, 65536))},
-    {"memory", HANDOFF_KEY_PARSER(keys->command.settings.memory_bytes = parse_quantity(value, key, parse_size))},
-    {"disk", HANDOFF_KEY_PARSER(keys->command.settings.disk_hint_bytes = parse_quantity(value, key, parse_size))},
-    {"retries", HANDOFF_KEY_PARSER(keys->command.settings.retries = parse_integer(value, key, 0, 10000))},
-    {"timeout", HANDOFF_KEY_PARSER(keys->command.settings.timeout_ms =
-                                       (parse_quantity(value, key, parse_duration) + kMillisecond - 1) / kMillisecond)},
+    {"cpus", HANDOFF_KEY_PARSER(keys->command.settings.cpus = parse_integer(value, key, 1, 65536)), {}, true},
+    {"memory", parse_memory, {}, true},
+    {"disk",
+     HANDOFF_KEY_PARSER(keys->command.settings.disk_hint_bytes = parse_quantity(value, key, parse_size)),
+     {},
+     true},
+    {"timeout", HANDOFF_KEY_PARSER(keys->command.settings.timeout_ms = parse_milliseconds(value, key)), {}, true},
+    {"resources", parse_resources, {}, true},
+    {"retries", HANDOFF_KEY_PARSER(keys->retries = parse_integer(value, key, 0, 10000))},
+    {"retry_delay", parse_retry_delay},
     {"env", HANDOFF_KEY_PARSER(parse_environment(value, key, &keys->command.environment))},
     {"rerun", HANDOFF_KEY_PARSER(keys->command.settings.rerun = static_cast<uint8_t>(parse_rerun(value, key)))},
-    {"wrapper", HANDOFF_KEY_PARSER(keys->command.arguments.insert(0, parse_wrapper(value, key)))},
+    {"wrapper", parse_wrapper},
     {"keep_logs", HANDOFF_KEY_PARSER(keys->command.settings.keep_logs = parse_boolean(value, key))},
+    {"copy_inputs", HANDOFF_KEY_PARSER(keys->command.settings.copy_inputs = parse_boolean(value, key))},
     {"max_concurrent", HANDOFF_KEY_PARSER(keys->max_concurrent = parse_integer(value, key, 0, INT32_MAX))},
 };
 
@@ -193,12 +289,32 @@ void parse_files(const Value& value, std::string_view key, JobKeys* keys) {
   }
 }
 
+const KeyParser<TableKeys> kTableParsers[] = {
+    {"path", HANDOFF_KEY_PARSER(keys->path = parse_string(value, {key}))},
+    {"columns", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->columns))},
+};
+
+TableKeys parse_table(const Value& value) {
+  if (value.IsString()) return {parse_string(value, {"tables"})};
+  TableKeys table;
+  if (value.IsObject()) parse_keys(value, kTableParsers, JobFormat::kToml, &table);
+  if (table.path.empty() || (value.HasMember("columns") && table.columns.empty()))
+    reject_job("each element of \"tables\" must be a path or {{ path = \"FILE\", columns = [\"NAME\", ...] }}");
+  return table;
+}
+
+void parse_tables(const Value& value, std::string_view key, JobKeys* keys) {
+  for (const Value& table : value.IsArray() ? std::span(value.Begin(), value.End()) : std::span(&value, 1))
+    keys->tables.push_back(attribute_errors({key, keys->tables.size()}, [&] { return parse_table(table); }));
+}
+
 const KeyParser<JobKeys> kJobParsers[] = {
     {"name", HANDOFF_KEY_PARSER(keys->name = parse_string(value, {key}))},
     {"priority", HANDOFF_KEY_PARSER(keys->priority = parse_integer(value, key, -kMaxPriority, kMaxPriority))},
     {"max_failed_tasks", HANDOFF_KEY_PARSER(keys->max_failed_tasks = parse_integer(value, key, 0, INT32_MAX))},
     {"files", parse_files},
-    {"tables", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->tables)), JobFormat::kToml},
+    {"env", HANDOFF_KEY_PARSER(parse_environment(value, key, &keys->environment))},
+    {"tables", parse_tables, JobFormat::kToml},
     // The TOML compiler reads these two itself.
     {"axes", HANDOFF_KEY_PARSER(), JobFormat::kToml},
     {"tasks", HANDOFF_KEY_PARSER(), JobFormat::kToml},
@@ -210,15 +326,50 @@ const KeyParser<JobKeys> kJobParsers[] = {
 
 void parse_task_keys(const Value& object, JobFormat format, TaskKeys* keys) {
   keys->name = keys->array = std::nullopt;
-  for (auto* strings : {&keys->axes, &keys->inputs, &keys->outputs, &keys->results}) strings->clear();
-  keys->command.arguments.clear();
-  keys->command.environment.clear();
+  for (auto* strings :
+       {&keys->axes, &keys->conditions, &keys->inputs, &keys->optional_inputs, &keys->outputs, &keys->results})
+    strings->clear();
+  TaskCommand& command = keys->command;
+  for (std::string* list : {&command.arguments, &command.environment, &command.retry_memory, &command.resources})
+    list->clear();
+  keys->columns.reset();
+  keys->retries.reset();
+  keys->column_resources.clear();
+  keys->warnings.clear();
   keys->script = {};
   keys->max_concurrent = 0;
   keys->command.settings = {};
   parse_keys(object, kTaskParsers, format, keys);
-  const auto command = object.FindMember("command");
-  if (command == object.MemberEnd() || command->value.IsNull()) reject_job("the required key \"command\" is missing");
+  const auto member = object.FindMember("command");
+  if (member == object.MemberEnd() || member->value.IsNull()) reject_job("the required key \"command\" is missing");
+  set_retries(keys);
+  for (size_t index = 0; index < keys->outputs.size(); ++index) {
+    if (keys->outputs[index].find('*') == std::string_view::npos) continue;
+    keys->warnings.push_back(
+        {fmt::format("output {} is a literal name, because \"outputs\" has no wildcards; write the "
+                     "files into a directory and declare that directory",
+                     quote_text(keys->outputs[index])),
+         "",
+         {"outputs", index}});
+  }
+}
+
+void parse_resource_key(std::string_view key, const Value& value, TaskKeys* keys) {
+  std::ranges::find(kTaskParsers, key, &KeyParser<TaskKeys>::key)->parse(value, key, keys);
+  if (key == "memory") set_retries(keys);
+}
+
+std::string merge_environments(std::string_view job_environment, std::string_view task_environment) {
+  std::map<std::string_view, std::string_view> variables;
+  for (std::string_view list : {job_environment, task_environment}) {
+    while (!list.empty()) {
+      const std::string_view variable = take_element(&list);
+      variables[variable.substr(0, variable.find('='))] = variable;
+    }
+  }
+  std::string merged;
+  for (const auto& [name, variable] : variables) append_element(variable, &merged);
+  return merged;
 }
 
 JobKeys parse_job_keys(const Value& object, JobFormat format) {
@@ -228,8 +379,8 @@ JobKeys parse_job_keys(const Value& object, JobFormat format) {
 }
 
 bool is_job_line(const Value& object) {
-  return !object.HasMember("command") &&
-         (object.HasMember("files") || object.HasMember("priority") || object.HasMember("max_failed_tasks"));
+  return !object.HasMember("command") && (object.HasMember("files") || object.HasMember("env") ||
+                                          object.HasMember("priority") || object.HasMember("max_failed_tasks"));
 }
 
 }  // namespace handoff

@@ -6,6 +6,7 @@
 namespace handoff {
 
 inline constexpr uint64_t kMaxJsonLinesBytes = uint64_t{4} << 30;
+inline constexpr uint64_t kMaxJsonLineBytes = 256 << 20;
 inline constexpr uint64_t kMaxTomlBytes = 16 << 20;
 inline constexpr uint64_t kMaxTomlKeyDepth = 32;
 inline constexpr uint64_t kMaxSheetBytes = 64 << 20;

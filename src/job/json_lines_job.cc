@@ -36,10 +36,10 @@ class JsonLinesCompiler {
 
   CompiledJob compile_job() && {
     builder_.reserve_string_bytes(text_.size() / 2);
-    locate_errors([&](const KeyPath&) { return format_location(path_, line_); },
+    locate_errors([&](const KeyPath& key_path) { return locate_task(path_, line_, task_name_, key_path.key); },
                   [&] {
                     parse_lines();
-                    add_files();
+                    add_job_keys();
                     check_nested_names();
                     resolve_inputs();
                   });
@@ -53,6 +53,7 @@ class JsonLinesCompiler {
     std::string_view name;
     uint32_t line;
     uint32_t input_count;
+    uint32_t optional_input_count;
   };
 
   struct ChunkInputs {
@@ -64,6 +65,7 @@ class JsonLinesCompiler {
   struct ObjectRange {
     ObjectIndex first;
     uint32_t count;
+    bool is_optional = false;
   };
 
   struct ResolvedInputs {
@@ -71,17 +73,23 @@ class JsonLinesCompiler {
     std::vector<size_t> task_ends;  // Offsets in `ranges`.
   };
 
+  void set_location(uint32_t line, std::string_view task_name = {}) {
+    line_ = line;
+    task_name_ = task_name;
+  }
+
   void parse_lines() {
     const std::vector<TextChunk> chunks = split_into_chunks(&text_);
     const auto add_chunk = [&](ParsedChunk chunk) {
       for (auto& [line, keys] : chunk.job_lines) {
-        line_ = line;
+        set_location(line);
         if (job_line_ != 0)
           reject_job("line {} already has the keys of the job, and a task needs \"command\"", job_line_);
         job_line_ = line;
         job_keys_ = std::move(keys);
         builder_.set_job_keys(job_keys_);
       }
+      for (const JobError& warning : chunk.warnings) builder_.add_warning(warning.location, warning.message);
       input_count_ += chunk.inputs.size();
       chunk_inputs_.push_back({static_cast<TaskIndex>(tasks_.size()), chunk.tasks.size(), std::move(chunk.inputs)});
       for (const TaskLine& task : chunk.tasks) add_task(task);
@@ -91,13 +99,13 @@ class JsonLinesCompiler {
   }
 
   void add_task(const TaskLine& task) {
-    line_ = task.line;
+    set_location(task.line, task.name);
     if (const auto [entry, is_new] = task_indexes_.try_emplace(task.name, tasks_.size()); !is_new) {
       reject_job("duplicate task name {}, first used on line {}", quote_text(task.name), tasks_[entry->second].line);
     }
     const uint32_t array = builder_.add_array(task.array.value_or(kDefaultArrayName), task.max_concurrent);
     builder_.add_task(builder_.add_template(task.name, array, task.command), get_output_list(task), {});
-    tasks_.push_back({task.name, task.line, task.input_count});
+    tasks_.push_back({task.name, task.line, task.input_count, task.optional_input_count});
   }
 
   // Most tasks repeat the output list of an earlier one.
@@ -113,9 +121,11 @@ class JsonLinesCompiler {
     return entry->second = builder_.add_output_list(std::move(outputs), results, keep_logs);
   }
 
-  void add_files() {
+  void add_job_keys() {
+    set_location(job_line_);
+    builder_.add_job_environment(job_keys_.environment);
     if (job_keys_.files.empty()) return;
-    const std::string location = format_location(path_, line_ = job_line_);
+    const std::string location = format_location(path_, job_line_);
     const auto output_lists = builder_.add_file_output_lists(job_keys_, [&](std::string_view) { return location; });
     const uint32_t template_index = builder_.add_file_template(0);
     for (size_t index = 0; index < output_lists.size(); ++index) {
@@ -140,7 +150,7 @@ class JsonLinesCompiler {
         }
         const std::string_view rest = task.name.substr(slash + 1);
         if (const auto output = entry->second.find(rest.substr(0, rest.find('/'))); output != entry->second.end()) {
-          line_ = task.line;
+          set_location(task.line);
           reject_job("task name {} collides as a path with output {} of task {} on line {}", quote_text(task.name),
                      quote_text(output->second), quote_text(parent->first), tasks_[parent->second].line);
         }
@@ -154,10 +164,11 @@ class JsonLinesCompiler {
     const auto add_inputs = [&](const ResolvedInputs& inputs) {
       size_t index = 0;
       for (const size_t end : inputs.task_ends) {
-        line_ = tasks_[task++].line;
+        set_location(tasks_[task].line, tasks_[task].name);
+        ++task;
         for (; index < end; ++index) {
-          const auto [first, count] = inputs.ranges[index];
-          for (ObjectIndex object = first; object < first + count; ++object) builder_.add_input(object, 0);
+          const auto [first, count, is_optional] = inputs.ranges[index];
+          for (ObjectIndex object = first; object < first + count; ++object) builder_.add_input(object, 0, is_optional);
         }
         builder_.finish_inputs();
       }
@@ -172,12 +183,15 @@ class JsonLinesCompiler {
     inputs.ranges.reserve(chunk.names.size());
     auto name = chunk.names.begin();
     for (const Task& task : std::span(tasks_).subspan(chunk.first_task, chunk.task_count)) {
-      locate_errors([&](const KeyPath&) { return format_location(path_, task.line); },
-                    [&] {
-                      for (const auto end = name + task.input_count; name != end; ++name) {
-                        if (!resolve_input(*name, &inputs.ranges)) reject_input(*name);
-                      }
-                    });
+      for (uint32_t index = 0; index < task.input_count; ++index, ++name) {
+        const bool is_optional = index >= task.input_count - task.optional_input_count;
+        const std::string_view key = is_optional ? "optional_inputs" : "inputs";
+        if (!resolve_input(*name, &inputs.ranges)) {
+          locate_errors([&](const KeyPath&) { return locate_task(path_, task.line, task.name, key); },
+                        [&] { reject_input(*name); });
+        }
+        inputs.ranges.back().is_optional = is_optional;
+      }
       inputs.task_ends.push_back(inputs.ranges.size());
     }
     return inputs;
@@ -235,7 +249,8 @@ class JsonLinesCompiler {
   std::string text_;
   const std::string& path_;
   GraphBuilder builder_;
-  uint32_t line_ = 0;  // The line that errors refer to.
+  uint32_t line_ = 0;  // The line that errors refer to, and its task.
+  std::string_view task_name_;
   uint32_t job_line_ = 0;
   JobKeys job_keys_;
   std::vector<Task> tasks_;

@@ -3,9 +3,13 @@
 #include <rapidjson/error/en.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <fstream>
 
+#include "base/units.h"
 #include "job/graph_builder.h"
 #include "job/job_error.h"
+#include "job/job_limits.h"
 #include "job/names.h"
 
 namespace handoff {
@@ -14,11 +18,32 @@ namespace {
 constexpr size_t kChunkBytes = 1 << 20;
 constexpr size_t kDocumentBufferBytes = 64 << 10;
 
+void check_line_length(uint64_t size_bytes) {
+  if (size_bytes > kMaxJsonLineBytes)
+    reject_job("the line exceeds the limit of {}; write one task per line", format_size(kMaxJsonLineBytes));
+}
+
+// RapidJSON refuses an unpaired high surrogate, but encodes a low one as three bytes that the writer never meant.
+void check_surrogates(std::string_view json) {
+  const auto is_escape = [&](size_t offset, std::string_view second_digits) {
+    const std::string_view text = json.substr(offset);
+    return text.size() > 3 && text[1] == 'u' && (text[2] == 'd' || text[2] == 'D') &&
+           second_digits.find(text[3]) != text.npos;
+  };
+  for (size_t offset = 0; (offset = json.find('\\', offset)) != json.npos;
+       offset += is_escape(offset, "89abAB") ? 12 : 2) {
+    if (is_escape(offset, "cdefCDEF"))
+      reject_job("the escape {} is an unpaired surrogate, which is no character", json.substr(offset, 6));
+  }
+}
+
 // Returns false if the line is empty. Overwrites at most the byte after `line`.
 bool parse_line(std::span<char> line, rapidjson::Document* document) {
+  check_line_length(line.size());
   const std::string_view json = trim_text(remove_byte_order_mark({line.data(), line.size()}));
   if (json.empty()) return false;
   if (json.find('\0') != json.npos) reject_job("the line contains a NUL byte; save the file as UTF-8");
+  check_surrogates(json);
   const size_t offset = json.data() - line.data();
   line.data()[offset + json.size()] = '\0';
   document->GetAllocator().Clear();
@@ -37,7 +62,8 @@ void add_task_line(const TaskKeys& keys, uint32_t line, ParsedChunk* chunk) {
   if (keys.max_concurrent != 0 && !keys.array) reject_job("\"max_concurrent\" needs the key \"array\"");
   if (keys.array == kFilesName) reject_job("array name \"files\" is reserved");
   TaskLine task{.line = line,
-                .input_count = static_cast<uint32_t>(keys.inputs.size()),
+                .input_count = static_cast<uint32_t>(keys.inputs.size() + keys.optional_inputs.size()),
+                .optional_input_count = static_cast<uint32_t>(keys.optional_inputs.size()),
                 .output_count = static_cast<uint32_t>(keys.outputs.size()),
                 .max_concurrent = keys.max_concurrent,
                 .name = *keys.name,
@@ -47,9 +73,28 @@ void add_task_line(const TaskKeys& keys, uint32_t line, ParsedChunk* chunk) {
   for (const std::string_view name : keys.results) append_element(name, &task.output_names);
   chunk->tasks.push_back(std::move(task));
   for (const std::string_view input : keys.inputs) chunk->inputs.push_back(input.data());
+  for (const std::string_view input : keys.optional_inputs) chunk->inputs.push_back(input.data());
 }
 
 }  // namespace
+
+std::string locate_task(const std::string& path, uint32_t line, std::string_view task_name, std::string_view key) {
+  if (task_name.empty()) return format_location(path, line);
+  return fmt::format("{}: in task {}{}{}", format_location(path, line), quote_text(task_name),
+                     key.empty() ? "" : ", key ", key.empty() ? "" : quote_text(key));
+}
+
+void check_line_lengths(const std::string& path) {
+  std::error_code error;
+  const uint64_t file_bytes = std::filesystem::file_size(path, error);
+  if (error || file_bytes <= kMaxJsonLineBytes || file_bytes > kMaxJsonLinesBytes) return;
+  std::ifstream file(path, std::ios::binary);
+  uint32_t line = 1;
+  locate_errors([&](const KeyPath&) { return format_location(path, line); },
+                [&] {
+                  for (; file.ignore(kMaxJsonLineBytes + 2, '\n').good(); ++line) check_line_length(file.gcount() - 1);
+                });
+}
 
 std::vector<TextChunk> split_into_chunks(std::string* text) {
   std::vector<TextChunk> chunks;
@@ -71,19 +116,25 @@ ParsedChunk parse_chunk(const TextChunk& chunk, const std::string& path) {
   ParsedChunk parsed;
   const std::string_view text(chunk.text.data(), chunk.text.size());
   uint32_t line = chunk.first_line;
-  locate_errors([&](const KeyPath&) { return format_location(path, line); },
-                [&] {
-                  for (size_t start = 0, end = 0; start < text.size(); start = end + 1, ++line) {
-                    end = std::min(text.find('\n', start), text.size());
-                    if (!parse_line(chunk.text.subspan(start, end - start), &document)) continue;
-                    if (is_job_line(document)) {
-                      parsed.job_lines.emplace_back(line, parse_job_keys(document, JobFormat::kJsonLines));
-                    } else {
-                      parse_task_keys(document, JobFormat::kJsonLines, &keys);
-                      add_task_line(keys, line, &parsed);
-                    }
-                  }
-                });
+  std::string_view task_name;
+  const auto get_location = [&](const KeyPath& key_path) { return locate_task(path, line, task_name, key_path.key); };
+  locate_errors(get_location, [&] {
+    for (size_t start = 0, end = 0; start < text.size(); start = end + 1, ++line) {
+      end = std::min(text.find('\n', start), text.size());
+      task_name = {};
+      if (!parse_line(chunk.text.subspan(start, end - start), &document)) continue;
+      if (is_job_line(document)) {
+        parsed.job_lines.emplace_back(line, parse_job_keys(document, JobFormat::kJsonLines));
+        continue;
+      }
+      if (const auto name = document.FindMember("name"); name != document.MemberEnd() && name->value.IsString())
+        task_name = name->value.GetString();
+      parse_task_keys(document, JobFormat::kJsonLines, &keys);
+      add_task_line(keys, line, &parsed);
+      for (JobError& warning : keys.warnings)
+        parsed.warnings.push_back({std::move(warning.message), get_location(warning.key_path)});
+    }
+  });
   parsed.inputs.shrink_to_fit();
   return parsed;
 }

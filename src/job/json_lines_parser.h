@@ -21,7 +21,8 @@ struct TextChunk {
 
 struct TaskLine {
   uint32_t line = 0;
-  uint32_t input_count = 0;
+  uint32_t input_count = 0;  // Including the optional ones, which come last.
+  uint32_t optional_input_count = 0;
   uint32_t output_count = 0;
   uint32_t max_concurrent = 0;
   std::string_view name;
@@ -34,7 +35,15 @@ struct ParsedChunk {
   std::vector<TaskLine> tasks;
   std::vector<const char*> inputs;                      // Of all its tasks, in order.
   std::vector<std::pair<uint32_t, JobKeys>> job_lines;  // With their line numbers.
+  std::vector<JobError> warnings;
 };
+
+// Returns the location of an error in a line, such as `job.jsonl:3: in task "a", key "cpus"`. `task_name` and `key` may
+// be empty.
+std::string locate_task(const std::string& path, uint32_t line, std::string_view task_name, std::string_view key);
+
+// Rejects a regular file with a line of more than kMaxJsonLineBytes, without holding that line in memory.
+void check_line_lengths(const std::string& path);
 
 std::vector<TextChunk> split_into_chunks(std::string* text);
 

@@ -30,10 +30,12 @@ absl::StatusOr<FileDigest> hash_directory(const std::string& path) {
 }
 
 absl::StatusOr<ObjectContent> hash_upload(const std::string& path) {
-  std::error_code error;
-  const bool is_directory = std::filesystem::is_directory(path, error);
+  struct stat status;
+  if (stat(path.c_str(), &status) != 0) return make_errno_status(errno, path);
+  const bool is_directory = S_ISDIR(status.st_mode);
   HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest, is_directory ? hash_directory(path) : hash_file(path));
-  return ObjectContent{digest.size_bytes, digest.checksum, is_directory};
+  return ObjectContent{digest.size_bytes, digest.checksum, is_directory,
+                       status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
 }
 
 }  // namespace
@@ -74,6 +76,21 @@ std::vector<absl::StatusOr<ObjectContent>> hash_uploads(const std::vector<std::s
   std::vector<absl::StatusOr<ObjectContent>> contents(paths.size());
   run_in_parallel(paths.size(), kMaxThreadCount, [&](size_t index) { contents[index] = hash_upload(paths[index]); });
   return contents;
+}
+
+bool has_script_with_text(const std::string& path, std::string_view text) {
+  namespace fs = std::filesystem;
+  constexpr uint64_t kMaxScriptBytes = 1 << 20;
+  std::error_code error;
+  const auto contains_text = [&](const fs::path& file) {
+    return fs::is_regular_file(file, error) &&
+           read_limited_file(file, kMaxScriptBytes).value_or("").find(text) != std::string::npos;
+  };
+  if (!fs::is_directory(path, error)) return contains_text(path);
+  for (fs::recursive_directory_iterator entry(path, error); entry != end(entry); entry.increment(error)) {
+    if (contains_text(*entry)) return true;
+  }
+  return false;
 }
 
 }  // namespace handoff

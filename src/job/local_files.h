@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/status.h"
@@ -21,5 +22,8 @@ absl::Status check_upload(const std::string& path);
 
 // Hashes each file, or the archive of each directory, on several threads.
 std::vector<absl::StatusOr<ObjectContent>> hash_uploads(const std::vector<std::string>& paths);
+
+// Whether the file `path`, or a file in that directory, is small enough to be a script and contains `text`.
+bool has_script_with_text(const std::string& path, std::string_view text);
 
 }  // namespace handoff

@@ -28,6 +28,21 @@ void NamePattern::render_text(const Assignment& assignment, const GraphData& dat
   text->append(suffix_);
 }
 
+std::optional<Comparison> parse_comparison(std::string_view text) {
+  const size_t equals = text.find('=');
+  if (equals == text.npos) return std::nullopt;
+  Comparison comparison{trim_text(text.substr(0, equals)), trim_text(text.substr(equals + 1))};
+  comparison.is_negated = comparison.column.ends_with('!');
+  comparison.column.remove_suffix(comparison.is_negated);
+  // Column names ignore punctuation, so "age>" would be the column "age".
+  const std::string_view column = trim_text(comparison.column);
+  if (column.empty() || std::string_view("<>~^$*!+-").find(column.back()) != text.npos ||
+      std::string_view("!~-").find(column.front()) != text.npos || comparison.value.starts_with('=')) {
+    return std::nullopt;
+  }
+  return comparison;
+}
+
 InputReference parse_input_reference(std::string_view text) {
   const auto require_syntax = [&](bool condition) {
     if (!condition)
@@ -40,9 +55,9 @@ InputReference parse_input_reference(std::string_view text) {
     const size_t end = text.find("]/", position);
     require_syntax(end != text.npos);
     for (const std::string_view binding : split_text(text.substr(position + 1, end - position - 1), ',')) {
-      const size_t equals = binding.find('=');
-      require_syntax(equals != binding.npos);
-      reference.bindings.emplace_back(trim_text(binding.substr(0, equals)), trim_text(binding.substr(equals + 1)));
+      const std::optional<Comparison> comparison = parse_comparison(binding);
+      require_syntax(comparison && !comparison->is_negated);
+      reference.bindings.push_back(*comparison);
     }
     position = end + 1;
   }

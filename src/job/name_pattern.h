@@ -1,6 +1,7 @@
 // The syntax of patterns and inputs in a TOML job. Parsing throws JobError.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -26,10 +27,20 @@ class NamePattern {
   AxisList axes_;
 };
 
+// COLUMN=VALUE or COLUMN!=VALUE, as views of the text.
+struct Comparison {
+  std::string_view column;
+  std::string_view value;
+  bool is_negated = false;
+};
+
+// Returns nothing if `text` has another operator or none.
+std::optional<Comparison> parse_comparison(std::string_view text);
+
 // PRODUCER/OUTPUT or PRODUCER[AXIS=VALUE,...]/OUTPUT, as views of the text.
 struct InputReference {
   std::string_view producer;
-  std::vector<std::pair<std::string_view, std::string_view>> bindings;
+  std::vector<Comparison> bindings;  // None is negated.
   std::string_view output;
 };
 

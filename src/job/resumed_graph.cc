@@ -20,6 +20,7 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
   data.input_offsets = {0};
   data.input_objects.clear();
   data.input_masks.clear();
+  data.is_input_optional.clear();
   absl::flat_hash_map<uint32_t, uint32_t> skipped_templates;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (is_replaced(task)) {
@@ -28,16 +29,20 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
       if (is_new) data.templates.emplace_back(original.templates[template_index]).kind = TemplateKind::kSkipped;
       template_index = entry->second;
     } else {
-      const auto objects = get_row(original.input_offsets, original.input_objects, task);
-      const auto masks = get_row(original.input_offsets, original.input_masks, task);
-      data.input_objects.insert(data.input_objects.end(), objects.begin(), objects.end());
-      data.input_masks.insert(data.input_masks.end(), masks.begin(), masks.end());
+      const auto copy_row = [&](const auto& source, auto* target) {
+        const auto row = get_row(original.input_offsets, source, task);
+        target->insert(target->end(), row.begin(), row.end());
+      };
+      copy_row(original.input_objects, &data.input_objects);
+      copy_row(original.input_masks, &data.input_masks);
+      if (!original.is_input_optional.empty()) copy_row(original.is_input_optional, &data.is_input_optional);
     }
     data.input_offsets.push_back(data.input_objects.size());
   }
   for (const auto& [object, content] : supplied_contents) {
     if (is_replaced(graph.get_producer(object))) {
-      data.uploads.push_back({content.size_bytes, content.checksum, object, content.is_directory});
+      data.uploads.push_back(
+          {content.size_bytes, content.checksum, object, content.is_directory, content.modified_at_ns});
     }
   }
   std::ranges::sort(data.uploads, {}, &UploadRecord::object);

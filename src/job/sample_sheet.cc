@@ -140,6 +140,38 @@ SheetRow select_cells(SheetRow row, const std::vector<size_t>& positions) {
   return row;
 }
 
+// Returns all non-empty rows, of which there is at least one.
+std::vector<SheetRow> parse_all_rows(std::string_view text, char separator, const std::string& path) {
+  auto [rows, error_line] = parse_rows(text, separator, kMaxTaskCount + 1);
+  if (error_line != 0) {
+    reject_at(format_location(path, error_line),
+              "unbalanced double quote; put the whole cell in double quotes and double those inside it");
+  }
+  if (rows.size() > kMaxTaskCount)
+    reject_at(format_location(path, 1), "{} or more rows exceed the limit of {}", rows.size(), kMaxTaskCount);
+  if (rows.empty()) reject_at(format_location(path, 1), "the sheet is empty");
+  return std::move(rows);
+}
+
+// Empties the comments and the "track" and "browser" lines of BED. Line numbers stay the same.
+std::string remove_comment_lines(std::string_view text) {
+  std::string data;
+  while (!text.empty()) {
+    const std::string_view line = take_line(&text);
+    data += line.starts_with('#') || line.starts_with("track ") || line.starts_with("browser ") ? " \n" : line;
+  }
+  return data;
+}
+
+// Semicolons and "|" also occur in the values of a table with one column, such as sequence names.
+char detect_headerless_separator(std::string_view text, size_t column_count) {
+  for (const char separator : std::string_view(column_count == 1 ? "\t," : "\t,;|")) {
+    const std::vector<SheetRow> rows = parse_rows(text, separator, kMaxHeaderRowCount).rows;
+    if (std::ranges::any_of(rows, [](const SheetRow& row) { return row.cells.size() > 1; })) return separator;
+  }
+  return '\t';
+}
+
 }  // namespace
 
 std::string normalize_axis_name(std::string_view name) {
@@ -159,29 +191,44 @@ SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
   text = remove_byte_order_mark(text);
   check_encoding(text, path);
   const Layout layout = detect_layout(text, expected_columns);
-  auto [rows, error_line] = parse_rows(text, layout.separator, kMaxTaskCount + 1);
+  std::vector<SheetRow> rows = parse_all_rows(text, layout.separator, path);
   uint32_t line = 1;
-  return locate_errors(
-      [&](const KeyPath&) { return format_location(path, line); },
-      [&] {
-        check_limit(rows.size(), kMaxTaskCount, "or more rows");
-        if (error_line != 0) {
-          line = error_line;
-          reject_job("unbalanced double quote; put the whole cell in double quotes and double those inside it");
-        }
-        if (rows.empty()) reject_job("the sheet is empty");
-        const SheetRow& header = rows[layout.header_index];
-        line = header.line;
-        const std::vector<size_t> positions = find_named_columns(header);
-        SampleSheet sheet{select_cells(header, positions)};
-        for (SheetRow& row : std::span(rows).subspan(layout.header_index + 1)) {
-          line = row.line;
-          if (check_data_row(row, header, positions.back() + 1))
-            sheet.rows.push_back(select_cells(std::move(row), positions));
-        }
-        if (sheet.rows.empty()) reject_job("the sheet has no rows below its header");
-        return sheet;
-      });
+  return locate_errors([&](const KeyPath&) { return format_location(path, line); },
+                       [&] {
+                         const SheetRow& header = rows[layout.header_index];
+                         line = header.line;
+                         const std::vector<size_t> positions = find_named_columns(header);
+                         SampleSheet sheet{select_cells(header, positions)};
+                         for (SheetRow& row : std::span(rows).subspan(layout.header_index + 1)) {
+                           line = row.line;
+                           if (check_data_row(row, header, positions.back() + 1))
+                             sheet.rows.push_back(select_cells(std::move(row), positions));
+                         }
+                         if (sheet.rows.empty()) reject_job("the sheet has no rows below its header");
+                         return sheet;
+                       });
+}
+
+SampleSheet parse_headerless_table(std::string_view text, const std::string& path,
+                                   const std::vector<std::string_view>& column_names) {
+  const SheetRow header{.cells = {column_names.begin(), column_names.end()}};
+  const std::vector<size_t> positions = find_named_columns(header);
+  text = remove_byte_order_mark(text);
+  check_encoding(text, path);
+  const std::string data = remove_comment_lines(text);
+  SampleSheet sheet{select_cells(header, positions)};
+  for (SheetRow& row : parse_all_rows(data, detect_headerless_separator(data, column_names.size()), path)) {
+    if (row.cells.size() < column_names.size()) {
+      reject_at(format_location(path, row.line),
+                "the row has {} cells, but \"columns\" names {}; separate the cells with tabs or commas",
+                row.cells.size(), column_names.size());
+    }
+    row = select_cells(std::move(row), positions);
+    if (!std::ranges::equal(row.cells, sheet.header.cells, {}, normalize_axis_name, normalize_axis_name))
+      sheet.rows.push_back(std::move(row));
+  }
+  if (sheet.rows.empty()) reject_at(format_location(path, 1), "the sheet has no rows below its header");
+  return sheet;
 }
 
 }  // namespace handoff

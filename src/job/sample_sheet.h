@@ -29,4 +29,8 @@ std::string normalize_axis_name(std::string_view name);
 SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
                                const std::set<std::string>& expected_columns);
 
+// Reads a table without a header row, such as BED, whose first cells are `column_names`. Throws JobError.
+SampleSheet parse_headerless_table(std::string_view text, const std::string& path,
+                                   const std::vector<std::string_view>& column_names);
+
 }  // namespace handoff

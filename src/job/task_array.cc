@@ -1,43 +1,15 @@
 #include "job/task_array.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
-#include <set>
 
 #include "base/checksum.h"
+#include "job/array_variables.h"
 #include "job/job_error.h"
 #include "job/job_limits.h"
 #include "job/names.h"
-#include "job/sample_sheet.h"
 
 namespace handoff {
 namespace {
-
-// Variables that change how bash, the loader or common tools behave. A table must not be able to set them.
-bool is_reserved_variable(std::string_view name) {
-  constexpr std::string_view kNames[] = {"CDPATH", "ENV",   "HOME",      "IFS",    "LANG", "PATH", "PS4",
-                                         "PWD",    "SHELL", "SHELLOPTS", "TMPDIR", "TZ",   "USER"};
-  constexpr std::string_view kPrefixes[] = {"BASH", "HANDOFF_", "LC_", "LD_", "PYTHON"};
-  return std::ranges::count(kNames, name) > 0 ||
-         std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return name.starts_with(prefix); });
-}
-
-bool is_word_character(char character) { return absl::ascii_isalnum(character) || character == '_'; }
-
-// Whether `script` expands $NAME or ${NAME} and has no other use of the word, such as an assignment or a default.
-bool requires_variable(std::string_view script, std::string_view name) {
-  bool is_expanded = false;
-  for (size_t start = 0; (start = script.find(name, start)) != script.npos; start += name.size()) {
-    const std::string_view before = script.substr(0, start);
-    const std::string_view after = script.substr(start + name.size());
-    if ((!before.empty() && is_word_character(before.back())) || (!after.empty() && is_word_character(after[0])))
-      continue;
-    if (!before.ends_with('$') && !(before.ends_with("${") && after.starts_with('}'))) return false;
-    is_expanded = true;
-  }
-  return is_expanded;
-}
 
 void check_axis_value(AxisId axis, StringId value, const char* problem, const AxisSpace& space, const GraphData& data) {
   if (problem == nullptr) return;
@@ -50,10 +22,10 @@ template <typename CheckLimits, typename AddTask>
 void add_tasks(const AxisSpace& space, const GraphData& data, ExpandedArray* array, const CheckLimits& check_limits,
                const AddTask& add_task) {
   check_limit(array->axes.size(), kMaxAxesPerArray, "axes", {"for"});
-  const Selection combinations(space, {}, array->axes);
+  const Selection combinations(space, {}, array->axes, array->filter);
   Assignment assignment(space.get_axis_count());
   const uint64_t task_count = combinations.count_matches(assignment);
-  if (task_count == 0) reject_key({"for"}, "no table row has a value for each of the axes");
+  if (task_count == 0 && array->filter.empty()) reject_key({"for"}, "no table row has a value for each of the axes");
   check_limit(data.tasks.size() + task_count, kMaxTaskCount, "tasks", {"for"});
   array->first_task = data.tasks.size();
   array->task_count = task_count;
@@ -65,72 +37,13 @@ void add_tasks(const AxisSpace& space, const GraphData& data, ExpandedArray* arr
   });
 }
 
-// The environment variables of an array's tasks: their axes, and the columns on which the rows of a task agree.
-class ArrayVariables {
- public:
-  ArrayVariables(const AxisList& axes, const TaskKeys& keys, const AxisSpace& space) : axes_(axes), space_(space) {
-    for (std::string_view list = keys.command.environment; !list.empty();) {
-      const std::string_view variable = take_element(&list);
-      used_names_.emplace(variable.substr(0, variable.find('=')));
-    }
-    for (size_t index = 0; index < axes.size(); ++index) {
-      if (!add_variable(keys.axes[index], axes[index])) add_slot("", axes[index]);
-    }
-    for (AxisId axis = 0; axis < space.get_axis_count(); ++axis) {
-      if (space.select_related(axes, {axis}).empty()) continue;
-      bool is_required = false;
-      for (const std::string& name : {normalize_axis_name(space.get_name(axis)), space.get_name(axis)}) {
-        if (add_variable(name, axis)) is_required |= requires_variable(keys.script, name);
-      }
-      if (is_required) required_axes_.push_back(axis);
-      if (axis == space.get_relation(axis).axes[0]) groups_.emplace_back(space, space.select_related(axes, {axis}));
-    }
-  }
-
-  const std::string& get_names() const { return names_; }
-  size_t get_count() const { return slot_axes_.size(); }
-
-  // Returns one value per name.
-  Tuple select_task_values(Assignment* assignment, const GraphData& data) const {
-    for (const RowGroups& groups : groups_) groups.assign_common_values(assignment);
-    for (const AxisId axis : required_axes_) {
-      if ((*assignment)[axis] != kNoValue) continue;
-      reject_key({"command"}, "the command uses column {}, but the table rows with {} have {} distinct values for it",
-                 quote_text(space_.get_name(axis)),
-                 format_assignment(space_.select_related(axes_, {axis}), *assignment, space_, data),
-                 Selection(space_, axes_, {axis}).count_matches(*assignment));
-    }
-    return select_values(*assignment, slot_axes_);
-  }
-
- private:
-  bool add_variable(std::string_view name, AxisId axis) {
-    const bool is_new =
-        std::ranges::all_of(name, is_word_character) && !is_reserved_variable(name) && used_names_.emplace(name).second;
-    if (is_new) add_slot(name, axis);
-    return is_new;
-  }
-
-  void add_slot(std::string_view name, AxisId axis) {
-    append_element(name, &names_);
-    slot_axes_.push_back(axis);
-  }
-
-  const AxisList& axes_;
-  const AxisSpace& space_;
-  std::set<std::string> used_names_;
-  std::string names_;
-  AxisList slot_axes_;
-  AxisList required_axes_;
-  std::vector<RowGroups> groups_;
-};
-
 // The output lists of an array's tasks.
 class ArrayOutputs {
  public:
-  ArrayOutputs(const AxisList& axes, const TaskKeys& keys, const AxisSpace& space, GraphBuilder* builder)
+  ArrayOutputs(ExpandedArray* array, const TaskKeys& keys, const AxisSpace& space, GraphBuilder* builder)
       : space_(space), builder_(*builder), keep_logs_(keys.command.settings.keep_logs) {
-    AxisList placeholders;
+    const AxisList& axes = array->axes;
+    AxisList& placeholders = array->output_axes;
     const auto parse_patterns = [&](std::string_view key, const std::vector<std::string_view>& texts) {
       std::vector<Expansion> expansions;
       for (const std::string_view text : texts) {
@@ -139,7 +52,7 @@ class ArrayOutputs {
         AxisList free_axes = pattern.get_axes();
         placeholders.insert(placeholders.end(), free_axes.begin(), free_axes.end());
         std::erase_if(free_axes, [&](AxisId axis) { return contains_axis(axes, axis); });
-        expansions.push_back({pattern, Selection(space, axes, free_axes), free_axes});
+        expansions.push_back({pattern, Selection(space, axes, free_axes, array->filter), free_axes});
       }
       return expansions;
     };
@@ -211,6 +124,95 @@ class ArrayOutputs {
   TupleMap<uint32_t> output_lists_;
 };
 
+// The templates of an array's tasks: one for each combination of the columns that its resource keys use.
+class ArrayTemplates {
+ public:
+  ArrayTemplates(std::string_view name, TaskKeys* keys, const AxisSpace& space, ArrayVariables* variables,
+                 GraphBuilder* builder)
+      : name_(name), keys_(*keys), space_(space), variables_(*variables), builder_(*builder) {
+    for (const auto& [key, value] : keys->column_resources) {
+      rapidjson::Value copy(*value, allocator_);
+      for_each_text(copy, [&](const rapidjson::Value& text) {
+        const NamePattern pattern = attribute_errors({key}, [&] { return NamePattern(text.GetString(), space); });
+        for (const AxisId axis : pattern.get_axes()) variables->require_column(axis, key);
+        axes_ = concatenate_axes(axes_, pattern.get_axes());
+      });
+    }
+  }
+
+  uint32_t get_template(const Assignment& assignment) {
+    if (templates_.empty()) {
+      original_ = builder_.add_template(name_, builder_.add_array(name_, keys_.max_concurrent), keys_.command,
+                                        keys_.axes.size(), variables_.get_names());
+    }
+    const auto [entry, is_new] = templates_.try_emplace(select_values(assignment, axes_), original_);
+    if (is_new && !keys_.column_resources.empty()) entry->second = add_variant(assignment);
+    return entry->second;
+  }
+
+ private:
+  template <typename Function>
+  static void for_each_text(rapidjson::Value& value, const Function& function) {
+    if (value.IsString()) {
+      function(value);
+    } else if (value.IsArray()) {
+      for (rapidjson::Value& element : value.GetArray()) for_each_text(element, function);
+    } else if (value.IsObject()) {
+      for (auto& member : value.GetObject()) for_each_text(member.value, function);
+    }
+  }
+
+  uint32_t add_variant(const Assignment& assignment) {
+    const GraphData& data = builder_.get_data();
+    const TaskCommand& command = keys_.command;
+    TaskKeys variant{
+        .retries = keys_.retries,
+        .command = {
+            .retry_memory = command.retry_memory, .resources = command.resources, .settings = command.settings}};
+    allocator_.Clear();
+    std::string rendered;
+    for (const auto& [key, value] : keys_.column_resources) {
+      rapidjson::Value copy(*value, allocator_);
+      for_each_text(copy, [&](rapidjson::Value& text) {
+        NamePattern(text.GetString(), space_).render_text(assignment, data, &rendered);
+        text.SetString(rendered.data(), rendered.size(), allocator_);
+      });
+      try {
+        parse_resource_key(key, copy, &variant);
+      } catch (JobError& error) {
+        error.message += ", in the table rows with " + format_assignment(axes_, assignment, space_, data);
+        throw;
+      }
+    }
+    if (keys_.warnings.empty()) keys_.warnings = std::move(variant.warnings);
+    return builder_.add_template_variant(original_, variant.command);
+  }
+
+  const std::string_view name_;
+  TaskKeys& keys_;
+  const AxisSpace& space_;
+  const ArrayVariables& variables_;
+  GraphBuilder& builder_;
+  rapidjson::MemoryPoolAllocator<> allocator_;
+  AxisList axes_;  // The placeholders of the resource keys.
+  uint32_t original_ = 0;
+  TupleMap<uint32_t> templates_;  // By the values of `axes_`.
+};
+
+RowCondition parse_condition(std::string_view text, const AxisSpace& space, GraphBuilder* builder,
+                             std::vector<JobError>* warnings) {
+  const std::optional<Comparison> comparison = parse_comparison(text);
+  if (!comparison) reject_job("condition {} must have the form COLUMN=VALUE or COLUMN!=VALUE", quote_text(text));
+  const RowCondition condition{space.find_axis(comparison->column), builder->intern_string(comparison->value),
+                               comparison->is_negated};
+  if (condition.value == kEmptyString || space.has_value(condition.axis, condition.value)) return condition;
+  const std::string message = fmt::format("no table row has {}={}, which \"where\" compares as literal text",
+                                          space.get_name(condition.axis), quote_text(comparison->value));
+  if (!condition.is_negated || comparison->value.starts_with('{')) reject_job("{}", message);
+  warnings->push_back({message, "", {"where"}});
+  return condition;
+}
+
 // A placeholder of a file's path may hold a whole path. Returns a file name that stands for it.
 std::string encode_as_component(std::string_view value) {
   std::string encoded;
@@ -221,20 +223,23 @@ std::string encode_as_component(std::string_view value) {
 
 }  // namespace
 
-ExpandedArray expand_task_array(std::string_view name, const TaskKeys& keys, const AxisSpace& space,
-                                GraphBuilder* builder) {
+ExpandedArray expand_task_array(std::string_view name, TaskKeys* keys, const AxisSpace& space, GraphBuilder* builder) {
   const GraphData& data = builder->get_data();
   ExpandedArray array{name};
-  for (const std::string_view axis_name : keys.axes) {
+  for (const std::string_view axis_name : keys->axes) {
     const KeyPath key_path{"for", array.axes.size()};
     const AxisId axis = attribute_errors(key_path, [&] { return space.find_axis(axis_name); });
     if (contains_axis(array.axes, axis)) reject_key(key_path, "\"for\" has {} twice", quote_text(axis_name));
     array.axes.push_back(axis);
   }
-  const ArrayVariables variables(array.axes, keys, space);
-  ArrayOutputs outputs(array.axes, keys, space, builder);
-  const uint32_t template_index = builder->add_template(name, builder->add_array(name, keys.max_concurrent),
-                                                        keys.command, array.axes.size(), variables.get_names());
+  for (const std::string_view text : keys->conditions) {
+    array.filter.push_back(attribute_errors({"where", array.filter.size()},
+                                            [&] { return parse_condition(text, space, builder, &keys->warnings); }));
+  }
+  warn_of_literal_placeholders(space, keys);
+  ArrayVariables variables(array, *keys, space);
+  ArrayOutputs outputs(&array, *keys, space, builder);
+  ArrayTemplates templates(name, keys, space, &variables, builder);
 
   // The limits are checked before any task is added, so that an oversized array is refused quickly.
   const auto check_limits = [&](const Selection& combinations, Assignment* assignment) {
@@ -251,8 +256,12 @@ ExpandedArray expand_task_array(std::string_view name, const TaskKeys& keys, con
       check_axis_value(axis, value, find_component_problem(data.get_string(value)), space, data);
     }
     const Tuple values = variables.select_task_values(assignment, data);
+    const uint32_t template_index = templates.get_template(*assignment);
     builder->add_task(template_index, outputs.get_output_list(assignment), values);
   });
+  if (array.task_count == 0)
+    keys->warnings.push_back(
+        {fmt::format("no table row meets \"where\", so {} has no tasks", quote_text(name)), "", {"where"}});
   return array;
 }
 
@@ -261,19 +270,14 @@ ExpandedArray expand_file_array(std::string_view name, std::string_view path, ui
   const GraphData& data = builder->get_data();
   const NamePattern pattern(path, space);
   ExpandedArray array{name, pattern.get_axes()};
+  for (const AxisId axis : array.axes) array.filter.push_back({axis, kEmptyString, /*is_negated=*/true});
   const uint32_t template_index = builder->add_file_template(array.axes.size());
   add_tasks(
       space, data, &array, [](const Selection&, Assignment*) {},
       [&](Assignment* assignment) {
         Tuple values;
-        for (const AxisId axis : array.axes) {
-          const StringId value = (*assignment)[axis];
-          if (value == kEmptyString) {
-            reject_at(space.locate_value(axis, value), "{} is empty, but the path {} of file {} needs it",
-                      quote_text(space.get_name(axis)), quote_text(path), quote_text(name));
-          }
-          values.push_back(builder->intern_string(encode_as_component(data.get_string(value))));
-        }
+        for (const AxisId axis : array.axes)
+          values.push_back(builder->intern_string(encode_as_component(data.get_string((*assignment)[axis]))));
         std::string local_path;
         pattern.render_text(*assignment, data, &local_path);
         builder->add_file(template_index, output_list, values, local_path, location);

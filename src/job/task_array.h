@@ -15,15 +15,17 @@ namespace handoff {
 struct ExpandedArray {
   std::string_view name;
   AxisList axes;
+  RowFilter filter;      // From `where`.
+  AxisList output_axes;  // The placeholders of the outputs.
   TaskIndex first_task = 0;
   uint32_t task_count = 0;
   TupleMap<TaskIndex> tasks;  // By the values of `axes`.
 };
 
-ExpandedArray expand_task_array(std::string_view name, const TaskKeys& keys, const AxisSpace& space,
-                                GraphBuilder* builder);
+// Appends to keys->warnings.
+ExpandedArray expand_task_array(std::string_view name, TaskKeys* keys, const AxisSpace& space, GraphBuilder* builder);
 
-// One file for each combination of the placeholders in `path`.
+// One file for each combination of the placeholders in `path` in which none is empty.
 ExpandedArray expand_file_array(std::string_view name, std::string_view path, uint32_t output_list,
                                 const std::string& location, const AxisSpace& space, GraphBuilder* builder);
 

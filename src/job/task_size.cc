@@ -34,7 +34,7 @@ std::optional<OversizedTask> find_oversized_task(const JobGraph& graph) {
   std::vector<uint64_t> template_bytes;
   for (const TaskTemplate& source : data.templates) {
     uint64_t& size_bytes = template_bytes.emplace_back();
-    for (const StringId list : {source.arguments, source.environment, source.variable_names}) {
+    for (const StringId list : {source.arguments, source.environment, source.variable_names, source.resources}) {
       size_bytes += count_list_bytes(data.get_string(list));
     }
   }

@@ -98,6 +98,10 @@ class TomlCompiler {
       add_files();
       add_inputs();
     });
+    for (const auto& [name, node, keys] : definitions_) {
+      for (const JobError& warning : keys.warnings)
+        builder_.add_warning(locate_key(*node, warning.key_path) + format_array_suffix(name), warning.message);
+    }
     return std::move(builder_).finish_graph([&](TaskIndex task) {
       const auto next_array = std::ranges::upper_bound(arrays_.tasks, task, {}, &ExpandedArray::first_task);
       return locate_key(*definitions_[next_array - arrays_.tasks.begin() - 1].node, {"inputs"});
@@ -118,11 +122,15 @@ class TomlCompiler {
     return format_location(path_, node->source().begin.line);
   }
 
+  static std::string format_array_suffix(std::string_view array_name) {
+    return array_name.empty() ? "" : fmt::format(": in [tasks.{}]", array_name);
+  }
+
   // Calls `function`, and locates its errors within `node`. A non-empty `array_name` is added to their message.
   template <typename Function>
   void compile_node(const toml::node& node, std::string_view array_name, const Function& function) const {
-    const std::string suffix = array_name.empty() ? "" : fmt::format(": in [tasks.{}]", array_name);
-    locate_errors([&](const KeyPath& key_path) { return locate_key(node, key_path) + suffix; }, function);
+    locate_errors([&](const KeyPath& key_path) { return locate_key(node, key_path) + format_array_suffix(array_name); },
+                  function);
   }
 
   std::vector<TomlEntry> get_section(std::string_view key) const {
@@ -142,6 +150,7 @@ class TomlCompiler {
       const rapidjson::Value& json = json_["tasks"].MemberBegin()[definitions_.size()].value;
       TaskKeys& keys = definitions_.emplace_back(name, node).keys;
       compile_node(*node, name, [&] { parse_task_keys(json, JobFormat::kToml, &keys); });
+      keys.command.environment = merge_environments(job_keys_.environment, keys.command.environment);
     }
   }
 
@@ -157,6 +166,9 @@ class TomlCompiler {
     for (const ArrayDefinition& definition : definitions_) {
       for (const std::string_view axis : definition.keys.axes) names.insert(normalize_axis_name(axis));
       std::ranges::for_each(definition.keys.inputs, add_placeholders);
+      for (const std::string_view text : definition.keys.conditions)
+        names.insert(normalize_axis_name(text.substr(0, text.find('='))));
+      std::ranges::for_each(definition.keys.optional_inputs, add_placeholders);
       std::ranges::for_each(definition.keys.outputs, add_placeholders);
     }
     for (const auto& [name, node] : get_section("axes")) names.erase(normalize_axis_name(name));
@@ -168,10 +180,12 @@ class TomlCompiler {
     const std::set<std::string> expected_columns = find_expected_columns();
     for (size_t element = 0; element < job_keys_.tables.size(); ++element) {
       attribute_errors({"tables", element}, [&] {
-        AxisTable table{.path = resolve_path(path_, job_keys_.tables[element]), .is_sheet = true};
+        const auto& [path, column_names] = job_keys_.tables[element];
+        AxisTable table{.path = resolve_path(path_, path), .is_sheet = true};
         const absl::StatusOr<std::string> text = read_limited_file(table.path, kMaxSheetBytes);
         if (!text.ok()) reject_job("cannot read the table: {}", get_message(text.status()));
-        const SampleSheet sheet = parse_sample_sheet(*text, table.path, expected_columns);
+        const SampleSheet sheet = column_names.empty() ? parse_sample_sheet(*text, table.path, expected_columns)
+                                                       : parse_headerless_table(*text, table.path, column_names);
         table.column_names = sheet.header.cells;
         for (const SheetRow& row : sheet.rows) {
           table.row_lines.push_back(row.line);
@@ -209,8 +223,8 @@ class TomlCompiler {
   }
 
   void add_tasks() {
-    for (const auto& [name, node, keys] : definitions_) {
-      compile_node(*node, name, [&] { arrays_.tasks.push_back(expand_task_array(name, keys, space_, &builder_)); });
+    for (auto& [name, node, keys] : definitions_) {
+      compile_node(*node, name, [&] { arrays_.tasks.push_back(expand_task_array(name, &keys, space_, &builder_)); });
     }
     for (const ExpandedArray& array : arrays_.tasks) arrays_.tasks_by_name[array.name] = &array;
   }
@@ -220,6 +234,8 @@ class TomlCompiler {
     const std::vector<uint32_t> output_lists = builder_.add_file_output_lists(job_keys_, locate_file);
     for (const auto& [name, path] : job_keys_.files) {
       const std::string location = locate_file(name);
+      if (name.find('{') != name.npos)
+        reject_at(location, "file name {} cannot have placeholders; put them in its path", quote_text(name));
       locate_errors([&](const KeyPath&) { return location; },
                     [&] {
                       arrays_.files.push_back(expand_file_array(name, path, output_lists[arrays_.files.size()],
@@ -232,9 +248,8 @@ class TomlCompiler {
   void add_inputs() {
     builder_.reserve_inputs(0);
     for (size_t index = 0; index < definitions_.size(); ++index) {
-      const auto& [name, node, keys] = definitions_[index];
-      compile_node(*node, name,
-                   [&] { add_array_inputs(arrays_.tasks[index], keys.inputs, arrays_, space_, &builder_); });
+      auto& [name, node, keys] = definitions_[index];
+      compile_node(*node, name, [&] { add_array_inputs(arrays_.tasks[index], &keys, arrays_, space_, &builder_); });
     }
   }
 

@@ -11,8 +11,8 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 constexpr std::string_view kJsonLines = R"({"files":{"ref":"ref.fa"},"priority":1}
-{"name":"a","command":"x","inputs":["files/ref"],"outputs":["o","p/q"],"results":["o"],"env":{"K":"v"},"timeout":"1m"}
-{"name":"b/c","command":["y","z"],"inputs":["a/o"],"outputs":["o"],"results":["o"],"keep_logs":true,"array":"s"})";
+{"name":"a","command":"x","inputs":["files/ref"],"outputs":["o","p/q"],"results":["o"],"env":{"K":"v"},"timeout":"1m","memory":["1G","2G"]}
+{"name":"b/c","command":["y","z"],"optional_inputs":["a/o"],"outputs":["o"],"results":["o"],"keep_logs":true,"array":"s","resources":{"gpu":1}})";
 
 constexpr std::string_view kToml = R"(axes = {i = 2, j = ["x", "y"]}
 files = {ref = "ref.fa"}
@@ -72,8 +72,8 @@ TEST(JobGraphTest, RejectsTruncatedOrDamagedBytesAndOtherVersions) {
     EXPECT_FALSE(JobGraph::parse(damaged).ok()) << offset;
   }
   std::string next_version = bytes;
-  next_version[8] = 2;
-  EXPECT_THAT(get_message(JobGraph::parse(next_version).status()), HasSubstr("format version 2"));
+  next_version[8] = 3;
+  EXPECT_THAT(get_message(JobGraph::parse(next_version).status()), HasSubstr("format version 3"));
 }
 
 TEST(JobGraphTest, MutatedGraphWithValidChecksumIsRejectedOrConsistent) {

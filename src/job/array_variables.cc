@@ -1,0 +1,137 @@
+#include "job/array_variables.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "job/job_error.h"
+#include "job/names.h"
+#include "job/sample_sheet.h"
+
+namespace handoff {
+namespace {
+
+// Variables that change how bash, the loader or common tools behave. A table must not be able to set them.
+bool is_reserved_variable(std::string_view name) {
+  constexpr std::string_view kNames[] = {"CDPATH", "ENV",   "HOME",      "IFS",    "LANG", "PATH", "PS4",
+                                         "PWD",    "SHELL", "SHELLOPTS", "TMPDIR", "TZ",   "USER"};
+  constexpr std::string_view kPrefixes[] = {"BASH", "HANDOFF_", "LC_", "LD_", "PYTHON"};
+  return std::ranges::count(kNames, name) > 0 ||
+         std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return name.starts_with(prefix); });
+}
+
+bool is_word_character(char character) { return absl::ascii_isalnum(character) || character == '_'; }
+
+// Whether `script` expands $NAME or ${NAME} and has no other use of the word, such as an assignment or a default.
+bool requires_variable(std::string_view script, std::string_view name) {
+  bool is_expanded = false;
+  for (size_t start = 0; (start = script.find(name, start)) != script.npos; start += name.size()) {
+    const std::string_view before = script.substr(0, start);
+    const std::string_view after = script.substr(start + name.size());
+    if ((!before.empty() && is_word_character(before.back())) || (!after.empty() && is_word_character(after[0])))
+      continue;
+    if (!before.ends_with('$') && !(before.ends_with("${") && after.starts_with('}'))) return false;
+    is_expanded = true;
+  }
+  return is_expanded;
+}
+
+// Whether `text` has {NAME} without a preceding dollar sign.
+bool has_bare_placeholder(std::string_view text, std::string_view name) {
+  const std::string placeholder = fmt::format("{{{}}}", name);
+  for (size_t start = 0; (start = text.find(placeholder, start)) != text.npos; ++start) {
+    if (!text.substr(0, start).ends_with('$')) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+ArrayVariables::ArrayVariables(const ExpandedArray& array, const TaskKeys& keys, const AxisSpace& space)
+    : array_(array), space_(space) {
+  const AxisList& axes = array.axes;
+  for (std::string_view list = keys.command.environment; !list.empty();) {
+    const std::string_view variable = take_element(&list);
+    used_names_.emplace(variable.substr(0, variable.find('=')));
+  }
+  for (size_t index = 0; index < axes.size(); ++index) {
+    if (!add_variable(keys.axes[index], axes[index])) add_slot("", axes[index]);
+  }
+  const AxisList listed_axes = keys.columns ? concatenate_axes(axes, parse_columns(*keys.columns)) : AxisList();
+  for (AxisId axis = 0; axis < space.get_axis_count(); ++axis) {
+    if (space.select_related(axes, {axis}).empty()) continue;
+    if (axis == space.get_relation(axis).axes[0])
+      groups_.emplace_back(space, space.select_related(axes, {axis}), array.filter);
+    for (const std::string& name : {normalize_axis_name(space.get_name(axis)), space.get_name(axis)}) {
+      if (!keys.columns || contains_axis(listed_axes, axis)) {
+        if (add_variable(name, axis) && requires_variable(keys.script, name)) require_column(axis, "command");
+      } else if (is_available_name(name) && requires_variable(keys.script, name)) {
+        reject_key({"columns"}, "the command uses column {}, which is not in \"columns\"", quote_text(name));
+      }
+    }
+  }
+}
+
+AxisList ArrayVariables::parse_columns(const std::vector<std::string_view>& names) const {
+  AxisList axes;
+  for (const std::string_view name : names) {
+    attribute_errors({"columns", axes.size()}, [&] { check_related(axes.emplace_back(space_.find_axis(name))); });
+  }
+  return axes;
+}
+
+void ArrayVariables::check_related(AxisId axis) const {
+  if (space_.select_related(array_.axes, {axis}).empty())
+    reject_job("no axis in \"for\" is in a table with column {}", quote_text(space_.get_name(axis)));
+}
+
+void ArrayVariables::require_column(AxisId axis, std::string_view key) {
+  attribute_errors({key}, [&] { check_related(axis); });
+  required_axes_.emplace_back(axis, key);
+}
+
+Tuple ArrayVariables::select_task_values(Assignment* assignment, const GraphData& data) const {
+  for (const RowGroups& groups : groups_) groups.assign_common_values(assignment);
+  for (const auto& [axis, key] : required_axes_) {
+    if ((*assignment)[axis] != kNoValue) continue;
+    reject_key({key}, "the {} uses column {}, but the table rows with {} have {} distinct values for it",
+               key == "command" ? std::string(key) : "value of " + quote_text(key), quote_text(space_.get_name(axis)),
+               format_assignment(space_.select_related(array_.axes, {axis}), *assignment, space_, data),
+               Selection(space_, array_.axes, {axis}, array_.filter).count_matches(*assignment));
+  }
+  return select_values(*assignment, slot_axes_);
+}
+
+bool ArrayVariables::is_available_name(const std::string& name) const {
+  return std::ranges::all_of(name, is_word_character) && !is_reserved_variable(name) && !used_names_.contains(name);
+}
+
+bool ArrayVariables::add_variable(std::string_view name, AxisId axis) {
+  if (!is_available_name(std::string(name))) return false;
+  used_names_.emplace(name);
+  add_slot(name, axis);
+  return true;
+}
+
+void ArrayVariables::add_slot(std::string_view name, AxisId axis) {
+  append_element(name, &names_);
+  slot_axes_.push_back(axis);
+}
+
+void warn_of_literal_placeholders(const AxisSpace& space, TaskKeys* keys) {
+  for (AxisId axis = 0; axis < space.get_axis_count(); ++axis) {
+    const std::string variable = normalize_axis_name(space.get_name(axis));
+    for (const auto& [key, text] :
+         {std::pair("command", &keys->command.arguments), {"env", &keys->command.environment}}) {
+      if (!has_bare_placeholder(*text, variable) && !has_bare_placeholder(*text, space.get_name(axis))) continue;
+      keys->warnings.push_back(
+          {fmt::format(
+               "{{{0}}} is literal text in \"{1}\", which has no placeholders; the value is in the variable ${0}",
+               variable, key),
+           "",
+           {key}});
+    }
+  }
+}
+
+}  // namespace handoff

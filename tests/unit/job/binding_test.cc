@@ -1,0 +1,213 @@
+// Bindings and `where`, on examples and against a brute-force join of random sheets.
+#include <fmt/ranges.h>
+
+#include <map>
+#include <set>
+
+#include "job_test_support.h"
+
+namespace handoff {
+namespace {
+
+using testing::HasSubstr;
+
+class BindingTest : public JobTest {
+ protected:
+  void SetUp() override {
+    write_text("sheet.csv",
+               "family,role,sample,lane,control\nF1,mother,A,L1,\nF1,child,B,L1,A\nF1,child,B,L2,A\n"
+               "F2,mother,C,L1,\nF2,child,D,L1,A\n");
+  }
+
+  // The keys of the array "use" start on line 6.
+  static std::string make_job(std::string_view keys) {
+    return fmt::format(R"(tables = 'sheet.csv'
+tasks.map = {{for = 'sample', outputs = 'o', command = 'x'}}
+tasks.align = {{for = ['sample', 'lane'], outputs = 'o', command = 'x'}}
+[tasks.use]
+command = 'x'
+{})",
+                       keys);
+  }
+};
+
+TEST_F(BindingTest, SelectsWithinTheConsumersRowsUnlessPlaceholdersSayOtherwise) {
+  struct TestCase {
+    std::string keys;
+    std::string task;
+    Strings expected_paths;
+  };
+  const TestCase test_cases[] = {
+      {"for = 'sample'\ninputs = 'map[family={family},role=mother]/o'", "use/D", {"map/C/o"}},
+      {"for = 'sample'\ninputs = 'map[family={family}]/o'", "use/D", {"map/C/o", "map/D/o"}},
+      {"for = 'family'\ninputs = 'map[role=child]/o'", "use/F1", {"map/B/o"}},
+      {"for = 'family'\ninputs = 'align[lane=L1]/o'", "use/F2", {"align/C/L1/o", "align/D/L1/o"}},
+      {"for = 'family'\ninputs = 'map[sample=A]/o'", "use/F2", {"map/A/o"}},
+      {"for = 'family'\ninputs = 'align[sample=B]/o'", "use/F2", {"align/B/L1/o", "align/B/L2/o"}},
+      {"for = 'sample'\ninputs = 'align[lane=L1]/o'", "use/B", {"align/L1/o"}},
+      {"inputs = 'map[role=mother]/o'", "use", {"map/A/o", "map/C/o"}},
+      {"where = 'role=child'\ninputs = 'map/o'", "use", {"map/B/o", "map/D/o"}},
+      {"for = 'sample'\nwhere = 'control!='\ninputs = 'map[sample={control}]/o'", "use/D", {"map/A/o"}},
+      {"for = 'family'\nwhere = 'role=child'\ninputs = 'map[role=mother]/o'", "use/F2", {"map/C/o"}},
+      {"for = 'sample'\nwhere = 'lane!=L1'\ninputs = 'align/o'", "use/B", {"align/L2/o"}},
+      {"for = 'sample'\noptional_inputs = 'map[control={control}]/o'", "use/A", {}},
+  };
+  for (const auto& [keys, task, expected_paths] : test_cases) {
+    SCOPED_TRACE(keys);
+    load_job("job.toml", make_job(keys));
+    EXPECT_EQ(get_input_paths(task), expected_paths);
+  }
+}
+
+TEST_F(BindingTest, RefusesWhatMatchesNothingOrHasNoMeaning) {
+  const auto make_case = [](std::string_view keys, std::string cause) {
+    return ErrorCase{make_job(fmt::format("{}\nfor = 'sample'", keys)), "job.toml:6", std::move(cause)};
+  };
+  expect_errors(
+      "job.toml",
+      {make_case("inputs = 'map[role=father]/o'", R"(no task with role="father")"),
+       make_case("inputs = 'map[role=mother]/o'", R"(role="mother", sample="B")"),
+       make_case("inputs = 'map[role!=mother]/o'", "must have the form"),
+       make_case("inputs = 'map[lane>=L1]/o'", "must have the form"),
+       make_case("inputs = 'map[control={control}]/o'", R"("control", which is empty)"),
+       make_case("where = 'role==child'", "must have the form"), make_case("where = 'lane<=L1'", "must have the form"),
+       make_case("where = 'role'", "must have the form"), make_case("where = 'rol=child'", R"(did you mean "role"?)"),
+       make_case("where = 'control!={sample}'", "literal text"),
+       make_case("where = 'role=father'", R"(no table row has role="father")")});
+  EXPECT_THAT(get_error("job.toml", make_job("where = 'role=child'")), HasSubstr("selects nothing"));
+}
+
+// The model has one table. A column is a letter, a value is a digit, and a row is a string with one digit per column.
+constexpr std::string_view kColumns = "abcde";
+
+struct ModelBinding {
+  char column;
+  char value;  // A digit, or the column of a placeholder.
+
+  bool is_literal() const { return value <= '9'; }
+};
+
+bool has_column(std::string_view columns, char column) { return columns.find(column) != columns.npos; }
+
+std::string select_cells(const std::string& row, std::string_view columns) {
+  std::string cells;
+  for (const char column : columns) cells += {'/', row[column - 'a']};
+  return cells;
+}
+
+struct Model {
+  std::set<std::string> rows;
+  std::string producer_axes;
+  std::string consumer_axes;
+  std::vector<ModelBinding> bindings;
+
+  bool determines_column(std::string_view columns, char column) const {
+    for (const std::string& left : rows) {
+      for (const std::string& right : rows) {
+        if (select_cells(left, columns) == select_cells(right, columns) && left[column - 'a'] != right[column - 'a'])
+          return false;
+      }
+    }
+    return true;
+  }
+
+  // The rules of docs/job-files.md, in their order.
+  bool is_matched(char axis) const {
+    std::string bound_axes;
+    for (const ModelBinding& binding : bindings) {
+      if (binding.column == axis) return false;
+      if (has_column(producer_axes, binding.column)) {
+        bound_axes += binding.column;
+      } else if (!binding.is_literal()) {
+        return false;
+      }
+    }
+    if (bound_axes.empty() || has_column(producer_axes, axis)) return true;
+    std::string gathered_axes = producer_axes;
+    std::erase_if(gathered_axes, [&](char column) { return has_column(bound_axes + consumer_axes, column); });
+    return !gathered_axes.empty() && (!determines_column(bound_axes, axis) || determines_column(gathered_axes, axis));
+  }
+
+  // Returns the inputs of each task. Sets `is_complete` to whether every row has a partner.
+  std::map<std::string, std::set<std::string>> join_rows(bool* is_complete) const {
+    std::string matched_axes = consumer_axes;
+    std::erase_if(matched_axes, [&](char axis) { return !is_matched(axis); });
+    std::map<std::string, std::set<std::string>> inputs;
+    *is_complete = true;
+    for (const std::string& own : rows) {
+      std::set<std::string>& names = inputs["q" + select_cells(own, consumer_axes)];
+      bool has_partner = false;
+      for (const std::string& other : rows) {
+        const auto is_met = [&](const ModelBinding& binding) {
+          return other[binding.column - 'a'] == (binding.is_literal() ? binding.value : own[binding.value - 'a']);
+        };
+        if (select_cells(own, matched_axes) != select_cells(other, matched_axes) ||
+            !std::ranges::all_of(bindings, is_met))
+          continue;
+        names.insert("p" + select_cells(other, producer_axes) + "/o");
+        has_partner = true;
+      }
+      *is_complete &= has_partner;
+    }
+    return inputs;
+  }
+
+  std::string format_job(std::string_view key) const {
+    Strings texts;
+    for (const ModelBinding& binding : bindings)
+      texts.push_back(
+          fmt::format(fmt::runtime(binding.is_literal() ? "{}={}" : "{}={{{}}}"), binding.column, binding.value));
+    return fmt::format(
+        "tables = 'sheet.csv'\ntasks.p = {{for = ['{}'], outputs = 'o', command = 'x'}}\n"
+        "tasks.q = {{for = [{}], {} = 'p[{}]/o', command = 'x'}}\n",
+        fmt::join(producer_axes, "', '"),
+        consumer_axes.empty() ? "" : fmt::format("'{}'", fmt::join(consumer_axes, "', '")), key, fmt::join(texts, ","));
+  }
+};
+
+Model draw_model(uint64_t seed) {
+  std::minstd_rand random(mix_bits(seed));
+  const auto draw_digit = [&](int count) { return static_cast<char>('1' + random() % count); };
+  const auto draw_columns = [&](size_t count) {
+    std::string columns(kColumns);
+    std::ranges::shuffle(columns, random);
+    return columns.substr(0, count);
+  };
+  Model model{.producer_axes = draw_columns(1 + random() % 2), .consumer_axes = draw_columns(random() % 3)};
+  for (int count = random() % 12; count >= 0; --count) {
+    // Column b determines column a, as a sample determines its family.
+    const char sample = draw_digit(4);
+    model.rows.insert({sample < '3' ? '1' : '2', sample, draw_digit(2), draw_digit(2), draw_digit(3)});
+  }
+  for (const char column : draw_columns(1 + random() % 2))
+    model.bindings.push_back({column, random() % 2 ? draw_digit(2) : random() % 2 ? column : draw_columns(1)[0]});
+  return model;
+}
+
+TEST_F(JobTest, BindingsEqualBruteForceJoin) {
+  constexpr int kSeedCount = 1500;
+  int complete_count = 0;
+  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    const Model model = draw_model(seed);
+    std::string sheet = "a,b,c,d,e\n";
+    for (const std::string& row : model.rows) sheet += fmt::format("{}\n", fmt::join(row, ","));
+    SCOPED_TRACE(fmt::format("seed={}\n{}{}", seed, model.format_job("inputs"), sheet));
+    write_text("sheet.csv", sheet);
+    bool is_complete = false;
+    const auto expected_inputs = model.join_rows(&is_complete);
+    complete_count += is_complete;
+    if (!is_complete) {
+      EXPECT_THAT(get_error("job.toml", model.format_job("inputs")), HasSubstr("matches nothing"));
+    }
+    load_job("job.toml", model.format_job(is_complete ? "inputs" : "optional_inputs"));
+    for (const auto& [task, expected_names] : expected_inputs) {
+      EXPECT_THAT(get_input_names(*graph_, get_task(task)), testing::UnorderedElementsAreArray(expected_names));
+      const Strings paths = get_input_paths(task);
+      EXPECT_EQ(std::set(paths.begin(), paths.end()).size(), expected_names.size());
+    }
+  }
+  EXPECT_THAT(complete_count, testing::AllOf(testing::Gt(kSeedCount / 4), testing::Lt(kSeedCount * 3 / 4)));
+}
+
+}  // namespace
+}  // namespace handoff
