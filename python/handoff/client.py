@@ -6,6 +6,7 @@ import json
 import os
 import subprocess
 import tempfile
+import warnings
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, fields
@@ -17,6 +18,7 @@ from handoff.job import Job
 PathArgument = str | os.PathLike[str]
 
 _INVALID_JOB_EXIT_CODE = 2
+_WARNING_MARKER = "handoff: warning: "
 
 
 @dataclass(frozen=True)
@@ -143,19 +145,25 @@ class Client:
 
     def _run_process(self, *arguments: str, timeout_seconds: float | None = None) -> subprocess.CompletedProcess[str]:
         try:
-            return subprocess.run(
+            process = subprocess.run(
                 [self._program, *arguments],
                 env={**os.environ, **self._environment},
                 stdin=subprocess.DEVNULL,
                 capture_output=True,
                 encoding="utf-8",
-                errors="replace",
+                errors="surrogateescape",
                 timeout=timeout_seconds,
             )
         except subprocess.TimeoutExpired as error:
             raise TimeoutError(f"handoff {arguments[0]} exceeded timeout_seconds={timeout_seconds}") from error
         except OSError as error:
             raise HandoffError(f"cannot execute program={self._program!r}: {error.strerror}") from error
+        # An exception's message must be printable.
+        process.stderr = process.stderr.encode("utf-8", "surrogateescape").decode("utf-8", "backslashreplace")
+        for line in process.stderr.splitlines():
+            if line.startswith(_WARNING_MARKER):
+                warnings.warn(line.removeprefix(_WARNING_MARKER), stacklevel=4)
+        return process
 
     @staticmethod
     def _check_exit_code(process: subprocess.CompletedProcess[str]) -> str:

@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import json
+import math
 import os
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
-from numbers import Integral
+from numbers import Integral, Real
 from pathlib import Path
 from typing import Any, Literal
 
@@ -24,36 +25,78 @@ class Task:
         return self.get_output("*")
 
 
+def _to_text(value: Any) -> str:
+    """Returns text whose UTF-8 encoding with the error handler surrogateescape is the bytes that `value` stands for."""
+    if isinstance(value, bytes | os.PathLike):
+        return os.fsencode(value).decode("utf-8", "surrogateescape")
+    if not isinstance(value, str):
+        raise TypeError(f"expected a string and got {value!r}")
+    value.encode("utf-8", "surrogateescape")  # Raises for a surrogate that stands for no byte.
+    return value
+
+
 def _to_json_value(value: Any) -> Any:
-    """Converts paths, NumPy's integers, mappings and iterables, for which `json` has no encoding."""
-    if isinstance(value, os.PathLike):
-        return os.fspath(value)
+    """Converts paths, bytes, NumPy's numbers, mappings and iterables. Raises TypeError or ValueError."""
+    if isinstance(value, str | bytes | os.PathLike):
+        return _to_text(value)
+    if isinstance(value, Task):
+        raise TypeError(f"got the task {value.name!r}; pass its get_output(NAME) or get_all_outputs()")
+    if isinstance(value, bool):
+        return value
     if isinstance(value, Integral):
         return int(value)
+    if isinstance(value, Real) and math.isfinite(value):
+        return float(value)
+    if isinstance(value, Mapping):
+        return {_to_text(key): _to_json_value(member) for key, member in value.items()}
+    if not isinstance(value, Iterable):
+        raise TypeError(f"{value!r} is not a string, a path, a finite number or a collection of those")
+    elements = [_to_json_value(element) for element in value]
     # The order of a set of strings differs between processes, and would outdate results.
-    if isinstance(value, set | frozenset):
-        return sorted(value)
-    return dict(value) if isinstance(value, Mapping) else list(value)
+    return sorted(elements) if isinstance(value, set | frozenset) else elements
 
 
-def _format_line(keys: Mapping[str, Any]) -> str:
-    present_keys = {key: value for key, value in keys.items() if value is not None}
-    return json.dumps(present_keys, default=_to_json_value, separators=(",", ":")) + "\n"
+def _convert_arguments(owner: str, arguments: Mapping[str, Any]) -> dict[str, Any]:
+    """Returns the JSON values of the arguments that are not None. An error names `owner` and the argument."""
+    values = {}
+    for key, value in arguments.items():
+        try:
+            if value is not None:
+                values[key] = _to_json_value(value)
+        except (TypeError, ValueError) as error:
+            error_type = TypeError if isinstance(error, TypeError) else ValueError
+            raise error_type(f"{owner}, argument {key!r}: {error}") from error
+    return values
+
+
+def _format_line(keys: Mapping[str, Any]) -> bytes:
+    return json.dumps(keys, ensure_ascii=False, separators=(",", ":")).encode("utf-8", "surrogateescape") + b"\n"
 
 
 class Job:
     """A graph of tasks. Parameters have the names and meanings of the job file's keys; None selects the default."""
 
-    def __init__(self, name: str, *, priority: int = 0, max_failed_tasks: int | None = None) -> None:
-        self._keys = {"name": name, "priority": priority, "max_failed_tasks": max_failed_tasks}
-        self._files: dict[str, Path] = {}
-        self._task_lines: list[str] = []
+    def __init__(
+        self,
+        name: str,
+        *,
+        priority: int = 0,
+        max_failed_tasks: int | None = None,
+        env: Mapping[str, str] | None = None,
+    ) -> None:
+        keys = {"name": name, "priority": priority, "max_failed_tasks": max_failed_tasks, "env": env}
+        self._keys = _convert_arguments(f"job {name!r}", keys)
+        self._files: dict[str, str] = {}
+        self._task_lines: list[bytes] = []
 
     def add_file(self, name: str, path: str | os.PathLike[str]) -> str:
         """Declares a local file or directory, and returns its value for `inputs`. `path` is resolved now."""
         if name in self._files:
             raise ValueError(f"duplicate file name {name!r}, first used for path {self._files[name]}")
-        self._files[name] = Path(path).absolute()
+        values = _convert_arguments(f"file {name!r}", {"name": name, "path": path})
+        if not isinstance(values.get("path"), str) or not values["path"]:
+            raise ValueError(f"file {name!r}, argument 'path': expected a path and got {path!r}")
+        self._files[name] = _to_text(Path(os.fsdecode(path)).absolute())
         return f"files/{name}"
 
     def add_task(
@@ -62,17 +105,21 @@ class Job:
         command: str | Iterable[str | os.PathLike[str]],
         *,
         inputs: Iterable[str] | None = None,
+        optional_inputs: Iterable[str] | None = None,
         outputs: Iterable[str] | None = None,
         results: Iterable[str] | None = None,
         cpus: int | None = None,
-        memory: int | str | None = None,
+        memory: int | str | Iterable[int | str] | None = None,
         disk: int | str | None = None,
+        resources: Mapping[str, int] | None = None,
         retries: int | None = None,
+        retry_delay: float | str | None = None,
         timeout: float | str | None = None,
         env: Mapping[str, str] | None = None,
         rerun: Literal["consistent", "equivalent", "never"] | None = None,
         wrapper: str | Iterable[str] | None = None,
         keep_logs: bool | None = None,
+        copy_inputs: bool | None = None,
         array: str | None = None,
         max_concurrent: int | None = None,
     ) -> Task:
@@ -81,25 +128,29 @@ class Job:
             "name": name,
             "command": command,
             "inputs": inputs,
+            "optional_inputs": optional_inputs,
             "outputs": outputs,
             "results": results,
             "cpus": cpus,
             "memory": memory,
             "disk": disk,
+            "resources": resources,
             "retries": retries,
+            "retry_delay": retry_delay,
             "timeout": timeout,
             "env": env,
             "rerun": rerun,
             "wrapper": wrapper,
             "keep_logs": keep_logs,
+            "copy_inputs": copy_inputs,
             "array": array,
             "max_concurrent": max_concurrent,
         }
-        self._task_lines.append(_format_line(keys))
+        self._task_lines.append(_format_line(_convert_arguments(f"task {name!r}", keys)))
         return Task(name)
 
     def write_file(self, path: str | os.PathLike[str]) -> None:
         """Writes the job as JSON Lines: line N is the Nth task, and the last line has the keys of the job."""
-        with open(path, "w", encoding="utf-8") as stream:
+        with open(path, "wb") as stream:
             stream.writelines(self._task_lines)
             stream.write(_format_line({**self._keys, "files": self._files}))

@@ -1,5 +1,6 @@
 """Tests the Python client against the real program."""
 
+import datetime
 import json
 import numbers
 import os
@@ -10,7 +11,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from handoff import Client, HandoffError, InvalidJobError, Job, JobFailedError
+from handoff import Client, HandoffError, InvalidJobError, Job, JobFailedError, Task
 from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, Cluster, read_tree
 
 
@@ -88,13 +89,63 @@ def test_invalid_job_raises_with_the_cause(tmp_path: Path) -> None:
     producer = job.add_task("align", "true", outputs=["bam"])
     assert Client(program=BINARY).validate_job(job)["task_count"] == 1
     job.add_task("merge", "true", inputs=[producer.get_output("bai")])
-    with pytest.raises(InvalidJobError, match=r':2: .* did you mean "bam"'):
+    with pytest.raises(InvalidJobError, match=r':2: in task "merge", key "inputs": .* did you mean "bam"'):
         Client(program=BINARY).validate_job(job)
     with pytest.raises(HandoffError, match="cannot execute"):
         Client(program=tmp_path / "missing").validate_job(job)
     job.add_file("ref", "a.fa")
     with pytest.raises(ValueError, match="duplicate"):
         job.add_file("ref", "b.fa")
+
+
+def test_passes_text_exactly(client: Client, results: Path, tmp_path: Path) -> None:
+    text = os.fsdecode(b"caf\xe9")
+    (tmp_path / text).write_text("file")
+    job = Job("text", env={"job": text})
+    script = 'printf "%s " "$0" "$1" "$job" "$task" "$other" "$(cat in/files/f)" > out/x'
+    environment = {"task": text, "other": "\U0001f600\u2028\\udce9"}
+    inputs = [job.add_file("f", tmp_path / text)]
+    job.add_task("t", ["sh", "-c", script, text, b"\xff"], env=environment, inputs=inputs, outputs="x", results="x")
+    assert f"task={text}" in client.validate_job(job)["arrays"][0]["example"]["env"]
+    client.run_job(job, results / text)
+    expected = b"caf\xe9 \xff caf\xe9 caf\xe9 " + environment["other"].encode() + b" file "
+    assert (results / text / "t/x").read_bytes() == expected
+    job.add_task(text, "true")
+    with pytest.raises(InvalidJobError, match="not valid UTF-8"):
+        client.validate_job(job)
+
+
+@pytest.mark.parametrize(
+    ("argument", "value"),
+    [
+        ("env", {"v": "\ud800"}),
+        ("env", {None: "x"}),
+        ("env", {"v": None}),
+        ("env", {"v": 1.5}),
+        ("inputs", [Task("align")]),
+        ("outputs", [["a"]]),
+        ("outputs", ["a", "a"]),
+        ("optional_inputs", ["absent/x"]),
+        ("timeout", float("nan")),
+        ("timeout", datetime.timedelta(hours=1)),
+        ("memory", ["8G", "4G"]),
+        ("resources", {"gpu": -1}),
+        ("retry_delay", "soon"),
+        ("copy_inputs", "yes"),
+    ],
+)
+def test_error_names_the_task_and_the_argument(argument: str, value: object) -> None:
+    job = Job("errors")
+    with pytest.raises((TypeError, ValueError, InvalidJobError), match=f"task .merge., (argument|key) .{argument}."):
+        job.add_task("merge", "true", **{argument: value})
+        Client(program=BINARY).validate_job(job)
+
+
+def test_warns_of_memory_without_unit() -> None:
+    job = Job("warning")
+    job.add_task("merge", "true", memory=8000)
+    with pytest.warns(UserWarning, match='task "merge", key "memory": memory=8000 means 8000 bytes'):
+        Client(program=BINARY).validate_job(job)
 
 
 def test_installs_offline_and_runs_the_documented_example(tmp_path: Path) -> None:
