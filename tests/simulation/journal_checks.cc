@@ -36,8 +36,8 @@ void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
     for (const pb::JournalRecord& record : batch.records()) apply_record(record);
   }
   for (const auto& [worker_id, frame] : turn.sent_frames) {
-    replicas_.apply_orders(worker_id, frame, [&](const ObjectId& id, const ObjectContent& content) {
-      batch_end_checks_.push_back([=, this] { check_delete_order(id, content); });
+    replicas_.apply_orders(worker_id, frame, [&](const ObjectId& id, const ObjectContent& content, bool is_cache) {
+      batch_end_checks_.push_back([=, this] { check_delete_order(id, content, is_cache); });
     });
   }
   for (const Action& check : std::exchange(batch_end_checks_, {})) check();
@@ -241,12 +241,13 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
   }
 }
 
-void PromiseChecker::check_delete_order(const ObjectId& id, const ObjectContent& content) {
+void PromiseChecker::check_delete_order(const ObjectId& id, const ObjectContent& content, bool is_cache) {
   const JobHistory& job = get_job(id.job);
   const TaskRow& producer = job.ledger.tasks[job.graph.get_producer(id.object)];
   if (!job.is_live() || !producer.has_committed() || producer.is_stale || job.get_content(id.object) != content) return;
-  SIMULATION_EXPECT(!job.is_needed(id.object) || replicas_.has_listed_copy(id.job, id.object, content),
-                    "promise 3: the scheduler deletes {}, the last copy of a needed object", id);
+  SIMULATION_EXPECT(
+      !job.is_needed(id.object) || replicas_.has_listed_copy(id.job, id.object, content, /*accepts_cache=*/is_cache),
+      "promise 3: the scheduler deletes {}, the last {}copy of a needed object", id, is_cache ? "" : "durable ");
 }
 
 }  // namespace handoff::simulation

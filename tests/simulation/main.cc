@@ -1,4 +1,4 @@
-// The command line of handoff_simulator. docs/testing.md describes both modes.
+// The command line of handoff_simulator. docs/testing.md and docs/simulator.md describe the modes.
 #include <CLI/CLI.hpp>
 #include <map>
 #include <string>
@@ -50,6 +50,7 @@ void add_machine_options(CLI::App& command, PerformanceOptions& options) {
   command.add_option("--store-cpu-s-per-gb", hardware.store_cpu_seconds_per_gb, "To hash and sync a durable replica");
   command.add_option("--sync-rate", hardware.sync_bytes_per_second, "Per second and worker; 0: no limit")
       ->transform(size);
+  command.add_flag("--exact-sleeps,!--no-exact-sleeps", hardware.has_exact_sleeps, "Slow workers do not sleep longer");
   command.add_option("--workers-per-machine", options.workers_per_machine)->check(CLI::PositiveNumber);
   command.add_option("--max-speed-ratio", options.max_speed_ratio, "Workers are up to this many times slower");
   command.add_option("--max-link-ratio", options.max_link_ratio, "Links are up to this many times slower");

@@ -95,6 +95,7 @@ void apply_preset(MachinePreset preset, PerformanceOptions& options) {
   HardwareSettings& hardware = options.hardware;
   hardware.transfer_cpu_seconds_per_gb = 5.6;
   hardware.store_cpu_seconds_per_gb = 0.2;
+  hardware.has_exact_sleeps = true;
   if (preset == MachinePreset::kOneCore) {
     options.worker = {.cpus = 1, .disk_limit_bytes = 6ULL << 30, .link_bytes_per_second = 160e6};
     options.max_speed_ratio = 2;

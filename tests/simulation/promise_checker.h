@@ -54,7 +54,7 @@ class PromiseChecker : public Observer {
   void check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number);
   void check_failure(JobHistory& job, TaskIndex task);
   void check_job_end(JobHistory& job, const pb::JobStatus& status);
-  void check_delete_order(const ObjectId& id, const ObjectContent& content);
+  void check_delete_order(const ObjectId& id, const ObjectContent& content, bool is_cache);
   std::optional<uint32_t> find_healthy_holder(const JobHistory& job, ObjectIndex object) const;
   bool may_be_unrecoverable(const JobHistory& job, ObjectIndex object) const;
   size_t count_faults(std::initializer_list<FaultKind> kinds) const;

@@ -1,6 +1,7 @@
 #include "simulation/replica_history.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "simulation/fault_injector.h"
@@ -25,14 +26,20 @@ void ReplicaHistory::apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& f
   for (const pb::WorkerMessage& message : frame.messages()) {
     if (message.has_hello()) {
       listing.last_inventory.clear();
+      listing.cache_ids.clear();
       for (const pb::InventoryEntry& entry : message.hello().replicas()) {
         listing.last_inventory[from_proto(entry.id())] = from_proto(entry.content());
+        if (entry.is_cache()) listing.cache_ids.insert(from_proto(entry.id()));
       }
     } else if (message.has_fetch_finished()) {
       const auto fetch = listing.fetches.find(from_proto(message.fetch_finished().id()));
       if (fetch == listing.fetches.end() || fetch->second.fetch_id() != message.fetch_finished().fetch_id()) continue;
       list_replica(worker_id, fetch->first, from_proto(fetch->second.content()));
+      listing.cache_ids.erase(fetch->first);
+      if (message.fetch_finished().is_cache()) listing.cache_ids.insert(fetch->first);
       listing.fetches.erase(fetch);
+    } else if (message.has_replica_synced()) {
+      listing.cache_ids.erase(from_proto(message.replica_synced().id()));
     } else if (message.has_replica_lost()) {
       listing.reported_losses.insert(from_proto(message.replica_lost().id()));
     }
@@ -48,7 +55,7 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
   Listing& listing = listings_[worker_id];
   const auto delete_replica = [&](const ObjectId& id) {
     listing.fetches.erase(id);
-    if (const auto entry = listing.replicas.extract(id)) on_delete(id, entry.mapped());
+    if (const auto entry = listing.replicas.extract(id)) on_delete(id, entry.mapped(), listing.cache_ids.erase(id) > 0);
   };
   for (const pb::SchedulerMessage& message : frame.messages()) {
     if (message.has_fetch()) {
@@ -94,9 +101,12 @@ std::vector<ObjectId> ReplicaHistory::Listing::find_ids(JobId job, ObjectIndex o
   return ids;
 }
 
-bool ReplicaHistory::has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content) const {
-  return std::ranges::any_of(listings_,
-                             [&](const auto& entry) { return !entry.second.find_ids(job, object, content).empty(); });
+bool ReplicaHistory::has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content,
+                                     bool accepts_cache) const {
+  return std::ranges::any_of(listings_ | std::views::values, [&](const Listing& listing) {
+    return std::ranges::any_of(listing.find_ids(job, object, content),
+                               [&](const ObjectId& id) { return accepts_cache || !listing.cache_ids.contains(id); });
+  });
 }
 
 std::optional<uint32_t> ReplicaHistory::find_healthy_holder(JobId job, ObjectIndex object, const ObjectContent& content,

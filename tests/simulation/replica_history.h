@@ -15,7 +15,7 @@ namespace handoff::simulation {
 // Derived from the messages on the wire, the injected faults and the disks.
 class ReplicaHistory {
  public:
-  using DeleteHandler = std::function<void(const ObjectId& id, const ObjectContent& content)>;
+  using DeleteHandler = std::function<void(const ObjectId& id, const ObjectContent& content, bool is_cache)>;
   using ReplicaPredicate = std::function<bool(const ObjectId& id)>;
 
   // `is_saved` tells the outputs of committed attempts from those that a running attempt has put.
@@ -35,7 +35,7 @@ class ReplicaHistory {
   bool is_listed(uint64_t worker_id, const ObjectId& id) const {
     return listings_.contains(worker_id) && listings_.at(worker_id).replicas.contains(id);
   }
-  bool has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content) const;
+  bool has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content, bool accepts_cache) const;
 
   void record_fault(const Fault& fault);
   // Whether no fault could have made the worker look lost or unusable at `time`.
@@ -53,6 +53,7 @@ class ReplicaHistory {
   // Of one worker directory.
   struct Listing {
     std::map<ObjectId, ObjectContent> replicas;
+    std::set<ObjectId> cache_ids;  // Those that were last reported as not synced.
     std::map<ObjectId, pb::Fetch> fetches;
     std::map<ObjectId, ObjectContent> last_inventory;
     std::set<ObjectId> reported_losses;  // In the current turn. They stay listed until it ends.

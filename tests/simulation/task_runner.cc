@@ -91,7 +91,8 @@ void TaskRunner::run_effect(const worker::StartAttempt& effect) {
   for (const ObjectContent& output : sandbox.outputs) io_seconds += output.size_bytes / hardware.write_bytes_per_second;
   const double io_us = io_seconds * kSecond, shared_us = hardware.has_cpu_costs() ? io_us : 0;
   sandbox.slowdown = machine.get_slowdown();
-  sandbox.step_us = (sandbox.command.sleep_us + io_us - shared_us) * sandbox.slowdown / (sandbox.command.put_count + 1);
+  const double sleep_us = sandbox.command.sleep_us / (hardware.has_exact_sleeps ? machine.settings.slowdown : 1);
+  sandbox.step_us = (sleep_us + io_us - shared_us) * sandbox.slowdown / (sandbox.command.put_count + 1);
   sandbox.start_time = world_.get_time();
   sandbox.start_leased_time = host_.get_leased_time();
   host_.machine.add_command_cpus(sandbox.assign->spec().cpus());

@@ -12,6 +12,7 @@ constexpr TimeUs kStatisticsIntervalUs = 500 * kMillisecond;
 worker::Config make_config(const WorkerMachine& machine, uint64_t incarnation) {
   return {.name = machine.name,
           .incarnation = incarnation,
+          .machine_id = machine.settings.machine_id,
           .cpus = machine.settings.cpus,
           .memory_bytes = machine.settings.memory_bytes,
           .disk_limit_bytes = machine.settings.disk_limit_bytes,
