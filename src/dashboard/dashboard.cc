@@ -1,6 +1,7 @@
 #include "dashboard/dashboard.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <google/protobuf/util/json_util.h>
 
@@ -37,12 +38,24 @@ absl::StatusOr<std::string> load_or_create_token(const std::filesystem::path& pa
   return token;
 }
 
-absl::StatusOr<std::unique_ptr<HttpServer>> start_http_server(const std::string& http_address, const std::string& token,
+// A fallback port is saved in `port_path` and preferred from then on, because bookmarks and tunnels keep it.
+absl::StatusOr<std::unique_ptr<HttpServer>> listen_on_loopback(const std::filesystem::path& port_path,
+                                                               const std::string& token,
+                                                               const HttpServer::Handler& handler) {
+  uint32_t port = 0;
+  if (!absl::SimpleAtoi(read_file(port_path).value_or(""), &port)) port = kDefaultPort;
+  if (auto server = HttpServer::listen({"127.0.0.1", static_cast<uint16_t>(port)}, token, handler); server.ok())
+    return server;
+  HANDOFF_ASSIGN_OR_RETURN(auto server, HttpServer::listen({"127.0.0.1", 0}, token, handler));
+  HANDOFF_RETURN_IF_ERROR(replace_file_durably(port_path, fmt::format("{}\n", server->get_address().port)));
+  return server;
+}
+
+absl::StatusOr<std::unique_ptr<HttpServer>> start_http_server(const std::string& http_address,
+                                                              const std::filesystem::path& state_directory,
+                                                              const std::string& token,
                                                               const HttpServer::Handler& handler) {
-  if (http_address.empty()) {
-    auto server = HttpServer::listen({"127.0.0.1", kDefaultPort}, token, handler);
-    return server.ok() ? std::move(server) : HttpServer::listen({"127.0.0.1", 0}, token, handler);
-  }
+  if (http_address.empty()) return listen_on_loopback(state_directory / "dashboard-port", token, handler);
   HANDOFF_ASSIGN_OR_RETURN(const Address address, parse_address(http_address));
   auto server = HttpServer::listen(address, token, handler);
   HANDOFF_RETURN_IF_ERROR(add_context(server.status(), "the dashboard cannot listen on " + http_address));
@@ -75,7 +88,7 @@ absl::StatusOr<std::unique_ptr<Dashboard>> Dashboard::start(const std::string& h
   HANDOFF_ASSIGN_OR_RETURN(const std::string token, load_or_create_token(state_directory / "dashboard-token"));
   std::unique_ptr<Dashboard> dashboard(new Dashboard(std::move(request_sample)));
   const auto handler = std::bind_front(&Dashboard::handle_request, dashboard.get());
-  HANDOFF_ASSIGN_OR_RETURN(dashboard->server_, start_http_server(http_address, token, handler));
+  HANDOFF_ASSIGN_OR_RETURN(dashboard->server_, start_http_server(http_address, state_directory, token, handler));
 
   Address address = dashboard->server_->get_address();
   if (is_wildcard_host(address.host)) address.host = "localhost";
@@ -122,7 +135,8 @@ HttpResponse Dashboard::handle_request(std::string_view path) const {
     return {.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = format_prometheus_metrics(*sample)};
   }
   for (size_t range_index = 0; range_index < History::kResolutions.size(); ++range_index) {
-    if (path == fmt::format("/view/{}", range_index)) return make_json_response(history_.build_view(range_index));
+    if (path == fmt::format("/view/{}", range_index))
+      return make_json_response(history_.build_view(range_index, get_time_us()));
   }
   return {.status_code = 404, .body = "Not found.\n"};
 }

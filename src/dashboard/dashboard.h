@@ -23,7 +23,7 @@ class Dashboard {
   using SampleRequester = std::function<std::future<Sample>()>;
 
   // `http_address` is HOST:PORT, or empty for loopback on the default port or, if that is taken, on a free one.
-  // Reads or creates `dashboard-token` in `state_directory`, and writes `dashboard-url` there.
+  // Reads or creates `dashboard-token` and `dashboard-port` in `state_directory`, and writes `dashboard-url` there.
   static absl::StatusOr<std::unique_ptr<Dashboard>> start(const std::string& http_address,
                                                           const std::filesystem::path& state_directory,
                                                           SampleRequester request_sample);

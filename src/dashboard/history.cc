@@ -12,11 +12,18 @@ uint64_t get_increase(uint64_t previous, uint64_t current) {
   return current >= previous ? current - previous : current;
 }
 
+// Shortens the JSON.
+float round_to_three_digits(double value) {
+  if (value <= 0) return 0;
+  const double unit = std::pow(10, std::floor(std::log10(value)) - 2);
+  return static_cast<float>(std::round(value / unit) * unit);
+}
+
 }  // namespace
 
 void History::add_sample(Sample sample) {
   update_workers(sample);
-  update_array_starts(sample);
+  update_estimators(sample);
   latest_ = std::move(sample);
   ++sample_count_;
 }
@@ -45,37 +52,28 @@ void History::update_workers(const Sample& sample) {
   }
 }
 
-void History::update_array_starts(const Sample& sample) {
-  auto previous_starts = std::exchange(array_starts_, {});
-  for (const pb::JobStatus& job : sample.jobs | std::views::filter(is_live)) {
-    for (const pb::ArrayStatus& array : job.arrays()) {
-      if (array.running() + array.finished() == 0) continue;
-      const auto start = previous_starts.try_emplace({job.id(), array.name()}, sample.time_us, array.finished());
-      array_starts_.insert(*start.first);
-    }
+void History::update_estimators(const Sample& sample) {
+  auto previous_estimators = std::exchange(estimators_, {});
+  for (const pb::JobStatus& job : sample.jobs) {
+    if (job.state() != "running") continue;
+    estimators_.insert(previous_estimators.extract(job.id()));
+    estimators_[job.id()].add_sample(to_seconds(sample.time_us), job);
   }
 }
 
-double History::estimate_remaining_seconds(const pb::JobStatus& job, const pb::ArrayStatus& array) const {
-  const auto entry = array_starts_.find({job.id(), array.name()});
-  if (entry == array_starts_.end() || array.finished() <= entry->second.finished_count) return -1;
-  const double elapsed_seconds = to_seconds(latest_.time_us - entry->second.time_us);
-  const uint64_t remaining_count = array.task_count() - array.finished() - array.failed();
-  return elapsed_seconds * remaining_count / (array.finished() - entry->second.finished_count);
-}
-
-pb::DashboardView History::build_view(size_t range_index) const {
+pb::DashboardView History::build_view(size_t range_index, TimeUs now_us) const {
   pb::DashboardView view;
   if (sample_count_ == 0) return view;
   for (const Metric& metric : latest_.metrics) (*view.mutable_metrics())[std::string(metric.name)] = metric.value;
 
-  size_t ended_count = 0;
-  for (const pb::JobStatus& job : latest_.jobs | std::views::reverse) {
-    if (!is_live(job) && ++ended_count > kMaxEndedJobCount) continue;
+  view.set_age_seconds(to_seconds(now_us - latest_.time_us));
+  for (const pb::JobStatus* job : latest_.list_displayed_jobs()) {
     pb::JobView& job_view = *view.add_jobs();
-    *job_view.mutable_status() = job;
-    for (const pb::ArrayStatus& array : job.arrays()) job_view.add_eta_seconds(estimate_remaining_seconds(job, array));
+    *job_view.mutable_status() = *job;
+    if (estimators_.contains(job->id())) estimators_.at(job->id()).fill_view(job_view);
+    if (latest_.failures.contains(job->id())) *job_view.mutable_failures() = latest_.failures.at(job->id());
   }
+  view.set_omitted_job_count(latest_.jobs.size() - view.jobs_size());
 
   const uint64_t resolution = kResolutions.at(range_index);
   const uint64_t end_index = (sample_count_ + resolution - 1) / resolution;
@@ -84,12 +82,15 @@ pb::DashboardView History::build_view(size_t range_index) const {
   for (const WorkerSeries& series : workers_ | std::views::values) {
     pb::WorkerView& worker_view = *view.add_workers();
     *worker_view.mutable_status() = series.status;
+    const Point& current_point = series.rings[0][(sample_count_ - 1) % kPointCount];
+    worker_view.set_current_sent_bytes_per_second(current_point.sent_bytes_per_second);
+    worker_view.set_current_received_bytes_per_second(current_point.received_bytes_per_second);
     for (uint64_t index = end_index - view.point_count(); index < end_index; ++index) {
       const Point& point = series.rings[range_index][index % kPointCount];
-      const double divisor = 1024.0 * std::min(resolution, sample_count_ - index * resolution);
-      worker_view.add_stored_mib(std::ceil(point.stored_bytes / (1 << 20)));
-      worker_view.add_sent_kib_per_second(std::ceil(point.sent_bytes_per_second / divisor));
-      worker_view.add_received_kib_per_second(std::ceil(point.received_bytes_per_second / divisor));
+      const auto count = static_cast<double>(std::min(resolution, sample_count_ - index * resolution));
+      worker_view.add_stored_bytes(round_to_three_digits(point.stored_bytes));
+      worker_view.add_sent_bytes_per_second(round_to_three_digits(point.sent_bytes_per_second / count));
+      worker_view.add_received_bytes_per_second(round_to_three_digits(point.received_bytes_per_second / count));
     }
   }
   return view;

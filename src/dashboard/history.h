@@ -1,4 +1,4 @@
-// What the dashboard derives from successive samples: series per worker, and an ETA per array.
+// What the dashboard derives from successive samples: series per worker, and ETAs.
 #pragma once
 
 #include <array>
@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "dashboard/dashboard.pb.h"
+#include "dashboard/eta_estimator.h"
 #include "dashboard/sample.h"
 
 namespace handoff {
@@ -18,13 +19,12 @@ class History {
   static constexpr size_t kPointCount = 120;
   // Samples per point. The ranges are 4 minutes, 1 hour and 24 hours.
   static constexpr std::array<uint32_t, 3> kResolutions = {1, 15, 360};
-  static constexpr size_t kMaxEndedJobCount = 10;
 
   // To be called about once per kSampleIntervalUs.
   void add_sample(Sample sample);
 
   // Returns the latest sample, with the series at kResolutions[range_index].
-  pb::DashboardView build_view(size_t range_index) const;
+  pb::DashboardView build_view(size_t range_index, TimeUs now_us) const;
 
  private:
   // The rates are sums over the point's samples.
@@ -39,20 +39,13 @@ class History {
     std::array<std::array<Point, kPointCount>, kResolutions.size()> rings;
   };
 
-  // The first sample in which an array had started.
-  struct ArrayStart {
-    TimeUs time_us = 0;
-    uint64_t finished_count = 0;
-  };
-
   void update_workers(const Sample& sample);
-  void update_array_starts(const Sample& sample);
-  double estimate_remaining_seconds(const pb::JobStatus& job, const pb::ArrayStatus& array) const;
+  void update_estimators(const Sample& sample);
 
   Sample latest_;
   uint64_t sample_count_ = 0;
   std::multimap<std::string, WorkerSeries> workers_;  // Names need not be unique.
-  std::map<std::pair<JobId, std::string>, ArrayStart> array_starts_;
+  std::map<JobId, EtaEstimator> estimators_;          // Of the running jobs.
 };
 
 }  // namespace handoff

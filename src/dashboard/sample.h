@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string_view>
 #include <vector>
 
@@ -17,10 +18,16 @@ struct Metric {
 
 // The scheduler's state at one time.
 struct Sample {
+  static constexpr size_t kMaxEndedJobCount = 10;
+
+  // Returns the live jobs, newest first, and then those that ended last.
+  std::vector<const pb::JobStatus*> list_displayed_jobs() const;
+
   TimeUs time_us = 0;
   google::protobuf::RepeatedPtrField<pb::JobStatus> jobs;
   google::protobuf::RepeatedPtrField<pb::WorkerStatus> workers;
   std::vector<Metric> metrics;
+  std::map<JobId, google::protobuf::RepeatedPtrField<pb::AttemptReport>> failures;  // Of a few tasks per job.
 };
 
 inline bool is_live(const pb::JobStatus& job) { return job.state() == "running" || job.state() == "collecting"; }

@@ -52,6 +52,28 @@ std::vector<Metric> collect_metrics(const SchedulerMetrics& scheduler, const Eve
   return metrics;
 }
 
+// The bounds keep a sample short, because it is taken on the event loop.
+void add_failures(const Scheduler& scheduler, Sample& sample) {
+  constexpr size_t kMaxJobCount = 20;
+  constexpr int kMaxReportCount = 3;
+  for (const pb::JobStatus* job : sample.list_displayed_jobs()) {
+    if (job->task_counts().failed() == 0 || sample.failures.size() == kMaxJobCount) continue;
+    auto& reports = sample.failures[job->id()];
+    pb::ClientRequest request;
+    request.mutable_events()->set_job(job->id());
+    request.mutable_events()->set_state("task_failed");
+    request.mutable_events()->set_limit(kMaxReportCount);
+    for (const pb::ClientReply events = scheduler.answer_query(request); const pb::JobEvent& event : events.events()) {
+      request.mutable_task()->set_job(job->id());
+      request.mutable_task()->set_name(event.task());
+      pb::AttemptReport report = scheduler.answer_query(request).task().last_report();
+      report.clear_spec();
+      // A task that failed for a missing input has no failed attempt.
+      if (report.has_exit() && report.exit().outcome() != pb::OUTCOME_SUCCEEDED) reports.Add(std::move(report));
+    }
+  }
+}
+
 }  // namespace
 
 Sample take_sample(const Scheduler& scheduler, const EventLoop& loop) {
@@ -61,6 +83,7 @@ Sample take_sample(const Scheduler& scheduler, const EventLoop& loop) {
   sample.jobs = std::move(*scheduler.answer_query(request).mutable_jobs());
   request.mutable_workers();
   sample.workers = std::move(*scheduler.answer_query(request).mutable_workers());
+  add_failures(scheduler, sample);
   return sample;
 }
 

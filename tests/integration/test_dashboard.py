@@ -1,8 +1,11 @@
 """The dashboard in Chromium, and /metrics."""
 
 import http.client
+import json
 import os
+import re
 import shutil
+import signal
 import socket
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
@@ -16,6 +19,7 @@ from harness import Cluster, make_wait_command, wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
 
 MARKUP = '<img src=x onerror="document.title=1">'
 
@@ -52,7 +56,6 @@ def fetch_path(url: SplitResult, path: str, method: str = "GET", **headers: str)
 
 
 def get_text(browser: webdriver.Chrome, selector: str) -> Any:
-    """Reads in one step, because the page replaces its elements on every refresh."""
     return browser.execute_script("return document.querySelector(arguments[0])?.innerText ?? ''", selector)
 
 
@@ -99,6 +102,12 @@ def test_taken_port_stops_scheduler_only_if_requested(start_cluster: Callable[..
     assert fetch_path(url, f"/?{url.query}")[0] == 200
     options = ("--state-directory", cluster.directory / "other", "--listen", "127.0.0.1:0", "--http", url.netloc)
     assert f"cannot listen on {url.netloc}" in cluster.run("scheduler", *options, exit_code=1).stderr
+    cluster.kill_scheduler()
+    with socket.socket() as reservation:  # Keeps other tests' connections off the port.
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind((url.hostname, url.port))
+        cluster.start_scheduler()
+    assert get_url(cluster) == url
 
 
 def test_idle_connections_use_bounded_descriptors(start_cluster: Callable[..., Cluster]) -> None:
@@ -112,21 +121,119 @@ def test_idle_connections_use_bounded_descriptors(start_cluster: Callable[..., C
         assert len(os.listdir(f"/proc/{cluster.scheduler.pid}/fd")) < 100
 
 
-def test_page_shows_progress_and_users_text_as_text(cluster: Cluster, browser: webdriver.Chrome) -> None:
+def open_page_with_failed_job(cluster: Cluster, browser: webdriver.Chrome) -> None:
+    command = (
+        rf"test $sample = 1 || {{ seq 100 >&2; printf 'caf\351 %s no index for %s' '{MARKUP}' $sample >&2; exit 3; }}"
+    )
     job_id = cluster.submit(
-        f"name = '{MARKUP}'\n[axes]\nsample = 4\n"
-        "[tasks.align]\nfor = ['sample']\nretries = 0\ncommand = 'test $sample != 3'\n"
+        f"name = '{MARKUP}'\n[axes]\nsample = 5\n[tasks.mark_duplicates_and_recalibrate_bases]\n"
+        f"for = ['sample']\nretries = 0\ncommand = {json.dumps(command)}\n"
     )
     cluster.run("wait", job_id, exit_code=1)
     browser.get(get_url(cluster).geturl())
-    wait_for_text(browser, "#jobs summary", f"1. {MARKUP} failed")
-    wait_for_text(browser, "#jobs table", "align 3 / 4 0 1")
-    wait_for_text(browser, "#jobs p.error", "task align/3 failed")
-    wait_for_text(browser, "#totals", "Failed attempts 1")
+    wait_for_text(browser, "#jobs", f"{job_id}. {MARKUP} failed")
+
+
+def save_screenshot(browser: webdriver.Chrome, name: str) -> None:
+    if directory := os.environ.get("HANDOFF_TEST_SCREENSHOTS"):
+        browser.save_screenshot(f"{directory}/{name}.png")
+
+
+def test_page_shows_why_tasks_failed_and_users_text_as_text(cluster: Cluster, browser: webdriver.Chrome) -> None:
+    open_page_with_failed_job(cluster, browser)
+    wait_for_text(browser, "#jobs table", "recalibrate_bases 1 / 5 0 4")
+    for sample in (0, 2, 3, 4):
+        wait_for_text(browser, "#jobs", f"recalibrate_bases/{sample} failed: attempt 1 on worker")
+    wait_for_text(browser, "#jobs .failure", f"100 caf\ufffd {MARKUP} no index for")
+    wait_for_text(browser, "#jobs .omissions", "Logs are shown for 3 of 4 failed tasks")
+    wait_for_text(browser, "#totals", "Failed attempts 4")
     assert browser.find_elements(By.TAG_NAME, "img") == []
     assert browser.get_log("browser") == []
+
+
+def test_page_is_readable_at_every_width(cluster: Cluster, browser: webdriver.Chrome) -> None:
+    open_page_with_failed_job(cluster, browser)
+    for width in (390, 600, 768, 900, 1180, 1181, 1400):
+        metrics = {"width": width, "height": 2400, "deviceScaleFactor": 1, "mobile": False}
+        browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+        save_screenshot(browser, f"width-{width}")
+        unreadable_texts = browser.execute_script("""
+            const isCut = (element) => element.scrollWidth > element.clientWidth + 1 && element.clientWidth > 0;
+            const isSqueezed = (element) => element.matches("td") && element.clientHeight > 60;
+            return [...document.querySelectorAll("html, body *")]
+              .filter((element) => isCut(element) || isSqueezed(element)).map((element) => element.innerText)""")
+        assert unreadable_texts == [], width
+
+
+def test_refresh_keeps_selection_scroll_positions_and_collapsed_cards(cluster, browser, tmp_path) -> None:
+    cluster.submit([{"name": "blocked", "command": make_wait_command(tmp_path / "never")}])
+    open_page_with_failed_job(cluster, browser)
+    browser.find_element(By.CSS_SELECTOR, "#jobs summary").click()
+    read_state = """return [getSelection().toString(), document.querySelector(".log").scrollTop,
+        document.querySelector("details[data-key^='1 ']").open]"""
+    browser.execute_script("""
+        getSelection().selectAllChildren(document.querySelector(".failure .error"));
+        document.querySelector(".log").scrollTop = -100""")
+    expected_state = browser.execute_script(read_state)
+    assert expected_state[0].startswith("task mark_duplicates") and expected_state[1:] == [-100, False]
+    cluster.run("run", "--array", "1", "--", "true")
+    wait_for_text(browser, "#jobs", "finished")
+    assert browser.execute_script(read_state) == expected_state
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_page_marks_data_of_an_absent_scheduler_as_stale(cluster, browser, signal_number) -> None:
+    open_page_with_failed_job(cluster, browser)
+    content = browser.find_element(By.TAG_NAME, "main")
+    cluster.scheduler.send_signal(signal_number)
+    wait_for_text(browser, "#connection", "This page shows the state at")
+    assert float(content.value_of_css_property("opacity")) < 1
+    save_screenshot(browser, "stale")
     cluster.kill_scheduler()
-    wait_for_text(browser, "#connection", "No data from the scheduler")
+    cluster.start_scheduler()
+    wait_for_text(browser, "#connection", "Updated")
+    assert content.value_of_css_property("opacity") == "1"
+
+
+def test_page_lists_the_jobs_that_ended_last(cluster: Cluster, browser: webdriver.Chrome, tmp_path: Path) -> None:
+    cluster.submit([{"name": "oldest", "priority": 0}, {"name": "a", "command": make_wait_command(tmp_path / "end")}])
+    for _ in range(11):
+        cluster.run("run", "--array", "1", "--", "true")
+    (tmp_path / "end").touch()
+    browser.get(get_url(cluster).geturl())
+    wait_for_text(browser, "#jobs summary", "1. oldest finished")
+    wait_for_text(browser, "#jobs", "Not shown: 2 that ended earlier")
+
+
+def test_page_shows_eta_of_job_and_array(cluster: Cluster, browser: webdriver.Chrome) -> None:
+    cluster.run("submit", "--array", "1-4000", "--", "sleep", "1")
+    browser.get(get_url(cluster).geturl())
+    for selector in (".eta", "td[data-title=ETA]"):
+        wait_until(lambda selector=selector: re.search(r"\d+ min$", get_text(browser, selector)), selector)
+
+
+def test_page_shows_current_disk_use_and_filters_by_state(start_cluster, browser, tmp_path) -> None:
+    cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit", "1000KiB"])
+    cluster.start_worker(name="spare")
+    cluster.run("worker", "drain", "spare", "--wait")
+    job_id = cluster.submit(
+        [
+            {"name": "a", "command": "head -c 256000 /dev/zero > out/x", "outputs": ["x"]},
+            {"name": "b", "command": make_wait_command(tmp_path / "end"), "inputs": ["a/x"]},
+        ]
+    )
+    browser.get(get_url(cluster).geturl())
+    Select(browser.find_element(By.ID, "range")).select_by_value("2")
+    Select(browser.find_element(By.ID, "state")).select_by_value("active")
+    wait_for_text(browser, "#workers td[data-title=Full]", "25%")
+    wait_for_text(browser, "#totals", "Disks full 25%")
+    wait_for_text(browser, "#charts", "Disk now 250.0 KiB")
+    (tmp_path / "end").touch()
+    cluster.run("wait", job_id)
+    wait_for_text(browser, "#charts", "Disk now 0 B, peak 250.0 KiB")
+    Select(browser.find_element(By.ID, "state")).select_by_visible_text("drained (1)")
+    wait_for_text(browser, "#worker-count", "1 of 1")
+    assert get_text(browser, "#workers td") == "spare"
 
 
 def test_page_filters_and_sorts_400_workers(tmp_path: Path, browser: webdriver.Chrome) -> None:
@@ -136,6 +243,7 @@ def test_page_filters_and_sorts_400_workers(tmp_path: Path, browser: webdriver.C
         browser.get(cluster.get_dashboard_url())
         wait_for_text(browser, "#totals", "Active workers 400 / 400")
         assert browser.find_element(By.CLASS_NAME, "heatmap").get_attribute("height") == "400"
+        save_screenshot(browser, "400-workers")
         browser.find_element(By.ID, "show-more").click()
         wait_for_text(browser, "#worker-count", "50 of 400")
         browser.find_element(By.ID, "filter").send_keys("emulated-39")

@@ -1,35 +1,7 @@
-// Formatting, element construction and the per-worker charts.
-
-const KIB = 1024;
-const MIB = KIB * KIB;
-
-// Strings among `children` become text nodes, so users' text is never parsed as HTML.
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
-
-const formatCount = (count) => Number(count).toLocaleString("en-US");
-const formatRate = (bytesPerSecond) => `${formatSize(bytesPerSecond)}/s`;
-
-function formatSize(bytes) {
-  const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
-  const exponent = Math.min(units.length - 1, Math.floor(Math.log2(Math.max(1, Number(bytes))) / 10));
-  return `${(bytes / KIB ** exponent).toFixed(exponent ? 1 : 0)} ${units[exponent]}`;
-}
-
-function formatDuration(seconds) {
-  if (seconds < 10) return `${seconds.toFixed(1)} s`;
-  if (seconds < 120) return `${Math.round(seconds)} s`;
-  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
-}
-
 // The sum over the workers as an area, above a heatmap with one row per worker.
 class WorkerChart {
-  constructor({ title, key, unit, format, color }) {
-    Object.assign(this, { key, unit, format, color, workers: [] });
+  constructor({ title, key, getCurrent, format, color }) {
+    Object.assign(this, { key, getCurrent, format, color, workers: [] });
     this.summary = createElement("span", "muted");
     this.total = createElement("canvas", "total");
     this.heatmap = createElement("canvas", "heatmap");
@@ -60,16 +32,13 @@ class WorkerChart {
         this.maximum = Math.max(this.maximum, value);
       });
     }
-    const peak = Math.max(0, ...totals);
-    this.summary.textContent = `now ${this.formatValue(totals.at(-1) ?? 0)}, peak ${this.formatValue(peak)}`;
-    this.start.textContent = `${formatDuration(view.point_count * view.point_seconds)} ago`;
+    const current = sumValues(workers, this.getCurrent);
+    const peak = Math.max(current, ...totals);
+    setText(this.summary, `now ${this.format(current)}, peak ${this.format(peak)}`);
+    setText(this.start, `${formatDuration(view.point_count * view.point_seconds)} ago`);
     this.drawTotals(totals, peak);
     this.drawHeatmap();
     this.updateLegend();
-  }
-
-  formatValue(value) {
-    return this.format(value * this.unit);
   }
 
   drawTotals(totals, peak) {
@@ -89,6 +58,7 @@ class WorkerChart {
 
   // With more workers than pixel rows, a row shows the maximum of its workers, so an outlier stays visible.
   drawHeatmap() {
+    this.heatmap.style.height = `${Math.min(400, 16 * Math.max(1, this.workers.length))}px`;
     const width = (this.heatmap.width = Math.max(1, this.view.point_count));
     const height = (this.heatmap.height = Math.max(1, Math.min(this.workers.length, this.heatmap.clientHeight)));
     const image = new ImageData(width, height);
@@ -107,11 +77,11 @@ class WorkerChart {
   updateLegend() {
     const worker = this.pointer && this.workers[Math.floor(this.pointer.y * this.workers.length)];
     if (!worker) {
-      this.legend.textContent = `One row per worker; darkest is ${this.formatValue(this.maximum)}`;
+      setText(this.legend, `One row per worker; darkest is ${this.format(this.maximum)}`);
       return;
     }
     const index = Math.floor(this.pointer.x * this.view.point_count);
     const age = formatDuration((this.view.point_count - 1 - index) * this.view.point_seconds);
-    this.legend.textContent = `${worker.status.name}: ${this.formatValue(worker[this.key][index] ?? 0)}, ${age} ago`;
+    setText(this.legend, `${worker.status.name}: ${this.format(worker[this.key][index] ?? 0)}, ${age} ago`);
   }
 }

@@ -1,18 +1,24 @@
 // Polls the scheduler and renders the totals, the jobs and the worker table. 64-bit integers arrive as strings.
 
 const POLL_INTERVAL_MS = 2000;
+const MAX_AGE_SECONDS = 8;
 const PAGE_SIZE = 10;
+const MAX_DEPARTED_WORKER_COUNT = 1000; // That the scheduler lists.
 const collator = new Intl.Collator("en", { numeric: true });
 const findElement = (id) => document.getElementById(id);
 
+const getStoredBytes = (worker) => Number(worker.status.bytes_stored);
+const getSendRate = (worker) => worker.current_sent_bytes_per_second;
+const getReceiveRate = (worker) => worker.current_received_bytes_per_second;
+const formatShare = (share) => createElement("span", share >= 0.9 ? "note" : "", `${Math.round(100 * share)}%`);
+
 const charts = [
-  { title: "Disk", key: "stored_mib", unit: MIB, format: formatSize, color: "37 99 201" },
-  { title: "Sent", key: "sent_kib_per_second", unit: KIB, format: formatRate, color: "15 122 112" },
-  { title: "Received", key: "received_kib_per_second", unit: KIB, format: formatRate, color: "124 58 190" },
+  { title: "Disk", key: "stored_bytes", getCurrent: getStoredBytes, format: formatSize, color: "37 99 201" },
+  { title: "Sent", key: "sent_bytes_per_second", getCurrent: getSendRate, format: formatRate, color: "15 122 112" },
+  { title: "Received", key: "received_bytes_per_second", getCurrent: getReceiveRate, format: formatRate, color: "124 58 190" },
 ].map((options) => new WorkerChart(options));
 
 const makeColumn = (title, key, format) => ({ title, format, getValue: (worker) => Number(worker.status[key]) });
-const makeRateColumn = (title, key) => ({ title, format: formatRate, getValue: (worker) => KIB * worker[key].at(-1) });
 const workerColumns = [
   { title: "Worker", getValue: (worker) => worker.status.name, format: String },
   { title: "State", getValue: (worker) => worker.status.state, format: (state) => createElement("span", state, state) },
@@ -20,8 +26,9 @@ const workerColumns = [
   makeColumn("Attempts", "attempt_count", formatCount),
   makeColumn("Stored", "bytes_stored", formatSize),
   makeColumn("Disk limit", "disk_limit_bytes", formatSize),
-  makeRateColumn("Sending", "sent_kib_per_second"),
-  makeRateColumn("Receiving", "received_kib_per_second"),
+  { title: "Full", getValue: (worker) => getStoredBytes(worker) / (Number(worker.status.disk_limit_bytes) || Infinity), format: formatShare },
+  { title: "Sending", getValue: getSendRate, format: formatRate },
+  { title: "Receiving", getValue: getReceiveRate, format: formatRate },
   makeColumn("Sent", "bytes_sent", formatSize),
   makeColumn("Received", "bytes_received", formatSize),
   makeColumn("Losses", "loss_count", formatCount),
@@ -29,70 +36,40 @@ const workerColumns = [
 ];
 
 let view = null;
+let sampleTimeMs = 0;
+let fetchError = "";
 let order = { column: workerColumns[0], direction: 1 };
 let visibleWorkerCount = PAGE_SIZE;
-const toggledJobs = new Map(); // Job id to whether the user left it expanded.
 
-const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-const sumValues = (items, getValue) => items.reduce((sum, item) => sum + Number(getValue(item)), 0);
+const countWorkers = (...states) => view.workers.filter((worker) => states.includes(worker.status.state)).length;
 
 function renderTotals() {
-  const countWorkers = (state) => view.workers.filter((worker) => worker.status.state === state).length;
   const createTile = (label, text, className = "") =>
     createElement("div", "card", createElement("span", "muted", label), createElement("strong", className, text));
   const createProblemTile = (label, count) => createTile(label, formatCount(count ?? 0), count ? "note" : "");
-  findElement("totals").replaceChildren(
+  const presentWorkers = view.workers.filter((worker) => !["lost", "drained"].includes(worker.status.state));
+  const storedBytes = sumValues(presentWorkers, getStoredBytes);
+  const limitBytes = sumValues(presentWorkers, (worker) => worker.status.disk_limit_bytes);
+  patchChildren(findElement("totals"), [
     createTile("Active workers", `${formatCount(countWorkers("active"))} / ${formatCount(view.workers.length)}`),
     createTile("Tasks assigned", formatCount(sumValues(view.workers, (worker) => worker.status.attempt_count))),
-    createTile("Stored", formatSize(sumValues(view.workers, (worker) => worker.status.bytes_stored))),
+    createTile("Stored", formatSize(storedBytes)),
+    createTile("Disks full", formatShare(storedBytes / (limitBytes || Infinity))),
     createProblemTile("Workers lost", view.metrics.lost_workers_total),
     createProblemTile("Reruns", view.metrics.reruns_total),
     createProblemTile("Failed attempts", view.metrics.failed_attempts_total),
-    createProblemTile("Orphans found", sumValues(view.workers, (worker) => worker.status.orphan_count)));
-}
-
-function createArrayRow(array, etaSeconds) {
-  const segments = ["finished", "failed", "running"].map((state) => {
-    const segment = createElement("span", state);
-    segment.style.width = `${(100 * array[state]) / array.task_count}%`;
-    return segment;
-  });
-  const isDone = Number(array.finished) + Number(array.failed) === Number(array.task_count);
-  return createRow("td", [
-    array.name,
-    createElement("div", "bar", ...segments),
-    `${formatCount(array.finished)} / ${formatCount(array.task_count)}`,
-    formatCount(array.running),
-    createElement("span", Number(array.failed) ? "failed" : "", formatCount(array.failed)),
-    Number(array.finished) ? formatDuration(array.mean_run_seconds) : "–",
-    isDone ? "done" : etaSeconds < 0 ? "–" : formatDuration(etaSeconds),
+    createProblemTile("Orphans found", sumValues(view.workers, (worker) => worker.status.orphan_count)),
   ]);
 }
 
-function createJobCard({ status, eta_seconds: etaSeconds }) {
-  const facts = [
-    `${formatCount(status.task_counts.finished)} / ${formatCount(sumValues(Object.values(status.task_counts), Number))} tasks`,
-    formatDuration(status.elapsed_seconds),
-    `${formatCount(status.rerun_count)} reruns`,
-    `${formatSize(status.bytes_written)} written`,
-    `${formatSize(status.bytes_transferred)} moved`,
-    `${formatCount(status.delivered_result_count)} / ${formatCount(status.result_count)} results`,
-  ];
-  const summary = createElement(
-    "summary", "",
-    createElement("h3", "", `${status.id}. ${status.name} `, createElement("span", status.state, status.state)),
-    ...facts.map((fact) => createElement("span", "muted", fact)));
-  const card = createElement(
-    "details", "card", summary,
-    createElement(
-      "table", "",
-      createRow("th", ["Array", "", "Finished", "Assigned", "Failed", "Mean time", "ETA"]),
-      ...status.arrays.map((array, index) => createArrayRow(array, etaSeconds[index]))),
-    ...status.notes.map((note) => createElement("p", "note", note)),
-    ...status.errors.map((error) => createElement("p", "error", error)));
-  card.open = toggledJobs.get(status.id) ?? !["finished", "cancelled"].includes(status.state);
-  summary.onclick = () => toggledJobs.set(status.id, !card.open);
-  return card;
+function renderJobs() {
+  const nodes = view.jobs.map(createJobCard);
+  if (!nodes.length) nodes.push(createElement("p", "muted", "No jobs"));
+  if (view.omitted_job_count) {
+    const text = `Not shown: ${formatCount(view.omitted_job_count)} that ended earlier. `;
+    nodes.push(createElement("p", "muted", text, createCommand("handoff jobs"), " lists all"));
+  }
+  patchChildren(findElement("jobs"), nodes);
 }
 
 function compareWorkers(left, right) {
@@ -102,17 +79,35 @@ function compareWorkers(left, right) {
 
 function renderWorkers() {
   if (!view) return;
-  const filter = findElement("filter").value.toLowerCase();
+  const [name, state] = [findElement("filter").value.trim().toLowerCase(), findElement("state").value];
+  for (const option of findElement("state").options) {
+    if (option.value) setText(option, `${option.value} (${formatCount(countWorkers(option.value))})`);
+  }
   const workers = view.workers
-    .filter(({ status }) => status.name.toLowerCase().includes(filter) || status.state === filter)
+    .filter(({ status }) => status.name.toLowerCase().includes(name) && (!state || status.state === state))
     .sort(compareWorkers);
   charts.forEach((chart) => chart.render(view, workers));
+  const titles = workerColumns.map((column) => column.title);
   const rows = workers
     .slice(0, visibleWorkerCount)
-    .map((worker) => createRow("td", workerColumns.map((column) => column.format(column.getValue(worker)))));
-  findElement("workers").replaceChildren(...rows);
-  findElement("worker-count").textContent = `${formatCount(rows.length)} of ${formatCount(workers.length)} workers`;
+    .map((worker) => createRow(worker.status.name, titles, workerColumns.map((column) => column.format(column.getValue(worker)))));
+  patchChildren(findElement("workers"), rows);
+  const isCut = countWorkers("lost", "drained") >= MAX_DEPARTED_WORKER_COUNT;
+  const omission = isCut ? `, with only the newest ${formatCount(MAX_DEPARTED_WORKER_COUNT)} that are lost or drained` : "";
+  setText(findElement("worker-count"), `${formatCount(rows.length)} of ${formatCount(workers.length)} workers${omission}`);
   findElement("show-more").hidden = rows.length === workers.length;
+}
+
+// Also runs on a timer, because a request to a stopped scheduler neither succeeds nor fails.
+function renderConnection() {
+  const ageSeconds = (Date.now() - sampleTimeMs) / 1000;
+  const isStale = Boolean(fetchError) || (view !== null && ageSeconds > MAX_AGE_SECONDS);
+  const time = new Date(sampleTimeMs).toLocaleTimeString();
+  const age = view ? ` This page shows the state at ${time}, ${formatDuration(ageSeconds)} ago.` : "";
+  const liveText = view ? `Updated ${time}` : "Loading";
+  document.body.classList.toggle("stale", isStale);
+  document.title = isStale ? "handoff (no data)" : "handoff";
+  setText(findElement("connection"), isStale ? `No data from the scheduler: ${fetchError || "it does not answer"}.${age}` : liveText);
 }
 
 function createColumnHeader(column, index) {
@@ -127,30 +122,36 @@ function createColumnHeader(column, index) {
 }
 
 async function refreshView() {
-  const connection = findElement("connection");
+  const range = findElement("range").value;
+  let newView = null;
   try {
-    const response = await fetch(`view/${findElement("range").value}${location.search}`, { signal: AbortSignal.timeout(10000) });
+    const response = await fetch(`view/${range}${location.search}`, { signal: AbortSignal.timeout(10000) });
     if (!response.ok) throw new Error(await response.text());
-    view = await response.json();
+    newView = await response.json();
+    fetchError = "";
   } catch (error) {
-    connection.replaceChildren(createElement("span", "error", `No data from the scheduler: ${error.message}`));
-    return;
+    fetchError = error.message.trim().replace(/\.$/, "");
   }
-  connection.replaceChildren(createElement("span", "muted", `Updated ${new Date().toLocaleTimeString()}`));
-  renderTotals();
-  const cards = view.jobs.map(createJobCard);
-  findElement("jobs").replaceChildren(...(cards.length ? cards : [createElement("p", "muted", "No jobs")]));
-  renderWorkers();
+  if (newView && range === findElement("range").value) {
+    view = newView;
+    sampleTimeMs = Date.now() - 1000 * view.age_seconds;
+    renderTotals();
+    renderJobs();
+    renderWorkers();
+  }
+  renderConnection();
 }
 
 findElement("charts").append(...charts.map((chart) => chart.element));
 findElement("worker-columns").append(...workerColumns.map(createColumnHeader));
-findElement("filter").oninput = renderWorkers;
+findElement("filter").oninput = findElement("state").onchange = window.onresize = renderWorkers;
 findElement("range").onchange = refreshView;
 findElement("show-more").onclick = () => {
   visibleWorkerCount *= 5;
   renderWorkers();
 };
+document.onvisibilitychange = () => document.hidden || refreshView();
+setInterval(() => document.hidden || renderConnection(), 1000);
 for (;;) {
   if (!view || !document.hidden) await refreshView();
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));

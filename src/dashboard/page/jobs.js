@@ -1,0 +1,83 @@
+// The card of a job: its totals, its arrays and why it waits or has failed.
+
+const ARRAY_TITLES = ["Array", "", "Finished", "Assigned", "Failed", "Mean time", "ETA"];
+
+const decodeBytes = (base64) => new TextDecoder().decode(Uint8Array.from(atob(base64), (byte) => byte.charCodeAt(0)));
+const createCommand = (text) => createElement("code", "", text);
+
+function createArrayRow(array, etaSeconds = -1) {
+  const isDone = Number(array.finished) + Number(array.failed) === Number(array.task_count);
+  return createRow(array.name, ARRAY_TITLES, [
+    array.name,
+    createBar(["finished", "failed", "running"].map((state) => [state, array[state] / array.task_count])),
+    `${formatCount(array.finished)} / ${formatCount(array.task_count)}`,
+    formatCount(array.running),
+    createElement("span", Number(array.failed) ? "failed" : "", formatCount(array.failed)),
+    Number(array.finished) ? formatDuration(array.mean_run_seconds) : "–",
+    isDone ? "done" : etaSeconds > 0 ? formatDuration(etaSeconds) : "–",
+  ]);
+}
+
+const isErrorOf = (error, failure) => error.startsWith(`task ${failure.task_name} failed`);
+
+function createFailure({ task_name: name, exit }, error = `task ${name} failed`) {
+  const logs = [["stderr", exit.stderr_tail], ["stdout", exit.stdout_tail]].filter(([, tail]) => tail);
+  const failure = createElement(
+    "div", "failure",
+    createElement("p", "error", error),
+    ...logs.flatMap(([stream, tail]) => [
+      createElement("p", "muted", `End of ${stream}`),
+      createElement("div", "log", createElement("pre", "", decodeBytes(tail))),
+    ]),
+    ...(logs.length ? [] : [createElement("p", "muted", "It printed nothing")]));
+  return setAttribute(failure, "data-key", name);
+}
+
+// Says what the card leaves out.
+function listOmissions(status, taskCount, failureCount) {
+  const omissions = [];
+  const unlistedCount = taskCount - sumValues(status.arrays, (array) => array.task_count);
+  if (unlistedCount > 0) omissions.push([`${formatCount(unlistedCount)} tasks of further arrays are not shown`]);
+  if (status.task_counts.failed > failureCount) {
+    omissions.push([
+      `Logs are shown for ${failureCount} of ${formatCount(status.task_counts.failed)} failed tasks. `,
+      createCommand(`handoff tasks ${status.id} --state failed`), " lists all, and ",
+      createCommand(`handoff logs ${status.id} TASK`), " shows one",
+    ]);
+  }
+  return omissions.map((children) => createElement("p", "muted", ...children));
+}
+
+function createJobCard(job) {
+  const { status, failures } = job;
+  const taskCount = sumValues(Object.values(status.task_counts), Number);
+  const eta = job.eta_seconds > 0 ? `${job.is_eta_lower_bound ? "at least " : ""}${formatDuration(job.eta_seconds)}` : "–";
+  const facts = [
+    `${formatCount(status.task_counts.finished)} / ${formatCount(taskCount)} tasks`,
+    formatDuration(status.elapsed_seconds),
+    `${formatCount(status.rerun_count)} reruns`,
+    `${formatSize(status.bytes_written)} written`,
+    `${formatSize(status.bytes_transferred)} moved`,
+    `${formatCount(status.delivered_result_count)} / ${formatCount(status.result_count)} results`,
+  ];
+  const otherErrors = status.errors.filter((error) => !failures.some((failure) => isErrorOf(error, failure)));
+  const createGroup = (className, children) => setAttribute(createElement("div", className, ...children), "data-key", className);
+  const card = createElement(
+    "details", "card",
+    createElement(
+      "summary", "",
+      createElement("h3", "", `${status.id}. ${status.name} `, createElement("span", status.state, status.state)),
+      ...(status.state === "running" ? [createElement("strong", "eta", `ETA ${eta}`)] : []),
+      ...facts.map((fact) => createElement("span", "muted", fact))),
+    createElement(
+      "table", "",
+      createElement("thead", "", createElement("tr", "", ...ARRAY_TITLES.map((title) => createElement("th", "", title)))),
+      createElement("tbody", "", ...status.arrays.map((array, index) => createArrayRow(array, job.array_eta_seconds[index])))),
+    createGroup("notes", status.notes.map((note) => createElement("p", "note", note))),
+    createGroup("failures", failures.map((failure) => createFailure(failure, status.errors.find((error) => isErrorOf(error, failure))))),
+    createGroup("errors", otherErrors.map((error) => createElement("p", "error", error))),
+    createGroup("omissions", listOmissions(status, taskCount, failures.length)));
+  // A job that ends well gets a new, collapsed card.
+  card.open = !["finished", "cancelled"].includes(status.state);
+  return setAttribute(card, "data-key", `${status.id} ${card.open}`);
+}
