@@ -62,7 +62,7 @@ def list_standard_cases(arguments: argparse.Namespace) -> Iterator[Case]:
     for name in STANDARD_WORKLOADS[:-1]:
         case = make_standard_case(name, arguments.first_seed)
         yield case
-        no_costs = "--transfer-cpu-s-per-gb 0 --store-cpu-s-per-gb 0 --sync-rate 0"
+        no_costs = "--transfer-cpu-s-per-gb 0 --store-cpu-s-per-gb 0 --sync-rate 0 --pair-rate 0"
         yield replace(case, name=f"{name}-no-costs", options=f"{case.options} {no_costs}")
 
 

@@ -131,6 +131,7 @@ void EmulatedWorker::apply_effect(const worker::StartAttempt& effect) {
   Sandbox& sandbox = sandboxes_.at(effect.sandbox);
   sandbox.is_running = true;
   ++fleet_.started_attempt_count;
+  member_.has_started_attempt = true;
   const pb::Assign& assign = *sandbox.assign;
   // From 0.5 to 1.5 times the mean, so that the workers do not report in lockstep.
   const TimeUs run_time_us = get_option_value(assign.spec(), "--sleep-ms") * kMillisecond +

@@ -22,9 +22,10 @@ std::string Fleet::take_report() {
   };
   uint64_t stored_bytes = 0;
   for (const Member& member : members) stored_bytes += member.is_killed ? 0 : member.stored_bytes.load();
-  return fmt::format(R"({{"started_attempt_count":{},"welcome_count":{},"stored_bytes":{},)"
+  const auto used_count = std::ranges::count_if(members, &Member::has_started_attempt);
+  return fmt::format(R"({{"started_attempt_count":{},"used_worker_count":{},"welcome_count":{},"stored_bytes":{},)"
                      R"("ack_p50_ms":{},"ack_p99_ms":{},"ack_max_ms":{}}})",
-                     started_attempt_count.load(), welcome_count.load(), stored_bytes, get_quantile_ms(0.5),
+                     started_attempt_count.load(), used_count, welcome_count.load(), stored_bytes, get_quantile_ms(0.5),
                      get_quantile_ms(0.99), get_quantile_ms(1));
 }
 

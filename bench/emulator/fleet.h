@@ -20,6 +20,7 @@ struct FleetOptions {
   uint64_t link_bytes_per_second = 0;         // Of each worker's downloads. 0: they take no time.
   uint64_t default_output_bytes = 5'000'000;  // For an output without an OUTPUT:BYTES argument.
   uint32_t task_ms = 0;                       // Mean run time, on top of the command's --sleep-ms.
+  bool has_collector = true;
 };
 
 // Thread-safe.
@@ -28,6 +29,7 @@ class Fleet {
   // What a worker's peers see of it.
   struct Member {
     std::atomic<bool> is_killed = false;
+    std::atomic<bool> has_started_attempt = false;
     std::atomic<uint64_t> sent_bytes = 0;
     std::atomic<uint64_t> stored_bytes = 0;
   };

@@ -27,7 +27,7 @@ int run_fleet(Fleet& fleet, uint32_t thread_count) {
     workers.emplace_back(io_contexts[index % thread_count], fleet, index);
   }
   std::vector<std::jthread> threads;
-  threads.emplace_back(run_emulated_collector, std::cref(fleet));
+  if (fleet.options.has_collector) threads.emplace_back(run_emulated_collector, std::cref(fleet));
   for (asio::io_context& io_context : io_contexts) {
     threads.emplace_back([&io_context](std::stop_token stop_token) {
       const auto work_guard = asio::make_work_guard(io_context);
@@ -63,6 +63,7 @@ int run_emulator(int argument_count, char** arguments) {
       ->transform(CLI::AsSizeValue(true));
   app.add_option("--output-bytes", options.default_output_bytes, "Size of an output without an OUTPUT:BYTES argument");
   app.add_option("--task-ms", options.task_ms, "Mean run time of a task, on top of its --sleep-ms argument");
+  app.add_flag("!--no-collector", options.has_collector, "Do not poll the jobs for results");
   CLI11_PARSE(app, argument_count, arguments);
 
   const absl::StatusOr<Access> access = read_access_file(access_path);

@@ -7,20 +7,24 @@ The job is the full workload (200,000 tasks, 1.9 million objects) on 400 workers
 from __future__ import annotations
 
 import argparse
+import functools
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 from emulated_cluster import REPOSITORY, EmulatedCluster
 
 MIB = 1 << 20
+SHAPES = ("full", "random-order", "broadcast", "chains", "splits", "barriers", "hot-objects", "stragglers", "stencil")
 Figures = dict[str, object]
 
 
@@ -44,11 +48,14 @@ class Setup:
     def generate_job(self, arguments: str = "") -> Path:
         """Returns the full workload, or the campaign for these arguments of generate_campaign.py."""
         arguments = arguments or f"--cohorts {round(5000 * self.scale)} --outputs-per-region 2 --batch-size 25"
+        return self.run_generator("generate_campaign.py", arguments)
+
+    def run_generator(self, script: str, arguments: str) -> Path:
         words = [*arguments.split(), "--seed", str(self.seed)]
         path = self.job_directory / ("-".join(word.lstrip("-") for word in words) + ".jsonl")
         if not path.exists():
             with path.with_suffix(".tmp").open("w") as stream:
-                generator = REPOSITORY / "bench" / "generate_campaign.py"
+                generator = REPOSITORY / "bench" / script
                 subprocess.run([sys.executable, generator, "--program", "/bin/task", *words], stdout=stream, check=True)
             path.with_suffix(".tmp").rename(path)
         return path
@@ -219,6 +226,43 @@ def measure_control(setup: Setup) -> Figures:
     }
 
 
+def measure_shape(shape: str, setup: Setup) -> Figures:
+    """For 200,000 tasks: the time from the submit's return until every worker has run one, and the longest turn."""
+    cluster, task_ms = setup.cluster, 50
+    small_task_count = setup.run_generator("generate_workload.py", shape).read_text().count("\n")
+    scale = 200_000 * setup.scale / small_task_count
+    job_path = setup.run_generator("generate_workload.py", f"{shape} --scale {scale:.3f}")
+    job = job_path.read_text()
+    work_ms = task_ms * job.count("\n") + sum(map(int, re.findall(r'"--sleep-ms", ?"(\d+)"', job)))
+    setup.start_cluster(task_ms=task_ms)
+    job_id, start = cluster.submit(job_path), time.monotonic()
+    cluster.wait_until(
+        lambda: cluster.take_worker_report()["used_worker_count"] == setup.worker_count, "every worker has a task", 0.02
+    )
+    return {
+        "fill_s": time.monotonic() - start,
+        "job_s": cluster.wait_for_job(job_id)["elapsed_seconds"],
+        "work_bound_s": work_ms / 1000 / setup.worker_count,
+        "task_count": job.count("\n"),
+        **summarize_process(cluster),
+    }
+
+
+def measure_queue(setup: Setup) -> Figures:
+    """Scheduler CPU for 500 queued jobs of 20 tasks, on 8 workers. --scale multiplies only the number of jobs."""
+    cluster, job_count, task_count = setup.cluster, round(500 * setup.scale), 20
+    job_path = setup.job_directory / "queued.jsonl"
+    job_path.write_text("".join(f'{{"name":"task-{index}","command":["task"]}}\n' for index in range(task_count)))
+    cluster.start_scheduler()
+    with ThreadPoolExecutor(4) as executor:
+        last_job_id = max(executor.map(cluster.submit, [job_path] * job_count))
+    submit_cpu_seconds = cluster.get_metrics()["process_cpu_seconds_total"]
+    cluster.start_workers(8, "--task-ms", 2, "--no-collector")
+    cluster.run("wait", last_job_id)
+    cluster.wait_for_metric("commits_total", job_count * task_count)
+    return {"job_count": job_count, "submit_cpu_s": submit_cpu_seconds, **summarize_process(cluster)}
+
+
 SCENARIOS: dict[str, Callable[[Setup], Figures]] = {
     "throughput": measure_throughput,
     "overload": measure_overload,
@@ -230,7 +274,10 @@ SCENARIOS: dict[str, Callable[[Setup], Figures]] = {
     "loss": measure_loss,
     "campaigns": measure_campaigns,
     "control": measure_control,
+    "queue": measure_queue,
+    **{shape: functools.update_wrapper(functools.partial(measure_shape, shape), measure_shape) for shape in SHAPES},
 }
+GROUPS = {"all": tuple(SCENARIOS), "shapes": SHAPES}
 
 
 def round_figure(value: object) -> object:
@@ -242,9 +289,11 @@ def round_figure(value: object) -> object:
 
 
 def main() -> None:
-    epilog = "scenarios:\n" + "\n".join(f"  {name:<11} {function.__doc__}" for name, function in SCENARIOS.items())
+    epilog = "scenarios:\n" + "\n".join(f"  {name:<12} {function.__doc__}" for name, function in SCENARIOS.items())
     parser = argparse.ArgumentParser(description=__doc__, epilog=epilog, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("scenarios", nargs="+", choices=[*SCENARIOS, "all"], metavar="SCENARIO", help="or `all`")
+    parser.add_argument(
+        "scenarios", nargs="+", choices=[*SCENARIOS, *GROUPS], metavar="SCENARIO", help="or all, shapes"
+    )
     parser.add_argument("--scale", type=float, default=1, help="multiplies the job and the number of workers")
     parser.add_argument("--repeats", type=int, default=1, help="each repeat uses the next seed")
     parser.add_argument("--seed", type=int, default=1)
@@ -256,7 +305,7 @@ def main() -> None:
     job_directory = arguments.job_directory or directory
     job_directory.mkdir(parents=True, exist_ok=True)
     for seed in range(arguments.seed, arguments.seed + arguments.repeats):
-        for name in SCENARIOS if "all" in arguments.scenarios else arguments.scenarios:
+        for name in (name for word in arguments.scenarios for name in GROUPS.get(word, [word])):
             with EmulatedCluster(directory / "cluster") as cluster:
                 figures = SCENARIOS[name](Setup(cluster, job_directory, arguments.scale, seed))
             for line in (cluster.directory / "scheduler.log").read_text().splitlines():

@@ -50,6 +50,9 @@ void add_machine_options(CLI::App& command, PerformanceOptions& options) {
   command.add_option("--store-cpu-s-per-gb", hardware.store_cpu_seconds_per_gb, "To hash and sync a durable replica");
   command.add_option("--sync-rate", hardware.sync_bytes_per_second, "Per second and worker; 0: no limit")
       ->transform(size);
+  command
+      .add_option("--pair-rate", hardware.pair_bytes_per_second, "Per second from one worker to another; 0: no limit")
+      ->transform(size);
   command.add_flag("--exact-sleeps,!--no-exact-sleeps", hardware.has_exact_sleeps, "Slow workers do not sleep longer");
   command.add_option("--workers-per-machine", options.workers_per_machine)->check(CLI::PositiveNumber);
   command.add_option("--max-speed-ratio", options.max_speed_ratio, "Workers are up to this many times slower");

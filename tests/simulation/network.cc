@@ -136,11 +136,18 @@ TimeUs Network::get_transmission_time(NodeId node, uint64_t size_bytes) const {
   return static_cast<TimeUs>(size_bytes / nodes_[node].bytes_per_second * kSecond * factor);
 }
 
+TimeUs Network::reserve_path(NodeId source, NodeId target, uint64_t size_bytes) {
+  if (hardware_.pair_bytes_per_second == 0 || std::min(source, target) < kFirstWorkerNode) return 0;
+  TimeUs& free_time = pair_free_times_[{source, target}];
+  return free_time = std::max(free_time, events_.get_time()) + size_bytes / hardware_.pair_bytes_per_second * kSecond;
+}
+
 void Network::send_chunk(NodeId source, NodeId target, uint64_t size_bytes, std::shared_ptr<Process> receiver,
                          Action on_arrival) {
   nodes_[source].sent_bytes += size_bytes;
   nodes_[target].received_bytes += size_bytes;
   const TimeUs send_us = get_transmission_time(source, size_bytes);
+  const TimeUs passed_time = reserve_path(source, target, size_bytes);
   TimeUs& sent_time = nodes_[source].uplink_free_time;
   sent_time = std::max(sent_time, events_.get_time()) + send_us;
   events_.schedule_action(sent_time - events_.get_time(), [=, this, on_arrival = std::move(on_arrival)]() mutable {
@@ -149,8 +156,8 @@ void Network::send_chunk(NodeId source, NodeId target, uint64_t size_bytes, std:
     const TimeUs receive_us = get_transmission_time(target, size_bytes);
     TimeUs& received_time = nodes_[target].downlink_free_time;
     received_time = std::max(received_time, now - std::min(send_us, receive_us)) + receive_us;
-    events_.schedule_action(received_time - now + draw_latency(source, target), std::move(on_arrival),
-                            std::move(receiver));
+    events_.schedule_action(std::max(received_time, passed_time) - now + draw_latency(source, target),
+                            std::move(on_arrival), std::move(receiver));
   });
 }
 

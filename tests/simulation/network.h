@@ -106,12 +106,15 @@ class Network {
 
   bool is_path_blocked(NodeId source, NodeId target) const;
   TimeUs get_transmission_time(NodeId node, uint64_t size_bytes) const;
+  // Queues a chunk on the path between two nodes, and returns when it has passed.
+  TimeUs reserve_path(NodeId source, NodeId target, uint64_t size_bytes);
 
   EventQueue& events_;
   Random& random_;
   const HardwareSettings& hardware_;
   std::vector<Node> nodes_;
   absl::flat_hash_map<std::pair<NodeId, NodeId>, uint32_t> block_counts_;  // By source and target.
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, TimeUs> pair_free_times_;
   std::deque<Socket> sockets_;
   std::shared_ptr<Process> listener_process_;
   AcceptHandler on_accept_;

@@ -95,6 +95,7 @@ void apply_preset(MachinePreset preset, PerformanceOptions& options) {
   HardwareSettings& hardware = options.hardware;
   hardware.transfer_cpu_seconds_per_gb = 5.6;
   hardware.store_cpu_seconds_per_gb = 0.2;
+  hardware.pair_bytes_per_second = 52e6;
   hardware.has_exact_sleeps = true;
   if (preset == MachinePreset::kOneCore) {
     options.worker = {.cpus = 1, .disk_limit_bytes = 6ULL << 30, .link_bytes_per_second = 160e6};
@@ -103,7 +104,7 @@ void apply_preset(MachinePreset preset, PerformanceOptions& options) {
   } else {
     options.worker = {.cpus = 8, .disk_limit_bytes = 19ULL << 30, .link_bytes_per_second = 250e6};
     options.max_speed_ratio = 1.3;
-    hardware.sync_bytes_per_second = 260e6;
+    hardware.sync_bytes_per_second = 700e6;
   }
 }
 

@@ -50,6 +50,7 @@ struct HardwareSettings {
   double transfer_cpu_seconds_per_gb = 0;  // At the sender, and again at the receiver.
   double store_cpu_seconds_per_gb = 0;     // To hash and sync an output or a durable download.
   double sync_bytes_per_second = 0;        // Shared by the syncs of one worker.
+  double pair_bytes_per_second = 0;        // The most that one worker can send to one other worker.
   bool has_exact_sleeps = false;  // Whether --sleep-ms is a sleep, which WorkerSettings::slowdown does not lengthen.
 
   bool has_cpu_costs() const { return transfer_cpu_seconds_per_gb > 0 || store_cpu_seconds_per_gb > 0; }
