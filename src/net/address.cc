@@ -4,7 +4,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <asio/ip/address.hpp>
 #include <charconv>
+#include <ranges>
 
 namespace handoff {
 
@@ -28,11 +30,33 @@ absl::StatusOr<Address> parse_address(std::string_view text) {
   return address;
 }
 
+absl::StatusOr<std::vector<Address>> parse_address_list(std::string_view text) {
+  if (text.empty()) return parse_address(text).status();
+  std::vector<Address> addresses;
+  for (const auto item : std::views::split(text, ',')) {
+    HANDOFF_ASSIGN_OR_RETURN(addresses.emplace_back(), parse_address({item.begin(), item.end()}));
+  }
+  return addresses;
+}
+
 std::string format_address(const Address& address) {
-  const bool is_ipv6 = address.host.find(':') != std::string::npos;
+  const bool is_ipv6 = is_ipv6_host(address.host);
   return fmt::format(fmt::runtime(is_ipv6 ? "[{}]:{}" : "{}:{}"), address.host, address.port);
 }
 
+std::string format_addresses(const std::vector<Address>& addresses, std::string_view separator) {
+  std::string text;
+  for (const Address& address : addresses) text.append(text.empty() ? "" : separator).append(format_address(address));
+  return text;
+}
+
 bool is_wildcard_host(std::string_view host) { return host == "0.0.0.0" || host == "::"; }
+
+bool is_loopback_host(std::string_view host) {
+  asio::error_code ignored;
+  return host == "localhost" || asio::ip::make_address(std::string(host), ignored).is_loopback();
+}
+
+bool is_ipv6_host(std::string_view host) { return host.find(':') != std::string_view::npos; }
 
 }  // namespace handoff

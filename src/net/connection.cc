@@ -9,6 +9,7 @@
 
 #include "base/file.h"
 #include "base/units.h"
+#include "net/connector.h"
 #include "net/framing.h"
 #include "net/socket.h"
 #include "net/tls_session.h"
@@ -40,13 +41,16 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
             }};
   }
 
-  void start_connecting(const Address& address) {
+  void start_connecting(const std::vector<Address>& addresses) {
     start_timer(options_.handshake_timeout_us);
-    resolve_address_async(*io_context_, address, [self = shared_from_this()](Endpoints endpoints) {
-      if (!endpoints.ok()) return self->fail(endpoints.status());
-      self->endpoints_ = *std::move(endpoints);
-      self->connect_to_endpoint(0, absl::UnavailableError("the host has no address"));
-    });
+    const auto on_done = [this, self = shared_from_this()](absl::StatusOr<FileDescriptor> socket) {
+      endpoints_ = connector_.lock()->get_endpoints();
+      if (!socket.ok()) return fail(socket.status());
+      if (adopt_socket(*std::move(socket))) start_handshake();
+    };
+    const auto connector = std::make_shared<Connector>(*io_context_, on_done);
+    connector_ = connector;
+    connector->start_connecting(addresses);
   }
 
   void start_accepting(FileDescriptor socket) {
@@ -120,8 +124,16 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   size_t get_queued_bytes() const override { return outgoing_.size() + ciphertext_.size(); }
   uint64_t get_received_bytes() const override { return received_bytes_; }
   PeerRole get_role() const override { return session_.get_role(); }
-  const Address& get_local_address() const override { return local_address_; }
   const Address& get_peer_address() const override { return peer_address_; }
+
+  std::vector<std::string> list_local_hosts() const override {
+    std::vector<std::string> hosts = {local_address_.host};
+    for (const Endpoint& endpoint : endpoints_) {
+      const std::optional<std::string> host = find_source_host(endpoint);
+      if (host && std::ranges::find(hosts, *host) == hosts.end()) hosts.push_back(*host);
+    }
+    return hosts;
+  }
 
  private:
   // A lingering connection sends its remaining frames and discards input until the peer closes. Closing a socket with
@@ -146,29 +158,9 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
 
   bool adopt_socket(FileDescriptor socket) {
     set_connection_options(socket.get());
-    asio::error_code error;
-    socket_.assign(socket.get(), error);
-    if (error) {
-      fail(make_errno_status(error.value(), "epoll_ctl"));
-      return false;
-    }
-    socket.release();
-    return true;
-  }
-
-  void connect_to_endpoint(size_t index, const absl::Status& previous_error) {
-    if (state_ == State::kClosed) return;
-    if (index == endpoints_.size()) return fail(absl::UnavailableError(previous_error.message()));
-    absl::StatusOr<FileDescriptor> socket = open_connecting_socket(endpoints_[index]);
-    if (!socket.ok()) return connect_to_endpoint(index + 1, socket.status());
-    if (!adopt_socket(*std::move(socket))) return;
-    wait_for_socket(Socket::wait_write, [this, index] {
-      const absl::Status status = get_connect_status(socket_.native_handle());
-      if (status.ok()) return start_handshake();
-      asio::error_code ignored;
-      socket_.close(ignored);
-      connect_to_endpoint(index + 1, status);
-    });
+    const absl::Status status = assign_socket(socket_, std::move(socket));
+    if (!status.ok()) fail(status);
+    return status.ok();
   }
 
   void start_handshake() {
@@ -300,6 +292,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     asio::error_code ignored;
     socket_.close(ignored);
     timer_.cancel();
+    if (const auto connector = connector_.lock()) connector->cancel_attempts();
   }
 
   void fail(const absl::Status& cause) {
@@ -321,6 +314,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   TlsSession session_;
   std::shared_ptr<ConnectionCallbacks> callbacks_;
   std::function<void(std::shared_ptr<Connection>)> on_moved_;  // Set during a move.
+  std::weak_ptr<Connector> connector_;                         // Owned by its pending handlers.
   std::vector<Endpoint> endpoints_;
   Address local_address_;
   Address peer_address_;
@@ -335,8 +329,15 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
 std::shared_ptr<Connection> Connection::connect(asio::io_context& io_context, const TlsContext& tls,
                                                 const Address& address, PeerRole role, ConnectionCallbacks callbacks,
                                                 const ConnectionOptions& options) {
+  return connect_to_any(io_context, tls, {address}, role, std::move(callbacks), options);
+}
+
+std::shared_ptr<Connection> Connection::connect_to_any(asio::io_context& io_context, const TlsContext& tls,
+                                                       const std::vector<Address>& addresses, PeerRole role,
+                                                       ConnectionCallbacks callbacks,
+                                                       const ConnectionOptions& options) {
   const auto connection = std::make_shared<TlsConnection>(io_context, tls, role, std::move(callbacks), options);
-  connection->start_connecting(address);
+  connection->start_connecting(addresses);
   return connection->make_handle();
 }
 

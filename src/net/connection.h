@@ -40,6 +40,11 @@ class Connection {
   static std::shared_ptr<Connection> connect(asio::io_context& io_context, const TlsContext& tls,
                                              const Address& address, PeerRole role, ConnectionCallbacks callbacks,
                                              const ConnectionOptions& options = {});
+  // The same for a server with one or more alternative addresses.
+  static std::shared_ptr<Connection> connect_to_any(asio::io_context& io_context, const TlsContext& tls,
+                                                    const std::vector<Address>& addresses, PeerRole role,
+                                                    ConnectionCallbacks callbacks,
+                                                    const ConnectionOptions& options = {});
 
   // Starts the handshake on an accepted, non-blocking socket. Listener calls this.
   static std::shared_ptr<Connection> accept(asio::io_context& io_context, const TlsContext& tls, FileDescriptor socket,
@@ -92,8 +97,9 @@ class Connection {
 
   // These are valid once the handshake is complete. The addresses are numeric.
   virtual PeerRole get_role() const = 0;
-  virtual const Address& get_local_address() const = 0;
   virtual const Address& get_peer_address() const = 0;
+  // This end's host, followed by those from which this machine reaches the server's other addresses.
+  virtual std::vector<std::string> list_local_hosts() const = 0;
 };
 
 }  // namespace handoff

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
 #include <map>
@@ -39,6 +40,13 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
   const Address& get_address() const override { return address_; }
 
   void wait_for_connection() { socket_.async_wait(asio::posix::stream_descriptor::wait_read, make_accept_handler()); }
+
+  // Also accepts from `socket`, which is bound to another address of the same host name.
+  void add_socket(FileDescriptor socket) {
+    further_listeners_.push_back(
+        std::make_shared<TcpListener>(io_context_, tls_, std::move(socket), on_accept_, options_));
+    further_listeners_.back()->wait_for_connection();
+  }
 
  private:
   struct Handshake {
@@ -114,13 +122,39 @@ class TcpListener final : public Listener, public std::enable_shared_from_this<T
   asio::steady_timer timer_;
   const AcceptCallback on_accept_;
   std::map<uint64_t, Handshake> handshakes_;  // Oldest first.
+  std::vector<std::shared_ptr<TcpListener>> further_listeners_;
   uint64_t next_handshake_id_ = 0;
   TimeUs next_warning_at_us_ = 0;
 };
 
-absl::StatusOr<FileDescriptor> bind_address(asio::io_context& io_context, const Address& address) {
+// Returns the endpoints of `address` that belong to this machine, at least one.
+Endpoints find_local_endpoints(asio::io_context& io_context, const Address& address) {
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, resolve_address(io_context, address));
-  return open_listening_socket(endpoints.at(0));
+  // Debian maps a machine's own name to 127.0.1.1, while its peers resolve that name to one of its interfaces.
+  const auto is_loopback = [](const Endpoint& endpoint) { return endpoint.address().is_loopback(); };
+  const bool means_loopback = is_loopback_host(address.host) || address.host.find("localhost") != std::string::npos;
+  if (!means_loopback && std::ranges::any_of(endpoints, is_loopback)) {
+    return resolve_address(io_context, {get_wildcard_host(), address.port});
+  }
+  std::vector<Endpoint> local_endpoints;
+  absl::Status status;
+  for (const Endpoint& endpoint : endpoints) {
+    status = open_bound_socket({endpoint.address(), 0}).status();
+    if (status.ok() && std::ranges::count(local_endpoints, endpoint) == 0) local_endpoints.push_back(endpoint);
+  }
+  if (local_endpoints.empty()) return status;
+  return local_endpoints;
+}
+
+absl::StatusOr<std::vector<FileDescriptor>> bind_address(asio::io_context& io_context, const Address& address) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, find_local_endpoints(io_context, address));
+  std::vector<FileDescriptor> sockets;
+  uint16_t port = address.port;
+  for (const Endpoint& endpoint : endpoints) {
+    HANDOFF_ASSIGN_OR_RETURN(sockets.emplace_back(), open_listening_socket({endpoint.address(), port}));
+    port = get_socket_address(sockets.back().get()).port;
+  }
+  return sockets;
 }
 
 }  // namespace
@@ -128,9 +162,11 @@ absl::StatusOr<FileDescriptor> bind_address(asio::io_context& io_context, const 
 absl::StatusOr<std::shared_ptr<Listener>> Listener::listen(asio::io_context& io_context, const TlsContext& tls,
                                                            const Address& address, AcceptCallback on_accept,
                                                            const ListenerOptions& options) {
-  absl::StatusOr<FileDescriptor> socket = bind_address(io_context, address);
-  HANDOFF_RETURN_IF_ERROR(add_context(socket.status(), "cannot listen on " + format_address(address)));
-  auto listener = std::make_shared<TcpListener>(io_context, tls, *std::move(socket), std::move(on_accept), options);
+  absl::StatusOr<std::vector<FileDescriptor>> sockets = bind_address(io_context, address);
+  HANDOFF_RETURN_IF_ERROR(add_context(sockets.status(), "cannot listen on " + format_address(address)));
+  auto listener =
+      std::make_shared<TcpListener>(io_context, tls, std::move(sockets->front()), std::move(on_accept), options);
+  for (size_t index = 1; index < sockets->size(); ++index) listener->add_socket(std::move((*sockets)[index]));
   listener->wait_for_connection();
   return listener;
 }

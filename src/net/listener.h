@@ -20,14 +20,15 @@ class Listener {
   // Checks get_role(), calls set_callbacks() and keeps the connection, or drops it. No frame is delivered earlier.
   using AcceptCallback = std::function<void(std::shared_ptr<Connection>)>;
 
-  // Binds with SO_REUSEADDR. Blocks while it resolves a host name.
+  // Binds each local address of the host with SO_REUSEADDR, or every interface if the machine's name resolves to
+  // loopback. Blocks while it resolves a host name.
   static absl::StatusOr<std::shared_ptr<Listener>> listen(asio::io_context& io_context, const TlsContext& tls,
                                                           const Address& address, AcceptCallback on_accept,
                                                           const ListenerOptions& options = {});
 
   virtual ~Listener() = default;
 
-  // The numeric bound address, with the actual port.
+  // The first bound address, numeric and with the actual port.
   virtual const Address& get_address() const = 0;
 };
 

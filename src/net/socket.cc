@@ -84,6 +84,7 @@ absl::StatusOr<FileDescriptor> open_connecting_socket(const Endpoint& endpoint) 
 absl::StatusOr<FileDescriptor> open_bound_socket(const Endpoint& endpoint) {
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor socket, open_socket(endpoint));
   set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (endpoint.address().is_v6()) set_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
   if (::bind(socket.get(), endpoint.data(), endpoint.size()) != 0) return make_errno_status(errno, "bind");
   return socket;
 }
@@ -92,6 +93,25 @@ absl::StatusOr<FileDescriptor> open_listening_socket(const Endpoint& endpoint) {
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor socket, open_bound_socket(endpoint));
   if (::listen(socket.get(), SOMAXCONN) != 0) return make_errno_status(errno, "listen");
   return socket;
+}
+
+absl::Status assign_socket(asio::posix::stream_descriptor& socket, FileDescriptor descriptor) {
+  asio::error_code error;
+  socket.assign(descriptor.get(), error);
+  if (error) return make_errno_status(error.value(), "epoll_ctl");
+  descriptor.release();
+  return absl::OkStatus();
+}
+
+std::string get_wildcard_host() { return open_socket({asio::ip::tcp::v6(), 0}).ok() ? "::" : "0.0.0.0"; }
+
+std::optional<std::string> find_source_host(const Endpoint& destination) {
+  const FileDescriptor socket(::socket(destination.protocol().family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (::connect(socket.get(), destination.data(), destination.size()) != 0) return std::nullopt;
+  std::string host = get_socket_address(socket.get()).host;
+  const bool is_link_local = host.find('%') != std::string::npos;
+  if (is_link_local || is_loopback_host(host)) return std::nullopt;
+  return host;
 }
 
 absl::Status get_connect_status(int socket) {

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <asio/ip/tcp.hpp>
+#include <asio/posix/stream_descriptor.hpp>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -23,6 +25,15 @@ void resolve_address_async(asio::io_context& io_context, const Address& address,
 absl::StatusOr<FileDescriptor> open_connecting_socket(const Endpoint& endpoint);
 absl::StatusOr<FileDescriptor> open_bound_socket(const Endpoint& endpoint);  // With SO_REUSEADDR.
 absl::StatusOr<FileDescriptor> open_listening_socket(const Endpoint& endpoint);
+
+// Registers `descriptor` with the io_context of `socket`, which then owns it.
+absl::Status assign_socket(asio::posix::stream_descriptor& socket, FileDescriptor descriptor);
+
+// Returns the host that binds every address of this machine: "::", or "0.0.0.0" if the kernel has no IPv6.
+std::string get_wildcard_host();
+
+// Returns the source address of the route to `destination`, if other machines can use it. Sends no packet.
+std::optional<std::string> find_source_host(const Endpoint& destination);
 
 // Returns the result of a connection attempt whose socket has become writable.
 absl::Status get_connect_status(int socket);

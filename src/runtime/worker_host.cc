@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "runtime/data_address.h"
 #include "runtime/disk_probe.h"
 
 namespace handoff::worker {
@@ -118,10 +119,9 @@ void WorkerHost::apply_effect(const Connect& /*effect*/) {
 
 std::string WorkerHost::get_data_address() {
   const Address& bound_address = replicas_.get_data_port().get_address();
-  Address address = resources_.advertised_address.value_or(bound_address);
-  if (address.port == 0) address.port = bound_address.port;
-  if (is_wildcard_host(address.host)) address.host = connection_->get_local_address().host;
-  return format_address(address);
+  return format_addresses(choose_data_addresses(bound_address, resources_.advertised_address,
+                                                resources_.access.schedulers.front(), *connection_),
+                          ",");
 }
 
 void WorkerHost::handle_frame(std::string_view frame) {

@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "base/parallel.h"
 #include "base/random.h"
+#include "net/socket.h"
 #include "runtime/worker_host.h"
 
 namespace handoff::worker {
@@ -87,8 +88,8 @@ absl::Status parse_addresses(const WorkerOptions& options, WorkerResources& reso
   resources.data_port_options.allow_plaintext = options.plaintext_data;
   if (!options.listen_address.empty()) {
     HANDOFF_ASSIGN_OR_RETURN(resources.data_port_options.listen_address, parse_address(options.listen_address));
-  } else if (resources.access.schedulers.front().host.find(':') != std::string::npos) {
-    resources.data_port_options.listen_address.host = "::";
+  } else {
+    resources.data_port_options.listen_address.host = get_wildcard_host();
   }
   if (!options.advertise_address.empty()) {
     HANDOFF_ASSIGN_OR_RETURN(resources.advertised_address, parse_address(options.advertise_address));

@@ -11,6 +11,7 @@
 #include "dashboard/dashboard.h"
 #include "net/access_file.h"
 #include "net/listener.h"
+#include "net/socket.h"
 #include "server/event_loop.h"
 #include "server/sampling.h"
 #include "server/state_directory.h"
@@ -20,10 +21,7 @@ namespace {
 
 absl::StatusOr<Address> choose_listen_address(const std::string& listen_address, const Address& public_address) {
   if (!listen_address.empty()) return parse_address(listen_address);
-  asio::error_code error;
-  const asio::ip::address host = asio::ip::make_address(public_address.host, error);
-  if (public_address.host == "localhost" || (!error && host.is_loopback())) return public_address;
-  return Address{!error && host.is_v6() ? "::" : "0.0.0.0", public_address.port};
+  return is_loopback_host(public_address.host) ? public_address : Address{get_wildcard_host(), public_address.port};
 }
 
 }  // namespace

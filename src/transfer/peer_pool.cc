@@ -25,9 +25,9 @@ absl::StatusOr<StreamId> PeerPool::open_stream(const std::string& address, pb::D
                                                StreamCallbacks callbacks) {
   auto position = peers_.find(address);
   if (position == peers_.end()) {
-    absl::StatusOr<Address> parsed = parse_address(address);
+    absl::StatusOr<std::vector<Address>> parsed = parse_address_list(address);
     if (!parsed.ok()) return absl::UnavailableError(parsed.status().message());
-    position = peers_.emplace(address, Peer{.name = address, .address = *std::move(parsed)}).first;
+    position = peers_.emplace(address, Peer{.name = address, .addresses = *std::move(parsed)}).first;
     connect_peer(position->second);
   } else if (position->second.streams.empty()) {
     position->second.is_unconfirmed = true;
@@ -61,10 +61,10 @@ void PeerPool::connect_peer(Peer& peer) {
   peer.is_unconfirmed = false;
   peer.silence = {};
   peer.connection =
-      Connection::connect(io_context_, tls_, peer.address, PeerRole::kData,
-                          {.on_frame = [this, &peer](std::string_view frame) { handle_frame(peer, frame); },
-                           .on_closed = [this, &peer](const absl::Status& cause) { handle_close(peer, cause); }},
-                          make_data_connection_options(options_.allow_plaintext));
+      Connection::connect_to_any(io_context_, tls_, peer.addresses, PeerRole::kData,
+                                 {.on_frame = [this, &peer](std::string_view frame) { handle_frame(peer, frame); },
+                                  .on_closed = [this, &peer](const absl::Status& cause) { handle_close(peer, cause); }},
+                                 make_data_connection_options(options_.allow_plaintext));
 }
 
 void PeerPool::schedule_flush(Peer& peer) {

@@ -38,7 +38,7 @@ class PeerPool {
   };
   struct Peer {
     std::string name;
-    Address address;
+    std::vector<Address> addresses;
     std::shared_ptr<Connection> connection;
     std::map<StreamId, Stream> streams;
     SilenceMeter silence;

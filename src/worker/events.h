@@ -16,7 +16,7 @@ namespace handoff::worker {
 using SandboxId = uint64_t;
 
 struct Connected {
-  std::string data_address;  // HOST:PORT of the data port, as peers reach it.
+  std::string data_address;  // As in pb::Hello.
 };
 
 // Connect failed, or the connection broke.

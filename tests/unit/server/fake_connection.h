@@ -56,7 +56,7 @@ class FakeConnection final : public Connection {
   size_t get_queued_bytes() const override { return 0; }
   uint64_t get_received_bytes() const override { return 0; }
   PeerRole get_role() const override { return PeerRole::kWorker; }
-  const Address& get_local_address() const override { return address_; }
+  std::vector<std::string> list_local_hosts() const override { return {address_.host}; }
   const Address& get_peer_address() const override { return address_; }
 
  private:
