@@ -4,7 +4,7 @@ include(GNUInstallDirs)
 install(DIRECTORY examples packaging/slurm DESTINATION ${CMAKE_INSTALL_DATADIR}/handoff USE_SOURCE_PERMISSIONS
         PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
-install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES README.md CHANGELOG.md ${CMAKE_BINARY_DIR}/NOTICES DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN "*.service")
 install(FILES packaging/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME handoff.conf)
 install(DIRECTORY python/handoff DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)

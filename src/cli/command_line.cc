@@ -9,6 +9,7 @@
 
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/notices.h"
 #include "cli/printer.h"
 #include "job/job_limits.h"
 #include "runtime/worker_main.h"
@@ -72,6 +73,9 @@ class CommandLine {
   CommandLine() {
     app_.require_subcommand(1);
     app_.set_version_flag("--version", "handoff " HANDOFF_VERSION);
+    app_.add_flag_callback(
+        "--notices", [] { throw CLI::CallForVersion(std::string(get_library_notices()), 0); },
+        "Print the copyright notices and licenses of the libraries in this program");
     app_.footer("Run `handoff COMMAND --help` for the options of a command.");
     add_common_options(&app_);
     add_job_commands();

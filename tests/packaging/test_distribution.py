@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from harness import BINARY, REPOSITORY
@@ -53,6 +54,22 @@ def test_installation_runs_example_and_python_client(prefix, tmp_path):
     demo = prefix / "share/handoff/examples/variant_calling/run_demo.sh"
     assert DEMO_SUCCESS.search(run_command(demo, tmp_path / "demo", directory=tmp_path, PATH=path))
     check_python_client(sys.executable, tmp_path, PATH=path, PYTHONPATH=f"{prefix}/lib/python3/dist-packages")
+
+
+def test_notices_cover_every_library_of_the_program(prefix, tmp_path):
+    notices = (prefix / "share/doc/handoff/NOTICES").read_text()
+    assert run_command(prefix / "bin/handoff", "--notices", directory=tmp_path).strip() == notices.strip()
+    # The archives of the link command, and the headers that the compiler has read for its objects.
+    commands = run_command("ninja", "-t", "commands", "handoff", directory=BINARY.parent)
+    headers = run_command("ninja", "-t", "deps", *re.findall(r" -o (\S+\.o) ", commands), directory=BINARY.parent)
+    paths = {*re.findall(r" (/usr/\S+\.a)\b", commands), *re.findall(r" (/usr/include/\S+)", headers)}
+    owners = run_command("dpkg-query", "--search", *{os.path.realpath(path) for path in paths}, directory=tmp_path)
+    packages = {line.partition(":")[0] for line in owners.splitlines()} - {"linux-libc-dev"}  # System call definitions.
+    assert {"libssl-dev", "libasio-dev", "libc6-dev"} <= packages
+    for package in packages:
+        assert Path("/usr/share/doc", package, "copyright").read_text().strip() in notices, package
+    for license_name in ("Apache-2.0", "LGPL-2.1", "GPL-3"):
+        assert Path("/usr/share/common-licenses", license_name).read_text() in notices
 
 
 def test_systemd_accepts_units(prefix, tmp_path):
