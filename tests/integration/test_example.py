@@ -2,30 +2,21 @@
 
 import csv
 import os
-import shutil
 import subprocess
-import sys
 import tomllib
 from pathlib import Path
 
 import pytest
+from example_runner import copy_example, generate_data, run_task_command
 from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, Cluster
 
 EXAMPLE_DIRECTORY = REPOSITORY / "examples" / "variant_calling"
 CALLS_PATH = "concat/cohort.vcf.gz"
 
 
-def generate_data(directory: Path) -> None:
-    subprocess.run([sys.executable, EXAMPLE_DIRECTORY / "generate_data.py", directory], check=True)
-
-
 @pytest.fixture
 def example(tmp_path: Path) -> Path:
-    """A copy of the example with its data."""
-    directory = tmp_path / "example"
-    shutil.copytree(EXAMPLE_DIRECTORY, directory)
-    generate_data(directory)
-    return directory
+    return copy_example(EXAMPLE_DIRECTORY, tmp_path / "example")
 
 
 def run_serially(example: Path, work_directory: Path) -> Path:
@@ -38,16 +29,8 @@ def run_serially(example: Path, work_directory: Path) -> Path:
 
     def run_task(array: str, inputs: dict[str, Path], **variables: str) -> Path:
         sandbox = work_directory.joinpath(array, *variables.values())
-        (sandbox / "out").mkdir(parents=True)
-        for path, source in inputs.items():
-            (sandbox / "in" / path).parent.mkdir(parents=True, exist_ok=True)
-            (sandbox / "in" / path).symlink_to(source)
-        (sandbox / "inputs.tsv").write_text("".join(f"in/{path}\n" for path in inputs))
-        (sandbox / "outputs.tsv").write_text("".join(f"out/{region}.bam\t{region}\n" for region in regions))
-        variables |= {"HANDOFF_CPUS": "1", "HANDOFF_INPUTS": "inputs.tsv", "HANDOFF_OUTPUTS": "outputs.tsv"}
-        command = ["bash", "-euo", "pipefail", "-c", job["tasks"][array]["command"]]
-        subprocess.run(command, cwd=sandbox, env=os.environ | variables, check=True)
-        return sandbox / "out"
+        outputs_table = "".join(f"out/{region}.bam\t{region}\n" for region in regions)
+        return run_task_command(job["tasks"][array]["command"], sandbox, inputs, variables, outputs_table)
 
     index = run_task("index", {"files/ref.fa": example / "data/ref.fa"})
     aligned = {}
