@@ -31,7 +31,11 @@ SchedulerClient::SchedulerClient(const Access& access, ProgressObserver observer
     : address_(access.schedulers.front()), tls_(access.secret), observer_(std::move(observer)) {}
 
 SchedulerClient::SchedulerClient(const SchedulerClient& other)
-    : address_(other.address_), tls_(other.tls_), observer_(other.observer_), cluster_id_(other.cluster_id_) {}
+    : address_(other.address_),
+      tls_(other.tls_),
+      observer_(other.observer_),
+      cluster_id_(other.cluster_id_),
+      job_token_(other.job_token_) {}
 
 absl::Status SchedulerClient::describe_failure(const absl::Status& cause) const {
   if (absl::IsUnauthenticated(cause)) {
@@ -72,6 +76,7 @@ absl::StatusOr<pb::ClientReply> SchedulerClient::call_once(pb::ClientRequest& re
   HANDOFF_RETURN_IF_ERROR(connect());
   request.set_protocol_version(kProtocolVersion);
   request.set_cluster_id(cluster_id_);
+  *request.mutable_job_token() = job_token_;
   pb::ClientReply reply;
   if (const absl::Status status = exchange_frames(request, payload, timeout_us, &reply); !status.ok()) {
     connection_.reset();
@@ -85,6 +90,10 @@ absl::StatusOr<pb::ClientReply> SchedulerClient::call_once(pb::ClientRequest& re
   }
   if (!reply.error().empty()) return absl::InvalidArgumentError(reply.error());
   cluster_id_ = reply.cluster_id();
+  if (reply.has_job_status()) {
+    job_token_.set_job(reply.job_status().id());
+    job_token_.set_token(reply.job_status().token());
+  }
   return reply;
 }
 

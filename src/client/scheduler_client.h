@@ -61,6 +61,7 @@ class SchedulerClient {
   TlsContext tls_;
   ProgressObserver observer_;
   uint64_t cluster_id_ = 0;
+  pb::JobToken job_token_;  // From the last job status, so that no request reaches another job with that number.
   std::unique_ptr<BlockingConnection> connection_;
 };
 

@@ -119,6 +119,7 @@ void JobGraph::index_outputs() {
     ObjectIndex object = first_outputs_[task];
     for (const OutputRecord& output : data_.get_outputs(task)) {
       if (output.is_result && !get_settings(task).is_upload) is_result_[object] = true;
+      if (output.is_result && data_.get_template(task).kind == TemplateKind::kSkipped) ++kept_result_count_;
       producers_[object++] = task;
     }
   }

@@ -101,6 +101,8 @@ class JobGraph {
     return get_row(consumer_offsets_, consumers_, object);
   }
   bool is_result(ObjectIndex object) const { return is_result_[object]; }
+  // The results of the tasks that --resume skips, for which is_result is false.
+  uint32_t get_kept_result_count() const { return kept_result_count_; }
   // Requires that the producer is an upload and that `object` has consumers. Takes logarithmic time.
   ObjectContent get_upload_content(ObjectIndex object) const;
   std::span<const UploadRecord> get_uploads() const { return data_.uploads; }
@@ -150,6 +152,7 @@ class JobGraph {
   std::vector<ObjectIndex> first_outputs_;
   std::vector<TaskIndex> producers_;
   std::vector<bool> is_result_;
+  uint32_t kept_result_count_ = 0;
   // Empty unless a task reads one object under two paths.
   std::vector<uint32_t> distinct_input_offsets_;
   std::vector<ObjectIndex> distinct_inputs_;

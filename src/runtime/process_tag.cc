@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 
 #include "base/check.h"
+#include "base/file.h"
+#include "base/random.h"
 #include "protocol/ids.h"
 #include "runtime/process_tree.h"
 
@@ -36,6 +38,13 @@ std::vector<pid_t> ProcessTags::list_processes() const {
   std::erase_if(processes,
                 [&](pid_t process) { return read_tag(process) >> kSlotBitCount != first_tag_ >> kSlotBitCount; });
   return processes;
+}
+
+uint64_t ProcessTags::compute_lock_id() const {
+  const absl::StatusOr<std::string> boot_id = read_file("/proc/sys/kernel/random/boot_id");
+  struct stat pid_namespace;
+  if (!boot_id.ok() || ::stat("/proc/self/ns/pid", &pid_namespace) != 0) return generate_random_id();
+  return hash_bytes(fmt::format("{} {} {} {}", *boot_id, pid_namespace.st_ino, ::getuid(), first_tag_)).low;
 }
 
 }  // namespace handoff::worker

@@ -26,6 +26,8 @@ class ProcessTags {
   bool has_tag(pid_t process, size_t slot_index) const;
   // Lists the processes of every slot.
   std::vector<pid_t> list_processes() const;
+  // Returns Hello.lock_id: equal for two workers only if list_processes of one finds the tasks of the other.
+  uint64_t compute_lock_id() const;
 
  private:
   uint64_t first_tag_ = 0;

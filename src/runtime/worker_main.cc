@@ -115,6 +115,7 @@ absl::StatusOr<int> host_worker(const WorkerOptions& options) {
   resources.directory_state.identity = resources.directory.identity;
   HANDOFF_RETURN_IF_ERROR(link_own_program(resources.directory.path));
   resources.config = make_config(options, resources);
+  resources.config.lock_id = tags.compute_lock_id();
   divide_disk_limit(options, resources);
   HANDOFF_ASSIGN_OR_RETURN(resources.supervisor, Supervisor::start(resources.config.cpus, tags));
   resources.launcher = std::make_unique<ProcessLauncher>(*resources.supervisor, descriptor_limit);

@@ -39,7 +39,7 @@ struct Effects {
   std::vector<std::string> log_lines;  // For the operator.
   bool has_starving_workers = false;   // If not, a delay of the next turn leaves no worker idle.
   bool has_deferred_work = false;      // Another take_effects should follow without waiting for an event.
-  std::string fatal_error;             // If not empty: apply nothing else, print it and exit with a failure.
+  std::string fatal_error;  // If not empty: sync `journal_batch`, apply nothing else, and exit with this error.
 };
 
 }  // namespace handoff

@@ -105,6 +105,12 @@ void limit_retention(State& state, JobId latest_id) {
 
 }  // namespace
 
+void send_job_token(State& state, const Job& job, WorkerEntry& worker) {
+  pb::JobToken* message = state.outbox.add_message(worker)->mutable_job_token();
+  message->set_job(job.get_id());
+  message->set_token(job.ledger.token);
+}
+
 absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::shared_ptr<Job> job) {
   for (const auto& [id, existing] : state.jobs) {
     if (existing->ledger.token != token) continue;
@@ -122,6 +128,7 @@ absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::sh
   ledger.submitted_at_unix_ms = state.unix_ms;
   ledger.encode_job(state.outbox.add_record()->mutable_job());
   state.jobs[ledger.id] = job;
+  for (const WorkerIndex index : state.live_workers) send_job_token(state, *job, state.get_worker(index));
   add_job_event(state, *job, "submitted", kNone,
                 fmt::format("{} tasks", job->counts.open_task_count - job->uploads.open_task_count));
   activate_job(state, *job);

@@ -5,6 +5,8 @@
 
 namespace handoff {
 
+void send_job_token(State& state, const Job& job, WorkerEntry& worker);
+
 // Returns the id of the job with this token, or why the job is refused.
 absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::shared_ptr<Job> job);
 // Loads the graphs of the replayed jobs and derives their tables.

@@ -176,6 +176,14 @@ void list_objects(const State& state, const Job& job, const pb::ListRequest& req
       [&](ObjectIndex object) { describe_object(state, job, object, reply->add_objects()); });
 }
 
+void list_result_paths(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+  const auto get_name = [&](ObjectIndex object) { return job.graph->get_object_name(object); };
+  list_page(
+      request, job.objects.size(), reply,
+      [&](ObjectIndex object) { return job.graph->is_result(object) ? "result" : ""; }, get_name,
+      [&](ObjectIndex object) { reply->add_result_paths(get_name(object)); });
+}
+
 void list_events(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
   const auto& events = job.ledger.events;
   list_page(
@@ -209,6 +217,9 @@ void answer_query(const State& state, const pb::ClientRequest& request, pb::Clie
       break;
     case pb::ClientRequest::kObjects:
       if (const Job* job = find_job(request.objects().job())) list_objects(state, *job, request.objects(), reply);
+      break;
+    case pb::ClientRequest::kResults:
+      if (const Job* job = find_job(request.results().job())) list_result_paths(*job, request.results(), reply);
       break;
     case pb::ClientRequest::kEvents:
       if (const Job* job = find_job(request.events().job())) list_events(*job, request.events(), reply);

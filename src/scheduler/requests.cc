@@ -7,6 +7,7 @@
 #include "scheduler/drain.h"
 #include "scheduler/jobs.h"
 #include "scheduler/locations.h"
+#include "scheduler/persistence.h"
 #include "scheduler/queries.h"
 #include "scheduler/status.h"
 #include "scheduler/tasks.h"
@@ -33,7 +34,24 @@ bool is_current_result(const Job& job, const pb::ObjectId& id) {
          id.attempt() != 0 && job.ledger.objects[id.object()].attempt == id.attempt();
 }
 
+bool has_job_directory(const Job& job, const pb::CollectRequest& request) {
+  return job.ledger.totals.results_directory().id() == request.directory().id();
+}
+
+void bind_directory(State& state, Job& job, const pb::CollectRequest& request) {
+  if (has_job_directory(job, request)) return;
+  pb::ResultsDirectory& directory = *job.ledger.totals.mutable_results_directory();
+  const bool is_in_use =
+      job.graph->get_kept_result_count() + job.counts.delivered_result_count > 0 || has_collector(state, job);
+  if (directory.id() != 0 && is_in_use && !request.moves_directory()) return;
+  directory = request.directory();
+  job.are_totals_dirty = true;
+  record_dirty_totals(state);
+}
+
 void apply_deliveries(State& state, Job& job, const pb::CollectRequest& request) {
+  bind_directory(state, job, request);
+  if (!has_job_directory(job, request)) return;
   job.last_collect_at = state.now;
   for (const pb::ObjectId& id : request.delivered()) {
     if (is_current_result(job, id)) set_delivery(state, job, id.object(), Delivery::kDelivered);
@@ -89,7 +107,7 @@ bool try_answer(State& state, ConnectionId connection, const PendingRequest& pen
   Job* job =
       find_requested_job(state, request.has_collect() ? request.collect().job() : request.status().job(), &reply);
   if (job != nullptr && job->is_live()) {
-    if (request.has_collect()) {
+    if (request.has_collect() && has_job_directory(*job, request.collect())) {
       job->last_collect_at = state.now;
       const bool is_batch_due =
           state.now >= pending.received_at + kCollectIntervalUs || job->counts.open_task_count == 0 ||
@@ -98,16 +116,15 @@ bool try_answer(State& state, ConnectionId connection, const PendingRequest& pen
         list_results(state, *job, request.collect(), &reply);
     }
     if (!is_due && reply.locations().empty()) return false;
-    if (request.collect().include_digests()) add_ancestor_digests(*job, connection, &reply);
+    if (request.collect().include_digests() && has_job_directory(*job, request.collect()))
+      add_ancestor_digests(*job, connection, &reply);
   }
   if (job != nullptr) *reply.mutable_job_status() = build_job_status(state, *job);
   send_reply(state, connection, reply);
   return true;
 }
 
-}  // namespace
-
-void handle_submit(State& state, ConnectionId connection, const std::string& token, std::shared_ptr<Job> job) {
+void answer_submit(State& state, ConnectionId connection, const std::string& token, std::shared_ptr<Job> job) {
   pb::ClientReply reply;
   if (const absl::StatusOr<JobId> id = accept_job(state, token, std::move(job)); id.ok()) {
     // A repeated submit shows that the submitter is still there.
@@ -119,6 +136,35 @@ void handle_submit(State& state, ConnectionId connection, const std::string& tok
   send_reply(state, connection, reply);
 }
 
+// A worker that has not reported yet may show that this journal is outdated and has already used the next job id.
+bool must_defer_submits(const State& state) { return state.is_in_grace_period() && state.now < state.no_submit_before; }
+
+}  // namespace
+
+void handle_submit(State& state, ConnectionId connection, const std::string& token, std::shared_ptr<Job> job) {
+  const auto has_token = [&](const auto& entry) { return entry.second->ledger.token == token; };
+  if (must_defer_submits(state) && std::ranges::none_of(state.jobs, has_token)) {
+    state.pending_submits.push_back({connection, token, std::move(job)});
+  } else {
+    answer_submit(state, connection, token, std::move(job));
+  }
+}
+
+void answer_pending_submits(State& state) {
+  if (state.pending_submits.empty() || must_defer_submits(state)) return;
+  for (PendingSubmit& submit : std::exchange(state.pending_submits, {})) {
+    answer_submit(state, submit.connection, submit.token, std::move(submit.job));
+  }
+}
+
+void drop_pending_requests(State& state, ConnectionId connection) {
+  state.pending_requests.erase(connection);
+  const auto submit = std::ranges::find(state.pending_submits, connection, &PendingSubmit::connection);
+  if (submit == state.pending_submits.end()) return;
+  state.outbox.get_effects().released_graphs.push_back(submit->token);
+  state.pending_submits.erase(submit);
+}
+
 void handle_request(State& state, ConnectionId connection, const pb::ClientRequest& request) {
   pb::ClientReply reply;
   if (request.protocol_version() != kProtocolVersion) {
@@ -126,6 +172,11 @@ void handle_request(State& state, ConnectionId connection, const pb::ClientReque
                                 request.protocol_version(), kProtocolVersion));
   } else if (request.cluster_id() != 0 && request.cluster_id() != state.cluster.cluster_id()) {
     reply.set_error(fmt::format("the request is for cluster_id={:016x}", request.cluster_id()));
+  } else if (state.has_other_token(request.job_token())) {
+    reply.set_error(
+        fmt::format("job {} is now another job: the scheduler was restored from an outdated copy of its "
+                    "--state-directory, which does not have the job with token={}",
+                    request.job_token().job(), request.job_token().token()));
   } else if (request.has_status() || request.has_collect()) {
     Job* job = request.has_collect() ? state.find_live_job(request.collect().job()) : nullptr;
     if (job != nullptr) apply_deliveries(state, *job, request.collect());

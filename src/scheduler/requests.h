@@ -9,5 +9,7 @@ void handle_submit(State& state, ConnectionId connection, const std::string& tok
 void handle_request(State& state, ConnectionId connection, const pb::ClientRequest& request);
 // Replies to the waiting requests whose event or deadline has come.
 void answer_pending_requests(State& state);
+void answer_pending_submits(State& state);
+void drop_pending_requests(State& state, ConnectionId connection);
 
 }  // namespace handoff

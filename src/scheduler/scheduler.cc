@@ -98,6 +98,7 @@ absl::Status Scheduler::replay_batch(std::string_view journal_batch) {
 
 absl::Status Scheduler::start(uint64_t new_cluster_id, const GraphLoader& load_graph) {
   State& state = *state_;
+  if (!state.cluster.outdated_error().empty()) return absl::FailedPreconditionError(state.cluster.outdated_error());
   state.started_at = state.last_tick_at = state.now;
   if (state.cluster.cluster_id() == 0) state.cluster.set_cluster_id(new_cluster_id);
   state.cluster.set_format_version(kJournalRecordVersion);
@@ -162,7 +163,7 @@ void Scheduler::handle_submit(ConnectionId connection, const std::string& token,
 
 void Scheduler::handle_disconnect(ConnectionId connection) {
   State& state = *state_;
-  state.pending_requests.erase(connection);
+  drop_pending_requests(state, connection);
   if (const auto known = state.workers_by_connection.find(connection); known != state.workers_by_connection.end()) {
     WorkerEntry& worker = state.get_worker(known->second);
     state.log_line(fmt::format("worker {} disconnected", worker.get_name()));
@@ -172,6 +173,7 @@ void Scheduler::handle_disconnect(ConnectionId connection) {
 
 Effects Scheduler::take_effects() {
   State& state = *state_;
+  answer_pending_submits(state);
   process_object_worklists(state);
   end_completed_jobs(state);
   for (Job* job : state.live_jobs) replan_if_outdated(state, *job);

@@ -6,6 +6,7 @@
 #include "scheduler/attempts.h"
 #include "scheduler/directory.h"
 #include "scheduler/health.h"
+#include "scheduler/jobs.h"
 #include "scheduler/parts.h"
 #include "scheduler/persistence.h"
 #include "scheduler/queues.h"
@@ -29,6 +30,23 @@ void set_session(State& state, WorkerEntry& worker, SessionState session) {
   if (session != SessionState::kActive) state.starving_workers.erase(worker.index);
 }
 
+// Returns what the worker has seen and this journal lacks, if anything.
+std::optional<std::string> find_outdated_evidence(const State& state, const pb::Hello& hello) {
+  if (hello.cluster_id() == 0) return std::nullopt;
+  const auto known = state.workers_by_id.find(hello.worker_id());
+  if (known == state.workers_by_id.end()) return "a session with this cluster that this journal does not have";
+  // Records that were added since the restart that followed its last session do not cover what it saw before.
+  const uint64_t max_position = state.get_worker(known->second).record.max_journal_position();
+  const uint64_t position = max_position != 0 ? max_position : state.outbox.get_position();
+  if (hello.journal_position() > position) {
+    return fmt::format("journal_position={} where this journal ended at {}", hello.journal_position(), position);
+  }
+  for (const pb::JobToken& job_token : hello.job_tokens()) {
+    if (state.has_other_token(job_token)) return fmt::format("another job {} than this journal", job_token.job());
+  }
+  return std::nullopt;
+}
+
 // Returns whether `hello` may start a session, and refuses it otherwise.
 bool check_hello(State& state, ConnectionId connection, const pb::Hello& hello) {
   const bool is_foreign = hello.cluster_id() != 0 && hello.cluster_id() != state.cluster.cluster_id();
@@ -50,26 +68,36 @@ bool check_hello(State& state, ConnectionId connection, const pb::Hello& hello) 
                               hello.name(), hello.cluster_id(), state.cluster.cluster_id()),
                   false);
   }
-  // Records that this process has added do not cover what a worker saw from an earlier one.
-  const auto known = state.workers_by_id.find(hello.worker_id());
-  const bool has_connected = known != state.workers_by_id.end() && state.get_worker(known->second).has_connected;
-  const uint64_t position = has_connected ? state.outbox.get_position() : state.restored_position;
-  if (hello.cluster_id() != 0 && hello.journal_position() > position) {
-    state.outbox.get_effects().fatal_error = fmt::format(
-        "worker {} has seen journal_position={}, and this journal ends at {}, so --state-directory is an outdated "
-        "copy. Nothing was deleted. Start the scheduler with the current state directory, or start it with an empty "
-        "one and each worker with --reset",
-        hello.name(), hello.journal_position(), position);
+  if (const std::optional<std::string> evidence = find_outdated_evidence(state, hello)) {
+    state.cluster.set_outdated_error(
+        fmt::format("worker {} has seen {}, so --state-directory is an outdated copy. Nothing was deleted. Start the "
+                    "scheduler with the current state directory, or start it with an empty one and each worker with "
+                    "--reset",
+                    hello.name(), *evidence));
+    record_cluster(state);
+    state.outbox.get_effects().fatal_error = state.cluster.outdated_error();
     return false;
   }
+  const auto known = state.workers_by_id.find(hello.worker_id());
   if (known == state.workers_by_id.end()) return true;
   // A delayed Hello must not replace a newer session.
-  const WorkerEntry& worker = state.get_worker(known->second);
-  const bool is_outdated = worker.record.incarnation() == hello.incarnation()
-                               ? hello.sent_at_us() < worker.last_heartbeat.sent_at_us()
-                               : worker.connection != 0 && state.is_responsive(worker);
-  return !is_outdated ||
-         refuse(fmt::format("worker {} has another session for the same directory", hello.name()), false);
+  WorkerEntry& worker = state.get_worker(known->second);
+  const bool is_restarted = worker.record.incarnation() != hello.incarnation();
+  if (is_restarted ? worker.connection != 0 && state.is_responsive(worker)
+                   : hello.sent_at_us() < worker.last_heartbeat.sent_at_us()) {
+    return refuse(fmt::format("worker {} has another session for the same directory", hello.name()), false);
+  }
+  // With another lock_id, nothing shows that the attempts of the previous incarnation have stopped.
+  const auto lease_us = static_cast<TimeUs>(state.cluster.lease_us());
+  if (is_restarted && worker.record.lock_id() != hello.lock_id() && !worker.attempts.empty() &&
+      state.now - worker.last_heard_at <= get_loss_timeout(lease_us)) {
+    worker.no_loss_before = state.now + lease_us;
+    return refuse(fmt::format("an earlier process of worker {} may still run tasks on another copy of its directory; "
+                              "its lease must expire first",
+                              hello.name()),
+                  false);
+  }
+  return true;
 }
 
 WorkerEntry& find_or_add_worker(State& state, uint64_t worker_id) {
@@ -150,13 +178,17 @@ void extend_loss_deadline(State& state) {
 }  // namespace
 
 void restore_sessions(State& state) {
-  state.restored_position = state.outbox.get_position();
   for (const auto& worker : state.workers) {
+    if (worker->record.max_journal_position() == 0) {
+      worker->record.set_max_journal_position(state.outbox.get_position());
+      record_worker(state, *worker);
+    }
     state.workers_by_id[worker->record.worker_id()] = worker->index;
     worker->last_heard_at = state.now;
     if (worker->record.is_live()) set_session(state, *worker, SessionState::kAwaited);
   }
   state.no_loss_before = state.now + get_loss_timeout(static_cast<TimeUs>(state.cluster.lease_us()));
+  state.no_submit_before = state.no_loss_before;
   for (Job* job : state.live_jobs) {
     for (TaskIndex task = 0; task < job->tasks.size(); ++task) {
       const TaskRow& row = job->ledger.tasks[task];
@@ -179,12 +211,14 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
     worker.last_heartbeat = worker.rate_sample = {};
   }
   worker.record.set_incarnation(hello.incarnation());
+  worker.record.set_lock_id(hello.lock_id());
+  worker.record.set_max_journal_position(0);
   worker.record.set_name(hello.name());
   worker.record.set_session_epoch(worker.record.session_epoch() + 1);
   worker.record.set_is_live(true);
   worker.record.set_is_drained(false);
   record_worker(state, worker);
-  worker.has_connected = worker.is_ready_pending = true;
+  worker.is_ready_pending = true;
   worker.data_address = hello.data_address();
   worker.cpus = hello.cpus();
   worker.memory_bytes = hello.memory_bytes();
@@ -204,6 +238,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   worker.connection = connection;
   state.workers_by_connection[connection] = worker.index;
   *state.outbox.add_message(worker)->mutable_welcome() = std::move(welcome);
+  for (const Job* job : state.live_jobs) send_job_token(state, *job, worker);
 }
 
 void handle_ready(State& state, WorkerEntry& worker) {
@@ -287,7 +322,7 @@ void check_sessions(State& state) {
     // A Welcome waits for the journal, and a slow journal is not the worker's fault.
     const TimeUs min_timeout_us = worker.is_ready_pending ? kWelcomeTimeoutUs : 0;
     if (silence_us > get_loss_timeout(std::max(state.options.lease_us, min_timeout_us)) &&
-        state.now > state.no_loss_before) {
+        state.now > std::max(state.no_loss_before, worker.no_loss_before)) {
       if (budget.is_spent()) continue;
       state.log_line(fmt::format("worker {} is lost: silent for {}", worker.get_name(), format_duration(silence_us)));
       ++state.metrics.lost_worker_count;

@@ -49,6 +49,13 @@ struct PendingRequest {
   TimeUs deadline = 0;
 };
 
+// A submit that waits for the workers' reports after a restart.
+struct PendingSubmit {
+  ConnectionId connection = 0;
+  std::string token;
+  std::shared_ptr<Job> job;
+};
+
 struct State {
   SchedulerOptions options;
   TimeUs now = 0;
@@ -64,6 +71,7 @@ struct State {
   std::vector<Job*> live_jobs;                   // In dispatch order.
   absl::btree_map<Key, TimeUs> missing_objects;  // Lost and impossible to remake, with the end of the wait.
   absl::btree_map<ConnectionId, PendingRequest> pending_requests;
+  std::deque<PendingSubmit> pending_submits;
 
   std::vector<std::unique_ptr<WorkerEntry>> workers;
   std::vector<WorkerIndex> live_workers;
@@ -71,7 +79,6 @@ struct State {
   absl::flat_hash_map<ConnectionId, WorkerIndex> workers_by_connection;
   absl::btree_set<WorkerIndex> starving_workers;  // They have a free slot and found nothing to run.
   absl::btree_set<uint64_t> foreign_worker_ids;   // Refused for their cluster id, which is logged once.
-  uint64_t restored_position = 0;                 // Of the journal when this process started.
   uint32_t awaited_worker_count = 0;
   uint64_t next_fetch_id = 1;
   double link_bytes_per_second = 100e6;  // Typical for the cluster; learned from heartbeats.
@@ -81,7 +88,8 @@ struct State {
   TimeUs started_at = 0;
   TimeUs last_tick_at = 0;
   TimeUs last_slow_tick_at = 0;
-  TimeUs no_loss_before = 0;  // No worker is declared lost before this.
+  TimeUs no_loss_before = 0;    // No worker is declared lost before this.
+  TimeUs no_submit_before = 0;  // In the grace period, no job is created before this.
   TimeUs next_steal_at = 0;
   TimeUs stalled_since = 0;  // Non-zero: since then a job has had work and nothing has run or moved.
 
@@ -93,6 +101,10 @@ struct State {
   Job* find_live_job(JobId id) const {
     const auto entry = jobs.find(id);
     return entry != jobs.end() && entry->second->is_live() ? entry->second.get() : nullptr;
+  }
+  bool has_other_token(const pb::JobToken& job_token) const {
+    const auto entry = jobs.find(job_token.job());
+    return entry != jobs.end() && entry->second->ledger.token != job_token.token();
   }
   // For keys in a worker's tables, which list live jobs only.
   Job& get_job(Key key) const { return *jobs.at(get_job_id(key)); }

@@ -28,8 +28,7 @@ void add_notes(const State& state, const Job& job, pb::JobStatus* status) {
   if (job.uploads.open_task_count > 0) {
     status->add_notes(fmt::format("waiting for the upload of {} input files", job.uploads.open_task_count));
   }
-  const bool is_collector_absent = job.last_collect_at == 0 || state.now - job.last_collect_at > kCollectorAbsenceUs;
-  if (!job.collectable_results.empty() && is_collector_absent) {
+  if (!job.collectable_results.empty() && !has_collector(state, job)) {
     status->add_notes(fmt::format("{} results are waiting for a collector: run `handoff collect {} --results DIR`",
                                   job.collectable_results.size(), job.get_id()));
   }
@@ -62,6 +61,10 @@ const char* get_worker_state(const WorkerEntry& worker) {
 
 }  // namespace
 
+bool has_collector(const State& state, const Job& job) {
+  return job.last_collect_at != 0 && state.now - job.last_collect_at <= kCollectorAbsenceUs;
+}
+
 std::string describe_unfit_task(const State& state, const Job& job, TaskIndex task) {
   uint32_t max_cpus = 0;
   uint64_t max_memory_bytes = 0;
@@ -78,13 +81,15 @@ std::string describe_unfit_task(const State& state, const Job& job, TaskIndex ta
 }
 
 pb::JobStatus build_job_status(const State& state, const Job& job) {
-  if (!job.is_live()) return *job.ledger.final_status;
   const Ledger& ledger = job.ledger;
+  pb::JobStatus status = ledger.final_status.value_or(pb::JobStatus());
+  status.set_token(ledger.token);
+  if (!job.is_live()) return status;
   const auto count_tasks = [&](TaskState task_state) {
     return job.counts.tasks_by_state[static_cast<int>(task_state)];
   };
-  pb::JobStatus status;
   status.set_id(ledger.id);
+  *status.mutable_results_directory() = ledger.totals.results_directory();
   status.set_name(job.graph->get_name());
   status.set_priority(job.graph->get_priority());
   status.set_state(job.counts.open_task_count > 0 && !job.is_stopped ? "running" : "collecting");
@@ -104,6 +109,7 @@ pb::JobStatus build_job_status(const State& state, const Job& job) {
   status.set_task_seconds(to_seconds(static_cast<TimeUs>(ledger.totals.task_time_us())));
   status.set_rerun_seconds(to_seconds(static_cast<TimeUs>(ledger.totals.rerun_time_us())));
   status.set_result_count(job.counts.result_count);
+  status.set_kept_result_count(job.graph->get_kept_result_count());
   status.set_delivered_result_count(job.counts.delivered_result_count);
   status.set_uncollected_result_count(job.collectable_results.size());
   status.set_submitted_at_unix_ms(ledger.submitted_at_unix_ms);

@@ -5,6 +5,7 @@
 
 namespace handoff {
 
+bool has_collector(const State& state, const Job& job);
 pb::JobStatus build_job_status(const State& state, const Job& job);
 void list_workers(const State& state, pb::ClientReply* reply);
 // Says that no usable worker fits `task`, with the numbers.

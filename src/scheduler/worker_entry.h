@@ -143,7 +143,7 @@ struct WorkerEntry {
   ConnectionId connection = 0;
   pb::SchedulerFrame* frame = nullptr;  // Owned by the Outbox.
   TimeUs last_heard_at = 0;
-  bool has_connected = false;     // To this scheduler process.
+  TimeUs no_loss_before = 0;      // Until then, another incarnation is expected to take over its replicas.
   bool is_ready_pending = false;  // Since its last Hello, even if that connection has closed.
   pb::Heartbeat last_heartbeat;
   pb::Heartbeat rate_sample;  // The heartbeat at which the current sample of the link rate began.

@@ -58,8 +58,8 @@ absl::Status EventLoop::run() {
     run_turn();
     wait_for_next_turn();
   }
+  status_.Update(journal_.close());
   HANDOFF_RETURN_IF_ERROR(status_);
-  HANDOFF_RETURN_IF_ERROR(journal_.close());
   release_durable_effects();
   connections_.flush_connections(get_time_us(), std::numeric_limits<TimeUs>::max());
   return absl::OkStatus();
@@ -193,7 +193,6 @@ void EventLoop::record_turn_times(TimeUs start_us, TimeUs effects_time_us) {
 
 void EventLoop::apply_effects() {
   Effects effects = scheduler_.take_effects();
-  if (!effects.fatal_error.empty()) status_.Update(absl::FailedPreconditionError(effects.fatal_error));
   if (!status_.ok()) return;
   has_starving_workers_ = effects.has_starving_workers;
   has_deferred_work_ = effects.has_deferred_work;
@@ -203,6 +202,7 @@ void EventLoop::apply_effects() {
     HANDOFF_CHECK(position == effects.journal_position, "the journal is at position={}, the scheduler at position={}",
                   position, effects.journal_position);
   }
+  if (!effects.fatal_error.empty()) return status_.Update(absl::FailedPreconditionError(effects.fatal_error));
   if (scheduler_.is_snapshot_due() && !journal_.is_snapshot_running()) {
     journal_.start_snapshot(scheduler_.take_snapshot());
   }

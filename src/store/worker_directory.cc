@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kDirectoryVersion = 1;
+constexpr std::string_view kJobKeyPrefix = "job_";
 // The supervisor of a dead worker holds the lock until it has killed that worker's tasks.
 constexpr TimeUs kLockTimeoutUs = 2 * kSecond;
 
@@ -46,6 +47,12 @@ absl::StatusOr<Identity> read_identity(const fs::path& path) {
       !parse_field("journal_position", &identity.journal_position)) {
     return absl::DataLossError(
         fmt::format("{} is damaged; pass --reset to delete the directory's data", path.string()));
+  }
+  for (const auto& [key, value] : fields) {
+    JobId job = 0;
+    if (key.starts_with(kJobKeyPrefix) && absl::SimpleAtoi(key.substr(kJobKeyPrefix.size()), &job)) {
+      identity.job_tokens[job] = value;
+    }
   }
   return identity;
 }
@@ -83,10 +90,10 @@ absl::StatusOr<WorkerDirectory> open_worker_directory(const fs::path& path, bool
 }
 
 absl::Status save_identity(const fs::path& directory, const Identity& identity) {
-  return replace_file_durably(
-      directory / "identity",
-      fmt::format("version={}\nworker_id={}\ncluster_id={}\njournal_position={}\n", kDirectoryVersion,
-                  identity.worker_id, identity.cluster_id, identity.journal_position));
+  std::string text = fmt::format("version={}\nworker_id={}\ncluster_id={}\njournal_position={}\n", kDirectoryVersion,
+                                 identity.worker_id, identity.cluster_id, identity.journal_position);
+  for (const auto& [job, token] : identity.job_tokens) text += fmt::format("{}{}={}\n", kJobKeyPrefix, job, token);
+  return replace_file_durably(directory / "identity", text);
 }
 
 }  // namespace handoff::worker

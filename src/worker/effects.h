@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <variant>
@@ -17,6 +18,9 @@ struct Identity {
   uint64_t worker_id = 0;
   uint64_t cluster_id = 0;  // 0 until the directory has joined a cluster.
   uint64_t journal_position = 0;
+  std::map<JobId, std::string> job_tokens;  // Of the live jobs.
+
+  bool operator==(const Identity&) const = default;
 };
 
 // Opens a connection to the scheduler. Answer: Connected or Disconnected.

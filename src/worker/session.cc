@@ -45,6 +45,12 @@ void Worker::dispatch_event(const Connected& event) {
   hello->set_worker_id(identity_.worker_id);
   hello->set_incarnation(context_.config.incarnation);
   hello->set_machine_id(context_.config.machine_id);
+  hello->set_lock_id(context_.config.lock_id);
+  for (const auto& [job, token] : identity_.job_tokens) {
+    pb::JobToken* job_token = hello->add_job_tokens();
+    job_token->set_job(job);
+    job_token->set_token(token);
+  }
   hello->set_name(context_.config.name);
   hello->set_data_address(event.data_address);
   hello->set_cpus(context_.config.cpus);
@@ -99,6 +105,7 @@ void Worker::handle_welcome(const pb::Welcome& welcome, uint64_t session_epoch) 
   for (const auto& [job, state] : context_.jobs) {
     if (!live_jobs.contains(job)) drop_job(job);
   }
+  std::erase_if(identity_.job_tokens, [&](const auto& entry) { return !live_jobs.contains(entry.first); });
   attempts_.keep_only(collect_ids<AttemptId>(welcome.resumed_attempts()));
   replicas_.keep_only(collect_ids<ObjectId>(welcome.kept_replicas()));
 }

@@ -133,7 +133,11 @@ void Worker::handle_message(pb::SchedulerMessage& message) {
       }
       return;
     }
+    case pb::SchedulerMessage::kJobToken:
+      identity_.job_tokens[message.job_token().job()] = message.job_token().token();
+      return;
     case pb::SchedulerMessage::kDropJob:
+      identity_.job_tokens.erase(message.drop_job().job());
       return drop_job(message.drop_job().job());
     case pb::SchedulerMessage::kVerifyReplica:
       return replicas_.verify_replica(from_proto(message.verify_replica().id()));
@@ -195,9 +199,8 @@ void Worker::dispatch_event(JobDirectoryRemoved event) {
 }
 
 void Worker::save_identity() {
-  const bool is_position_due =
-      identity_.journal_position != saved_identity_.journal_position && context_.now_us >= next_identity_save_us_;
-  if (is_saving_identity_ || (identity_.cluster_id == saved_identity_.cluster_id && !is_position_due)) return;
+  const bool is_update_due = context_.now_us >= next_identity_save_us_ && identity_ != saved_identity_;
+  if (is_saving_identity_ || (identity_.cluster_id == saved_identity_.cluster_id && !is_update_due)) return;
   is_saving_identity_ = true;
   saved_identity_ = identity_;
   next_identity_save_us_ = context_.now_us + kIdentitySaveIntervalUs;

@@ -5,6 +5,7 @@ import shutil
 import time
 
 import pytest
+from check_history import check_history
 from fault_cluster import LEASE_SECONDS, MEGABYTE, pin_task
 from harness import make_wait_command, wait_until
 from history import SCHEDULER
@@ -89,17 +90,36 @@ def test_older_journal_stops_the_scheduler_and_deletes_nothing(cluster, workload
     finish_without_reruns(cluster, workload, gate)
 
 
-def test_older_journal_is_detected_after_it_has_grown(cluster, workload, gate, saved_directory):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_older_journal_is_detected_after_it_has_grown(cluster, workload, gate, saved_directory, is_restarted):
+    replace_state(cluster, saved_directory.with_name("older"))
+    cluster.control_links["worker"].is_refusing = True
+    cluster.start_scheduler()
+    for _ in range(20):
+        cluster.run("cancel", cluster.submit([{"name": "task", "command": "true"}]))
+    if is_restarted:
+        cluster.kill_scheduler()
+        cluster.start_scheduler()
+    cluster.begin_fault("kill", SCHEDULER)
+    cluster.control_links["worker"].release()
+    assert cluster.wait_for_exit(SCHEDULER) == 1
+    cluster.control_links["worker"].is_refusing = True
+    assert "outdated copy" in run_failing_scheduler(cluster)  # Without the worker's evidence.
+    cluster.control_links["worker"].release()
+    replace_state(cluster, saved_directory)
+    finish_without_reruns(cluster, workload, gate)
+
+
+def test_older_journal_reuses_no_job_id_while_a_worker_is_slow(cluster, workload, gate, saved_directory):
     replace_state(cluster, saved_directory.with_name("older"))
     cluster.control_links["worker"].is_refusing = True
     cluster.start_scheduler()
     cluster.begin_fault("kill", SCHEDULER)
-    for _ in range(20):
-        cluster.run("cancel", cluster.submit([{"name": "task", "command": "true"}]))
+    submit = cluster.spawn("submit", "submit", "--array", "1", "--", "true")
+    time.sleep(LEASE_SECONDS / 4)
     cluster.control_links["worker"].release()
     assert cluster.wait_for_exit(SCHEDULER) == 1
-    replace_state(cluster, saved_directory)
-    finish_without_reruns(cluster, workload, gate)
+    assert submit.poll() is None, cluster.read_log("submit")
 
 
 @pytest.mark.parametrize("kind", ["empty", "foreign"])
@@ -124,3 +144,20 @@ def test_reset_lets_a_worker_join_another_cluster(cluster, saved_directory):
     cluster.kill_worker("worker")
     assert cluster.add_worker("worker", "--reset").list_job_entries() == []
     cluster.run("run", "--array", "1-2", "--", "true")
+
+
+def test_worker_on_a_copied_directory_waits_for_the_lease_of_the_original(cluster, workload, gate):
+    original = cluster.add_worker("original")
+    workload.add_task("task", is_result=True, gate=gate)
+    cluster.submit_workload(workload)
+    cluster.wait_for_start("task")
+    shutil.copytree(
+        original.directory, cluster.directory / "copy", ignore=shutil.ignore_patterns("*.socket", "bin", ".*")
+    )
+    with cluster.hang_process("original"):
+        cluster.add_worker("copy", wait=False)
+        cluster.wait_for_start("task", 2)
+        time.sleep(LEASE_SECONDS / 4)
+        gate.touch()
+        cluster.finish_workload(workload)
+    assert [item for item in check_history(cluster.load_history()) if "overlap" in item.kind] == []
