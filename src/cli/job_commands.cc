@@ -46,19 +46,66 @@ void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
   }
 }
 
-// Compiles the job and checks it against the results directory. Without --resume, only `job` is set.
-absl::StatusOr<ResumedJob> prepare_job(const JobArguments& arguments) {
+struct PreparedJob {
+  ResumedJob resumed;  // Without --resume, only `job` is set.
+  std::string token = generate_submit_token();
+  std::shared_ptr<ResultClaim> claim;  // Null without --results.
+
+  // Whether `claim` is that of the same job, which is still live.
+  bool is_attached() const { return claim != nullptr && claim->get_record().token != shorten_token(token); }
+};
+
+bool has_results(const JobGraph& graph) {
+  return std::ranges::any_of(std::views::iota(0U, graph.get_object_count()),
+                             [&](ObjectIndex object) { return graph.is_result(object); });
+}
+
+ClaimRecord make_claim_record(const CompiledJob& job, const std::string& token, bool resume) {
+  const JobGraph& graph = *job.graph;
+  ClaimRecord record{
+      .token = shorten_token(token), .definition_digest = hash_job_definition(graph), .may_overwrite = resume};
+  for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
+    if (graph.is_result(object)) record.result_paths.push_back(graph.get_object_name(object));
+  }
+  for (const auto& [object, path] : job.upload_paths) record.upload_paths[object] = fs::absolute(path);
+  return record;
+}
+
+// Returns kUnavailable for any failure to ask the scheduler.
+absl::StatusOr<std::vector<pb::JobStatus>> list_jobs(const CommonArguments& common, const JobArguments& arguments) {
+  if (arguments.local_worker_count > 0) return std::vector<pb::JobStatus>();
+  const absl::StatusOr<Access> access = load_access(common);
+  if (!access.ok()) return absl::UnavailableError(access.status().message());
+  SchedulerClient client(*access, {.on_notice = print_notice});
+  absl::StatusOr<std::vector<pb::JobStatus>> jobs = make_job_lister(client)();
+  return jobs.ok() ? jobs : absl::UnavailableError(jobs.status().message());
+}
+
+// Compiles the job, claims its result paths and checks it against the results directory.
+absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const JobArguments& arguments) {
   const std::jthread notice = schedule_notice(fmt::format("reading the job and computing the checksums of its files{}",
                                                           arguments.resume ? " and results" : ""));
-  HANDOFF_ASSIGN_OR_RETURN(CompiledJob job, compile_job(arguments, /*hash_files=*/true));
-  if (const fs::path& directory = arguments.results_directory; !directory.empty()) {
-    if (!arguments.resume) HANDOFF_RETURN_IF_ERROR(check_results_absent(*job.graph, directory));
-    HANDOFF_RETURN_IF_ERROR(ResultDirectory::prepare(directory));
+  PreparedJob prepared;
+  HANDOFF_ASSIGN_OR_RETURN(prepared.resumed.job, compile_job(arguments, /*hash_files=*/true));
+  const CompiledJob& job = prepared.resumed.job;
+  const fs::path& directory = arguments.results_directory;
+  if (directory.empty()) return prepared;
+  HANDOFF_RETURN_IF_ERROR(ResultDirectory::prepare(directory));
+  HANDOFF_ASSIGN_OR_RETURN(
+      prepared.claim,
+      ResultClaim::acquire(directory, make_claim_record(job, prepared.token, arguments.resume),
+                           {arguments.resume, [&] { return list_jobs(common, arguments); }, print_notice}));
+  if (prepared.is_attached()) return prepared;
+  if (arguments.resume) {
+    HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, plan_resume(job, directory));
+    print_resume_plan(prepared.resumed, directory);
+    HANDOFF_RETURN_IF_ERROR(
+        ResultDirectory::record_kept_results(directory, shorten_token(prepared.token), prepared.resumed.kept_results));
+  } else {
+    HANDOFF_RETURN_IF_ERROR(check_results_absent(*job.graph, directory));
   }
-  if (!arguments.resume) return ResumedJob{.job = std::move(job)};
-  HANDOFF_ASSIGN_OR_RETURN(ResumedJob resumed, plan_resume(job, arguments.results_directory));
-  print_resume_plan(resumed, arguments.results_directory);
-  return resumed;
+  HANDOFF_RETURN_IF_ERROR(prepared.claim->evict_previous_owners());
+  return prepared;
 }
 
 int report_invalid_job(const absl::Status& error) {
@@ -71,9 +118,9 @@ CommandResult report_submit_error(const absl::Status& error) {
   return error;
 }
 
-bool has_results(const JobGraph& graph) {
-  return std::ranges::any_of(std::views::iota(0U, graph.get_object_count()),
-                             [&](ObjectIndex object) { return graph.is_result(object); });
+CommandResult report_preparation_error(const absl::Status& error) {
+  if (absl::IsUnavailable(error)) return error;
+  return report_invalid_job(error);
 }
 
 absl::StatusOr<std::unique_ptr<TemporaryCluster>> start_cluster_for(const JobGraph& graph, uint32_t worker_count) {
@@ -88,36 +135,42 @@ absl::StatusOr<std::unique_ptr<TemporaryCluster>> start_cluster_for(const JobGra
   return TemporaryCluster::start(options);
 }
 
-// Ctrl-C only detaches, so the job that a user resumes is often still running and filling the workers' disks.
-void report_live_earlier_jobs(SchedulerClient& client, const ResumedJob& resumed) {
-  pb::ClientRequest request;
-  request.mutable_jobs();
-  const pb::ClientReply reply = client.call(request).value_or(pb::ClientReply());
-  for (const pb::JobStatus& job : reply.jobs()) {
-    if (has_job_ended(job) || !resumed.earlier_jobs.contains({reply.cluster_id(), job.id()})) continue;
-    client.get_observer().on_notice(fmt::format(
-        "job {0} has not ended and can no longer replace files in the results directory; `handoff cancel {0}` stops it",
-        job.id()));
+// Records the submitted job of `status` in its results directory.
+absl::Status bind_submitted_job(JobSession& session, const PreparedJob& prepared, const pb::JobStatus& status) {
+  HANDOFF_RETURN_IF_ERROR(prepared.claim->record_job(status.id()));
+  HANDOFF_ASSIGN_OR_RETURN(JobBinding binding, bind_claimed_job(session.get_client(), status, prepared.claim));
+  if (prepared.claim->get_record().may_overwrite) {
+    HANDOFF_RETURN_IF_ERROR(claim_results(prepared.resumed, binding.job, prepared.claim->get_directory()));
   }
+  binding.has_verified_kept_results = true;
+  return session.set_binding(std::move(binding));
+}
+
+absl::StatusOr<pb::JobStatus> attach_to_job(JobSession& session, const std::shared_ptr<ResultClaim>& claim) {
+  SchedulerClient& client = session.get_client();
+  const JobId id = claim->get_record().job;
+  client.get_observer().on_notice(fmt::format("job {} is the same job and has not ended; attaching to it", id));
+  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client.poll_status(id, 0));
+  HANDOFF_RETURN_IF_ERROR(claim->allow_overwrite());
+  HANDOFF_ASSIGN_OR_RETURN(JobBinding binding, bind_claimed_job(client, status, claim));
+  HANDOFF_RETURN_IF_ERROR(session.set_binding(std::move(binding)));
+  return status;
 }
 
 // Returns kInvalidArgument if the scheduler refuses the job.
-absl::StatusOr<pb::JobStatus> submit_prepared_job(JobSession& session, const ResumedJob& prepared,
-                                                  const JobArguments& arguments) {
-  absl::StatusOr<pb::JobStatus> status = session.submit_job(prepared.job);
-  if (absl::IsInvalidArgument(status.status()) && prepared.supplied_bytes > 0) {
+absl::StatusOr<pb::JobStatus> submit_prepared_job(JobSession& session, const PreparedJob& prepared) {
+  if (prepared.is_attached()) return attach_to_job(session, prepared.claim);
+  absl::StatusOr<pb::JobStatus> status = session.submit_job(prepared.resumed.job, prepared.token, prepared.claim.get());
+  if (absl::IsInvalidArgument(status.status()) && prepared.resumed.supplied_bytes > 0) {
     return absl::InvalidArgumentError(
         fmt::format("{}\nWith --resume, the input files include {} of current results that the remaining tasks read. "
                     "Add workers, or move those results away so that they are remade",
-                    get_message(status.status()), format_size(prepared.supplied_bytes)));
+                    get_message(status.status()), format_size(prepared.resumed.supplied_bytes)));
   }
-  if (!status.ok() || !arguments.resume) return status;
-  SchedulerClient& client = session.get_client();
-  const absl::Status claim_status =
-      claim_results(prepared, {client.get_cluster_id(), status->id()}, arguments.results_directory);
-  if (!claim_status.ok()) session.cancel_incomplete_job(client);
-  HANDOFF_RETURN_IF_ERROR(claim_status);
-  report_live_earlier_jobs(client, prepared);
+  if (!status.ok() || prepared.claim == nullptr) return status;
+  const absl::Status binding_status = bind_submitted_job(session, prepared, *status);
+  if (!binding_status.ok()) session.cancel_incomplete_job(session.get_client());
+  HANDOFF_RETURN_IF_ERROR(binding_status);
   return status;
 }
 
@@ -139,9 +192,9 @@ CommandResult run_validate_command(const CommonArguments& common, const JobArgum
 }
 
 CommandResult run_run_command(const CommonArguments& common, const JobArguments& arguments) {
-  const absl::StatusOr<ResumedJob> prepared = prepare_job(arguments);
-  if (!prepared.ok()) return report_invalid_job(prepared.status());
-  const CompiledJob& job = prepared->job;
+  const absl::StatusOr<PreparedJob> prepared = prepare_job(common, arguments);
+  if (!prepared.ok()) return report_preparation_error(prepared.status());
+  const CompiledJob& job = prepared->resumed.job;
   if (arguments.results_directory.empty() && has_results(*job.graph)) {
     return report_invalid_job(absl::InvalidArgumentError("--results DIR is required, because the job has results"));
   }
@@ -151,23 +204,22 @@ CommandResult run_run_command(const CommonArguments& common, const JobArguments&
   }
   HANDOFF_ASSIGN_OR_RETURN(const Access access, cluster != nullptr ? cluster->get_access() : load_access(common));
   JobSession session(common, access, cluster.get());
-  const absl::StatusOr<pb::JobStatus> status = submit_prepared_job(session, *prepared, arguments);
+  const absl::StatusOr<pb::JobStatus> status = submit_prepared_job(session, *prepared);
   if (!status.ok()) return report_submit_error(status.status());
-  return session.upload_and_follow_job(status->id(), job, arguments.results_directory);
+  return session.follow_job(status->id());
 }
 
 CommandResult run_submit_command(const CommonArguments& common, const JobArguments& arguments) {
-  const absl::StatusOr<ResumedJob> prepared = prepare_job(arguments);
-  if (!prepared.ok()) return report_invalid_job(prepared.status());
-  const CompiledJob& job = prepared->job;
+  const absl::StatusOr<PreparedJob> prepared = prepare_job(common, arguments);
+  if (!prepared.ok()) return report_preparation_error(prepared.status());
   HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
   JobSession session(common, access);
-  const absl::StatusOr<pb::JobStatus> status = submit_prepared_job(session, *prepared, arguments);
+  const absl::StatusOr<pb::JobStatus> status = submit_prepared_job(session, *prepared);
   if (!status.ok()) return report_submit_error(status.status());
   const fs::path& directory = arguments.results_directory;
   const absl::Status collector_status =
       directory.empty() ? absl::OkStatus() : start_detached_collector(common, status->id(), directory);
-  HANDOFF_RETURN_IF_ERROR(session.upload_job_files(session.get_client(), job));
+  if (!prepared->is_attached()) HANDOFF_RETURN_IF_ERROR(session.upload_job_files());
   session.erase_progress();
   print_output(common.print_json ? format_json(*status) : fmt::format("{}\n", status->id()));
   HANDOFF_RETURN_IF_ERROR(add_context(collector_status, "the job is submitted, but its collector did not start"));
@@ -178,18 +230,19 @@ CommandResult run_collect_command(const CommonArguments& common, uint32_t job, c
                                   bool overwrite) {
   HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
   JobSession session(common, access);
-  if (overwrite) {
-    SchedulerClient& client = session.get_client();
-    HANDOFF_RETURN_IF_ERROR(client.poll_status(job, 0).status());
-    HANDOFF_RETURN_IF_ERROR(ResultDirectory::prepare(results_directory));
-    HANDOFF_RETURN_IF_ERROR(ResultDirectory::allow_overwrite(results_directory, {client.get_cluster_id(), job}));
+  absl::StatusOr<JobBinding> binding = bind_job(session.get_client(), job, results_directory, overwrite);
+  if (absl::IsAlreadyExists(binding.status())) {
+    session.erase_progress();
+    return report_invalid_job(binding.status());
   }
-  return session.follow_job(job, results_directory);
+  HANDOFF_RETURN_IF_ERROR(binding.status());
+  HANDOFF_RETURN_IF_ERROR(session.set_binding(*std::move(binding)));
+  return session.follow_job(job);
 }
 
 CommandResult run_wait_command(const CommonArguments& common, uint32_t job) {
   HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
-  return JobSession(common, access).follow_job(job, {});
+  return JobSession(common, access).follow_job(job);
 }
 
 CommandResult run_cancel_command(const CommonArguments& common, uint32_t job) {

@@ -2,19 +2,26 @@
 
 #include <fmt/format.h>
 
+#include <condition_variable>
 #include <thread>
 
+#include "base/file.h"
 #include "cli/printer.h"
 #include "client/collector.h"
-#include "client/submitter.h"
 
 namespace handoff {
 namespace {
 
-namespace fs = std::filesystem;
-
 // What shells report for a command that a signal has ended.
 constexpr int kExitSignalBase = 128;
+
+// Returns false if `stop` was requested.
+bool sleep_unless_stopped(const std::stop_token& stop, TimeUs duration_us) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, std::chrono::microseconds(duration_us), [] { return false; });
+  return !stop.stop_requested();
+}
 
 }  // namespace
 
@@ -25,45 +32,80 @@ JobSession::JobSession(const CommonArguments& common, const Access& access, cons
       client_(access, display_.make_observer()),
       interrupt_handler_([this](int signal_number) { return handle_interrupt(signal_number); }) {}
 
-absl::StatusOr<pb::JobStatus> JobSession::submit_job(const CompiledJob& job) {
-  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, submit_graph(client_, *job.graph));
+absl::StatusOr<pb::JobStatus> JobSession::submit_job(const CompiledJob& job, const std::string& token,
+                                                     const ResultClaim* claim) {
+  upload_sources_.paths = job.upload_paths;
+  if (claim != nullptr) {
+    HANDOFF_ASSIGN_OR_RETURN(upload_lock_, lock_directory(claim->get_path()));
+  }
+  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, submit_graph(client_, *job.graph, token));
   uploading_job_ = status.id();
   return status;
 }
 
-absl::Status JobSession::upload_job_files(SchedulerClient& client, const CompiledJob& job,
-                                          const std::stop_token& stop) {
-  const absl::Status status = upload_files(client, uploading_job_, job, stop);
-  if (!status.ok()) cancel_incomplete_job(client);
+absl::Status JobSession::upload_job_files() {
+  const absl::Status status = serve_uploads(client_, uploading_job_, upload_sources_, {}, [] { return false; });
+  if (!status.ok()) cancel_incomplete_job(client_);
   uploading_job_ = 0;
   return status;
 }
 
-CommandResult JobSession::upload_and_follow_job(JobId id, const CompiledJob& job, const fs::path& results_directory) {
-  absl::Status upload_status;
-  set_detach_message(id, results_directory);
-  std::jthread uploader([&, client = client_](const std::stop_token& stop) mutable {
-    upload_status = upload_job_files(client, job, stop);
-    if (upload_status.ok() && cluster_ == nullptr) display_.show_notice(fmt::format("submitted job {}", id));
+absl::Status JobSession::set_binding(JobBinding binding) {
+  const ResultClaim& claim = *binding_.emplace(std::move(binding)).claim;
+  if (uploading_job_ != 0) return absl::OkStatus();
+  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client_.poll_status(binding_->job.job, 0));
+  // Only the submitter's claim, which has a definition, lists the files.
+  if (claim.get_record().definition_digest == 0) return absl::OkStatus();
+  upload_sources_ = {claim.get_record().upload_paths, status.kept_result_count() > 0 ? claim.get_directory() : ""};
+  return absl::OkStatus();
+}
+
+absl::Status JobSession::run_uploads(SchedulerClient& client, JobId id, const std::stop_token& stop) {
+  while (binding_ && !upload_sources_.is_empty() && !upload_lock_.is_open()) {
+    absl::StatusOr<FileDescriptor> lock = lock_directory(binding_->claim->get_path());
+    if (lock.ok()) {
+      upload_lock_ = *std::move(lock);
+    } else if (!sleep_unless_stopped(stop, kLongPollMs * kMillisecond)) {
+      return absl::OkStatus();
+    }
+  }
+  const absl::Status status = serve_uploads(client, id, upload_sources_, stop, [this] {
+    finish_submit();
+    return true;
   });
-  const absl::StatusOr<pb::JobStatus> status = wait_for_end(id, results_directory);
-  if (!status.ok()) uploader.request_stop();
+  if (status.ok()) return status;
+  if (uploading_job_ != 0) {
+    cancel_incomplete_job(client);
+    return status;
+  }
+  if (!stop.stop_requested()) display_.show_notice(get_message(status));
+  upload_lock_.reset();
+  return absl::OkStatus();
+}
+
+void JobSession::finish_submit() {
+  const JobId id = uploading_job_.exchange(0);
+  if (id != 0 && cluster_ == nullptr) display_.show_notice(fmt::format("submitted job {}", id));
+}
+
+CommandResult JobSession::follow_job(JobId id) {
+  set_detach_message(id);
+  absl::Status upload_status;
+  std::jthread uploader(
+      [&, client = client_](const std::stop_token& stop) mutable { upload_status = run_uploads(client, id, stop); });
+  const absl::StatusOr<pb::JobStatus> status = wait_for_end(id);
+  if (status.ok()) finish_submit();
+  uploader.request_stop();
   uploader.join();
   HANDOFF_RETURN_IF_ERROR(status.status());
   HANDOFF_RETURN_IF_ERROR(upload_status);
   return report_end(*status);
 }
 
-CommandResult JobSession::follow_job(JobId id, const fs::path& results_directory) {
-  set_detach_message(id, results_directory);
-  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, wait_for_end(id, results_directory));
-  return report_end(status);
-}
-
-void JobSession::set_detach_message(JobId id, const fs::path& results_directory) {
-  const std::string command = results_directory.empty()
-                                  ? fmt::format("wait {}", id)
-                                  : fmt::format("collect {} --results {}", id, quote_for_shell(results_directory));
+void JobSession::set_detach_message(JobId id) {
+  const std::string command =
+      binding_ ? fmt::format("collect {} --results {}", id, quote_for_shell(binding_->claim->get_directory()))
+               : fmt::format("wait {}", id);
   detach_message_ = fmt::format(
       "detached from job {0}, which continues: `handoff {1}` attaches again and "
       "`handoff cancel {0}` cancels it",
@@ -71,9 +113,9 @@ void JobSession::set_detach_message(JobId id, const fs::path& results_directory)
   is_following_ = true;
 }
 
-absl::StatusOr<pb::JobStatus> JobSession::wait_for_end(JobId id, const fs::path& results_directory) {
-  if (results_directory.empty()) return client_.wait_for_job(id);
-  absl::StatusOr<pb::JobStatus> status = collect_results(client_, id, results_directory);
+absl::StatusOr<pb::JobStatus> JobSession::wait_for_end(JobId id) {
+  if (!binding_) return client_.wait_for_job(id);
+  absl::StatusOr<pb::JobStatus> status = collect_results(client_, *binding_);
   // After an error during the upload, or on a temporary cluster, the job is cancelled.
   if (status.ok() || cluster_ != nullptr || uploading_job_ != 0) return status;
   pb::ClientRequest request;
@@ -99,8 +141,10 @@ int JobSession::report_end(const pb::JobStatus& status) {
 }
 
 void JobSession::cancel_incomplete_job(SchedulerClient& client) {
-  const absl::Status status = client.cancel_job(uploading_job_).status();
-  display_.show_notice(fmt::format("job {} was not completely submitted and {}", uploading_job_.load(),
+  const JobId id = uploading_job_.exchange(0);
+  if (id == 0) return;
+  const absl::Status status = client.cancel_job(id).status();
+  display_.show_notice(fmt::format("job {} was not completely submitted and {}", id,
                                    status.ok() ? "was cancelled" : "should be cancelled"));
 }
 

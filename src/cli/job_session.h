@@ -2,7 +2,7 @@
 #pragma once
 
 #include <atomic>
-#include <filesystem>
+#include <optional>
 #include <stop_token>
 #include <string>
 
@@ -10,12 +10,11 @@
 #include "cli/local_cluster.h"
 #include "cli/process.h"
 #include "cli/progress.h"
-#include "client/scheduler_client.h"
-#include "job/job_file.h"
+#include "client/job_binding.h"
+#include "client/submitter.h"
 
 namespace handoff {
 
-// An empty `results_directory` follows a job without collecting its results.
 class JobSession {
  public:
   // `cluster` is null unless the job runs on a temporary cluster.
@@ -24,20 +23,25 @@ class JobSession {
   SchedulerClient& get_client() { return client_; }
   void erase_progress() { display_.erase_status(); }
 
-  // Returns once the job is journaled. Until its files are uploaded, Ctrl-C cancels it.
-  absl::StatusOr<pb::JobStatus> submit_job(const CompiledJob& job);
-  // Cancels the submitted job before its files are uploaded.
+  // Returns once the job is journaled. Until its files are uploaded, Ctrl-C or a failed upload cancels it. `claim` is
+  // null for a job without a results directory.
+  absl::StatusOr<pb::JobStatus> submit_job(const CompiledJob& job, const std::string& token, const ResultClaim* claim);
+  // Cancels the submitted job, unless its files are uploaded.
   void cancel_incomplete_job(SchedulerClient& client);
-  // Cancels the submitted job if its files cannot be uploaded.
-  absl::Status upload_job_files(SchedulerClient& client, const CompiledJob& job, const std::stop_token& stop = {});
+  // Returns once the files of the submitted job are uploaded.
+  absl::Status upload_job_files();
 
+  // Collects the job's results to the directory of `binding`, and uploads from there what the job still needs.
+  absl::Status set_binding(JobBinding binding);
   // Collects during the upload, because the results of the first files may fill the space that the last ones need.
-  CommandResult upload_and_follow_job(JobId id, const CompiledJob& job, const std::filesystem::path& results_directory);
-  CommandResult follow_job(JobId id, const std::filesystem::path& results_directory);
+  CommandResult follow_job(JobId id);
 
  private:
-  void set_detach_message(JobId id, const std::filesystem::path& results_directory);
-  absl::StatusOr<pb::JobStatus> wait_for_end(JobId id, const std::filesystem::path& results_directory);
+  // Returns an error only if it has cancelled the job.
+  absl::Status run_uploads(SchedulerClient& client, JobId id, const std::stop_token& stop);
+  void finish_submit();
+  void set_detach_message(JobId id);
+  absl::StatusOr<pb::JobStatus> wait_for_end(JobId id);
   // These return the exit code.
   int report_end(const pb::JobStatus& status);
   int handle_interrupt(int signal_number);
@@ -47,6 +51,9 @@ class JobSession {
   const TemporaryCluster* const cluster_;
   ProgressDisplay display_;
   SchedulerClient client_;
+  std::optional<JobBinding> binding_;
+  UploadSources upload_sources_;
+  FileDescriptor upload_lock_;  // In the job's claim, so that one of the job's clients uploads at a time.
   std::atomic<JobId> uploading_job_ = 0;
   std::atomic<bool> is_following_ = false;  // Set after `detach_message_`.
   std::string detach_message_;

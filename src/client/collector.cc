@@ -9,6 +9,7 @@
 #include "base/archive.h"
 #include "base/file.h"
 #include "base/parallel.h"
+#include "client/result_check.h"
 #include "client/result_directory.h"
 #include "client/work_queue.h"
 #include "transfer/data_client.h"
@@ -37,8 +38,8 @@ absl::Status unpack_result(const StagedResult& result) {
 // one thread installs and confirms whatever has arrived during its previous sync.
 class Collector {
  public:
-  Collector(SchedulerClient& client, JobKey job, ResultDirectory& directory)
-      : client_(client), confirming_client_(client), job_(job), directory_(directory) {}
+  Collector(SchedulerClient& client, const JobBinding& binding, ResultDirectory& directory)
+      : client_(client), confirming_client_(client), binding_(binding), job_(binding.job), directory_(directory) {}
 
   absl::StatusOr<pb::JobStatus> run() {
     std::vector<std::jthread> threads;
@@ -47,6 +48,7 @@ class Collector {
       HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client_.call_until_answered(request));
       client_.get_observer().on_status(reply.job_status());
       if (has_job_ended(reply.job_status())) return reply.job_status();
+      HANDOFF_RETURN_IF_ERROR(binding_.check_status(reply.job_status()));
       if (threads.empty()) threads = start_threads();
       const uint64_t change_count =
           directory_.get_digest_tracker().add_digests(reply.task_fingerprints(), reply.task_digests());
@@ -81,9 +83,8 @@ class Collector {
       return active_objects_.size() <= kMaxActiveCount / 2 || !error_.ok();
     });
     HANDOFF_RETURN_IF_ERROR(error_);
-    pb::ClientRequest request;
+    pb::ClientRequest request = binding_.make_collect_request();
     pb::CollectRequest& collect = *request.mutable_collect();
-    collect.set_job(job_.job);
     collect.set_max_count(has_capacity ? kMaxActiveCount - active_objects_.size() : 1);
     collect.set_wait_ms(has_capacity ? kLongPollMs : 0);
     collect.set_include_digests(true);
@@ -168,9 +169,7 @@ class Collector {
       const std::vector<pb::ObjectLocation> locations = installs_.pop_items(stop, kMaxActiveCount);
       if (locations.empty()) return absl::OkStatus();
       HANDOFF_ASSIGN_OR_RETURN(const std::vector<StagedResult> results, stage_results(locations));
-      pb::ClientRequest request;
-      request.mutable_collect()->set_job(job_.job);
-      request.mutable_collect()->set_max_count(1);  // The reply's list is not used, and 0 would mean no limit.
+      pb::ClientRequest request = binding_.make_collect_request();
       for (const pb::ObjectLocation& location : locations) *request.mutable_collect()->add_delivered() = location.id();
       HANDOFF_RETURN_IF_ERROR(directory_.install_results(results));
       HANDOFF_RETURN_IF_ERROR(confirming_client_.call_until_answered(request, stop).status());
@@ -185,6 +184,7 @@ class Collector {
 
   SchedulerClient& client_;
   SchedulerClient confirming_client_;
+  const JobBinding& binding_;
   const JobKey job_;
   ResultDirectory& directory_;
   WorkQueue<pb::ObjectLocation> downloads_;
@@ -200,29 +200,35 @@ class Collector {
   absl::Status error_;
 };
 
+absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const JobBinding& binding,
+                                                VerifiedResults* verified) {
+  auto directory = ResultDirectory::open(*binding.claim, binding.job);
+  if (absl::IsAlreadyExists(directory.status())) {
+    client.get_observer().on_notice(fmt::format("{}; waiting for it", get_message(directory.status())));
+  }
+  while (absl::IsAlreadyExists(directory.status())) {
+    HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client.poll_status(binding.job.job, kLongPollMs));
+    if (has_job_ended(status)) return status;
+    directory = ResultDirectory::open(*binding.claim, binding.job);
+  }
+  HANDOFF_RETURN_IF_ERROR(directory.status());
+  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, Collector(client, binding, **directory).run());
+  HANDOFF_RETURN_IF_ERROR((*directory)->invalidate_digests(status.unreproduced_fingerprints()));
+  verified->paths = (*directory)->take_installed_paths();
+  return status;
+}
+
 }  // namespace
 
-absl::StatusOr<pb::JobStatus> collect_results(SchedulerClient& client, JobId job,
-                                              const std::filesystem::path& directory) {
-  HANDOFF_ASSIGN_OR_RETURN(pb::JobStatus status, client.poll_status(job, 0));
-  const JobKey key{client.get_cluster_id(), job};
-  auto result_directory = ResultDirectory::open(directory, key);
-  if (absl::IsAlreadyExists(result_directory.status())) {
-    client.get_observer().on_notice(fmt::format("{}; waiting for it", get_message(result_directory.status())));
+absl::StatusOr<pb::JobStatus> collect_results(SchedulerClient& client, const JobBinding& binding) {
+  VerifiedResults verified{.includes_kept_results = binding.has_verified_kept_results};
+  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, collect_until_end(client, binding, &verified));
+  absl::Status check_status;
+  if (status.state() == "finished") {
+    check_status = check_results_complete(binding.claim->get_directory(), binding.job, status, verified);
   }
-  while (absl::IsAlreadyExists(result_directory.status())) {
-    if (has_job_ended(status)) return status;
-    HANDOFF_ASSIGN_OR_RETURN(status, client.poll_status(job, kLongPollMs));
-    result_directory = ResultDirectory::open(directory, key);
-  }
-  HANDOFF_RETURN_IF_ERROR(result_directory.status());
-  HANDOFF_ASSIGN_OR_RETURN(status, Collector(client, key, **result_directory).run());
-  HANDOFF_RETURN_IF_ERROR((*result_directory)->invalidate_digests(status.unreproduced_fingerprints()));
-  if (const uint64_t count = (*result_directory)->count_own_results(); count < status.delivered_result_count()) {
-    client.get_observer().on_notice(
-        fmt::format("{} results of job {} were delivered to a directory other than {}, or replaced by a later job",
-                    status.delivered_result_count() - count, job, directory.string()));
-  }
+  check_status.Update(binding.claim->release());
+  HANDOFF_RETURN_IF_ERROR(check_status);
   return status;
 }
 

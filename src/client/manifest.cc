@@ -4,7 +4,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "base/file.h"
@@ -16,19 +18,34 @@ constexpr std::string_view kHeader = "handoff-results\t1\n";
 // The last field of every line, by which a truncated line is recognized.
 constexpr char kEndField[] = "end";
 
+namespace fs = std::filesystem;
+
 using Fields = std::vector<absl::string_view>;
 
-std::filesystem::path get_manifest_path(const std::filesystem::path& results_directory) {
+fs::path get_manifest_path(const fs::path& results_directory) {
   return results_directory / kMetadataDirectoryName / "manifest";
 }
 
-bool parse_job_key(const Fields& fields, JobKey* key) {
-  return absl::SimpleHexAtoi(fields[1], &key->cluster_id) && absl::SimpleAtoi(fields[2], &key->job);
+bool parse_job_key(const Fields& fields, const Manifest& manifest, JobKey* key) {
+  if (!absl::SimpleHexAtoi(fields[1], &key->cluster_id) || !absl::SimpleAtoi(fields[2], &key->job)) return false;
+  if (const auto entry = manifest.current_tokens.find(*key); entry != manifest.current_tokens.end()) {
+    key->token = entry->second;
+  }
+  return true;
 }
 
-bool parse_result(const Fields& fields, ResultRecord* record, std::string* path) {
+void parse_kept_ranges(absl::string_view text, std::map<uint64_t, uint64_t>* ranges) {
+  for (const absl::string_view range : absl::StrSplit(text, ',')) {
+    const std::pair<absl::string_view, absl::string_view> bounds = absl::StrSplit(range, '-');
+    uint64_t first = 0;
+    uint64_t last = 0;
+    if (absl::SimpleAtoi(bounds.first, &first) && absl::SimpleAtoi(bounds.second, &last)) (*ranges)[first] = last;
+  }
+}
+
+bool parse_result(const Fields& fields, const Manifest& manifest, ResultRecord* record, std::string* path) {
   record->content.is_directory = fields[0] == "directory";
-  return (fields[0] == "file" || record->content.is_directory) && parse_job_key(fields, &record->job) &&
+  return (fields[0] == "file" || record->content.is_directory) && parse_job_key(fields, manifest, &record->job) &&
          absl::SimpleAtoi(fields[3], &record->attempt) && absl::SimpleHexAtoi(fields[4], &record->fingerprint) &&
          absl::SimpleAtoi(fields[5], &record->content.size_bytes) && fields[6].size() == 32 &&
          absl::SimpleHexAtoi(fields[6].substr(0, 16), &record->content.checksum.high) &&
@@ -39,10 +56,22 @@ bool parse_result(const Fields& fields, ResultRecord* record, std::string* path)
 void parse_line(absl::string_view line, Manifest* manifest) {
   const Fields fields = absl::StrSplit(line, '\t');
   if (fields.back() != kEndField) return;
-  if (JobKey job; fields.size() == 4 && fields[0] == "overwrite" && parse_job_key(fields, &job)) {
-    for (auto& [other_job, is_superseded] : manifest->is_superseded) is_superseded |= other_job != job;
+  if (JobKey job; fields.size() == 4 && fields[0] == "overwrite" && parse_job_key(fields, *manifest, &job)) {
+    for (auto& [other_job, is_superseded] : manifest->is_superseded) is_superseded |= !other_job.matches(job);
     manifest->is_superseded.try_emplace(job, false);
     manifest->overwriting_job = job;
+  }
+  if (JobKey job; fields.size() == 5 && fields[0] == "job" && parse_job_key(fields, *manifest, &job) &&
+                  absl::SimpleHexAtoi(fields[3], &job.token)) {
+    manifest->current_tokens[job.without_token()] = job.token;
+    manifest->is_superseded.try_emplace(job, false);
+    if (manifest->overwriting_job && !manifest->overwriting_job->matches(job)) manifest->overwriting_job.reset();
+  }
+  if (uint64_t token = 0; fields.size() == 4 && fields[0] == "kept" && absl::SimpleHexAtoi(fields[1], &token)) {
+    parse_kept_ranges(fields[2], &manifest->kept_ranges[token]);
+  }
+  if (uint64_t id = 0; fields.size() == 3 && fields[0] == "id" && absl::SimpleHexAtoi(fields[1], &id)) {
+    manifest->directory_id = id;
   }
   uint64_t fingerprint = 0;
   if (DigestRecord digest;
@@ -52,7 +81,8 @@ void parse_line(absl::string_view line, Manifest* manifest) {
     manifest->revision = std::max(manifest->revision, digest.revision);
   }
   ResultRecord record;
-  if (std::string path; fields.size() == 10 && parse_result(fields, &record, &path)) {
+  if (std::string path; fields.size() == 10 && parse_result(fields, *manifest, &record, &path)) {
+    record.index = manifest->result_line_count++;
     manifest->results[path] = record;
     manifest->is_superseded.try_emplace(record.job, false);
   }
@@ -60,14 +90,36 @@ void parse_line(absl::string_view line, Manifest* manifest) {
 
 }  // namespace
 
-absl::StatusOr<Manifest> load_manifest(const std::filesystem::path& results_directory) {
+uint64_t shorten_token(std::string_view token) { return std::max<uint64_t>(hash_bytes(token).low, 1); }
+
+bool Manifest::is_kept(uint64_t token, const ResultRecord& record) const {
+  const auto ranges = kept_ranges.find(token);
+  if (ranges == kept_ranges.end()) return false;
+  const auto next = ranges->second.upper_bound(record.index);
+  return next != ranges->second.begin() && record.index <= std::prev(next)->second;
+}
+
+bool has_entry(const fs::path& path) {
+  std::error_code error;
+  return fs::exists(fs::symlink_status(path, error));
+}
+
+absl::StatusOr<FileDescriptor> lock_metadata(const fs::path& directory) {
+  const fs::path lock_path = directory / kMetadataDirectoryName / "lock";
+  HANDOFF_RETURN_IF_ERROR(make_directories(lock_path.parent_path()));
+  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor lock, open_file(lock_path, O_RDWR | O_CREAT, kUserFileMode));
+  if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0) return make_errno_status(errno, lock_path.string());
+  return lock;
+}
+
+absl::StatusOr<Manifest> load_manifest(const fs::path& results_directory) {
   Manifest manifest;
   HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, &manifest));
   return manifest;
 }
 
-absl::Status update_manifest(const std::filesystem::path& results_directory, Manifest* manifest) {
-  const std::filesystem::path path = get_manifest_path(results_directory);
+absl::Status update_manifest(const fs::path& results_directory, Manifest* manifest) {
+  const fs::path path = get_manifest_path(results_directory);
   const absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY);
   if (absl::IsNotFound(file.status()) && manifest->parsed_bytes == 0) return absl::OkStatus();
   HANDOFF_RETURN_IF_ERROR(file.status());
@@ -103,8 +155,26 @@ std::string format_overwrite_line(JobKey job) {
   return fmt::format("overwrite\t{:016x}\t{}\t{}\n", job.cluster_id, job.job, kEndField);
 }
 
-absl::Status append_to_manifest(const std::filesystem::path& results_directory, std::string_view lines) {
-  const std::filesystem::path path = get_manifest_path(results_directory);
+std::string format_job_line(JobKey job) {
+  return fmt::format("job\t{:016x}\t{}\t{:016x}\t{}\n", job.cluster_id, job.job, job.token, kEndField);
+}
+
+std::string format_kept_line(uint64_t token, std::vector<uint64_t> result_indexes) {
+  std::ranges::sort(result_indexes);
+  std::string ranges;
+  for (size_t first = 0, last = 0; first < result_indexes.size(); first = ++last) {
+    while (last + 1 < result_indexes.size() && result_indexes[last + 1] == result_indexes[last] + 1) ++last;
+    ranges += fmt::format("{}{}-{}", first == 0 ? "" : ",", result_indexes[first], result_indexes[last]);
+  }
+  return fmt::format("kept\t{:016x}\t{}\t{}\n", token, ranges, kEndField);
+}
+
+std::string format_directory_line(uint64_t directory_id) {
+  return fmt::format("id\t{:016x}\t{}\n", directory_id, kEndField);
+}
+
+absl::Status append_to_manifest(const fs::path& results_directory, std::string_view lines) {
+  const fs::path path = get_manifest_path(results_directory);
   const absl::StatusOr<FileDescriptor> file = open_file(path, O_WRONLY | O_APPEND);
   if (absl::IsNotFound(file.status()))
     return replace_file_durably(path, fmt::format("{}{}", kHeader, lines), kUserFileMode);

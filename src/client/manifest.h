@@ -8,7 +8,9 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/status.h"
 #include "protocol/ids.h"
 
@@ -17,11 +19,18 @@ namespace handoff {
 // The hidden entry of a results directory that holds the manifest and partial downloads.
 inline constexpr std::string_view kMetadataDirectoryName = ".handoff";
 
-// Names a job across clusters.
+// Returns the 64 bits by which a results directory knows the job with this submit token. Never 0.
+uint64_t shorten_token(std::string_view token);
+
+// Names a job across clusters, and across restores of one cluster's journal.
 struct JobKey {
   uint64_t cluster_id = 0;
   JobId job = 0;
+  uint64_t token = 0;  // From shorten_token. 0 in the lines of release 0.2.0.
 
+  JobKey without_token() const { return {cluster_id, job}; }
+  // Whether this key from a manifest names the job `other`.
+  bool matches(const JobKey& other) const { return *this == other || *this == other.without_token(); }
   auto operator<=>(const JobKey&) const = default;
 };
 
@@ -31,6 +40,7 @@ struct ResultRecord {
   JobKey job;
   uint32_t attempt = 0;
   uint64_t revision = 0;  // Of a manifest whose digests were those of the result's ancestors.
+  uint64_t index = 0;     // Among the result lines of the manifest.
 
   bool operator==(const ResultRecord&) const = default;
 };
@@ -45,13 +55,26 @@ struct DigestRecord {
 // bytes. Readers that depend on the bytes verify them.
 struct Manifest {
   absl::flat_hash_map<std::string, ResultRecord> results;  // The last record of each path.
-  std::optional<JobKey> overwriting_job;                   // That of the last overwrite line.
+  std::optional<JobKey> overwriting_job;  // That of the last overwrite line, unless another job's line follows.
   // For every job that has a line: whether the overwrite line of another job follows its first one.
   std::map<JobKey, bool> is_superseded;
   absl::flat_hash_map<uint64_t, DigestRecord> digests;  // By fingerprint.
   uint64_t revision = 0;                                // Increases with each change of a digest.
   uint64_t parsed_bytes = 0;
+  uint64_t directory_id = 0;  // Random. 0: none is assigned yet.
+  uint64_t result_line_count = 0;
+  std::map<JobKey, uint64_t> current_tokens;  // From the last job line of each key without a token.
+  // By token, the ResultRecord::index of the results that a resumed job keeps, as the first and last of each range.
+  std::map<uint64_t, std::map<uint64_t, uint64_t>> kept_ranges;
+
+  bool is_kept(uint64_t token, const ResultRecord& record) const;
 };
+
+// Returns whether `path` names anything, including a dangling symbolic link.
+bool has_entry(const std::filesystem::path& path);
+
+// Creates the metadata directory and waits for its lock, which clients hold while they change the directory.
+absl::StatusOr<FileDescriptor> lock_metadata(const std::filesystem::path& results_directory);
 
 // A missing manifest is empty. Lines that a crash has truncated are ignored. An unknown version is an error.
 absl::StatusOr<Manifest> load_manifest(const std::filesystem::path& results_directory);
@@ -61,6 +84,10 @@ absl::Status update_manifest(const std::filesystem::path& results_directory, Man
 std::string format_result_line(std::string_view path, const ResultRecord& record);
 std::string format_digest_line(uint64_t fingerprint, const DigestRecord& record);
 std::string format_overwrite_line(JobKey job);
+// Must precede the other lines of `job` in each append.
+std::string format_job_line(JobKey job);
+std::string format_kept_line(uint64_t token, std::vector<uint64_t> result_indexes);
+std::string format_directory_line(uint64_t directory_id);
 
 // Appends `lines` and syncs them. The metadata directory must exist, and the caller must exclude other writers.
 absl::Status append_to_manifest(const std::filesystem::path& results_directory, std::string_view lines);

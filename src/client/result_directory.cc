@@ -1,7 +1,7 @@
 #include "client/result_directory.h"
 
 #include <fmt/format.h>
-#include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/random.h"
 #include "client/path_sync.h"
 
 namespace handoff {
@@ -17,15 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kStagingPrefix = "partial-";
-
-// Creates the metadata directory and waits for its lock, which collectors hold while they change the directory.
-absl::StatusOr<FileDescriptor> lock_metadata(const fs::path& directory) {
-  const fs::path lock_path = directory / kMetadataDirectoryName / "lock";
-  HANDOFF_RETURN_IF_ERROR(make_directories(lock_path.parent_path()));
-  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor lock, open_file(lock_path, O_RDWR | O_CREAT, kUserFileMode));
-  if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0) return make_errno_status(errno, lock_path.string());
-  return lock;
-}
 
 absl::Status remove_stale_staging_directories(const fs::path& metadata_directory) {
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(metadata_directory));
@@ -44,11 +36,6 @@ bool is_safe_relative_path(const fs::path& path) {
 
 }  // namespace
 
-bool has_entry(const fs::path& path) {
-  std::error_code error;
-  return fs::exists(fs::symlink_status(path, error));
-}
-
 absl::Status ResultDirectory::prepare(const fs::path& directory) {
   // The entries of new directories must be durable before any result in them is confirmed.
   std::vector<fs::path> changed_directories;
@@ -58,21 +45,51 @@ absl::Status ResultDirectory::prepare(const fs::path& directory) {
     changed_directories.push_back(path);
   }
   HANDOFF_RETURN_IF_ERROR(add_context(lock_metadata(directory).status(), "cannot write to the results directory"));
+  // The metadata has sample names and partial results. A directory that another user owns keeps its mode.
+  ::chmod((directory / kMetadataDirectoryName).c_str(), 0700);
   return sync_paths(changed_directories);
 }
 
 absl::Status ResultDirectory::allow_overwrite(const fs::path& directory, JobKey job) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
-  return append_to_manifest(directory, format_overwrite_line(job));
+  return append_to_manifest(directory, format_job_line(job) + format_overwrite_line(job));
 }
 
-absl::StatusOr<std::unique_ptr<ResultDirectory>> ResultDirectory::open(const fs::path& directory, JobKey job) {
-  HANDOFF_RETURN_IF_ERROR(prepare(directory));
+absl::Status ResultDirectory::record_kept_results(const fs::path& directory, uint64_t token,
+                                                  const std::vector<std::string>& paths) {
+  if (paths.empty()) return absl::OkStatus();
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
+  HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(directory));
+  std::vector<uint64_t> indexes;
+  for (const std::string& path : paths) {
+    if (const auto entry = manifest.results.find(path); entry != manifest.results.end()) {
+      indexes.push_back(entry->second.index);
+    }
+  }
+  return append_to_manifest(directory, format_kept_line(token, std::move(indexes)));
+}
+
+absl::StatusOr<Manifest> ResultDirectory::load_identified_manifest(const fs::path& directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
+  HANDOFF_ASSIGN_OR_RETURN(Manifest manifest, load_manifest(directory));
+  if (manifest.directory_id != 0) return manifest;
+  HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory, format_directory_line(generate_random_id())));
+  HANDOFF_RETURN_IF_ERROR(update_manifest(directory, &manifest));
+  return manifest;
+}
+
+absl::Status ResultDirectory::record_job(const fs::path& directory, JobKey job) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
+  return append_to_manifest(directory, format_job_line(job));
+}
+
+absl::StatusOr<std::unique_ptr<ResultDirectory>> ResultDirectory::open(const ResultClaim& claim, JobKey job) {
+  const fs::path& directory = claim.get_directory();
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
   const fs::path metadata_directory = directory / kMetadataDirectoryName;
   HANDOFF_RETURN_IF_ERROR(remove_stale_staging_directories(metadata_directory));
   HANDOFF_RETURN_IF_ERROR(remove_temporary_files(metadata_directory));
-  const fs::path staging = metadata_directory / fmt::format("{}{:016x}-{}", kStagingPrefix, job.cluster_id, job.job);
+  const fs::path staging = metadata_directory / fmt::format("{}{:016x}", kStagingPrefix, job.token);
   if (has_entry(staging)) {
     return absl::AlreadyExistsError(
         fmt::format("another collector of job {} is writing to {}", job.job, directory.string()));
@@ -81,7 +98,7 @@ absl::StatusOr<std::unique_ptr<ResultDirectory>> ResultDirectory::open(const fs:
   HANDOFF_RETURN_IF_ERROR(make_directories(staging));
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor staging_lock, lock_directory(staging));
 
-  std::unique_ptr<ResultDirectory> result(new ResultDirectory);
+  std::unique_ptr<ResultDirectory> result(new ResultDirectory(claim));
   result->directory_ = directory;
   result->staging_directory_ = staging;
   result->staging_lock_ = std::move(staging_lock);
@@ -99,8 +116,8 @@ ResultDirectory::~ResultDirectory() {
 }
 
 bool ResultDirectory::is_superseded() const {
-  const auto entry = manifest_.is_superseded.find(job_);
-  return entry != manifest_.is_superseded.end() && entry->second;
+  return std::ranges::any_of(manifest_.is_superseded,
+                             [&](const auto& entry) { return entry.second && entry.first.matches(job_); });
 }
 
 absl::Status ResultDirectory::check_target(const StagedResult& result) const {
@@ -108,26 +125,18 @@ absl::Status ResultDirectory::check_target(const StagedResult& result) const {
     return absl::InvalidArgumentError(fmt::format("result path {} is not inside the results directory", result.path));
   }
   const fs::path target = directory_ / result.path;
-  if (manifest_.overwriting_job == job_ || !has_entry(target)) return absl::OkStatus();
+  if (claim_.get_record().may_overwrite || !has_entry(target)) return absl::OkStatus();
   const auto record = manifest_.results.find(result.path);
-  if (record != manifest_.results.end() && record->second.job == job_ &&
-      (!is_superseded() || record->second.content == result.record.content)) {
-    return absl::OkStatus();
-  }
-  if (is_superseded()) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} exists, and a later job was given --resume or --overwrite for this directory; cancel job {}, "
-                    "or collect it with --overwrite",
-                    target.string(), job_.job));
-  }
+  if (record != manifest_.results.end() && record->second.job.matches(job_)) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "{} exists and was not delivered by job {}; move it, or collect with --overwrite", target.string(), job_.job));
 }
 
 absl::Status ResultDirectory::append_records(std::span<const StagedResult> results) {
   HANDOFF_RETURN_IF_ERROR(update_manifest(directory_, &manifest_));
+  if (!results.empty() && !claim_.is_held()) return describe_lost_claim(directory_, job_.job);
   for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(check_target(result));
-  std::string lines = digest_tracker_.apply_digests(&manifest_);
+  std::string lines = format_job_line(job_) + digest_tracker_.apply_digests(&manifest_);
   for (const StagedResult& result : results) {
     ResultRecord record = result.record;
     // A later job may have remade the results that this one was given. Revision 0 outdates a result if any of its
@@ -173,6 +182,7 @@ absl::Status ResultDirectory::install_results(std::span<const StagedResult> resu
     for (const fs::path& path : target_directories) HANDOFF_RETURN_IF_ERROR(make_directories(path));
     for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(rename_result(result));
   }
+  for (const StagedResult& result : results) installed_paths_.insert(result.path);
   return sync_paths({target_directories.begin(), target_directories.end()});
 }
 
@@ -183,8 +193,11 @@ absl::Status ResultDirectory::invalidate_digests(absl::Span<const uint64_t> fing
   return append_records({});
 }
 
-uint64_t ResultDirectory::count_own_results() const {
-  return std::ranges::count_if(manifest_.results, [&](const auto& entry) { return entry.second.job == job_; });
+absl::Status describe_lost_claim(const fs::path& directory, JobId job) {
+  return absl::FailedPreconditionError(
+      fmt::format("a later job has taken over the result paths of job {0} in {1}; cancel job {0}, or collect it with "
+                  "--overwrite",
+                  job, directory.string()));
 }
 
 }  // namespace handoff

@@ -1,6 +1,7 @@
 // Installs downloaded results in the user's directory, atomically and durably.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/types/span.h>
 
 #include <filesystem>
@@ -11,6 +12,7 @@
 #include "base/file_descriptor.h"
 #include "client/digest_tracker.h"
 #include "client/manifest.h"
+#include "client/result_claim.h"
 
 namespace handoff {
 
@@ -26,33 +28,39 @@ struct StagedResult {
 // except for its DigestTracker.
 class ResultDirectory {
  public:
-  // Creates `directory` and removes the partial downloads of dead collectors. Returns kAlreadyExists while another
-  // collector of `job` uses the directory.
-  static absl::StatusOr<std::unique_ptr<ResultDirectory>> open(const std::filesystem::path& directory, JobKey job);
+  // Removes the partial downloads of dead collectors. Returns kAlreadyExists while another collector of `job` uses the
+  // directory of `claim`, which must outlive the result.
+  static absl::StatusOr<std::unique_ptr<ResultDirectory>> open(const ResultClaim& claim, JobKey job);
   // Removes the staging directory.
   ~ResultDirectory();
 
   // Creates `directory` and checks that it is writable.
   static absl::Status prepare(const std::filesystem::path& directory);
-  // Permits every collector of `job` to replace any file, and no collector of an earlier job.
+  // Like load_manifest, but first gives the directory an id if it has none.
+  static absl::StatusOr<Manifest> load_identified_manifest(const std::filesystem::path& directory);
+  // Records that `job` has a claim.
+  static absl::Status record_job(const std::filesystem::path& directory, JobKey job);
+  // Records that `job` may remake results, which outdates the further results of earlier jobs.
   static absl::Status allow_overwrite(const std::filesystem::path& directory, JobKey job);
+  // Records that the present results at `paths` are also those of the job with `token`.
+  static absl::Status record_kept_results(const std::filesystem::path& directory, uint64_t token,
+                                          const std::vector<std::string>& paths);
 
   const std::filesystem::path& get_staging_directory() const { return staging_directory_; }
   // Its digests are written before the next result.
   DigestTracker& get_digest_tracker() { return digest_tracker_; }
 
-  // Renames `results` to their paths. On success they are durable. Fails without a change if a path holds something
-  // that the job may not replace.
+  // Renames `results` to their paths. On success they are durable. Fails without a change if the job has lost its
+  // claim, or a path holds something that it may not replace.
   absl::Status install_results(std::span<const StagedResult> results);
 
   // Durably outdates the results that descend from the tasks with `fingerprints`.
   absl::Status invalidate_digests(absl::Span<const uint64_t> fingerprints);
 
-  // The number of paths whose last record is of this job.
-  uint64_t count_own_results() const;
+  absl::flat_hash_set<std::string> take_installed_paths() { return std::move(installed_paths_); }
 
  private:
-  ResultDirectory() = default;
+  explicit ResultDirectory(const ResultClaim& claim) : claim_(claim) {}
 
   bool is_superseded() const;
   // Requires the metadata lock.
@@ -60,15 +68,16 @@ class ResultDirectory {
   absl::Status check_target(const StagedResult& result) const;
   absl::Status rename_result(const StagedResult& result) const;
 
+  const ResultClaim& claim_;
   std::filesystem::path directory_;
   std::filesystem::path staging_directory_;
   FileDescriptor staging_lock_;
   JobKey job_;
   Manifest manifest_;
   DigestTracker digest_tracker_;
+  absl::flat_hash_set<std::string> installed_paths_;
 };
 
-// Returns whether `path` names anything, including a dangling symbolic link.
-bool has_entry(const std::filesystem::path& path);
+absl::Status describe_lost_claim(const std::filesystem::path& directory, JobId job);
 
 }  // namespace handoff

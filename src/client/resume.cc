@@ -158,7 +158,6 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
                      .unrelated_results = list_unrelated_results(graph, manifest, results_directory),
                      .unneeded_tasks = list_unneeded_tasks(graph),
                      .manifest_bytes = manifest.parsed_bytes};
-  for (const auto& [earlier_job, is_superseded] : manifest.is_superseded) resumed.earlier_jobs.insert(earlier_job);
   std::vector<bool> is_skipped(graph.get_task_count());
   // A cleared record makes more tasks run, which may outdate more records.
   do {

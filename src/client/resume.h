@@ -2,7 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
 
 #include "base/status.h"
 #include "client/manifest.h"
@@ -18,7 +17,6 @@ struct ResumedJob {
   std::vector<std::string> kept_results;       // As TASK/OUTPUT.
   std::vector<std::string> unrelated_results;  // Those in the directory that the job does not have. Sorted.
   std::vector<TaskIndex> unneeded_tasks;       // They lead to no result, so they never run.
-  std::set<JobKey> earlier_jobs;               // Those in the manifest.
   uint64_t skipped_task_count = 0;             // Without [files] entries.
   uint64_t remaining_task_count = 0;
   uint64_t supplied_bytes = 0;  // Of the kept results that remaining tasks read.
@@ -31,7 +29,7 @@ struct ResumedJob {
 // reproduce the outputs that current results descend from; if it has failed to before, those results are remade.
 absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory);
 
-// Makes `job`, the submitted form of `resumed`, the only one that may replace files in `results_directory`. Fails if
+// Records that `job`, the submitted form of `resumed`, may remake results in `results_directory`. Fails if
 // another job has replaced a kept result since plan_resume.
 absl::Status claim_results(const ResumedJob& resumed, JobKey job, const std::filesystem::path& results_directory);
 

@@ -20,6 +20,8 @@ struct ProgressObserver {
 
 // How long a status or collect request waits at the scheduler, and so the interval between progress reports.
 inline constexpr uint32_t kLongPollMs = 500;
+// Covers a scheduler that was started just before the submit.
+inline constexpr TimeUs kFirstConnectDurationUs = 10 * kSecond;
 
 bool has_job_ended(const pb::JobStatus& status);
 

@@ -14,12 +14,12 @@
 namespace handoff {
 namespace {
 
-// Covers a scheduler that was started just before the submit.
-constexpr TimeUs kFirstConnectDurationUs = 10 * kSecond;
 constexpr size_t kPushThreadCount = 8;
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 constexpr TimeUs kFailureReportIntervalUs = 10 * kSecond;
 constexpr TimeUs kMaxPollIntervalUs = 250 * kMillisecond;
+// While every file is saved. Far below the default --missing-input-timeout.
+constexpr TimeUs kIdlePollIntervalUs = kSecond;
 
 // Returns an unnamed temporary file that holds the archive of `directory`.
 absl::StatusOr<FileDescriptor> pack_temporarily(const std::string& directory) {
@@ -48,12 +48,12 @@ absl::Status push_path(DataClient& client, const pb::ObjectLocation& location, c
 // The calling thread asks the scheduler for targets, and a pool pushes the files.
 class Uploader {
  public:
-  Uploader(SchedulerClient& client, JobId job_id, const CompiledJob& job)
-      : client_(client), job_id_(job_id), job_(job) {}
+  Uploader(SchedulerClient& client, JobId job_id, const UploadSources& sources)
+      : client_(client), job_id_(job_id), sources_(sources) {}
 
-  absl::Status run(const std::stop_token& stop) {
+  absl::Status run(const std::stop_token& stop, const std::function<bool()>& on_saved) {
     std::vector<std::jthread> threads;
-    while (threads.size() < std::min(kPushThreadCount, job_.upload_paths.size())) {
+    while (threads.size() < kPushThreadCount) {
       threads.emplace_back([this](const std::stop_token& thread_stop) { run_pushes(thread_stop); });
     }
     pb::ClientRequest request;
@@ -61,12 +61,14 @@ class Uploader {
     while (!stop.stop_requested()) {
       HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client_.call_until_answered(request, stop));
       client_.get_observer().on_status(reply.job_status());
-      if (reply.remaining_upload_count() == 0 || has_job_ended(reply.job_status())) return absl::OkStatus();
+      const bool is_idle = reply.remaining_upload_count() == 0;
+      if (has_job_ended(reply.job_status()) || (is_idle && !on_saved())) return absl::OkStatus();
       std::unique_lock lock(mutex_);
       queue_pushes(reply);
       // The reply changes soon after a push ends, so the interval grows with the time since then.
       const TimeUs interval_us = std::clamp((get_time_us() - last_push_end_us_) / 4, kMillisecond, kMaxPollIntervalUs);
-      push_ended_.wait_for(lock, std::chrono::microseconds(interval_us));
+      push_ended_.wait_for(lock, stop, std::chrono::microseconds(is_idle ? kIdlePollIntervalUs : interval_us),
+                           [&, previous_us = last_push_end_us_] { return last_push_end_us_ != previous_us; });
       HANDOFF_RETURN_IF_ERROR(error_);
       request.mutable_upload()->clear_failed();
       for (const ObjectId& id : std::exchange(failed_ids_, {})) to_proto(id, request.mutable_upload()->add_failed());
@@ -99,11 +101,16 @@ class Uploader {
     pushes_.push_items(std::move(pushes));
   }
 
+  std::string find_path(const pb::ObjectLocation& location) const {
+    const auto entry = sources_.paths.find(location.id().object());
+    return entry != sources_.paths.end() ? entry->second : (sources_.kept_results_directory / location.path()).string();
+  }
+
   void run_pushes(const std::stop_token& stop) {
     DataClient data_client(client_.get_tls());
     while (!stop.stop_requested()) {
       for (const Push& push : pushes_.pop_items(stop, 1)) {
-        const std::string& path = job_.upload_paths.at(push.location.id().object());
+        const std::string path = find_path(push.location);
         const absl::Status status = push_path(data_client, push.location, path);
         if (!status.ok()) std::this_thread::sleep_for(kRetryDelay);
         record_push(push, path, status);
@@ -132,11 +139,11 @@ class Uploader {
 
   SchedulerClient& client_;
   const JobId job_id_;
-  const CompiledJob& job_;
+  const UploadSources& sources_;
   WorkQueue<Push> pushes_;
 
   std::mutex mutex_;  // Guards the members below.
-  std::condition_variable push_ended_;
+  std::condition_variable_any push_ended_;
   std::map<ObjectIndex, Target> targets_;
   std::vector<ObjectId> failed_ids_;
   TimeUs last_push_end_us_ = get_time_us();
@@ -146,18 +153,31 @@ class Uploader {
 
 }  // namespace
 
-absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGraph& graph) {
+std::string generate_submit_token() { return generate_random_hex(16); }
+
+uint64_t hash_job_definition(const JobGraph& graph) {
+  GraphData data = graph.get_data();
+  const size_t name_bytes = data.get_string(data.job.name).size();
+  data.string_bytes.erase(data.string_offsets[data.job.name], name_bytes);
+  for (size_t id = data.job.name + 1; id < data.string_offsets.size(); ++id) data.string_offsets[id] -= name_bytes;
+  return hash_bytes(encode_graph(data)).low;
+}
+
+absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGraph& graph, const std::string& token) {
   const std::string graph_bytes = graph.serialize();
   pb::ClientRequest request;
-  request.mutable_submit()->set_token(generate_random_hex(16));
+  request.mutable_submit()->set_token(token);
   request.mutable_submit()->set_graph_bytes(graph_bytes.size());
   HANDOFF_RETURN_IF_ERROR(client.connect(kFirstConnectDurationUs));
   HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request, {}, graph_bytes));
   return reply.job_status();
 }
 
-absl::Status upload_files(SchedulerClient& client, JobId job_id, const CompiledJob& job, const std::stop_token& stop) {
-  return job.upload_paths.empty() ? absl::OkStatus() : Uploader(client, job_id, job).run(stop);
+absl::Status serve_uploads(SchedulerClient& client, JobId job, const UploadSources& sources,
+                           const std::stop_token& stop, const std::function<bool()>& on_saved) {
+  if (!sources.is_empty()) return Uploader(client, job, sources).run(stop, on_saved);
+  on_saved();
+  return absl::OkStatus();
 }
 
 }  // namespace handoff

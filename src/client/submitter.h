@@ -1,17 +1,34 @@
 // Submits a job and pushes its input files to the workers.
 #pragma once
 
+#include <filesystem>
+
 #include "client/scheduler_client.h"
 #include "job/job_file.h"
 
 namespace handoff {
 
+std::string generate_submit_token();
+
+// Returns a digest of everything that `graph` specifies, except the job's name.
+uint64_t hash_job_definition(const JobGraph& graph);
+
 // Returns once the job is journaled. Fails if the scheduler cannot be reached at first. From then on it repeats the
 // request through any outage, which creates no second job.
-absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGraph& graph);
+absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGraph& graph, const std::string& token);
 
-// Returns once every file of `job` is saved on the workers, or the job has ended. Fails if a file cannot be read or has
-// changed since it was hashed, or with kCancelled after `stop`; the caller then cancels the job.
-absl::Status upload_files(SchedulerClient& client, JobId job_id, const CompiledJob& job, const std::stop_token& stop);
+// Where this machine has the inputs of a job.
+struct UploadSources {
+  std::map<ObjectIndex, std::string> paths;
+  std::filesystem::path kept_results_directory;  // Has every other upload as TASK/OUTPUT. Empty: there is none.
+
+  bool is_empty() const { return paths.empty() && kept_results_directory.empty(); }
+};
+
+// Pushes the files that the scheduler asks for, also when their copies are lost later. Calls `on_saved` whenever all of
+// them are saved, and returns if that returns false or the job has ended. Fails if a file cannot be read or has changed
+// since it was hashed, or with kCancelled after `stop`.
+absl::Status serve_uploads(SchedulerClient& client, JobId job, const UploadSources& sources,
+                           const std::stop_token& stop, const std::function<bool()>& on_saved);
 
 }  // namespace handoff

@@ -113,6 +113,31 @@ def test_submitter_pushes_a_saved_file_again_after_its_holder_dies(cluster, work
     cluster.check_promises()
 
 
+@pytest.mark.parametrize("command", ["run", "submit"])
+@pytest.mark.scheduler_arguments("--missing-input-timeout=3s")
+def test_attached_client_uploads_a_file_again_after_a_long_partition(cluster, workload, command):
+    """With `submit`, the client is the collector that it leaves running."""
+    for name in ("first", "second"):
+        cluster.add_worker(name)
+    workload.add_task("consumer", [workload.add_file("reads", MEGABYTE)], is_result=True, **pin_task(1))
+    record_submit(cluster.history_directory, workload)
+    results = cluster.get_results_directory(workload)
+    client = cluster.spawn("client", command, workload.write_job(cluster.directory), "--results", results)
+    wait_until(lambda: "submitted job" in cluster.read_log("client") or client.poll() == 0, "the upload is complete")
+    cluster.add_worker("idle")  # While all workers are silent, none is declared lost.
+    holders = cluster.list_holders(MEGABYTE)
+    with contextlib.ExitStack() as partitions:
+        for name in holders:
+            partitions.enter_context(cluster.partition_worker(name))
+        cluster.wait_for_workers(holders, "lost")
+        time.sleep(4)  # Longer than --missing-input-timeout.
+        cluster.add_worker("last", shape=1)
+        status = cluster.get_json("collect", 1, "--results", results)
+    record_outcome(cluster.history_directory, workload, status, results)
+    assert client.wait(TIMEOUT_SECONDS) == 0
+    cluster.check_promises()
+
+
 def test_peers_without_the_secret_get_nothing_and_block_nothing(cluster, workload, gate):
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

@@ -167,11 +167,6 @@ def test_unreachable_holder_is_reported(start_cluster, results, closed_address):
     assert cluster.get_status(1)["state"] == "collecting"
 
 
-def test_collect_into_second_directory_says_so(cluster, results, tmp_path):
-    cluster.run("run", cluster.write_job([make_task("t")]), "--results", results)
-    assert "a directory other than" in cluster.run("collect", 1, "--results", tmp_path / "other").stderr
-
-
 def test_file_that_changes_before_its_upload_cancels_job(start_cluster):
     cluster = start_cluster(worker_count=0)
     (cluster.directory / "input").write_text("before")

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import make_wait_command, read_tree, wait_until
+from harness import read_tree
 
 JOB = """
 tables = ["samples.csv"]
@@ -180,20 +180,6 @@ def test_reproducible_ancestor_keeps_descendants(cluster, results, job):
     pipeline.set_samples(a="", b="")
     assert pipeline.resume(job) == ["copy/b", "split"]
     assert pipeline.resume(job) == []
-
-
-def test_earlier_job_does_not_replace_result_of_later_resume(cluster, results):
-    gate = cluster.directory / "gate"
-    task = {"name": "t", "outputs": ["x"], "results": ["x"]}
-    job = cluster.write_job([{**task, "command": f"{make_wait_command(gate)}; echo old > out/x"}])
-    earlier = cluster.spawn("earlier", "run", job, "--results", results, "--resume")
-    wait_until(lambda: "submitted job 1" in cluster.read_log("earlier"))
-    job = cluster.write_job([{**task, "command": "echo new > out/x"}])
-    assert "job 1 has not ended" in cluster.run("run", job, "--results", results, "--resume").stderr
-    gate.touch()
-    wait_until(lambda: earlier.poll() is not None)
-    assert read_tree(results) == {"t/x": "new\n"}
-    assert earlier.returncode == 1 and "a later job was given --resume" in cluster.read_log("earlier")
 
 
 def test_reordered_samples_outdate_only_commands_that_use_the_index(cluster, results):

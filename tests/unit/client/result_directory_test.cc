@@ -10,8 +10,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr JobKey kJob = {0xfedcba9876543210, 7};
-constexpr JobKey kOtherJob = {0xfedcba9876543210, 8};
+constexpr JobKey kJob = {0xfedcba9876543210, 7, 0x70};
+constexpr JobKey kOtherJob = {0xfedcba9876543210, 8, 0x80};
 
 ResultRecord make_record(std::string_view bytes, JobKey job = kJob, uint64_t fingerprint = 1, uint32_t attempt = 1) {
   return {{bytes.size(), hash_bytes(bytes)}, fingerprint, job, attempt};
@@ -20,7 +20,18 @@ ResultRecord make_record(std::string_view bytes, JobKey job = kJob, uint64_t fin
 class ResultDirectoryTest : public testing::Test {
  protected:
   std::unique_ptr<ResultDirectory> open_directory(JobKey job) {
-    return get_value(ResultDirectory::open(directory_.get_path(), job));
+    return get_value(ResultDirectory::open(open_claim(job), job));
+  }
+
+  // The claims have no paths, so they never conflict.
+  ResultClaim& open_claim(JobKey job) {
+    EXPECT_OK(ResultDirectory::prepare(directory_.get_path()));
+    auto claim = ResultClaim::open(directory_.get_path(), job.token);
+    if (!claim.ok()) {
+      claim = ResultClaim::acquire(directory_.get_path(), {.token = job.token, .job = job.job},
+                                   {.list_jobs = [] { return std::vector<pb::JobStatus>(); }});
+    }
+    return *claims_.emplace_back(get_value(std::move(claim)));
   }
 
   static absl::Status install_file(ResultDirectory& results, const std::string& path, std::string_view bytes,
@@ -35,6 +46,7 @@ class ResultDirectoryTest : public testing::Test {
   }
 
   TemporaryDirectory directory_;
+  std::vector<std::unique_ptr<ResultClaim>> claims_;
 };
 
 using ManifestTest = ResultDirectoryTest;
@@ -46,8 +58,9 @@ TEST_F(ManifestTest, IgnoresLineTruncatedAtAnyByte) {
   for (size_t size = 0; size < line.size() - 1; ++size) {
     const TemporaryDirectory directory;
     ASSERT_OK(ResultDirectory::prepare(directory.get_path()));
-    ASSERT_OK(
-        append_to_manifest(directory.get_path(), format_result_line(path, make_record("old")) + line.substr(0, size)));
+    ASSERT_OK(append_to_manifest(
+        directory.get_path(),
+        format_job_line(kJob) + format_result_line(path, make_record("old")) + line.substr(0, size)));
     ASSERT_OK(append_to_manifest(directory.get_path(), format_overwrite_line(kJob)));
     const Manifest manifest = get_value(load_manifest(directory.get_path()));
     EXPECT_THAT(manifest.results, testing::ElementsAre(testing::Pair(path, make_record("old")))) << "size=" << size;
@@ -74,24 +87,40 @@ TEST_F(ResultDirectoryTest, ReplacesOnlyOwnResultsUnlessAllowed) {
   ASSERT_OK(deliver_file("t/x", "rerun", make_record("rerun")));
   EXPECT_TRUE(absl::IsFailedPrecondition(deliver_file("t/x", "other", make_record("other", kOtherJob))));
   EXPECT_EQ(get_value(read_file(directory_ / "t/x")), "rerun");
-  ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), kOtherJob));
+  ASSERT_OK(open_claim(kOtherJob).allow_overwrite());
   ASSERT_OK(deliver_file("t/x", "other", make_record("other", kOtherJob)));
   EXPECT_EQ(get_value(read_file(directory_ / "t/x")), "other");
 }
 
-TEST_F(ResultDirectoryTest, LaterOverwriteRevokesPermissionOfOpenCollector) {
-  ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), kJob));
+TEST_F(ResultDirectoryTest, TreatsJobWithSameNumberAndOtherTokenAsAnotherJob) {
+  ASSERT_OK(deliver_file("t/x", "first", make_record("first")));
+  const JobKey restored_job = {kJob.cluster_id, kJob.job, kJob.token + 1};
+  EXPECT_TRUE(absl::IsFailedPrecondition(deliver_file("t/x", "other", make_record("other", restored_job))));
+}
+
+TEST_F(ResultDirectoryTest, LostClaimStopsOpenCollector) {
+  ASSERT_OK(open_claim(kJob).allow_overwrite());
   const auto earlier = open_directory(kJob);
   ASSERT_OK(install_file(*earlier, "t/x", "first", make_record("first")));
-  ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), kOtherJob));
+  ASSERT_OK(open_claim(kJob).release());
   EXPECT_TRUE(absl::IsFailedPrecondition(install_file(*earlier, "t/x", "rerun", make_record("rerun"))));
-  EXPECT_OK(install_file(*earlier, "t/x", "first", make_record("first")));
-  EXPECT_OK(install_file(*earlier, "t/y", "new", make_record("new")));
+  EXPECT_TRUE(absl::IsFailedPrecondition(install_file(*earlier, "t/y", "new", make_record("new"))));
+}
+
+TEST_F(ManifestTest, FindsKeptResultsByIndex) {
+  const std::vector<uint64_t> indexes = {9, 0, 1, 2, 4, 8};
+  ASSERT_OK(ResultDirectory::prepare(directory_.get_path()));
+  ASSERT_OK(append_to_manifest(directory_.get_path(), format_kept_line(kJob.token, indexes)));
+  const Manifest manifest = get_value(load_manifest(directory_.get_path()));
+  for (uint64_t index = 0; index < 12; ++index) {
+    EXPECT_EQ(manifest.is_kept(kJob.token, {.index = index}), std::ranges::count(indexes, index) == 1) << index;
+    EXPECT_FALSE(manifest.is_kept(kOtherJob.token, {.index = index}));
+  }
 }
 
 TEST_F(ResultDirectoryTest, ReplacesDirectoryByFile) {
   fs::create_directories(directory_ / "t/x/nested");
-  ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), kJob));
+  ASSERT_OK(open_claim(kJob).allow_overwrite());
   ASSERT_OK(deliver_file("t/x", "file", make_record("file")));
   EXPECT_EQ(get_value(read_file(directory_ / "t/x")), "file");
 }
@@ -103,9 +132,9 @@ TEST_F(ResultDirectoryTest, RefusesPathsOutsideResults) {
 }
 
 TEST_F(ResultDirectoryTest, KeepsStagingDirectoryOfLiveCollector) {
-  const auto first = get_value(ResultDirectory::open(directory_.get_path(), kJob));
-  EXPECT_TRUE(absl::IsAlreadyExists(ResultDirectory::open(directory_.get_path(), kJob).status()));
-  EXPECT_OK(ResultDirectory::open(directory_.get_path(), kOtherJob).status());
+  const auto first = get_value(ResultDirectory::open(open_claim(kJob), kJob));
+  EXPECT_TRUE(absl::IsAlreadyExists(ResultDirectory::open(open_claim(kJob), kJob).status()));
+  EXPECT_OK(ResultDirectory::open(open_claim(kOtherJob), kOtherJob).status());
   EXPECT_TRUE(fs::exists(first->get_staging_directory()));
 }
 
@@ -128,7 +157,7 @@ TEST_F(ResumeTest, SkipsProducerOnlyIfItsResultsAreFromOneAttempt) {
       {"other job", make_record("b", kOtherJob, fingerprint, 1), 0},
   };
   for (const auto& [name, record, expected_skipped_count] : test_cases) {
-    ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), record.job));
+    ASSERT_OK(open_claim(record.job).allow_overwrite());
     ASSERT_OK(deliver_file("p/b", "b", record));
     const ResumedJob resumed = get_value(plan_resume(job, directory_.get_path()));
     EXPECT_EQ(resumed.skipped_task_count, expected_skipped_count) << name;

@@ -1,0 +1,138 @@
+#include "client/job_binding.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/utf8.h"
+#include "client/result_directory.h"
+
+namespace handoff {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Longer than the scheduler takes to conclude that the collector of an empty directory is gone.
+constexpr TimeUs kMoveTimeoutUs = 4 * kSecond;
+constexpr auto kMoveRetryDelay = std::chrono::milliseconds(200);
+
+bool has_results_in_directory(const pb::JobStatus& status) {
+  return status.delivered_result_count() + status.kept_result_count() > 0;
+}
+
+absl::Status describe_other_directory(const pb::JobStatus& status) {
+  const std::string& path = status.results_directory().path();
+  return absl::FailedPreconditionError(
+      fmt::format("job {} delivers its results to {}, and each of them only once; collect it there. If that directory "
+                  "is lost, --overwrite fetches the remaining results",
+                  status.id(), path.empty() ? "another directory" : path));
+}
+
+JobBinding make_binding(const SchedulerClient& client, const pb::JobStatus& status, const fs::path& directory,
+                        const Manifest& manifest) {
+  JobBinding binding{.job = {client.get_cluster_id(), status.id(), shorten_token(status.token())}};
+  std::error_code error;
+  binding.directory.set_id(manifest.directory_id);
+  binding.directory.set_path(replace_invalid_utf8(fs::absolute(directory, error).string()));
+  return binding;
+}
+
+absl::Status register_directory(SchedulerClient& client, const JobBinding& binding, bool moves_directory) {
+  pb::ClientRequest request = binding.make_collect_request();
+  request.mutable_collect()->set_moves_directory(moves_directory);
+  for (const TimeUs deadline_us = get_time_us() + kMoveTimeoutUs;; std::this_thread::sleep_for(kMoveRetryDelay)) {
+    HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request));
+    absl::Status status = binding.check_status(reply.job_status());
+    if (status.ok() || has_results_in_directory(reply.job_status()) || get_time_us() > deadline_us) return status;
+  }
+}
+
+// Fails if the job of `status`, which has no claim in `directory`, should not get one.
+absl::Status check_unclaimed_job(const pb::JobStatus& status, JobKey job, const fs::path& directory,
+                                 const Manifest& manifest) {
+  const auto& jobs = manifest.is_superseded;
+  if (!jobs.contains(job) && manifest.current_tokens.contains(job.without_token())) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has the results of another job {}: the scheduler was restored from an outdated copy of its "
+                    "--state-directory and has reused the number. Continue the earlier job with `run --resume`",
+                    directory.string(), job.job));
+  }
+  if (has_job_ended(status)) return absl::OkStatus();
+  // A job of release 0.2.0 has lines without a token, and has never had a claim.
+  const auto entry = jobs.find(job.without_token());
+  if (jobs.contains(job) || (entry != jobs.end() && entry->second)) return describe_lost_claim(directory, job.job);
+  return entry == jobs.end() && has_results_in_directory(status) ? describe_other_directory(status) : absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<std::string>> list_result_paths(SchedulerClient& client, JobId job) {
+  std::vector<std::string> paths;
+  pb::ClientRequest request;
+  request.mutable_results()->set_job(job);
+  do {
+    HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request));
+    paths.insert(paths.end(), reply.result_paths().begin(), reply.result_paths().end());
+    request.mutable_results()->set_offset(reply.next_offset());
+  } while (request.results().offset() != 0);
+  return paths;
+}
+
+absl::StatusOr<std::unique_ptr<ResultClaim>> claim_result_paths(SchedulerClient& client, JobKey job,
+                                                                const fs::path& directory, bool may_overwrite) {
+  ClaimRecord record{.token = job.token, .job = job.job, .may_overwrite = may_overwrite};
+  HANDOFF_ASSIGN_OR_RETURN(record.result_paths, list_result_paths(client, job.job));
+  return ResultClaim::acquire(directory, std::move(record),
+                              {/*attaches=*/true, make_job_lister(client), client.get_observer().on_notice});
+}
+
+}  // namespace
+
+pb::ClientRequest JobBinding::make_collect_request() const {
+  pb::ClientRequest request;
+  request.mutable_collect()->set_job(job.job);
+  request.mutable_collect()->set_max_count(1);  // 0 would mean no limit.
+  *request.mutable_collect()->mutable_directory() = directory;
+  return request;
+}
+
+absl::Status JobBinding::check_status(const pb::JobStatus& status) const {
+  const bool is_bound = has_job_ended(status) || status.results_directory().id() == directory.id();
+  return is_bound ? absl::OkStatus() : describe_other_directory(status);
+}
+
+absl::StatusOr<JobBinding> bind_claimed_job(SchedulerClient& client, const pb::JobStatus& status,
+                                            std::shared_ptr<ResultClaim> claim) {
+  const fs::path& directory = claim->get_directory();
+  HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, ResultDirectory::load_identified_manifest(directory));
+  JobBinding binding = make_binding(client, status, directory, manifest);
+  HANDOFF_RETURN_IF_ERROR(ResultDirectory::record_job(directory, binding.job));
+  HANDOFF_RETURN_IF_ERROR(register_directory(client, binding, /*moves_directory=*/false));
+  binding.claim = std::move(claim);
+  return binding;
+}
+
+absl::StatusOr<JobBinding> bind_job(SchedulerClient& client, JobId job, const fs::path& directory, bool overwrite) {
+  HANDOFF_ASSIGN_OR_RETURN(pb::JobStatus status, client.poll_status(job, 0));
+  HANDOFF_RETURN_IF_ERROR(ResultDirectory::prepare(directory));
+  // A claim exists before the manifest names its job, and is released only after the job's end.
+  HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, ResultDirectory::load_identified_manifest(directory));
+  JobBinding binding = make_binding(client, status, directory, manifest);
+  absl::StatusOr<std::unique_ptr<ResultClaim>> claim = ResultClaim::open(directory, binding.job.token);
+  const bool is_unclaimed = absl::IsNotFound(claim.status());
+  if (is_unclaimed) {
+    HANDOFF_ASSIGN_OR_RETURN(status, client.poll_status(job, 0));
+    if (!overwrite) HANDOFF_RETURN_IF_ERROR(check_unclaimed_job(status, binding.job, directory, manifest));
+  }
+  HANDOFF_RETURN_IF_ERROR(register_directory(client, binding, overwrite));
+  if (is_unclaimed) {
+    claim = claim_result_paths(client, binding.job, directory, manifest.overwriting_job == binding.job.without_token());
+  }
+  HANDOFF_ASSIGN_OR_RETURN(binding.claim, std::move(claim));
+  if (has_job_ended(status)) return binding;
+  HANDOFF_RETURN_IF_ERROR(binding.claim->evict_previous_owners());
+  if (overwrite) HANDOFF_RETURN_IF_ERROR(binding.claim->allow_overwrite());
+  HANDOFF_RETURN_IF_ERROR(overwrite ? ResultDirectory::allow_overwrite(directory, binding.job)
+                                    : ResultDirectory::record_job(directory, binding.job));
+  return binding;
+}
+
+}  // namespace handoff

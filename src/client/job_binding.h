@@ -1,0 +1,34 @@
+// Ties a job to its one results directory: the directory has the job's claim, and the scheduler has the directory's id.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "client/manifest.h"
+#include "client/result_claim.h"
+#include "client/scheduler_client.h"
+
+namespace handoff {
+
+struct JobBinding {
+  JobKey job;
+  pb::ResultsDirectory directory;
+  std::shared_ptr<ResultClaim> claim;
+  bool has_verified_kept_results = false;  // This process has planned the resume.
+
+  // Returns a request that confirms nothing, does not wait, and lists at most one result.
+  pb::ClientRequest make_collect_request() const;
+  // Fails if the job of `status` is live and delivers to another directory.
+  absl::Status check_status(const pb::JobStatus& status) const;
+};
+
+// Binds the job of `status`, which has `claim`.
+absl::StatusOr<JobBinding> bind_claimed_job(SchedulerClient& client, const pb::JobStatus& status,
+                                            std::shared_ptr<ResultClaim> claim);
+
+// Binds `job` to `directory`, and claims its result paths if its submitter has not. Returns kAlreadyExists if a live
+// job has one of them. Without `overwrite`, fails if the job has results elsewhere or a later job has evicted it.
+absl::StatusOr<JobBinding> bind_job(SchedulerClient& client, JobId job, const std::filesystem::path& directory,
+                                    bool overwrite);
+
+}  // namespace handoff
