@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "discovery/member_watcher.h"
 #include "net/blocking_connection.h"
 #include "protocol/client.pb.h"
 #include "protocol/ids.h"
@@ -35,8 +36,9 @@ absl::Status confirm_results(BlockingConnection& connection, JobId job) {
 }
 
 absl::Status collect_until_error(const std::stop_token& stop_token, const Fleet& fleet) {
-  HANDOFF_ASSIGN_OR_RETURN(const auto connection, BlockingConnection::connect(fleet.tls, fleet.scheduler_address,
-                                                                              PeerRole::kClient, kTimeoutUs));
+  HANDOFF_ASSIGN_OR_RETURN(const Leader leader, find_leader(fleet.tls, fleet.access, kTimeoutUs));
+  HANDOFF_ASSIGN_OR_RETURN(const auto connection,
+                           BlockingConnection::connect(fleet.tls, leader.address, PeerRole::kClient, kTimeoutUs));
   pb::ClientRequest request;
   request.mutable_jobs();
   while (!stop_token.stop_requested()) {

@@ -44,13 +44,14 @@ EmulatedWorker::EmulatedWorker(asio::io_context& io_context, Fleet& fleet, uint3
                       .memory_bytes = uint64_t{fleet.options.cpus} << 32,
                       .disk_limit_bytes = fleet.options.disk_limit_bytes},
                      {.identity = {.worker_id = index + 1}}, get_time_us()),
+      locator_(io_context, fleet.tls, fleet.access, [this] { handle_close(); }),
       timer_(io_context) {
   advance();
 }
 
 void EmulatedWorker::kill() {
   member_.is_killed = true;
-  connection_.reset();
+  apply_effect(worker::Disconnect{});
 }
 
 void EmulatedWorker::deliver_event(worker::Event event) {
@@ -103,15 +104,22 @@ void EmulatedWorker::apply_effect(const worker::Connect&) {
     advance();
   };
   callbacks.on_frame = [this](std::string_view payload) { receive_frame(payload); };
-  callbacks.on_closed = [this](const absl::Status&) {
-    connection_.reset();
-    deliver_event(worker::Disconnected{});
-    advance();
-  };
-  connection_ = Connection::connect(io_context_, fleet_.tls, fleet_.scheduler_address, PeerRole::kWorker, callbacks);
+  callbacks.on_closed = [this](const absl::Status&) { handle_close(); };
+  locator_.locate_scheduler([this, callbacks](const Address& address) {
+    connection_ = Connection::connect(io_context_, fleet_.tls, address, PeerRole::kWorker, callbacks);
+  });
 }
 
-void EmulatedWorker::apply_effect(const worker::Disconnect&) { connection_.reset(); }
+void EmulatedWorker::handle_close() {
+  apply_effect(worker::Disconnect{});
+  deliver_event(worker::Disconnected{});
+  advance();
+}
+
+void EmulatedWorker::apply_effect(const worker::Disconnect&) {
+  locator_.cancel_request();
+  connection_.reset();
+}
 
 void EmulatedWorker::apply_effect(const worker::SendFrame& effect) {
   if (connection_) connection_->queue_frame(effect.payload);

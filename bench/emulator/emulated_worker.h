@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 
+#include "discovery/scheduler_locator.h"
 #include "fleet.h"
 #include "net/connection.h"
 #include "worker/worker.h"
@@ -29,6 +30,7 @@ class EmulatedWorker {
   };
 
   void deliver_event(worker::Event event);
+  void handle_close();
   void receive_frame(std::string_view payload);
   // Applies effects until there are none, and sets the timer.
   void advance();
@@ -62,6 +64,7 @@ class EmulatedWorker {
   Fleet::Member& member_;
   const std::string name_;
   worker::Worker state_machine_;
+  SchedulerLocator locator_;
   std::shared_ptr<Connection> connection_;
   asio::steady_timer timer_;
   TimeUs timer_deadline_us_ = 0;  // 0 if the timer is not set.

@@ -34,11 +34,8 @@ class Fleet {
     std::atomic<uint64_t> stored_bytes = 0;
   };
 
-  Fleet(const FleetOptions& fleet_options, const Access& access)
-      : options(fleet_options),
-        scheduler_address(access.schedulers.front()),
-        tls(access.secret),
-        members(options.worker_count) {}
+  Fleet(const FleetOptions& fleet_options, const Access& cluster_access)
+      : options(fleet_options), access(cluster_access), tls(access.secret), members(options.worker_count) {}
 
   // Records the time from the report of an attempt's puts to its acknowledgement.
   void record_ack_latency(TimeUs latency_us);
@@ -47,7 +44,7 @@ class Fleet {
   std::string take_report();
 
   const FleetOptions options;
-  const Address scheduler_address;
+  const Access access;
   const TlsContext tls;
   std::vector<Member> members;  // The worker id is the index plus 1.
   std::atomic<uint64_t> started_attempt_count = 0;

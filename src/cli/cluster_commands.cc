@@ -7,6 +7,7 @@
 #include "cli/local_cluster.h"
 #include "cli/printer.h"
 #include "client/result_directory.h"
+#include "client/scheduler_client.h"
 
 namespace handoff {
 namespace {
@@ -17,6 +18,7 @@ pb::ClusterDescription describe_cluster(const fs::path& access_path, const Acces
   pb::ClusterDescription description;
   description.set_access_file(fs::absolute(access_path).lexically_normal());
   description.set_scheduler(format_address(access.schedulers.front()));
+  for (const Address& address : access.schedulers) description.add_schedulers(format_address(address));
   return description;
 }
 
@@ -34,20 +36,46 @@ absl::StatusOr<Access> load_access(const CommonArguments& common) {
   return read_access_file(path);
 }
 
-CommandResult run_access_create_command(const CommonArguments& common, const std::string& scheduler,
-                                        const fs::path& output) {
-  HANDOFF_ASSIGN_OR_RETURN(const Address address, parse_address(scheduler));
-  if (address.port == 0 || is_wildcard_host(address.host)) {
-    return absl::InvalidArgumentError(
-        fmt::format("--scheduler {} is not an address that workers can reach", scheduler));
+CommandResult run_access_create_command(const CommonArguments& common, const std::vector<std::string>& schedulers,
+                                        const fs::path& output, const fs::path& secret_source) {
+  Access access = generate_access({});
+  for (const std::string& scheduler : schedulers) {
+    HANDOFF_ASSIGN_OR_RETURN(const Address address, parse_address(scheduler));
+    if (address.port == 0 || is_wildcard_host(address.host)) {
+      return absl::InvalidArgumentError(
+          fmt::format("--scheduler {} is not an address that workers can reach", scheduler));
+    }
+    access.schedulers.push_back(address);
   }
-  if (std::error_code error; has_entry(output) && fs::file_size(output, error) != 0) {
+  HANDOFF_RETURN_IF_ERROR(add_context(check_scheduler_addresses(access.schedulers), "--scheduler"));
+  if (!secret_source.empty()) {
+    HANDOFF_ASSIGN_OR_RETURN(const Access source, read_access_file(secret_source));
+    access.secret = source.secret;
+  }
+  if (std::error_code error;
+      has_entry(output) && fs::file_size(output, error) != 0 && !fs::equivalent(output, secret_source, error)) {
     return absl::AlreadyExistsError(
         fmt::format("--output {} exists; remove it first if no cluster needs its secret", output.string()));
   }
-  const Access access = generate_access({address});
   HANDOFF_RETURN_IF_ERROR(write_access_file(output, access));
   if (common.print_json) print_output(format_json(describe_cluster(output, access)));
+  return kExitSuccess;
+}
+
+CommandResult run_schedulers_command(const CommonArguments& common) {
+  HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
+  std::vector<pb::SchedulerStatus> rows;
+  std::vector<Column> columns = {{"ADDRESS", "address"}, {"STATE", "state"}};
+  if (access.is_group()) {
+    HANDOFF_ASSIGN_OR_RETURN(rows, query_members(TlsContext(access.secret), access));
+    columns.push_back({"JOURNAL POSITION", "journal_position"});
+  } else {
+    const absl::Status status = SchedulerClient(access).connect();
+    if (absl::IsUnauthenticated(status)) return status;
+    rows.push_back(describe_member(access.schedulers.front(), nullptr));
+    if (status.ok()) rows.back().set_state("leader");
+  }
+  print_output(common.print_json ? format_json(list_messages(rows)) : format_table(list_messages(rows), columns));
   return kExitSuccess;
 }
 
@@ -68,11 +96,15 @@ CommandResult run_cluster_start_command(const CommonArguments& common, const Loc
   }
 
   pb::ClusterDescription description = describe_cluster(own_path, access);
-  std::string url = read_file(get_cluster_state_directory(options.directory) / "dashboard-url").value_or("");
+  // In a group, only the leader's dashboard shows the jobs.
+  const Leader leader =
+      find_leader(TlsContext(access.secret), access, kSecond).value_or(Leader{access.schedulers.front()});
+  const size_t leader_index = std::ranges::find(access.schedulers, leader.address) - access.schedulers.begin();
+  std::string url = read_file(options.directory / get_scheduler_name(leader_index) / "dashboard-url").value_or("");
   absl::StripAsciiWhitespace(&url);
   description.set_dashboard_url(url);
-  print_notice(fmt::format("started a scheduler at {} and {} workers in {}", description.scheduler(),
-                           options.worker_count, options.directory.string()));
+  print_notice(fmt::format("started {} at {} and {} workers in {}", access.is_group() ? "schedulers" : "a scheduler",
+                           format_addresses(access.schedulers), options.worker_count, options.directory.string()));
   if (!url.empty()) print_notice("the dashboard is at " + url);
   print_output(common.print_json
                    ? format_json(description)

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <csignal>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "base/file.h"
@@ -56,15 +57,19 @@ class Launcher {
   absl::Status start_processes(const Access& access) {
     // The supervisors and tasks of a killed worker become children, so their exit can be awaited.
     prctl(PR_SET_CHILD_SUBREAPER, 1);
-    std::vector<std::string> arguments = options_.scheduler_arguments;
-    arguments.insert(arguments.begin(),
-                     {"scheduler", "--state-directory", get_cluster_state_directory(options_.directory)});
-    HANDOFF_ASSIGN_OR_RETURN(scheduler_id_, spawn_child("scheduler", arguments));
+    for (size_t index = 0; index < access.schedulers.size(); ++index) {
+      std::vector<std::string> arguments = options_.scheduler_arguments;
+      arguments.insert(arguments.begin(),
+                       {"scheduler", "--state-directory", options_.directory / get_scheduler_name(index)});
+      if (access.is_group()) arguments.insert(arguments.end(), {"--listen", format_address(access.schedulers[index])});
+      HANDOFF_ASSIGN_OR_RETURN(const pid_t id, spawn_child(get_scheduler_name(index), arguments));
+      scheduler_ids_.insert(id);
+    }
     HANDOFF_RETURN_IF_ERROR(wait_for_workers(0));
     const std::string cpus = fmt::to_string(options_.cpus != 0 ? options_.cpus : get_cpu_share(options_.worker_count));
     for (uint32_t index = 0; index < options_.worker_count; ++index) {
       const std::string name = fmt::format("worker-{}", index);
-      arguments = options_.worker_arguments;
+      std::vector<std::string> arguments = options_.worker_arguments;
       arguments.insert(arguments.begin(), {"worker", "--directory", options_.directory / name, "--name", name, "--cpus",
                                            cpus, "--listen", format_address({access.schedulers.front().host, 0})});
       HANDOFF_RETURN_IF_ERROR(spawn_child(name, arguments).status());
@@ -79,14 +84,14 @@ class Launcher {
     const absl::StatusOr<pb::ClientReply> reply = client_.call(request);
     if (!reply.ok() || !std::ranges::all_of(reply->jobs(), has_job_ended)) return;
     for (const auto& [id, log_path] : children_) {
-      if (id != scheduler_id_) kill(id, SIGTERM);
+      if (!scheduler_ids_.contains(id)) kill(id, SIGTERM);
     }
-    wait_until([&] { return !reap_children() || children_.size() == children_.count(scheduler_id_); }, kExitTimeoutUs);
+    wait_until([&] { return !reap_children() || children_.size() == scheduler_ids_.size(); }, kExitTimeoutUs);
   }
 
   // The scheduler ends first, so that it records no loss of a worker. Both programs recover from SIGKILL at any point.
   void kill_processes() {
-    if (children_.contains(scheduler_id_)) kill(scheduler_id_, SIGKILL);
+    for (const pid_t id : scheduler_ids_) kill(id, SIGKILL);
     for (const auto& [id, log_path] : children_) kill(id, SIGKILL);
     wait_until([&] { return !reap_children(); }, kExitTimeoutUs);
   }
@@ -96,6 +101,7 @@ class Launcher {
     pid_t id = 0;
     while ((id = waitpid(-1, nullptr, WNOHANG)) > 0) {
       if (auto child = children_.extract(id)) exited_log_path_ = child.mapped();
+      scheduler_ids_.erase(id);
     }
     return id == 0;
   }
@@ -103,7 +109,8 @@ class Launcher {
   // Fails once the scheduler or every worker has exited.
   absl::Status check_processes() {
     reap_children();
-    return children_.contains(scheduler_id_) && children_.size() > 1 ? absl::OkStatus() : describe_last_exit();
+    return !scheduler_ids_.empty() && children_.size() > scheduler_ids_.size() ? absl::OkStatus()
+                                                                               : describe_last_exit();
   }
 
  private:
@@ -140,7 +147,7 @@ class Launcher {
 
   const LocalClusterOptions& options_;
   SchedulerClient client_;
-  pid_t scheduler_id_ = 0;
+  std::set<pid_t> scheduler_ids_;       // Those among the children.
   std::map<pid_t, fs::path> children_;  // With their logs.
   fs::path exited_log_path_;
 };
@@ -208,7 +215,10 @@ void watch_temporary_cluster(int parent_socket, Launcher& launcher) {
 
 absl::StatusOr<FileDescriptor> start_launcher(const LocalClusterOptions& options, Access* access,
                                               const FileDescriptor& stop_listener) {
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor reservation, reserve_port(&access->schedulers.front()));
+  std::vector<FileDescriptor> reservations;
+  for (Address& address : access->schedulers) {
+    HANDOFF_ASSIGN_OR_RETURN(reservations.emplace_back(), reserve_port(&address));
+  }
   HANDOFF_RETURN_IF_ERROR(write_access_file(get_cluster_access_path(options.directory), *access));
   int sockets[2];
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets) != 0)
@@ -218,7 +228,9 @@ absl::StatusOr<FileDescriptor> start_launcher(const LocalClusterOptions& options
   const pid_t launcher_id = fork();
   if (launcher_id < 0) return make_errno_status(errno, "fork");
   if (launcher_id == 0) {
-    close_other_descriptors({launcher_socket.get(), stop_listener.get(), reservation.get()});
+    std::vector<int> kept_descriptors = {launcher_socket.get(), stop_listener.get()};
+    for (const FileDescriptor& reservation : reservations) kept_descriptors.push_back(reservation.get());
+    close_other_descriptors(kept_descriptors);
     run_launcher(options, *access, launcher_socket.get(), stop_listener.get());
   }
   launcher_socket.reset();

@@ -209,6 +209,9 @@ class CommandLine {
     add_listing(Listing::kWorkers, "workers", "List the workers",
                 {"connecting", "active", "draining", "suspended", "unreachable", "disconnected", "lost", "drained"});
 
+    add_command(&app_, "schedulers", "List the schedulers and their states",
+                [this] { return run_schedulers_command(common_); });
+
     CLI::App* logs = add_command_on_job("logs", "Follow a running task's output, or show how its last attempt ended",
                                         [this] { return run_logs_command(common_, job_id_, name_, follow_); });
     logs->add_flag("--follow,!--no-follow", follow_, "With --no-follow, print a running task's output so far and exit");
@@ -222,10 +225,16 @@ class CommandLine {
   void add_cluster_commands() {
     CLI::App* access = app_.add_subcommand("access", "Manage access files")->require_subcommand(1);
     CLI::App* create = add_command(access, "create", "Make an access file, to copy to each machine", [this] {
-      return run_access_create_command(common_, scheduler_address_, output_path_);
+      return run_access_create_command(common_, scheduler_addresses_, output_path_, secret_source_);
     });
-    add_text(create, "--scheduler", "HOST:PORT", scheduler_address_, "The scheduler, as every machine reaches it")
+    create
+        ->add_option("--scheduler", scheduler_addresses_,
+                     "The scheduler, as every machine reaches it; three times for a group")
+        ->type_name("HOST:PORT")
+        ->allow_extra_args(false)
         ->required();
+    add_text(create, "--secret-from", "FILE", secret_source_,
+             "Keep the secret of this access file, which may be --output");
     add_text(create, "--output", "FILE", output_path_, "The new file")->required();
 
     CLI::App* cluster =
@@ -238,6 +247,9 @@ class CommandLine {
         ->check(CLI::Range(0U, kMaxLocalWorkers))
         ->required();
     add_text(start, "--directory", "DIR", cluster_.directory, "For the state, the data and the logs")->required();
+    start
+        ->add_option("--schedulers", cluster_.scheduler_count, "3 for a group with failover (default: as before, or 1)")
+        ->check(CLI::IsMember({1, 3}));
     start->add_option("--cpus", cluster_.cpus, "CPUs per worker (default: an equal share of this machine's)");
     for (const std::string name : {"--disk-limit", "--memory"}) {
       const auto add_argument = [this, name](const std::string& size) {
@@ -267,7 +279,8 @@ class CommandLine {
     SchedulerOptions& options = server_.scheduler;
     add_text(command, "--state-directory", "DIR", server_.state_directory, "The journal, restored if it exists")
         ->required();
-    add_text(command, "--listen", "HOST:PORT", server_.listen_address, "Default: the port of the access file");
+    add_text(command, "--listen", "HOST:PORT", server_.listen_address,
+             "Default: the port of the access file. In a group: this member's address in that file");
     add_text(command, "--http", "HOST:PORT|off", server_.http_address,
              "The dashboard and /metrics (default: loopback); the URL is in DIR/dashboard-url");
     add_duration(command, "--lease", options.lease_us, "A worker without contact for this long freezes its tasks")
@@ -349,7 +362,8 @@ class CommandLine {
   uint32_t job_id_ = 0;
   std::string name_;  // Of a task, an output or a worker.
   std::string put_file_;
-  std::string scheduler_address_;
+  std::vector<std::string> scheduler_addresses_;
+  std::filesystem::path secret_source_;
   std::filesystem::path output_path_;
   std::vector<std::string> scheduler_options_;
   std::vector<std::string> worker_options_;

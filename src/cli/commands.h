@@ -82,13 +82,17 @@ CommandResult run_logs_command(const CommonArguments& common, uint32_t job, cons
 struct LocalClusterOptions {
   std::filesystem::path directory;
   uint32_t worker_count = 1;
-  uint32_t cpus = 0;  // Per worker. 0: an equal share of the machine's.
+  uint32_t scheduler_count = 0;  // 0: that of the existing access file, or else 1.
+  uint32_t cpus = 0;             // Per worker. 0: an equal share of the machine's.
   std::vector<std::string> scheduler_arguments;
   std::vector<std::string> worker_arguments;
 };
 
-CommandResult run_access_create_command(const CommonArguments& common, const std::string& scheduler,
-                                        const std::filesystem::path& output);
+// Takes the secret from the access file `secret_source`, unless that is empty.
+CommandResult run_access_create_command(const CommonArguments& common, const std::vector<std::string>& schedulers,
+                                        const std::filesystem::path& output,
+                                        const std::filesystem::path& secret_source);
+CommandResult run_schedulers_command(const CommonArguments& common);
 CommandResult run_cluster_start_command(const CommonArguments& common, const LocalClusterOptions& options);
 // An empty `directory` selects the cluster of the access file.
 CommandResult run_cluster_stop_command(const CommonArguments& common, const std::filesystem::path& directory);

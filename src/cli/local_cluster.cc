@@ -33,7 +33,7 @@ Access generate_loopback_access() { return generate_access({{"127.0.0.1", 0}}); 
 
 fs::path get_cluster_access_path(const fs::path& cluster_directory) { return cluster_directory / "access"; }
 
-fs::path get_cluster_state_directory(const fs::path& cluster_directory) { return cluster_directory / "scheduler"; }
+std::string get_scheduler_name(size_t index) { return index == 0 ? "scheduler" : fmt::format("scheduler-{}", index); }
 
 uint32_t get_cpu_share(uint32_t worker_count) { return std::max(1U, count_usable_cpus() / std::max(1U, worker_count)); }
 
@@ -43,6 +43,13 @@ uint64_t get_memory_share(uint32_t worker_count) {
 
 absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, std::optional<Access> access) {
   if (!access) access = generate_loopback_access();
+  if (options.scheduler_count != 0 && options.scheduler_count < access->schedulers.size()) {
+    return absl::InvalidArgumentError(fmt::format("--schedulers is {}, and the cluster's access file names {}",
+                                                  options.scheduler_count, access->schedulers.size()));
+  }
+  // A single scheduler becomes the first member.
+  while (access->schedulers.size() < options.scheduler_count)
+    access->schedulers.push_back({access->schedulers.front().host, 0});
   const absl::StatusOr<FileDescriptor> listener = open_stop_socket(*access, &bind);
   if (get_errno(listener.status()) == EADDRINUSE) {
     return absl::AlreadyExistsError(fmt::format("a local cluster already runs at {}; `handoff cluster stop` stops it",

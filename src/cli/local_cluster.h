@@ -13,7 +13,8 @@
 namespace handoff {
 
 std::filesystem::path get_cluster_access_path(const std::filesystem::path& cluster_directory);
-std::filesystem::path get_cluster_state_directory(const std::filesystem::path& cluster_directory);
+// Names the state directory and the log of that scheduler in the cluster's directory.
+std::string get_scheduler_name(size_t index);
 
 // The CPUs of this process, divided among `worker_count` workers. At least 1.
 uint32_t get_cpu_share(uint32_t worker_count);

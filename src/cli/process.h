@@ -9,14 +9,9 @@
 #include <thread>
 #include <vector>
 
-#include "base/status.h"
+#include "base/child_process.h"
 
 namespace handoff {
-
-enum class ChildLifetime {
-  kBoundToParent,  // SIGKILL when the calling thread ends.
-  kDetached,       // In a session of its own.
-};
 
 // Starts this program with `arguments`. Its stdout and stderr are appended to `log_path`; it inherits no descriptor.
 absl::StatusOr<pid_t> spawn_handoff(std::vector<std::string> arguments, const std::filesystem::path& log_path,

@@ -1,1 +1,1 @@
-add_handoff_library(client handoff_job handoff_net handoff_protocol handoff_transfer)
+add_handoff_library(client handoff_discovery handoff_job handoff_net handoff_protocol handoff_transfer)

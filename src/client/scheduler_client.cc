@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/units.h"
 #include "protocol/ids.h"
 
 namespace handoff {
@@ -14,6 +15,9 @@ constexpr TimeUs kConnectTimeoutUs = 5 * kSecond;
 constexpr TimeUs kSingleCallTimeoutUs = 10 * kSecond;
 // Longer, because a submit of a large graph is repeated from its first byte.
 constexpr TimeUs kSubmitTimeoutUs = 60 * kSecond;
+constexpr TimeUs kElectionTimeoutUs = 8 * kSecond;
+// A vanished leader closes no connection, so a client that waits asks the members this often who leads.
+constexpr TimeUs kLeaderCheckIntervalUs = kSecond;
 constexpr size_t kPayloadFrameBytes = 1 << 20;
 
 // The delay is a fraction of the outage so far, so a scheduler that returns quickly is noticed quickly.
@@ -28,47 +32,66 @@ bool has_job_ended(const pb::JobStatus& status) {
 }
 
 SchedulerClient::SchedulerClient(const Access& access, ProgressObserver observer)
-    : address_(access.schedulers.front()), tls_(access.secret), observer_(std::move(observer)) {}
+    : access_(access), tls_(access.secret), observer_(std::move(observer)) {}
 
 SchedulerClient::SchedulerClient(const SchedulerClient& other)
-    : address_(other.address_),
+    : access_(other.access_),
       tls_(other.tls_),
       observer_(other.observer_),
       cluster_id_(other.cluster_id_),
       job_token_(other.job_token_) {}
 
 absl::Status SchedulerClient::describe_failure(const absl::Status& cause) const {
+  const std::string addresses = format_addresses(access_.schedulers);
   if (absl::IsUnauthenticated(cause)) {
     return absl::UnauthenticatedError(
-        fmt::format("the scheduler at {} rejected the secret of the access file", format_address(address_)));
+        fmt::format("the scheduler at {} rejected the secret of the access file", addresses));
   }
-  return absl::UnavailableError(
-      fmt::format("cannot reach the scheduler at {}: {}", format_address(address_), get_message(cause)));
+  return absl::UnavailableError(fmt::format("cannot reach the scheduler at {}: {}", addresses, get_message(cause)));
+}
+
+absl::Status SchedulerClient::connect_once() {
+  if (get_time_us() >= next_reload_us_) {
+    next_reload_us_ = get_time_us() + kAccessReloadIntervalUs;
+    access_ = reload_access(access_);
+  }
+  leader_ = {};
+  HANDOFF_ASSIGN_OR_RETURN(leader_, find_leader(tls_, access_, kElectionTimeoutUs));
+  HANDOFF_ASSIGN_OR_RETURN(connection_,
+                           BlockingConnection::connect(tls_, leader_.address, PeerRole::kClient, kConnectTimeoutUs));
+  return absl::OkStatus();
 }
 
 absl::Status SchedulerClient::connect(TimeUs retry_duration_us) {
   const TimeUs start_us = get_time_us();
   while (connection_ == nullptr) {
-    auto connection = BlockingConnection::connect(tls_, address_, PeerRole::kClient, kConnectTimeoutUs);
+    const absl::Status status = connect_once();
+    if (status.ok()) break;
     const TimeUs outage_us = get_time_us() - start_us;
-    if (connection.ok()) {
-      connection_ = *std::move(connection);
-    } else if (absl::IsUnauthenticated(connection.status()) || outage_us >= retry_duration_us) {
-      return describe_failure(connection.status());
-    } else {
-      sleep_before_retry(outage_us);
-    }
+    if (absl::IsUnauthenticated(status) || outage_us >= retry_duration_us) return describe_failure(status);
+    sleep_before_retry(outage_us);
   }
   return absl::OkStatus();
 }
 
 absl::Status SchedulerClient::exchange_frames(const pb::ClientRequest& request, std::string_view payload,
                                               TimeUs timeout_us, pb::ClientReply* reply) {
-  HANDOFF_RETURN_IF_ERROR(connection_->send_message(request, timeout_us));
+  const TimeUs send_timeout_us = access_.is_group() ? kSingleCallTimeoutUs : timeout_us;
+  HANDOFF_RETURN_IF_ERROR(connection_->send_message(request, send_timeout_us));
   for (size_t offset = 0; offset < payload.size(); offset += kPayloadFrameBytes) {
-    HANDOFF_RETURN_IF_ERROR(connection_->send_frame(payload.substr(offset, kPayloadFrameBytes), timeout_us));
+    HANDOFF_RETURN_IF_ERROR(connection_->send_frame(payload.substr(offset, kPayloadFrameBytes), send_timeout_us));
   }
-  return connection_->receive_message(reply, timeout_us);
+  return access_.is_group() ? receive_leader_reply(timeout_us, reply) : connection_->receive_message(reply, timeout_us);
+}
+
+absl::Status SchedulerClient::receive_leader_reply(TimeUs timeout_us, pb::ClientReply* reply) {
+  for (const TimeUs deadline_us = get_time_us() + timeout_us; get_time_us() < deadline_us;) {
+    const absl::Status status = connection_->receive_message(reply, kLeaderCheckIntervalUs);
+    if (!absl::IsDeadlineExceeded(status)) return status;
+    const absl::StatusOr<Leader> leader = find_leader(tls_, access_, kLeaderCheckIntervalUs);
+    if (leader.ok() && leader->term > leader_.term) return absl::UnavailableError("the group has a new leader");
+  }
+  return absl::DeadlineExceededError(fmt::format("no response within {}", format_duration(timeout_us)));
 }
 
 absl::StatusOr<pb::ClientReply> SchedulerClient::call_once(pb::ClientRequest& request, std::string_view payload,
@@ -86,7 +109,7 @@ absl::StatusOr<pb::ClientReply> SchedulerClient::call_once(pb::ClientRequest& re
     return absl::FailedPreconditionError(
         fmt::format("the scheduler at {} now has cluster_id={:016x} instead of {:016x}: it was started with another "
                     "--state-directory, which does not have this job",
-                    format_address(address_), reply.cluster_id(), cluster_id_));
+                    format_address(leader_.address), reply.cluster_id(), cluster_id_));
   }
   if (!reply.error().empty()) return absl::InvalidArgumentError(reply.error());
   cluster_id_ = reply.cluster_id();
@@ -98,7 +121,14 @@ absl::StatusOr<pb::ClientReply> SchedulerClient::call_once(pb::ClientRequest& re
 }
 
 absl::StatusOr<pb::ClientReply> SchedulerClient::call(pb::ClientRequest request) {
-  return call_once(request, {}, kSingleCallTimeoutUs);
+  const TimeUs start_us = get_time_us();
+  while (true) {
+    absl::StatusOr<pb::ClientReply> reply = call_once(request, {}, kSingleCallTimeoutUs);
+    // A term means that the last search found a leader, which has then failed.
+    const bool has_leader_failed = absl::IsUnavailable(reply.status()) && leader_.term != 0;
+    if (!has_leader_failed || get_time_us() - start_us > kElectionTimeoutUs) return reply;
+    sleep_before_retry(get_time_us() - start_us);
+  }
 }
 
 absl::StatusOr<pb::ClientReply> SchedulerClient::call_until_answered(pb::ClientRequest request,

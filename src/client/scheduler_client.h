@@ -6,6 +6,7 @@
 #include <stop_token>
 #include <string_view>
 
+#include "discovery/member_watcher.h"
 #include "net/access_file.h"
 #include "net/blocking_connection.h"
 #include "protocol/client.pb.h"
@@ -27,6 +28,7 @@ bool has_job_ended(const pb::JobStatus& status);
 
 // Connects on first use. Once a reply has named the cluster id, a reply with another one is kFailedPrecondition,
 // because job ids mean something else there. An error that the scheduler reports is kInvalidArgument.
+// With a group, it connects to the leader.
 // Not thread-safe; a copy has its own connection.
 class SchedulerClient {
  public:
@@ -41,7 +43,8 @@ class SchedulerClient {
   // Tries to connect for up to `retry_duration_us`, and at least once.
   absl::Status connect(TimeUs retry_duration_us = 0);
 
-  // Sends `request` once. Returns kUnavailable within seconds if the scheduler does not answer.
+  // Sends `request` once, and again if a group changes its leader meanwhile. Returns kUnavailable within seconds if
+  // no scheduler answers.
   absl::StatusOr<pb::ClientReply> call(pb::ClientRequest request);
 
   // Repeats `request`, followed by `payload`, until the scheduler answers or `stop` is requested.
@@ -57,9 +60,13 @@ class SchedulerClient {
   absl::StatusOr<pb::ClientReply> call_once(pb::ClientRequest& request, std::string_view payload, TimeUs timeout_us);
   absl::Status exchange_frames(const pb::ClientRequest& request, std::string_view payload, TimeUs timeout_us,
                                pb::ClientReply* reply);
+  absl::Status connect_once();
+  absl::Status receive_leader_reply(TimeUs timeout_us, pb::ClientReply* reply);
   absl::Status describe_failure(const absl::Status& cause) const;
 
-  Address address_;
+  Access access_;
+  TimeUs next_reload_us_ = get_time_us() + kAccessReloadIntervalUs;
+  Leader leader_;  // Of the last connection. A single scheduler has term=0.
   TlsContext tls_;
   ProgressObserver observer_;
   uint64_t cluster_id_ = 0;

@@ -66,6 +66,7 @@ pb::DashboardView History::build_view(size_t range_index, TimeUs now_us) const {
   if (sample_count_ == 0) return view;
   for (const Metric& metric : latest_.metrics) (*view.mutable_metrics())[std::string(metric.name)] = metric.value;
 
+  *view.mutable_schedulers() = latest_.schedulers;
   view.set_age_seconds(to_seconds(now_us - latest_.time_us));
   for (const pb::JobStatus* job : latest_.list_displayed_jobs()) {
     pb::JobView& job_view = *view.add_jobs();

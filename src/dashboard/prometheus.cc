@@ -74,6 +74,16 @@ void add_worker(const pb::WorkerStatus& worker, MetricFamilies& families) {
   families.add_value("worker_orphans_total", "Unlisted files found by disk scans.", labels, worker.orphan_count());
 }
 
+void add_scheduler(const pb::SchedulerStatus& member, MetricFamilies& families) {
+  const std::string labels = format_label("address", member.address());
+  for (const char* state : {"leader", "follower", "catching-up", "unreachable"}) {
+    families.add_value("scheduler_state", "1 for the state of each member of the group.",
+                       labels + "," + format_label("state", state), member.state() == state);
+  }
+  families.add_value("scheduler_journal_position", "Records that the member has synced.", labels,
+                     member.journal_position());
+}
+
 }  // namespace
 
 std::string format_prometheus_metrics(const Sample& sample) {
@@ -81,6 +91,7 @@ std::string format_prometheus_metrics(const Sample& sample) {
   for (const Metric& metric : sample.metrics) families.add_value(metric.name, metric.help, "", metric.value);
   for (const pb::JobStatus& job : sample.jobs) add_job(job, families);
   for (const pb::WorkerStatus& worker : sample.workers) add_worker(worker, families);
+  for (const pb::SchedulerStatus& member : sample.schedulers) add_scheduler(member, families);
   return families.format_text();
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/client.pb.h"
+#include "protocol/group.pb.h"
 #include "protocol/ids.h"
 
 namespace handoff {
@@ -28,6 +29,7 @@ struct Sample {
   google::protobuf::RepeatedPtrField<pb::WorkerStatus> workers;
   std::vector<Metric> metrics;
   std::map<JobId, google::protobuf::RepeatedPtrField<pb::AttemptReport>> failures;  // Of a few tasks per job.
+  google::protobuf::RepeatedPtrField<pb::SchedulerStatus> schedulers;               // Empty without a group.
 };
 
 inline bool is_live(const pb::JobStatus& job) { return job.state() == "running" || job.state() == "collecting"; }

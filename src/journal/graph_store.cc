@@ -13,6 +13,18 @@ constexpr size_t kTokenLength = 32;
 
 }  // namespace
 
+absl::Status check_graph_token(const std::string& token) {
+  if (token.size() == kTokenLength && token.find_first_not_of("0123456789abcdef") == std::string::npos) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("a submit token must be {} lowercase hexadecimal digits", kTokenLength));
+}
+
+absl::Status make_token_conflict_error(const std::string& token) {
+  return absl::AlreadyExistsError(fmt::format("submit token={} belongs to another graph", token));
+}
+
 absl::Status GraphStore::remove_garbage(const std::set<std::string>& live_tokens) {
   HANDOFF_RETURN_IF_ERROR(make_directory_durably(directory_));
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory_));
@@ -31,12 +43,16 @@ absl::Status GraphStore::store_graph(const std::string& token, std::string_view 
     HANDOFF_RETURN_IF_ERROR(write_checksummed_file(path, kGraphMagic, bytes));
   } else {
     HANDOFF_RETURN_IF_ERROR(stored.status());
-    if (*stored != bytes)
-      return absl::AlreadyExistsError(fmt::format("submit token={} belongs to another graph", token));
+    if (*stored != bytes) return make_token_conflict_error(token);
     HANDOFF_RETURN_IF_ERROR(sync_directory(directory_));  // The earlier call may have failed after its rename.
   }
   ++reference_counts_[token];
   return absl::OkStatus();
+}
+
+absl::Status GraphStore::replace_graph(const std::string& token, std::string_view bytes) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::filesystem::path path, get_path(token));
+  return write_checksummed_file(path, kGraphMagic, bytes);
 }
 
 absl::StatusOr<std::string> GraphStore::load_graph(const std::string& token) const {
@@ -54,10 +70,7 @@ absl::Status GraphStore::release_graph(const std::string& token) {
 }
 
 absl::StatusOr<std::filesystem::path> GraphStore::get_path(const std::string& token) const {
-  if (token.size() != kTokenLength || token.find_first_not_of("0123456789abcdef") != std::string::npos) {
-    return absl::InvalidArgumentError(
-        fmt::format("a submit token must be {} lowercase hexadecimal digits", kTokenLength));
-  }
+  HANDOFF_RETURN_IF_ERROR(check_graph_token(token));
   return directory_ / token;
 }
 

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <set>
 #include <string>
@@ -12,7 +13,15 @@
 
 namespace handoff {
 
-// Thread-safe; every call blocks on the disk. A token that is not 32 lowercase hexadecimal digits is kInvalidArgument.
+using SharedBytes = std::shared_ptr<const std::string>;
+using GraphsByToken = std::map<std::string, SharedBytes>;
+
+// A token that is not 32 lowercase hexadecimal digits is kInvalidArgument.
+absl::Status check_graph_token(const std::string& token);
+// Returns kAlreadyExists.
+absl::Status make_token_conflict_error(const std::string& token);
+
+// Thread-safe; every call blocks on the disk and checks its token.
 // Graphs are reference-counted, because submits that repeat a token overlap with the release of an earlier one.
 class GraphStore {
  public:
@@ -25,6 +34,9 @@ class GraphStore {
   // On success the graph is durable and has one more reference. A stored graph is never replaced:
   // other bytes for its token are kAlreadyExists.
   absl::Status store_graph(const std::string& token, std::string_view bytes);
+
+  // For a copy of another store, which has counted the references. On success the graph is durable.
+  absl::Status replace_graph(const std::string& token, std::string_view bytes);
 
   absl::StatusOr<std::string> load_graph(const std::string& token) const;
 

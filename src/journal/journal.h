@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "journal/journal_backend.h"
 #include "journal/segment.h"
 
 namespace handoff {
@@ -21,21 +22,10 @@ struct JournalOptions {
   bool sync_each_record = false;
 };
 
-// Cumulative since construction.
-struct JournalMetrics {
-  uint64_t record_count = 0;
-  uint64_t payload_bytes = 0;
-  uint64_t sync_count = 0;
-  TimeUs sync_time_us = 0;
-  uint64_t snapshot_count = 0;
-};
-
 // Thread-safe, except that one thread makes all calls to append_record, start_snapshot and close. After the first
 // failed write or sync, the durable position stops advancing and get_status returns the error.
 class Journal {
  public:
-  using SnapshotEncoder = std::function<std::string()>;
-
   // `segment` comes from recover_journal. `notify` is called on a journal thread whenever the durable position or the
   // status has changed.
   Journal(Segment segment, const JournalOptions& options, std::function<void()> notify);

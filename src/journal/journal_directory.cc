@@ -74,24 +74,40 @@ absl::StatusOr<Segment> replay_segments(const std::filesystem::path& directory, 
   return *std::move(segment);
 }
 
+uint64_t find_snapshot_position(const std::vector<std::string>& names) {
+  const std::vector<uint64_t> positions = parse_positions(names, kSnapshotPrefix);
+  return positions.empty() ? 0 : positions.back();
+}
+
+// Returns the last segment.
+absl::StatusOr<Segment> read_files(const std::filesystem::path& directory, const std::vector<std::string>& names,
+                                   const RecoveryHandlers& handlers) {
+  const uint64_t snapshot_position = find_snapshot_position(names);
+  if (!parse_positions(names, kSnapshotPrefix).empty()) {
+    HANDOFF_RETURN_IF_ERROR(restore_snapshot(directory, snapshot_position, handlers));
+  }
+  return replay_segments(directory, snapshot_position, parse_positions(names, kSegmentPrefix), handlers.replay_record);
+}
+
 }  // namespace
 
 absl::StatusOr<Segment> recover_journal(const std::filesystem::path& directory, const RecoveryHandlers& handlers) {
   HANDOFF_RETURN_IF_ERROR(make_directory_durably(directory));
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory));
-  const std::vector<uint64_t> snapshots = parse_positions(names, kSnapshotPrefix);
-  const std::vector<uint64_t> segments = parse_positions(names, kSegmentPrefix);
-  if (snapshots.empty() && segments.empty()) return create_segment(directory, 1);
-
-  const uint64_t snapshot_position = snapshots.empty() ? 0 : snapshots.back();
-  if (!snapshots.empty()) HANDOFF_RETURN_IF_ERROR(restore_snapshot(directory, snapshot_position, handlers));
-  HANDOFF_ASSIGN_OR_RETURN(Segment segment,
-                           replay_segments(directory, snapshot_position, segments, handlers.replay_record));
-
+  if (parse_positions(names, kSnapshotPrefix).empty() && parse_positions(names, kSegmentPrefix).empty()) {
+    return create_segment(directory, 1);
+  }
+  HANDOFF_ASSIGN_OR_RETURN(Segment segment, read_files(directory, names, handlers));
   HANDOFF_RETURN_IF_ERROR(segment.truncate_tail());
-  HANDOFF_RETURN_IF_ERROR(remove_obsolete_files(directory, snapshot_position));
+  HANDOFF_RETURN_IF_ERROR(remove_obsolete_files(directory, find_snapshot_position(names)));
   HANDOFF_RETURN_IF_ERROR(remove_temporary_files(directory));
   return segment;
+}
+
+absl::StatusOr<uint64_t> read_journal(const std::filesystem::path& directory, const RecoveryHandlers& handlers) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory));
+  HANDOFF_ASSIGN_OR_RETURN(const Segment segment, read_files(directory, names, handlers));
+  return segment.get_next_position() - 1;
 }
 
 absl::StatusOr<Segment> create_segment(const std::filesystem::path& directory, uint64_t first_position) {

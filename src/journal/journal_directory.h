@@ -18,6 +18,9 @@ struct RecoveryHandlers {
 // missing `directory` becomes a new journal. Modifies nothing if the journal is corrupt.
 absl::StatusOr<Segment> recover_journal(const std::filesystem::path& directory, const RecoveryHandlers& handlers);
 
+// Like recover_journal for a journal that another object appends to: only reads it, and returns its last position.
+absl::StatusOr<uint64_t> read_journal(const std::filesystem::path& directory, const RecoveryHandlers& handlers);
+
 absl::StatusOr<Segment> create_segment(const std::filesystem::path& directory, uint64_t first_position);
 
 // Stores the state after the record at `position` and removes the files that this makes obsolete. Requires a segment

@@ -159,6 +159,10 @@ absl::StatusOr<std::vector<FileDescriptor>> bind_address(asio::io_context& io_co
 
 }  // namespace
 
+Address choose_listen_address(const Address& public_address) {
+  return is_loopback_host(public_address.host) ? public_address : Address{get_wildcard_host(), public_address.port};
+}
+
 absl::StatusOr<std::shared_ptr<Listener>> Listener::listen(asio::io_context& io_context, const TlsContext& tls,
                                                            const Address& address, AcceptCallback on_accept,
                                                            const ListenerOptions& options) {

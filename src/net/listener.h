@@ -13,6 +13,9 @@ struct ListenerOptions {
   size_t max_unauthenticated_count = 1024;
 };
 
+// Returns the port of `public_address` on the interfaces that can serve that address.
+Address choose_listen_address(const Address& public_address);
+
 // Accepts TCP connections and passes on those that authenticate. Destruction stops listening, and must happen before
 // that of the io_context. Not thread-safe.
 class Listener {

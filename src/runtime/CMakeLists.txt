@@ -1,1 +1,1 @@
-add_handoff_library(runtime handoff_store handoff_transfer handoff_net)
+add_handoff_library(runtime handoff_discovery handoff_store handoff_transfer handoff_net)

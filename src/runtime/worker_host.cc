@@ -25,6 +25,8 @@ WorkerHost::WorkerHost(WorkerResources& resources)
       worker_(resources.config, resources.directory_state, get_time_us()),
       loop_(resources.config.cpus, [this](Event event) { handle_event(std::move(event)); }),
       replicas_(loop_, *resources.store, resources.skip_sync, resources.log_capacity_bytes),
+      locator_(loop_.io_context, tls_, resources.access,
+               [this] { handle_close(absl::UnavailableError("the group has a new leader")); }),
       signals_(loop_.io_context, resources.signals.release()),
       supervisor_socket_(loop_.io_context, resources.supervisor->get_descriptor()),
       timer_(loop_.io_context) {}
@@ -110,18 +112,20 @@ void WorkerHost::apply_effects() {
 }
 
 void WorkerHost::apply_effect(const Connect& /*effect*/) {
-  connection_ = Connection::connect(loop_.io_context, tls_, resources_.access.schedulers.front(), PeerRole::kWorker,
-                                    {.on_connected = [this] { handle_event(Connected{get_data_address()}); },
-                                     .on_frame = [this](std::string_view frame) { handle_frame(frame); },
-                                     .on_closed = [this](const absl::Status& cause) { handle_close(cause); }},
-                                    {.max_frame_bytes = kMaxSchedulerFrameBytes});
+  locator_.locate_scheduler([this](const Address& address) {
+    scheduler_address_ = address;
+    connection_ = Connection::connect(loop_.io_context, tls_, address, PeerRole::kWorker,
+                                      {.on_connected = [this] { handle_event(Connected{get_data_address()}); },
+                                       .on_frame = [this](std::string_view frame) { handle_frame(frame); },
+                                       .on_closed = [this](const absl::Status& cause) { handle_close(cause); }},
+                                      {.max_frame_bytes = kMaxSchedulerFrameBytes});
+  });
 }
 
 std::string WorkerHost::get_data_address() {
   const Address& bound_address = replicas_.get_data_port().get_address();
-  return format_addresses(choose_data_addresses(bound_address, resources_.advertised_address,
-                                                resources_.access.schedulers.front(), *connection_),
-                          ",");
+  return format_addresses(
+      choose_data_addresses(bound_address, resources_.advertised_address, scheduler_address_, *connection_), ",");
 }
 
 void WorkerHost::handle_frame(std::string_view frame) {
@@ -135,13 +139,14 @@ void WorkerHost::handle_frame(std::string_view frame) {
 
 void WorkerHost::handle_close(const absl::Status& cause) {
   if (std::exchange(last_connection_error_, get_message(cause)) != get_message(cause)) {
-    log_warning("scheduler {}: {}", format_address(resources_.access.schedulers.front()), get_message(cause));
+    log_warning("scheduler {}: {}", format_address(scheduler_address_), get_message(cause));
   }
   apply_effect(Disconnect{});
   handle_event(Disconnected{});
 }
 
 void WorkerHost::apply_effect(const Disconnect& /*effect*/) {
+  locator_.cancel_request();
   if (connection_ != nullptr) std::exchange(connection_, nullptr)->close();
 }
 

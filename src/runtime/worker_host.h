@@ -7,6 +7,7 @@
 #include <optional>
 #include <thread>
 
+#include "discovery/scheduler_locator.h"
 #include "net/access_file.h"
 #include "net/connection.h"
 #include "runtime/attempt_host.h"
@@ -63,6 +64,8 @@ class WorkerHost {
   EventLoop loop_;
   ReplicaHost replicas_;
   std::optional<AttemptHost> attempts_;
+  SchedulerLocator locator_;
+  Address scheduler_address_;
   std::shared_ptr<Connection> connection_;
   std::string last_connection_error_;
   asio::posix::stream_descriptor signals_;

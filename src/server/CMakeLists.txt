@@ -1,1 +1,1 @@
-add_handoff_library(server handoff_dashboard handoff_journal handoff_net handoff_protocol handoff_scheduler)
+add_handoff_library(server handoff_dashboard handoff_group handoff_journal handoff_net handoff_protocol handoff_scheduler)

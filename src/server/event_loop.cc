@@ -39,16 +39,15 @@ TimeUs get_flush_delay_us(const ConnectionTable& connections) {
 
 }  // namespace
 
-EventLoop::EventLoop(asio::io_context& io_context, Scheduler& scheduler, GraphStore& graphs, Segment segment,
-                     const JournalOptions& journal_options, TimeUs lease_us)
+EventLoop::EventLoop(asio::io_context& io_context, Scheduler& scheduler, const JournalOpener& open_journal,
+                     TimeUs lease_us, bool has_record_per_message)
     : io_context_(io_context),
       scheduler_(scheduler),
-      graphs_(graphs),
       lease_us_(lease_us),
-      has_record_per_message_(journal_options.sync_each_record),
+      has_record_per_message_(has_record_per_message),
       connections_(this, scheduler.get_cluster_id()),
       tick_timer_(io_context),
-      journal_(std::move(segment), journal_options, [this] { notify_journal_progress(); }),
+      journal_(open_journal([this] { notify_journal_progress(); })),
       background_pool_(std::clamp(count_usable_cpus() / 2, 2U, 8U)) {}
 
 absl::Status EventLoop::run() {
@@ -58,7 +57,7 @@ absl::Status EventLoop::run() {
     run_turn();
     wait_for_next_turn();
   }
-  status_.Update(journal_.close());
+  status_.Update(journal_->close());
   HANDOFF_RETURN_IF_ERROR(status_);
   release_durable_effects();
   connections_.flush_connections(get_time_us(), std::numeric_limits<TimeUs>::max());
@@ -86,13 +85,15 @@ void EventLoop::handle_client_request(ConnectionId id, const pb::ClientRequest& 
 
 void EventLoop::handle_graph(ConnectionId id, std::string token, std::string graph_bytes) {
   asio::post(graph_pool_, [this, id, token = std::move(token), bytes = std::move(graph_bytes)] {
-    asio::post(io_context_, [this, id, token, job = store_and_prepare_job(graphs_, token, bytes)]() mutable {
+    asio::post(io_context_, [this, id, token, job = store_and_prepare_job(*journal_, token, bytes)]() mutable {
       finish_submit(id, token, std::move(job));
     });
   });
 }
 
 void EventLoop::finish_submit(ConnectionId id, const std::string& token, absl::StatusOr<std::shared_ptr<Job>> job) {
+  // The submitter repeats its request to the next leader.
+  if (absl::IsUnavailable(job.status()) && !journal_->get_status().ok()) return;
   if (!job.ok()) {
     log_warning("refused a submit: {}", get_message(job.status()));
     return connections_.send_client_error(id, get_message(job.status()));
@@ -109,7 +110,7 @@ void EventLoop::handle_disconnect(ConnectionId id) {
 }
 
 void EventLoop::run_tick() {
-  status_.Update(journal_.get_status());
+  status_.Update(journal_->get_status());
   // A tick would count a worker as silent whose heartbeat is unread or whose Hello is in the backlog. The scheduler
   // treats the missing ticks as its own pause, and starts a grace period.
   if (std::max(get_read_delay_us(), connections_.get_hello_delay_us()) < lease_us_ / 5) {
@@ -198,22 +199,26 @@ void EventLoop::apply_effects() {
   has_deferred_work_ = effects.has_deferred_work;
 
   if (!effects.journal_batch.empty()) {
-    const uint64_t position = journal_.append_record(std::move(effects.journal_batch));
+    const uint64_t position = journal_->append_record(std::move(effects.journal_batch));
     HANDOFF_CHECK(position == effects.journal_position, "the journal is at position={}, the scheduler at position={}",
                   position, effects.journal_position);
   }
   if (!effects.fatal_error.empty()) return status_.Update(absl::FailedPreconditionError(effects.fatal_error));
-  if (scheduler_.is_snapshot_due() && !journal_.is_snapshot_running()) {
-    journal_.start_snapshot(scheduler_.take_snapshot());
+  if ((scheduler_.is_snapshot_due() || journal_->is_snapshot_requested()) && !journal_->is_snapshot_running()) {
+    journal_->start_snapshot(scheduler_.take_snapshot());
   }
   for (const std::string& line : effects.log_lines) log_info("{}", line);
   for (BackgroundWork& work : effects.background_work) start_background_work(std::move(work));
-  for (OutgoingFrame& frame : effects.heartbeat_acks) connections_.queue_frame(std::move(frame));
   for (const OutgoingFrame& frame : effects.frames) {
     if (frame.close) connections_.stop_receiving(frame.connection);
   }
-  if (!effects.frames.empty() || !effects.released_graphs.empty()) {
-    held_effects_.push_back({effects.journal_position, std::move(effects.frames), std::move(effects.released_graphs)});
+  const bool has_held_effects = !effects.frames.empty() || !effects.released_graphs.empty();
+  if (!has_held_effects && effects.heartbeat_acks.empty()) return;
+  const uint64_t ticket = journal_->request_ticket(/*is_urgent=*/has_held_effects);
+  if (!effects.heartbeat_acks.empty()) held_heartbeat_acks_.push_back({0, ticket, std::move(effects.heartbeat_acks)});
+  if (has_held_effects) {
+    held_effects_.push_back(
+        {effects.journal_position, ticket, std::move(effects.frames), std::move(effects.released_graphs)});
   }
 }
 
@@ -230,18 +235,26 @@ void EventLoop::start_background_work(BackgroundWork work) {
 
 void EventLoop::release_durable_effects() {
   if (!status_.ok()) return;
-  const uint64_t durable_position = journal_.get_durable_position();
-  while (!held_effects_.empty() && held_effects_.front().journal_position <= durable_position) {
-    for (OutgoingFrame& frame : held_effects_.front().frames) connections_.queue_frame(std::move(frame));
-    for (std::string& token : held_effects_.front().released_graphs) {
+  release_effects(held_heartbeat_acks_);
+  release_effects(held_effects_);
+  flush_connections();
+}
+
+void EventLoop::release_effects(std::deque<HeldEffects>& queue) {
+  if (queue.empty()) return;
+  const uint64_t durable_position = journal_->get_durable_position();
+  const uint64_t confirmed_ticket = journal_->get_confirmed_ticket();
+  while (!queue.empty() && queue.front().journal_position <= durable_position &&
+         queue.front().ticket <= confirmed_ticket) {
+    for (OutgoingFrame& frame : queue.front().frames) connections_.queue_frame(std::move(frame));
+    for (std::string& token : queue.front().released_graphs) {
       asio::post(graph_pool_, [this, token = std::move(token)] {
-        const absl::Status status = graphs_.release_graph(token);
+        const absl::Status status = journal_->release_graph(token);
         if (!status.ok()) log_warning("a stored graph remains until the next start: {}", get_message(status));
       });
     }
-    held_effects_.pop_front();
+    queue.pop_front();
   }
-  flush_connections();
 }
 
 void EventLoop::wait_for_next_turn() {

@@ -9,8 +9,7 @@
 #include <mutex>
 #include <optional>
 
-#include "journal/graph_store.h"
-#include "journal/journal.h"
+#include "journal/journal_backend.h"
 #include "scheduler/scheduler.h"
 #include "server/connection_table.h"
 #include "server/turn_pacer.h"
@@ -29,12 +28,16 @@ struct EventLoopMetrics {
 };
 
 // A turn handles the input of every readable connection, takes the effects once, and queues their record in the
-// journal. Their frames are held until that record is durable. Not thread-safe: belongs to the thread that calls `run`.
+// journal. Their frames are held until that record is durable, and until the journal has confirmed that no other
+// scheduler has taken over. Not thread-safe: belongs to the thread that calls `run`.
 class EventLoop final : private ConnectionHandler {
  public:
-  // `scheduler` and `segment` come from restore_scheduler. The references must outlive the loop.
-  EventLoop(asio::io_context& io_context, Scheduler& scheduler, GraphStore& graphs, Segment segment,
-            const JournalOptions& journal_options, TimeUs lease_us);
+  // The journal calls `notify`, on any thread, when it has made progress.
+  using JournalOpener = std::function<std::unique_ptr<JournalBackend>(std::function<void()> notify)>;
+
+  // `scheduler` has been restored from the journal and started. The references must outlive the loop.
+  EventLoop(asio::io_context& io_context, Scheduler& scheduler, const JournalOpener& open_journal, TimeUs lease_us,
+            bool has_record_per_message = false);
 
   void add_connection(std::shared_ptr<Connection> connection) { connections_.add_connection(std::move(connection)); }
 
@@ -43,12 +46,13 @@ class EventLoop final : private ConnectionHandler {
   void request_stop() { is_stopping_ = true; }
 
   const EventLoopMetrics& get_metrics() const { return metrics_; }
-  const Journal& get_journal() const { return journal_; }
+  const JournalBackend& get_journal() const { return *journal_; }
   const ConnectionTable& get_connections() const { return connections_; }
 
  private:
   struct HeldEffects {
     uint64_t journal_position = 0;
+    uint64_t ticket = 0;
     std::vector<OutgoingFrame> frames;
     std::vector<std::string> released_graphs;
   };
@@ -72,6 +76,7 @@ class EventLoop final : private ConnectionHandler {
   void apply_effects();
   void start_background_work(BackgroundWork work);
   void release_durable_effects();
+  void release_effects(std::deque<HeldEffects>& queue);
   // Ignores the connections until next_turn_us_, and meanwhile sends the frames that become durable.
   void wait_for_next_turn();
   // Called on a journal thread.
@@ -79,13 +84,13 @@ class EventLoop final : private ConnectionHandler {
 
   asio::io_context& io_context_;
   Scheduler& scheduler_;
-  GraphStore& graphs_;
   const TimeUs lease_us_;
   const bool has_record_per_message_;
   ConnectionTable connections_;
   asio::steady_timer tick_timer_;
   TimeUs next_tick_us_ = 0;
   std::deque<HeldEffects> held_effects_;
+  std::deque<HeldEffects> held_heartbeat_acks_;  // They wait only for their ticket.
   absl::Status status_;
   bool is_stopping_ = false;
   EventLoopMetrics metrics_;
@@ -105,7 +110,7 @@ class EventLoop final : private ConnectionHandler {
   std::condition_variable pause_interrupted_;
 
   // The members with threads come last, so that they stop first.
-  Journal journal_;
+  const std::unique_ptr<JournalBackend> journal_;
   asio::thread_pool background_pool_;
   asio::thread_pool graph_pool_{4};
 };

@@ -2,6 +2,11 @@
 
 #include <sys/resource.h>
 
+#include <asio/packaged_task.hpp>
+#include <asio/post.hpp>
+
+#include "base/file.h"
+
 namespace handoff {
 namespace {
 
@@ -74,8 +79,6 @@ void add_failures(const Scheduler& scheduler, Sample& sample) {
   }
 }
 
-}  // namespace
-
 Sample take_sample(const Scheduler& scheduler, const EventLoop& loop) {
   Sample sample{.time_us = get_time_us(), .metrics = collect_metrics(scheduler.get_metrics(), loop)};
   pb::ClientRequest request;
@@ -85,6 +88,24 @@ Sample take_sample(const Scheduler& scheduler, const EventLoop& loop) {
   sample.workers = std::move(*scheduler.answer_query(request).mutable_workers());
   add_failures(scheduler, sample);
   return sample;
+}
+
+}  // namespace
+
+Dashboard::SampleRequester make_sample_requester(asio::io_context& io_context, const Scheduler& scheduler,
+                                                 const EventLoop& loop) {
+  return [&] {
+    return asio::post(io_context, std::packaged_task<Sample()>([&] { return take_sample(scheduler, loop); }));
+  };
+}
+
+absl::StatusOr<std::unique_ptr<Dashboard>> start_dashboard(const ServerOptions& options,
+                                                           Dashboard::SampleRequester request_sample) {
+  if (options.http_address != "off") {
+    return Dashboard::start(options.http_address, options.state_directory, std::move(request_sample));
+  }
+  HANDOFF_RETURN_IF_ERROR(remove_recursively(options.state_directory / Dashboard::kUrlFileName));
+  return nullptr;
 }
 
 }  // namespace handoff

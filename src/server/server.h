@@ -16,6 +16,7 @@ struct ServerOptions {
   std::filesystem::path access_path;
   std::filesystem::path state_directory;  // Created if it does not exist.
   // HOST:PORT. Empty: the port of the access file's address, on the interfaces that can serve that address.
+  // For a group, it also tells which member this is.
   std::string listen_address;
   // HOST:PORT of the dashboard and /metrics, or "off". Empty: loopback, on port 7071 or, if that is taken, on a free
   // port. The URL, with its token, is written to `dashboard-url` in the state directory.

@@ -11,6 +11,33 @@
 #include "journal/journal_directory.h"
 
 namespace handoff {
+namespace {
+
+RecoveryHandlers make_recovery_handlers(Scheduler& scheduler) {
+  return {.restore_snapshot = std::bind_front(&Scheduler::restore_snapshot, &scheduler),
+          .replay_record = std::bind_front(&Scheduler::replay_batch, &scheduler)};
+}
+
+// Starts `scheduler`, whose replay up to `position` began at `start_us`. Passes each graph that it needs to `on_graph`.
+absl::Status start_scheduler(Scheduler& scheduler, const GraphStore& graphs, uint64_t position, TimeUs start_us,
+                             const std::function<void(const std::string& token, std::string bytes)>& on_graph) {
+  const TimeUs replay_time_us = get_time_us() - start_us;
+  size_t graph_count = 0;
+  const auto load_graph = [&](const std::string& token) -> absl::StatusOr<std::shared_ptr<const JobGraph>> {
+    HANDOFF_ASSIGN_OR_RETURN(std::string bytes, graphs.load_graph(token));
+    auto graph = JobGraph::parse(bytes);
+    on_graph(token, std::move(bytes));
+    ++graph_count;
+    return graph;
+  };
+  scheduler.set_time(get_time_us(), get_unix_time_ms());
+  HANDOFF_RETURN_IF_ERROR(scheduler.start(generate_random_id(), load_graph));
+  log_info("restored journal_position={} and graph_count={} in {} (replay {})", position, graph_count,
+           format_duration(get_time_us() - start_us), format_duration(replay_time_us));
+  return absl::OkStatus();
+}
+
+}  // namespace
 
 absl::StatusOr<FileDescriptor> lock_state_directory(const std::filesystem::path& directory) {
   HANDOFF_RETURN_IF_ERROR(make_private_directory(directory, {"lock", "journal", "graphs", "dashboard-*"}));
@@ -20,31 +47,31 @@ absl::StatusOr<FileDescriptor> lock_state_directory(const std::filesystem::path&
 absl::StatusOr<Segment> restore_scheduler(const std::filesystem::path& journal_directory, GraphStore& graphs,
                                           Scheduler& scheduler) {
   const TimeUs start_us = get_time_us();
-  const RecoveryHandlers handlers{
-      .restore_snapshot = [&](std::string_view bytes,
-                              uint64_t position) { return scheduler.restore_snapshot(bytes, position); },
-      .replay_record = [&](std::string_view payload) { return scheduler.replay_batch(payload); }};
-  HANDOFF_ASSIGN_OR_RETURN(Segment segment, recover_journal(journal_directory, handlers));
-  const TimeUs replay_time_us = get_time_us() - start_us;
-
+  HANDOFF_ASSIGN_OR_RETURN(Segment segment, recover_journal(journal_directory, make_recovery_handlers(scheduler)));
   std::set<std::string> live_tokens;
-  const auto load_graph = [&](const std::string& token) -> absl::StatusOr<std::shared_ptr<const JobGraph>> {
-    live_tokens.insert(token);
-    HANDOFF_ASSIGN_OR_RETURN(const std::string bytes, graphs.load_graph(token));
-    return JobGraph::parse(bytes);
-  };
-  scheduler.set_time(get_time_us(), get_unix_time_ms());
-  HANDOFF_RETURN_IF_ERROR(scheduler.start(generate_random_id(), load_graph));
+  HANDOFF_RETURN_IF_ERROR(start_scheduler(scheduler, graphs, segment.get_next_position() - 1, start_us,
+                                          [&](const std::string& token, auto) { live_tokens.insert(token); }));
   HANDOFF_RETURN_IF_ERROR(graphs.remove_garbage(live_tokens));
-  log_info("restored journal_position={} and graph_count={} in {} (replay {})", segment.get_next_position() - 1,
-           live_tokens.size(), format_duration(get_time_us() - start_us), format_duration(replay_time_us));
   return segment;
 }
 
-absl::StatusOr<std::shared_ptr<Job>> store_and_prepare_job(GraphStore& graphs, const std::string& token,
+absl::StatusOr<RestoredJournal> restore_leader(const std::filesystem::path& state_directory, Scheduler& scheduler) {
+  const TimeUs start_us = get_time_us();
+  RestoredJournal restored;
+  HANDOFF_ASSIGN_OR_RETURN(restored.position,
+                           read_journal(state_directory / "journal", make_recovery_handlers(scheduler)));
+  const auto keep_graph = [&](const std::string& token, std::string bytes) {
+    restored.graphs[token] = std::make_shared<const std::string>(std::move(bytes));
+  };
+  HANDOFF_RETURN_IF_ERROR(
+      start_scheduler(scheduler, GraphStore(state_directory / "graphs"), restored.position, start_us, keep_graph));
+  return restored;
+}
+
+absl::StatusOr<std::shared_ptr<Job>> store_and_prepare_job(JournalBackend& journal, const std::string& token,
                                                            std::string_view graph_bytes) {
   HANDOFF_ASSIGN_OR_RETURN(std::shared_ptr<const JobGraph> graph, JobGraph::parse(graph_bytes));
-  auto store_status = std::async(std::launch::async, [&] { return graphs.store_graph(token, graph_bytes); });
+  auto store_status = std::async(std::launch::async, [&] { return journal.store_graph(token, graph_bytes); });
   std::shared_ptr<Job> job = prepare_job(std::move(graph));
   HANDOFF_RETURN_IF_ERROR(add_context(store_status.get(), "the scheduler cannot store the job"));
   return job;

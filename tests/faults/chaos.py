@@ -15,6 +15,7 @@ from pathlib import Path
 
 from check_history import add_requirement_argument, report_history
 from fault_cluster import LEASE_SECONDS, FaultCluster
+from group_cluster import GroupCluster
 from harness import BINARY, wait_until
 from history import SCHEDULER, History
 from load import Client, add_load_arguments, flip_last_bit
@@ -97,7 +98,9 @@ class Chaos:
         while not self._is_load_finished.wait(generator.uniform(0, 2 * gap_seconds)) and time.monotonic() < deadline:
             target = generator.choice(targets)
             seconds = generator.choice([0.05, 0.3, 1, 1.3, 2.5]) * LEASE_SECONDS * generator.uniform(0.8, 1.2)
-            if target == SCHEDULER:
+            if target == SCHEDULER and isinstance(self._cluster, GroupCluster):
+                self._cluster.inject_member_fault(generator, seconds)
+            elif target == SCHEDULER:
                 self._inject_scheduler_fault(generator.choice(["kill", "kill", "hang"]), seconds)
             else:
                 kinds = [*KILL_KINDS, "hang", "both", "inbound", "outbound", "cut", "drain", "slow"]
@@ -162,6 +165,7 @@ def parse_arguments(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument(
         "--scheduler-gap-factor", type=float, default=3, help="the same for the scheduler, as a multiple"
     )
+    parser.add_argument("--schedulers", type=int, choices=[1, 3], default=1, help="3 for a group")
     parser.add_argument("--scheduler-option", action="append", default=[], help="passed on; repeatable")
     add_load_arguments(parser)
     add_requirement_argument(parser)
@@ -170,7 +174,7 @@ def parse_arguments(arguments: list[str]) -> argparse.Namespace:
 
 def main() -> int:
     options = parse_arguments(sys.argv[1:])
-    cluster = FaultCluster(options.directory.resolve())
+    cluster = (GroupCluster if options.schedulers > 1 else FaultCluster)(options.directory.resolve())
     try:
         return report_history(Chaos(cluster, options).run(), options.require)
     finally:

@@ -28,17 +28,19 @@ class Direction:
 
 
 class Proxy:
-    def __init__(self, server_port: int) -> None:
+    def __init__(self, *server_ports: int) -> None:
+        """Each of `server_ports` gets one of `addresses`. They share the settings."""
         self.to_server = Direction()
         self.to_client = Direction()
         self.is_refusing = False
-        self._server_port = server_port
-        self._listener = socket.create_server(("127.0.0.1", 0))
+        self._listeners = [socket.create_server(("127.0.0.1", 0)) for _ in server_ports]
         self._sockets: set[socket.socket] = set()
         self._lock = threading.Lock()
         self._rate_lock = threading.Lock()
-        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
-        threading.Thread(target=self._accept_connections, daemon=True).start()
+        self.addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in self._listeners]
+        self.address = self.addresses[0]
+        for arguments in zip(self._listeners, server_ports, strict=True):
+            threading.Thread(target=self._accept_connections, args=arguments, daemon=True).start()
 
     def hold(self) -> None:
         self.to_server.is_held = self.to_client.is_held = True
@@ -56,18 +58,19 @@ class Proxy:
                     connection.shutdown(socket.SHUT_RDWR)
 
     def close(self) -> None:
-        self._listener.shutdown(socket.SHUT_RDWR)
+        for listener in self._listeners:
+            listener.shutdown(socket.SHUT_RDWR)
         self.cut_connections()
         self.release()
 
-    def _accept_connections(self) -> None:
-        with self._listener, contextlib.suppress(OSError):
+    def _accept_connections(self, listener: socket.socket, server_port: int) -> None:
+        with listener, contextlib.suppress(OSError):
             while True:
-                threading.Thread(target=self._forward, args=(self._listener.accept()[0],), daemon=True).start()
+                threading.Thread(target=self._forward, args=(listener.accept()[0], server_port), daemon=True).start()
 
-    def _forward(self, client: socket.socket) -> None:
+    def _forward(self, client: socket.socket, server_port: int) -> None:
         with client, socket.socket() as server:
-            if self.is_refusing or server.connect_ex(("127.0.0.1", self._server_port)) != 0:
+            if self.is_refusing or server.connect_ex(("127.0.0.1", server_port)) != 0:
                 return
             with self._lock:
                 self._sockets |= {client, server}

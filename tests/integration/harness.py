@@ -93,9 +93,13 @@ class Cluster:
         self._processes: list[subprocess.Popen[bytes]] = []
         self._scheduler_arguments: tuple[Argument, ...] = ()
         self._job_file_count = 0
-        self._port_reservation = reserve_port()
-        self.address = f"127.0.0.1:{self._port_reservation.getsockname()[1]}"
+        self._port_reservations: list[socket.socket] = []
+        self.address = self.reserve_address()
         run_handoff("access", "create", "--scheduler", self.address, "--output", self.access_file)
+
+    def reserve_address(self) -> str:
+        self._port_reservations.append(reserve_port())
+        return f"127.0.0.1:{self._port_reservations[-1].getsockname()[1]}"
 
     def spawn(self, log_name: str, *arguments: Argument) -> subprocess.Popen[bytes]:
         """Starts a command in the background. close() ends it."""
@@ -196,7 +200,8 @@ class Cluster:
             process.send_signal(signal.SIGKILL)
         for process in self._processes:
             process.wait()
-        self._port_reservation.close()
+        for reservation in self._port_reservations:
+            reservation.close()
         for path in sorted(self.directory.glob("*.log")):
             text = path.read_text(errors="replace")
             print(f"---- {path}\n{text[-4000:]}")

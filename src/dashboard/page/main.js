@@ -43,6 +43,18 @@ let visibleWorkerCount = PAGE_SIZE;
 
 const countWorkers = (...states) => view.workers.filter((worker) => states.includes(worker.status.state)).length;
 
+function renderSchedulers() {
+  findElement("group").hidden = view.schedulers.length === 0;
+  const rows = view.schedulers.map(({ address, state, journal_position: position }) =>
+    createRow(address, ["Address", "State", "Journal position"],
+      [address, createElement("span", state, state), state === "unreachable" ? "–" : formatCount(position)]));
+  patchChildren(findElement("schedulers"), rows);
+  // Only the leader runs a scheduler, and so only it has metrics.
+  const isFollower = view.schedulers.length > 0 && Object.keys(view.metrics).length === 0;
+  findElement("follower-note").hidden = !isFollower;
+  findElement("leader-view").hidden = isFollower;
+}
+
 function renderTotals() {
   const createTile = (label, text, className = "") =>
     createElement("div", "card", createElement("span", "muted", label), createElement("strong", className, text));
@@ -136,6 +148,7 @@ async function refreshView() {
     view = newView;
     sampleTimeMs = Date.now() - 1000 * view.age_seconds;
     renderTotals();
+    renderSchedulers();
     renderJobs();
     renderWorkers();
   }

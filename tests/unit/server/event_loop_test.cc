@@ -10,6 +10,7 @@
 #include "base/file.h"
 #include "base/random.h"
 #include "fake_connection.h"
+#include "journal/local_journal.h"
 #include "server/state_directory.h"
 
 namespace handoff {
@@ -34,8 +35,11 @@ class EventLoopTest : public testing::Test {
   void create_loop(TimeUs lease_us) {
     ASSERT_TRUE(make_directories(directory_).ok());
     scheduler_.emplace(SchedulerOptions{.lease_us = lease_us});
-    loop_.emplace(io_context_, *scheduler_, graphs_,
-                  restore_scheduler(directory_ / "journal", graphs_, *scheduler_).value(), JournalOptions{}, lease_us);
+    Segment segment = restore_scheduler(directory_ / "journal", graphs_, *scheduler_).value();
+    const auto open_journal = [&](std::function<void()> notify) {
+      return std::make_unique<LocalJournal>(graphs_, std::move(segment), JournalOptions{}, std::move(notify));
+    };
+    loop_.emplace(io_context_, *scheduler_, open_journal, lease_us);
   }
 
   std::shared_ptr<FakeConnection> add_connection() {

@@ -1,0 +1,1 @@
+add_handoff_library(discovery handoff_net handoff_protocol)

@@ -1,0 +1,54 @@
+#include "discovery/scheduler_locator.h"
+
+#include "base/log.h"
+
+namespace handoff {
+
+SchedulerLocator::SchedulerLocator(asio::io_context& io_context, const TlsContext& tls, Access access,
+                                   std::function<void()> on_new_term)
+    : io_context_(io_context),
+      tls_(tls),
+      access_(std::move(access)),
+      on_new_term_(std::move(on_new_term)),
+      next_reload_us_(get_time_us() + kAccessReloadIntervalUs) {}
+
+void SchedulerLocator::locate_scheduler(std::function<void(const Address&)> on_located) {
+  cancel_request();
+  if (get_time_us() >= next_reload_us_ && !(watcher_ && watcher_->get_leader())) {
+    next_reload_us_ = get_time_us() + kAccessReloadIntervalUs;
+    access_ = reload_access(access_);
+    for (size_t index = 0; watcher_ && index < kGroupSize; ++index) {
+      const absl::Status& error = watcher_->get_error(index);
+      if (absl::IsUnauthenticated(error)) log_warning("scheduler {}", get_message(error));
+    }
+  }
+  if (!access_.is_group()) {
+    watcher_.reset();
+    return on_located(access_.schedulers.front());
+  }
+  if (!watcher_) {
+    watcher_.emplace(io_context_, tls_, access_,
+                     MemberWatcherOptions{.on_change = [this](size_t) { handle_change(); }});
+  }
+  on_located_ = std::move(on_located);
+  handle_change();
+}
+
+void SchedulerLocator::cancel_request() {
+  on_located_ = nullptr;
+  located_term_ = 0;
+}
+
+void SchedulerLocator::handle_change() {
+  const std::optional<Leader> leader = watcher_ ? watcher_->get_leader() : std::nullopt;
+  if (!leader) return;
+  if (on_located_) {
+    located_term_ = leader->term;
+    std::exchange(on_located_, nullptr)(leader->address);
+  } else if (located_term_ != 0 && leader->term > located_term_) {
+    located_term_ = 0;
+    on_new_term_();
+  }
+}
+
+}  // namespace handoff

@@ -1,0 +1,34 @@
+// Tells a worker where to connect: to the single scheduler, or to the leader of the group.
+#pragma once
+
+#include "discovery/member_watcher.h"
+
+namespace handoff {
+
+// Follows changes of the access file's addresses, including that from one scheduler to a group. Not thread-safe.
+class SchedulerLocator {
+ public:
+  // `on_new_term` runs when a leader announces a later term than that of the last located address. A connection to a
+  // machine that has vanished would not fail by itself until the lease had lapsed.
+  SchedulerLocator(asio::io_context& io_context, const TlsContext& tls, Access access,
+                   std::function<void()> on_new_term);
+
+  // Calls `on_located` once the address is known, which may be at once. Replaces an earlier request.
+  void locate_scheduler(std::function<void(const Address&)> on_located);
+  // Drops the request, and the interest in later terms.
+  void cancel_request();
+
+ private:
+  void handle_change();
+
+  asio::io_context& io_context_;
+  const TlsContext tls_;
+  Access access_;
+  const std::function<void()> on_new_term_;
+  std::function<void(const Address&)> on_located_;
+  std::optional<MemberWatcher> watcher_;
+  uint64_t located_term_ = 0;
+  TimeUs next_reload_us_ = 0;
+};
+
+}  // namespace handoff

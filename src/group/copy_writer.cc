@@ -1,0 +1,38 @@
+#include "group/copy_writer.h"
+
+namespace handoff {
+
+CopyWriter::CopyWriter(std::unique_ptr<JournalCopy> copy, TimeUs fsync_delay_us, ProgressCallback on_progress)
+    : copy_(std::move(copy)),
+      fsync_delay_us_(fsync_delay_us),
+      on_progress_(std::move(on_progress)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void CopyWriter::queue_command(CopyCommand command) {
+  {
+    const std::lock_guard lock(mutex_);
+    queue_.push_back(std::move(command));
+  }
+  queue_changed_.notify_one();
+}
+
+void CopyWriter::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "journal");
+  while (!stop.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    if (!queue_changed_.wait(lock, stop, [this] { return !queue_.empty(); })) return;
+    std::vector<CopyCommand> commands = std::exchange(queue_, {});
+    lock.unlock();
+    const size_t command_count = commands.size();
+    const uint64_t earlier_position = copy_->get_state().version.position();
+    if (const absl::Status status = copy_->apply_commands(std::move(commands)); !status.ok()) {
+      return on_progress_(add_context(status, "cannot write the journal"), command_count);
+    }
+    if (copy_->get_state().version.position() != earlier_position) {
+      std::this_thread::sleep_for(std::chrono::microseconds(fsync_delay_us_));
+    }
+    on_progress_(copy_->get_state(), command_count);
+  }
+}
+
+}  // namespace handoff

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "group/journal_copy.h"
+
+namespace handoff {
+
+// Drives a JournalCopy on a thread of its own, with group commit. Destruction discards the queued commands.
+class CopyWriter {
+ public:
+  // Called on that thread after each batch. An error is final.
+  using ProgressCallback = std::function<void(absl::StatusOr<CopyState> state, size_t command_count)>;
+
+  // `fsync_delay_us` is for benchmarks; see ServerOptions.
+  CopyWriter(std::unique_ptr<JournalCopy> copy, TimeUs fsync_delay_us, ProgressCallback on_progress);
+
+  void queue_command(CopyCommand command);
+
+ private:
+  void run(const std::stop_token& stop);
+
+  const std::unique_ptr<JournalCopy> copy_;
+  const TimeUs fsync_delay_us_;
+  const ProgressCallback on_progress_;
+  std::mutex mutex_;
+  std::vector<CopyCommand> queue_;  // Guarded by mutex_.
+  std::condition_variable_any queue_changed_;
+  std::jthread thread_;
+};
+
+}  // namespace handoff

@@ -1,0 +1,244 @@
+#include "group/etcd_consensus.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <limits>
+
+#include "base/child_process.h"
+#include "base/file.h"
+#include "net/access_file.h"
+
+namespace handoff {
+namespace {
+
+constexpr char kLogKey[] = "log";
+constexpr std::string_view kClientSocketName = "client:0";
+constexpr TimeUs kPollIntervalUs = 50 * kMillisecond;
+constexpr TimeUs kCallTimeoutUs = 5 * kSecond;
+constexpr size_t kQuotedLogBytes = 600;
+
+// etcd requires the form HOST:PORT, and takes it as a path relative to its working directory. So the same URL leads to
+// etcd itself on one member and to a tunnel on the others, and etcd knows no network address.
+std::string get_peer_socket_name(size_t index) { return fmt::format("127.0.0.1:{}", index + 1); }
+
+std::string get_peer_url(size_t index) { return "unix://" + get_peer_socket_name(index); }
+
+}  // namespace
+
+absl::StatusOr<std::filesystem::path> find_etcd_program() {
+  const char* const search_path = std::getenv("PATH");
+  const std::vector<std::string> directories = absl::StrSplit(search_path != nullptr ? search_path : "/usr/bin", ':');
+  for (const std::string& directory : directories) {
+    const std::filesystem::path program = std::filesystem::path(directory) / "etcd";
+    std::error_code error;
+    if (is_regular_file(program, error) && access(program.c_str(), X_OK) == 0) return absolute(program, error);
+  }
+  return absl::NotFoundError(
+      "a group of schedulers needs the program etcd, which is not on PATH; on Debian, run `apt-get install "
+      "etcd-server`");
+}
+
+EtcdConsensus::EtcdConsensus(asio::io_context& io_context, EtcdOptions options)
+    : io_context_(io_context),
+      options_(std::move(options)),
+      directory_(options_.state_directory / "etcd"),
+      log_path_(options_.state_directory / "etcd.log"),
+      channel_(std::make_shared<GrpcChannel>(io_context)),
+      poll_timer_(io_context, kPollIntervalUs, [this] { poll_process(); }) {
+  state_.failure = add_context(start_process(), "cannot start etcd");
+}
+
+EtcdConsensus::~EtcdConsensus() {
+  channel_->close();
+  tunnels_.reset();
+  if (process_id_ != 0) {
+    kill(process_id_, SIGKILL);
+    TEMP_FAILURE_RETRY(waitpid(process_id_, nullptr, 0));
+  }
+  remove_recursively(directory_).IgnoreError();  // start_process tries again.
+}
+
+absl::Status EtcdConsensus::start_process() {
+  HANDOFF_RETURN_IF_ERROR(remove_recursively(directory_));
+  if (mkdir(directory_.c_str(), 0700) != 0) return make_errno_status(errno, directory_.string());
+  HANDOFF_ASSIGN_OR_RETURN(directory_descriptor_, open_file(directory_, O_RDONLY | O_DIRECTORY));
+  tunnels_.emplace(io_context_, options_.generation.id(), options_.connect_to_peer);
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    if (index == options_.member_index) continue;
+    HANDOFF_RETURN_IF_ERROR(tunnels_->listen(index, get_socket_path(get_peer_socket_name(index))));
+  }
+  HANDOFF_RETURN_IF_ERROR(write_file(log_path_, "", 0600));
+  // ETCD_* variables would configure it.
+  const ChildOptions child{.log_path = log_path_, .working_directory = directory_, .inherits_environment = false};
+  HANDOFF_ASSIGN_OR_RETURN(process_id_, spawn_program(options_.program, make_arguments(), child));
+  return absl::OkStatus();
+}
+
+std::vector<std::string> EtcdConsensus::make_arguments() const {
+  std::vector<std::string> members;
+  for (size_t index = 0; index < kGroupSize; ++index)
+    members.push_back(fmt::format("m{}={}", index, get_peer_url(index)));
+  return {
+      fmt::format("--name=m{}", options_.member_index),
+      "--data-dir=data",
+      "--listen-peer-urls=" + get_peer_url(options_.member_index),
+      "--initial-advertise-peer-urls=" + get_peer_url(options_.member_index),
+      fmt::format("--listen-client-urls=unix://{}", kClientSocketName),
+      fmt::format("--advertise-client-urls=unix://{}", kClientSocketName),
+      "--initial-cluster=" + absl::StrJoin(members, ","),
+      fmt::format("--initial-cluster-token={:016x}", options_.generation.id()),
+      fmt::format("--initial-cluster-state={}", options_.is_founder ? "new" : "existing"),
+      // No etcd process ever reads the files of an earlier one. Durability comes from the members' own journals.
+      "--unsafe-no-fsync",
+      // A follower starts an election after 1 to 2 timeouts without a heartbeat.
+      "--heartbeat-interval=50",
+      "--election-timeout=750",
+      "--pre-vote",
+      // The check would delay each admission by 5 s. A removal is always that of a participant that has stopped.
+      "--strict-reconfig-check=false",
+      // These three bound the memory and the disk space of etcd's own log.
+      "--snapshot-count=2000",
+      "--max-snapshots=1",
+      "--max-wals=1",
+      fmt::format("--max-request-bytes={}", 256 << 20),
+      fmt::format("--quota-backend-bytes={}", uint64_t{8} << 30),
+      "--logger=zap",
+      "--log-level=error",
+      "--log-outputs=stderr",
+  };
+}
+
+// The path of the state directory may exceed the 107 bytes of a socket address.
+std::string EtcdConsensus::get_socket_path(std::string_view name) const {
+  return fmt::format("/proc/self/fd/{}/{}", directory_descriptor_.get(), name);
+}
+
+void EtcdConsensus::accept_tunnel(std::shared_ptr<Connection> connection) {
+  if (!tunnels_) return;
+  tunnels_->accept_tunnel(std::move(connection), get_socket_path(get_peer_socket_name(options_.member_index)));
+}
+
+void EtcdConsensus::poll_process() {
+  if (!state_.failure.ok()) return;
+  if (waitpid(process_id_, nullptr, WNOHANG) != 0) {
+    process_id_ = 0;
+    const std::string log = read_file(log_path_).value_or("");
+    state_.failure = absl::AbortedError(fmt::format("etcd has exited; {} has: {}", log_path_.string(),
+                                                    log.substr(log.size() - std::min(log.size(), kQuotedLogBytes))));
+    return;
+  }
+  channel_->expire_calls();
+  if (is_polling_) return;
+  if (!channel_->is_open()) {
+    if (channel_->has_calls()) return;
+    channel_ = GrpcChannel::connect(io_context_, get_socket_path(kClientSocketName));
+    watch_call_.reset();
+  }
+  is_polling_ = true;
+  call<etcd::StatusResponse>("Maintenance/Status", etcd::Empty(), [this, start_us = get_time_us()](auto status) {
+    is_polling_ = false;
+    state_.is_voter = status.ok() && !status->is_learner();
+    state_.is_leader = status.ok() && status->leader() == status->header().member_id();
+    state_.observed_at_us = start_us;
+  });
+}
+
+template <typename Response>
+void EtcdConsensus::call(const std::string& method, const google::protobuf::MessageLite& request,
+                         std::function<void(absl::StatusOr<Response>)> on_done) {
+  const auto response = std::make_shared<std::optional<Response>>();
+  const auto parse_response = [response](const std::string& message) {
+    if (!response->emplace().ParseFromString(message)) response->reset();
+  };
+  const auto finish_call = [response, method, on_done = std::move(on_done)](const absl::Status& status) {
+    if (!status.ok()) return on_done(add_context(status, "etcd " + method));
+    if (!*response) return on_done(absl::InternalError(fmt::format("etcd {}: the response is invalid", method)));
+    on_done(std::move(**response));
+  };
+  channel_->start_call("/etcdserverpb." + method, request, get_time_us() + kCallTimeoutUs,
+                       {parse_response, finish_call});
+}
+
+void EtcdConsensus::call_for_status(const std::string& method, const google::protobuf::MessageLite& request,
+                                    Callback on_done) {
+  call<etcd::Empty>(method, request, [on_done = std::move(on_done)](auto response) { on_done(response.status()); });
+}
+
+void EtcdConsensus::call_with_member_id(const std::string& method, size_t index, Callback on_done) {
+  call<etcd::MemberListResponse>("Cluster/MemberList", etcd::Empty(), [=, this](auto list) {
+    if (!list.ok()) return on_done(list.status());
+    const auto member = std::ranges::find(list->members(), get_peer_url(index), &etcd::Member::peer_url);
+    if (member == list->members().end()) return on_done(absl::NotFoundError("etcd has no such member"));
+    etcd::MemberId request;
+    request.set_id(member->id());
+    call_for_status(method, request, on_done);
+  });
+}
+
+void EtcdConsensus::append_entry(Revision revision, std::string entry, Callback on_done) {
+  constexpr int kCompareLess = 2;
+  constexpr int kCompareModRevision = 2;
+  etcd::TxnRequest request;
+  request.mutable_compare()->set_result(kCompareLess);
+  request.mutable_compare()->set_target(kCompareModRevision);
+  request.mutable_compare()->set_key(kLogKey);
+  request.mutable_compare()->set_mod_revision(static_cast<int64_t>(revision));
+  request.mutable_success()->mutable_put()->set_key(kLogKey);
+  request.mutable_success()->mutable_put()->set_value(std::move(entry));
+  call<etcd::TxnResponse>("KV/Txn", request, [revision, on_done = std::move(on_done)](auto response) {
+    if (!response.ok()) return on_done(response.status());
+    const bool is_committed = response->succeeded() && std::cmp_equal(response->header().revision(), revision);
+    on_done(is_committed ? absl::OkStatus() : absl::AbortedError("another member has written to the log"));
+  });
+}
+
+void EtcdConsensus::watch_log(Revision first_revision, WatchCallbacks callbacks) {
+  if (watch_call_) channel_->cancel_call(*watch_call_);
+  etcd::WatchRequest request;
+  request.mutable_create()->set_key(kLogKey);
+  request.mutable_create()->set_start_revision(static_cast<int64_t>(first_revision));
+  const auto handle_message = [this, callbacks](const std::string& message) {
+    etcd::WatchResponse response;
+    if (!response.ParseFromString(message) || response.canceled() || response.compact_revision() != 0) {
+      channel_->cancel_call(*watch_call_);
+      return callbacks.on_end(response.compact_revision() != 0);
+    }
+    if (response.created()) callbacks.on_start(response.header().revision());
+    for (const auto& event : response.events()) {
+      callbacks.on_entry(event.key_value().mod_revision(), event.key_value().value());
+    }
+  };
+  watch_call_ = channel_->start_call("/etcdserverpb.Watch/Watch", request, std::numeric_limits<TimeUs>::max(),
+                                     {handle_message, [callbacks](const absl::Status&) { callbacks.on_end(false); }});
+}
+
+void EtcdConsensus::compact_log(Revision revision) {
+  etcd::CompactionRequest request;
+  request.set_revision(static_cast<int64_t>(revision));
+  call_for_status("KV/Compact", request, [](const absl::Status&) {});
+}
+
+void EtcdConsensus::admit_member(size_t index, Callback on_done) {
+  call_with_member_id("Cluster/MemberRemove", index, [=, this](const absl::Status& status) {
+    if (!status.ok() && !absl::IsNotFound(status)) return on_done(status);
+    etcd::MemberAddRequest request;
+    request.set_peer_url(get_peer_url(index));
+    request.set_is_learner(true);
+    call_for_status("Cluster/MemberAdd", request, on_done);
+  });
+}
+
+void EtcdConsensus::promote_member(size_t index) {
+  call_with_member_id("Cluster/MemberPromote", index, [](const absl::Status&) {});
+}
+
+void EtcdConsensus::transfer_leadership(size_t index) {
+  call_with_member_id("Maintenance/MoveLeader", index, [](const absl::Status&) {});
+}
+
+}  // namespace handoff

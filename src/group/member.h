@@ -1,0 +1,118 @@
+// The state machine of one member of a group: which generation it joins, when it leads, and what is durable.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "group/consensus.h"
+#include "group/journal_copy.h"
+#include "group/leader_log.h"
+#include "net/access_file.h"
+
+namespace handoff {
+
+// No call may call back into the Member.
+class MemberHost {
+ public:
+  virtual ~MemberHost() = default;
+
+  virtual TimeUs get_time() const = 0;
+  virtual uint64_t generate_id() = 0;  // Random and non-zero.
+  virtual std::unique_ptr<Consensus> start_consensus(const pb::Generation& generation, bool is_founder) = 0;
+  // For the JournalCopy, in order. The host reports with handle_copy_progress.
+  virtual void queue_copy_command(CopyCommand command) = 0;
+  virtual void publish_status(const pb::MemberStatus& status) = 0;
+
+  // The journal on disk is complete, and stays unchanged until the host adds to Member::get_log or the term ends.
+  virtual void begin_term() = 0;
+  virtual void report_term_progress(const LeaderProgress& progress, bool is_checkpoint_requested) = 0;
+  virtual void end_term() = 0;
+  // The member cannot continue.
+  virtual void report_failure(const absl::Status& cause) = 0;
+};
+
+// A member never votes with state from before its start, because its disk may be old. It either joins the running
+// generation as a new participant, which the other two must commit, or all three members compare their journals and
+// found a new generation. Deterministic and without I/O; not thread-safe.
+class Member {
+ public:
+  static constexpr TimeUs kTickIntervalUs = 50 * kMillisecond;
+
+  Member(size_t index, CopyState copy, MemberHost& host);
+
+  void handle_tick();
+  void handle_peer_status(size_t index, const pb::MemberStatus& status);
+  // The copy has applied `command_count` further commands.
+  void handle_copy_progress(const CopyState& copy, size_t command_count);
+
+  // Null outside begin_term and end_term. Call advance_log after adding to it.
+  LeaderLog* get_log() { return has_term_begun_ ? &*log_ : nullptr; }
+  void advance_log();
+
+  pb::MemberStatus get_status() const;
+  // 0 while the member waits for a generation.
+  uint64_t get_generation_id() const { return membership_ ? membership_->generation.id() : 0; }
+
+ private:
+  struct Peer {
+    pb::MemberStatus status;
+    std::optional<TimeUs> heard_at_us;
+  };
+
+  // The state that ends with the membership in one generation.
+  struct Membership {
+    pb::Generation generation;
+    std::unique_ptr<Consensus> consensus;
+    bool is_watching = false;
+    Revision received_revision = 0;  // 0: the member does not follow the log yet.
+    Revision gap_revision = 0;       // Entries up to this one are missing. 0: none.
+    uint64_t checkpoint_request = 0;
+    TimeUs last_entry_at_us = 0;
+    TimeUs term_changed_at_us = 0;
+    std::array<uint64_t, kGroupSize> admitted_incarnations{};
+    std::array<uint64_t, kGroupSize> served_checkpoint_requests{};  // In this term.
+    bool is_admitting = false;
+    TimeUs next_reconfiguration_us = 0;
+    TimeUs next_compaction_us = 0;
+  };
+
+  // member_generations.cc
+  void seek_generation();
+  void found_generation();
+  void join_generation(const pb::Generation& generation, bool is_founder);
+  void leave_generation(std::string_view reason);
+  void check_membership();
+  void reconfigure_consensus();
+  void admit_peer(size_t index);
+  // Null unless `index` is another member whose status is at most `max_age_us` old.
+  const pb::MemberStatus* find_peer(size_t index, TimeUs max_age_us = 2 * kSecond) const;
+  bool is_in_generation(const pb::MemberStatus* status) const;
+
+  // member.cc
+  bool is_current() const;
+  void follow_log();
+  void handle_entry(Revision revision, const std::string& bytes);
+  void handle_gap();
+  void queue_copy_command(CopyCommand command);
+  void seek_term();
+  void end_term(std::string_view reason);
+  Revision get_majority_revision() const;
+  void compact_log();
+
+  const size_t index_;
+  MemberHost& host_;
+  CopyState copy_;
+  size_t pending_command_count_ = 0;
+  TimeUs copy_wait_us_ = 0;  // Since the last progress of the pending commands.
+  uint64_t incarnation_;
+  std::array<Peer, kGroupSize> peers_;
+  TimeUs peer_missing_at_us_ = 0;  // The last time at which a peer was unreachable.
+  TimeUs next_notice_us_ = 0;
+  std::optional<Membership> membership_;
+  std::optional<LeaderLog> log_;  // From the attempt to start a term until its end.
+  uint64_t log_count_ = 0;        // Identifies log_ in callbacks.
+  bool has_term_begun_ = false;
+};
+
+}  // namespace handoff

@@ -1,0 +1,180 @@
+// The part of Member that founds, joins and leaves generations, and admits the other members.
+#include <algorithm>
+
+#include "base/log.h"
+#include "group/member.h"
+
+namespace handoff {
+namespace {
+
+constexpr size_t kFoundingMemberIndex = 0;
+constexpr TimeUs kReconfigurationIntervalUs = 200 * kMillisecond;
+constexpr TimeUs kNoticeIntervalUs = 10 * kSecond;
+
+// How long a member stays in a generation that delivers no entry, while it reaches both other members. Leaving is as
+// safe as a restart, but the member then needs both others to return.
+constexpr TimeUs kLoneMemberTimeoutUs = kSecond;     // Neither of them is in the generation.
+constexpr TimeUs kElectionTimeoutUs = 10 * kSecond;  // Neither of them leads.
+constexpr TimeUs kCatchUpTimeoutUs = 30 * kSecond;
+
+// Orders journals. All empty ones are equal.
+std::pair<uint64_t, uint64_t> get_sort_key(const pb::JournalVersion& version) {
+  return {version.position() == 0 ? 0 : version.generation(), version.position()};
+}
+
+bool is_waiting(const pb::MemberStatus* status) {
+  return status != nullptr && status->incarnation() != 0 && !status->has_generation();
+}
+
+bool are_of_different_clusters(uint64_t cluster_id, uint64_t other_id) {
+  return cluster_id != 0 && other_id != 0 && cluster_id != other_id;
+}
+
+bool has_incarnation(const google::protobuf::RepeatedField<uint64_t>& incarnations, uint64_t incarnation) {
+  return std::ranges::find(incarnations, incarnation) != incarnations.end();
+}
+
+}  // namespace
+
+const pb::MemberStatus* Member::find_peer(size_t index, TimeUs max_age_us) const {
+  const Peer& peer = peers_[index];
+  return peer.heard_at_us && host_.get_time() - *peer.heard_at_us <= max_age_us ? &peer.status : nullptr;
+}
+
+bool Member::is_in_generation(const pb::MemberStatus* status) const {
+  return status != nullptr && status->generation().id() == membership_->generation.id();
+}
+
+void Member::seek_generation() {
+  if (pending_command_count_ > 0) return;
+  size_t reachable_count = 1;
+  size_t foreign_count = 0;
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    const pb::MemberStatus* peer = find_peer(index);
+    if (peer == nullptr) continue;
+    ++reachable_count;
+    const bool is_foreign = are_of_different_clusters(copy_.cluster_id, peer->cluster_id());
+    foreign_count += is_foreign;
+    if (is_foreign && peer->term() != 0) {
+      return host_.report_failure(absl::FailedPreconditionError(
+          fmt::format("the state directory has cluster_id={:016x} and the group's leader has cluster_id={:016x}; to "
+                      "join this group, start the member with an empty --state-directory",
+                      copy_.cluster_id, peer->cluster_id())));
+    }
+    if (has_incarnation(peer->generation().founders(), incarnation_)) return join_generation(peer->generation(), true);
+    if (has_incarnation(peer->admitted_incarnations(), incarnation_)) return join_generation(peer->generation(), false);
+  }
+  if (host_.get_time() >= next_notice_us_) {
+    next_notice_us_ = host_.get_time() + kNoticeIntervalUs;
+    if (foreign_count > 0) {
+      log_warning(
+          "another member's state directory has a different cluster_id than this one's cluster_id={:016x}; "
+          "start the wrong one with an empty --state-directory",
+          copy_.cluster_id);
+    } else {
+      log_info("waiting for a leader or for all {} members, with reachable_count={} and journal_position={}",
+               kGroupSize, reachable_count, copy_.version.position());
+    }
+  }
+  if (index_ == kFoundingMemberIndex) found_generation();
+}
+
+// Every acknowledged record is in two journals, so the newest of three has it even if one disk is old.
+void Member::found_generation() {
+  const pb::MemberStatus own_status = get_status();
+  pb::Generation generation;
+  uint64_t cluster_id = 0;
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    const pb::MemberStatus* status = index == index_ ? &own_status : find_peer(index);
+    // Equal lists prove that each status is later than the moment at which the last member began to wait.
+    if (!is_waiting(status) || !std::ranges::equal(status->seen_incarnations(), own_status.seen_incarnations())) return;
+    if (are_of_different_clusters(cluster_id, status->cluster_id())) return;
+    cluster_id |= status->cluster_id();
+    generation.add_founders(status->incarnation());
+    generation.set_number(std::max(generation.number(), status->journal().generation() + 1));
+    if (get_sort_key(status->journal()) > get_sort_key(generation.base()))
+      *generation.mutable_base() = status->journal();
+  }
+  generation.set_id(host_.generate_id());
+  join_generation(generation, true);
+}
+
+void Member::join_generation(const pb::Generation& generation, bool is_founder) {
+  const bool is_base = is_founder && get_sort_key(copy_.version) == get_sort_key(generation.base());
+  if (is_founder) {
+    log_info("compared all journals: generation={} starts at journal_position={}, and this member has {}",
+             generation.number(), generation.base().position(), copy_.version.position());
+  } else {
+    log_info("joining generation={} to catch up with its leader", generation.number());
+  }
+  copy_.revision = 0;
+  queue_copy_command(JoinGeneration{generation.number(), is_base});
+  membership_ = Membership{.generation = generation,
+                           .consensus = host_.start_consensus(generation, is_founder),
+                           .received_revision = is_base ? kEmptyLogRevision : 0,
+                           .last_entry_at_us = host_.get_time()};
+}
+
+void Member::leave_generation(std::string_view reason) {
+  end_term(reason);
+  log_warning("leaving generation={}: {}", membership_->generation.number(), reason);
+  membership_.reset();
+  incarnation_ = host_.generate_id();
+}
+
+void Member::check_membership() {
+  const absl::Status failure = membership_->consensus->get_state().failure;
+  const TimeUs silence_us = host_.get_time() - membership_->last_entry_at_us;
+  if (!failure.ok()) {
+    // The delay limits the rate of restarts.
+    if (silence_us > kLoneMemberTimeoutUs) leave_generation(get_message(failure));
+    return;
+  }
+  TimeUs timeout_us = kLoneMemberTimeoutUs;
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    if (index == index_) continue;
+    const pb::MemberStatus* peer = find_peer(index);
+    if (peer == nullptr) {
+      peer_missing_at_us_ = host_.get_time();
+    } else if (is_in_generation(peer) || has_incarnation(membership_->generation.founders(), peer->incarnation())) {
+      timeout_us = std::max(timeout_us, peer->term() != 0 ? kCatchUpTimeoutUs : kElectionTimeoutUs);
+    }
+  }
+  if (std::min(silence_us, host_.get_time() - peer_missing_at_us_) > timeout_us) {
+    leave_generation("all members are reachable, and its log does not advance");
+  }
+}
+
+void Member::reconfigure_consensus() {
+  Consensus& consensus = *membership_->consensus;
+  if (!consensus.get_state().is_leader || host_.get_time() < membership_->next_reconfiguration_us) return;
+  membership_->next_reconfiguration_us = host_.get_time() + kReconfigurationIntervalUs;
+  std::optional<size_t> successor;
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    const pb::MemberStatus* peer = find_peer(index);
+    if (is_waiting(peer)) admit_peer(index);
+    if (!is_in_generation(peer)) continue;
+    if (!peer->is_voter()) consensus.promote_member(index);
+    if (peer->is_current() && (!successor || peer->term() != 0)) successor = index;
+  }
+  // A founder with the base journal is current as soon as its copy has stored the generation's number.
+  const bool has_gap = membership_->received_revision == 0 || membership_->checkpoint_request != 0;
+  if (has_gap && successor) consensus.transfer_leadership(*successor);
+}
+
+void Member::admit_peer(size_t index) {
+  const pb::MemberStatus& peer = peers_[index].status;
+  if (membership_->is_admitting || membership_->admitted_incarnations[index] == peer.incarnation() ||
+      has_incarnation(membership_->generation.founders(), peer.incarnation())) {
+    return;
+  }
+  // Only a current journal has the generation's cluster id.
+  if (!is_current() || copy_.cluster_id == 0 || are_of_different_clusters(copy_.cluster_id, peer.cluster_id())) return;
+  membership_->is_admitting = true;
+  membership_->consensus->admit_member(index, [this, index, incarnation = peer.incarnation()](const auto& status) {
+    membership_->is_admitting = false;
+    if (status.ok()) membership_->admitted_incarnations[index] = incarnation;
+  });
+}
+
+}  // namespace handoff

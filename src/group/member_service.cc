@@ -1,0 +1,161 @@
+#include "group/member_service.h"
+
+#include <asio/post.hpp>
+#include <csignal>
+
+#include "base/log.h"
+#include "base/random.h"
+
+namespace handoff {
+
+absl::StatusOr<std::unique_ptr<MemberService>> MemberService::start(MemberOptions options) {
+  HANDOFF_ASSIGN_OR_RETURN(std::filesystem::path etcd_program, find_etcd_program());
+  HANDOFF_ASSIGN_OR_RETURN(std::unique_ptr<JournalCopy> copy, JournalCopy::open(options.state_directory));
+  std::unique_ptr<MemberService> service(
+      new MemberService(std::move(options), std::move(etcd_program), std::move(copy)));
+  HANDOFF_ASSIGN_OR_RETURN(service->listener_,
+                           Listener::listen(service->io_context_, service->tls_, service->options_.listen_address,
+                                            std::bind_front(&MemberService::accept_connection, service.get())));
+  log_info("the scheduler is listening on {}, as member {} of {}", format_address(service->listener_->get_address()),
+           service->options_.index + 1, kGroupSize);
+  service->handle_tick();
+  service->thread_ = std::jthread(&MemberService::run, service.get());
+  return service;
+}
+
+MemberService::MemberService(MemberOptions options, std::filesystem::path etcd_program,
+                             std::unique_ptr<JournalCopy> copy)
+    : options_(std::move(options)),
+      etcd_program_(std::move(etcd_program)),
+      tls_(options_.access.secret),
+      signals_(io_context_, SIGTERM, SIGINT),
+      watcher_(io_context_, tls_, options_.access,
+               {options_.index, std::bind_front(&MemberService::handle_peer_change, this)}),
+      member_(new Member(options_.index, copy->get_state(), *this)),
+      tick_timer_(io_context_, Member::kTickIntervalUs, [this] { handle_tick(); }),
+      writer_(std::move(copy), options_.fsync_delay_us, [this](absl::StatusOr<CopyState> state, size_t command_count) {
+        asio::post(io_context_, [this, state = std::move(state), command_count] {
+          state.ok() ? member_->handle_copy_progress(*state, command_count) : report_failure(state.status());
+        });
+      }) {}
+
+MemberService::~MemberService() { io_context_.stop(); }
+
+void MemberService::run() {
+  pthread_setname_np(pthread_self(), "member");
+  signals_.async_wait([this](const asio::error_code& error, int signal_number) {
+    if (error) return;
+    log_info("stopping on signal {}", signal_number);
+    io_context_.stop();
+  });
+  io_context_.run();
+  listener_.reset();
+  member_.reset();
+  end_term();
+  const std::lock_guard lock(mutex_);
+  has_stopped_ = true;
+  state_changed_.notify_all();
+}
+
+absl::StatusOr<std::shared_ptr<Term>> MemberService::wait_for_term() {
+  std::unique_lock lock(mutex_);
+  state_changed_.wait(lock, [this] { return has_stopped_ || term_; });
+  HANDOFF_RETURN_IF_ERROR(failure_);
+  return term_;
+}
+
+std::vector<pb::SchedulerStatus> MemberService::list_members() const {
+  const std::lock_guard lock(mutex_);
+  return members_;
+}
+
+void MemberService::handle_tick() {
+  member_->handle_tick();
+  const pb::MemberStatus own_status = member_->get_status();
+  const std::lock_guard lock(mutex_);
+  members_.clear();
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    members_.push_back(describe_member(watcher_.get_access().schedulers[index],
+                                       index == options_.index ? &own_status : watcher_.get_status(index)));
+  }
+}
+
+void MemberService::handle_peer_change(size_t index) {
+  if (const pb::MemberStatus* status = watcher_.get_status(index)) member_->handle_peer_status(index, *status);
+  const std::string_view error = get_message(watcher_.get_error(index));
+  if (error == logged_errors_[index]) return;
+  logged_errors_[index] = error;
+  if (!error.empty()) return log_warning("cannot reach the member at {}", error);
+  log_info("the member at {} answers", format_address(watcher_.get_access().schedulers[index]));
+}
+
+void MemberService::accept_connection(std::shared_ptr<Connection> connection) {
+  if (connection->get_role() != PeerRole::kMember) {
+    if (term_) term_->add_connection(*connection);
+    return;
+  }
+  Connection* const key = connection.get();
+  connection->set_callbacks({.on_frame = std::bind_front(&MemberService::handle_member_request, this, key),
+                             .on_closed = [this, key](const absl::Status&) { new_connections_.erase(key); }});
+  new_connections_[key] = std::move(connection);
+}
+
+void MemberService::handle_member_request(Connection* key, std::string_view frame) {
+  std::shared_ptr<Connection> connection = std::move(new_connections_.extract(key).mapped());
+  pb::MemberRequest request;
+  if (!request.ParseFromArray(frame.data(), static_cast<int>(frame.size()))) return;
+  if (!request.has_tunnel()) return publisher_.add_watcher(std::move(connection), request.watch_progress());
+  if (request.tunnel() == member_->get_generation_id() && request.tunnel() != 0)
+    etcd_->accept_tunnel(std::move(connection));
+}
+
+void MemberService::post_log_update(std::shared_ptr<Term> term, Term::LogUpdate update) {
+  asio::post(io_context_, [this, weak_term = std::weak_ptr(term), update = std::move(update)] {
+    if (!term_ || term_ != weak_term.lock()) return;
+    update(*member_->get_log());
+    // The updates of one turn of the scheduler share an entry.
+    if (std::exchange(is_log_advance_posted_, true)) return;
+    asio::post(io_context_, [this] {
+      is_log_advance_posted_ = false;
+      member_->advance_log();
+    });
+  });
+}
+
+uint64_t MemberService::generate_id() { return generate_random_id(); }
+
+std::unique_ptr<Consensus> MemberService::start_consensus(const pb::Generation& generation, bool is_founder) {
+  const auto connect_to_peer = [this](size_t index) {
+    constexpr ConnectionOptions kOptions{.handshake_timeout_us = 2 * kSecond};
+    return Connection::connect(io_context_, tls_, watcher_.get_access().schedulers[index], PeerRole::kMember, {},
+                               kOptions);
+  };
+  auto etcd = std::make_unique<EtcdConsensus>(
+      io_context_,
+      EtcdOptions{etcd_program_, options_.state_directory, options_.index, generation, is_founder, connect_to_peer});
+  etcd_ = etcd.get();
+  return etcd;
+}
+
+void MemberService::begin_term() {
+  const std::lock_guard lock(mutex_);
+  term_ = std::make_shared<Term>(std::bind_front(&MemberService::post_log_update, this));
+  state_changed_.notify_all();
+}
+
+void MemberService::report_term_progress(const LeaderProgress& progress, bool is_checkpoint_requested) {
+  term_->report_progress(progress, is_checkpoint_requested);
+}
+
+void MemberService::end_term() {
+  const std::lock_guard lock(mutex_);
+  if (term_) std::exchange(term_, nullptr)->end();
+}
+
+void MemberService::report_failure(const absl::Status& cause) {
+  io_context_.stop();
+  const std::lock_guard lock(mutex_);
+  failure_.Update(cause);
+}
+
+}  // namespace handoff

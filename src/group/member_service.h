@@ -1,0 +1,86 @@
+// Runs a Member on a thread of its own, with the listener, etcd and the journal copy.
+#pragma once
+
+#include <asio/signal_set.hpp>
+#include <future>
+#include <map>
+#include <thread>
+
+#include "discovery/member_watcher.h"
+#include "group/copy_writer.h"
+#include "group/etcd_consensus.h"
+#include "group/member.h"
+#include "group/status_publisher.h"
+#include "group/term.h"
+#include "net/listener.h"
+
+namespace handoff {
+
+struct MemberOptions {
+  Access access;
+  size_t index = 0;  // In access.schedulers.
+  Address listen_address;
+  std::filesystem::path state_directory;  // The caller has locked it.
+  TimeUs fsync_delay_us = 0;              // For benchmarks; see ServerOptions.
+};
+
+// The public calls are thread-safe. The member stops on SIGTERM, on SIGINT, after a failure and on destruction.
+class MemberService final : private MemberHost {
+ public:
+  static absl::StatusOr<std::unique_ptr<MemberService>> start(MemberOptions options);
+  ~MemberService() override;
+
+  // Blocks until this member leads. Returns null once it has stopped on a signal, and an error after a failure.
+  absl::StatusOr<std::shared_ptr<Term>> wait_for_term();
+  // As this member sees them.
+  std::vector<pb::SchedulerStatus> list_members() const;
+
+ private:
+  MemberService(MemberOptions options, std::filesystem::path etcd_program, std::unique_ptr<JournalCopy> copy);
+
+  void run();
+  void handle_tick();
+  void handle_peer_change(size_t index);
+  void accept_connection(std::shared_ptr<Connection> connection);
+  void handle_member_request(Connection* key, std::string_view frame);
+  void post_log_update(std::shared_ptr<Term> term, Term::LogUpdate update);
+
+  TimeUs get_time() const override { return get_time_us(); }
+  uint64_t generate_id() override;
+  std::unique_ptr<Consensus> start_consensus(const pb::Generation& generation, bool is_founder) override;
+  void queue_copy_command(CopyCommand command) override { writer_.queue_command(std::move(command)); }
+  void publish_status(const pb::MemberStatus& status) override { publisher_.publish_status(status); }
+  void begin_term() override;
+  void report_term_progress(const LeaderProgress& progress, bool is_checkpoint_requested) override;
+  void end_term() override;
+  void report_failure(const absl::Status& cause) override;
+
+  const MemberOptions options_;
+  const std::filesystem::path etcd_program_;
+  const TlsContext tls_;
+  asio::io_context io_context_{1};
+
+  mutable std::mutex mutex_;    // Guards the next four members.
+  std::shared_ptr<Term> term_;  // The member's thread writes it, and so reads it without the lock.
+  std::vector<pb::SchedulerStatus> members_;
+  bool has_stopped_ = false;
+  absl::Status failure_;
+  std::condition_variable state_changed_;
+
+  // These belong to the member's thread.
+  asio::signal_set signals_;
+  std::shared_ptr<Listener> listener_;
+  std::map<Connection*, std::shared_ptr<Connection>> new_connections_;  // Until their MemberRequest.
+  StatusPublisher publisher_;
+  MemberWatcher watcher_;
+  std::array<std::string, kGroupSize> logged_errors_;
+  std::unique_ptr<Member> member_;
+  EtcdConsensus* etcd_ = nullptr;  // Valid while member_ is in a generation.
+  bool is_log_advance_posted_ = false;
+  PeriodicTimer tick_timer_;
+
+  CopyWriter writer_;
+  std::jthread thread_;
+};
+
+}  // namespace handoff

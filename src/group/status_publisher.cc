@@ -1,0 +1,41 @@
+#include "group/status_publisher.h"
+
+namespace handoff {
+namespace {
+
+constexpr TimeUs kStateIntervalUs = kSecond;
+constexpr TimeUs kProgressIntervalUs = 200 * kMillisecond;
+// A watcher with this much unsent is not reading. It is dropped, and connects again.
+constexpr size_t kMaxQueuedBytes = 64 << 10;
+
+}  // namespace
+
+void StatusPublisher::add_watcher(std::shared_ptr<Connection> connection, bool watches_progress) {
+  connection->set_callbacks({});
+  connection->send_frame(frame_);
+  (watches_progress ? progress_watchers_ : state_watchers_).push_back({std::move(connection), get_time_us()});
+}
+
+void StatusPublisher::publish_status(const pb::MemberStatus& status) {
+  const bool has_new_term = status.term() != status_.term();
+  const std::string previous_frame = std::exchange(frame_, status.SerializeAsString());
+  status_ = status;
+  send_status(progress_watchers_, frame_ != previous_frame ? 0 : kProgressIntervalUs);
+  send_status(state_watchers_, has_new_term ? 0 : kStateIntervalUs);
+}
+
+void StatusPublisher::send_status(std::list<Watcher>& watchers, TimeUs min_interval_us) {
+  const TimeUs now_us = get_time_us();
+  for (size_t count = watchers.size(); count > 0 && now_us - watchers.front().sent_at_us >= min_interval_us; --count) {
+    Watcher& watcher = watchers.front();
+    if (!watcher.connection->is_open() || watcher.connection->get_queued_bytes() > kMaxQueuedBytes) {
+      watchers.pop_front();
+      continue;
+    }
+    watcher.connection->send_frame(frame_);
+    watcher.sent_at_us = now_us;
+    watchers.splice(watchers.end(), watchers, watchers.begin());
+  }
+}
+
+}  // namespace handoff

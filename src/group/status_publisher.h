@@ -1,0 +1,33 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "net/connection.h"
+#include "protocol/group.pb.h"
+
+namespace handoff {
+
+// Sends a member's status to the connections of MemberWatcher. Not thread-safe.
+class StatusPublisher {
+ public:
+  void add_watcher(std::shared_ptr<Connection> connection, bool watches_progress);
+  // Called at least every tick.
+  void publish_status(const pb::MemberStatus& status);
+
+ private:
+  struct Watcher {
+    std::shared_ptr<Connection> connection;
+    TimeUs sent_at_us = 0;
+  };
+
+  void send_status(std::list<Watcher>& watchers, TimeUs min_interval_us);
+
+  pb::MemberStatus status_;
+  std::string frame_;
+  // Each list is in the order of sent_at_us.
+  std::list<Watcher> progress_watchers_;
+  std::list<Watcher> state_watchers_;
+};
+
+}  // namespace handoff

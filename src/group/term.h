@@ -1,0 +1,62 @@
+// One term of this member as the leader, shared by the member's thread and the scheduler's.
+#pragma once
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "group/leader_log.h"
+#include "net/connection.h"
+
+namespace handoff {
+
+class Term : public std::enable_shared_from_this<Term> {
+ public:
+  using LogUpdate = std::function<void(LeaderLog&)>;
+  // Runs the update on the member's thread, in order, unless `term` has ended by then.
+  using UpdatePoster = std::function<void(std::shared_ptr<Term> term, LogUpdate update)>;
+
+  explicit Term(UpdatePoster post_update) : post_update_(std::move(post_update)) {}
+
+  // ---- For the scheduler's thread ----
+
+  // Runs the scheduler and its connections.
+  asio::io_context& get_io_context() { return io_context_; }
+  // Must be called before the io_context runs.
+  void set_connection_handler(std::function<void(std::shared_ptr<Connection>)> handler) {
+    connection_handler_ = std::move(handler);
+  }
+  // Continues the restored journal, which ends at `position` and needs `graphs`. Called once. The journal fails when
+  // the term ends. `notify` is called on any thread when it has made progress.
+  std::unique_ptr<JournalBackend> open_journal(uint64_t position, GraphsByToken graphs, std::function<void()> notify);
+  bool has_ended() const;
+
+  // ---- For the member's thread ----
+
+  // Only from a Listener's accept callback.
+  void add_connection(Connection& connection);
+  void report_progress(const LeaderProgress& progress, bool is_checkpoint_requested);
+  void end();
+
+ private:
+  class Journal;
+
+  const UpdatePoster post_update_;
+  std::function<void(std::shared_ptr<Connection>)> connection_handler_;
+  asio::io_context io_context_{1};
+  // Without it, the io_context would stop whenever it has no connection and its timer has fired.
+  asio::executor_work_guard<asio::io_context::executor_type> work_{io_context_.get_executor()};
+
+  mutable std::mutex mutex_;  // Guards the remaining members.
+  LeaderProgress progress_;
+  bool is_checkpoint_requested_ = false;
+  bool is_checkpoint_running_ = false;
+  bool has_ended_ = false;
+  std::function<void()> notify_;
+  std::condition_variable state_changed_;
+};
+
+}  // namespace handoff

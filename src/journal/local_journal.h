@@ -1,0 +1,36 @@
+#pragma once
+
+#include "journal/graph_store.h"
+#include "journal/journal.h"
+#include "journal/journal_backend.h"
+
+namespace handoff {
+
+// The journal of a single scheduler. The lock on the state directory excludes others, so every ticket is confirmed.
+class LocalJournal final : public JournalBackend {
+ public:
+  // `graphs` must outlive this object. The other parameters are those of Journal.
+  LocalJournal(GraphStore& graphs, Segment segment, const JournalOptions& options, std::function<void()> notify)
+      : graphs_(graphs), journal_(std::move(segment), options, std::move(notify)) {}
+
+  uint64_t append_record(std::string payload) override { return journal_.append_record(std::move(payload)); }
+  uint64_t get_durable_position() const override { return journal_.get_durable_position(); }
+  uint64_t request_ticket(bool /*is_urgent*/) override { return 0; }
+  uint64_t get_confirmed_ticket() const override { return 0; }
+  void start_snapshot(SnapshotEncoder encode) override { journal_.start_snapshot(std::move(encode)); }
+  bool is_snapshot_running() const override { return journal_.is_snapshot_running(); }
+  bool is_snapshot_requested() const override { return false; }
+  absl::Status store_graph(const std::string& token, std::string_view bytes) override {
+    return graphs_.store_graph(token, bytes);
+  }
+  absl::Status release_graph(const std::string& token) override { return graphs_.release_graph(token); }
+  absl::Status get_status() const override { return journal_.get_status(); }
+  JournalMetrics get_metrics() const override { return journal_.get_metrics(); }
+  absl::Status close() override { return journal_.close(); }
+
+ private:
+  GraphStore& graphs_;
+  Journal journal_;
+};
+
+}  // namespace handoff

@@ -1,0 +1,122 @@
+#include "server/group_server.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "group/member_service.h"
+#include "net/socket.h"
+#include "server/event_loop.h"
+#include "server/sampling.h"
+#include "server/state_directory.h"
+
+namespace handoff {
+namespace {
+
+constexpr auto kSampleTimeout = std::chrono::seconds(2);
+
+// Whether a socket that listens on `listen_address` is the one at `address`.
+bool is_served_by(const Address& address, const Address& listen_address) {
+  asio::io_context io_context;
+  const Endpoints endpoints = resolve_address(io_context, address);
+  if (address.port != listen_address.port || !endpoints.ok()) return false;
+  if (is_wildcard_host(listen_address.host)) {
+    return std::ranges::any_of(*endpoints, [](const Endpoint& endpoint) {
+      return open_bound_socket({endpoint.address(), 0}).ok();  // Only an address of this machine can be bound.
+    });
+  }
+  const std::vector<Endpoint> listened = resolve_address(io_context, listen_address).value_or(std::vector<Endpoint>());
+  return std::ranges::find_first_of(*endpoints, listened) != endpoints->end();
+}
+
+// Sets the index and the listen address. Without --listen, the member is the one whose address is on this machine.
+absl::Status identify_member(const std::string& listen_text, MemberOptions& member) {
+  const std::vector<Address>& addresses = member.access.schedulers;
+  std::optional<Address> listen_address;
+  if (!listen_text.empty()) {
+    HANDOFF_ASSIGN_OR_RETURN(listen_address, parse_address(listen_text));
+  }
+  size_t match_count = 0;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    if (!is_served_by(addresses[index], listen_address.value_or(Address{"0.0.0.0", addresses[index].port})) &&
+        addresses[index] != listen_address) {
+      continue;
+    }
+    member.index = index;
+    ++match_count;
+  }
+  if (match_count != 1) {
+    return absl::InvalidArgumentError(fmt::format(
+        "--listen must be this member's address in the access file, one of {}", format_addresses(addresses)));
+  }
+  const Address& own_address = addresses[member.index];
+  member.listen_address =
+      listen_address && listen_address != own_address ? *listen_address : choose_listen_address(own_address);
+  return absl::OkStatus();
+}
+
+// Lets the dashboard's thread reach the scheduler of the present term.
+class LeaderSampler {
+ public:
+  // An empty function: no scheduler runs.
+  void set_requester(Dashboard::SampleRequester requester) {
+    const std::lock_guard lock(mutex_);
+    requester_ = std::move(requester);
+  }
+
+  // Has jobs and workers only while a majority confirms that this member leads.
+  Sample take_sample(const MemberService& service, size_t own_index) {
+    Sample sample{.time_us = get_time_us()};
+    const std::vector<pb::SchedulerStatus> members = service.list_members();
+    // The lock keeps the scheduler's io_context, and with it the queued request, from being destroyed.
+    if (const std::lock_guard lock(mutex_); requester_ && members[own_index].state() == "leader") {
+      std::future<Sample> result = requester_();
+      if (result.wait_for(kSampleTimeout) == std::future_status::ready) sample = result.get();
+    }
+    sample.schedulers = {members.begin(), members.end()};
+    return sample;
+  }
+
+ private:
+  std::mutex mutex_;
+  Dashboard::SampleRequester requester_;
+};
+
+absl::Status run_term(const ServerOptions& options, Term& term, LeaderSampler& sampler) {
+  Scheduler scheduler(options.scheduler);
+  HANDOFF_ASSIGN_OR_RETURN(RestoredJournal restored, restore_leader(options.state_directory, scheduler));
+  const auto open_journal = [&](std::function<void()> notify) {
+    return term.open_journal(restored.position, std::move(restored.graphs), std::move(notify));
+  };
+  EventLoop loop(term.get_io_context(), scheduler, open_journal, options.scheduler.lease_us, options.sync_each_record);
+  term.set_connection_handler([&](std::shared_ptr<Connection> peer) { loop.add_connection(std::move(peer)); });
+  sampler.set_requester(make_sample_requester(term.get_io_context(), scheduler, loop));
+  const absl::Status status = loop.run();
+  sampler.set_requester(nullptr);
+  return status;
+}
+
+}  // namespace
+
+absl::Status run_group_member(const ServerOptions& options, const Access& access) {
+  MemberOptions member{
+      .access = access, .state_directory = options.state_directory, .fsync_delay_us = options.fsync_delay_us};
+  HANDOFF_RETURN_IF_ERROR(identify_member(options.listen_address, member));
+  HANDOFF_ASSIGN_OR_RETURN(const std::unique_ptr<MemberService> service, MemberService::start(member));
+  LeaderSampler sampler;
+  const auto request_sample = [&] {
+    std::promise<Sample> sample;
+    sample.set_value(sampler.take_sample(*service, member.index));
+    return sample.get_future();
+  };
+  HANDOFF_ASSIGN_OR_RETURN(const auto dashboard, start_dashboard(options, request_sample));
+  while (true) {
+    HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<Term> term, service->wait_for_term());
+    if (!term) return absl::OkStatus();
+    const absl::Status status = run_term(options, *term, sampler);
+    // The end of the term fails the journal, and also a restore that reads the files while the next term changes them.
+    if (!term->has_ended()) return status;
+  }
+}
+
+}  // namespace handoff

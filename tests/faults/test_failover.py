@@ -1,0 +1,133 @@
+"""A group of three schedulers whose leader is paused or cut off."""
+
+import subprocess
+
+import pytest
+from chaos import Chaos, parse_arguments
+from check_history import check_history
+from group_cluster import GroupCluster
+from harness import make_wait_command, wait_until
+
+
+@pytest.fixture
+def group_cluster(tmp_path):
+    cluster = GroupCluster(tmp_path / "cluster")
+    yield cluster
+    cluster.close()
+
+
+def pin_to_member(cluster, index, name):
+    """Returns an access file for a process that talks to this member, whether it leads or not."""
+    path = cluster.directory / f"{name}.pinned"
+    cluster.group.write_access_file(path, [cluster.group.addresses[index]])
+    return path
+
+
+def start_ticking_task(cluster, gate):
+    """Submits a task that appends a line to the returned file for as long as it runs."""
+    ticks = cluster.directory / "ticks"
+    command = f"(while echo $HANDOFF_ATTEMPT >> {ticks}; do sleep 0.02; done) & {make_wait_command(gate)}"
+    job_id = cluster.submit([{"name": "tick", "command": command}])
+    wait_until(ticks.exists, "the task starts")
+    return job_id, ticks
+
+
+@pytest.mark.parametrize("kind", ["hang", "both", "inbound", "outbound", "members"])
+def test_worker_and_client_leave_a_silent_leader_before_the_lease_lapses(group_cluster, gate, kind):
+    cluster = group_cluster
+    cluster.start_scheduler("--lease=10m")  # So neither a lapse nor a timeout can be what moves the worker.
+    cluster.add_worker("worker")
+    job_id, ticks = start_ticking_task(cluster, gate)
+    waiter = cluster.spawn("wait", "wait", job_id)
+    leader, *_ = cluster.group.wait_for_all_members()
+    with cluster.break_member(kind, leader):
+        cluster.group.wait_for_leader(excluded=leader)
+        gate.touch()
+        assert waiter.wait(60) == 0
+    cluster.group.wait_for_all_members()
+    assert cluster.get_status(job_id)["attempt_count"] == 1
+    assert set(ticks.read_text().split()) == {"1"}
+
+
+def test_cut_off_leader_extends_no_lease_and_answers_no_client(group_cluster, gate):
+    cluster = group_cluster
+    cluster.start_scheduler("--lease=1s")
+    leader, *_ = cluster.group.wait_for_all_members()
+    pinned_access = pin_to_member(cluster, leader, "worker")
+    cluster.start_worker("--access", pinned_access, name="pinned")
+    job_id, ticks = start_ticking_task(cluster, gate)
+    cluster.start_worker(name="free")
+    with cluster.partition_member(leader, "members"):
+        stale_clients = [
+            cluster.spawn("stale", *command, "--access", pinned_access) for command in (["jobs"], ["cancel", job_id])
+        ]
+        wait_until(lambda: ticks.read_text().split().count("2") > 20, "the new leader runs the task elsewhere")
+        assert [client.wait(60) for client in stale_clients] == [1, 1]
+    attempts = ticks.read_text().split()
+    assert attempts == sorted(attempts), "the attempts overlap"
+    gate.touch()
+    cluster.run("wait", job_id)
+
+
+def test_submit_whose_reply_is_lost_with_the_leader_makes_one_job(group_cluster):
+    cluster = group_cluster
+    cluster.start_scheduler()
+    leader, *_ = cluster.group.wait_for_all_members()
+    job_file = cluster.write_job([{"name": f"task-{index}", "command": f"echo {index}"} for index in range(20_000)])
+    link = cluster.public_links[leader]
+    received_bytes = link.to_server.byte_count
+    link.to_server.bytes_per_second = 500_000
+    submitter = cluster.spawn("submit", "submit", job_file)
+    wait_until(lambda: link.to_server.byte_count > received_bytes + 10_000, "the graph is on its way")
+    link.to_client.is_held = True
+    direct_access = pin_to_member(cluster, leader, "client")
+    wait_until(lambda: cluster.get_json("jobs", "--access", direct_access), "the job is committed")
+    with pytest.raises(subprocess.TimeoutExpired):
+        submitter.wait(0)
+    cluster.group.kill_members(leader)
+    assert submitter.wait(60) == 0
+    assert [job["id"] for job in cluster.get_json("jobs")] == [1]
+
+
+def test_leader_with_failing_disk_exits_and_another_takes_over(group_cluster, inject_errors):
+    cluster = group_cluster
+    cluster.start_scheduler()
+    cluster.add_worker("worker")
+    leader, *_ = cluster.group.wait_for_all_members()
+    inject_errors(cluster.group.processes[leader].pid, "fsync,fdatasync")
+    cluster.run("run", "--array", "1-20", "--", "true")
+    assert cluster.group.processes[leader].wait(60) == 1
+    assert "cannot write the journal" in cluster.read_log(f"member-{leader}")
+
+
+def test_nothing_is_acknowledged_until_a_second_member_has_synced(group_cluster, inject_errors):
+    cluster = group_cluster
+    cluster.start_scheduler()
+    _, *followers = cluster.group.wait_for_all_members()
+    tracers = [
+        inject_errors(cluster.group.processes[index].pid, "fdatasync", "delay_enter=600s") for index in followers
+    ]
+    submitter = cluster.spawn("submit", "submit", cluster.write_job([{"name": "task", "command": "true"}]))
+    with pytest.raises(subprocess.TimeoutExpired):
+        submitter.wait(3)
+    tracers[0].kill()
+    assert submitter.wait(60) == 0
+    tracers[1].kill()
+
+
+def test_random_faults_of_members_and_workers_break_no_promise(group_cluster):
+    arguments = [
+        "--seed",
+        "6",
+        "--duration",
+        "25",
+        "--job-count",
+        "2",
+        "--schedulers",
+        "3",
+        "--scheduler-gap-factor",
+        "0.5",
+    ]
+    history = Chaos(group_cluster, parse_arguments([str(group_cluster.directory), *arguments])).run()
+    assert not (violations := check_history(history)), "\n".join(map(str, violations))
+    assert history.faults and any(job.outcome["state"] == "finished" for job in history.jobs.values())

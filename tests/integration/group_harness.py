@@ -1,0 +1,75 @@
+"""Runs a group of three schedulers for a Cluster, on loopback."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+from harness import Argument, Cluster, wait_until
+
+MEMBERS = range(3)
+
+
+class Group:
+    """Member 0 has the address and the state directory of the cluster's single scheduler."""
+
+    def __init__(self, cluster: Cluster, *arguments: Argument) -> None:
+        self.cluster = cluster
+        self.arguments = arguments
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.access_files = [cluster.access_file for _ in MEMBERS]
+        self.directories = [cluster.state_directory, *(cluster.directory / f"member-{index}" for index in MEMBERS[1:])]
+        self.addresses = [cluster.address, *(cluster.reserve_address() for _ in MEMBERS[1:])]
+        self.write_access_file(cluster.access_file, self.addresses)
+
+    def write_access_file(self, path: Path, addresses: list[str]) -> None:
+        options = [f"--scheduler={address}" for address in addresses]
+        self.cluster.run("access", "create", *options, "--secret-from", self.cluster.access_file, "--output", path)
+
+    def start_members(self, *indexes: int) -> None:
+        for index in indexes or MEMBERS:
+            options: list[Argument] = ["--state-directory", self.directories[index], "--listen", self.addresses[index]]
+            options += ["--access", self.access_files[index], *self.arguments]
+            self.processes[index] = self.cluster.scheduler = self.cluster.spawn(
+                f"member-{index}", "scheduler", *options
+            )
+
+    def kill_members(self, *indexes: int) -> None:
+        processes = [self.processes.pop(index) for index in indexes or MEMBERS]
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.wait()
+        self.cluster.scheduler = next(iter(self.processes.values()), None)
+
+    def get_states(self) -> list[str]:
+        for index, process in self.processes.items():
+            assert process.poll() is None, self.cluster.read_log(f"member-{index}")
+        return [row["state"] for row in self.cluster.get_json("schedulers")]
+
+    def wait_for_leader(self, excluded: int | None = None) -> int:
+        def find_leaders() -> list[int]:
+            return [index for index, state in enumerate(self.get_states()) if state == "leader" and index != excluded]
+
+        return wait_until(find_leaders, f"a member other than {excluded} leads")[0]
+
+    def wait_for_all_members(self) -> tuple[int, int, int]:
+        """Returns the leader and then the followers, once no member is unreachable or catching up."""
+
+        def find_complete_states() -> list[str]:
+            states = self.get_states()
+            return states if sorted(states) == ["follower", "follower", "leader"] else []
+
+        leader = wait_until(find_complete_states, "one member leads and two follow").index("leader")
+        return leader, (leader + 1) % len(MEMBERS), (leader + 2) % len(MEMBERS)
+
+    def save_directory(self, index: int) -> Path:
+        """Returns a copy of the state directory of a member that does not run."""
+        copy = self.directories[index].with_suffix(".old")
+        shutil.rmtree(copy, ignore_errors=True)
+        return Path(shutil.copytree(self.directories[index], copy, ignore=shutil.ignore_patterns("etcd")))
+
+    def replace_directory(self, index: int, copy: Path | None) -> None:
+        """Without `copy`, the member returns with an empty disk."""
+        shutil.rmtree(self.directories[index])
+        if copy:
+            copy.rename(self.directories[index])

@@ -1,0 +1,1 @@
+add_handoff_test(group handoff_group handoff_simulation)
