@@ -117,6 +117,13 @@ class Client:
         with _open_job_file(job) as path:
             return self._finish_job("run", str(path), *options)
 
+    def plan_resume(self, job: Job | PathArgument, results_directory: PathArgument) -> dict[str, str]:
+        """Returns the reason for each task that `resume=True` would run. Changes nothing and needs no scheduler."""
+        with _open_job_file(job) as path:
+            options = _format_results_options(results_directory, resume=True)
+            plan = json.loads(self._run_command("run", str(path), *options, "--dry-run", "--json"))
+        return {task["name"]: task["reason"] for task in plan["tasks"]}
+
     def collect_results(
         self, job_id: int, results_directory: PathArgument, *, timeout_seconds: float | None = None
     ) -> JobStatus:

@@ -138,7 +138,12 @@ class CommandLine {
   void add_submit_options(CLI::App* command, const std::string& results_description) {
     add_job_source(command);
     CLI::Option* results = add_results(command, job_.results_directory, results_description);
-    command->add_flag("--resume", job_.resume, "Run only what missing or outdated results in DIR need")->needs(results);
+    CLI::Option* resume =
+        command->add_flag("--resume", job_.resume, "Run only what missing or outdated results in DIR need")
+            ->needs(results);
+    command
+        ->add_flag("--dry-run", job_.is_dry_run, "Print the tasks that --resume would run and why, and change nothing")
+        ->needs(resume);
     command->add_option("--priority", job_.priority, "Jobs with a higher priority run first (default: the job's, or 0)")
         ->check(CLI::Range(-kMaxPriority, kMaxPriority).description(""));
     command->add_option("--max-failed-tasks", job_.max_failed_tasks,

@@ -40,6 +40,7 @@ struct JobArguments {
   std::optional<uint32_t> max_failed_tasks;
   std::filesystem::path results_directory;
   bool resume = false;
+  bool is_dry_run = false;
   uint32_t local_worker_count = 0;
 };
 

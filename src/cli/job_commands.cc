@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/units.h"
+#include "cli/cli.pb.h"
 #include "cli/commands.h"
 #include "cli/job_session.h"
 #include "cli/local_cluster.h"
@@ -34,11 +35,6 @@ absl::StatusOr<CompiledJob> compile_job(const JobArguments& arguments, bool hash
 void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
   print_notice(fmt::format("resuming: {} results are current, {} tasks are skipped and {} remain",
                            resumed.kept_results.size(), resumed.skipped_task_count, resumed.remaining_task_count));
-  if (!resumed.unneeded_tasks.empty()) {
-    print_notice(fmt::format("{} tasks, such as {}, lead to no result, so --resume never runs them",
-                             resumed.unneeded_tasks.size(),
-                             resumed.job.graph->get_task_name(resumed.unneeded_tasks.front())));
-  }
   if (!resumed.unrelated_results.empty()) {
     print_notice(fmt::format("{} results of earlier jobs, such as {}, are not part of this job and are not removed",
                              resumed.unrelated_results.size(),
@@ -123,13 +119,33 @@ CommandResult report_preparation_error(const absl::Status& error) {
   return report_invalid_job(error);
 }
 
+CommandResult print_remaining_tasks(const CommonArguments& common, const JobArguments& arguments) {
+  const absl::StatusOr<CompiledJob> job = compile_job(arguments, /*hash_files=*/true);
+  if (!job.ok()) return report_invalid_job(job.status());
+  HANDOFF_ASSIGN_OR_RETURN(const ResumedJob resumed,
+                           plan_resume(*job, arguments.results_directory, /*explains_tasks=*/true));
+  print_resume_plan(resumed, arguments.results_directory);
+  pb::DryRun dry_run;
+  dry_run.set_current_result_count(resumed.kept_results.size());
+  dry_run.set_skipped_task_count(resumed.skipped_task_count);
+  std::string text;
+  for (const auto& [task, reason] : resumed.explanations) {
+    pb::DryRun::Task& entry = *dry_run.add_tasks();
+    entry.set_name(job->graph->get_task_name(task));
+    entry.set_reason(reason);
+    text += fmt::format("{}: {}\n", entry.name(), reason);
+  }
+  print_output(common.print_json ? format_json(dry_run) : text);
+  return kExitSuccess;
+}
+
 absl::StatusOr<std::unique_ptr<TemporaryCluster>> start_cluster_for(const JobGraph& graph, uint32_t worker_count) {
   // No other worker can join, so every task must fit on these.
   LocalClusterOptions options{.worker_count = worker_count, .cpus = get_cpu_share(worker_count)};
   uint64_t memory_bytes = get_memory_share(worker_count);
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     options.cpus = std::max(options.cpus, graph.get_settings(task).cpus);
-    memory_bytes = std::max(memory_bytes, graph.get_settings(task).memory_bytes);
+    memory_bytes = std::max(memory_bytes, graph.get_settings(task).get_memory_bytes(SIZE_MAX));
   }
   options.worker_arguments.push_back(fmt::format("--memory={}", memory_bytes));
   return TemporaryCluster::start(options);
@@ -192,6 +208,7 @@ CommandResult run_validate_command(const CommonArguments& common, const JobArgum
 }
 
 CommandResult run_run_command(const CommonArguments& common, const JobArguments& arguments) {
+  if (arguments.is_dry_run) return print_remaining_tasks(common, arguments);
   const absl::StatusOr<PreparedJob> prepared = prepare_job(common, arguments);
   if (!prepared.ok()) return report_preparation_error(prepared.status());
   const CompiledJob& job = prepared->resumed.job;
@@ -210,6 +227,7 @@ CommandResult run_run_command(const CommonArguments& common, const JobArguments&
 }
 
 CommandResult run_submit_command(const CommonArguments& common, const JobArguments& arguments) {
+  if (arguments.is_dry_run) return print_remaining_tasks(common, arguments);
   const absl::StatusOr<PreparedJob> prepared = prepare_job(common, arguments);
   if (!prepared.ok()) return report_preparation_error(prepared.status());
   HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));

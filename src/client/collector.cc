@@ -9,6 +9,7 @@
 #include "base/archive.h"
 #include "base/file.h"
 #include "base/parallel.h"
+#include "client/check_recorder.h"
 #include "client/result_check.h"
 #include "client/result_directory.h"
 #include "client/work_queue.h"
@@ -212,8 +213,10 @@ absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const J
     directory = ResultDirectory::open(*binding.claim, binding.job);
   }
   HANDOFF_RETURN_IF_ERROR(directory.status());
+  CheckRecorder check_recorder(client, binding.job, binding.claim->get_directory());
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, Collector(client, binding, **directory).run());
   HANDOFF_RETURN_IF_ERROR((*directory)->invalidate_digests(status.unreproduced_fingerprints()));
+  HANDOFF_RETURN_IF_ERROR(check_recorder.finish_recording());
   verified->paths = (*directory)->take_installed_paths();
   return status;
 }

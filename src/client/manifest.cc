@@ -80,6 +80,10 @@ void parse_line(absl::string_view line, Manifest* manifest) {
     manifest->digests[fingerprint] = digest;
     manifest->revision = std::max(manifest->revision, digest.revision);
   }
+  if (fields.size() == 4 && fields[0] == "check" && absl::SimpleHexAtoi(fields[1], &fingerprint) &&
+      !absl::SimpleAtoi(fields[2], &manifest->check_revisions[fingerprint])) {
+    manifest->check_revisions.erase(fingerprint);
+  }
   ResultRecord record;
   if (std::string path; fields.size() == 10 && parse_result(fields, *manifest, &record, &path)) {
     record.index = manifest->result_line_count++;
@@ -149,6 +153,10 @@ std::string format_result_line(std::string_view path, const ResultRecord& record
 
 std::string format_digest_line(uint64_t fingerprint, const DigestRecord& record) {
   return fmt::format("digest\t{:016x}\t{:016x}\t{}\t{}\n", fingerprint, record.digest, record.revision, kEndField);
+}
+
+std::string format_check_line(uint64_t fingerprint, std::optional<uint64_t> revision) {
+  return fmt::format("check\t{:016x}\t{}\t{}\n", fingerprint, revision ? std::to_string(*revision) : "-", kEndField);
 }
 
 std::string format_overwrite_line(JobKey job) {

@@ -60,6 +60,8 @@ struct Manifest {
   std::map<JobKey, bool> is_superseded;
   absl::flat_hash_map<uint64_t, DigestRecord> digests;  // By fingerprint.
   uint64_t revision = 0;                                // Increases with each change of a digest.
+  // By fingerprint, for the checks that have succeeded: the counterpart of ResultRecord::revision.
+  absl::flat_hash_map<uint64_t, uint64_t> check_revisions;
   uint64_t parsed_bytes = 0;
   uint64_t directory_id = 0;  // Random. 0: none is assigned yet.
   uint64_t result_line_count = 0;
@@ -83,6 +85,8 @@ absl::Status update_manifest(const std::filesystem::path& results_directory, Man
 
 std::string format_result_line(std::string_view path, const ResultRecord& record);
 std::string format_digest_line(uint64_t fingerprint, const DigestRecord& record);
+// Without a `revision`, the line revokes an earlier success.
+std::string format_check_line(uint64_t fingerprint, std::optional<uint64_t> revision);
 std::string format_overwrite_line(JobKey job);
 // Must precede the other lines of `job` in each append.
 std::string format_job_line(JobKey job);

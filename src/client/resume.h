@@ -16,18 +16,16 @@ struct ResumedJob {
   CompiledJob job;
   std::vector<std::string> kept_results;       // As TASK/OUTPUT.
   std::vector<std::string> unrelated_results;  // Those in the directory that the job does not have. Sorted.
-  std::vector<TaskIndex> unneeded_tasks;       // They lead to no result, so they never run.
-  uint64_t skipped_task_count = 0;             // Without [files] entries.
+  std::vector<std::pair<TaskIndex, std::string>> explanations;  // Why each remaining task runs.
+  uint64_t skipped_task_count = 0;                              // Without [files] entries.
   uint64_t remaining_task_count = 0;
   uint64_t supplied_bytes = 0;  // Of the kept results that remaining tasks read.
   uint64_t manifest_bytes = 0;  // The part of the manifest that the plan is based on.
 };
 
-// Reduces `job` to the tasks that missing or outdated results need. A result is current if the manifest has its
-// producer's fingerprint and its bytes match the manifest. Each task either runs or has all the outputs that are read
-// supplied from one earlier attempt, so no consumer mixes two attempts of a producer. A task that runs again must
-// reproduce the outputs that current results descend from; if it has failed to before, those results are remade.
-absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory);
+// Reduces `job` to the tasks that its ResumePlan runs. Writes nothing. `explains_tasks` fills `explanations`.
+absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory,
+                                       bool explains_tasks = false);
 
 // Records that `job`, the submitted form of `resumed`, may remake results in `results_directory`. Fails if
 // another job has replaced a kept result since plan_resume.

@@ -184,6 +184,19 @@ void list_result_paths(const Job& job, const pb::ListRequest& request, pb::Clien
       [&](ObjectIndex object) { reply->add_result_paths(get_name(object)); });
 }
 
+void list_checks(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+  if (job.graph == nullptr) return;
+  const std::span<const TaskIndex> checks = job.graph->get_checks();
+  list_page(
+      request, checks.size(), reply, [&](size_t index) { return get_task_state(job, checks[index]); },
+      [&](size_t index) { return job.graph->get_task_name(checks[index]); },
+      [&](size_t index) {
+        const bool has_succeeded = job.ledger.tasks[checks[index]].state == TaskState::kDone;
+        (has_succeeded ? reply->mutable_succeeded_checks() : reply->mutable_other_checks())
+            ->Add(job.graph->get_fingerprint(checks[index]));
+      });
+}
+
 void list_events(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
   const auto& events = job.ledger.events;
   list_page(
@@ -223,6 +236,9 @@ void answer_query(const State& state, const pb::ClientRequest& request, pb::Clie
       break;
     case pb::ClientRequest::kEvents:
       if (const Job* job = find_job(request.events().job())) list_events(*job, request.events(), reply);
+      break;
+    case pb::ClientRequest::kChecks:
+      if (const Job* job = find_job(request.checks().job())) list_checks(*job, request.checks(), reply);
       break;
     case pb::ClientRequest::kTask:
       if (const Job* job = find_job(request.task().job())) describe_task(state, *job, request.task().name(), reply);

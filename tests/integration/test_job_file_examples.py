@@ -23,7 +23,8 @@ from harness import REPOSITORY, Cluster, read_tree
 def test_documented_job(
     cluster: Cluster, results: Path, tmp_path: Path, extension: str, expected_results: dict[str, str]
 ) -> None:
-    blocks = dict(re.findall(r"```(\w+)\n(.*?)```", (REPOSITORY / "docs/job-files.md").read_text(), re.DOTALL))
+    text = (REPOSITORY / "docs/job-files.md").read_text()
+    blocks = dict(reversed(re.findall(r"```(\w+)\n(.*?)```", text, re.DOTALL)))  # The first of each language.
     (tmp_path / "samples.csv").write_text(blocks["csv"])
     (tmp_path / f"job.{extension}").write_text(blocks[extension])
     cluster.run("run", tmp_path / f"job.{extension}", "--results", results)

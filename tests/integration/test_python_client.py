@@ -46,6 +46,8 @@ def test_submits_collects_and_resumes(client: Client, results: Path, tmp_path: P
     assert client.wait_for_job(job_id) == client.get_status(job_id)
     assert read_tree(results) == {"join/all": "hello Zoë\nhello $(false)\n"}
     assert client.run_job(job, results, resume=True).attempt_count == 0
+    (results / "join/all").unlink()
+    assert client.plan_resume(job, results)["join"] == "result join/all is missing"
 
 
 def test_writes_sets_in_sorted_order_and_foreign_integers(tmp_path: Path) -> None:

@@ -1,9 +1,10 @@
 """`run --resume`. Every task appends its name to a file, which shows what ran."""
 
+import json
 import shutil
 
 import pytest
-from harness import read_tree
+from harness import read_tree, run_handoff
 
 JOB = """
 tables = ["samples.csv"]
@@ -196,11 +197,76 @@ def test_reordered_samples_outdate_only_commands_that_use_the_index(cluster, res
     assert read_tree(results / "number") == {"b/x": "0\n", "a/x": "1\n", "c/x": "2\n"}
 
 
-def test_results_of_removed_sample_and_tasks_without_results_are_reported(pipeline):
+def test_results_of_removed_sample_are_reported(pipeline):
     pipeline.set_samples(a="A")
-    assert pipeline.resume(JOB + '[tasks.check]\ninputs = ["call/calls"]\ncommand = "LOG"') == ["call"]
+    assert pipeline.resume() == ["call"]
     assert f"2 results of earlier jobs, such as {pipeline.results}/merge/b/bam," in pipeline.stderr
-    assert "1 tasks, such as check, lead to no result" in pipeline.stderr
+
+
+CHECK = """
+[tasks.check]
+for = ["sample"]
+inputs = ["align/bam"]
+retries = 0
+command = "LOG; grep -qv bad in/align/bam"
+"""
+
+
+def test_task_without_results_runs_until_it_has_succeeded(cluster, results):
+    pipeline = Pipeline(cluster, results)
+    pipeline.set_samples(a="A", b="bad")
+    assert len(pipeline.resume(JOB + CHECK, exit_code=1)) == 7
+    assert pipeline.resume(JOB + CHECK, exit_code=1) == ["align/b", "check/b"]
+    pipeline.set_samples(a="A", b="B")
+    assert pipeline.resume(JOB + CHECK) == ["align/b", "call", "check/b", "merge/b"]
+    assert pipeline.resume(JOB + CHECK) == []
+
+
+def test_task_without_results_sees_the_outputs_that_results_are_made_from(cluster, results):
+    job = SPLIT_JOB + '[tasks.check]\ninputs = ["split/seed"]\ncommand = "LOG"'
+    pipeline = Pipeline(cluster, results)
+    pipeline.set_samples(a="")
+    pipeline.resume(job)
+    (results / "copy/a/seed").unlink()
+    pipeline.resume(job, exit_code=1)
+    assert pipeline.resume(job) == ["check", "copy/a", "split"]
+    assert pipeline.resume(job) == []
+
+
+def test_later_failure_revokes_the_success_of_a_task_without_results(cluster, results, tmp_path):
+    job = cluster.write_job([{"name": "check", "command": f"test ! -e {tmp_path}/fail", "retries": 0}])
+    cluster.run("run", job, "--results", results)
+    (tmp_path / "fail").touch()
+    cluster.run("run", job, "--results", results, exit_code=1)
+    cluster.run("run", job, "--results", results, "--resume", exit_code=1)
+
+
+def test_dry_run_explains_each_task_and_changes_nothing(pipeline, tmp_path):
+    def list_reasons(job, results=pipeline.results):
+        path = pipeline.cluster.write_job(job.replace("LOG", LOG_COMMAND.format(pipeline.log_path)))
+        arguments = ["run", path, "--results", results, "--resume", "--dry-run"]
+        reasons = {
+            task["name"]: task["reason"] for task in json.loads(run_handoff(*arguments, "--json").stdout)["tasks"]
+        }
+        assert all(f"{name}: {reason}\n" in run_handoff(*arguments).stdout for name, reason in reasons.items())
+        return reasons
+
+    assert list_reasons(JOB) == {}
+    assert len(list_reasons(JOB, tmp_path / "new")) == 5 and not (tmp_path / "new").exists()
+    assert list_reasons(JOB.replace("plain", "strict")) == {
+        "call": "result call/calls is outdated: its command, variables, files or list of inputs changed"
+    }
+    (pipeline.results / "merge/a/bam").write_text("?")
+    pipeline.set_samples(a="A", b="B", c="C")
+    before = {path: path.stat().st_mtime_ns for path in pipeline.results.rglob("*")}
+    reasons = list_reasons(JOB + CHECK)
+    assert before == {path: path.stat().st_mtime_ns for path in pipeline.results.rglob("*")}
+    assert reasons["merge/a"] == "result merge/a/bam was modified after its delivery"
+    assert reasons["merge/b"] == "result merge/b/bam is outdated: its input align/b/bam is new or changed"
+    assert reasons["merge/c"] == "result merge/c/bam is missing"
+    assert reasons["align/a"] == "merge/a needs its output align/a/bam, which is not a result"
+    assert "has not succeeded" in reasons["check/a"]
+    assert sorted(reasons) == pipeline.resume(JOB + CHECK)
 
 
 def test_results_that_do_not_fit_are_refused_with_advice(start_cluster, results):
