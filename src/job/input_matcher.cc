@@ -18,6 +18,7 @@ struct MatchContext {
   const ExpandedArrays& arrays;
   const AxisSpace& space;
   GraphBuilder& builder;
+  std::vector<JobError>& warnings;
 };
 
 // One element of `inputs` or `optional_inputs`.
@@ -210,8 +211,11 @@ void add_matchers(const MatchContext& context, const InputElement& element, std:
   const ExpandedArrays& arrays = context.arrays;
   const InputReference reference = parse_input_reference(input);
   std::vector<Binding> bindings;
-  for (const Comparison& binding : reference.bindings)
+  for (const Comparison& binding : reference.bindings) {
     bindings.push_back({context.space.find_axis(binding.column), NamePattern(binding.value, context.space)});
+    warn_of_other_spelling(bindings.back().axis, binding.value, element.key_path, context.space,
+                           context.builder.get_data(), &context.warnings);
+  }
   if (reference.producer != kFilesName) {
     const auto producer = arrays.tasks_by_name.find(reference.producer);
     if (producer == arrays.tasks_by_name.end()) {
@@ -287,7 +291,7 @@ void check_conditions_used(const ExpandedArray& array, const std::vector<InputMa
 
 void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const ExpandedArrays& arrays,
                       const AxisSpace& space, GraphBuilder* builder) {
-  const MatchContext context{consumer, arrays, space, *builder};
+  const MatchContext context{consumer, arrays, space, *builder, keys->warnings};
   const GraphData& data = builder->get_data();
   std::vector<InputMatcher> matchers;
   for (const bool is_optional : {false, true}) {

@@ -109,6 +109,15 @@ std::vector<size_t> find_named_columns(const SheetRow& header) {
   return positions;
 }
 
+void check_no_summary(const SheetRow& row, const SheetRow& header) {
+  if (const std::string first_cell = normalize_axis_name(row.cells[0]);
+      (first_cell == "total" || first_cell == "totals" || first_cell == "sum") &&
+      count_filled_cells(row) < count_filled_cells(header)) {
+    reject_job("the row starts with {} and has empty cells, so it may be a summary; delete it or fill its cells",
+               quote_text(row.cells[0]));
+  }
+}
+
 // Returns false for a comment or a repeated header.
 bool check_data_row(const SheetRow& row, const SheetRow& header, size_t column_count) {
   if (row.cells == header.cells) return false;
@@ -117,12 +126,7 @@ bool check_data_row(const SheetRow& row, const SheetRow& header, size_t column_c
     reject_job("the row starts with {}, so it may be data or a comment; delete the row or the \"#\"",
                quote_text(row.cells[0]));
   }
-  if (const std::string first_cell = normalize_axis_name(row.cells[0]);
-      (first_cell == "total" || first_cell == "totals" || first_cell == "sum") &&
-      count_filled_cells(row) < count_filled_cells(header)) {
-    reject_job("the row starts with {} and has empty cells, so it may be a summary; delete it or fill its cells",
-               quote_text(row.cells[0]));
-  }
+  check_no_summary(row, header);
   const auto is_filled = [](const std::string& cell) { return !cell.empty(); };
   const size_t header_width = header.cells.rend() - std::find_if(header.cells.rbegin(), header.cells.rend(), is_filled);
   if (row.cells.size() < column_count ||
@@ -224,6 +228,8 @@ SampleSheet parse_headerless_table(std::string_view text, const std::string& pat
                 row.cells.size(), column_names.size());
     }
     row = select_cells(std::move(row), positions);
+    locate_errors([&](const KeyPath&) { return format_location(path, row.line); },
+                  [&] { check_no_summary(row, sheet.header); });
     if (!std::ranges::equal(row.cells, sheet.header.cells, {}, normalize_axis_name, normalize_axis_name))
       sheet.rows.push_back(std::move(row));
   }

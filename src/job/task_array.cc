@@ -1,5 +1,7 @@
 #include "job/task_array.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "base/checksum.h"
@@ -205,6 +207,7 @@ RowCondition parse_condition(std::string_view text, const AxisSpace& space, Grap
   if (!comparison) reject_job("condition {} must have the form COLUMN=VALUE or COLUMN!=VALUE", quote_text(text));
   const RowCondition condition{space.find_axis(comparison->column), builder->intern_string(comparison->value),
                                comparison->is_negated};
+  warn_of_other_spelling(condition.axis, comparison->value, {"where"}, space, builder->get_data(), warnings);
   if (condition.value == kEmptyString || space.has_value(condition.axis, condition.value)) return condition;
   const std::string message = fmt::format("no table row has {}={}, which \"where\" compares as literal text",
                                           space.get_name(condition.axis), quote_text(comparison->value));
@@ -283,6 +286,24 @@ ExpandedArray expand_file_array(std::string_view name, std::string_view path, ui
         builder->add_file(template_index, output_list, values, local_path, location);
       });
   return array;
+}
+
+void warn_of_other_spelling(AxisId axis, std::string_view value, const KeyPath& key_path, const AxisSpace& space,
+                            const GraphData& data, std::vector<JobError>* warnings) {
+  const auto normalize_value = [](std::string_view text) {
+    return absl::AsciiStrToLower(std::string(text.substr(0, text.size() - (text.ends_with(".0") ? 2 : 0))));
+  };
+  const std::string normalized = normalize_value(value);
+  const Relation& relation = space.get_relation(axis);
+  const uint32_t column = relation.find_columns({axis})[0];
+  for (const uint32_t row : relation.select_rows({{axis, kEmptyString, /*is_negated=*/true}})) {
+    const StringId cell = relation.get_cells(row)[column];
+    if (data.get_string(cell) == value || normalize_value(data.get_string(cell)) != normalized) continue;
+    return warnings->push_back({fmt::format("{} in {} does not match {}={}, because values are compared exactly",
+                                            quote_text(data.get_string(cell)), space.locate_value(axis, cell),
+                                            space.get_name(axis), quote_text(value)),
+                                "", key_path});
+  }
 }
 
 std::string format_assignment(const AxisList& axes, const Assignment& assignment, const AxisSpace& space,

@@ -77,6 +77,13 @@ TEST_F(BindingTest, RefusesWhatMatchesNothingOrHasNoMeaning) {
   EXPECT_THAT(get_error("job.toml", make_job("where = 'role=child'")), HasSubstr("selects nothing"));
 }
 
+TEST_F(BindingTest, WarnsOfValueInAnotherSpelling) {
+  write_text("sheet.csv", "sample,lane,role,status\nA,L1,child,1\nB,L1,Child,1.0\n");
+  load_job("job.toml", make_job("inputs = 'map[role=child]/o'\nwhere = 'status=1'"));
+  EXPECT_THAT(job_.warnings, testing::ElementsAre(HasSubstr(R"(sheet.csv:3 does not match status="1")"),
+                                                  HasSubstr(R"(sheet.csv:3 does not match role="child")")));
+}
+
 // The model has one table. A column is a letter, a value is a digit, and a row is a string with one digit per column.
 constexpr std::string_view kColumns = "abcde";
 
