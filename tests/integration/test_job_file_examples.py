@@ -1,4 +1,4 @@
-"""Runs the examples of docs/job-files.md."""
+"""Runs the examples of docs/job-files.md and docs/sample-sheets.md."""
 
 import re
 from pathlib import Path
@@ -29,3 +29,13 @@ def test_documented_job(
     (tmp_path / f"job.{extension}").write_text(blocks[extension])
     cluster.run("run", tmp_path / f"job.{extension}", "--results", results)
     assert read_tree(results) == expected_results
+
+
+def test_sample_sheet_page(cluster: Cluster, results: Path, tmp_path: Path) -> None:
+    text = (REPOSITORY / "docs/sample-sheets.md").read_text()
+    for language, name in [("csv", "samples.csv"), ("toml", "job.toml")]:
+        (tmp_path / name).write_text("".join(re.findall(rf"```{language}\n(.*?)```", text, re.DOTALL)))
+    for name in re.findall(r"\w_\d", text):
+        (tmp_path / f"{name}.fq").write_text(f"{name} ")
+    cluster.run("run", tmp_path / "job.toml", "--results", results)
+    assert read_tree(results) == {"compare/B/pair": "B_1 B_2 A_1 A_2 ", "compare/D/pair": "D_1 D_2 A_1 A_2 "}

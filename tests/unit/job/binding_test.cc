@@ -118,7 +118,7 @@ struct Model {
     return true;
   }
 
-  // The rules of docs/job-files.md, in their order.
+  // The rules of docs/sample-sheets.md, in their order.
   bool is_matched(char axis) const {
     std::string bound_axes;
     for (const ModelBinding& binding : bindings) {
