@@ -339,7 +339,10 @@ class CommandLine {
     add_text(command, "--directory", "DIR", worker_.directory, "Required. Job data lies under DIR/jobs");
     add_text(command, "--name", "TEXT", worker_.name, "Default: the host name");
     command->add_option("--cpus", worker_.cpus, "CPUs for tasks (default: all that the process may use)");
-    add_size(command, "--memory", worker_.memory_bytes, "Memory for tasks (default: the machine's)");
+    add_size(command, "--memory", worker_.memory_bytes, "Memory for tasks (default: all that the process may use)");
+    command->add_option("--resource", worker_.resources, "Units of a counted resource, such as gpu=2. Repeatable")
+        ->type_name("NAME=COUNT")
+        ->allow_extra_args(false);
     add_size(command, "--disk-limit", worker_.disk_limit_bytes, "For DIR/jobs (default: 90% of the available space)");
     add_text(command, "--listen", "HOST:PORT", worker_.listen_address, "The data port (default: any free port)");
     add_text(command, "--advertise", "HOST:PORT", worker_.advertise_address,

@@ -27,7 +27,7 @@ size_t get_max_lease_count() {
 
 AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& replicas, ProcessLauncher& launcher,
                          const std::filesystem::path& worker_directory, const Config& config,
-                         FileDescriptor put_listener)
+                         FileDescriptor put_listener, ResourceUnits resource_units)
     : loop_(loop),
       store_(store),
       replicas_(replicas),
@@ -38,9 +38,11 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
       linker_(
           store, get_max_lease_count(), [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); },
           std::bind_front(&AttemptHost::claim_unreserved_disk, this)),
+      temporary_directories_(worker_directory, config.incarnation),
+      resource_units_(std::move(resource_units)),
       runner_(launcher, store.get_free_space(), worker_directory, config),
       put_server_(loop.io_context, std::move(put_listener), std::bind_front(&AttemptHost::handle_put, this)),
-      monitor_(loop, [this] { run_periodic_work(); }) {}
+      monitor_(loop, launcher, [this] { run_periodic_work(); }) {}
 
 void AttemptHost::run_periodic_work() {
   launcher_.collect_orphans();
@@ -71,7 +73,8 @@ void AttemptHost::apply_effect(PrepareAttempt effect) {
 
 void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
   std::optional<ObjectId> failed_input;
-  const absl::Status status = build_sandbox(sandbox, pool_, linker_, failed_input);
+  absl::Status status = build_sandbox(sandbox, pool_, linker_, failed_input);
+  if (status.ok()) status = temporary_directories_.create_directory(sandbox);
   if (status.ok()) return loop_.post_event(AttemptPrepared{sandbox.id});
   pb::AttemptExit exit = make_error_exit(status);
   if (failed_input && (replicas_.report_if_corrupt(*failed_input) || absl::IsDataLoss(status))) {
@@ -84,33 +87,36 @@ void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
 void AttemptHost::apply_effect(const StartAttempt& effect) {
   const std::shared_ptr<Sandbox>& sandbox = attempts_.at(effect.sandbox).sandbox;
   sandbox->links.phase = Phase::kRunning;
-  asio::post(loop_.task_pool, [this, sandbox] {
-    const AttemptId id = from_proto(sandbox->assign->id());
-    replicas_.get_data_port().add_logs(id, sandbox->get_stdout_path(), sandbox->get_stderr_path());
-    monitor_.add_sandbox(sandbox);
-    pb::AttemptExit exit = runner_.run_task(*sandbox);
-    // The query also precedes a success, which must not overtake a pending invalidation.
-    if (linker_.has_seen_writer(sandbox->links) && exit.outcome() == pb::OUTCOME_FAILED) {
-      // Opening a leased file with O_NONBLOCK, as truncate(1) does, fails instead of waiting for the copy.
-      exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
-      exit.set_message("the command failed after a linked input was opened for writing");
-    }
-    sandbox->links.phase = Phase::kCollecting;
-    monitor_.remove_sandbox(sandbox->id);
-    replicas_.get_data_port().remove_logs(id);
-    asio::post(loop_.io_context, [this, sandbox_id = sandbox->id, exit = std::move(exit)]() mutable {
-      Attempt& attempt = attempts_.at(sandbox_id);
-      attempt.pending_exit = std::move(exit);
-      report_exit_if_due(attempt);
-    });
-  });
+  asio::post(loop_.task_pool,
+             [this, sandbox, variables = resource_units_.acquire_units(sandbox->id, sandbox->get_spec())] {
+               const AttemptId id = from_proto(sandbox->assign->id());
+               replicas_.get_data_port().add_logs(id, sandbox->get_stdout_path(), sandbox->get_stderr_path());
+               monitor_.add_sandbox(sandbox);
+               AttemptExited event = runner_.run_task(*sandbox, variables);
+               pb::AttemptExit& exit = event.exit;
+               // The query also precedes a success, which must not overtake a pending invalidation.
+               if (linker_.has_seen_writer(sandbox->links) && exit.outcome() == pb::OUTCOME_FAILED) {
+                 // Opening a leased file with O_NONBLOCK, as truncate(1) does, fails instead of waiting for the copy.
+                 exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
+                 exit.set_message("the command failed after a linked input was opened for writing");
+               }
+               sandbox->links.phase = Phase::kCollecting;
+               monitor_.remove_sandbox(sandbox->id);
+               replicas_.get_data_port().remove_logs(id);
+               asio::post(loop_.io_context, [this, event = std::move(event)]() mutable {
+                 resource_units_.release_units(event.sandbox);
+                 Attempt& attempt = attempts_.at(event.sandbox);
+                 attempt.pending_exit = std::move(event);
+                 report_exit_if_due(attempt);
+               });
+             });
 }
 
 void AttemptHost::report_exit_if_due(Attempt& attempt) {
   if (!attempt.pending_exit || attempt.storing_put_count > 0) return;
-  pb::AttemptExit exit = *std::exchange(attempt.pending_exit, std::nullopt);
-  if (attempt.put_error && exit.outcome() == pb::OUTCOME_FAILED) exit.MergeFrom(*attempt.put_error);
-  loop_.handle_event(AttemptExited{attempt.sandbox->id, std::move(exit)});
+  AttemptExited event = *std::exchange(attempt.pending_exit, std::nullopt);
+  if (attempt.put_error && event.exit.outcome() == pb::OUTCOME_FAILED) event.exit.MergeFrom(*attempt.put_error);
+  loop_.handle_event(std::move(event));
 }
 
 void AttemptHost::apply_effect(const KillAttempt& effect) {
@@ -160,7 +166,10 @@ void AttemptHost::finish_put(SandboxId id, uint32_t output_index, const absl::St
   Attempt& attempt = attempts_.at(id);
   --attempt.storing_put_count;
   if (content.ok()) {
-    attempt.sandbox->puts.emplace(output_index, *content);
+    {
+      const std::lock_guard lock(attempt.sandbox->puts_mutex);
+      attempt.sandbox->puts.emplace(output_index, *content);
+    }
     loop_.handle_event(PutStored{id, output_index, *content});
   } else {
     if (!absl::IsNotFound(content.status())) attempt.put_error = make_error_exit(content.status());
@@ -203,7 +212,7 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
     (sandbox->puts.contains(index) ? usage.put_bytes : usage.file_bytes) += (*contents)[index].size_bytes;
   }
   if (usage.get_total() > std::max(sandbox->assign->reserved_disk_bytes(), sandbox->reported_bytes.load())) {
-    loop_.post_event(UsageMeasured{id, usage.file_bytes, 0, usage.put_bytes});
+    loop_.post_event(UsageMeasured{id, usage.file_bytes, usage.put_bytes});
   }
   replicas_.publish_replicas(stored_ids, [this, id, outputs = *std::move(contents)](const absl::Status& status) {
     if (status.ok()) return loop_.post_event(OutputsStored{id, outputs});
@@ -216,6 +225,7 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   replicas_.get_page_cache().unpin_inputs(sandbox->inputs);
   sandbox->links.phase = Phase::kFinished;
   loop_.retry_until_success(loop_.cleanup_pool, [this, sandbox] {
+    if (sandbox->may_reuse_directory) TemporaryDirectories::recycle_directory(*sandbox);
     if (!sandbox->path.empty()) {
       HANDOFF_RETURN_IF_ERROR(
           pool_.release_sandbox(sandbox->assign->id().job(), sandbox->path, sandbox->may_reuse_directory));

@@ -10,7 +10,9 @@
 #include "runtime/event_loop.h"
 #include "runtime/put_socket.h"
 #include "runtime/replica_host.h"
+#include "runtime/resource_units.h"
 #include "runtime/task_runner.h"
+#include "runtime/temporary_directory.h"
 #include "runtime/usage_monitor.h"
 
 namespace handoff::worker {
@@ -19,7 +21,8 @@ namespace handoff::worker {
 class AttemptHost {
  public:
   AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& replicas, ProcessLauncher& launcher,
-              const std::filesystem::path& worker_directory, const Config& config, FileDescriptor put_listener);
+              const std::filesystem::path& worker_directory, const Config& config, FileDescriptor put_listener,
+              ResourceUnits resource_units);
 
   void apply_effect(PrepareAttempt effect);
   void apply_effect(const StartAttempt& effect);
@@ -33,7 +36,10 @@ class AttemptHost {
 
   // To be called after SIGIO.
   void handle_lease_breaks();
-  void set_free_disk_bytes(uint64_t free_bytes) { monitor_.set_free_disk_bytes(free_bytes); }
+  void record_worker_signal() { runner_.record_worker_signal(); }
+  void set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes) {
+    monitor_.set_free_disk_bytes(free_bytes, releasing_bytes);
+  }
   void kill_all_tasks();
 
  private:
@@ -41,8 +47,8 @@ class AttemptHost {
     std::shared_ptr<Sandbox> sandbox;
     std::map<uint32_t, PutServer::Responder> put_responders;  // Has an entry for each output that was claimed.
     uint32_t storing_put_count = 0;
-    std::optional<pb::AttemptExit> pending_exit;  // Waits for the puts that are being stored.
-    std::optional<pb::AttemptExit> put_error;     // A put has failed because of the worker.
+    std::optional<AttemptExited> pending_exit;  // Waits for the puts that are being stored.
+    std::optional<pb::AttemptExit> put_error;   // A put has failed because of the worker.
   };
 
   void prepare_sandbox(Sandbox& sandbox);
@@ -62,6 +68,8 @@ class AttemptHost {
   std::map<SandboxId, Attempt> attempts_;
   SandboxPool pool_;
   InputLinker linker_;
+  const TemporaryDirectories temporary_directories_;
+  ResourceUnits resource_units_;
   TaskRunner runner_;
   PutServer put_server_;
   CpuMeter cpu_meter_;

@@ -13,7 +13,6 @@
 
 #include "base/check.h"
 #include "base/file.h"
-#include "runtime/process_tree.h"
 
 // The alias of clone(2) that sanitizers do not mistake for a fork.
 extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
@@ -44,6 +43,13 @@ bool drop_inherited_descriptors() {
   return true;
 }
 
+bool enter_namespaces(const Command& command) {
+  for (const int descriptor : command.namespace_descriptors) {
+    if (::syscall(SYS_setns, descriptor, 0) != 0) return false;
+  }
+  return true;
+}
+
 // Returns the errno that execvp(3) would report.
 int execute_program(const Command& command) {
   int result = ENOENT;
@@ -60,7 +66,28 @@ int execute_program(const Command& command) {
   return result;
 }
 
+TimeUs to_time_us(const timeval& time) { return time.tv_sec * kSecond + time.tv_usec; }
+
+void add_usage(const rusage& usage, ProcessExit& exit) {
+  exit.cpu_time_us += to_time_us(usage.ru_utime) + to_time_us(usage.ru_stime);
+  exit.max_resident_bytes = std::max(exit.max_resident_bytes, static_cast<uint64_t>(usage.ru_maxrss) << 10);
+}
+
+// The first process of a command starts on the worker's memory, and inherits its peak.
+void discard_inherited_peak(ProcessExit& exit) {
+  constexpr uint64_t kCounterErrorBytes = 4 << 20;
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  const uint64_t worker_peak_bytes = static_cast<uint64_t>(usage.ru_maxrss) << 10;
+  if (exit.max_resident_bytes <= worker_peak_bytes + kCounterErrorBytes) exit.max_resident_bytes = 0;
+}
+
 }  // namespace
+
+int get_fatal_signal(int exit_code, int signal_number) {
+  constexpr int kShellSignalOffset = 128;
+  return signal_number == 0 && exit_code > kShellSignalOffset ? exit_code - kShellSignalOffset : signal_number;
+}
 
 struct ProcessLauncher::ChildContext {
   const ProcessLauncher& launcher;
@@ -69,7 +96,8 @@ struct ProcessLauncher::ChildContext {
   std::atomic<pid_t>& slot;
   const rlimit tag_limit;
   const std::span<const FileDescriptor> kill_sockets;
-  ProcessExit exit;
+  int setup_error = 0;
+  int exec_error = 0;
 };
 
 void ProcessHandle::kill_processes() {
@@ -77,15 +105,27 @@ void ProcessHandle::kill_processes() {
   const std::lock_guard lock(mutex_);
   // run_command kills the processes outside the leader's group once the leader is dead.
   if (const pid_t leader = leader_; leader != 0) ::kill(-leader, SIGKILL);
+  killed_.notify_all();
 }
 
-ProcessLauncher::ProcessLauncher(Supervisor& supervisor, rlimit descriptor_limit)
+bool ProcessHandle::wait_for_kill(TimeUs timeout_us) {
+  std::unique_lock lock(mutex_);
+  return killed_.wait_for(lock, std::chrono::microseconds(timeout_us), [this] { return is_killed_.load(); });
+}
+
+absl::StatusOr<std::unique_ptr<ProcessLauncher>> ProcessLauncher::create(Supervisor& supervisor,
+                                                                         rlimit descriptor_limit) {
+  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor children_file,
+                           open_file(fmt::format("/proc/self/task/{}/children", ::getpid()), O_RDONLY));
+  if (::prctl(PR_SET_CHILD_SUBREAPER, 1) != 0) return make_errno_status(errno, "PR_SET_CHILD_SUBREAPER");
+  return std::unique_ptr<ProcessLauncher>(new ProcessLauncher(supervisor, descriptor_limit, std::move(children_file)));
+}
+
+ProcessLauncher::ProcessLauncher(Supervisor& supervisor, rlimit descriptor_limit, FileDescriptor children_file)
     : supervisor_(supervisor),
       descriptor_limit_(descriptor_limit),
-      children_file_(::open(fmt::format("/proc/self/task/{}/children", ::getpid()).c_str(), O_RDONLY | O_CLOEXEC)),
-      slot_start_times_(supervisor.get_slots().size()) {
-  if (children_file_.is_open()) ::prctl(PR_SET_CHILD_SUBREAPER, 1);
-}
+      children_file_(std::move(children_file)),
+      runs_(supervisor.get_slots().size()) {}
 
 __attribute__((no_sanitize("address", "thread"))) int ProcessLauncher::run_child(void* argument) {
   ChildContext& context = *static_cast<ChildContext*>(argument);
@@ -100,87 +140,141 @@ __attribute__((no_sanitize("address", "thread"))) int ProcessLauncher::run_child
   ::syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
   if (context.handle.is_killed_) ::syscall(SYS_kill, leader, SIGKILL);
   constexpr int kLogFlags = O_WRONLY | O_CREAT | O_APPEND;
-  if (!drop_inherited_descriptors() || !open_as(STDIN_FILENO, "/dev/null", O_RDONLY) ||
+  if (!enter_namespaces(command) || !drop_inherited_descriptors() || !open_as(STDIN_FILENO, "/dev/null", O_RDONLY) ||
       !open_as(STDOUT_FILENO, command.stdout_path.c_str(), kLogFlags) ||
       !open_as(STDERR_FILENO, command.stderr_path.c_str(), kLogFlags) ||
       ::syscall(SYS_chdir, command.working_directory.c_str()) != 0) {
-    context.exit.setup_error = errno;
+    context.setup_error = errno;
     return 1;
   }
   ::syscall(SYS_prlimit64, 0, RLIMIT_NOFILE, &context.launcher.descriptor_limit_, nullptr);
   while (!context.launcher.supervisor_.has_lease()) sleep_one_millisecond();
   const uint64_t no_signals = 0;
   ::syscall(SYS_rt_sigprocmask, SIG_SETMASK, &no_signals, nullptr, sizeof(no_signals));
-  context.exit.exec_error = execute_program(command);
+  context.exec_error = execute_program(command);
   return 127;
 }
 
-size_t ProcessLauncher::acquire_slot() {
+size_t ProcessLauncher::acquire_slot(const Command& command, ProcessHandle& handle) {
   const std::lock_guard lock(mutex_);
-  const auto slot = std::ranges::find(slot_start_times_, 0);
-  HANDOFF_CHECK(slot != slot_start_times_.end(), "all {} slots are in use", slot_start_times_.size());
-  *slot = get_time_us();
-  return slot - slot_start_times_.begin();
+  const auto run = std::ranges::find(runs_, nullptr, &Run::handle);
+  HANDOFF_CHECK(run != runs_.end(), "all {} slots are in use", runs_.size());
+  *run = {.handle = &handle, .command = &command, .started_at_us = get_time_us()};
+  return run - runs_.begin();
 }
 
-ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& handle) {
-  const size_t slot_index = acquire_slot();
+ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& handle,
+                                         const std::function<void()>& wait_for_background) {
+  const size_t slot_index = acquire_slot(command, handle);
   ChildContext context{*this,
                        command,
                        handle,
                        supervisor_.get_slots()[slot_index],
                        supervisor_.get_tags().make_limit(slot_index),
-                       supervisor_.get_kill_sockets(slot_index),
-                       {}};
+                       supervisor_.get_kill_sockets(slot_index)};
   thread_local const auto stack = std::make_unique_for_overwrite<std::byte[]>(kChildStackBytes);
   const pid_t leader =
       __clone(run_child, stack.get() + kChildStackBytes, CLONE_VM | CLONE_VFORK | CLONE_FILES | SIGCHLD, &context);
+  siginfo_t information{};
+  rusage usage{};
+  bool has_other_orphans = false;
   if (leader < 0) {
-    context.exit.setup_error = errno;
+    context.setup_error = errno;
   } else {
-    siginfo_t information{};
+    // The leader stays a zombie meanwhile, which reserves the id of its session and group.
     while (::waitid(P_PID, leader, &information, WEXITED | WNOWAIT) != 0 && errno == EINTR) {
     }
-    (information.si_code == CLD_EXITED ? context.exit.exit_code : context.exit.signal_number) = information.si_status;
-    // The leader stays a zombie meanwhile, which reserves the id of its session and group.
-    ::kill(-leader, SIGKILL);
-    OrphanCounts orphans;
-    while ((orphans = collect_orphans_of(EndedRun{leader, slot_index})).member_count > 0) {
-      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    Orphans orphans = collect_orphans_of(&handle);
+    if (!orphans.members.empty() && information.si_code == CLD_EXITED && information.si_status == 0) {
+      wait_for_background();
     }
-    context.exit.may_have_left_processes = orphans.total_count > 0 || !children_file_.is_open();
+    ::kill(-leader, SIGKILL);
+    while (!orphans.members.empty()) {
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+      orphans = collect_orphans_of(&handle, /*kills_members=*/true);
+    }
+    has_other_orphans = orphans.has_unknown_processes;
     const std::lock_guard lock(handle.mutex_);
     handle.leader_ = 0;
     context.slot = 0;
-    ::waitpid(leader, nullptr, 0);
+    ::wait4(leader, nullptr, 0, &usage);
   }
-  const std::lock_guard lock(mutex_);
-  slot_start_times_[slot_index] = 0;
-  return context.exit;
+  std::unique_lock lock(mutex_);
+  ProcessExit exit = std::exchange(runs_[slot_index], {}).exit;
+  lock.unlock();
+  exit.setup_error = context.setup_error;
+  exit.exec_error = context.exec_error;
+  (information.si_code == CLD_EXITED ? exit.exit_code : exit.signal_number) = information.si_status;
+  exit.may_have_left_processes = has_other_orphans;
+  add_usage(usage, exit);
+  discard_inherited_peak(exit);
+  return exit;
 }
 
-ProcessLauncher::OrphanCounts ProcessLauncher::collect_orphans_of(std::optional<EndedRun> run) {
-  const std::lock_guard lock(mutex_);
-  ::lseek(children_file_.get(), 0, SEEK_SET);
-  std::string text;
-  char buffer[4096];
-  for (ssize_t count; (count = ::read(children_file_.get(), buffer, sizeof(buffer))) > 0;) text.append(buffer, count);
+ProcessSet ProcessLauncher::list_processes(const ProcessHandle& handle) {
+  std::vector<pid_t> roots = collect_orphans_of(&handle).members;
+  const pid_t leader = handle.leader_;
+  if (leader == 0) return {};
+  roots.push_back(leader);
+  return list_process_trees(std::move(roots));
+}
 
-  OrphanCounts counts;
-  for (pid_t orphan : parse_process_ids(text)) {
-    if (orphan == supervisor_.get_process_id()) continue;
-    const bool is_member =
-        run && (::getsid(orphan) == run->session || supervisor_.get_tags().has_tag(orphan, run->slot_index));
-    // The children of a member that is reaped now appear in the next listing.
-    ++counts.total_count;
-    counts.member_count += is_member;
-    if (::waitpid(orphan, nullptr, WNOHANG) != 0) continue;
-    const auto may_own_orphan = [started_at_us = read_start_time(orphan)](TimeUs slot_start_us) {
-      return slot_start_us != 0 && slot_start_us <= started_at_us.value_or(slot_start_us);
-    };
-    if (is_member || std::ranges::none_of(slot_start_times_, may_own_orphan)) ::kill(orphan, SIGKILL);
+std::set<int> ProcessLauncher::take_orphan_signals(const ProcessHandle& handle) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(std::ranges::find(runs_, &handle, &Run::handle)->orphan_signals, {});
+}
+
+ProcessLauncher::Run* ProcessLauncher::find_owner(pid_t orphan) {
+  const auto find_run = [&](const auto& is_owner) -> Run* {
+    const auto run = std::ranges::find_if(runs_, [&](const Run& other) { return other.handle && is_owner(other); });
+    return run == runs_.end() ? nullptr : &*run;
+  };
+  const std::optional<size_t> slot_index = supervisor_.get_tags().find_slot(orphan);
+  if (slot_index && *slot_index < runs_.size() && runs_[*slot_index].handle != nullptr) return &runs_[*slot_index];
+  const pid_t session = ::getsid(orphan);
+  if (Run* run = find_run([&](const Run& other) { return other.handle->leader_ == session; })) return run;
+  const std::string directory = read_working_directory(orphan) + "/";
+  return find_run([&](const Run& other) { return directory.starts_with(other.command->working_directory + "/"); });
+}
+
+bool ProcessLauncher::reap_orphan(pid_t orphan, Run* owner) {
+  int status = 0;
+  rusage usage{};
+  if (::wait4(orphan, &status, WNOHANG, &usage) == 0) return false;
+  if (owner == nullptr) return true;
+  add_usage(usage, owner->exit);
+  const int signal_number = WIFSIGNALED(status) ? WTERMSIG(status) : get_fatal_signal(WEXITSTATUS(status), 0);
+  if (signal_number != 0) owner->orphan_signals.insert(signal_number);
+  return true;
+}
+
+ProcessLauncher::Orphans ProcessLauncher::collect_orphans_of(const ProcessHandle* handle, bool kills_members) {
+  const std::lock_guard lock(mutex_);
+  Orphans orphans;
+  // The children of a process that is reaped in one round may be missing from that round's list.
+  for (bool has_reaped = true; std::exchange(has_reaped, false) && orphans.members.empty();) {
+    ::lseek(children_file_.get(), 0, SEEK_SET);
+    std::string text;
+    char buffer[4096];
+    for (ssize_t count; (count = ::read(children_file_.get(), buffer, sizeof(buffer))) > 0;) text.append(buffer, count);
+    for (pid_t orphan : parse_process_ids(text)) {
+      if (orphan == supervisor_.get_process_id()) continue;
+      Run* const owner = find_owner(orphan);
+      if (reap_orphan(orphan, owner)) {
+        has_reaped = has_reaped || owner == nullptr || owner->handle == handle;
+      } else if (owner == nullptr) {
+        orphans.has_unknown_processes = true;
+        const auto may_own_orphan = [started_at_us = read_start_time(orphan)](const Run& run) {
+          return run.handle != nullptr && run.started_at_us <= started_at_us.value_or(run.started_at_us);
+        };
+        if (std::ranges::none_of(runs_, may_own_orphan)) ::kill(orphan, SIGKILL);
+      } else if (owner->handle == handle) {
+        orphans.members.push_back(orphan);
+        if (kills_members) ::kill(orphan, SIGKILL);
+      }
+    }
   }
-  return counts;
+  return orphans;
 }
 
 }  // namespace handoff::worker

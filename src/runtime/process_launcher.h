@@ -5,12 +5,16 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <memory>
 #include <mutex>
-#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "runtime/process_tree.h"
 #include "runtime/supervisor.h"
 
 namespace handoff::worker {
@@ -22,6 +26,7 @@ struct Command {
   std::string working_directory;
   std::string stdout_path;
   std::string stderr_path;
+  std::vector<int> namespace_descriptors;  // Entered in order, with setns(2).
 };
 
 struct ProcessExit {
@@ -29,61 +34,86 @@ struct ProcessExit {
   int exec_error = 0;   // An errno: no program path could be executed.
   int exit_code = 0;
   int signal_number = 0;
-  bool may_have_left_processes = true;  // Without its session and its tag.
+  bool may_have_left_processes = true;  // Without its session, its tag and its working directory.
+  TimeUs cpu_time_us = 0;
+  uint64_t max_resident_bytes = 0;  // Of one process, with mapped files. 0: no more than the worker's own.
 };
+
+// Returns the signal that has ended a process, or that a shell reports with its exit code, or 0.
+int get_fatal_signal(int exit_code, int signal_number);
 
 // Lets other threads observe and kill one run of a command.
 class ProcessHandle {
  public:
   // Also works before the run has started.
   void kill_processes();
-  // The id of the first process and of its session, or 0.
-  pid_t get_leader() const { return leader_; }
+  bool is_killed() const { return is_killed_; }
+  // Returns is_killed(), once that is true or the timeout has passed.
+  bool wait_for_kill(TimeUs timeout_us);
 
  private:
   friend class ProcessLauncher;
 
   std::mutex mutex_;  // Keeps the leader from being reaped, and its id reused, during a kill.
-  std::atomic<pid_t> leader_ = 0;
+  std::condition_variable killed_;
+  std::atomic<pid_t> leader_ = 0;  // The id of the first process and of its session, or 0.
   std::atomic<bool> is_killed_ = false;
 };
 
-// Makes this process a child subreaper. Thread-safe. There is at most one instance, and the process has no other
-// children than its tasks and the supervisor. Signal handlers must not be installed, because a child shares the memory
+// Makes this process a child subreaper. Thread-safe. There is at most one instance, and the main thread has no other
+// children than orphans and the supervisor. Signal handlers must not be installed, because a child shares the memory
 // of the process until it executes its program.
 class ProcessLauncher {
  public:
   // Tasks get `descriptor_limit` as their RLIMIT_NOFILE.
-  ProcessLauncher(Supervisor& supervisor, rlimit descriptor_limit);
+  static absl::StatusOr<std::unique_ptr<ProcessLauncher>> create(Supervisor& supervisor, rlimit descriptor_limit);
 
-  // Returns once the command has exited and the processes with its session or its tag are dead. At most as many calls
-  // may run at once as the supervisor has slots. The calling thread must live as long as the command.
-  ProcessExit run_command(const Command& command, ProcessHandle& handle);
+  // Returns once all processes of the command are dead. If the first one exits with code 0 and leaves others, they are
+  // killed only after `wait_for_background` has returned. At most as many calls may run at once as the supervisor has
+  // slots. The calling thread must live as long as the command.
+  ProcessExit run_command(const Command& command, ProcessHandle& handle,
+                          const std::function<void()>& wait_for_background);
 
-  // Reaps adopted orphans that have exited, and kills those that are older than every running command.
-  void collect_orphans() { collect_orphans_of(std::nullopt); }
+  // Lists the processes of a run: its first one, even after its exit, the orphans that have its tag, its session or a
+  // directory below its working directory, and their descendants. Does not scan /proc.
+  ProcessSet list_processes(const ProcessHandle& handle);
+  bool has_orphans(const ProcessHandle& handle) { return !collect_orphans_of(&handle).members.empty(); }
+
+  // Returns the signals that have ended orphans of the run since the last call. Only during run_command.
+  std::set<int> take_orphan_signals(const ProcessHandle& handle);
+
+  // Reaps orphans that have exited, and kills those without an owner that are older than every running command.
+  void collect_orphans() { collect_orphans_of(nullptr); }
+
+  bool has_lease() const { return supervisor_.has_lease(); }
 
  private:
   struct ChildContext;
-  struct OrphanCounts {
-    size_t total_count = 0;
-    size_t member_count = 0;  // Of the run that has ended.
+  struct Run {
+    ProcessHandle* handle = nullptr;  // Null: the slot is free.
+    const Command* command = nullptr;
+    TimeUs started_at_us = 0;
+    ProcessExit exit;  // Accumulates the usage of the reaped orphans.
+    std::set<int> orphan_signals;
   };
-  struct EndedRun {
-    pid_t session = 0;
-    size_t slot_index = 0;
+  struct Orphans {
+    std::vector<pid_t> members;  // Of the run in question. Empty only if that has no process besides its leader's tree.
+    bool has_unknown_processes = false;
   };
 
+  ProcessLauncher(Supervisor& supervisor, rlimit descriptor_limit, FileDescriptor children_file);
   static int run_child(void* argument);
-  size_t acquire_slot();
-  // Also kills the orphans of `run`.
-  OrphanCounts collect_orphans_of(std::optional<EndedRun> run);
+  size_t acquire_slot(const Command& command, ProcessHandle& handle);
+  Orphans collect_orphans_of(const ProcessHandle* handle, bool kills_members = false);
+  // These two require the mutex.
+  Run* find_owner(pid_t orphan);
+  static bool reap_orphan(pid_t orphan, Run* owner);
 
   Supervisor& supervisor_;
   const rlimit descriptor_limit_;
-  FileDescriptor children_file_;  // Lists the children of the main thread, which adopts the orphans.
+  const FileDescriptor children_file_;  // Lists the children of the main thread, which adopts the orphans.
   std::mutex mutex_;
-  std::vector<TimeUs> slot_start_times_;  // 0: the slot is free.
+  std::vector<Run> runs_;  // By slot index.
 };
 
 }  // namespace handoff::worker

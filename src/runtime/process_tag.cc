@@ -6,7 +6,6 @@
 #include "base/file.h"
 #include "base/random.h"
 #include "protocol/ids.h"
-#include "runtime/process_tree.h"
 
 namespace handoff::worker {
 namespace {
@@ -29,15 +28,10 @@ ProcessTags::ProcessTags(int lock_descriptor) {
   first_tag_ = kTagBit | ((mix_bits(mix_bits(status.st_dev) + status.st_ino) << kSlotBitCount) % kTagBit);
 }
 
-bool ProcessTags::has_tag(pid_t process, size_t slot_index) const {
-  return read_tag(process) == first_tag_ + slot_index;
-}
-
-std::vector<pid_t> ProcessTags::list_processes() const {
-  std::vector<pid_t> processes = list_all_processes();
-  std::erase_if(processes,
-                [&](pid_t process) { return read_tag(process) >> kSlotBitCount != first_tag_ >> kSlotBitCount; });
-  return processes;
+std::optional<size_t> ProcessTags::find_slot(pid_t process) const {
+  const uint64_t tag = read_tag(process);
+  if (tag >> kSlotBitCount != first_tag_ >> kSlotBitCount) return std::nullopt;
+  return tag - first_tag_;
 }
 
 uint64_t ProcessTags::compute_lock_id() const {

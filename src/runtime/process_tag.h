@@ -6,7 +6,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
-#include <vector>
+#include <optional>
 
 namespace handoff::worker {
 
@@ -23,11 +23,10 @@ class ProcessTags {
   // The limit that the first process of a task sets. Setting it fails if the administrator has lowered the hard limit.
   rlimit make_limit(size_t slot_index) const { return {first_tag_ + slot_index, RLIM_INFINITY}; }
 
-  bool has_tag(pid_t process, size_t slot_index) const;
-  // Lists the processes of every slot.
-  std::vector<pid_t> list_processes() const;
-  // Returns Hello.lock_id: equal for two workers only if list_processes of one finds the tasks of the other.
+  // Returns Hello.lock_id: equal for two workers only if find_slot of one recognizes the tasks of the other.
   uint64_t compute_lock_id() const;
+  // Returns the slot index in the tag of the process, if it has one of these tags.
+  std::optional<size_t> find_slot(pid_t process) const;
 
  private:
   uint64_t first_tag_ = 0;

@@ -1,17 +1,27 @@
 #include "runtime/process_tree.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <linux/kcmp.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
-#include <string>
 
 #include "base/file.h"
 
 namespace handoff::worker {
 namespace {
+
+// Field numbers of /proc/PID/stat, as in proc(5).
+constexpr size_t kStateField = 3;
+constexpr size_t kFlagsField = 9;
+constexpr size_t kStartTimeField = 22;
+constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING.
+constexpr size_t kMaxCommandLineBytes = 200;
 
 std::string read_text(const std::string& path) { return read_file(path).value_or(""); }
 
@@ -29,6 +39,26 @@ uint64_t parse_labeled_number(const std::string& text, const std::string& label)
   return offset == std::string::npos ? 0 : std::strtoull(text.c_str() + offset + label.size(), nullptr, 10);
 }
 
+std::string read_link(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::read_symlink(path, error);
+}
+
+// Returns "" if the process is gone.
+std::string read_stat_field(pid_t process, pid_t thread, size_t field_number) {
+  // Field 2 is the command in parentheses, which may contain anything.
+  const std::string text = read_text(fmt::format("/proc/{}/task/{}/stat", process, thread));
+  const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ');
+  return field_number - 2 < fields.size() ? fields[field_number - 2] : "";
+}
+
+std::vector<pid_t> list_threads(pid_t process) { return list_numeric_entries(fmt::format("/proc/{}/task", process)); }
+
+// `text` is /proc/PID/status with prefix="\nRss", or smaps_rollup with prefix="\nPss_".
+uint64_t parse_memory_bytes(const std::string& text, const std::string& prefix) {
+  return (parse_labeled_number(text, prefix + "Anon:") + parse_labeled_number(text, prefix + "Shmem:")) << 10;
+}
+
 }  // namespace
 
 std::vector<pid_t> parse_process_ids(std::string_view text) {
@@ -41,19 +71,13 @@ std::vector<pid_t> parse_process_ids(std::string_view text) {
 
 std::vector<pid_t> list_all_processes() { return list_numeric_entries("/proc"); }
 
-std::vector<pid_t> list_session_members(const std::set<pid_t>& sessions) {
-  std::vector<pid_t> processes = list_all_processes();
-  std::erase_if(processes, [&](pid_t process) { return !sessions.contains(::getsid(process)); });
-  return processes;
-}
-
-std::set<pid_t> list_process_trees(std::vector<pid_t> roots) {
-  std::set<pid_t> processes;
+ProcessSet list_process_trees(std::vector<pid_t> roots) {
+  ProcessSet processes;
   while (!roots.empty()) {
     const pid_t process = roots.back();
     roots.pop_back();
     if (!processes.insert(process).second) continue;
-    for (pid_t thread : list_numeric_entries(fmt::format("/proc/{}/task", process))) {
+    for (pid_t thread : list_threads(process)) {
       for (pid_t child : parse_process_ids(read_text(fmt::format("/proc/{}/task/{}/children", process, thread)))) {
         roots.push_back(child);
       }
@@ -63,24 +87,78 @@ std::set<pid_t> list_process_trees(std::vector<pid_t> roots) {
 }
 
 std::optional<TimeUs> read_start_time(pid_t process) {
-  // proc(5): starttime is field 22, and field 2 is the command in parentheses, which may contain anything.
-  constexpr size_t kStartTimeIndex = 22 - 2;
-  const std::string text = read_text(fmt::format("/proc/{}/stat", process));
-  const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ');
   int64_t tick_count = 0;
-  if (fields.size() <= kStartTimeIndex || !absl::SimpleAtoi(fields[kStartTimeIndex], &tick_count)) return std::nullopt;
+  if (!absl::SimpleAtoi(read_stat_field(process, process, kStartTimeField), &tick_count)) return std::nullopt;
   return (tick_count + 1) * (kSecond / ::sysconf(_SC_CLK_TCK));
 }
 
-uint64_t measure_memory(const std::set<pid_t>& processes, bool is_proportional) {
-  const std::string prefix = is_proportional ? "\nPss_" : "\nRss";
-  uint64_t total_kib = 0;
-  for (pid_t process : processes) {
-    const std::string text =
-        read_text(fmt::format("/proc/{}/{}", process, is_proportional ? "smaps_rollup" : "status"));
-    total_kib += parse_labeled_number(text, prefix + "Anon:") + parse_labeled_number(text, prefix + "Shmem:");
+bool has_exited(pid_t process) {
+  return std::ranges::all_of(list_threads(process), [&](pid_t thread) {
+    uint64_t flags = 0;
+    return !absl::SimpleAtoi(read_stat_field(process, thread, kFlagsField), &flags) || (flags & kExitingFlag) != 0;
+  });
+}
+
+bool is_process_busy(pid_t process) {
+  return std::ranges::any_of(list_threads(process), [&](pid_t thread) {
+    const std::string state = read_stat_field(process, thread, kStateField);
+    return state == "R" || state == "D";
+  });
+}
+
+std::string describe_process(pid_t process) {
+  std::string command_line = read_text(fmt::format("/proc/{}/cmdline", process)).substr(0, kMaxCommandLineBytes);
+  std::ranges::replace_if(command_line, absl::ascii_iscntrl, ' ');
+  absl::StripTrailingAsciiWhitespace(&command_line);
+  return fmt::format("process {} ({})", process, command_line);
+}
+
+std::string read_working_directory(pid_t process) { return read_link(fmt::format("/proc/{}/cwd", process)); }
+
+std::vector<OpenFile> list_open_files(pid_t process) {
+  std::vector<OpenFile> files;
+  for (int descriptor : list_numeric_entries(fmt::format("/proc/{}/fd", process))) {
+    const std::string link_path = fmt::format("/proc/{}/fd/{}", process, descriptor);
+    files.push_back({descriptor, link_path, read_link(link_path)});
   }
-  return total_kib << 10;
+  return files;
+}
+
+std::vector<ino_t> list_writable_mappings(pid_t process, const std::string& directory) {
+  std::vector<ino_t> inodes;
+  for (absl::string_view line : absl::StrSplit(read_text(fmt::format("/proc/{}/maps", process)), '\n')) {
+    // ADDRESSES PERMISSIONS OFFSET DEVICE INODE PATH
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 5));
+    ino_t inode = 0;
+    if (fields.size() == 6 && fields[1] == "rw-s" && fields[5].find(directory) != std::string::npos &&
+        absl::SimpleAtoi(fields[4], &inode)) {
+      inodes.push_back(inode);
+    }
+  }
+  return inodes;
+}
+
+MemoryUsage measure_memory(const ProcessSet& processes) {
+  MemoryUsage usage;
+  for (pid_t process : processes) {
+    const std::string status = read_text(fmt::format("/proc/{}/status", process));
+    usage.total_bytes += parse_memory_bytes(status, "\nRss");
+    usage.max_mapped_file_bytes =
+        std::max(usage.max_mapped_file_bytes, parse_labeled_number(status, "\nRssFile:") << 10);
+  }
+  return usage;
+}
+
+uint64_t measure_distinct_memory(const ProcessSet& processes) {
+  uint64_t total_bytes = 0;
+  for (pid_t process : processes) {
+    // After vfork(2), a child reports the whole address space of its parent as its own.
+    const auto parent =
+        static_cast<pid_t>(parse_labeled_number(read_text(fmt::format("/proc/{}/status", process)), "\nPPid:"));
+    if (::syscall(SYS_kcmp, process, parent, KCMP_VM, 0, 0) == 0) continue;
+    total_bytes += parse_memory_bytes(read_text(fmt::format("/proc/{}/smaps_rollup", process)), "\nPss_");
+  }
+  return total_bytes;
 }
 
 uint64_t read_oom_kill_count() { return parse_labeled_number(read_text("/proc/vmstat"), "\noom_kill "); }

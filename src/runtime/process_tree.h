@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -13,23 +14,51 @@
 
 namespace handoff::worker {
 
+using ProcessSet = std::set<pid_t>;
+
 // Parses the contents of /proc/PID/task/TID/children.
 std::vector<pid_t> parse_process_ids(std::string_view text);
 
 std::vector<pid_t> list_all_processes();
 
-// Returns the members of these sessions.
-std::vector<pid_t> list_session_members(const std::set<pid_t>& sessions);
-
 // Returns `roots` and all their descendants.
-std::set<pid_t> list_process_trees(std::vector<pid_t> roots);
+ProcessSet list_process_trees(std::vector<pid_t> roots);
 
 // Returns the start time of the process on the clock of get_time_us, rounded up to a clock tick.
 std::optional<TimeUs> read_start_time(pid_t process);
 
-// Returns the anonymous and shared memory of the processes. With `is_proportional`, a page that several processes map
-// counts once, which is slower to measure.
-uint64_t measure_memory(const std::set<pid_t>& processes, bool is_proportional);
+// Whether the process is gone or has begun to exit.
+bool has_exited(pid_t process);
+
+// Whether one of its threads is runnable or waits for a disk.
+bool is_process_busy(pid_t process);
+
+// Returns text such as "process 123 (gzip -9)".
+std::string describe_process(pid_t process);
+
+// Returns "" if the process is gone or belongs to another user.
+std::string read_working_directory(pid_t process);
+
+struct OpenFile {
+  int descriptor = 0;
+  std::string link_path;  // /proc/PID/fd/DESCRIPTOR.
+  std::string target;     // A path, or text such as "pipe:[123]".
+};
+
+std::vector<OpenFile> list_open_files(pid_t process);
+
+// Returns the inodes of the files below `directory` that the process has mapped as shared and writable.
+std::vector<ino_t> list_writable_mappings(pid_t process, const std::string& directory);
+
+struct MemoryUsage {
+  uint64_t total_bytes = 0;            // Anonymous and shared memory. A page counts for each process that maps it.
+  uint64_t max_mapped_file_bytes = 0;  // The most that one process has resident of mapped files.
+};
+
+MemoryUsage measure_memory(const ProcessSet& processes);
+
+// Like MemoryUsage::total_bytes, but each page counts once. It takes time in proportion to the memory.
+uint64_t measure_distinct_memory(const ProcessSet& processes);
 
 // The number of processes that the kernel has killed for lack of memory since boot.
 uint64_t read_oom_kill_count();

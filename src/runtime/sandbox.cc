@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
-#include <fts.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -131,6 +130,7 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& lin
       format_path_list("in/", spec.input_paths(), spec.input_paths_size(), spec.input_labels());
   const std::string output_list = format_path_list("out/", spec.output_names(), output_count, spec.output_labels());
   HANDOFF_RETURN_IF_ERROR(claim_disk(input_list.size() + output_list.size()));
+  if (spec.has_wrapper()) HANDOFF_RETURN_IF_ERROR(make_directories(sandbox.get_auxiliary_directory()));
   HANDOFF_RETURN_IF_ERROR(write_file(sandbox.get_input_list_path(), input_list));
   HANDOFF_RETURN_IF_ERROR(write_file(sandbox.get_output_list_path(), output_list));
 
@@ -176,32 +176,13 @@ absl::StatusOr<FileDigest> store_put(Sandbox& sandbox, uint32_t output_index, co
   const std::string path = sandbox.path + "/" + staged_name;
   struct stat status;
   if (::lstat(path.c_str(), &status) != 0) return make_errno_status(errno, path);
-  std::unique_lock lock(sandbox.put_sizes_mutex);
+  std::unique_lock lock(sandbox.puts_mutex);
   sandbox.put_sizes[status.st_ino] = status.st_size;
   lock.unlock();
   absl::StatusOr<FileDigest> digest = store.add_file(sandbox.get_output_id(output_index), path);
   lock.lock();
   if (!digest.ok()) sandbox.put_sizes.erase(status.st_ino);
   return digest;
-}
-
-SandboxUsage measure_sandbox(const Sandbox& sandbox) {
-  const std::lock_guard lock(sandbox.put_sizes_mutex);
-  char* const roots[] = {const_cast<char*>(sandbox.path.c_str()), nullptr};
-  const std::unique_ptr<FTS, int (*)(FTS*)> walk(::fts_open(roots, FTS_PHYSICAL | FTS_NOCHDIR | FTS_XDEV, nullptr),
-                                                 ::fts_close);
-  SandboxUsage usage;
-  for (const auto& [inode, size_bytes] : sandbox.put_sizes) usage.put_bytes += size_bytes;
-  while (const FTSENT* entry = walk ? ::fts_read(walk.get()) : nullptr) {
-    if (entry->fts_info != FTS_F) continue;
-    const struct stat& status = *entry->fts_statp;
-    const bool is_replica = sandbox.links.inodes.contains(status.st_ino) &&
-                            (status.st_nlink > 1 || !sandbox.links.was_input_opened_for_writing);
-    if (is_replica || sandbox.put_sizes.contains(status.st_ino)) continue;
-    usage.file_bytes +=
-        std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE) / std::max<nlink_t>(status.st_nlink, 1);
-  }
-  return usage;
 }
 
 std::string read_tail(const std::string& path, size_t max_bytes) {

@@ -18,7 +18,7 @@
 namespace handoff::worker {
 
 // The state machine orders the operations on one sandbox, so only the atomic members, `reservation`, `process` and
-// `put_sizes` are used by two threads at once.
+// the puts are used by two threads at once.
 struct Sandbox {
   Sandbox(uint64_t reserved_bytes, std::function<void(uint64_t)> post_disk_request)
       : reservation(reserved_bytes, std::move(post_disk_request)) {}
@@ -31,23 +31,27 @@ struct Sandbox {
   std::string get_working_directory() const { return path + "/work"; }
   std::string get_stdout_path() const { return path + "/stdout"; }
   std::string get_stderr_path() const { return path + "/stderr"; }
-  std::string get_input_list_path() const { return path + "/inputs.tsv"; }
-  std::string get_output_list_path() const { return path + "/outputs.tsv"; }
+  // Holds the lists and TMPDIR. A wrapper may start a container that has only the working directory.
+  std::string get_auxiliary_directory() const { return get_spec().has_wrapper() ? path + "/work/.handoff" : path; }
+  std::string get_input_list_path() const { return get_auxiliary_directory() + "/inputs.tsv"; }
+  std::string get_output_list_path() const { return get_auxiliary_directory() + "/outputs.tsv"; }
 
   DiskReservation reservation;
   SandboxId id = 0;
   std::shared_ptr<const pb::Assign> assign;
   std::vector<ObjectId> inputs;
-  std::string path;  // Empty until the pool has provided it.
+  std::string path;                 // Empty until the pool has provided it.
+  std::string temporary_directory;  // TMPDIR.
   bool may_reuse_directory = false;
   TimeUs started_at_us = 0;
-  std::atomic<uint64_t> reported_bytes = 0;  // In the last UsageMeasured, with the puts.
-  std::atomic<bool> was_killed_at_disk_limit = false;
+  std::atomic<uint64_t> reported_bytes = 0;     // In the last UsageMeasured, with the puts.
+  std::atomic<uint64_t> peak_memory_bytes = 0;  // Of the samples, as is the next.
+  std::atomic<uint64_t> peak_mapped_file_bytes = 0;
   InputLinks links;
   ProcessHandle process;
+  mutable std::mutex puts_mutex;           // Guards the next two while the command runs.
   std::map<uint32_t, ObjectContent> puts;  // By output index.
-  mutable std::mutex put_sizes_mutex;
-  std::map<ino_t, uint64_t> put_sizes;  // By the inode of the staged file, from before it leaves the sandbox.
+  std::map<ino_t, uint64_t> put_sizes;     // By the inode of the staged file, from before it leaves the sandbox.
 };
 
 struct SandboxUsage {

@@ -29,7 +29,7 @@ class SandboxCleaner {
   std::set<std::string> take_input_names() { return std::move(input_names_); }
 
  private:
-  enum class Level { kRoot, kWork, kInputs, kLeaf };
+  enum class Level { kRoot, kWork, kInputs, kTemporary, kLeaf };
 
   // Returns the level of a subdirectory that stays.
   std::optional<Level> keep_directory(Level parent_level, const std::string& name) {
@@ -37,6 +37,7 @@ class SandboxCleaner {
       input_names_.insert(name);
       return Level::kLeaf;
     }
+    if (parent_level == Level::kRoot && name == "tmp") return Level::kTemporary;
     const bool is_fixed =
         parent_level == Level::kRoot ? name == "work" : parent_level == Level::kWork && (name == "in" || name == "out");
     if (!is_fixed) return std::nullopt;
@@ -49,7 +50,7 @@ class SandboxCleaner {
     struct stat status;
     if (::fstat(descriptor.get(), &status) != 0 || is_mount_point(descriptor.get())) return false;
     if (level == Level::kRoot) root_mode_ = status.st_mode;
-    if (status.st_mode != root_mode_) return false;
+    if (status.st_mode != (level == Level::kTemporary ? S_IFDIR | S_IRWXU : root_mode_)) return false;
     alignas(dirent64) char buffer[4096];
     while (const ssize_t size_bytes = ::getdents64(descriptor.get(), buffer, sizeof(buffer))) {
       if (size_bytes < 0) return false;

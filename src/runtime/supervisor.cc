@@ -10,9 +10,9 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "base/log.h"
-#include "runtime/process_tree.h"
 
 namespace handoff::worker {
 namespace {
@@ -22,35 +22,50 @@ namespace {
 constexpr TimeUs kScanIntervalUs = 250 * kMillisecond;
 // The deadline with which a worker announces its exit.
 constexpr TimeUs kExitDeadlineUs = -1;
-constexpr int kKillRoundCount = 3;
+// A scan misses the child of a process that forks and exits meanwhile, so this many in a row must find no task.
+constexpr int kEmptyScanCount = 3;
+// Less than the time for which the next worker waits for the directory lock.
+constexpr TimeUs kKillTimeoutUs = kSecond;
 
-// The last close of one end signals the owner of the other. Both ends are armed, because the order is unspecified.
+// The last close of the socket's peer sends `signal_number` to the socket's owner.
+absl::Status set_close_signal(int socket, int signal_number) {
+  if (::fcntl(socket, F_SETSIG, signal_number) == 0 && ::fcntl(socket, F_SETFL, O_ASYNC | O_NONBLOCK) == 0) {
+    return absl::OkStatus();
+  }
+  return make_errno_status(errno, "cannot set F_SETSIG and O_ASYNC on a socket");
+}
+
+// Both ends are armed, because the order in which a process that has both closes them is unspecified.
 absl::Status append_kill_sockets(std::vector<FileDescriptor>& descriptors) {
   int sockets[2];
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets) != 0) {
-    return make_errno_status(errno, "cannot create a socket pair for each of --cpus");
+    return make_errno_status(errno, "cannot create two socket pairs for each of --cpus");
   }
   for (const int socket : sockets) descriptors.emplace_back(socket);
-  for (const int socket : sockets) {
-    if (::fcntl(socket, F_SETSIG, SIGKILL) != 0 || ::fcntl(socket, F_SETFL, O_ASYNC) != 0) {
-      return make_errno_status(errno, "cannot set F_SETSIG and O_ASYNC on a socket");
-    }
-  }
+  for (const int socket : sockets) HANDOFF_RETURN_IF_ERROR(set_close_signal(socket, SIGKILL));
   return absl::OkStatus();
 }
 
+itimerspec make_expiry(TimeUs time_us) { return {.it_value = {time_us / kSecond, time_us % kSecond * 1000}}; }
+
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count, const ProcessTags& tags) {
+absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count, const ProcessTags& tags,
+                                                              ExitHandler on_exit) {
   const size_t size_bytes = sizeof(std::atomic<TimeUs>) + slot_count * sizeof(std::atomic<pid_t>);
   void* memory = ::mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return make_errno_status(errno, "cannot map the supervisor's table");
-  std::unique_ptr<Supervisor> supervisor(new Supervisor(tags));
+  std::unique_ptr<Supervisor> supervisor(new Supervisor(tags, std::move(on_exit)));
+  supervisor->worker_ = ::getpid();
   supervisor->shared_memory_ = {static_cast<std::byte*>(memory), size_bytes};
   supervisor->deadline_us_ = new (memory) std::atomic<TimeUs>(0);
   supervisor->slots_ = {new (supervisor->deadline_us_ + 1) std::atomic<pid_t>[slot_count], slot_count};
+  std::vector<FileDescriptor> supervisor_ends;
   for (size_t index = 0; index < slot_count; ++index) {
     HANDOFF_RETURN_IF_ERROR(append_kill_sockets(supervisor->kill_sockets_));
+    HANDOFF_RETURN_IF_ERROR(append_kill_sockets(supervisor->kill_sockets_));
+    supervisor_ends.push_back(std::move(supervisor->kill_sockets_.back()));
+    supervisor->kill_sockets_.pop_back();
   }
 
   int sockets[2];
@@ -59,29 +74,26 @@ absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count,
   }
   supervisor->socket_.reset(sockets[0]);
   const FileDescriptor child_socket(sockets[1]);
-  const pid_t worker = ::getpid();
+  ::fcntl(sockets[0], F_SETOWN, supervisor->worker_);
+  HANDOFF_RETURN_IF_ERROR(set_close_signal(sockets[0], SIGCONT));
   const pid_t process_id = ::fork();
   if (process_id < 0) return make_errno_status(errno, "cannot fork the supervisor");
-  if (process_id == 0) {
-    supervisor->socket_.reset();
-    supervisor->supervise(child_socket.get(), worker);
-  }
+  if (process_id == 0) supervisor->supervise(child_socket.get());
   supervisor->process_id_ = process_id;
   return supervisor;
 }
 
-void Supervisor::kill_abandoned_tasks(const ProcessTags& tags) {
-  for (int round = 0; round < kKillRoundCount; ++round) {
-    for (pid_t process : list_process_trees(tags.list_processes())) ::kill(process, SIGKILL);
-  }
-}
+void Supervisor::kill_abandoned_tasks(const ProcessTags& tags) { Supervisor(tags, nullptr).kill_tasks(); }
 
 Supervisor::~Supervisor() {
+  if (deadline_us_ == nullptr) return;
   deadline_us_->store(kExitDeadlineUs);
   socket_.reset();
   if (process_id_ != 0) {
     ::kill(process_id_, SIGCONT);
-    ::waitpid(process_id_, nullptr, 0);
+    int status = 0;
+    ::waitpid(process_id_, &status, 0);
+    if (WIFSIGNALED(status)) on_exit_(kill_tasks());
   }
   ::munmap(shared_memory_.data(), shared_memory_.size());
 }
@@ -92,77 +104,113 @@ void Supervisor::set_deadline(TimeUs deadline_us) {
   ::send(socket_.get(), "", 1, MSG_NOSIGNAL);
 }
 
-void Supervisor::supervise(int socket, pid_t worker) const {
+void Supervisor::supervise(int socket) {
+  socket_.reset();
   // In a session of its own, it is out of reach of signals for the worker's process group or terminal.
   ::setsid();
   ::prctl(PR_SET_NAME, "task-supervisor");  // Without "handoff", so that `pkill -KILL handoff` ends the tasks too.
+  ::prctl(PR_SET_PDEATHSIG, SIGCONT);
   sigset_t all_signals;
   sigfillset(&all_signals);
   ::sigprocmask(SIG_BLOCK, &all_signals, nullptr);
+  enforce_lease(socket);
+  const bool are_tasks_gone = kill_tasks();
+  if (deadline_us_->load() != kExitDeadlineUs) {
+    log_error("the worker with process_id={} was killed or has crashed; its supervisor has killed its tasks", worker_);
+  }
+  ::closefrom(STDERR_FILENO + 1);
+  on_exit_(are_tasks_gone);
+  ::_exit(0);
+}
+
+void Supervisor::enforce_lease(int socket) {
   const int timer = ::timerfd_create(CLOCK_BOOTTIME, 0);
+  // Resumes this process in time for the deadline if it is stopped.
+  timer_t resume_timer{};
+  sigevent resume_event{.sigev_signo = SIGCONT, .sigev_notify = SIGEV_SIGNAL};
+  if (timer < 0 || ::timer_create(CLOCK_BOOTTIME, &resume_event, &resume_timer) != 0) {
+    log_error("{}", get_message(make_errno_status(errno, "the supervisor cannot create its timers")));
+    ::_exit(1);
+  }
   bool is_frozen = false;
-  std::map<pid_t, std::vector<FileDescriptor>> group_sockets;
   TimeUs next_scan_us = 0;
   char buffer[256];
-  while (timer >= 0 && (::read(socket, buffer, sizeof(buffer)) > 0 || errno == EAGAIN)) {
+  while (::read(socket, buffer, sizeof(buffer)) > 0 || errno == EAGAIN) {
     const TimeUs deadline_us = deadline_us_->load();
-    const bool was_frozen = std::exchange(is_frozen, get_time_us() >= deadline_us);
-    if (is_frozen || was_frozen) signal_tasks(is_frozen ? SIGSTOP : SIGCONT, worker);
+    const TimeUs now_us = get_time_us();
+    const bool was_frozen = std::exchange(is_frozen, now_us >= deadline_us);
+    itimerspec resume_expiry = make_expiry(is_frozen ? now_us + kScanIntervalUs : deadline_us);
+    resume_expiry.it_interval = make_expiry(kScanIntervalUs).it_value;
+    ::timer_settime(resume_timer, TIMER_ABSTIME, &resume_expiry, nullptr);
+    if (is_frozen || was_frozen) signal_tasks(is_frozen ? SIGSTOP : SIGCONT);
     if (get_time_us() >= next_scan_us) {
-      update_group_sockets(worker, group_sockets);
+      update_group_sockets();
       next_scan_us = get_time_us() + kScanIntervalUs;
     }
-    const TimeUs wakeup_us = is_frozen ? next_scan_us : std::min(deadline_us, next_scan_us);
-    const itimerspec expiry{.it_value = {wakeup_us / kSecond, wakeup_us % kSecond * 1000}};
+    const itimerspec expiry = make_expiry(is_frozen ? next_scan_us : std::min(deadline_us, next_scan_us));
     ::timerfd_settime(timer, TFD_TIMER_ABSTIME, &expiry, nullptr);
     pollfd descriptors[] = {{socket, POLLIN, 0}, {timer, POLLIN, 0}};
     ::poll(descriptors, std::size(descriptors), -1);
     errno = 0;
   }
-  for (int round = 0; round < kKillRoundCount; ++round) signal_tasks(SIGKILL, worker);
-  if (timer >= 0 && deadline_us_->load() != kExitDeadlineUs) {
-    log_error("the worker with process_id={} was killed or has crashed; its supervisor has killed its tasks", worker);
-  }
-  ::_exit(0);
 }
 
-std::set<pid_t> Supervisor::list_sessions() const {
-  std::set<pid_t> sessions;
+ProcessSet Supervisor::list_sessions() const {
+  ProcessSet sessions;
   for (const std::atomic<pid_t>& slot : slots_) {
     if (const pid_t leader = slot.load(); leader != 0) sessions.insert(leader);
   }
   return sessions;
 }
 
-void Supervisor::update_group_sockets(pid_t worker, std::map<pid_t, std::vector<FileDescriptor>>& group_sockets) const {
-  std::erase_if(group_sockets, [](const auto& entry) { return ::kill(-entry.first, 0) != 0 && errno == ESRCH; });
-  const std::set<pid_t> sessions = list_sessions();
-  if (sessions.empty() || ::getppid() != worker) return;
+void Supervisor::update_group_sockets() {
+  std::erase_if(group_sockets_, [](const auto& entry) { return ::kill(-entry.first, 0) != 0 && errno == ESRCH; });
+  const ProcessSet sessions = list_sessions();
+  if (sessions.empty() || ::getppid() != worker_) return;
   // A task's first process is in the worker's session and group until it calls setsid.
-  const std::set<pid_t> other_sessions = {-1, ::getsid(worker), ::getpid()};
-  for (pid_t process : list_process_trees({worker})) {
+  const ProcessSet other_sessions = {-1, ::getsid(worker_), ::getpid()};
+  for (pid_t process : list_process_trees({worker_})) {
     if (other_sessions.contains(::getsid(process))) continue;
     const pid_t group = ::getpgid(process);
-    if (group <= 0 || sessions.contains(group) || group_sockets.contains(group)) continue;
+    if (group <= 0 || sessions.contains(group) || group_sockets_.contains(group)) continue;
     std::vector<FileDescriptor> sockets;
     if (!append_kill_sockets(sockets).ok()) return;
     for (const FileDescriptor& socket : sockets) ::fcntl(socket.get(), F_SETOWN, -group);
-    group_sockets.emplace(group, std::move(sockets));
+    group_sockets_.emplace(group, std::move(sockets));
   }
 }
 
-void Supervisor::signal_tasks(int signal_number, pid_t worker) const {
-  const std::set<pid_t> sessions = list_sessions();
+ProcessSet Supervisor::signal_tasks(int signal_number) const {
+  const ProcessSet sessions = list_sessions();
   // Stopping the groups first keeps the trees intact while they are listed.
   for (pid_t leader : sessions) ::kill(-leader, signal_number == SIGKILL ? SIGSTOP : signal_number);
-  std::vector<pid_t> roots = list_session_members(sessions);
-  std::ranges::copy(tags_.list_processes(), std::back_inserter(roots));
+  std::vector<pid_t> roots = list_all_processes();
+  std::erase_if(roots, [&](pid_t process) {
+    return !tags_.find_slot(process) && !sessions.contains(::getsid(process)) &&
+           !group_sockets_.contains(::getpgid(process));
+  });
   // The worker adopts the orphans of its tasks, including those that have changed both their session and their tag.
-  if (::getppid() == worker) roots.push_back(worker);
-  for (pid_t process : list_process_trees(std::move(roots))) {
-    if (process != worker && process != ::getpid()) ::kill(process, signal_number);
-  }
+  if (worker_ != 0 && (::getppid() == worker_ || ::getpid() == worker_)) roots.push_back(worker_);
+  ProcessSet processes = list_process_trees(std::move(roots));
+  processes.erase(worker_);
+  processes.erase(::getpid());
+  for (pid_t process : processes) ::kill(process, signal_number);
   for (pid_t leader : sessions) ::kill(-leader, signal_number);
+  return processes;
+}
+
+bool Supervisor::kill_tasks() const {
+  const TimeUs deadline_us = get_time_us() + kKillTimeoutUs;
+  for (int empty_scan_count = 0; empty_scan_count < kEmptyScanCount;) {
+    if (std::ranges::all_of(signal_tasks(SIGKILL), has_exited)) {
+      ++empty_scan_count;
+      continue;
+    }
+    if (get_time_us() >= deadline_us) return false;
+    empty_scan_count = 0;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  return true;
 }
 
 }  // namespace handoff::worker

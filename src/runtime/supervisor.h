@@ -5,9 +5,9 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -15,15 +15,22 @@
 #include "base/file_descriptor.h"
 #include "base/status.h"
 #include "runtime/process_tag.h"
+#include "runtime/process_tree.h"
 
 namespace handoff::worker {
 
-// The worker's handle of its supervisor, with which it shares the lease deadline and a table of task sessions.
+// The worker's handle of its supervisor, with which it shares the lease deadline and a table of task sessions. If one
+// of the two processes dies, the kernel sends SIGCONT to the other, which may have been stopped.
 class Supervisor {
  public:
+  // Runs once after the worker has ended: in the supervisor, without its descriptors, or in the worker if the
+  // supervisor has died first. `are_tasks_gone` is false if a process has outlasted SIGKILL.
+  using ExitHandler = std::function<void(bool are_tasks_gone)>;
+
   // Forks, so the process must have only one thread. The supervisor keeps the inherited descriptors, and with them the
-  // directory lock, until the tasks are dead.
-  static absl::StatusOr<std::unique_ptr<Supervisor>> start(size_t slot_count, const ProcessTags& tags);
+  // directory lock, until it has killed the tasks.
+  static absl::StatusOr<std::unique_ptr<Supervisor>> start(size_t slot_count, const ProcessTags& tags,
+                                                           ExitHandler on_exit);
 
   // Kills the tasks that an earlier worker has left because it died together with its supervisor.
   static void kill_abandoned_tasks(const ProcessTags& tags);
@@ -38,10 +45,10 @@ class Supervisor {
   // A task's first process stores its id in a slot and then checks has_lease(), before it runs the command. 0: free.
   std::span<std::atomic<pid_t>> get_slots() const { return slots_; }
 
-  // Both ends of the slot's socket pair. The kernel sends SIGKILL to their owner (F_SETOWN) once the worker and the
-  // supervisor have both exited.
+  // The kernel sends SIGKILL to the owner (F_SETOWN) of these sockets when the supervisor dies, with or without the
+  // worker.
   std::span<const FileDescriptor> get_kill_sockets(size_t slot_index) const {
-    return std::span(kill_sockets_).subspan(2 * slot_index, 2);
+    return std::span(kill_sockets_).subspan(kKillSocketsPerSlot * slot_index, kKillSocketsPerSlot);
   }
 
   const ProcessTags& get_tags() const { return tags_; }
@@ -50,18 +57,29 @@ class Supervisor {
   int get_descriptor() const { return socket_.get(); }
 
  private:
-  explicit Supervisor(const ProcessTags& tags) : tags_(tags) {}
-  [[noreturn]] void supervise(int socket, pid_t worker) const;
-  std::set<pid_t> list_sessions() const;
+  // Both ends of a pair that the two processes hold, and one end of a pair whose other end only the supervisor holds.
+  static constexpr size_t kKillSocketsPerSlot = 3;
+
+  Supervisor(const ProcessTags& tags, ExitHandler on_exit) : tags_(tags), on_exit_(std::move(on_exit)) {}
+  [[noreturn]] void supervise(int socket);
+  // Returns when the worker has closed `socket`.
+  void enforce_lease(int socket);
+  ProcessSet list_sessions() const;
   // Gives each process group that a task has created a pair of kill sockets, and closes those of the ended groups.
-  void update_group_sockets(pid_t worker, std::map<pid_t, std::vector<FileDescriptor>>& group_sockets) const;
-  void signal_tasks(int signal_number, pid_t worker) const;
+  void update_group_sockets();
+  // Returns the processes that it has found.
+  ProcessSet signal_tasks(int signal_number) const;
+  // Returns whether they are gone.
+  bool kill_tasks() const;
 
   const ProcessTags tags_;
+  const ExitHandler on_exit_;
+  pid_t worker_ = 0;
   std::span<std::byte> shared_memory_;
   std::atomic<TimeUs>* deadline_us_ = nullptr;
   std::span<std::atomic<pid_t>> slots_;
   std::vector<FileDescriptor> kill_sockets_;
+  std::map<pid_t, std::vector<FileDescriptor>> group_sockets_;  // Only in the supervisor.
   FileDescriptor socket_;
   pid_t process_id_ = 0;
 };

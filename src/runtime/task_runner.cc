@@ -6,8 +6,9 @@
 #include <csignal>
 
 #include "base/file.h"
-#include "runtime/process_tree.h"
+#include "runtime/background_waiter.h"
 #include "runtime/put_socket.h"
+#include "worker/context.h"
 
 namespace handoff::worker {
 namespace {
@@ -19,6 +20,14 @@ constexpr size_t kSuccessTailBytes = 1 << 10;
 // A command that reports ENOSPC may have removed its partial output, so it is believed below this much free space.
 constexpr uint64_t kNearlyFullFileSystemBytes = 1 << 30;
 constexpr TimeUs kFullDiskMemoryUs = 5 * kSecond;
+// A signal for all processes of a worker may reach a task first. A failure waits this long for the worker's own signal,
+// and longer if such a signal has ended the command.
+constexpr TimeUs kFailureGraceUs = 20 * kMillisecond;
+constexpr TimeUs kSignalGraceUs = 500 * kMillisecond;
+
+bool is_termination_signal(int signal_number) {
+  return signal_number == SIGTERM || signal_number == SIGINT || signal_number == SIGHUP || signal_number == SIGKILL;
+}
 
 void add_variable(std::map<std::string, std::string>& environment, std::string_view assignment) {
   const size_t separator = assignment.find('=');
@@ -50,22 +59,30 @@ TaskRunner::TaskRunner(ProcessLauncher& launcher, FreeSpace& free_space, const s
       recent_oom_kill_count_(older_oom_kill_count_.load()) {
   base_environment_["PATH"] = "/usr/local/bin:/usr/bin:/bin";
   for (char** variable = environ; *variable != nullptr; ++variable) add_variable(base_environment_, *variable);
-  base_environment_.erase("HANDOFF_ACCESS");
+  // The worker may itself run in a task.
+  std::erase_if(base_environment_, [](const auto& variable) {
+    const std::string& name = variable.first;
+    return name == "HANDOFF_ACCESS" || name == "HANDOFF_MEMORY" || name == "HANDOFF_TASK_INDEX" ||
+           name.starts_with("HANDOFF_RESOURCE_");
+  });
   base_environment_["HANDOFF_WORKER"] = config.name;
   base_environment_[kPutSocketVariable] = (worker_directory / kPutSocketName).string();
 }
 
-TaskRunner::Environment TaskRunner::make_environment(const Sandbox& sandbox) const {
+TaskRunner::Environment TaskRunner::make_environment(const Sandbox& sandbox, const Environment& unit_variables) const {
   const pb::TaskSpec& spec = sandbox.get_spec();
   Environment environment = base_environment_;
+  environment["TMPDIR"] = sandbox.temporary_directory;
+  for (const auto& [name, value] : unit_variables) environment[name] = value;
   for (const std::string& assignment : spec.environment()) add_variable(environment, assignment);
   environment["PATH"].insert(0, worker_directory_ + "/bin:");
   environment["PWD"] = sandbox.get_working_directory();
   environment["HANDOFF_JOB_ID"] = std::to_string(sandbox.assign->id().job());
   environment["HANDOFF_TASK_NAME"] = spec.name();
-  environment["HANDOFF_TASK_INDEX"] = std::to_string(spec.index());
+  if (!spec.hides_index()) environment["HANDOFF_TASK_INDEX"] = std::to_string(spec.index());
   environment["HANDOFF_ATTEMPT"] = std::to_string(sandbox.assign->id().attempt());
   environment["HANDOFF_CPUS"] = std::to_string(std::max(spec.cpus(), 1U));
+  if (spec.memory_bytes() > 0) environment["HANDOFF_MEMORY"] = std::to_string(spec.memory_bytes());
   environment["HANDOFF_INPUTS"] = sandbox.get_input_list_path();
   environment["HANDOFF_OUTPUTS"] = sandbox.get_output_list_path();
   environment[kPutDirectoryVariable] = sandbox.path;
@@ -73,10 +90,10 @@ TaskRunner::Environment TaskRunner::make_environment(const Sandbox& sandbox) con
   return environment;
 }
 
-pb::AttemptExit TaskRunner::run_task(Sandbox& sandbox) {
+AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_variables) {
   const pb::TaskSpec& spec = sandbox.get_spec();
   const std::string program = spec.arguments().empty() ? "" : spec.arguments(0);
-  Environment environment = make_environment(sandbox);
+  Environment environment = make_environment(sandbox, unit_variables);
   Command command{.program_paths = list_program_paths(program, environment["PATH"]),
                   .working_directory = sandbox.get_working_directory(),
                   .stdout_path = sandbox.get_stdout_path(),
@@ -87,36 +104,61 @@ pb::AttemptExit TaskRunner::run_task(Sandbox& sandbox) {
   command.environment.push_back(nullptr);
 
   sandbox.started_at_us = get_time_us();
-  const ProcessExit process_exit = launcher_.run_command(command, sandbox.process);
+  BackgroundWaiter waiter(launcher_, sandbox);
+  const ProcessExit process_exit =
+      launcher_.run_command(command, sandbox.process, [&] { waiter.wait_for_processes(); });
+  AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, waiter.check_outputs())};
+  const bool succeeded = event.exit.outcome() == pb::OUTCOME_SUCCEEDED;
+  sandbox.may_reuse_directory = succeeded && !process_exit.may_have_left_processes &&
+                                get_time_us() - sandbox.started_at_us < kMaxRunTimeForReuseUs;
+  if (!succeeded || std::ranges::any_of(waiter.get_fatal_signals(), is_termination_signal)) {
+    attribute_to_worker_signal(sandbox, event.exit);
+  }
+  event.cpu_time_us = process_exit.cpu_time_us;
+  // The samples miss short peaks, and the kernel's own figure is for one process and includes its mapped files.
+  event.peak_memory_bytes = std::max<uint64_t>(
+      sandbox.peak_memory_bytes, subtract_saturating(process_exit.max_resident_bytes, sandbox.peak_mapped_file_bytes));
+  return event;
+}
+
+pb::AttemptExit TaskRunner::classify_exit(const Sandbox& sandbox, const ProcessExit& process_exit,
+                                          const std::string& background_error) {
   if (process_exit.setup_error != 0 || is_resource_error(process_exit.exec_error)) {
     const int error_number = std::max(process_exit.setup_error, process_exit.exec_error);
     return make_error_exit(make_errno_status(error_number, "cannot start the command"));
   }
-  const bool succeeded = process_exit.exit_code == 0 && process_exit.signal_number == 0;
-  sandbox.may_reuse_directory = succeeded && !process_exit.may_have_left_processes &&
-                                get_time_us() - sandbox.started_at_us < kMaxRunTimeForReuseUs;
+  const bool succeeded = process_exit.exit_code == 0 && process_exit.signal_number == 0 && background_error.empty();
   pb::AttemptExit exit;
   exit.set_outcome(succeeded ? pb::OUTCOME_SUCCEEDED : pb::OUTCOME_FAILED);
   exit.set_exit_code(process_exit.exit_code);
   exit.set_signal(process_exit.signal_number);
   const size_t tail_bytes = succeeded ? kSuccessTailBytes : kFailureTailBytes;
-  exit.set_stdout_tail(read_tail(command.stdout_path, tail_bytes));
-  exit.set_stderr_tail(read_tail(command.stderr_path, tail_bytes));
+  exit.set_stdout_tail(read_tail(sandbox.get_stdout_path(), tail_bytes));
+  exit.set_stderr_tail(read_tail(sandbox.get_stderr_path(), tail_bytes));
   if (process_exit.exec_error != 0) {
+    const std::string program = sandbox.get_spec().arguments().empty() ? "" : sandbox.get_spec().arguments(0);
     exit.set_message(std::string(get_message(make_errno_status(process_exit.exec_error, "cannot execute " + program))));
-  } else if (!succeeded && sandbox.was_killed_at_disk_limit) {
-    exit.set_outcome(pb::OUTCOME_DISK_FULL);
-    exit.set_message(fmt::format("the sandbox reached the disk limit with {} bytes", sandbox.reported_bytes.load()));
+  } else if (!background_error.empty()) {
+    exit.set_outcome(pb::OUTCOME_MISSING_OUTPUT);
+    exit.set_message(background_error);
   } else if (!succeeded) {
-    // A shell reports the signal that killed its child as an exit code.
-    const bool was_killed = exit.signal() == SIGKILL || exit.exit_code() == 128 + SIGKILL;
-    if (was_killed && read_oom_kill_count() > older_oom_kill_count_) {
+    if (get_fatal_signal(exit.exit_code(), exit.signal()) == SIGKILL && read_oom_kill_count() > older_oom_kill_count_) {
       exit.set_outcome(pb::OUTCOME_OUT_OF_MEMORY);
       exit.set_message("the kernel killed the command for lack of memory");
     }
     attribute_to_full_disk(sandbox, exit);
   }
   return exit;
+}
+
+void TaskRunner::attribute_to_worker_signal(Sandbox& sandbox, pb::AttemptExit& exit) const {
+  const bool was_terminated = is_termination_signal(get_fatal_signal(exit.exit_code(), exit.signal()));
+  const TimeUs deadline_us = get_time_us() + (was_terminated ? kSignalGraceUs : kFailureGraceUs);
+  while (!was_worker_signaled_ && get_time_us() < deadline_us && !sandbox.process.wait_for_kill(kFailureGraceUs)) {
+  }
+  if (!was_worker_signaled_) return;
+  exit.set_outcome(pb::OUTCOME_KILLED);
+  exit.set_message("the command ended after its worker had received a signal to exit");
 }
 
 void TaskRunner::attribute_to_full_disk(const Sandbox& sandbox, pb::AttemptExit& exit) {

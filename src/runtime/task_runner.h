@@ -14,12 +14,17 @@ namespace handoff::worker {
 // Thread-safe.
 class TaskRunner {
  public:
+  using Environment = std::map<std::string, std::string>;
+
   // A sandbox's HANDOFF_PUT_TOKEN is its id plus `config.incarnation`.
   TaskRunner(ProcessLauncher& launcher, FreeSpace& free_space, const std::filesystem::path& worker_directory,
              const Config& config);
 
-  // Blocks until the attempt's processes are gone.
-  pb::AttemptExit run_task(Sandbox& sandbox);
+  // Blocks until the attempt's processes are gone. `unit_variables` name its counted resources.
+  AttemptExited run_task(Sandbox& sandbox, const Environment& unit_variables);
+
+  // From now on, a failure counts as a kill. The tasks may have received the same signal, as from scancel(1).
+  void record_worker_signal() { was_worker_signaled_ = true; }
 
   // Forgets the kernel's out-of-memory kills so far, so that later exits are not attributed to them. To be called
   // periodically.
@@ -30,15 +35,17 @@ class TaskRunner {
   void attribute_to_full_disk(const Sandbox& sandbox, pb::AttemptExit& exit);
 
  private:
-  using Environment = std::map<std::string, std::string>;
-
-  Environment make_environment(const Sandbox& sandbox) const;
+  Environment make_environment(const Sandbox& sandbox, const Environment& unit_variables) const;
+  pb::AttemptExit classify_exit(const Sandbox& sandbox, const ProcessExit& process_exit,
+                                const std::string& background_error);
+  void attribute_to_worker_signal(Sandbox& sandbox, pb::AttemptExit& exit) const;
 
   ProcessLauncher& launcher_;
   FreeSpace& free_space_;
   const std::string worker_directory_;
   const uint64_t incarnation_;
   Environment base_environment_;
+  std::atomic<bool> was_worker_signaled_ = false;
   std::atomic<uint64_t> older_oom_kill_count_;
   std::atomic<uint64_t> recent_oom_kill_count_;
 };

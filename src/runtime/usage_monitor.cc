@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "runtime/process_tree.h"
 #include "worker/context.h"
 
 namespace handoff::worker {
@@ -14,14 +13,21 @@ namespace {
 constexpr TimeUs kTickIntervalUs = 250 * kMillisecond;
 constexpr TimeUs kMemoryIntervalUs = 50 * kMillisecond;
 constexpr TimeUs kMinIntervalUs = 250;
+constexpr TimeUs kOpenFilesIntervalUs = 25 * kMillisecond;
+// These keep the 16,384 events of an inotify queue from overflowing.
+constexpr TimeUs kLargeSandboxIntervalUs = 50 * kMillisecond;
+constexpr TimeUs kChangingSandboxIntervalUs = 5 * kMillisecond;
 // Twice the rate at which one task can fill the page cache, so that it uses at most half of the free space between
 // two measurements.
 constexpr uint64_t kWriteBytesPerUs = 8000;
-// The pause after a measurement is at least this many times its CPU time. The second applies while its last growth,
-// repeated kUrgentGrowthCount times, would fill the disk.
+// The pause after a measurement is this many times its CPU time. For the disk it is at most kMaxPauseUs, and only once
+// the CPU time while the last growth, repeated kUrgentGrowthCount times, would fill the disk.
 constexpr int kPauseFactor = 10;
-constexpr int kUrgentPauseFactor = 1;
+constexpr TimeUs kMaxPauseUs = 3 * kMillisecond;
 constexpr int kUrgentGrowthCount = 64;
+constexpr int kPeakPauseFactor = 100;  // For a measurement that can only raise the reported peak of memory.
+// An attempt that grows by less can wait for the state machine, which also considers the other attempts.
+constexpr uint64_t kMinKilledGrowthBytes = 256 << 10;
 
 // Lets the calling thread preempt a task when it wakes. It needs no privilege, and has no effect before Linux 6.12.
 void request_short_time_slice() {
@@ -35,102 +41,159 @@ void request_short_time_slice() {
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-uint64_t measure_task_memory(const Sandbox& sandbox) {
-  const uint64_t limit_bytes = sandbox.get_spec().memory_bytes();
-  const pid_t leader = sandbox.process.get_leader();
-  if (limit_bytes == 0 || leader == 0) return 0;
-  const std::set<pid_t> processes = list_process_trees(list_session_members({leader}));
-  const uint64_t upper_bound_bytes = measure_memory(processes, false);
-  return upper_bound_bytes > limit_bytes && processes.size() > 1 ? measure_memory(processes, true) : upper_bound_bytes;
-}
-
 }  // namespace
 
-UsageMonitor::UsageMonitor(EventLoop& loop, std::function<void()> on_tick)
-    : loop_(loop), on_tick_(std::move(on_tick)), thread_([this](std::stop_token token) { run_measurements(token); }) {}
+UsageMonitor::UsageMonitor(EventLoop& loop, ProcessLauncher& launcher, std::function<void()> on_tick)
+    : loop_(loop),
+      launcher_(launcher),
+      on_tick_(std::move(on_tick)),
+      disk_thread_([this](const std::stop_token& token) { run_disk_measurements(token); }),
+      memory_thread_([this](const std::stop_token& token) { run_memory_measurements(token); }) {}
 
-void UsageMonitor::add_sandbox(std::shared_ptr<Sandbox> sandbox) {
+void UsageMonitor::add_sandbox(const std::shared_ptr<Sandbox>& sandbox) {
+  const auto measurement = std::make_shared<Measurement>();
+  measurement->sandbox = sandbox;
+  measurement->meter.emplace(*sandbox);
+  measurement->open_files_found_at_us = get_time_us();
+  measurement->memory_due_us = get_time_us() + kMemoryIntervalUs / 5;
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[sandbox->id];
-  entry = {std::move(sandbox), get_time_us()};
+  entry = {measurement, {get_time_us(), kMinIntervalUs, kTickIntervalUs}};
   assumed_free_disk_bytes_ = std::max<uint64_t>(assumed_free_disk_bytes_, free_disk_bytes_);
-  if (get_due_time(entry) < wakeup_us_) wake_thread();
+  if (get_due_time(entry) < disk_wakeup_us_) wake_disk_thread();
 }
 
-void UsageMonitor::set_free_disk_bytes(uint64_t free_bytes) {
+void UsageMonitor::set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes) {
   free_disk_bytes_ = free_bytes;
+  releasing_disk_bytes_ = releasing_bytes;
   if (free_bytes >= assumed_free_disk_bytes_ / 2) return;
   const std::lock_guard lock(mutex_);
-  wake_thread();
+  wake_disk_thread();
 }
 
-void UsageMonitor::wake_thread() {
-  wakeup_us_ = 0;
-  wakeup_.notify_one();
+void UsageMonitor::wake_disk_thread() {
+  disk_wakeup_us_ = 0;
+  disk_wakeup_.notify_one();
 }
 
 void UsageMonitor::remove_sandbox(SandboxId id) {
-  const std::lock_guard lock(mutex_);
-  entries_.erase(id);
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Measurement> measurement = entries_.extract(id).mapped().measurement;
+  lock.unlock();
+  // The scheduler sizes the next attempt by what this one had written.
+  if (measurement->sandbox->process.is_killed()) measure_disk(*measurement);
+  const std::lock_guard measurement_lock(measurement->mutex);
+  measurement->is_removed = true;
+  // Closing an inotify descriptor takes milliseconds.
+  if (measurement->meter->is_large()) asio::post(loop_.cleanup_pool, [measurement] { measurement->meter.reset(); });
 }
 
-uint64_t UsageMonitor::measure_usage(Sandbox& sandbox, bool includes_memory) {
-  const SandboxUsage usage = measure_sandbox(sandbox);
+UsageMonitor::Schedule UsageMonitor::measure_disk(Measurement& measurement) {
+  const std::lock_guard lock(measurement.mutex);
+  if (measurement.is_removed) return {};
+  Sandbox& sandbox = *measurement.sandbox;
+  SandboxMeter& meter = *measurement.meter;
+  const TimeUs start_cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
+  if (meter.is_large() || get_time_us() - measurement.open_files_found_at_us >= kOpenFilesIntervalUs) {
+    meter.find_open_files(launcher_.list_processes(sandbox.process));
+    measurement.open_files_found_at_us = get_time_us();
+  }
+  const SandboxUsage usage = meter.measure_usage();
   const uint64_t disk_bytes = usage.get_total();
   const uint64_t growth_bytes = subtract_saturating(disk_bytes, sandbox.reported_bytes.exchange(disk_bytes));
   const uint64_t free_bytes = free_disk_bytes_;
   // The next measurement is scheduled before the state machine has seen this one.
   free_disk_bytes_ = subtract_saturating(free_bytes, growth_bytes);
-  loop_.post_event(
-      UsageMeasured{sandbox.id, usage.file_bytes, includes_memory ? measure_task_memory(sandbox) : 0, usage.put_bytes});
   // The state machine kills ahead of the limit, but on a busy CPU its thread runs milliseconds later.
-  if (growth_bytes > free_bytes && disk_bytes > sandbox.reservation.get_size()) {
-    sandbox.was_killed_at_disk_limit = true;
+  const bool kills = growth_bytes > free_bytes + releasing_disk_bytes_ && disk_bytes > sandbox.reservation.get_size() &&
+                     growth_bytes >= kMinKilledGrowthBytes;
+  loop_.post_event(UsageMeasured{sandbox.id, usage.file_bytes, usage.put_bytes, kills});
+  if (kills) {
     sandbox.process.kill_processes();
+    releasing_disk_bytes_ += disk_bytes;
   }
-  return growth_bytes;
+  const TimeUs cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time_us;
+  const bool is_urgent = growth_bytes > free_bytes / kUrgentGrowthCount;
+  const TimeUs pause_us = std::min(is_urgent ? cpu_time_us : kPauseFactor * cpu_time_us, kMaxPauseUs);
+  return {.measured_at_us = get_time_us(),
+          .min_interval_us = meter.has_backlog() ? 0 : std::max(pause_us, kMinIntervalUs),
+          .max_interval_us = meter.has_backlog()  ? 0
+                             : meter.had_events() ? kChangingSandboxIntervalUs
+                             : meter.is_large()   ? kLargeSandboxIntervalUs
+                                                  : kTickIntervalUs};
 }
 
 TimeUs UsageMonitor::get_due_time(const Entry& entry) const {
-  const TimeUs max_interval_us = entry.sandbox->get_spec().memory_bytes() > 0 ? kMemoryIntervalUs : kTickIntervalUs;
   const auto fill_time_us = static_cast<TimeUs>(free_disk_bytes_ / kWriteBytesPerUs / entries_.size());
-  const TimeUs interval_us = std::clamp(fill_time_us, kMinIntervalUs, max_interval_us);
-  const bool is_urgent = entry.growth_bytes > free_disk_bytes_ / kUrgentGrowthCount;
-  return entry.measured_at_us +
-         std::max(interval_us, (is_urgent ? kUrgentPauseFactor : kPauseFactor) * entry.measurement_time_us);
+  const Schedule& schedule = entry.schedule;
+  return schedule.measured_at_us + std::clamp(fill_time_us, schedule.min_interval_us, schedule.max_interval_us);
 }
 
-void UsageMonitor::run_measurements(const std::stop_token& stop_token) {
+void UsageMonitor::run_disk_measurements(const std::stop_token& stop_token) {
   request_short_time_slice();
-  TimeUs next_tick_us = 0;
   while (!stop_token.stop_requested()) {
-    if (get_time_us() >= next_tick_us) {
-      on_tick_();
-      next_tick_us = get_time_us() + kTickIntervalUs;
-    }
     std::unique_lock lock(mutex_);
     assumed_free_disk_bytes_ = entries_.empty() ? 0 : free_disk_bytes_.load();
     const auto next =
         std::ranges::min_element(entries_, {}, [this](const auto& pair) { return get_due_time(pair.second); });
-    wakeup_us_ = next == entries_.end() ? next_tick_us : std::min(next_tick_us, get_due_time(next->second));
     const TimeUs now_us = get_time_us();
-    if (now_us < wakeup_us_ || now_us >= next_tick_us) {
-      wakeup_.wait_for(lock, stop_token, std::chrono::microseconds(wakeup_us_ - now_us),
-                       [this] { return wakeup_us_ == 0; });
+    disk_wakeup_us_ = next == entries_.end() ? now_us + kTickIntervalUs : get_due_time(next->second);
+    if (now_us < disk_wakeup_us_) {
+      disk_wakeup_.wait_for(lock, stop_token, std::chrono::microseconds(disk_wakeup_us_ - now_us),
+                            [this] { return disk_wakeup_us_ == 0; });
       continue;
     }
-    const std::shared_ptr<Sandbox> sandbox = next->second.sandbox;
-    const bool includes_memory = now_us - next->second.memory_measured_at_us >= kMemoryIntervalUs / 2;
-    if (includes_memory) next->second.memory_measured_at_us = now_us;
+    const std::shared_ptr<Measurement> measurement = next->second.measurement;
     lock.unlock();
-    const TimeUs cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
-    const uint64_t growth_bytes = measure_usage(*sandbox, includes_memory);
+    const Schedule schedule = measure_disk(*measurement);
     lock.lock();
-    if (const auto entry = entries_.find(sandbox->id); entry != entries_.end()) {
-      entry->second.growth_bytes = growth_bytes;
-      entry->second.measured_at_us = get_time_us();
-      entry->second.measurement_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - cpu_time_us;
+    if (const auto entry = entries_.find(measurement->sandbox->id); entry != entries_.end()) {
+      entry->second.schedule = schedule;
     }
+  }
+}
+
+void UsageMonitor::measure_task_memory(Measurement& measurement) {
+  Sandbox& sandbox = *measurement.sandbox;
+  const uint64_t limit_bytes = sandbox.get_spec().memory_bytes() > 0 ? sandbox.get_spec().memory_bytes() : UINT64_MAX;
+  const ProcessSet processes = launcher_.list_processes(sandbox.process);
+  const MemoryUsage usage = measure_memory(processes);
+  sandbox.peak_mapped_file_bytes = std::max<uint64_t>(sandbox.peak_mapped_file_bytes, usage.max_mapped_file_bytes);
+  uint64_t used_bytes = usage.total_bytes;
+  if (used_bytes > sandbox.peak_memory_bytes && processes.size() > 1) {
+    if (used_bytes <= limit_bytes && get_time_us() < measurement.peak_due_us) return;
+    const TimeUs start_cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
+    used_bytes = measure_distinct_memory(processes);
+    // A process that exits during a measurement leaves its share of a page to those that are read later.
+    if (used_bytes > limit_bytes) used_bytes = std::min(used_bytes, measure_distinct_memory(processes));
+    measurement.peak_due_us =
+        get_time_us() + kPeakPauseFactor * (read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time_us);
+  }
+  sandbox.peak_memory_bytes = std::max<uint64_t>(sandbox.peak_memory_bytes, used_bytes);
+  if (used_bytes > limit_bytes) loop_.post_event(MemoryMeasured{sandbox.id, used_bytes});
+}
+
+void UsageMonitor::run_memory_measurements(const std::stop_token& stop_token) {
+  for (TimeUs next_tick_us = 0; !stop_token.stop_requested();) {
+    const TimeUs now_us = get_time_us();
+    if (now_us >= next_tick_us) {
+      on_tick_();
+      next_tick_us = now_us + kTickIntervalUs;
+    }
+    std::unique_lock lock(mutex_);
+    std::vector<std::shared_ptr<Measurement>> measurements;
+    for (const auto& [id, entry] : entries_) measurements.push_back(entry.measurement);
+    lock.unlock();
+    for (const std::shared_ptr<Measurement>& measurement : measurements) {
+      if (now_us < measurement->memory_due_us) continue;
+      const TimeUs start_cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
+      measure_task_memory(*measurement);
+      const TimeUs cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time_us;
+      const bool has_limit = measurement->sandbox->get_spec().memory_bytes() > 0;
+      measurement->memory_due_us = now_us + std::max(has_limit ? 0 : kTickIntervalUs, kPauseFactor * cpu_time_us);
+    }
+    lock.lock();
+    memory_wakeup_.wait_for(lock, stop_token, std::chrono::microseconds(kMemoryIntervalUs), [] { return false; });
   }
 }
 

@@ -10,46 +10,66 @@
 #include <thread>
 
 #include "runtime/event_loop.h"
-#include "runtime/sandbox.h"
+#include "runtime/sandbox_meter.h"
 
 namespace handoff::worker {
 
-// Posts UsageMeasured events from its own thread, more often the less disk space is left. Kills an
-// attempt that grows past both its reservation and the disk limit. Thread-safe.
+// Posts UsageMeasured events from one thread, more often the less disk space is left, and MemoryMeasured events from
+// another, because a large address space takes long to measure. Kills an attempt that grows past both its reservation
+// and the disk limit. Thread-safe.
 class UsageMonitor {
  public:
-  // `on_tick` runs on the monitor's thread about four times a second.
-  UsageMonitor(EventLoop& loop, std::function<void()> on_tick);
+  // `on_tick` runs on the memory thread about four times a second.
+  UsageMonitor(EventLoop& loop, ProcessLauncher& launcher, std::function<void()> on_tick);
 
-  void add_sandbox(std::shared_ptr<Sandbox> sandbox);
+  void add_sandbox(const std::shared_ptr<Sandbox>& sandbox);
+  // To be called when the processes are gone. No UsageMeasured is posted afterwards.
   void remove_sandbox(SandboxId id);
-  void set_free_disk_bytes(uint64_t free_bytes);
+  // `releasing_bytes` are not free yet, but are being deleted.
+  void set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes);
   uint64_t get_free_disk_bytes() const { return free_disk_bytes_; }
 
  private:
-  struct Entry {
+  struct Measurement {
     std::shared_ptr<Sandbox> sandbox;
+    TimeUs memory_due_us = 0;  // For the memory thread, as is the next.
+    TimeUs peak_due_us = 0;
+    std::mutex mutex;  // Guards the rest, from a measurement until its event is posted.
+    std::optional<SandboxMeter> meter;
+    TimeUs open_files_found_at_us = 0;
+    bool is_removed = false;
+  };
+  // The next disk measurement is due within these bounds, and sooner the less space is free.
+  struct Schedule {
     TimeUs measured_at_us = 0;  // Or added.
-    TimeUs measurement_time_us = 0;
-    TimeUs memory_measured_at_us = 0;
-    uint64_t growth_bytes = 0;  // Between the last two measurements.
+    TimeUs min_interval_us = 0;
+    TimeUs max_interval_us = 0;
+  };
+  struct Entry {
+    std::shared_ptr<Measurement> measurement;
+    Schedule schedule;
   };
 
-  void run_measurements(const std::stop_token& stop_token);
-  // Returns the growth of the sandbox.
-  uint64_t measure_usage(Sandbox& sandbox, bool includes_memory);
-  void wake_thread();
+  void run_disk_measurements(const std::stop_token& stop_token);
+  Schedule measure_disk(Measurement& measurement);
+  void run_memory_measurements(const std::stop_token& stop_token);
+  void measure_task_memory(Measurement& measurement);
+  void wake_disk_thread();
   TimeUs get_due_time(const Entry& entry) const;
 
   EventLoop& loop_;
+  ProcessLauncher& launcher_;
   const std::function<void()> on_tick_;
   std::atomic<uint64_t> free_disk_bytes_ = 0;
-  std::atomic<uint64_t> assumed_free_disk_bytes_ = 0;  // When the thread chose its wakeup.
+  std::atomic<uint64_t> releasing_disk_bytes_ = 0;
+  std::atomic<uint64_t> assumed_free_disk_bytes_ = 0;  // When the disk thread chose its wakeup.
   std::mutex mutex_;
-  std::condition_variable_any wakeup_;
+  std::condition_variable_any disk_wakeup_;
+  std::condition_variable_any memory_wakeup_;
   std::map<SandboxId, Entry> entries_;
-  TimeUs wakeup_us_ = 0;
-  std::jthread thread_;
+  TimeUs disk_wakeup_us_ = 0;
+  std::jthread disk_thread_;
+  std::jthread memory_thread_;
 };
 
 }  // namespace handoff::worker

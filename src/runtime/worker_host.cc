@@ -41,7 +41,7 @@ absl::StatusOr<int> WorkerHost::run_until_exit() {
   HANDOFF_RETURN_IF_ERROR(replicas_.open_data_port(tls_, resources_.data_port_options));
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor put_listener, PutServer::listen(resources_.directory.path / kPutSocketName));
   attempts_.emplace(loop_, *resources_.store, replicas_, *resources_.launcher, resources_.directory.path,
-                    resources_.config, std::move(put_listener));
+                    resources_.config, std::move(put_listener), std::move(resources_.resource_units));
   for (const StoredReplica& replica : std::exchange(resources_.directory_state.replicas, {})) {
     replicas_.offer_replica(replica.id);
     replicas_.apply_effect(VerifyReplica{replica.id});
@@ -65,7 +65,12 @@ void WorkerHost::wait_for_signals() {
     if (error) return;
     signalfd_siginfo signal;
     while (::read(signals_.native_handle(), &signal, sizeof(signal)) == sizeof(signal)) {
-      signal.ssi_signo == SIGIO ? attempts_->handle_lease_breaks() : handle_event(DrainRequested{});
+      if (signal.ssi_signo == SIGIO) {
+        attempts_->handle_lease_breaks();
+      } else {
+        attempts_->record_worker_signal();
+        handle_event(DrainRequested{});
+      }
     }
     wait_for_signals();
   });
@@ -85,7 +90,7 @@ void WorkerHost::apply_effects() {
   are_effects_scheduled_ = false;
   const TimeUs now_us = get_time_us();
   std::vector<Effect> effects = worker_.take_effects(now_us);
-  attempts_->set_free_disk_bytes(worker_.get_free_disk_bytes());
+  attempts_->set_free_disk_bytes(worker_.get_free_disk_bytes(), worker_.get_releasing_disk_bytes());
   replicas_.get_page_cache().set_free_disk_bytes(worker_.get_free_disk_bytes());
   for (Effect& effect : effects) {
     std::visit(

@@ -24,6 +24,7 @@ struct WorkerResources {
   std::unique_ptr<ReplicaStore> store;
   DirectoryState directory_state;
   Config config;
+  ResourceUnits resource_units;
   DataPortOptions data_port_options;
   std::optional<Address> advertised_address;
   bool skip_sync = false;

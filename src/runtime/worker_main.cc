@@ -9,9 +9,10 @@
 #include "base/checksum.h"
 #include "base/file.h"
 #include "base/log.h"
-#include "base/parallel.h"
 #include "base/random.h"
 #include "net/socket.h"
+#include "runtime/exit_report.h"
+#include "runtime/machine_limits.h"
 #include "runtime/worker_host.h"
 
 namespace handoff::worker {
@@ -46,12 +47,11 @@ Config make_config(const WorkerOptions& options, const WorkerResources& resource
   for (const StoredReplica& replica : resources.directory_state.replicas) {
     capacity_bytes += replica.content.size_bytes;
   }
-  const uint64_t machine_memory_bytes = uint64_t(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
   return {.name = options.name.empty() ? asio::ip::host_name() : options.name,
           .incarnation = generate_random_id(),
           .machine_id = read_machine_id(),
-          .cpus = options.cpus != 0 ? options.cpus : count_usable_cpus(),
-          .memory_bytes = options.memory_bytes != 0 ? options.memory_bytes : machine_memory_bytes,
+          .cpus = options.cpus != 0 ? options.cpus : read_cpu_limit(),
+          .memory_bytes = options.memory_bytes != 0 ? options.memory_bytes : read_memory_limit(),
           .disk_limit_bytes = options.disk_limit_bytes != 0 ? options.disk_limit_bytes : capacity_bytes / 10 * 9,
           .drain_timeout_us = options.drain_timeout_us,
           .idle_timeout_us = options.idle_timeout_us,
@@ -97,11 +97,19 @@ absl::Status parse_addresses(const WorkerOptions& options, WorkerResources& reso
   return absl::OkStatus();
 }
 
+void finish_exit(const WorkerResources& resources, bool are_tasks_gone) {
+  TemporaryDirectories(resources.directory.path, resources.config.incarnation).remove_link();
+  if (!are_tasks_gone) return;
+  report_worker_exit(resources.access, resources.directory.identity.worker_id, resources.config.incarnation);
+}
+
 absl::StatusOr<int> host_worker(const WorkerOptions& options) {
   open_standard_descriptors();
   WorkerResources resources{.skip_sync = options.skip_sync};
   HANDOFF_ASSIGN_OR_RETURN(resources.access, read_access_file(options.access_path));
   HANDOFF_RETURN_IF_ERROR(parse_addresses(options, resources));
+  HANDOFF_ASSIGN_OR_RETURN(ResourceCounts resource_counts, parse_resource_counts(options.resources));
+  HANDOFF_ASSIGN_OR_RETURN(resources.resource_units, ResourceUnits::create(resource_counts));
   HANDOFF_ASSIGN_OR_RETURN(resources.signals, redirect_signals());
   rlimit descriptor_limit{};
   ::getrlimit(RLIMIT_NOFILE, &descriptor_limit);
@@ -117,8 +125,10 @@ absl::StatusOr<int> host_worker(const WorkerOptions& options) {
   resources.config = make_config(options, resources);
   resources.config.lock_id = tags.compute_lock_id();
   divide_disk_limit(options, resources);
-  HANDOFF_ASSIGN_OR_RETURN(resources.supervisor, Supervisor::start(resources.config.cpus, tags));
-  resources.launcher = std::make_unique<ProcessLauncher>(*resources.supervisor, descriptor_limit);
+  resources.config.resource_counts = std::move(resource_counts);
+  HANDOFF_ASSIGN_OR_RETURN(resources.supervisor, Supervisor::start(resources.config.cpus, tags,
+                                                                   std::bind_front(finish_exit, std::cref(resources))));
+  HANDOFF_ASSIGN_OR_RETURN(resources.launcher, ProcessLauncher::create(*resources.supervisor, descriptor_limit));
   return WorkerHost(resources).run_until_exit();
 }
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "protocol/ids.h"
 
@@ -13,14 +14,15 @@ namespace handoff {
 struct WorkerOptions {
   std::filesystem::path access_path;
   std::filesystem::path directory;
-  std::string name;               // Empty: the host name.
-  uint32_t cpus = 0;              // 0: the CPUs that the process may use.
-  uint64_t memory_bytes = 0;      // 0: the machine's memory.
-  uint64_t disk_limit_bytes = 0;  // 0: 90% of the space that the file system has for the directory.
-  std::string listen_address;     // HOST:PORT of the data port. Empty: every interface, an ephemeral port.
-  std::string advertise_address;  // Empty: the local address of the scheduler connection, with the data port.
-  TimeUs idle_timeout_us = 0;     // 0: none.
-  TimeUs time_limit_us = 0;       // 0: none.
+  std::string name;                    // Empty: the host name.
+  uint32_t cpus = 0;                   // 0: the CPUs that the process may use.
+  uint64_t memory_bytes = 0;           // 0: the memory that the process may use.
+  std::vector<std::string> resources;  // NAME=COUNT.
+  uint64_t disk_limit_bytes = 0;       // 0: 90% of the space that the file system has for the directory.
+  std::string listen_address;          // HOST:PORT of the data port. Empty: every interface, an ephemeral port.
+  std::string advertise_address;       // Empty: the local address of the scheduler connection, with the data port.
+  TimeUs idle_timeout_us = 0;          // 0: none.
+  TimeUs time_limit_us = 0;            // 0: none.
   TimeUs drain_timeout_us = 60 * kSecond;
   bool reset = false;  // --reset: delete the directory's replicas and forget its cluster before starting.
   // --no-sync saves the disk writes of short-lived objects. It is off because a power loss then costs reruns and can

@@ -8,6 +8,12 @@
 #include "worker/attempt_table.h"
 
 namespace handoff::worker {
+namespace {
+
+// An attempt counts as growing for this long after a measurement has shown growth.
+constexpr TimeUs kGrowthMemoryUs = 2 * kSecond;
+
+}  // namespace
 
 std::optional<ObjectId> AttemptTable::find_input(const Attempt& attempt, int index) const {
   const pb::Assign& assign = *attempt.assign;
@@ -24,11 +30,22 @@ bool AttemptTable::has_local_inputs(Attempt& attempt) const {
   return true;
 }
 
+bool AttemptTable::has_resources(const Attempt& attempt, const ResourceCounts& used_counts) const {
+  const auto get_count = [](const ResourceCounts& counts, const std::string& name) -> uint64_t {
+    return counts.contains(name) ? counts.at(name) : 0;
+  };
+  return std::ranges::all_of(attempt.assign->spec().resources(), [&](const pb::ResourceCount& request) {
+    return get_count(used_counts, request.name()) + request.count() <=
+           get_count(context_.config.resource_counts, request.name());
+  });
+}
+
 void AttemptTable::start_attempts() {
   const Config& config = context_.config;
   uint32_t free_cpus = config.cpus - used_cpus_;
   uint64_t free_memory_bytes = config.memory_bytes - used_memory_bytes_;
   int64_t cpus_to_prepare = int64_t{free_cpus} + (was_last_attempt_short_ ? config.cpus : 0);
+  ResourceCounts claimed_counts = used_resource_counts_;
   bool is_blocked = false;
   bool waits_for_disk = false;
   int32_t priority = 0;
@@ -38,8 +55,15 @@ void AttemptTable::start_attempts() {
     if (std::exchange(priority, attempt.assign->priority()) != attempt.assign->priority()) {
       free_cpus -= std::min(free_cpus, std::exchange(preparing_cpus, 0));
     }
+    if (attempt.phase == Phase::kQueued &&
+        (context_.is_removing_directory(attempt.id.job) || !has_local_inputs(attempt))) {
+      continue;
+    }
+    // An attempt that waits for units holds up only the later attempts that request the same resource.
+    const bool has_units = has_resources(attempt, claimed_counts);
+    for (const auto& resource : attempt.assign->spec().resources()) claimed_counts[resource.name()] += resource.count();
+    if (!has_units) continue;
     if (attempt.phase == Phase::kQueued) {
-      if (context_.is_removing_directory(attempt.id.job) || !has_local_inputs(attempt)) continue;
       if (waits_for_disk) continue;
       if (!context_.has_disk_space(attempt.reserved_bytes)) {
         waits_for_disk = context_.may_gain_disk_space();
@@ -113,14 +137,21 @@ void AttemptTable::handle_event(const UsageMeasured& event) {
   const uint64_t growth_bytes =
       subtract_saturating(sandbox_bytes, std::exchange(attempt->sandbox_bytes, sandbox_bytes));
   update_disk_usage(*attempt);
-  if (attempt->phase != Phase::kRunning) return;
-  const uint64_t memory_limit_bytes = attempt->assign->spec().memory_bytes();
-  if (memory_limit_bytes > 0 && event.memory_bytes > memory_limit_bytes) {
-    kill_attempt(*attempt, pb::OUTCOME_OUT_OF_MEMORY,
-                 fmt::format("out of memory: the attempt used {} with memory={}", format_size(event.memory_bytes),
-                             format_size(memory_limit_bytes)));
-  }
-  if (growth_bytes > 0) enforce_disk_limit(*attempt, growth_bytes);
+  if (attempt->phase != Phase::kRunning || attempt->kill_outcome != pb::OUTCOME_UNSPECIFIED) return;
+  if (event.is_killed) return kill_for_disk(*attempt);
+  if (growth_bytes == 0) return;
+  attempt->grown_at_us = context_.now_us;
+  enforce_disk_limit(*attempt, growth_bytes);
+}
+
+void AttemptTable::handle_event(const MemoryMeasured& event) {
+  Attempt* attempt = find_attempt(event.sandbox);
+  if (attempt == nullptr || attempt->phase != Phase::kRunning) return;
+  const uint64_t limit_bytes = attempt->assign->spec().memory_bytes();
+  if (limit_bytes == 0 || event.memory_bytes <= limit_bytes) return;
+  kill_attempt(*attempt, pb::OUTCOME_OUT_OF_MEMORY,
+               fmt::format("out of memory: the attempt used {} with memory={}", format_size(event.memory_bytes),
+                           format_size(limit_bytes)));
 }
 
 void AttemptTable::handle_event(const ReplicasDeleted& event) {
@@ -161,15 +192,36 @@ void AttemptTable::enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_by
   if (retained_bytes <= get_disk_threshold(is_within_hint, growth_bytes)) return;
   // An overrun of an attempt that has exited is discarded after its sync.
   const uint64_t transient_bytes = is_within_hint ? context_.disk.overrun_bytes : 0;
-  Attempt* victim = retained_bytes > context_.config.disk_limit_bytes + transient_bytes ? &grown_attempt : nullptr;
-  uint64_t largest_overrun_bytes = 0;
+  if (Attempt* victim = find_disk_victim()) return kill_for_disk(*victim);
+  if (retained_bytes > context_.config.disk_limit_bytes + transient_bytes) kill_for_disk(grown_attempt);
+}
+
+bool AttemptTable::is_growing(const Attempt& attempt) const {
+  return attempt.grown_at_us != 0 && context_.now_us - attempt.grown_at_us < kGrowthMemoryUs;
+}
+
+AttemptTable::Attempt* AttemptTable::find_disk_victim() const {
+  const auto get_rank = [this](const Attempt& attempt) {
+    return std::pair(is_growing(attempt), attempt.charged_usage.overrun_bytes);
+  };
+  Attempt* victim = nullptr;
   for (const auto& [sandbox, attempt] : running_) {
-    if (attempt->charged_usage.overrun_bytes <= largest_overrun_bytes) continue;
-    largest_overrun_bytes = attempt->charged_usage.overrun_bytes;
-    victim = attempt;
+    if (attempt->charged_usage.overrun_bytes == 0) continue;
+    if (victim == nullptr || get_rank(*attempt) > get_rank(*victim)) victim = attempt;
   }
-  if (victim == nullptr) return;
-  kill_attempt(*victim, pb::OUTCOME_DISK_FULL, describe_full_disk(victim->sandbox_bytes + victim->output_bytes));
+  return victim;
+}
+
+void AttemptTable::kill_for_disk(Attempt& attempt) {
+  kill_attempt(attempt, pb::OUTCOME_DISK_FULL, describe_full_disk(attempt.sandbox_bytes + attempt.output_bytes));
+}
+
+void AttemptTable::stop_larger_overruns(uint64_t overrun_bytes, const std::function<bool()>& is_short) {
+  while (is_short()) {
+    Attempt* victim = find_disk_victim();
+    if (victim == nullptr || !is_growing(*victim) || victim->charged_usage.overrun_bytes <= overrun_bytes) return;
+    kill_for_disk(*victim);
+  }
 }
 
 bool AttemptTable::can_keep_outputs(const Attempt& attempt) const {

@@ -41,6 +41,9 @@ void AttemptTable::add_attempt(pb::Assign assign) {
   attempt.assign = std::make_shared<const pb::Assign>(std::move(assign));
   ++job_attempt_counts_[id.job];
   queue_.emplace(attempt.get_queue_key(), &attempt);
+  if (!has_resources(attempt, {})) {
+    finish_attempt(attempt, pb::OUTCOME_WORKER_ERROR, "the task requests more `resources` than the worker offers");
+  }
 }
 
 void AttemptTable::handle_kill(const pb::KillAttempt& kill) {
@@ -170,6 +173,8 @@ void AttemptTable::start_attempt(Attempt& attempt) {
   running_.emplace(attempt.sandbox, &attempt);
   used_cpus_ += attempt.cpus;
   used_memory_bytes_ += attempt.memory_bytes;
+  for (const auto& resource : attempt.assign->spec().resources())
+    used_resource_counts_[resource.name()] += resource.count();
   context_.effects.emplace_back(StartAttempt{attempt.sandbox});
   report_start(attempt);
 }
@@ -191,8 +196,12 @@ void AttemptTable::handle_event(AttemptExited event) {
   if (running_.erase(attempt.sandbox) > 0) {
     used_cpus_ -= attempt.cpus;
     used_memory_bytes_ -= attempt.memory_bytes;
+    for (const auto& resource : attempt.assign->spec().resources())
+      used_resource_counts_[resource.name()] -= resource.count();
     const TimeUs run_time_us = context_.leased_time_us - attempt.started_at_us;
     attempt.report.set_run_time_us(run_time_us);
+    attempt.report.set_cpu_time_us(event.cpu_time_us);
+    attempt.report.set_peak_memory_bytes(event.peak_memory_bytes);
     was_last_attempt_short_ = run_time_us < kShortAttemptUs;
   }
   const pb::Outcome outcome = event.exit.outcome();
@@ -231,6 +240,7 @@ void AttemptTable::handle_event(const PutStored& event) {
   update_disk_usage(attempt);
   if (attempt.is_forgotten) return;
   report_put(attempt, event.output_index, event.content);
+  attempt.grown_at_us = context_.now_us;
   enforce_disk_limit(attempt, 0);
 }
 
@@ -242,6 +252,7 @@ void AttemptTable::handle_event(const OutputsStored& event) {
     attempt.sandbox_bytes = subtract_saturating(attempt.sandbox_bytes, event.outputs[index].size_bytes);
   }
   update_disk_usage(attempt);
+  stop_larger_overruns(attempt.charged_usage.overrun_bytes, [&] { return !can_keep_outputs(attempt); });
   if (!can_keep_outputs(attempt)) {
     std::string message = describe_full_disk(attempt.sandbox_bytes + attempt.output_bytes);
     for (const ObjectId& id : attempt.stored_outputs) replicas_.remove_replica(id);

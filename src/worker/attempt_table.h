@@ -1,6 +1,7 @@
 // The worker's attempts, from their assignment until the scheduler's acknowledgement.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -38,6 +39,7 @@ class AttemptTable {
   void handle_event(const OutputsStored& event);
   void handle_event(const OutputsFailed& event);
   void handle_event(const UsageMeasured& event);
+  void handle_event(const MemoryMeasured& event);
   void handle_event(const DiskRequested& event);
   void handle_event(const ReplicasDeleted& event);
   void handle_event(const SharedInputWritten& event);
@@ -95,6 +97,7 @@ class AttemptTable {
     std::vector<ObjectId> lost_outputs;
     uint64_t reserved_bytes = 0;  // The scheduler's reservation, or more after a GrantDisk.
     uint64_t sandbox_bytes = 0;
+    TimeUs grown_at_us = 0;            // When sandbox_bytes last grew.
     uint64_t deleted_input_bytes = 0;  // Of inputs whose last link is in the sandbox.
     uint64_t output_bytes = 0;         // In stored_outputs.
     DiskUsage charged_usage;           // This attempt's part of Context::disk.
@@ -105,6 +108,8 @@ class AttemptTable {
   Attempt* find_attempt(const pb::AttemptId& id);
   bool has_local_inputs(Attempt& attempt) const;
   std::optional<ObjectId> find_input(const Attempt& attempt, int index) const;
+  // Whether the worker has the units that the attempt requests, in addition to `used_counts`.
+  bool has_resources(const Attempt& attempt, const ResourceCounts& used_counts) const;
   void prepare_attempt(Attempt& attempt);
   void start_attempt(Attempt& attempt);
   void unpin_inputs(Attempt& attempt);
@@ -120,6 +125,12 @@ class AttemptTable {
   void update_disk_usage(Attempt& attempt);
   // Returns the retained bytes above which an attempt that has grown by `growth_bytes` causes a kill or a discard.
   uint64_t get_disk_threshold(bool is_within_hint, uint64_t growth_bytes) const;
+  bool is_growing(const Attempt& attempt) const;
+  // Returns the running attempt that is furthest over its reservation, if any. One that is growing goes first.
+  Attempt* find_disk_victim() const;
+  void kill_for_disk(Attempt& attempt);
+  // Kills the growing attempts that are further over their reservations than `overrun_bytes`, while `is_short()`.
+  void stop_larger_overruns(uint64_t overrun_bytes, const std::function<bool()>& is_short);
   void enforce_disk_limit(Attempt& grown_attempt, uint64_t growth_bytes);
   bool can_keep_outputs(const Attempt& attempt) const;
   std::string describe_full_disk(uint64_t needed_bytes) const;
@@ -134,6 +145,7 @@ class AttemptTable {
   std::map<SandboxId, Attempt*> running_;  // These occupy the CPUs and the memory.
   uint32_t used_cpus_ = 0;
   uint64_t used_memory_bytes_ = 0;
+  ResourceCounts used_resource_counts_;
   bool was_last_attempt_short_ = false;
   SandboxId last_sandbox_ = 0;
 };

@@ -2,12 +2,15 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "worker/effects.h"
 
 namespace handoff::worker {
+
+using ResourceCounts = std::map<std::string, uint32_t>;  // By name, such as "gpu".
 
 struct Config {
   std::string name;
@@ -21,6 +24,7 @@ struct Config {
   TimeUs drain_timeout_us = 60 * kSecond;
   TimeUs idle_timeout_us = 0;  // Drain after this long without an attempt. 0: never.
   TimeUs time_limit_us = 0;    // Drain in time to exit this long after the start. 0: never.
+  ResourceCounts resource_counts;
 };
 
 struct StoredReplica {

@@ -37,6 +37,8 @@ struct AttemptPrepared {
 struct AttemptExited {
   SandboxId sandbox = 0;
   pb::AttemptExit exit;
+  TimeUs cpu_time_us = 0;
+  uint64_t peak_memory_bytes = 0;
 };
 
 // A `handoff put` is stored and synced. At most once per output, and only before AttemptExited.
@@ -62,8 +64,14 @@ struct OutputsFailed {
 struct UsageMeasured {
   SandboxId sandbox = 0;
   uint64_t disk_bytes = 0;  // Without puts and linked inputs.
+  uint64_t put_bytes = 0;   // Of the puts that are stored or being stored.
+  bool is_killed = false;   // The growth has exceeded the disk limit, and the host is killing the attempt.
+};
+
+// Optional. It may follow AttemptExited.
+struct MemoryMeasured {
+  SandboxId sandbox = 0;
   uint64_t memory_bytes = 0;
-  uint64_t put_bytes = 0;  // Of the puts that are stored or being stored.
 };
 
 // Optional, one at a time during PrepareAttempt and CollectOutputs, which wait for the answer: GrantDisk. The host is
@@ -147,10 +155,10 @@ struct DiskProbed {
 // SIGTERM, SIGINT or SIGHUP.
 struct DrainRequested {};
 
-using Event =
-    std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited, PutStored,
-                 OutputsStored, OutputsFailed, UsageMeasured, DiskRequested, SharedInputWritten, SandboxRemoved,
-                 DownloadProgressed, DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaCorrupt, ReplicaUnreadable,
-                 ReplicasDeleted, JobDirectoryRemoved, DiskScanned, StatisticsUpdated, DiskProbed, DrainRequested>;
+using Event = std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited,
+                           PutStored, OutputsStored, OutputsFailed, UsageMeasured, MemoryMeasured, DiskRequested,
+                           SharedInputWritten, SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed,
+                           ReplicaSynced, ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted, JobDirectoryRemoved,
+                           DiskScanned, StatisticsUpdated, DiskProbed, DrainRequested>;
 
 }  // namespace handoff::worker

@@ -55,6 +55,11 @@ void Worker::dispatch_event(const Connected& event) {
   hello->set_data_address(event.data_address);
   hello->set_cpus(context_.config.cpus);
   hello->set_memory_bytes(context_.config.memory_bytes);
+  for (const auto& [name, count] : context_.config.resource_counts) {
+    pb::ResourceCount* resource = hello->add_resources();
+    resource->set_name(name);
+    resource->set_count(count);
+  }
   hello->set_disk_limit_bytes(get_usable_disk_bytes());
   hello->set_sent_at_us(hello_sent_at_us_);
   replicas_.list_inventory(hello);

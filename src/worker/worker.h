@@ -32,6 +32,11 @@ class Worker {
 
   // The part of the disk limit that replicas, downloads and sandboxes do not occupy.
   uint64_t get_free_disk_bytes() const;
+  // What the deletes that are in progress will add to that.
+  uint64_t get_releasing_disk_bytes() const {
+    return subtract_saturating(context_.config.disk_limit_bytes, context_.disk.get_retained_bytes()) -
+           get_free_disk_bytes();
+  }
 
  private:
   enum class SessionState : uint8_t { kDisconnected, kConnecting, kAwaitingWelcome, kWelcomed, kReady };

@@ -1,9 +1,10 @@
 """--disk-limit against tasks that write more than was reserved for them."""
 
 import re
+import sys
 
 import pytest
-from harness import wait_until
+from harness import make_wait_command, wait_until
 
 
 @pytest.mark.parametrize(
@@ -12,6 +13,8 @@ from harness import wait_until
         "while :; do head -c 1000000 /dev/zero >> scratch; sleep 0.01; done",
         "dd if=/dev/zero of=scratch bs=1M count=100; sleep 600",
         "fallocate -l 100M scratch; sleep 600",
+        'dd if=/dev/zero of="$TMPDIR/scratch" bs=1M count=100; sleep 600',
+        "exec 3> scratch; rm scratch; head -c 100000000 /dev/zero >&3; sleep 600",
         "mkdir out/x; head -c 30000000 /dev/zero > out/x/file",  # Its archive does not fit beside it.
     ],
 )
@@ -27,3 +30,52 @@ def test_task_that_exceeds_limit_fails_with_numbers(start_cluster, command):
 def test_limit_includes_log_and_margin(start_cluster, limit_mib, expected_mib):
     cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit", f"{limit_mib}MiB"])
     assert f"disk_limit={expected_mib << 20}," in cluster.read_log("worker-0")
+
+
+def wait_for_outcome(cluster, job_id):
+    def get_outcome():
+        outcome = cluster.get_json("logs", job_id, "t")["last_report"]["exit"]["outcome"]
+        return outcome != "unspecified" and outcome
+
+    return wait_until(get_outcome)
+
+
+# Creates many files and then writes without end. The size of the sparse file `record_path` is what it has written.
+FAST_WRITER = """
+import itertools, os, sys
+record_path, path_pattern = sys.argv[1:]
+for index in range(60_000):
+    os.mknod(f"small-{index}")
+record, file, block = open(record_path, "w"), None, bytes(1_000_000)
+for index in itertools.count():
+    if file is None or file.name != path_pattern.format(index):
+        os.makedirs(os.path.dirname(path_pattern.format(index)), exist_ok=True)
+        file = open(path_pattern.format(index), "wb", buffering=0)
+    file.write(block)
+    record.truncate(max(os.path.getsize(record_path), (index + 1) * len(block)))
+"""
+
+
+@pytest.mark.parametrize("path_pattern", ["./large", "./part-{}", "./{}/a/part"])
+def test_limit_holds_in_a_sandbox_with_many_files(start_cluster, tmp_path, path_pattern):
+    limit_bytes = 300_000_000
+    cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit", limit_bytes])
+    cluster.submit([{"name": "t", "command": [sys.executable, "-c", FAST_WRITER, f"{tmp_path}/record", path_pattern]}])
+    assert wait_for_outcome(cluster, 1) == "disk_full"
+    assert limit_bytes / 2 < (tmp_path / "record").stat().st_size <= limit_bytes
+
+
+def test_endless_writer_is_stopped_and_its_neighbor_is_not(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit", "200MB"])
+    neighbor = (
+        f"echo $HANDOFF_ATTEMPT >> {tmp_path}/attempts; head -c 120000000 /dev/zero > scratch; sleep 3; "
+        f"touch {tmp_path}/written; {make_wait_command(tmp_path / 'release')}"
+    )
+    endless = f"{make_wait_command(tmp_path / 'written')}; while :; do head -c 1000000 /dev/zero >> scratch; done"
+    neighbor_job = cluster.submit([{"name": "t", "command": neighbor}])
+    endless_job = cluster.submit([{"name": "t", "command": endless}])
+    assert wait_for_outcome(cluster, endless_job) == "disk_full"
+    cluster.run("cancel", endless_job)
+    (tmp_path / "release").touch()
+    cluster.run("wait", neighbor_job)
+    assert (tmp_path / "attempts").read_text() == "1\n"

@@ -1,5 +1,6 @@
 """Leases, the supervisor, and workers that die and return."""
 
+import ctypes
 import os
 import shutil
 import signal
@@ -22,8 +23,17 @@ def get_process_state(process_id):
         return "Z"
 
 
-def wait_for_states(process_ids, states):
-    wait_until(lambda: all(get_process_state(process_id) in states for process_id in process_ids), f"states={states}")
+def wait_for_states(process_ids, states, timeout=TIMEOUT_SECONDS):
+    def have_states():
+        return all(get_process_state(process_id) in states for process_id in process_ids)
+
+    wait_until(have_states, f"states={states}", timeout)
+
+
+def stop_processes(*process_ids):
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    wait_for_states(process_ids, "T")
 
 
 def start_process_tree(cluster, tmp_path):
@@ -80,10 +90,18 @@ def get_supervisor_id(worker):
 
 
 def kill_worker_and_supervisor(worker, supervisor_id):
-    worker.process.send_signal(signal.SIGSTOP)
-    wait_for_states([worker.process.pid], "T")
+    """Neither runs again: the first to die would resume the other, so the test holds both with ptrace(2)."""
+    ptrace_attach = 16
+    process_ids = [*map(int, os.listdir(f"/proc/{worker.process.pid}/task")), supervisor_id]
+    for process_id in process_ids:
+        assert ctypes.CDLL(None).ptrace(ptrace_attach, process_id, None, None) == 0
+    wait_for_states(process_ids, "t")
     os.kill(supervisor_id, signal.SIGKILL)
-    worker.kill()
+    os.kill(worker.process.pid, signal.SIGKILL)  # Popen.kill takes a ptrace stop for an exit.
+    for process_id in reversed(process_ids):
+        while not os.WIFSIGNALED(os.waitpid(process_id, 0)[1]):
+            pass
+    worker.process.wait()
 
 
 def test_every_process_group_ends_with_worker_and_supervisor(start_cluster, tmp_path):
@@ -113,6 +131,71 @@ def test_next_worker_kills_tasks_that_outlived_worker_and_supervisor(start_clust
     assert any(get_process_state(process_id) != "Z" for process_id in process_ids)
     cluster.start_worker(name="worker-0")
     wait_for_states(process_ids, "Z")
+
+
+def test_tasks_end_with_the_supervisor_of_a_stopped_worker(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1)
+    worker = cluster.workers["worker-0"]
+    supervisor_id = get_supervisor_id(worker)
+    process_ids = start_process_tree(cluster, tmp_path)
+    stop_processes(worker.process.pid)
+    os.kill(supervisor_id, signal.SIGKILL)
+    wait_for_states(process_ids, "Z", timeout=5)
+    assert worker.process.wait(TIMEOUT_SECONDS) == 1
+    (tmp_path / "release").touch()
+    cluster.start_worker(name="worker-0")
+    cluster.run("wait", 1)
+
+
+def test_stopped_supervisor_kills_tasks_of_dead_worker(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1, scheduler_arguments=["--lease", "60s"])
+    worker = cluster.workers["worker-0"]
+    supervisor_id = get_supervisor_id(worker)
+    process_ids = start_process_tree(cluster, tmp_path)
+    stop_processes(supervisor_id)
+    worker.kill()
+    wait_for_states(process_ids, "Z", timeout=5)
+
+
+def test_stopped_supervisor_freezes_tasks_of_stopped_worker(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1, scheduler_arguments=["--lease", "3s"])
+    worker = cluster.workers["worker-0"]
+    supervisor_id = get_supervisor_id(worker)
+    process_ids = start_process_tree(cluster, tmp_path)
+    stop_processes(worker.process.pid, supervisor_id)
+    try:
+        wait_for_states(process_ids, "T", timeout=8)
+    finally:
+        os.kill(supervisor_id, signal.SIGCONT)
+        worker.process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize(
+    ("command", "delay_seconds"),
+    [
+        ("BLOCK", 0.1),
+        ("trap 'exit 1' TERM; BLOCK & wait", 0),
+        ("(echo partial; BLOCK) > out/x & exit", 0),
+    ],
+)
+def test_signal_to_all_processes_uses_no_retry(start_cluster, tmp_path, results, command, delay_seconds):
+    """The tasks get the signal first, and the worker `delay_seconds` later."""
+    cluster = start_cluster(worker_count=1)
+    worker = cluster.workers["worker-0"]
+    supervisor_id = get_supervisor_id(worker)
+    block = f"sh -c 'sleep 0.3; echo $0 > {tmp_path}/new; mv {tmp_path}/new {tmp_path}/group; sleep 600' $$"
+    first_attempt = command.replace("BLOCK", block)
+    command = f"if [ $HANDOFF_WORKER = worker-0 ]; then {first_attempt}; fi; echo whole > out/x"
+    cluster.submit([{"name": "t", "command": command, "outputs": ["x"], "results": ["x"], "retries": 0}])
+    wait_until((tmp_path / "group").exists)
+    os.killpg(int((tmp_path / "group").read_text()), signal.SIGTERM)
+    if delay_seconds > 0:
+        time.sleep(delay_seconds)
+    worker.process.terminate()
+    os.kill(supervisor_id, signal.SIGTERM)
+    cluster.start_worker()
+    cluster.run("collect", 1, "--results", results)
+    assert read_tree(results) == {"t/x": "whole\n"}
 
 
 def test_scheduler_outage_freezes_and_resumes_task(start_cluster, tmp_path):

@@ -114,14 +114,15 @@ def test_link_target_beyond_disk_limit_is_not_copied(start_cluster, tmp_path, co
 
 
 def test_leftover_process_cannot_change_output(run_job, tmp_path):
-    # The writer has its own session and no tag, and the overlapping task keeps the worker from killing it.
+    # The writer has its own session, no tag and another directory, and the overlapping task keeps the worker from
+    # killing it.
     writer = (
         f"touch {tmp_path}/detached; {make_wait_command(tmp_path / 'consuming')}; echo late; touch {tmp_path}/written"
     )
     overlap = make_task("overlap", f"touch out/x {tmp_path}/started; {make_wait_command(tmp_path / 'written')}")
     producer = make_producer(
         f"{make_wait_command(tmp_path / 'started')}; exec > out/x; echo early; "
-        + f'ulimit -x unlimited; setsid bash -c "{writer}" & '
+        + f'ulimit -x unlimited; cd /; setsid bash -c "{writer}" & '
         + make_wait_command(tmp_path / "detached")
     )
     consume = f"touch {tmp_path}/consuming; {make_wait_command(tmp_path / 'written')}; cat in/p/x > out/x"

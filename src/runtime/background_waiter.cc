@@ -1,0 +1,164 @@
+#include "runtime/background_waiter.h"
+
+#include <fmt/format.h>
+#include <fts.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/units.h"
+
+namespace handoff::worker {
+namespace {
+
+constexpr TimeUs kMaxSampleIntervalUs = 50 * kMillisecond;
+// The processes count as busy in a window if one of them is runnable or waits for a disk in half of its samples.
+constexpr TimeUs kFirstWindowUs = 250 * kMillisecond;
+constexpr TimeUs kWindowUs = kSecond;
+// The wait ends this long after the last work, or change of an output.
+constexpr TimeUs kIdleTimeoutUs = 5 * kSecond;
+constexpr TimeUs kIdleWriterTimeoutUs = 15 * kSecond;  // While an output is unfinished.
+// After this time, being busy counts as work only with an unfinished output or other data of the task.
+constexpr TimeUs kBusyDaemonTimeoutUs = 10 * kSecond;
+// The whole wait is at most kMinWorkTimeoutUs plus this multiple of the command's own run time.
+constexpr TimeUs kMinWorkTimeoutUs = 30 * kSecond;
+constexpr int kRunTimeFactor = 10;
+
+// Scripts send the other signals to the daemons that they no longer need.
+bool is_crash_signal(int signal_number) {
+  return std::set{SIGKILL, SIGSEGV, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGXCPU, SIGXFSZ}.contains(signal_number);
+}
+
+}  // namespace
+
+BackgroundWaiter::Outputs BackgroundWaiter::scan_outputs() const {
+  Outputs outputs;
+  for (int index = 0; index < sandbox_.get_declared_output_count(); ++index) {
+    const std::lock_guard lock(sandbox_.puts_mutex);
+    uint64_t& digest = outputs.digests.emplace_back(sandbox_.puts.contains(index));
+    if (digest != 0) continue;
+    std::string path = sandbox_.get_working_directory() + "/out/" + sandbox_.get_spec().output_names(index);
+    char* const roots[] = {path.data(), nullptr};
+    const std::unique_ptr<FTS, int (*)(FTS*)> walk(::fts_open(roots, FTS_LOGICAL, nullptr), ::fts_close);
+    while (const FTSENT* entry = walk ? ::fts_read(walk.get()) : nullptr) {
+      if (entry->fts_info == FTS_NS || entry->fts_info == FTS_ERR) continue;
+      const struct stat& status = *entry->fts_statp;
+      const uint64_t time_ns = status.st_mtim.tv_sec * uint64_t{1'000'000'000} + status.st_mtim.tv_nsec;
+      digest += mix_bits(mix_bits(mix_bits(status.st_ino) + status.st_size) + time_ns);
+      if (entry->fts_info == FTS_F) outputs.files[status.st_ino] = {status.st_dev, index};
+    }
+  }
+  return outputs;
+}
+
+std::optional<int> BackgroundWaiter::update_outputs() {
+  const std::optional<Outputs> previous = std::exchange(outputs_, scan_outputs());
+  for (size_t index = 0; index < outputs_->digests.size(); ++index) {
+    const uint64_t digest = outputs_->digests[index];
+    const bool is_put = digest == 1;
+    if (digest == 0 || (!is_put && previous && digest != previous->digests[index])) return index;
+  }
+  return std::nullopt;
+}
+
+std::optional<int> BackgroundWaiter::inspect_files(pid_t process) {
+  const std::string directory = sandbox_.path + "/";
+  std::optional<int> output_index;
+  for (const OpenFile& file : list_open_files(process)) {
+    const bool is_in_sandbox = file.target.starts_with(directory);
+    const bool is_log = file.target == sandbox_.get_stdout_path() || file.target == sandbox_.get_stderr_path();
+    uses_task_data_ |=
+        (is_in_sandbox && !is_log) || (file.descriptor == STDIN_FILENO && file.target.starts_with("pipe:"));
+    struct stat status;
+    if (::lstat(file.link_path.c_str(), &status) != 0 || (status.st_mode & S_IWUSR) == 0) continue;
+    if (::stat(file.link_path.c_str(), &status) != 0) continue;
+    // An overlay gives the files of the sandbox another device number.
+    const auto output = outputs_->files.find(status.st_ino);
+    if (output != outputs_->files.end() && (is_in_sandbox || output->second.device == status.st_dev)) {
+      output_index = output->second.output_index;
+    }
+  }
+  for (ino_t inode : list_writable_mappings(process, directory)) {
+    if (outputs_->files.contains(inode)) output_index = outputs_->files.at(inode).output_index;
+  }
+  return output_index;
+}
+
+void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
+  unfinished_output_ = update_outputs();
+  int best_rank = -1;
+  for (pid_t process : processes) {
+    if (has_exited(process)) continue;
+    const std::optional<int> output_index = inspect_files(process);
+    if (output_index) unfinished_output_ = output_index;
+    // A subshell passes its descriptors to the program that it waits for, which usually has a higher id.
+    const int rank = output_index ? 2 : is_process_busy(process);
+    if (rank < best_rank) continue;
+    best_rank = rank;
+    suspect_ = describe_process(process);
+  }
+}
+
+bool BackgroundWaiter::has_crashed_writer() {
+  for (int signal_number : launcher_.take_orphan_signals(sandbox_.process)) {
+    fatal_signals_.insert(signal_number);
+    if (!unfinished_output_ || !is_crash_signal(signal_number)) continue;
+    error_ = describe_failure(fmt::format("or one beside it was then killed by signal {}", signal_number));
+  }
+  return !error_.empty();
+}
+
+std::string BackgroundWaiter::describe_failure(const std::string& state) const {
+  const std::string output =
+      unfinished_output_ ? "out/" + sandbox_.get_spec().output_names(*unfinished_output_) : "an output";
+  return fmt::format(
+      "{} may be incomplete: the command exited with code 0, and its background {} {}; let the command wait for "
+      "that process or end it",
+      output, suspect_, state);
+}
+
+void BackgroundWaiter::wait_for_processes() {
+  const TimeUs timeout_us = kMinWorkTimeoutUs + kRunTimeFactor * (get_time_us() - sandbox_.started_at_us);
+  launcher_.take_orphan_signals(sandbox_.process);
+  TimeUs waited_us = 0;  // Without the time in which the tasks are frozen.
+  TimeUs window_end_us = kFirstWindowUs;
+  TimeUs last_work_us = 0;
+  int busy_balance = 0;  // The busy samples of the window, less the idle ones.
+  for (TimeUs interval_us = kMillisecond;; interval_us = std::min(2 * interval_us, kMaxSampleIntervalUs)) {
+    if (sandbox_.process.wait_for_kill(interval_us)) {
+      error_ = "the attempt was killed while it had background processes";
+      return;
+    }
+    const bool has_processes = launcher_.has_orphans(sandbox_.process);
+    if (has_crashed_writer() || !has_processes) return;
+    if (!launcher_.has_lease()) continue;
+    const ProcessSet processes = launcher_.list_processes(sandbox_.process);
+    busy_balance += std::ranges::any_of(processes, is_process_busy) ? 1 : -1;
+    waited_us += interval_us;
+    if (waited_us < window_end_us) continue;
+
+    window_end_us = waited_us + kWindowUs;
+    const bool was_unfinished = unfinished_output_.has_value();
+    inspect_processes(processes);
+    const bool is_busy = std::exchange(busy_balance, 0) >= 0;
+    const bool is_working = is_busy && (unfinished_output_ || uses_task_data_ || waited_us < kBusyDaemonTimeoutUs);
+    if (is_working || (was_unfinished && !unfinished_output_)) last_work_us = waited_us;
+    const bool is_idle = waited_us - last_work_us >= (unfinished_output_ ? kIdleWriterTimeoutUs : kIdleTimeoutUs);
+    if (!is_idle && waited_us < timeout_us) continue;
+    has_stopped_waiting_ = true;
+    if (!is_idle || unfinished_output_) {
+      error_ = describe_failure(fmt::format("was still running {} later", format_duration(waited_us)));
+    }
+    return;
+  }
+}
+
+std::string BackgroundWaiter::check_outputs() {
+  if (error_.empty() && has_stopped_waiting_ && (unfinished_output_ = update_outputs())) {
+    error_ = describe_failure("or one beside it was writing when it was killed");
+  }
+  return error_;
+}
+
+}  // namespace handoff::worker

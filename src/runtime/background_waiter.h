@@ -1,0 +1,61 @@
+// Decides what happens to the processes that a successful command leaves behind. See journal/background-processes.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "runtime/process_launcher.h"
+#include "runtime/sandbox.h"
+
+namespace handoff::worker {
+
+// A writer such as `>(gzip > out/x)` must finish, and a daemon must not hang the task. The kernel cannot tell them
+// apart, so this class waits while the processes work, and reports an output that may be incomplete. Not thread-safe.
+class BackgroundWaiter {
+ public:
+  BackgroundWaiter(ProcessLauncher& launcher, Sandbox& sandbox) : launcher_(launcher), sandbox_(sandbox) {}
+
+  // Returns once the processes have exited, or are to be killed.
+  void wait_for_processes();
+
+  // To be called once the processes are dead. Returns why the outputs must not be saved, or "".
+  std::string check_outputs();
+
+  // The signals that have ended processes during the wait.
+  const std::set<int>& get_fatal_signals() const { return fatal_signals_; }
+
+ private:
+  struct OutputFile {
+    dev_t device = 0;
+    int output_index = 0;
+  };
+  struct Outputs {
+    absl::flat_hash_map<ino_t, OutputFile> files;
+    std::vector<uint64_t> digests;  // By output index, of inodes, sizes and times. 0: missing.
+  };
+
+  Outputs scan_outputs() const;
+  // Compares the outputs with the last scan, and returns the index of one that is missing or has changed.
+  std::optional<int> update_outputs();
+  // Updates `suspect_`, `unfinished_output_` and `uses_task_data_`.
+  void inspect_processes(const ProcessSet& processes);
+  // Returns the index of an output that the process can write to through a descriptor or a mapping.
+  std::optional<int> inspect_files(pid_t process);
+  bool has_crashed_writer();
+  std::string describe_failure(const std::string& state) const;
+
+  ProcessLauncher& launcher_;
+  Sandbox& sandbox_;
+  std::optional<Outputs> outputs_;
+  std::optional<int> unfinished_output_;  // At the last inspection, it was missing, changing or open for writing.
+  bool uses_task_data_ = false;           // A process has read a pipe as its stdin, or opened a file of the sandbox.
+  std::string suspect_;                   // The process to name in an error.
+  std::set<int> fatal_signals_;
+  bool has_stopped_waiting_ = false;  // Processes remained.
+  std::string error_;
+};
+
+}  // namespace handoff::worker

@@ -1,0 +1,13 @@
+// The CPUs and the memory that this process may use, within the limits of its cgroups (version 1 or 2).
+#pragma once
+
+#include <cstdint>
+
+namespace handoff::worker {
+
+// The CPUs of the affinity mask, or the CPU quota rounded up if that is less.
+uint32_t read_cpu_limit();
+
+uint64_t read_memory_limit();
+
+}  // namespace handoff::worker

@@ -1,0 +1,97 @@
+"""Processes that a command leaves behind: writers finish, and daemons neither hang nor survive the task."""
+
+import gzip
+import re
+import sys
+from pathlib import Path
+
+from harness import make_wait_command, read_tree
+
+MAPPING_WRITER = (
+    "import ctypes, os, time; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p; "
+    "file = os.open('out/x', os.O_RDWR); libc.mmap(None, 1, 3, 1, file, 0); os.close(file); time.sleep(600)"
+)
+
+
+def make_tasks(commands, **keys):
+    return [
+        {"name": name, "command": command, "outputs": ["x"], "results": ["x"], "retries": 0, **keys}
+        for name, command in commands.items()
+    ]
+
+
+def test_process_substitution_finishes_its_output(start_cluster, results):
+    cluster = start_cluster(worker_count=1)
+    tasks = make_tasks({"t": "seq 500000 | tee >(LC_ALL=C sort -r | gzip > out/x) > /dev/null"})
+    cluster.run("run", cluster.write_job(tasks), "--results", results)
+    expected_lines = sorted(map(str, range(1, 500001)), reverse=True)
+    assert gzip.decompress((results / "t" / "x").read_bytes()).decode().split() == expected_lines
+
+
+def test_late_writers_finish(start_cluster, results):
+    commands = {
+        "open": "(echo a; sleep 7; echo b) > out/x &",
+        "created": "(sleep 7; echo a b > out/x) &",
+        "appended": "echo a > out/x; (sleep 1; echo b >> out/x) &",
+        "replaced": "touch out/x; (echo a b > y; sleep 1; mv y out/x) &",
+        "session": "echo a > out/x; setsid --fork sh -c 'sleep 1; echo b >> out/x'",
+        "untagged": "echo a > out/x; ulimit -x unlimited; setsid --fork sh -c 'sleep 1; echo b >> out/x'; sleep 0.2",
+        "linked": "ln -s ../y out/x; (echo a; sleep 7; echo b) > y &",
+        "put": "echo a b > >(sleep 1; handoff put x -)",
+        "busy": "echo a > out/x; (until ((SECONDS > 6)); do :; done; echo b >> out/x) &",
+    }
+    cluster = start_cluster(worker_count=1, cpus=len(commands))
+    cluster.run("run", cluster.write_job(make_tasks(commands)), "--results", results)
+    assert {path: text.split() for path, text in read_tree(results).items()} == {
+        f"{name}/x": ["a", "b"] for name in commands
+    }
+
+
+def test_daemons_are_killed_and_their_tasks_succeed(start_cluster, tmp_path, results):
+    daemons = {
+        "idle": "sh -c 'RECORD; exec sleep 600' &",
+        "detached": "setsid --fork sh -c 'RECORD; exec sleep 600'",
+        "logging": "sh -c 'RECORD; while :; do date; date >&2; date >> out/log; sleep 0.2; done' &",
+        "reading": "sh -c 'RECORD; exec tail -f out/x' &",
+        "ended": "sh -c 'RECORD; exec sleep 600' >> out/x & sleep 0.5; kill $!",
+    }
+    path = tmp_path / "process-ids"
+    commands = {
+        name: "echo a > out/x; " + text.replace("RECORD", f"echo $$ >> {path}") for name, text in daemons.items()
+    }
+    cluster = start_cluster(worker_count=1, cpus=len(commands))
+    cluster.run("run", cluster.write_job(make_tasks(commands, keep_logs=True)), "--results", results)
+    assert all(read_tree(results)[f"{name}/x"] == "a\n" for name in daemons)
+    assert [Path("/proc", process_id).exists() for process_id in path.read_text().split()] == [False] * len(daemons)
+
+
+def test_writer_that_does_not_finish_fails_the_attempt_by_name(start_cluster, tmp_path, results):
+    commands = {
+        "open": "sleep 601 > out/x &",
+        "missing": "sleep 602 &",
+        "directory": "mkdir -p out/x/y; sleep 603 > out/x/y/z &",
+        "endless": "sh -c 'while :; do date >> out/x; sleep 0.2; done' &",
+        "mapped": f'echo a > out/x; {sys.executable} -c "{MAPPING_WRITER}" &',
+        "crashed": "sh -c 'echo a; sleep 2; kill -KILL $$' > out/x &",
+    }
+    expected_patterns = {
+        "open": r"\(sleep 601\) was still running",
+        "missing": r"\(sleep 602\) was still running",
+        "directory": r"\(sleep 603\) was still running",
+        "endless": r"\((sh -c while|sleep|date).*\) was still running",
+        "mapped": r"import ctypes.* was still running",
+        "crashed": r"killed by signal 9",
+    }
+    cluster = start_cluster(worker_count=1, cpus=len(commands))
+    cluster.run("run", cluster.write_job(make_tasks(commands)), "--results", results, exit_code=1)
+    assert read_tree(results) == {}
+    for name, pattern in expected_patterns.items():
+        message = cluster.get_json("logs", 1, name)["last_report"]["exit"]["message"]
+        assert re.search(rf"^out/x may be incomplete: .* process \d+ .*{pattern}", message), name
+
+
+def test_timeout_covers_background_writer(start_cluster, tmp_path, results):
+    cluster = start_cluster(worker_count=1)
+    tasks = make_tasks({"t": f"({make_wait_command(tmp_path / 'never')}) > out/x &"}, timeout="1s")
+    cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
+    assert cluster.get_json("logs", 1, "t")["last_report"]["exit"]["outcome"] == "timeout"
