@@ -22,6 +22,7 @@ class Machine:
     head_addresses: list[str]  # What the name "head" resolves to on this machine.
     worker_options: list[str] = field(default_factory=list)
     scheduler_options: list[str] = field(default_factory=list)
+    further_hosts: str = ""  # Lines of /etc/hosts.
 
 
 # The first machine is "head" and runs the scheduler, the last one runs the client, and each one runs a worker.
@@ -97,7 +98,7 @@ def add_machine(tmp_path: Path) -> Iterator[Callable[[Machine], list[str]]]:
                 f"neighbour add {SILENT_ADDRESS} lladdr 02:00:00:00:00:09 dev eth0",
             )
             hosts = tmp_path / f"hosts-{owner_id}"
-            hosts.write_text("".join(f"{address} head\n" for address in machine.head_addresses))
+            hosts.write_text("".join(f"{address} head\n" for address in machine.head_addresses) + machine.further_hosts)
             run_command(*make_launcher(owner_id), "mount", "--bind", hosts, "/etc/hosts")
             return [*make_launcher(owner_id), "env", "RESOLV_MULTI=on"]
 
@@ -107,24 +108,17 @@ def add_machine(tmp_path: Path) -> Iterator[Callable[[Machine], list[str]]]:
 
 
 @pytest.fixture
-def head_cluster(tmp_path: Path) -> Iterator[Cluster]:
-    """A cluster without processes, whose access file names head:7070."""
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    """A cluster without processes and without an access file."""
     cluster = Cluster(tmp_path / "cluster")
     cluster.access_file.unlink()
-    run_handoff("access", "create", "--scheduler", "head:7070", "--output", cluster.access_file)
     yield cluster
     cluster.close()
 
 
-@pytest.mark.parametrize("machines", NETWORKS.values(), ids=NETWORKS)
-def test_every_worker_reaches_every_other(
-    add_machine: Callable[[Machine], list[str]], head_cluster: Cluster, machines: list[Machine], results: Path
-) -> None:
-    cluster, directory = head_cluster, head_cluster.directory
-    launchers = [add_machine(machine) for machine in machines]
-    cluster.launchers["scheduler"] = [*launchers[0]]
-    options = ["--http=off", *machines[0].scheduler_options]
-    cluster.spawn("scheduler", "scheduler", "--state-directory", cluster.state_directory, *options)
+def check_all_to_all_job(cluster: Cluster, machines: list[Machine], launchers: list[list[str]]) -> None:
+    """Starts a worker on each machine, and runs a job in which each one reads an output of every other."""
+    directory, results = cluster.directory, cluster.directory / "results"
     for index, machine in enumerate(machines):
         name = f"worker-{index}"
         cluster.launchers[name] = [*launchers[index], f"machine={index}"]
@@ -164,3 +158,33 @@ def test_every_worker_reaches_every_other(
     expected_text = "".join(f"machine {index}\n" for index in indexes)
     assert read_tree(results) == {f"gather/{index}/lines": expected_text for index in indexes}
     assert {task["attempt_count"] for task in json.loads(run_command(*client, "tasks", "1", "--json"))} == {1}
+
+
+@pytest.mark.parametrize("machines", NETWORKS.values(), ids=NETWORKS)
+def test_every_worker_reaches_every_other(
+    add_machine: Callable[[Machine], list[str]], cluster: Cluster, machines: list[Machine]
+) -> None:
+    run_handoff("access", "create", "--scheduler=head:7070", "--output", cluster.access_file)
+    launchers = [add_machine(machine) for machine in machines]
+    cluster.launchers["scheduler"] = [*launchers[0]]
+    options = ["--http=off", *machines[0].scheduler_options]
+    cluster.spawn("scheduler", "scheduler", "--state-directory", cluster.state_directory, *options)
+    check_all_to_all_job(cluster, machines, launchers)
+
+
+def test_three_schedulers_whose_own_names_are_loopback(
+    add_machine: Callable[[Machine], list[str]], cluster: Cluster
+) -> None:
+    addresses = {"first": "fd00::1", "second": "fd00::2", "third": "fd00::3"}
+    run_handoff(
+        "access", "create", *(f"--scheduler={name}:7070" for name in addresses), "--output", cluster.access_file
+    )
+    hosts = "".join(f"{address} {name}\n" for name, address in addresses.items())
+    machines = [
+        Machine([address], [], further_hosts=hosts.replace(address, "127.0.1.1")) for address in addresses.values()
+    ]
+    launchers = [add_machine(machine) for machine in machines]
+    for name, launcher in zip(addresses, launchers, strict=True):
+        cluster.launchers[name] = [*launcher]
+        cluster.spawn(name, "scheduler", "--state-directory", cluster.directory / name, f"--listen={name}:7070")
+    check_all_to_all_job(cluster, machines, launchers)
