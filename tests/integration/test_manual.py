@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 
+from example_runner import copy_example
 from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, reserve_port, run_handoff
 
 
@@ -37,7 +38,8 @@ def test_quick_start(tmp_path):
     finally:
         run_handoff("cluster", "stop", "--directory", tmp_path / "cluster", exit_code=None)
     assert "2 tasks are skipped and 3 remain" in output
-    assert "--- end of stderr\nno reads\n" in output
+    assert re.findall(r"^\d+$", output, re.MULTILINE) == ["3", "4", "5"]
+    assert re.search(r"task split/S4 failed: attempt 3 .*chr2\.tsv", output)
 
 
 def test_cluster_by_hand(tmp_path):
@@ -48,11 +50,19 @@ def test_cluster_by_hand(tmp_path):
     assert "10/10 tasks" in output
 
 
-def test_readme_job_is_valid(tmp_path):
+def test_readme_job_merges_the_reads_of_both_lanes(tmp_path):
+    directory = copy_example(REPOSITORY / "examples/somatic_calling", tmp_path / "example")
     (job,) = read_code_blocks("README.md", "toml")
-    (tmp_path / "job.toml").write_text(job)
-    (tmp_path / "samples.csv").write_text("sample,lane\nS1,L001\nS1,L002\n")
-    assert "in/align/L002/chr20.bam" in run_handoff("validate", tmp_path / "job.toml").stdout
+    (directory / "job.toml").write_text(job)
+    rows = [f"S1,{lane},data/P1-primary_{lane}_1.fq.gz\n" for lane in ("L001", "L002")]
+    (directory / "samples.csv").write_text("sample,lane,fastq\n" + "".join(rows))
+    script = f"""
+        mkdir bwa_index && bwa index -p bwa_index/ref data/ref.fa
+        {read_code_blocks("README.md", "sh")[1]}
+        read_count=$(($(zcat data/P1-primary_*_1.fq.gz | wc -l) / 4))
+        test "$(samtools view -c -F 0x900 results/merge/S1/sample.bam)" = "$read_count"
+    """
+    run_script(script, directory)
 
 
 def test_relative_links_resolve():
