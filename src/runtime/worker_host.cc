@@ -169,7 +169,7 @@ void WorkerHost::apply_effect(const SaveIdentity& effect) {
 
 void WorkerHost::apply_effect(const SetLease& effect) {
   resources_.supervisor->set_deadline(effect.deadline_us);
-  replicas_.get_data_port().set_serving_deadline(effect.deadline_us);
+  replicas_.get_data_port().set_serving_deadline(effect.serving_deadline_us);
 }
 
 void WorkerHost::apply_effect(const Log& effect) { log_info("{}", effect.line); }

@@ -38,10 +38,13 @@ struct SaveIdentity {
   Identity identity;
 };
 
-// Tasks may run and the data port may serve while now < deadline_us, which is initially 0. From the deadline on, the
-// host keeps the tasks frozen, even if the state machine receives no further call.
+// Tasks may run while now < deadline_us, which is initially 0. From the deadline on, the host keeps the tasks frozen,
+// even if the state machine receives no further call.
 struct SetLease {
   TimeUs deadline_us = 0;
+  TimeUs serving_deadline_us = 0;  // For the data port and for new attempts: 0 during the cleanup after a Welcome.
+
+  bool operator==(const SetLease&) const = default;
 };
 
 // Builds the sandbox and verifies the inputs. Answer: AttemptPrepared, or AttemptExited. For a bad input the answer is

@@ -142,10 +142,10 @@ void Worker::advance_session() {
     context_.effects.emplace_back(Connect{});
   }
   if (is_cleaning_ && is_cluster_id_durable_ && is_cleanup_complete()) is_cleaning_ = false;
-  const TimeUs deadline_us = is_cleaning_ ? 0 : lease_deadline_us_;
-  if (std::exchange(applied_deadline_us_, deadline_us) != deadline_us) {
-    context_.effects.emplace_back(SetLease{deadline_us});
-  }
+  // Until the cleanup is complete, running tasks continue only for the rest of the previous session's lease.
+  const SetLease lease = is_cleaning_ ? SetLease{std::min(applied_lease_.deadline_us, lease_deadline_us_), 0}
+                                      : SetLease{lease_deadline_us_, lease_deadline_us_};
+  if (std::exchange(applied_lease_, lease) != lease) context_.effects.emplace_back(lease);
 }
 
 void Worker::send_frame() {

@@ -29,7 +29,7 @@ Worker::Worker(Config config, const DirectoryState& directory, TimeUs now_us)
 
 void Worker::advance_time(TimeUs now_us) {
   const TimeUs previous_us = std::exchange(context_.now_us, now_us);
-  context_.leased_time_us += std::max<TimeUs>(0, std::min(now_us, applied_deadline_us_) - previous_us);
+  context_.leased_time_us += std::max<TimeUs>(0, std::min(now_us, applied_lease_.deadline_us) - previous_us);
   if (replicas_.is_downloading()) receive_busy_us_ += now_us - previous_us;
   if (!attempts_.is_empty()) last_busy_us_ = now_us;
   if (session_state_ == SessionState::kDisconnected || now_us < session_deadline_us_) return;
@@ -67,7 +67,7 @@ std::vector<Effect> Worker::take_effects(TimeUs now_us) {
     save_identity();
     advance_session();
     attempts_.enforce_timeouts();
-    if (now_us < applied_deadline_us_) attempts_.start_attempts();
+    if (now_us < applied_lease_.serving_deadline_us) attempts_.start_attempts();
     replicas_.issue_effects();
     remove_job_directories();
     send_frame();
@@ -79,7 +79,7 @@ TimeUs Worker::get_next_deadline() const {
   if (run_state_ == RunState::kExited) return kNever;
   TimeUs deadline_us = std::min({session_deadline_us_, replicas_.get_next_deadline(), drain_exit_us_});
   if (session_state_ >= SessionState::kWelcomed) deadline_us = std::min(deadline_us, next_heartbeat_us_);
-  if (context_.now_us < applied_deadline_us_) deadline_us = std::min(deadline_us, attempts_.get_next_deadline());
+  if (context_.now_us < applied_lease_.deadline_us) deadline_us = std::min(deadline_us, attempts_.get_next_deadline());
   if (session_state_ == SessionState::kReady && context_.reports.messages_size() > 0) {
     deadline_us = std::min(deadline_us, next_report_us_);
   }

@@ -96,10 +96,10 @@ class Worker {
   TimeUs lease_us_ = 0;
   TimeUs heartbeat_interval_us_ = 0;
   TimeUs next_heartbeat_us_ = 0;
-  TimeUs next_report_us_ = 0;       // Until then, a worker with a backlog holds its reports.
-  TimeUs lease_deadline_us_ = 0;    // As the scheduler granted it.
-  TimeUs applied_deadline_us_ = 0;  // As last passed to SetLease.
-  bool is_cleaning_ = false;        // The cleanup of the last Welcome is incomplete.
+  TimeUs next_report_us_ = 0;     // Until then, a worker with a backlog holds its reports.
+  TimeUs lease_deadline_us_ = 0;  // As the scheduler granted it.
+  SetLease applied_lease_;
+  bool is_cleaning_ = false;  // The cleanup of the last Welcome is incomplete.
 
   StatisticsUpdated statistics_;
   TimeUs disk_probe_start_us_ = kNever;  // Of the probe that has not returned.

@@ -75,7 +75,7 @@ void TaskRunner::run_effect(const worker::PrepareAttempt& effect) {
 void TaskRunner::run_effect(const worker::StartAttempt& effect) {
   Sandbox& sandbox = get_sandbox(effect.sandbox);
   WorkerMachine& machine = host_.machine;
-  SIMULATION_EXPECT(host_.has_lease(), "{} starts {} without a lease", machine.name, sandbox.attempt);
+  SIMULATION_EXPECT(host_.may_serve(), "{} starts {} without a lease", machine.name, sandbox.attempt);
   host_.check_cleanup("starts an attempt");
   sandbox.is_running = true;
   uint32_t used_cpus = 0;

@@ -183,7 +183,11 @@ void WorkerHost::run_effect(const worker::SaveIdentity& effect) {
 }
 
 void WorkerHost::run_effect(const worker::SetLease& effect) {
-  if (effect.deadline_us > std::max(lease_deadline_, world.get_time())) check_cleanup("renews its lease");
+  if (effect.deadline_us > std::max(lease_deadline_, world.get_time()) ||
+      effect.serving_deadline_us > std::max(serving_deadline_, world.get_time())) {
+    check_cleanup("renews its lease");
+  }
+  serving_deadline_ = effect.serving_deadline_us;
   leased_time_at_update_ = get_leased_time();
   lease_update_time_ = world.get_time();
   lease_deadline_ = effect.deadline_us;

@@ -25,6 +25,7 @@ class WorkerHost {
   void update_statistics();
 
   bool has_lease() const { return world.get_time() < lease_deadline_; }
+  bool may_serve() const { return world.get_time() < serving_deadline_; }
   // A clock that runs only during leases, as the tasks do.
   TimeUs get_leased_time() const;
 
@@ -62,6 +63,7 @@ class WorkerHost {
   bool are_cpus_saturated_ = false;
   absl::btree_set<TimeUs> timer_times_;
   TimeUs lease_deadline_ = 0;
+  TimeUs serving_deadline_ = 0;
   TimeUs lease_update_time_ = 0;
   TimeUs leased_time_at_update_ = 0;
 };

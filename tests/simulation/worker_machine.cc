@@ -72,7 +72,7 @@ SourceState WorkerMachine::get_source_state(NodeId client, const ObjectId& id, c
   if (is_powered_off_ || !world.network.can_reach_data_port(client, node)) return {SourceState::kSilent};
   if (!get_host()) return {SourceState::kRefused};
   if (!host_->process->is_running()) return {SourceState::kSilent};
-  if (!host_->has_lease()) return {SourceState::kNotFound};
+  if (!host_->may_serve()) return {SourceState::kNotFound};
   const ReplicaFile* file = disk.find_file(id.job, id.object, content);
   if (!file) return {SourceState::kNotFound};
   return {SourceState::kServing, file->stored_bytes, file->is_corrupt};

@@ -14,6 +14,21 @@ TEST_F(SessionTest, IsReadyOnlyAfterDeletingUnlistedReplicas) {
   EXPECT_EQ(post_event(ReplicasDeleted{{{1, 1, 1}}}), (Lines{"SetLease", "PrepareAttempt 1", "ready"}));
 }
 
+TEST_F(SessionTest, RunningTaskContinuesDuringCleanupWithinThePreviousLease) {
+  directory_.replicas = {make_replica(1)};
+  start_session("live_jobs: 1 kept_replicas { job: 1 object: 1 attempt: 1 }");
+  start_task(1);
+  const TimeUs deadline_us = last_lease_.deadline_us;
+  post_event(Disconnected{});
+  advance_time(kSecond);
+  post_event(Connected{});
+  EXPECT_EQ(send_welcome("live_jobs: 1 resumed_attempts { job: 1 task: 1 attempt: 1 }"),
+            (Lines{"SetLease", "DeleteReplicas 1"}));
+  EXPECT_EQ(last_lease_, (SetLease{deadline_us, 0}));
+  post_event(ReplicasDeleted{{{1, 1, 1}}});
+  EXPECT_EQ(last_lease_, (SetLease{deadline_us + kSecond, deadline_us + kSecond}));
+}
+
 TEST_F(SessionTest, SavesClusterIdBeforeFirstLease) {
   directory_.identity.cluster_id = 0;
   start_worker();

@@ -102,6 +102,7 @@ class WorkerTest : public testing::Test {
     static_assert(std::size(kNames) == std::variant_size_v<Effect>);
     Lines lines;
     for (const Effect& effect : worker_->take_effects(now_us_)) {
+      if (const auto* lease = std::get_if<SetLease>(&effect)) last_lease_ = *lease;
       if (const auto* frame = std::get_if<SendFrame>(&effect)) {
         describe_frame(frame->payload, lines);
       } else if (!std::holds_alternative<Log>(effect)) {
@@ -117,6 +118,7 @@ class WorkerTest : public testing::Test {
   TimeUs now_us_ = kSecond;
   std::optional<Worker> worker_;
   pb::WorkerFrame last_frame_;
+  SetLease last_lease_;
 
  private:
   static std::string describe_target(const auto& effect) {
