@@ -29,6 +29,7 @@ std::string_view get_fault_name(FaultKind kind) {
                                                                   "scheduler_pause",
                                                                   "scheduler_crash",
                                                                   "scheduler_power_loss",
+                                                                  "scheduler_failover",
                                                                   "scheduler_partition",
                                                                   "slow_journal",
                                                                   "scheduler_backlog",
@@ -119,6 +120,8 @@ void FaultInjector::inject_fault(const Fault& fault) {
     case FaultKind::kSchedulerPowerLoss:
       scheduler_.stop_process(fault.kind == FaultKind::kSchedulerPowerLoss);
       return scheduler_.schedule_start(fault.duration_us);
+    case FaultKind::kSchedulerFailover:
+      return scheduler_.depose_leader(fault.duration_us);
     case FaultKind::kSchedulerPartition:
       return block_both_ways(kSchedulerNode, kAnyNode);
     case FaultKind::kSlowJournal:

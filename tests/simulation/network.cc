@@ -24,6 +24,12 @@ void Socket::reset() {
   }
 }
 
+void Socket::ignore_input() {
+  process_ = std::make_shared<Process>(network_.events_);
+  on_frame = [](const std::string&) {};
+  on_close = [] {};
+}
+
 void Socket::send_packet(PacketKind kind, std::string payload) {
   const TimeUs latency_us = network_.draw_latency(node_, peer_->node_);
   peer_->incoming_packets_.push_back({kind, network_.events_.get_time() + latency_us, std::move(payload)});

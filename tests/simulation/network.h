@@ -36,6 +36,8 @@ class Socket {
   void close();
   // Both ends receive on_close, and frames in transit are lost.
   void reset();
+  // Detaches the socket from its process. It stays open, can still send, and discards what it receives.
+  void ignore_input();
 
   std::function<void()> on_open;
   std::function<void(const std::string& payload)> on_frame;

@@ -138,6 +138,7 @@ void ReplicaHistory::record_fault(const Fault& fault) {
     case FaultKind::kSchedulerPause:
     case FaultKind::kSchedulerCrash:
     case FaultKind::kSchedulerPowerLoss:
+    case FaultKind::kSchedulerFailover:
     case FaultKind::kSlowJournal:
     case FaultKind::kSchedulerBacklog:
       for (WorkerHistory& worker : workers_) extend(worker.recovery_time);

@@ -92,6 +92,7 @@ enum class FaultKind : uint8_t {
   kSchedulerPause,
   kSchedulerCrash,      // Connections are reset; a suffix of the unsynced journal records is lost.
   kSchedulerPowerLoss,  // Likewise, but connections stay half-open.
+  kSchedulerFailover,   // Another member of a group takes over; see SchedulerHost::depose_leader.
   kSchedulerPartition,  // The scheduler is cut off from everybody.
   kSlowJournal,         // Journal syncs take up to `magnitude` microseconds longer.
   kSchedulerBacklog,    // Workers' reports wait up to `magnitude` microseconds; heartbeats and Hello overtake them.

@@ -67,13 +67,43 @@ void SchedulerHost::start_process() {
 
 void SchedulerHost::stop_process(bool is_power_loss) {
   if (!scheduler_) return;
-  const uint64_t last_kept_position = world_.random.draw_integer(durable_position_, written_position_);
-  for (PendingTurn& pending : pending_turns_) {
-    if (pending.effects.journal_position <= last_kept_position) make_turn_durable(pending);
-  }
+  commit_random_prefix();
   if (!is_power_loss) {
     for (const auto& [connection, socket] : sockets_) socket->close();
   }
+  discard_process();
+}
+
+void SchedulerHost::depose_leader(TimeUs election_us) {
+  schedule_start(election_us);
+  if (!scheduler_) return;
+  const TimeUs max_notice_delay_us = scenario_.scheduler_options.lease_us / 2;
+  const TimeUs send_delay_us = world_.random.draw_integer(0, election_us + max_notice_delay_us);
+  for (OutgoingFrame& frame : commit_random_prefix()) {
+    if (frame.payload.empty() || !sockets_.contains(frame.connection)) continue;
+    world_.events.schedule_action(send_delay_us, [socket = sockets_.at(frame.connection),
+                                                  payload = std::move(frame.payload)] { socket->send_frame(payload); });
+  }
+  for (const auto& [connection, socket] : sockets_) {
+    world_.events.schedule_action(election_us + world_.random.draw_integer(0, max_notice_delay_us),
+                                  std::bind_front(&Socket::reset, socket));
+    socket->ignore_input();
+  }
+  discard_process();
+}
+
+std::vector<OutgoingFrame> SchedulerHost::commit_random_prefix() {
+  const uint64_t last_kept_position = world_.random.draw_integer(durable_position_, written_position_);
+  std::vector<OutgoingFrame> frames;
+  for (PendingTurn& pending : pending_turns_) {
+    if (pending.effects.journal_position > last_kept_position) break;
+    make_turn_durable(pending);
+    std::ranges::move(pending.effects.frames, std::back_inserter(frames));
+  }
+  return frames;
+}
+
+void SchedulerHost::discard_process() {
   process_->mark_exited();
   scheduler_.reset();
   sockets_.clear();

@@ -28,6 +28,9 @@ class SchedulerHost {
   void schedule_start(TimeUs delay_us);
   // Keeps a random prefix of the unsynced journal records.
   void stop_process(bool is_power_loss);
+  // The next leader starts after `election_us`, with a random prefix of the unsynced records. The deposed one commits
+  // nothing further. It may send the frames of those records at any time until their receiver learns of the new term.
+  void depose_leader(TimeUs election_us);
   void pause_process(TimeUs duration_us);
   void delay_journal(TimeUs max_delay_us, TimeUs duration_us);
   void delay_reports(TimeUs max_delay_us, TimeUs duration_us);
@@ -48,6 +51,9 @@ class SchedulerHost {
   };
 
   void start_process();
+  // Makes a random prefix of the pending turns durable, and returns their frames.
+  std::vector<OutgoingFrame> commit_random_prefix();
+  void discard_process();
   void update_time();
   // Runs `action`. Returns its CPU time in seconds, or 0 unless Scenario::is_measured.
   double measure_cpu_time(const Action& action) const;

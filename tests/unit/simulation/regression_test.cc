@@ -191,8 +191,8 @@ TEST(RegressionTest, LateVerificationSparesTheReplacementOfACorruptReplica) {
 
 TEST(RegressionTest, SchedulerOutageOfManyLeasesRerunsNothing) {
   const std::string job = make_task("first", "") + make_task("second", R"("first/a")", kResultKey, 0, 30'000);
-  for (const FaultKind kind :
-       {FaultKind::kSchedulerPause, FaultKind::kSchedulerCrash, FaultKind::kSchedulerPowerLoss}) {
+  for (const FaultKind kind : {FaultKind::kSchedulerPause, FaultKind::kSchedulerCrash, FaultKind::kSchedulerPowerLoss,
+                               FaultKind::kSchedulerFailover}) {
     EXPECT_EQ(run_job(make_scenario(job, 2, {{2 * kSecond, kind, 0, 100 * kSecond}})).attempt_count(), 2);
   }
 }
