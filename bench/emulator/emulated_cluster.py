@@ -1,15 +1,17 @@
-"""A real scheduler process with emulated workers, on loopback."""
+"""A real scheduler, or a group of them, with emulated workers, on loopback."""
 
 from __future__ import annotations
 
 import contextlib
 import json
 import os
+import shutil
+import signal
 import socket
 import subprocess
 import time
 import urllib.request
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -21,19 +23,23 @@ EMULATOR = BINARY.with_name("handoff_emulator")
 class EmulatedCluster:
     """A context manager that ends its processes on exit. Their logs are in `directory`."""
 
-    def __init__(self, directory: Path, timeout_seconds: float = 1800) -> None:
+    def __init__(self, directory: Path, timeout_seconds: float = 1800, scheduler_count: int = 1) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self.directory = directory
-        self.state_directory = directory / "state"
         self.access_file = directory / "access"
         self._timeout_seconds = timeout_seconds
         self._processes: dict[str, subprocess.Popen[str]] = {}
-        # Bound and never listening, so the port stays reserved while the scheduler is down.
-        self._reserved_socket = socket.socket()
-        self._reserved_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self._reserved_socket.bind(("127.0.0.1", 0))
-        self.port: int = self._reserved_socket.getsockname()[1]
-        self.run("access", "create", "--scheduler", f"127.0.0.1:{self.port}", "--output", self.access_file)
+        self._scheduler_arguments: tuple[object, ...] = ()
+        # By scheduler name. Bound and never listening, so a port stays reserved while its scheduler is down.
+        self._reserved_sockets = {f"scheduler-{index}": socket.socket() for index in range(scheduler_count)}
+        for reserved_socket in self._reserved_sockets.values():
+            reserved_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reserved_socket.bind(("127.0.0.1", 0))
+        self.scheduler_names = list(self._reserved_sockets)
+        self.leader_name = self.scheduler_names[0]
+        self.port: int = self._reserved_sockets[self.leader_name].getsockname()[1]
+        options = [f"--scheduler={self._get_address(name)}" for name in self.scheduler_names]
+        self.run("access", "create", *options, "--output", self.access_file)
 
     def __enter__(self) -> EmulatedCluster:
         return self
@@ -41,7 +47,8 @@ class EmulatedCluster:
     def __exit__(self, *_: object) -> None:
         for name in list(self._processes):
             self._kill_process(name)
-        self._reserved_socket.close()
+        for reserved_socket in self._reserved_sockets.values():
+            reserved_socket.close()
 
     def run(self, *arguments: object) -> str:
         """Runs a handoff command and returns its stdout."""
@@ -50,15 +57,40 @@ class EmulatedCluster:
         return subprocess.check_output(command, env=environment, text=True, timeout=self._timeout_seconds)
 
     def start_scheduler(self, *arguments: object) -> None:
-        """Returns once the scheduler has restored its state and answers."""
-        url_path = self.state_directory / "dashboard-url"
-        url_path.unlink(missing_ok=True)
-        options = ("--access", self.access_file, "--state-directory", self.state_directory, "--http", "127.0.0.1:0")
-        self._start_process("scheduler", BINARY, "scheduler", *options, *arguments)
-        self.wait_until(lambda: url_path.exists() and bool(self.get_metrics()), "the scheduler answers", 0.01)
+        """Starts each scheduler that does not run. Returns once one answers and the others have caught up."""
+        self._scheduler_arguments = arguments
+        for name in set(self.scheduler_names) - self._processes.keys():
+            (self.directory / name / "dashboard-url").unlink(missing_ok=True)
+            options = ("--access", self.access_file, "--state-directory", self.directory / name)
+            addresses = ("--listen", self._get_address(name), "--http", "127.0.0.1:0")
+            self._start_process(name, BINARY, "scheduler", *options, *addresses, *arguments)
+        if len(self.scheduler_names) > 1:
+            self.wait_until(lambda: set(self._get_states()) == {"leader", "follower"}, "the group is complete")
+            self.leader_name = self.scheduler_names[self._get_states().index("leader")]
+        url_path = self.directory / self.leader_name / "dashboard-url"
+        self.wait_until(lambda: url_path.exists() and "commits_total" in self.get_metrics(), "it answers", 0.01)
 
     def kill_scheduler(self) -> None:
-        self._kill_process("scheduler")
+        self._kill_process(self.leader_name)
+
+    @contextlib.contextmanager
+    def lose_leader(self, is_silent: bool) -> Iterator[None]:
+        """Yields once another member leads, and then replaces the lost one with an empty state directory.
+
+        With `is_silent`, its connections stay open, like those of a destroyed machine.
+        """
+        lost_name = self.leader_name
+        process = self._processes.pop(lost_name)
+        try:
+            process.send_signal(signal.SIGSTOP if is_silent else signal.SIGKILL)
+            self.wait_until(self._find_leader, "another member leads", 0.02)
+            yield
+        finally:
+            with process:
+                process.kill()
+        # Its etcd may still be exiting, and so writing.
+        shutil.rmtree((self.directory / lost_name).rename(self.directory / f"lost-{process.pid}"), ignore_errors=True)
+        self.start_scheduler(*self._scheduler_arguments)
 
     def start_workers(self, worker_count: int, *arguments: object, access_file: Path | None = None) -> None:
         options = ("--access", access_file or self.access_file, "--workers", worker_count)
@@ -98,19 +130,22 @@ class EmulatedCluster:
         self.wait_until(lambda: self.take_worker_report()["stored_bytes"] == 0, "the workers' disks are empty")
         return status
 
-    def get_dashboard_url(self) -> str:
-        return (self.state_directory / "dashboard-url").read_text().strip()
+    def get_dashboard_url(self, name: str | None = None) -> str:
+        return (self.directory / (name or self.leader_name) / "dashboard-url").read_text().strip()
 
-    def get_metrics(self) -> dict[str, float]:
+    def get_metrics(self, scheduler_name: str | None = None) -> dict[str, float]:
         """Returns /metrics by series name, without the prefix handoff_."""
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(self.get_dashboard_url().replace("/?", "/metrics?")) as response:
+        with opener.open(self.get_dashboard_url(scheduler_name).replace("/?", "/metrics?")) as response:
             rows = [line.rpartition(" ") for line in response.read().decode().splitlines() if line[0] != "#"]
         return {name.removeprefix("handoff_"): float(value) for name, _, value in rows}
 
     def get_resident_bytes(self) -> int:
-        page_count = Path(f"/proc/{self._processes['scheduler'].pid}/statm").read_text().split()[1]
-        return int(page_count) * os.sysconf("SC_PAGE_SIZE")
+        """Of the leader and its etcd."""
+        process_id = self._processes[self.leader_name].pid
+        child_ids = subprocess.run(["pgrep", "--parent", str(process_id)], capture_output=True, text=True).stdout
+        paths = (Path(f"/proc/{word}/statm") for word in (process_id, *child_ids.split()))
+        return sum(int(path.read_text().split()[1]) for path in paths) * os.sysconf("SC_PAGE_SIZE")
 
     def wait_for_metric(self, name: str, minimum: float) -> None:
         self.wait_until(lambda: self.get_metrics().get(name, 0) >= minimum, f"{name} >= {minimum}")
@@ -129,6 +164,20 @@ class EmulatedCluster:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"timeout after {self._timeout_seconds} s: {description}")
             time.sleep(interval_seconds)
+
+    def _get_address(self, name: str) -> str:
+        return f"127.0.0.1:{self._reserved_sockets[name].getsockname()[1]}"
+
+    def _get_states(self) -> list[str]:
+        return [row["state"] for row in json.loads(self.run("schedulers", "--json"))]
+
+    def _find_leader(self) -> bool:
+        """Unlike _get_states, it does not wait for a silent member."""
+        for name in self._processes.keys() & self.scheduler_names:
+            if "commits_total" in self.get_metrics(name):
+                self.leader_name = name
+                return True
+        return False
 
     def _start_process(self, name: str, *command: object) -> None:
         with (self.directory / f"{name}.log").open("a") as log:

@@ -68,6 +68,7 @@ void EmulatedWorker::receive_frame(std::string_view payload) {
       fleet_.record_ack_latency(get_time_us() - entry.mapped());
     }
   }
+  if (std::ranges::any_of(event.frame.messages(), &pb::SchedulerMessage::has_assign)) fleet_.record_assignment();
   deliver_event(worker::StatisticsUpdated{.bytes_sent = member_.sent_bytes, .bytes_received = received_bytes_});
   deliver_event(std::move(event));
   advance();
@@ -123,6 +124,12 @@ void EmulatedWorker::apply_effect(const worker::Disconnect&) {
 
 void EmulatedWorker::apply_effect(const worker::SendFrame& effect) {
   if (connection_) connection_->queue_frame(effect.payload);
+}
+
+void EmulatedWorker::apply_effect(const worker::SetLease& effect) {
+  const std::optional<TimeUs> previous_deadline_us = std::exchange(lease_deadline_us_, effect.deadline_us);
+  if (effect.serving_deadline_us != 0 && previous_deadline_us && *previous_deadline_us < get_time_us())
+    ++fleet_.lapsed_lease_count;
 }
 
 void EmulatedWorker::apply_effect(const worker::SaveIdentity&) { deliver_event(worker::IdentitySaved{}); }

@@ -54,8 +54,8 @@ class EmulatedWorker {
   void apply_effect(const worker::ScanDisk&);
   void apply_effect(const worker::Log& effect);
   void apply_effect(const worker::Exit&);
-  // Fake tasks are never frozen and make no explicit puts, and fake replicas are never corrupt.
-  void apply_effect(const worker::SetLease&) {}
+  void apply_effect(const worker::SetLease& effect);
+  // Fake tasks make no explicit puts, and fake replicas are never corrupt.
   void apply_effect(const worker::AcknowledgePut&) {}
   void apply_effect(const worker::VerifyReplica&) {}
 
@@ -67,6 +67,7 @@ class EmulatedWorker {
   SchedulerLocator locator_;
   std::shared_ptr<Connection> connection_;
   asio::steady_timer timer_;
+  std::optional<TimeUs> lease_deadline_us_;
   TimeUs timer_deadline_us_ = 0;  // 0 if the timer is not set.
   std::multimap<TimeUs, std::function<void()>> delayed_actions_;
 

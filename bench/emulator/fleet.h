@@ -39,6 +39,8 @@ class Fleet {
 
   // Records the time from the report of an attempt's puts to its acknowledgement.
   void record_ack_latency(TimeUs latency_us);
+  // Records that a worker has received an assignment just now.
+  void record_assignment();
 
   // Returns one JSON object. Its latencies cover the time since the previous report.
   std::string take_report();
@@ -48,11 +50,14 @@ class Fleet {
   const TlsContext tls;
   std::vector<Member> members;  // The worker id is the index plus 1.
   std::atomic<uint64_t> started_attempt_count = 0;
+  std::atomic<uint64_t> lapsed_lease_count = 0;  // Counted when the lease is renewed.
   std::atomic<uint64_t> welcome_count = 0;
 
  private:
   std::mutex latency_mutex_;
   std::vector<TimeUs> ack_latencies_us_;
+  TimeUs last_assignment_us_ = 0;
+  TimeUs max_assignment_gap_us_ = 0;
 };
 
 }  // namespace handoff

@@ -175,6 +175,31 @@ def measure_restart(setup: Setup) -> Figures:
     return summarize_process(cluster) | columns | {"repeated_task_count": repeated_count}
 
 
+def measure_failover(setup: Setup) -> Figures:
+    """The longest time without an assignment when the leader is alternately killed and silent. Needs a group."""
+    cluster = setup.cluster
+    setup.start_cluster(task_ms=200)
+    job_id, task_count = setup.submit_job()
+    rows = []
+    for index, share in enumerate((0.01, 0.18, 0.36, 0.54, 0.72, 0.9)):
+        cluster.wait_for_finished_tasks(job_id, share * task_count)
+        cluster.take_worker_report()
+        is_silent = (index + setup.seed) % 2 == 0
+        with cluster.lose_leader(is_silent):
+            cluster.wait_for_active_workers(setup.worker_count)
+            cluster.wait_for_metric("commits_total", 10 * setup.worker_count)  # More than were queued on the workers.
+            gap_seconds = cluster.take_worker_report()["max_assignment_gap_ms"] / 1000
+            start = time.monotonic()
+        rows.append((share, is_silent, gap_seconds, time.monotonic() - start))
+    cluster.wait_for_job(job_id)
+    report = cluster.take_worker_report()
+    return {
+        **dict(zip(("share", "is_silent", "assignment_gap_s", "catch_up_s"), zip(*rows, strict=True), strict=True)),
+        "repeated_task_count": report["started_attempt_count"] - task_count,
+        "lapsed_lease_count": report["lapsed_lease_count"],
+    }
+
+
 def measure_cancel(setup: Setup) -> Figures:
     """The longest turn, and the time until the disks are empty, when the job is cancelled halfway."""
     setup.start_cluster()
@@ -205,7 +230,7 @@ def measure_campaigns(setup: Setup) -> Figures:
         setup.cluster.wait_for_job(setup.submit_job()[0])
         time.sleep(1)  # The job's tables and graph are freed in the background.
         resident_mib.append(setup.cluster.get_resident_bytes() // MIB)
-        usage = subprocess.check_output(["du", "-sm", setup.cluster.state_directory], text=True)
+        usage = subprocess.check_output(["du", "-sm", setup.cluster.directory / setup.cluster.leader_name], text=True)
         state_mib.append(int(usage.split()[0]))
     return {"resident_mib": resident_mib, "state_mib": state_mib, **summarize_process(setup.cluster)}
 
@@ -270,6 +295,7 @@ SCENARIOS: dict[str, Callable[[Setup], Figures]] = {
     "unbatched": measure_unbatched,
     "submit": measure_submit,
     "restart": measure_restart,
+    "failover": measure_failover,
     "cancel": measure_cancel,
     "loss": measure_loss,
     "campaigns": measure_campaigns,
@@ -298,17 +324,22 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=1, help="each repeat uses the next seed")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--job-directory", type=Path, help="keeps the generated jobs for later runs")
+    parser.add_argument("--schedulers", type=int, choices=[1, 3], default=1, help="3 for a group")
     arguments = parser.parse_args()
+    excluded = {"failover"} if arguments.schedulers == 1 else {"restart", "unbatched"}
+    if unsupported := excluded.intersection(arguments.scenarios):
+        parser.error(f"{', '.join(unsupported)} cannot run with --schedulers {arguments.schedulers}")
+    names = [name for word in arguments.scenarios for name in GROUPS.get(word, [word]) if name not in excluded]
 
     directory = Path(tempfile.mkdtemp(prefix="handoff-emulator-"))
     print(f"The logs are in {directory}, which is kept if a run fails.", file=sys.stderr)
     job_directory = arguments.job_directory or directory
     job_directory.mkdir(parents=True, exist_ok=True)
     for seed in range(arguments.seed, arguments.seed + arguments.repeats):
-        for name in (name for word in arguments.scenarios for name in GROUPS.get(word, [word])):
-            with EmulatedCluster(directory / "cluster") as cluster:
+        for name in names:
+            with EmulatedCluster(directory / "cluster", scheduler_count=arguments.schedulers) as cluster:
                 figures = SCENARIOS[name](Setup(cluster, job_directory, arguments.scale, seed))
-            for line in (cluster.directory / "scheduler.log").read_text().splitlines():
+            for line in (cluster.directory / f"{cluster.leader_name}.log").read_text().splitlines():
                 if "stalled" in line:
                     print(line, file=sys.stderr)
             figures = {"scenario": name, "seed": seed, **figures, "load_average": os.getloadavg()[0]}
