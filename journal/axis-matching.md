@@ -28,3 +28,18 @@ compiler therefore refuses a command that expands a column on which the rows of 
 An upper-case header added a second spelling of each variable and so changed every fingerprint; fingerprints now ignore
 the case of these names. A `Total` row was refused only because it lacked a lane, and would otherwise have become a sample;
 it is now an error of its own.
+
+## Bindings on columns outside the producer's axes
+
+In 0.2.0 a binding either replaced all of the consumer's axes in its table or, if the consumer had the producer's axis,
+had no effect. So `map[role=child]` in a task over families gathered the children of every family, and
+`map[family={family},role=mother]` in a task over samples returned the task's own file. The seeded test of `Selection`
+missed both, because the fault was in which axes were passed to it.
+
+| Option | Outcome |
+|---|---|
+| A literal binding always filters within the consumer's rows | Breaks `map[sample=A]`, a shared control, in a task over another family, which 0.2.0 documented |
+| A binding on a producer's axis always leaves the consumer's rows | `align[lane=L1]` in a task over families then mixes families |
+| It leaves them only if it names the producer, and a placeholder on another column replaces the matching | Chosen. `find_input_scope` holds the rules, and a binding that matches nothing is an error |
+
+1,500 seeded sheets and bindings are compared with a join of all pairs of rows.

@@ -6,8 +6,10 @@ new nonce in each execution. The results of a finished job must have today's ver
 
 import os
 import random
+import re
 
 import pytest
+from harness import read_tree
 
 FIRST_SEED = int(os.environ.get("HANDOFF_RESUME_SEED", 0))
 SEED_COUNT = int(os.environ.get("HANDOFF_RESUME_SEED_COUNT", 3))
@@ -85,3 +87,87 @@ def test_finished_resume_has_no_stale_or_mixed_result(cluster, results, seed):
         assert process.returncode == 0
         pipeline.check_results(tasks, results)
         assert " and 0 remain" in cluster.run(*arguments).stderr
+
+
+SHEET_JOB = """
+tables = ["samples.csv"]
+files = {script = "script.sh"}
+env = {LEVEL = "@level"}
+
+[tasks.align]
+for = ["sample"]
+columns = ["reads"]
+outputs = ["o"]
+retries = 0
+command = 'test $reads != unreadable; echo $sample $reads ${note-} > out/o'
+
+[tasks.check]
+for = ["sample"]
+inputs = ["align/o"]
+columns = []
+retries = 0
+command = "grep -qv @pattern in/align/o"
+
+[tasks.script]
+for = ["sample"]
+where = ["note!=skip"]
+inputs = ["files/script"]
+outputs = ["o"]
+results = ["o"]
+command = "sh in/files/script > out/o"
+
+[tasks.variables]
+for = ["sample"]
+outputs = ["o"]
+results = ["o"]
+command = "env | grep -E '^(HANDOFF_TASK_|LEVEL|sample|reads|note|family)' | sort > out/o"
+
+[tasks.family]
+for = ["family"]
+inputs = ["align/o"]
+outputs = ["o"]
+results = ["o"]
+command = 'cat "$HANDOFF_INPUTS" in/align/*/o > out/o'
+"""
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
+def test_resume_has_the_verdict_and_results_of_a_fresh_run(cluster, results, tmp_path, seed):
+    generator = random.Random(seed)
+    choices = {
+        "family": ["F1", "F2", "F3"],
+        "reads": ["r1", "r2", "r1", "r2", "r3", "unreadable"],
+        "note": ["", "late", "skip"],
+        "level": ["1", "2"],
+        "pattern": ["r3", "r4"],
+        "script": ["echo $HANDOFF_TASK_INDEX $note", "echo $sample"],
+    }
+    settings = {"level": "1", "pattern": "r3", "script": choices["script"][0]}
+    rows = [{"sample": f"S{index}", "family": "F1", "reads": "r1", "note": ""} for index in range(2)]
+    for step in range(STEP_COUNT):
+        for edit in generator.choices([*choices, "add", "add", "remove", "shuffle", "delete"], k=2):
+            if edit in settings:
+                settings[edit] = generator.choice(choices[edit])
+            elif edit in choices:
+                generator.choice(rows)[edit] = generator.choice(choices[edit])
+            elif edit == "add":
+                sample = f"S{step}-{len(rows)}-{generator.randrange(1000)}"
+                rows.insert(0, {"sample": sample} | {key: generator.choice(choices[key]) for key in list(choices)[:3]})
+            elif edit == "remove" and len(rows) > 1:
+                rows.remove(max(rows, key=lambda row: row["reads"]))
+            elif edit == "shuffle":
+                generator.shuffle(rows)
+            elif edit == "delete" and (paths := sorted(results.glob("[a-z]*/*/o"))):
+                generator.choice(paths).unlink()
+        lines = [rows[0].keys(), *(row.values() for row in rows)]
+        (cluster.directory / "samples.csv").write_text("".join(",".join(cells) + "\n" for cells in lines))
+        (cluster.directory / "script.sh").write_text(settings["script"])
+        job = cluster.write_job(re.sub(r"@(\w+)", lambda match: settings[match[1]], SHEET_JOB))
+        fresh_directory = tmp_path / f"fresh-{step}"
+        expected_exit_code = cluster.run("run", job, "--results", fresh_directory, exit_code=None).returncode
+        assert expected_exit_code in (0, 1)
+        cluster.run("run", job, "--results", results, "--resume", exit_code=expected_exit_code)
+        # Results of removed rows, and outdated ones of failed tasks, stay in the directory.
+        assert read_tree(fresh_directory).items() <= read_tree(results).items()
+        if expected_exit_code == 0:
+            assert " and 0 remain" in cluster.run("run", job, "--results", results, "--resume").stderr
