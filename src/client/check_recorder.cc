@@ -37,6 +37,12 @@ absl::Status CheckRecorder::finish_recording() {
 absl::Status CheckRecorder::record_checks(const std::stop_token& stop) {
   pb::ClientRequest request;
   request.mutable_checks()->set_job(job_.job);
+  if (manifest_.parsed_bytes == 0) {
+    // Most jobs have no checks, and a large manifest is slow to parse.
+    HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client_.call_until_answered(request, stop));
+    may_have_checks_ = reply.succeeded_checks_size() + reply.other_checks_size() > 0;
+    if (!may_have_checks_) return absl::OkStatus();
+  }
   do {
     // The revision precedes the listing, so that a later change of an ancestor's outputs outdates the record.
     HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory_, &manifest_));
@@ -44,7 +50,6 @@ absl::Status CheckRecorder::record_checks(const std::stop_token& stop) {
     const uint64_t revision =
         superseded != manifest_.is_superseded.end() && superseded->second ? 0 : manifest_.revision;
     HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client_.call_until_answered(request, stop));
-    may_have_checks_ = reply.succeeded_checks_size() + reply.other_checks_size() > 0;
     std::string lines;
     for (const uint64_t fingerprint : reply.succeeded_checks()) {
       const auto record = manifest_.check_revisions.find(fingerprint);
