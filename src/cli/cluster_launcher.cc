@@ -72,6 +72,9 @@ class Launcher {
       std::vector<std::string> arguments = options_.worker_arguments;
       arguments.insert(arguments.begin(), {"worker", "--directory", options_.directory / name, "--name", name, "--cpus",
                                            cpus, "--listen", format_address({access.schedulers.front().host, 0})});
+      for (const auto& [resource, count] : options_.resources) {
+        if (index == 0) arguments.push_back(fmt::format("--resource={}={}", resource, count));
+      }
       HANDOFF_RETURN_IF_ERROR(spawn_child(name, arguments).status());
     }
     return wait_for_workers(options_.worker_count);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -87,6 +88,7 @@ struct LocalClusterOptions {
   uint32_t cpus = 0;             // Per worker. 0: an equal share of the machine's.
   std::vector<std::string> scheduler_arguments;
   std::vector<std::string> worker_arguments;
+  std::map<std::string, uint32_t> resources;  // The first worker offers them all, so that no unit has two users.
 };
 
 // Takes the secret from the access file `secret_source`, unless that is empty.

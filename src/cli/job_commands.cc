@@ -146,6 +146,8 @@ absl::StatusOr<std::unique_ptr<TemporaryCluster>> start_cluster_for(const JobGra
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     options.cpus = std::max(options.cpus, graph.get_settings(task).cpus);
     memory_bytes = std::max(memory_bytes, graph.get_settings(task).get_memory_bytes(SIZE_MAX));
+    for (const auto& [name, count] : graph.get_settings(task).resources)
+      options.resources[name] = std::max(options.resources[name], count);
   }
   options.worker_arguments.push_back(fmt::format("--memory={}", memory_bytes));
   return TemporaryCluster::start(options);
