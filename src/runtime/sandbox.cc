@@ -35,6 +35,12 @@ std::string format_path_list(std::string_view prefix, const Strings& paths, int 
   return text;
 }
 
+// The file is new or empty. After O_TRUNC, ext4 would start writing it to the disk when it is closed.
+absl::Status write_path_list(const std::string& path, std::string_view text) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT));
+  return add_context(write_all(file.get(), text), path);
+}
+
 struct PendingOutput {
   int index = 0;
   std::string path;
@@ -131,8 +137,8 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& lin
   const std::string output_list = format_path_list("out/", spec.output_names(), output_count, spec.output_labels());
   HANDOFF_RETURN_IF_ERROR(claim_disk(input_list.size() + output_list.size()));
   if (spec.has_wrapper()) HANDOFF_RETURN_IF_ERROR(make_directories(sandbox.get_auxiliary_directory()));
-  HANDOFF_RETURN_IF_ERROR(write_file(sandbox.get_input_list_path(), input_list));
-  HANDOFF_RETURN_IF_ERROR(write_file(sandbox.get_output_list_path(), output_list));
+  HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_input_list_path(), input_list));
+  HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_output_list_path(), output_list));
 
   for (int index = 0; index < spec.input_paths_size(); ++index) {
     const std::string path = input_directory + spec.input_paths(index);

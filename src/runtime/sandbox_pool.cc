@@ -20,7 +20,20 @@ absl::Status make_directory(const std::string& path) {
                                                     : make_errno_status(errno, "cannot create " + path);
 }
 
-// Empties a sandbox down to its reusable directories. A method fails if a task has changed one of those.
+// Empties a log or a list for the next attempt, which costs less than a new inode. Fails for any other file, and for
+// one that the task has linked or made inaccessible.
+bool empty_reusable_file(int root, const std::string& name) {
+  if (name != "stdout" && name != "stderr" && name != "inputs.tsv" && name != "outputs.tsv") return false;
+  struct stat status;
+  if (::fstatat(root, name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0 || status.st_nlink != 1 ||
+      (status.st_mode & (S_IFMT | S_IRWXU)) != (S_IFREG | S_IRUSR | S_IWUSR)) {
+    return false;
+  }
+  return status.st_size == 0 ||
+         FileDescriptor(::openat(root, name.c_str(), O_WRONLY | O_TRUNC | O_NOFOLLOW | O_CLOEXEC)).is_open();
+}
+
+// Empties a sandbox down to its reusable directories and files. A method fails if a task has changed a directory.
 class SandboxCleaner {
  public:
   bool clean_sandbox(const std::string& path) {
@@ -66,6 +79,7 @@ class SandboxCleaner {
   bool clean_entry(int parent, const dirent64& entry, const std::string& parent_path, Level parent_level) {
     const std::string name = entry.d_name;
     if (name == "." || name == "..") return true;
+    if (parent_level == Level::kRoot && empty_reusable_file(parent, name)) return true;
     if (entry.d_type != DT_DIR) return ::unlinkat(parent, entry.d_name, 0) == 0;
     const std::string path = parent_path + "/" + name;
     const std::optional<Level> level = keep_directory(parent_level, name);

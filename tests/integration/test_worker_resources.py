@@ -158,3 +158,12 @@ def test_defaults_respect_cgroup_limits(start_cluster, tmp_path, membership, fil
     cluster.start_worker(cpus=0)
     [worker] = cluster.get_json("workers")
     assert (worker["cpus"], worker["memory_bytes"]) == (1, 300 * MEBIBYTE)
+
+
+def test_reused_sandbox_has_no_logs_or_lists_of_the_previous_attempt(start_cluster, tmp_path, results):
+    cluster = start_cluster(worker_count=1, cpus=1)
+    changes = ['echo old; seq 99 >> "$HANDOFF_OUTPUTS"', f'ln "$HANDOFF_OUTPUTS" {tmp_path}/link-$$', "chmod 0 ../std*"]
+    command = 'cat ../stdout "$HANDOFF_OUTPUTS" > out/x; [[ $(stat -c %A ../stdout) = -rw* ]]'
+    tasks = [make_task(f"t{index}", f"{command}; {change}") for index, change in enumerate(changes * 7)]
+    cluster.run("run", cluster.write_job(tasks), "--results", results)
+    assert set(read_tree(results).values()) == {path.read_text() for path in tmp_path.glob("link-*")} == {"out/x\n"}
