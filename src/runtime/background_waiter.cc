@@ -132,7 +132,7 @@ void BackgroundWaiter::wait_for_processes() {
     }
     const bool has_processes = launcher_.has_orphans(sandbox_.process);
     if (has_crashed_writer() || !has_processes) return;
-    if (!launcher_.has_lease()) continue;
+    if (launcher_.get_supervisor().are_tasks_frozen()) continue;
     const ProcessSet processes = launcher_.list_processes(sandbox_.process);
     busy_balance += std::ranges::any_of(processes, is_process_busy) ? 1 : -1;
     waited_us += interval_us;

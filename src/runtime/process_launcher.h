@@ -85,7 +85,7 @@ class ProcessLauncher {
   // Reaps orphans that have exited, and kills those without an owner that are older than every running command.
   void collect_orphans() { collect_orphans_of(nullptr); }
 
-  bool has_lease() const { return supervisor_.has_lease(); }
+  const Supervisor& get_supervisor() const { return supervisor_; }
 
  private:
   struct ChildContext;

@@ -51,15 +51,15 @@ itimerspec make_expiry(TimeUs time_us) { return {.it_value = {time_us / kSecond,
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count, const ProcessTags& tags,
-                                                              ExitHandler on_exit) {
-  const size_t size_bytes = sizeof(std::atomic<TimeUs>) + slot_count * sizeof(std::atomic<pid_t>);
+                                                              FreeSpace& free_space, ExitHandler on_exit) {
+  const size_t size_bytes = sizeof(SharedState) + slot_count * sizeof(std::atomic<pid_t>);
   void* memory = ::mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return make_errno_status(errno, "cannot map the supervisor's table");
   std::unique_ptr<Supervisor> supervisor(new Supervisor(tags, std::move(on_exit)));
   supervisor->worker_ = ::getpid();
   supervisor->shared_memory_ = {static_cast<std::byte*>(memory), size_bytes};
-  supervisor->deadline_us_ = new (memory) std::atomic<TimeUs>(0);
-  supervisor->slots_ = {new (supervisor->deadline_us_ + 1) std::atomic<pid_t>[slot_count], slot_count};
+  supervisor->shared_ = new (memory) SharedState;
+  supervisor->slots_ = {new (supervisor->shared_ + 1) std::atomic<pid_t>[slot_count], slot_count};
   std::vector<FileDescriptor> supervisor_ends;
   for (size_t index = 0; index < slot_count; ++index) {
     HANDOFF_RETURN_IF_ERROR(append_kill_sockets(supervisor->kill_sockets_));
@@ -78,7 +78,7 @@ absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count,
   HANDOFF_RETURN_IF_ERROR(set_close_signal(sockets[0], SIGCONT));
   const pid_t process_id = ::fork();
   if (process_id < 0) return make_errno_status(errno, "cannot fork the supervisor");
-  if (process_id == 0) supervisor->supervise(child_socket.get());
+  if (process_id == 0) supervisor->supervise(child_socket.get(), free_space);
   supervisor->process_id_ = process_id;
   return supervisor;
 }
@@ -86,8 +86,8 @@ absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count,
 void Supervisor::kill_abandoned_tasks(const ProcessTags& tags) { Supervisor(tags, nullptr).kill_tasks(); }
 
 Supervisor::~Supervisor() {
-  if (deadline_us_ == nullptr) return;
-  deadline_us_->store(kExitDeadlineUs);
+  if (shared_ == nullptr) return;
+  shared_->deadline_us.store(kExitDeadlineUs);
   socket_.reset();
   if (process_id_ != 0) {
     ::kill(process_id_, SIGCONT);
@@ -99,12 +99,12 @@ Supervisor::~Supervisor() {
 }
 
 void Supervisor::set_deadline(TimeUs deadline_us) {
-  deadline_us_->store(deadline_us);
+  shared_->deadline_us.store(deadline_us);
   // If the socket is full, the supervisor already has a wakeup pending.
   ::send(socket_.get(), "", 1, MSG_NOSIGNAL);
 }
 
-void Supervisor::supervise(int socket) {
+void Supervisor::supervise(int socket, FreeSpace& free_space) {
   socket_.reset();
   // In a session of its own, it is out of reach of signals for the worker's process group or terminal.
   ::setsid();
@@ -113,17 +113,19 @@ void Supervisor::supervise(int socket) {
   sigset_t all_signals;
   sigfillset(&all_signals);
   ::sigprocmask(SIG_BLOCK, &all_signals, nullptr);
-  enforce_lease(socket);
+  auto watchdog = std::make_unique<DiskWatchdog>(shared_->disk_allowance, free_space);
+  enforce_lease(socket, *watchdog);
   const bool are_tasks_gone = kill_tasks();
-  if (deadline_us_->load() != kExitDeadlineUs) {
+  if (shared_->deadline_us.load() != kExitDeadlineUs) {
     log_error("the worker with process_id={} was killed or has crashed; its supervisor has killed its tasks", worker_);
   }
+  watchdog.reset();
   ::closefrom(STDERR_FILENO + 1);
   on_exit_(are_tasks_gone);
   ::_exit(0);
 }
 
-void Supervisor::enforce_lease(int socket) {
+void Supervisor::enforce_lease(int socket, const DiskWatchdog& watchdog) {
   const int timer = ::timerfd_create(CLOCK_BOOTTIME, 0);
   // Resumes this process in time for the deadline if it is stopped.
   timer_t resume_timer{};
@@ -132,13 +134,13 @@ void Supervisor::enforce_lease(int socket) {
     log_error("{}", get_message(make_errno_status(errno, "the supervisor cannot create its timers")));
     ::_exit(1);
   }
-  bool is_frozen = false;
   TimeUs next_scan_us = 0;
   char buffer[256];
   while (::read(socket, buffer, sizeof(buffer)) > 0 || errno == EAGAIN) {
-    const TimeUs deadline_us = deadline_us_->load();
+    const TimeUs deadline_us = shared_->deadline_us.load();
     const TimeUs now_us = get_time_us();
-    const bool was_frozen = std::exchange(is_frozen, now_us >= deadline_us);
+    const bool is_frozen = watchdog.should_freeze_tasks() || now_us >= deadline_us;
+    const bool was_frozen = shared_->is_frozen.exchange(is_frozen);
     itimerspec resume_expiry = make_expiry(is_frozen ? now_us + kScanIntervalUs : deadline_us);
     resume_expiry.it_interval = make_expiry(kScanIntervalUs).it_value;
     ::timer_settime(resume_timer, TIMER_ABSTIME, &resume_expiry, nullptr);
@@ -149,7 +151,7 @@ void Supervisor::enforce_lease(int socket) {
     }
     const itimerspec expiry = make_expiry(is_frozen ? next_scan_us : std::min(deadline_us, next_scan_us));
     ::timerfd_settime(timer, TFD_TIMER_ABSTIME, &expiry, nullptr);
-    pollfd descriptors[] = {{socket, POLLIN, 0}, {timer, POLLIN, 0}};
+    pollfd descriptors[] = {{socket, POLLIN, 0}, {timer, POLLIN, 0}, {watchdog.get_descriptor(), POLLIN, 0}};
     ::poll(descriptors, std::size(descriptors), -1);
     errno = 0;
   }

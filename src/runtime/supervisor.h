@@ -14,6 +14,7 @@
 #include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "base/status.h"
+#include "runtime/disk_watchdog.h"
 #include "runtime/process_tag.h"
 #include "runtime/process_tree.h"
 
@@ -30,7 +31,7 @@ class Supervisor {
   // Forks, so the process must have only one thread. The supervisor keeps the inherited descriptors, and with them the
   // directory lock, until it has killed the tasks.
   static absl::StatusOr<std::unique_ptr<Supervisor>> start(size_t slot_count, const ProcessTags& tags,
-                                                           ExitHandler on_exit);
+                                                           FreeSpace& free_space, ExitHandler on_exit);
 
   // Kills the tasks that an earlier worker has left because it died together with its supervisor.
   static void kill_abandoned_tasks(const ProcessTags& tags);
@@ -40,7 +41,10 @@ class Supervisor {
 
   // Tasks are frozen whenever get_time_us() >= deadline_us. Thread-safe.
   void set_deadline(TimeUs deadline_us);
-  bool has_lease() const { return get_time_us() < deadline_us_->load(); }
+  bool has_lease() const { return get_time_us() < shared_->deadline_us; }
+  // They are also frozen while the worker fails to renew this, once they have used it up.
+  DiskAllowance& get_disk_allowance() const { return shared_->disk_allowance; }
+  bool are_tasks_frozen() const { return !has_lease() || shared_->is_frozen; }
 
   // A task's first process stores its id in a slot and then checks has_lease(), before it runs the command. 0: free.
   std::span<std::atomic<pid_t>> get_slots() const { return slots_; }
@@ -57,13 +61,20 @@ class Supervisor {
   int get_descriptor() const { return socket_.get(); }
 
  private:
+  // In shared memory, followed by the slots.
+  struct SharedState {
+    std::atomic<TimeUs> deadline_us = 0;
+    std::atomic<bool> is_frozen = false;
+    DiskAllowance disk_allowance;
+  };
+
   // Both ends of a pair that the two processes hold, and one end of a pair whose other end only the supervisor holds.
   static constexpr size_t kKillSocketsPerSlot = 3;
 
   Supervisor(const ProcessTags& tags, ExitHandler on_exit) : tags_(tags), on_exit_(std::move(on_exit)) {}
-  [[noreturn]] void supervise(int socket);
+  [[noreturn]] void supervise(int socket, FreeSpace& free_space);
   // Returns when the worker has closed `socket`.
-  void enforce_lease(int socket);
+  void enforce_lease(int socket, const DiskWatchdog& watchdog);
   ProcessSet list_sessions() const;
   // Gives each process group that a task has created a pair of kill sockets, and closes those of the ended groups.
   void update_group_sockets();
@@ -76,7 +87,7 @@ class Supervisor {
   const ExitHandler on_exit_;
   pid_t worker_ = 0;
   std::span<std::byte> shared_memory_;
-  std::atomic<TimeUs>* deadline_us_ = nullptr;
+  SharedState* shared_ = nullptr;
   std::span<std::atomic<pid_t>> slots_;
   std::vector<FileDescriptor> kill_sockets_;
   std::map<pid_t, std::vector<FileDescriptor>> group_sockets_;  // Only in the supervisor.

@@ -43,9 +43,11 @@ void request_short_time_slice() {
 
 }  // namespace
 
-UsageMonitor::UsageMonitor(EventLoop& loop, ProcessLauncher& launcher, std::function<void()> on_tick)
+UsageMonitor::UsageMonitor(EventLoop& loop, ProcessLauncher& launcher, FreeSpace& free_space,
+                           std::function<void()> on_tick)
     : loop_(loop),
       launcher_(launcher),
+      free_space_(free_space),
       on_tick_(std::move(on_tick)),
       disk_thread_([this](const std::stop_token& token) { run_disk_measurements(token); }),
       memory_thread_([this](const std::stop_token& token) { run_memory_measurements(token); }) {}
@@ -131,13 +133,17 @@ TimeUs UsageMonitor::get_due_time(const Entry& entry) const {
 
 void UsageMonitor::run_disk_measurements(const std::stop_token& stop_token) {
   request_short_time_slice();
+  DiskAllowance& allowance = launcher_.get_supervisor().get_disk_allowance();
   while (!stop_token.stop_requested()) {
+    // The other half covers what the tasks have written since their last measurements.
+    allowance.min_free_bytes = subtract_saturating(free_space_.measure_bytes(), free_disk_bytes_ / 2);
     std::unique_lock lock(mutex_);
     assumed_free_disk_bytes_ = entries_.empty() ? 0 : free_disk_bytes_.load();
     const auto next =
         std::ranges::min_element(entries_, {}, [this](const auto& pair) { return get_due_time(pair.second); });
     const TimeUs now_us = get_time_us();
     disk_wakeup_us_ = next == entries_.end() ? now_us + kTickIntervalUs : get_due_time(next->second);
+    allowance.renewal_due_us = std::max(now_us, disk_wakeup_us_);
     if (now_us < disk_wakeup_us_) {
       disk_wakeup_.wait_for(lock, stop_token, std::chrono::microseconds(disk_wakeup_us_ - now_us),
                             [this] { return disk_wakeup_us_ == 0; });

@@ -20,7 +20,7 @@ namespace handoff::worker {
 class UsageMonitor {
  public:
   // `on_tick` runs on the memory thread about four times a second.
-  UsageMonitor(EventLoop& loop, ProcessLauncher& launcher, std::function<void()> on_tick);
+  UsageMonitor(EventLoop& loop, ProcessLauncher& launcher, FreeSpace& free_space, std::function<void()> on_tick);
 
   void add_sandbox(const std::shared_ptr<Sandbox>& sandbox);
   // To be called when the processes are gone. No UsageMeasured is posted afterwards.
@@ -59,6 +59,7 @@ class UsageMonitor {
 
   EventLoop& loop_;
   ProcessLauncher& launcher_;
+  FreeSpace& free_space_;
   const std::function<void()> on_tick_;
   std::atomic<uint64_t> free_disk_bytes_ = 0;
   std::atomic<uint64_t> releasing_disk_bytes_ = 0;

@@ -126,8 +126,9 @@ absl::StatusOr<int> host_worker(const WorkerOptions& options) {
   resources.config.lock_id = tags.compute_lock_id();
   divide_disk_limit(options, resources);
   resources.config.resource_counts = std::move(resource_counts);
-  HANDOFF_ASSIGN_OR_RETURN(resources.supervisor, Supervisor::start(resources.config.cpus, tags,
-                                                                   std::bind_front(finish_exit, std::cref(resources))));
+  HANDOFF_ASSIGN_OR_RETURN(resources.supervisor,
+                           Supervisor::start(resources.config.cpus, tags, resources.store->get_free_space(),
+                                             std::bind_front(finish_exit, std::cref(resources))));
   HANDOFF_ASSIGN_OR_RETURN(resources.launcher, ProcessLauncher::create(*resources.supervisor, descriptor_limit));
   return WorkerHost(resources).run_until_exit();
 }

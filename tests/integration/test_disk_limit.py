@@ -1,7 +1,9 @@
 """--disk-limit against tasks that write more than was reserved for them."""
 
 import re
+import signal
 import sys
+from pathlib import Path
 
 import pytest
 from harness import make_wait_command, wait_until
@@ -79,3 +81,29 @@ def test_endless_writer_is_stopped_and_its_neighbor_is_not(start_cluster, tmp_pa
     (tmp_path / "release").touch()
     cluster.run("wait", neighbor_job)
     assert (tmp_path / "attempts").read_text() == "1\n"
+
+
+def test_limit_holds_while_the_worker_is_stopped(start_cluster, tmp_path):
+    """The worker has a file system of its own, because space that other tests free would hide the task's writes."""
+    limit_megabytes = 100
+    cluster = start_cluster(worker_count=0, scheduler_arguments=["--lease", "600s"])
+    directory = cluster.directory / "worker-0"
+    directory.mkdir()
+    script = f'mount -t tmpfs none {directory}; exec "$@"'
+    cluster.launchers["worker-0"] = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script, "sh"]
+    worker = cluster.start_worker("--disk-limit", f"{limit_megabytes}MB")
+    command = (
+        f"echo $$ > {tmp_path}/new; mv {tmp_path}/{{new,leader}}; {make_wait_command(tmp_path / 'stopped')}; "
+        f"for _ in {{1..200}}; do head -c 1MB /dev/zero >> scratch; echo >> {tmp_path}/megabytes; sleep 0.005; done"
+    )
+    cluster.submit([{"name": "t", "command": command}])
+    wait_until((tmp_path / "leader").exists)
+    stat_path = Path("/proc", (tmp_path / "leader").read_text().strip(), "stat")
+    worker.process.send_signal(signal.SIGSTOP)
+    try:
+        (tmp_path / "stopped").touch()
+        wait_until(lambda: stat_path.read_text().split()[2] in "TZ", "the task is frozen or has exited")
+        assert limit_megabytes / 4 < (tmp_path / "megabytes").stat().st_size <= limit_megabytes
+    finally:
+        worker.process.send_signal(signal.SIGCONT)
+    assert wait_for_outcome(cluster, 1) == "disk_full"

@@ -108,6 +108,14 @@ TEST_F(AttemptTest, KillsAttemptFurthestOverItsReservationNearDiskLimit) {
   EXPECT_EQ(last_frame_.messages(0).attempt_finished().peak_disk_bytes(), 400);
 }
 
+TEST_F(AttemptTest, KillsGrowingAttemptBeforeLargerOneThatHasStoppedGrowing) {
+  start_task(1, "", "reserved_disk_bytes: 10");
+  start_task(2, "", "reserved_disk_bytes: 10");
+  EXPECT_EQ(post_event(UsageMeasured{1, 600}), Lines{});
+  advance_time(3 * kSecond);
+  EXPECT_EQ(post_event(UsageMeasured{2, 300}), Lines{"KillAttempt 2"});
+}
+
 TEST_F(AttemptTest, KillsAttemptThatGrowsIntoHintedReservation) {
   start_task(1, "", "reserved_disk_bytes: 10");
   start_task(2, "", "reserved_disk_bytes: 400 has_disk_hint: true");
