@@ -51,12 +51,41 @@ failed: a generous hint discarded work on a disk that was 20% full. They now cou
 Reading this code showed a second gap: outputs within their reservation were always kept, even if an overrun had used the
 space since. They are now checked too.
 
+## Many files
+
+Release 0.2.0 walked the whole sandbox for each sample, and paused in proportion to the walk. With 100,000 files and a limit of
+500 MB, a fast writer passed the limit by 923, 7,898 and 8,785 MB (`bench/measure_disk_excess.py --files 100000`).
+
+| Option | Result |
+|---|---|
+| The file system's free space | One call, but it names no attempt and includes other programs. It serves as the backstop below |
+| `write_bytes` of `/proc/PID/io` | Not built. It includes other file systems, and does not fall when a written file is deleted |
+| inotify with `IN_MODIFY` | Not built. Every write would queue an event |
+| **Walk up to 512 entries. Above that, inotify for names and closes, and `/proc/PID/fd` for the open files** | Chosen. The task is killed 81 to 144 MB below the limit, in 10 runs at a load average of about 35 on 32 cores |
+
+A slow walk continues beside the events and corrects what they miss, such as writes through a mapping. The descriptors also
+reveal deleted files that are still open, which were never counted. Memory is now measured on another thread, because a large
+address space delayed the disk samples in the same way.
+
+The victim used to be the attempt furthest over its reservation, even if it had stopped writing, so an endless writer killed its
+neighbor first. An attempt that has grown in the last 2 s now goes first.
+
+## A stopped worker
+
+A worker that is stopped takes no samples, and its tasks wrote on until the lease lapsed. The worker now publishes when its next
+sample is due, and a floor for the file system's free space: the present value less half of what the limit leaves. Once a sample is 100 ms
+overdue, a thread of the supervisor polls the free space every 2 ms and freezes the tasks below the floor. Freezing on every overdue
+sample would be simpler, but each stall would then cost time and count towards the tasks' timeouts.
+
 ## What remains
 
 A task writes several GB/s into the page cache, and on a busy CPU the monitor runs some milliseconds late. The largest excess
 under sampling was 30 MiB. The margin is 32 MiB at a limit of 1 GiB and 192 MiB at 6 GiB,
 and it costs 3% of the capacity. It does not help a limit of tens of megabytes, or against `fallocate`.
 [docs/workers.md](../docs/workers.md#the-disk-limit) has the figures.
+
+The sampling thread now asks for a short time slice, so that it preempts a task. That showed no clear gain at a limit of 20 MB: the
+largest excess was 11 and 14 MB in two series against 21 MB for 0.2.0 on 32 busy cores, but 6 against 3 MB on one of them.
 
 The margin has no measurable cost in time. In three alternating runs on an idle machine, tight-disks on 8 workers took 11.96,
 12.73 and 13.32 s with it and 12.55, 12.46 and 12.79 s without it.

@@ -33,8 +33,8 @@ beside them.
 
 `timeout(1)` moves its command into a new process group, so tasks get sessions, and the supervisor lists their members and
 descendants from `/proc`. The worker is a child subreaper. After an exit, one read of its `children` file tells it whether
-anything is left. An orphan that has a session of its own cannot be attributed to a task. It is frozen with the others, and
-killed once it is older than every running attempt.
+anything is left. An orphan that has a session of its own could at first not be attributed to a task. It was frozen with the others, and
+killed once it was older than every running attempt.
 
 A test showed one gap. `PR_SET_PDEATHSIG` kills a task's first process at the moment the worker dies, so a child that has
 called `setsid` is detached before the supervisor lists it, and survives. Without that signal, nothing would end the tasks
@@ -42,3 +42,27 @@ when the worker and the supervisor are killed together. That case seems more com
 
 Process tags have since closed that gap; see [code-review.md](code-review.md#daemons). When both processes are killed,
 a socket pair now ends each task's whole process group; see [fault-tests.md](fault-tests.md#audit-of-the-relaxed-tests).
+
+## When the supervisor is the one that fails
+
+In 0.2.0 only the worker noticed the supervisor's death. If the worker was stopped, nothing froze or killed the tasks, and they
+ran beside their replacements. A stopped supervisor had the same effect. No reaction may depend on a process that can be
+stopped, so the kernel now delivers each one:
+
+| Event | Mechanism |
+|---|---|
+| The supervisor dies | Each slot has a socket with `O_ASYNC` and `F_SETSIG(SIGKILL)`, owned by the task's group, whose peer only the supervisor holds. Another sends `SIGCONT` to the worker, which kills the rest |
+| The worker dies while the supervisor is stopped | `PR_SET_PDEATHSIG(SIGCONT)` |
+| The lease lapses while the supervisor is stopped | A POSIX timer that sends `SIGCONT` |
+
+## Reporting the exit
+
+The supervisor sends `WorkerExited` once three scans of `/proc` in a row find no live task. One scan can miss the child of a process
+that forks and exits meanwhile. If a process outlasts `SIGKILL` for a second, as in an uninterruptible disk call, it sends nothing and
+the lease decides. A closed connection would be earlier evidence, but it does not show that the tasks are gone.
+
+## A signal for every process
+
+`scancel` and a shutdown signal tasks and worker in no fixed order. A failure therefore waits for the worker's own signal before it is
+reported: 500 ms if a termination signal ended the command, and otherwise 20 ms, for a command that handles the signal and exits
+with 1. After the worker's signal it counts as a kill and uses no retry. A success does not wait.

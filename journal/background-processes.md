@@ -1,0 +1,30 @@
+# Processes that outlive their command
+
+## Problem
+
+`seq 2000000 | tee >(sort -r | gzip > out/o.gz) > /dev/null` delivered an empty file with exit code 0. Bash does not wait for a
+process substitution, and 0.2.0 killed every process when the shell exited. But a command may also leave a daemon, which must
+neither hang the task nor survive it. The kernel does not distinguish the two.
+
+## Options
+
+This was decided by cases, which are in `tests/integration/test_background_processes.py`, and not by measurements.
+
+| Option | Why not |
+|---|---|
+| Append `wait` to the command | It hangs on a daemon, and misses substitutions inside pipelines and other interpreters |
+| Wait for every process, or for the end of stdout | It hangs on a daemon |
+| Wait only for processes that have an output open | `sort -o` and `... && mv tmp out/x` open it last |
+| Fail whenever a process is left | It fails the usual way to write an aligner |
+| **Wait while the processes work, then judge the outputs** | Chosen |
+
+An output is unfinished if it is missing, has changed since the last inspection, or is open or mapped for writing. Such an
+output is never saved while a process is left: the attempt fails and names the process. The outputs are compared once more after the
+kill. [docs/workers.md](../docs/workers.md#background-processes) has the timeouts.
+
+A command that leaves no process pays one read of the worker's `children` file, as before.
+
+## What remains
+
+A process that sleeps for more than 5 s with no output open, and would then append to an existing output, looks exactly like a
+daemon and is killed. A background process's exit code is ignored, as in Bash, since `>(grep x > out/hits)` may well exit with 1.
