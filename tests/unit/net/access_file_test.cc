@@ -43,7 +43,8 @@ TEST(AccessFileTest, ErrorsNameTheCauseAndNotTheSecret) {
   const TemporaryDirectory directory;
   const std::pair<const char*, const char*> test_cases[] = {
       {"", "key \"version\""},
-      {"version = 2", "version=2"},
+      {"version = 3", "version=3"},
+      {"version = 2\nschedulers = ['a:1', 'b:1']", "a group of 3"},
       {"version = 1\nsecret = c0ffee", "line 2"},
       {"version = 1\nscheduler = 'host'", "key \"scheduler\""},
       {"version = 1\nscheduler = 'host:1'\nsecret = 'c0ffee'", "64 hexadecimal digits"},
