@@ -16,10 +16,12 @@ from pathlib import Path
 from check_history import add_requirement_argument, report_history
 from fault_cluster import LEASE_SECONDS, FaultCluster
 from group_cluster import GroupCluster
+from group_harness import MEMBERS
 from harness import BINARY, wait_until
 from history import SCHEDULER, History
 from load import Client, add_load_arguments, flip_last_bit
 from monitor import list_replicas, measure_process, record_traffic, record_usage
+from probe_members import probe_member
 
 SCHEDULER_ARGUMENTS = (f"--lease={LEASE_SECONDS}s", "--snapshot-interval=64KB", "--digest-interval=2s")
 # This worker gets no faults, so that a leak in a long-lived worker shows.
@@ -72,9 +74,14 @@ class Chaos:
         target_sets = {"scheduler": [[SCHEDULER]], "workers": [names[1::2], names[2::2]]}
         selected = [targets for kind in options.targets for targets in target_sets[kind]]
         environment = {**cluster.environment, "HANDOFF_ACCESS": str(cluster.create_control_link("client"))}
-        with ThreadPoolExecutor() as pool:
+        with ThreadPoolExecutor(len(selected) + len(MEMBERS) + 1) as pool:
             futures = [pool.submit(self._inject_faults, targets) for targets in selected]
             futures.append(pool.submit(self._sample_usage))
+            if isinstance(cluster, GroupCluster):
+                for path in map(cluster.pin_to_member, MEMBERS):
+                    futures.append(
+                        pool.submit(probe_member, BINARY, cluster.history_directory, path, self._is_load_finished)
+                    )
             try:
                 Client(BINARY, cluster.history_directory, options, environment).run_jobs()
             finally:

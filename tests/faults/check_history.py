@@ -113,13 +113,34 @@ def check_attempts(history: History, job: Job) -> Iterator[Violation]:
                 yield Violation("duplicate" if is_after_outage else "needless_rerun", f"{rerun} repeats {previous}")
 
 
+def check_answers(history: History) -> Iterator[Violation]:
+    """No member's answer lacks a job, or the end of a job, that a client had seen before it asked."""
+    outcomes = [job.outcome for job in history.jobs.values() if job.outcome]
+    creation_times = {outcome["id"]: outcome["time"] for outcome in outcomes}
+    end_times = dict(creation_times)
+    for answer in history.answers:
+        for job_id in range(1, answer["last_job_id"] + 1):
+            for times in [creation_times] if job_id in answer["live_job_ids"] else [creation_times, end_times]:
+                times[job_id] = min(times.get(job_id, math.inf), answer["time"])
+    for answer in history.answers:
+        stale_times = [(job_id, time) for job_id, time in creation_times.items() if job_id > answer["last_job_id"]]
+        stale_times += [(job_id, end_times.get(job_id, math.inf)) for job_id in answer["live_job_ids"]]
+        # The probe and the load share a clock, whose readings are rounded to milliseconds.
+        if job_ids := [job_id for job_id, time in stale_times if time + 0.001 < answer["start"]]:
+            yield Violation("stale_answer", f"{answer['member']} at {answer['time']} has old states of jobs {job_ids}")
+
+
 def check_history(history: History, requirements: Collection[str] = ()) -> list[Violation]:
     """`requirements` are values of --require."""
     violations = [] if history.jobs else [Violation("incomplete_history", "no job was submitted")]
     for job in history.jobs.values():
         for check in (check_outcome, check_inputs, check_attempts, check_resume, check_second_copies, check_deletes):
             violations += [Violation(kind, f"{job.name}: {message}") for kind, message in check(history, job)]
-    violations += [*check_directories(history), *check_usage(history, "levels" in requirements)]
+    violations += [
+        *check_answers(history),
+        *check_directories(history),
+        *check_usage(history, "levels" in requirements),
+    ]
     if "features" in requirements:
         if history.count_scheduler_bytes() == 0:
             violations.append(Violation("incomplete_history", "the traffic to the scheduler was not recorded"))
@@ -140,6 +161,7 @@ def summarize_history(history: History, violations: list[Violation]) -> Record:
         "interrupted_attempt_count": sum(previous.exit_code is None for previous, _ in pairs),
         "rerun_count": sum(previous.exit_code == 0 for previous, _ in pairs),
         "fault_counts": Counter(f"{f.kind} {SCHEDULER if f.target == SCHEDULER else 'worker'}" for f in history.faults),
+        "answer_counts": Counter(answer["member"] for answer in history.answers),
         "scan_count": len(scans),
         "over_limit_scan_count": len(list_scans_over_limit(scans)),
         "peak_worker_bytes": max((sum(scan["jobs"].values()) for scan in scans), default=0),

@@ -48,6 +48,12 @@ class GroupCluster(FaultCluster):
             self.group.write_access_file(path, link.addresses)
         return path
 
+    def pin_to_member(self, index: int) -> Path:
+        """Returns an access file for a process that talks to this member, whether it leads or not."""
+        path = self.directory / f"member-{index}.pinned"
+        self.group.write_access_file(path, [self.group.addresses[index]])
+        return path
+
     def start_scheduler(self, *arguments: Argument) -> None:
         self.group.arguments = arguments
         self.group.start_members()

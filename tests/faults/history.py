@@ -125,6 +125,7 @@ class History:
     has_tight_disks: bool = False  # Whether tasks can outgrow the smallest disk limit.
     scheduler_received_bytes: list[int] = field(default_factory=list)  # Samples of a counter.
     jobs: dict[str, Job] = field(default_factory=dict)
+    answers: list[Record] = field(default_factory=list)  # From probe_members.py, by the time of their arrival.
     faults: list[Fault] = field(default_factory=list)
     scans: dict[str, list[Record]] = field(default_factory=lambda: defaultdict(list))
     usage: dict[tuple[str, str], list[tuple[float, int]]] = field(default_factory=lambda: defaultdict(list))
@@ -222,6 +223,8 @@ def _add_monitor_records(history: History, records: list[Record]) -> None:
             history.scans[record["worker"]].append(record)
         elif record["kind"] == "traffic":
             history.scheduler_received_bytes.append(record["received_bytes"])
+        elif record["kind"] == "answer":
+            history.answers.append(record)
         elif record["kind"] == "usage":
             for resource, value in record["usage"].items():
                 history.usage[record["name"], resource].append((record["time"], value))

@@ -39,6 +39,10 @@ class Script:
     def add_record(self, kind: str, time: float, **fields: Any) -> None:
         self.records.append({"kind": kind, "time": time, **fields})
 
+    def add_answer(self, start: float, last_job_id: int, live_job_ids: list[int]) -> None:
+        fields = {"member": "m1", "last_job_id": last_job_id, "live_job_ids": live_job_ids}
+        self.add_record("answer", start + 1, start=start, **fields)
+
     def add_attempt(
         self, task: str, number: int, worker: str, start: float, version: int = 0, job: int = 1, **fields: Any
     ) -> None:

@@ -437,3 +437,14 @@ def test_mixed_attempts_show_in_the_result_without_any_task_log(tmp_path, second
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == expected_exit_code
     assert ("of producer are mixed" in result.stderr) == bool(expected_exit_code)
+
+
+@pytest.mark.parametrize(
+    ("start", "last_job_id", "live_job_ids", "is_stale"),
+    [(20.5, 0, [], False), (22, 0, [], True), (150.5, 1, [1], False), (152, 1, [1], True), (201, 1, [], False)],
+)
+def test_answer_may_be_older_only_than_concurrent_answers(script, start, last_job_id, live_job_ids, is_stale):
+    script.add_answer(20, 1, [1])
+    script.add_answer(150, 1, [])
+    script.add_answer(start, last_job_id, live_job_ids)
+    assert script.find_violations() == ({"stale_answer"} if is_stale else set())

@@ -16,13 +16,6 @@ def group_cluster(tmp_path):
     cluster.close()
 
 
-def pin_to_member(cluster, index, name):
-    """Returns an access file for a process that talks to this member, whether it leads or not."""
-    path = cluster.directory / f"{name}.pinned"
-    cluster.group.write_access_file(path, [cluster.group.addresses[index]])
-    return path
-
-
 def start_ticking_task(cluster, gate):
     """Submits a task that appends a line to the returned file for as long as it runs."""
     ticks = cluster.directory / "ticks"
@@ -53,7 +46,7 @@ def test_cut_off_leader_extends_no_lease_and_answers_no_client(group_cluster, ga
     cluster = group_cluster
     cluster.start_scheduler("--lease=1s")
     leader, *_ = cluster.group.wait_for_all_members()
-    pinned_access = pin_to_member(cluster, leader, "worker")
+    pinned_access = cluster.pin_to_member(leader)
     cluster.start_worker("--access", pinned_access, name="pinned")
     job_id, ticks = start_ticking_task(cluster, gate)
     cluster.start_worker(name="free")
@@ -80,7 +73,7 @@ def test_submit_whose_reply_is_lost_with_the_leader_makes_one_job(group_cluster)
     submitter = cluster.spawn("submit", "submit", job_file)
     wait_until(lambda: link.to_server.byte_count > received_bytes + 10_000, "the graph is on its way")
     link.to_client.is_held = True
-    direct_access = pin_to_member(cluster, leader, "client")
+    direct_access = cluster.pin_to_member(leader)
     wait_until(lambda: cluster.get_json("jobs", "--access", direct_access), "the job is committed")
     with pytest.raises(subprocess.TimeoutExpired):
         submitter.wait(0)
@@ -116,18 +109,8 @@ def test_nothing_is_acknowledged_until_a_second_member_has_synced(group_cluster,
 
 
 def test_random_faults_of_members_and_workers_break_no_promise(group_cluster):
-    arguments = [
-        "--seed",
-        "6",
-        "--duration",
-        "25",
-        "--job-count",
-        "2",
-        "--schedulers",
-        "3",
-        "--scheduler-gap-factor",
-        "0.5",
-    ]
+    arguments = ["--seed=6", "--duration=25", "--job-count=2", "--schedulers=3", "--scheduler-gap-factor=0.5"]
     history = Chaos(group_cluster, parse_arguments([str(group_cluster.directory), *arguments])).run()
     assert not (violations := check_history(history)), "\n".join(map(str, violations))
-    assert history.faults and any(job.outcome["state"] == "finished" for job in history.jobs.values())
+    assert history.faults and history.answers
+    assert any(job.outcome["state"] == "finished" for job in history.jobs.values())
