@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "group/member_service.h"
 #include "net/socket.h"
 #include "server/event_loop.h"
@@ -115,7 +116,12 @@ absl::Status run_group_member(const ServerOptions& options, const Access& access
     if (!term) return absl::OkStatus();
     const absl::Status status = run_term(options, *term, sampler);
     // The end of the term fails the journal, and also a restore that reads the files while the next term changes them.
-    if (!term->has_ended()) return status;
+    if (term->has_ended()) continue;
+    if (absl::IsFailedPrecondition(status)) {
+      log_warning(
+          "every running member has this journal; to continue from another copy, start it with two empty members");
+    }
+    return status;
   }
 }
 

@@ -183,6 +183,30 @@ def test_replaces_a_machine_and_then_recovers_from_that_one_member(group):
     job.finish()
 
 
+def test_group_stops_on_an_outdated_journal_and_continues_from_the_current_one(group):
+    cluster = group.cluster
+    cluster.start_worker()
+    group.kill_members()
+    old_copy = group.save_directory(0)
+    group.start_members()
+    group.wait_for_all_members()
+    group.kill_members(1)
+    job = GatedJob(cluster)
+    group.kill_members(0, 2)
+    current_copy = group.save_directory(2)
+    for index in MEMBERS:
+        group.replace_directory(index, old_copy if index == 0 else None)
+    group.start_members()
+    wait_until(lambda: [process.poll() for process in group.processes.values()].count(1) == 2, "two leaders exit")
+    assert sum("is an outdated copy" in cluster.read_log(f"member-{index}") for index in MEMBERS) == 2
+    group.kill_members()
+    for index in MEMBERS:
+        group.replace_directory(index, current_copy if index == 2 else None)
+    group.start_members()
+    group.wait_for_all_members()
+    job.finish()
+
+
 def test_snapshots_and_graphs_do_not_accumulate(stopped_cluster):
     group = Group(stopped_cluster, "--snapshot-interval=1")
     group.start_members()
