@@ -90,6 +90,8 @@ void EtaEstimator::fill_view(pb::JobView& view) const {
   }
   if (estimated_count == 0 || concurrency_.value == 0) return;
   view.set_eta_seconds(get_seconds(job_work, concurrency_));
+  // An array that has few slots now gets those of the other arrays when they end.
+  for (auto& seconds : *view.mutable_array_eta_seconds()) seconds = std::min(seconds, view.eta_seconds());
   view.set_is_eta_lower_bound(estimated_count < counts.waiting() + counts.ready() + counts.running());
 }
 

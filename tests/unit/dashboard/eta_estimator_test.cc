@@ -78,6 +78,22 @@ TEST(EtaEstimatorTest, ArrayWithoutAFinishedTaskMakesTheJobsEtaALowerBound) {
   EXPECT_LT(view.array_eta_seconds(1), 0);
 }
 
+TEST(EtaEstimatorTest, ArrayWithFewSlotsEndsNoLaterThanItsJob) {
+  EtaEstimator estimator;
+  pb::JobView view;
+  for (int seconds = 0; seconds <= 60; seconds += 2) {
+    pb::JobStatus job = Schedule{9, 2, 60}.get_status(seconds);
+    pb::ArrayStatus& call = *job.add_arrays() = Schedule{1, 92, 60}.get_status(seconds).arrays(0);
+    call.set_name("call");
+    job.mutable_task_counts()->set_running(10);
+    view = add_sample(estimator, seconds, job);
+  }
+  // 100 tasks remain for 10 slots.
+  EXPECT_DOUBLE_EQ(view.eta_seconds(), 600);
+  EXPECT_DOUBLE_EQ(view.array_eta_seconds(0), 60);
+  EXPECT_DOUBLE_EQ(view.array_eta_seconds(1), 600);
+}
+
 TEST(EtaEstimatorTest, TasksThatFinishedBeforeTheFirstSampleDoNotCountAsFast) {
   EtaEstimator estimator;
   pb::JobView view;
