@@ -6,9 +6,12 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "base/file.h"
+#include "base/file_time.h"
+#include "base/sparse_writer.h"
 
 namespace handoff {
 namespace {
@@ -28,12 +31,21 @@ absl::Status check_result(archive* handle, la_ssize_t result) {
                                                     : absl::InvalidArgumentError(message);
 }
 
+// Returns the result of a callback that has failed.
+la_ssize_t report_error(archive* handle, const absl::Status& status) {
+  archive_set_error(handle, get_errno(status), "cannot read or write the archive");
+  return ARCHIVE_FATAL;
+}
+
 mode_t normalize_permissions(mode_t mode) { return S_ISREG(mode) && (mode & S_IXUSR) == 0 ? 0644 : 0755; }
 
 struct PackedEntry {
   std::string relative_path;
+  std::string source_path;
   mode_t mode = 0;
+  int64_t modified_at_ns = 0;
   uint64_t size_bytes = 0;
+  bool is_sparse = false;
   std::string link_target;
 };
 
@@ -54,31 +66,30 @@ bool is_internal_link(const fs::path& target, size_t depth) {
 // Lists a directory in the order of its archive, with the targets in place of the links that leave it.
 class TreeLister {
  public:
-  explicit TreeLister(fs::path root) : root_(std::move(root)) {}
+  explicit TreeLister(LinkResolver resolve_link) : resolve_link_(std::move(resolve_link)) {}
 
-  absl::StatusOr<std::vector<PackedEntry>> list_entries() && {
+  absl::StatusOr<std::vector<PackedEntry>> list_entries(const fs::path& root) && {
     struct stat attributes;
-    if (::stat(root_.c_str(), &attributes) != 0) return make_errno_status(errno, root_.native());
-    HANDOFF_RETURN_IF_ERROR(add_children("", attributes, 0));
+    if (::stat(root.c_str(), &attributes) != 0) return make_errno_status(errno, root.native());
+    HANDOFF_RETURN_IF_ERROR(add_children(root, "", attributes, 0));
     return std::move(entries_);
   }
 
  private:
   // `depth` counts from the root, or from the last link that was followed.
-  absl::Status add_children(const fs::path& parent, const struct stat& attributes, size_t depth) {
+  absl::Status add_children(const fs::path& path, const fs::path& relative_path, const struct stat& attributes,
+                            size_t depth) {
     const std::pair inode(attributes.st_dev, attributes.st_ino);
     if (!ancestors_.insert(inode).second) {
-      return absl::InvalidArgumentError(
-          fmt::format("symbolic links make {} a subdirectory of itself", (root_ / parent).native()));
+      return absl::InvalidArgumentError(fmt::format("symbolic links make {} a subdirectory of itself", path.native()));
     }
-    HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(root_ / parent));
-    for (const std::string& name : names) HANDOFF_RETURN_IF_ERROR(add_entry(parent / name, depth));
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(path));
+    for (const std::string& name : names) HANDOFF_RETURN_IF_ERROR(add_entry(path / name, relative_path / name, depth));
     ancestors_.erase(inode);
     return absl::OkStatus();
   }
 
-  absl::Status add_entry(const fs::path& relative_path, size_t depth) {
-    const fs::path path = root_ / relative_path;
+  absl::Status add_entry(fs::path path, const fs::path& relative_path, size_t depth) {
     struct stat attributes;
     if (::lstat(path.c_str(), &attributes) != 0) return make_errno_status(errno, path.native());
     const bool is_link = S_ISLNK(attributes.st_mode);
@@ -87,24 +98,29 @@ class TreeLister {
       const fs::path target = fs::read_symlink(path, error);
       if (error) return make_errno_status(error.value(), path.native());
       if (is_internal_link(target, depth)) {
-        entries_.push_back({relative_path, attributes.st_mode, 0, target});
+        entries_.push_back({.relative_path = relative_path, .mode = attributes.st_mode, .link_target = target});
         return absl::OkStatus();
       }
-      if (::stat(path.c_str(), &attributes) != 0) {
-        const absl::Status cause = make_errno_status(errno, target.native());
+      const absl::StatusOr<std::string> target_path = resolve_link_ ? resolve_link_(path) : path.native();
+      if (!target_path.ok() || ::stat(target_path->c_str(), &attributes) != 0) {
+        const absl::Status cause =
+            make_errno_status(target_path.ok() ? errno : get_errno(target_path.status()), target.native());
         return absl::InvalidArgumentError(
             fmt::format("cannot follow the symbolic link {} to {}", path.native(), get_message(cause)));
       }
+      path = *target_path;
     }
     const mode_t mode = attributes.st_mode;
     if (!S_ISREG(mode) && !S_ISDIR(mode)) {
       return absl::InvalidArgumentError(fmt::format("{} is not a regular file or a directory", path.native()));
     }
-    entries_.push_back({relative_path, mode, S_ISREG(mode) ? static_cast<uint64_t>(attributes.st_size) : 0});
-    return S_ISDIR(mode) ? add_children(relative_path, attributes, is_link ? 0 : depth + 1) : absl::OkStatus();
+    const off_t size_bytes = S_ISREG(mode) ? attributes.st_size : 0;
+    entries_.push_back({relative_path, path, mode, get_modification_time(attributes), static_cast<uint64_t>(size_bytes),
+                        attributes.st_blocks * S_BLKSIZE < size_bytes});
+    return S_ISDIR(mode) ? add_children(path, relative_path, attributes, is_link ? 0 : depth + 1) : absl::OkStatus();
   }
 
-  const fs::path root_;
+  const LinkResolver resolve_link_;
   std::vector<PackedEntry> entries_;
   absl::flat_hash_set<std::pair<dev_t, ino_t>> ancestors_;
 };
@@ -131,7 +147,7 @@ absl::Status pack_file_contents(archive* writer, const fs::path& path, uint64_t 
   return absl::OkStatus();
 }
 
-absl::Status pack_entry(archive* writer, const fs::path& root, const PackedEntry& entry, std::span<char> buffer) {
+absl::Status pack_entry(archive* writer, const PackedEntry& entry, std::span<char> buffer) {
   const std::unique_ptr<archive_entry, decltype(&archive_entry_free)> header(archive_entry_new(), archive_entry_free);
   archive_entry_copy_pathname(header.get(), entry.relative_path.c_str());
   archive_entry_set_mode(header.get(), (entry.mode & S_IFMT) | normalize_permissions(entry.mode));
@@ -139,69 +155,144 @@ absl::Status pack_entry(archive* writer, const fs::path& root, const PackedEntry
   if (S_ISLNK(entry.mode)) archive_entry_copy_symlink(header.get(), entry.link_target.c_str());
   HANDOFF_RETURN_IF_ERROR(check_result(writer, archive_write_header(writer, header.get())));
   if (!S_ISREG(entry.mode)) return absl::OkStatus();
-  return pack_file_contents(writer, root / entry.relative_path, entry.size_bytes, buffer);
+  return pack_file_contents(writer, entry.source_path, entry.size_bytes, buffer);
 }
 
-// `directories` holds the relative paths of the directories created so far. Each entry must be a new child of one.
-absl::Status unpack_entry(archive* reader, archive_entry* entry, const fs::path& root,
-                          absl::flat_hash_set<std::string>& directories) {
-  const char* const stored_name = archive_entry_pathname(entry);
-  fs::path relative_path = stored_name == nullptr ? "" : stored_name;
-  if (!relative_path.has_filename()) relative_path = relative_path.parent_path();
-  const fs::path name = relative_path.filename();
-  if (name.empty() || name == "." || name == ".." || !directories.contains(relative_path.parent_path().native())) {
+// Unpacks an archive in one pass over its bytes, which also yields their checksums.
+class Unpacker {
+ public:
+  Unpacker(int descriptor, fs::path root, int64_t modified_at_ns)
+      : descriptor_(descriptor), root_(std::move(root)), modified_at_ns_(modified_at_ns) {}
+
+  // archive_write_disk is not used, because it changes the umask, which all threads share.
+  absl::StatusOr<UnpackedArchive> unpack_entries() && {
+    if (::mkdir(root_.c_str(), kUserDirectoryMode) != 0) return make_errno_status(errno, root_.native());
+    archive_read_support_format_tar(reader_.get());
+    HANDOFF_RETURN_IF_ERROR(check_read(archive_read_open(reader_.get(), this, nullptr, read_block, nullptr)));
+    archive_entry* header = nullptr;
+    for (int result; (result = archive_read_next_header(reader_.get(), &header)) != ARCHIVE_EOF;) {
+      HANDOFF_RETURN_IF_ERROR(check_read(result));
+      HANDOFF_RETURN_IF_ERROR(unpack_entry(header));
+    }
+    // The checksum also covers the bytes after the end marker.
+    const void* block = nullptr;
+    while (const la_ssize_t count = read_block(reader_.get(), this, &block)) HANDOFF_RETURN_IF_ERROR(check_read(count));
+    result_.digest.checksum = hasher_.get_checksum();
+    for (const std::string& path : directories_) set_modification_time((root_ / path).c_str(), modified_at_ns_);
+    return std::move(result_);
+  }
+
+ private:
+  static la_ssize_t read_block(archive* reader, void* argument, const void** block) {
+    Unpacker& self = *static_cast<Unpacker*>(argument);
+    const absl::StatusOr<size_t> count = read_all(self.descriptor_, self.buffer_);
+    if (!count.ok()) return report_error(reader, count.status());
+    self.hasher_.add_bytes({self.buffer_.data(), *count});
+    self.result_.digest.size_bytes += *count;
+    *block = self.buffer_.data();
+    return static_cast<la_ssize_t>(*count);
+  }
+
+  absl::Status check_read(la_ssize_t result) const { return check_result(reader_.get(), result); }
+
+  absl::Status unpack_entry(archive_entry* header) {
+    const char* const stored_name = archive_entry_pathname(header);
+    fs::path relative_path = stored_name == nullptr ? "" : stored_name;
+    if (!relative_path.has_filename()) relative_path = relative_path.parent_path();
+    const fs::path name = relative_path.filename();
+    if (name.empty() || name == "." || name == ".." || !directories_.contains(relative_path.parent_path().native())) {
+      return absl::InvalidArgumentError(
+          fmt::format("archive entry \"{}\" is not inside a directory of the archive", relative_path.native()));
+    }
+    const fs::path path = root_ / relative_path;
+    const mode_t mode = archive_entry_hardlink(header) == nullptr ? archive_entry_mode(header) : 0;
+    UnpackedEntry& entry = result_.entries.emplace_back();
+    entry.relative_path = relative_path;
+    entry.mode = (mode & S_IFMT) | normalize_permissions(mode);
+    if (S_ISREG(mode)) return unpack_file(path, entry);
+    if (S_ISDIR(mode)) {
+      if (::mkdir(path.c_str(), kUserDirectoryMode) != 0) return make_errno_status(errno, path.native());
+      directories_.insert(relative_path.native());
+      return absl::OkStatus();
+    }
+    if (const char* target = archive_entry_symlink(header); S_ISLNK(mode) && target != nullptr) {
+      entry.link_target = target;
+      if (::symlink(target, path.c_str()) != 0) return make_errno_status(errno, path.native());
+      set_modification_time(path.c_str(), modified_at_ns_);
+      return absl::OkStatus();
+    }
     return absl::InvalidArgumentError(
-        fmt::format("archive entry \"{}\" is not inside a directory of the archive", relative_path.native()));
+        fmt::format("archive entry \"{}\" has an unsupported file type", relative_path.native()));
   }
-  const fs::path path = root / relative_path;
-  const mode_t mode = archive_entry_hardlink(entry) == nullptr ? archive_entry_mode(entry) : 0;
-  if (S_ISREG(mode)) {
-    HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL,
-                                                                  (mode & S_IXUSR) != 0 ? ACCESSPERMS : kUserFileMode));
-    return check_result(reader, archive_read_data_into_fd(reader, file.get()));
-  }
-  if (S_ISDIR(mode)) {
-    if (::mkdir(path.c_str(), kUserDirectoryMode) != 0) return make_errno_status(errno, path.native());
-    directories.insert(relative_path.native());
+
+  absl::Status unpack_file(const fs::path& path, UnpackedEntry& entry) {
+    HANDOFF_ASSIGN_OR_RETURN(
+        const FileDescriptor file,
+        open_file(path, O_WRONLY | O_CREAT | O_EXCL, (entry.mode & S_IXUSR) != 0 ? ACCESSPERMS : kUserFileMode));
+    SparseWriter writer(file.get(), skips_zeros_);
+    Hasher hasher;
+    const void* block = nullptr;
+    size_t count = 0;
+    la_int64_t offset = 0;
+    for (int result; (result = archive_read_data_block(reader_.get(), &block, &count, &offset)) != ARCHIVE_EOF;) {
+      HANDOFF_RETURN_IF_ERROR(check_read(result));
+      const std::string_view bytes(static_cast<const char*>(block), count);
+      HANDOFF_RETURN_IF_ERROR(writer.write_bytes(bytes));
+      hasher.add_bytes(bytes);
+      entry.digest.size_bytes += count;
+    }
+    HANDOFF_RETURN_IF_ERROR(writer.finish_file());
+    entry.digest.checksum = hasher.get_checksum();
+    set_modification_time(file.get(), modified_at_ns_);
     return absl::OkStatus();
   }
-  if (const char* target = archive_entry_symlink(entry); S_ISLNK(mode) && target != nullptr) {
-    return ::symlink(target, path.c_str()) == 0 ? absl::OkStatus() : make_errno_status(errno, path.native());
-  }
-  return absl::InvalidArgumentError(
-      fmt::format("archive entry \"{}\" has an unsupported file type", relative_path.native()));
+
+  const int descriptor_;
+  const fs::path root_;
+  const int64_t modified_at_ns_;
+  const bool skips_zeros_ = has_holes(descriptor_);
+  std::vector<char> buffer_ = std::vector<char>(kBlockBytes);
+  const ArchiveHandle reader_{archive_read_new(), archive_free};
+  Hasher hasher_;
+  // The relative paths of the directories created so far. Each entry must be a new child of one.
+  absl::flat_hash_set<std::string> directories_ = {""};
+  UnpackedArchive result_;
+};
+
+la_ssize_t write_block(archive* writer, void* target, const void* block, size_t count) {
+  const absl::Status status = static_cast<SparseWriter*>(target)->write_bytes({static_cast<const char*>(block), count});
+  return status.ok() ? static_cast<la_ssize_t>(count) : report_error(writer, status);
 }
 
 }  // namespace
 
-absl::Status pack_directory(const fs::path& directory, int archive_descriptor, const DiskClaim& claim_disk) {
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<PackedEntry> entries, TreeLister(directory).list_entries());
+absl::Status pack_directory(const fs::path& directory, int archive_descriptor, const DiskClaim& claim_disk,
+                            const LinkResolver& resolve_link) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<PackedEntry> entries, TreeLister(resolve_link).list_entries(directory));
   if (claim_disk) HANDOFF_RETURN_IF_ERROR(claim_disk(estimate_archive_bytes(entries)));
+  const bool is_seekable = ::lseek(archive_descriptor, 0, SEEK_CUR) == 0;
+  SparseWriter target(archive_descriptor, is_seekable && std::ranges::any_of(entries, &PackedEntry::is_sparse));
   const ArchiveHandle writer(archive_write_new(), archive_free);
   archive_write_set_format_gnutar(writer.get());
   archive_write_set_bytes_per_block(writer.get(), kBlockBytes);
   archive_write_set_bytes_in_last_block(writer.get(), 1);
-  HANDOFF_RETURN_IF_ERROR(check_result(writer.get(), archive_write_open_fd(writer.get(), archive_descriptor)));
+  HANDOFF_RETURN_IF_ERROR(
+      check_result(writer.get(), archive_write_open(writer.get(), &target, nullptr, write_block, nullptr)));
   std::vector<char> buffer(kBlockBytes);
-  for (const PackedEntry& entry : entries) HANDOFF_RETURN_IF_ERROR(pack_entry(writer.get(), directory, entry, buffer));
-  return check_result(writer.get(), archive_write_close(writer.get()));
+  int64_t modified_at_ns = 0;
+  for (const PackedEntry& entry : entries) {
+    HANDOFF_RETURN_IF_ERROR(pack_entry(writer.get(), entry, buffer));
+    modified_at_ns = std::max(modified_at_ns, entry.modified_at_ns);
+  }
+  HANDOFF_RETURN_IF_ERROR(check_result(writer.get(), archive_write_close(writer.get())));
+  HANDOFF_RETURN_IF_ERROR(target.finish_file());
+  set_modification_time(archive_descriptor, modified_at_ns);
+  return absl::OkStatus();
 }
 
-// archive_write_disk is not used, because it changes the umask, which all threads share.
-absl::Status unpack_directory(int archive_descriptor, const fs::path& directory) {
-  if (::mkdir(directory.c_str(), kUserDirectoryMode) != 0) return make_errno_status(errno, directory.native());
-  const ArchiveHandle reader(archive_read_new(), archive_free);
-  archive_read_support_format_tar(reader.get());
-  HANDOFF_RETURN_IF_ERROR(
-      check_result(reader.get(), archive_read_open_fd(reader.get(), archive_descriptor, kBlockBytes)));
-  absl::flat_hash_set<std::string> directories = {""};
-  while (true) {
-    archive_entry* entry = nullptr;
-    const int result = archive_read_next_header(reader.get(), &entry);
-    if (result == ARCHIVE_EOF) return absl::OkStatus();
-    HANDOFF_RETURN_IF_ERROR(check_result(reader.get(), result));
-    HANDOFF_RETURN_IF_ERROR(unpack_entry(reader.get(), entry, directory, directories));
-  }
+absl::StatusOr<UnpackedArchive> unpack_directory(int archive_descriptor, const fs::path& directory,
+                                                 int64_t modified_at_ns) {
+  return Unpacker(archive_descriptor, directory, modified_at_ns).unpack_entries();
 }
 
 }  // namespace handoff

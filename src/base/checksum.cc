@@ -8,6 +8,7 @@
 
 #include "base/checksum_avx2.h"
 #include "base/file.h"
+#include "base/sparse_writer.h"
 
 namespace handoff {
 namespace {
@@ -26,12 +27,19 @@ bool has_avx2() {
 absl::StatusOr<FileDigest> digest_stream(int source_descriptor, std::optional<int> target_descriptor) {
   thread_local const auto buffer = std::make_unique_for_overwrite<char[]>(kBufferBytes);
   Hasher hasher;
+  std::optional<SparseWriter> writer;
   for (uint64_t size_bytes = 0;;) {
     HANDOFF_ASSIGN_OR_RETURN(const size_t count, read_all(source_descriptor, {buffer.get(), kBufferBytes}));
     hasher.add_bytes({buffer.get(), count});
-    if (target_descriptor) HANDOFF_RETURN_IF_ERROR(write_all(*target_descriptor, {buffer.get(), count}));
+    // Holes in a small file are not worth the system calls that find them.
+    if (target_descriptor && !writer) {
+      writer.emplace(*target_descriptor, count == kBufferBytes && has_holes(source_descriptor));
+    }
+    if (writer) HANDOFF_RETURN_IF_ERROR(writer->write_bytes({buffer.get(), count}));
     size_bytes += count;
-    if (count < kBufferBytes) return FileDigest{size_bytes, hasher.get_checksum()};
+    if (count == kBufferBytes) continue;
+    if (writer) HANDOFF_RETURN_IF_ERROR(writer->finish_file());
+    return FileDigest{size_bytes, hasher.get_checksum()};
   }
 }
 

@@ -50,6 +50,7 @@ struct FileDigest {
 
 // These read from the descriptor's current offset to the end of the file, so pipes work too.
 absl::StatusOr<FileDigest> hash_file(int descriptor);
+// The target must be an empty file. It gets holes if the source has some.
 absl::StatusOr<FileDigest> copy_and_hash_file(int source_descriptor, int target_descriptor);
 
 absl::StatusOr<FileDigest> hash_file(const std::filesystem::path& path);

@@ -32,7 +32,7 @@ constexpr TimeUs kFailureReportIntervalUs = 30 * kSecond;
 absl::Status unpack_result(const StagedResult& result) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor archive, open_file(result.staged_path, O_RDONLY));
   HANDOFF_RETURN_IF_ERROR(remove_recursively(result.staged_path));
-  return add_context(unpack_directory(archive.get(), result.staged_path), result.path);
+  return add_context(unpack_directory(archive.get(), result.staged_path).status(), result.path);
 }
 
 // A pipeline of three stages. The calling thread lists results, a pool downloads them to the staging directory, and

@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/log.h"
+#include "worker/context.h"
 
 namespace handoff::worker {
 namespace {
@@ -16,6 +17,7 @@ constexpr size_t kIdleSandboxesPerCpu = 16;
 // From this disk limit on, its margin covers kUnreservedBytes of copies per attempt.
 constexpr uint64_t kMinLimitBytesForUnreservedCopies = 1 << 30;
 constexpr uint64_t kUnreservedBytes = 1 << 20;
+constexpr const char* kInvalidationMessage = "a process may have changed a linked input";
 
 size_t get_max_lease_count() {
   rlimit limit{};
@@ -34,10 +36,15 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
       launcher_(launcher),
       incarnation_(config.incarnation),
       allows_unreserved_copies_(config.disk_limit_bytes >= kMinLimitBytesForUnreservedCopies),
+      stager_(store,
+              {.scratch_path = worker_directory / "jobs" / "probe",
+               .cpus = config.cpus,
+               .max_lease_count = get_max_lease_count(),
+               .unreserved_bytes = allows_unreserved_copies_ ? kUnreservedBytes : 0},
+              {.on_invalidated = [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); },
+               .on_replica_damaged = [this](const ObjectId& id) { replicas_.apply_effect(VerifyReplica{id}); },
+               .claim_unreserved = std::bind_front(&AttemptHost::claim_unreserved_disk, this)}),
       pool_(store, kIdleSandboxesPerCpu * config.cpus),
-      linker_(
-          store, get_max_lease_count(), [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); },
-          std::bind_front(&AttemptHost::claim_unreserved_disk, this)),
       temporary_directories_(worker_directory, config.incarnation),
       resource_units_(std::move(resource_units)),
       runner_(launcher, store.get_free_space(), worker_directory, config),
@@ -47,9 +54,19 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
 void AttemptHost::run_periodic_work() {
   launcher_.collect_orphans();
   runner_.age_oom_kills();
+  asio::post(loop_.cleanup_pool, [this] { stager_.get_verifier().expire_verifications(get_time_us()); });
+  const uint64_t free_bytes =
+      std::min(store_.get_free_space().measure_bytes(), UINT64_MAX / 2) + stager_.get_cache().get_idle_bytes();
   const TransferCounters counters = replicas_.get_data_port().get_counters();
-  loop_.post_event(StatisticsUpdated{counters.bytes_sent, counters.bytes_received,
-                                     store_.get_free_space().measure_bytes(), cpu_meter_.measure_saturation()});
+  loop_.post_event(
+      StatisticsUpdated{counters.bytes_sent, counters.bytes_received, free_bytes, cpu_meter_.measure_saturation()});
+}
+
+void AttemptHost::set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes) {
+  const uint64_t idle_bytes = std::min(free_bytes, stager_.get_cache().get_idle_bytes());
+  monitor_.set_free_disk_bytes(free_bytes - idle_bytes, releasing_bytes + idle_bytes);
+  if (!stager_.set_free_disk_bytes(free_bytes)) return;
+  asio::post(loop_.file_pool, [this] { stager_.get_cache().remove_surplus_copies(); });
 }
 
 absl::Status AttemptHost::claim_unreserved_disk(uint64_t size_bytes) const {
@@ -73,7 +90,7 @@ void AttemptHost::apply_effect(PrepareAttempt effect) {
 
 void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
   std::optional<ObjectId> failed_input;
-  absl::Status status = build_sandbox(sandbox, pool_, linker_, failed_input);
+  absl::Status status = build_sandbox(sandbox, pool_, stager_, failed_input);
   if (status.ok()) status = temporary_directories_.create_directory(sandbox);
   if (status.ok()) return loop_.post_event(AttemptPrepared{sandbox.id});
   pb::AttemptExit exit = make_error_exit(status);
@@ -95,7 +112,11 @@ void AttemptHost::apply_effect(const StartAttempt& effect) {
                AttemptExited event = runner_.run_task(*sandbox, variables);
                pb::AttemptExit& exit = event.exit;
                // The query also precedes a success, which must not overtake a pending invalidation.
-               if (linker_.has_seen_writer(sandbox->links) && exit.outcome() == pb::OUTCOME_FAILED) {
+               stager_.get_linker().check_links(sandbox->links);
+               if (sandbox->links.is_invalidated) {
+                 exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
+                 exit.set_message(kInvalidationMessage);
+               } else if (sandbox->links.was_input_opened_for_writing && exit.outcome() == pb::OUTCOME_FAILED) {
                  // Opening a leased file with O_NONBLOCK, as truncate(1) does, fails instead of waiting for the copy.
                  exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
                  exit.set_message("the command failed after a linked input was opened for writing");
@@ -154,9 +175,9 @@ void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder
       asio::post(loop_.io_context, [=, this] { finish_put(sandbox_id, index, content); });
     };
     const ObjectId id = sandbox->get_output_id(index);
-    const absl::StatusOr<FileDigest> digest = store_put(*sandbox, index, request.staged_name(), store_);
-    if (!digest.ok()) return finish(digest.status());
-    const ObjectContent content{digest->size_bytes, digest->checksum, request.is_directory()};
+    absl::StatusOr<ObjectContent> content = store_put(*sandbox, index, request.staged_name(), store_);
+    if (!content.ok()) return finish(content);
+    content->is_directory = request.is_directory();
     replicas_.publish_replicas({id},
                                [=](const absl::Status& status) { status.ok() ? finish(content) : finish(status); });
   });
@@ -189,6 +210,8 @@ void AttemptHost::apply_effect(const CollectOutputs& effect) {
 void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
   std::vector<ObjectId> stored_ids;
   absl::StatusOr<std::vector<ObjectContent>> contents = store_outputs(*sandbox, store_, stored_ids);
+  // An output may be a link to an input, and was then copied while another process could write to it.
+  stager_.get_linker().check_links(sandbox->links);
   sandbox->links.phase = Phase::kFinished;
   const SandboxId id = sandbox->id;
   if (!contents.ok()) {
@@ -201,10 +224,8 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
     return loop_.post_event(OutputsFailed{id, exit.outcome(), exit.message()});
   }
   if (sandbox->links.is_invalidated) {
-    // An output may be a link to the input, and was then copied while another process could write to it.
     replicas_.discard_replicas(stored_ids);
-    return loop_.post_event(
-        OutputsFailed{id, pb::OUTCOME_INPUT_WRITTEN, "another process opened a linked input for writing"});
+    return loop_.post_event(OutputsFailed{id, pb::OUTCOME_INPUT_WRITTEN, kInvalidationMessage});
   }
   // A task may exit before its first measurement. Bytes beyond its reservation must count during the sync too.
   SandboxUsage usage;
@@ -225,13 +246,17 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   replicas_.get_page_cache().unpin_inputs(sandbox->inputs);
   sandbox->links.phase = Phase::kFinished;
   loop_.retry_until_success(loop_.cleanup_pool, [this, sandbox] {
+    sandbox->staged.overlay.reset();
     if (sandbox->may_reuse_directory) TemporaryDirectories::recycle_directory(*sandbox);
     if (!sandbox->path.empty()) {
       HANDOFF_RETURN_IF_ERROR(
           pool_.release_sandbox(sandbox->assign->id().job(), sandbox->path, sandbox->may_reuse_directory));
     }
-    linker_.release_links(sandbox->links);
-    loop_.post_event(SandboxRemoved{sandbox->id});
+    stager_.get_linker().release_links(sandbox->links);
+    asio::post(loop_.io_context, [this, sandbox] {
+      stager_.release_copies(sandbox->staged);
+      loop_.handle_event(SandboxRemoved{sandbox->id});
+    });
     return absl::OkStatus();
   });
 }
@@ -247,12 +272,14 @@ void AttemptHost::apply_effect(const RemoveJobDirectory& effect) {
 
 void AttemptHost::apply_effect(const ScanDisk& /*effect*/) {
   asio::post(loop_.background_pool, [this] {
-    loop_.post_event(store_.scan_disk([this](const std::string& path) { return pool_.contains_sandbox(path); }));
+    loop_.post_event(store_.scan_disk([this](const std::string& path) {
+      return pool_.contains_sandbox(path) || stager_.get_cache().contains_path(path);
+    }));
   });
 }
 
 void AttemptHost::handle_lease_breaks() {
-  asio::post(loop_.file_pool, [this] { linker_.handle_lease_breaks(); });
+  asio::post(loop_.file_pool, [this] { stager_.get_linker().handle_lease_breaks(); });
 }
 
 }  // namespace handoff::worker

@@ -37,9 +37,7 @@ class AttemptHost {
   // To be called after SIGIO.
   void handle_lease_breaks();
   void record_worker_signal() { runner_.record_worker_signal(); }
-  void set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes) {
-    monitor_.set_free_disk_bytes(free_bytes, releasing_bytes);
-  }
+  void set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes);
   void kill_all_tasks();
 
  private:
@@ -65,9 +63,9 @@ class AttemptHost {
   ProcessLauncher& launcher_;
   const uint64_t incarnation_;
   const bool allows_unreserved_copies_;
+  InputStager stager_;
   std::map<SandboxId, Attempt> attempts_;
   SandboxPool pool_;
-  InputLinker linker_;
   const TemporaryDirectories temporary_directories_;
   ResourceUnits resource_units_;
   TaskRunner runner_;

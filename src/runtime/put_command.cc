@@ -9,6 +9,7 @@
 #include "base/archive.h"
 #include "base/checksum.h"
 #include "base/file.h"
+#include "base/file_time.h"
 #include "base/random.h"
 #include "runtime/put_socket.h"
 #include "runtime/worker_main.h"
@@ -21,7 +22,11 @@ absl::Status stage_bytes(const std::string& file, bool is_directory, const std::
   if (is_directory) return pack_directory(file, target.get());
   if (file == "-") return copy_and_hash_file(STDIN_FILENO, target.get()).status();
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor source, open_file(file, O_RDONLY));
-  return copy_and_hash_file(source.get(), target.get()).status();
+  HANDOFF_RETURN_IF_ERROR(copy_and_hash_file(source.get(), target.get()).status());
+  if (struct stat status; ::fstat(source.get(), &status) == 0 && S_ISREG(status.st_mode)) {
+    set_modification_time(target.get(), get_modification_time(status));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status put_output(const std::string& name, const std::string& file) {

@@ -8,6 +8,7 @@
 
 #include "base/archive.h"
 #include "base/file.h"
+#include "base/file_time.h"
 
 namespace handoff::worker {
 namespace {
@@ -45,13 +46,14 @@ struct PendingOutput {
   int index = 0;
   std::string path;
   bool is_movable = false;
+  struct stat status {};  // If it is movable.
 };
 
 // Whether `path` is a regular file with one link, and the directories after its first `sandbox_size` characters are not
 // symbolic links, which could lead to a file of the user's. `checked_directories` caches the latter.
+// `status` receives the attributes of a movable file.
 bool is_movable_file(const std::string& path, size_t sandbox_size,
-                     absl::flat_hash_set<std::string>& checked_directories) {
-  struct stat status;
+                     absl::flat_hash_set<std::string>& checked_directories, struct stat& status) {
   for (size_t end = sandbox_size; (end = path.find('/', end + 1)) != std::string::npos;) {
     std::string directory = path.substr(0, end);
     if (checked_directories.contains(directory)) continue;
@@ -72,8 +74,9 @@ std::vector<PendingOutput> list_pending_outputs(const Sandbox& sandbox) {
     std::string path = index < declared_count    ? sandbox.get_working_directory() + "/out/" + spec.output_names(index)
                        : index == declared_count ? sandbox.get_stdout_path()
                                                  : sandbox.get_stderr_path();
-    const bool is_movable = is_movable_file(path, sandbox.path.size(), checked_directories);
-    outputs.push_back({index, std::move(path), is_movable});
+    PendingOutput& output = outputs.emplace_back(PendingOutput{index, std::move(path)});
+    output.is_movable = is_movable_file(output.path, sandbox.path.size(), checked_directories, output.status) &&
+                        !(sandbox.staged.overlay && Overlay::has_overlay_attributes(output.path));
   }
   std::ranges::stable_partition(outputs, std::logical_not(), &PendingOutput::is_movable);
   return outputs;
@@ -82,17 +85,26 @@ std::vector<PendingOutput> list_pending_outputs(const Sandbox& sandbox) {
 absl::StatusOr<ObjectContent> store_output(const Sandbox& sandbox, const PendingOutput& output, ReplicaStore& store,
                                            const DiskClaim& claim_disk) {
   const ObjectId id = sandbox.get_output_id(output.index);
-  absl::StatusOr<FileDigest> digest = store.add_file(id, output.path, !output.is_movable, claim_disk);
-  const bool is_directory = get_errno(digest.status()) == EISDIR;
+  std::string path = output.path;
+  // Inputs, which the output may be or link to, exist only in the attempt's view of the sandbox.
+  LinkResolver resolve_path;
+  if (sandbox.staged.overlay && !output.is_movable) {
+    resolve_path = std::bind_front(&Overlay::resolve_path, sandbox.staged.overlay.get());
+    HANDOFF_ASSIGN_OR_RETURN(path, resolve_path(path));
+  }
+  struct stat status = output.status;
+  if (!output.is_movable && ::stat(path.c_str(), &status) != 0) return make_errno_status(errno, path);
+  const bool is_directory = S_ISDIR(status.st_mode);
   if (is_directory) {
     const std::string archive_path = fmt::format("{}/{}.tar", sandbox.path, id.object);
-    HANDOFF_ASSIGN_OR_RETURN(FileDescriptor archive, open_file(archive_path, O_WRONLY | O_CREAT | O_TRUNC));
-    HANDOFF_RETURN_IF_ERROR(pack_directory(output.path, archive.get(), claim_disk));
-    archive.reset();
-    digest = store.add_file(id, archive_path, false, claim_disk);
+    HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor archive, open_file(archive_path, O_WRONLY | O_CREAT | O_TRUNC));
+    HANDOFF_RETURN_IF_ERROR(pack_directory(path, archive.get(), claim_disk, resolve_path));
+    ::fstat(archive.get(), &status);
+    path = archive_path;
   }
-  if (!digest.ok()) return digest.status();
-  return ObjectContent{digest->size_bytes, digest->checksum, is_directory};
+  HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest,
+                           store.add_file(id, path, !output.is_movable && !is_directory, claim_disk));
+  return ObjectContent{digest.size_bytes, digest.checksum, is_directory, get_modification_time(status)};
 }
 
 // Separates the errors that the task has caused from those of the worker.
@@ -112,15 +124,16 @@ ObjectId Sandbox::get_output_id(uint32_t index) const {
   return {assign->id().job(), assign->first_output_object() + index, assign->id().attempt()};
 }
 
-absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& linker,
+absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& stager,
                            std::optional<ObjectId>& failed_input) {
   const pb::TaskSpec& spec = sandbox.get_spec();
+  sandbox.staged.method = stager.choose_method(*sandbox.assign);
   std::set<std::string> producer_names;
   for (const std::string& path : spec.input_paths()) {
+    if (sandbox.staged.method == StagingMethod::kOverlay) break;
     if (const size_t end = path.find('/'); end != std::string::npos) producer_names.insert(path.substr(0, end));
   }
   HANDOFF_RETURN_IF_ERROR(pool.acquire_sandbox(sandbox.assign->id().job(), producer_names, sandbox.path));
-  const std::string input_directory = sandbox.get_working_directory() + "/in/";
   const std::string output_directory = sandbox.get_working_directory() + "/out/";
   absl::flat_hash_set<std::string> created_paths;
   const int output_count = sandbox.get_declared_output_count();
@@ -139,21 +152,7 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& lin
   if (spec.has_wrapper()) HANDOFF_RETURN_IF_ERROR(make_directories(sandbox.get_auxiliary_directory()));
   HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_input_list_path(), input_list));
   HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_output_list_path(), output_list));
-
-  for (int index = 0; index < spec.input_paths_size(); ++index) {
-    const std::string path = input_directory + spec.input_paths(index);
-    HANDOFF_RETURN_IF_ERROR(
-        make_parents(path, input_directory.size() + spec.input_paths(index).find('/') + 1, created_paths));
-    const ObjectId& id = sandbox.inputs[index];
-    const absl::Status status =
-        sandbox.assign->input_contents(index).is_directory() ? linker.unpack_input(id, path, claim_disk)
-        : sandbox.assign->copy_inputs()                      ? linker.copy_input(id, path, claim_disk)
-                                                             : linker.link_input(id, path, sandbox.links, claim_disk);
-    if (status.ok()) continue;
-    failed_input = id;
-    return add_context(status, "input in/" + spec.input_paths(index));
-  }
-  return absl::OkStatus();
+  return stager.stage_inputs(*sandbox.assign, sandbox.inputs, sandbox.path, claim_disk, sandbox.staged, failed_input);
 }
 
 absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, ReplicaStore& store,
@@ -177,18 +176,19 @@ absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, Repli
   return contents;
 }
 
-absl::StatusOr<FileDigest> store_put(Sandbox& sandbox, uint32_t output_index, const std::string& staged_name,
-                                     ReplicaStore& store) {
+absl::StatusOr<ObjectContent> store_put(Sandbox& sandbox, uint32_t output_index, const std::string& staged_name,
+                                        ReplicaStore& store) {
   const std::string path = sandbox.path + "/" + staged_name;
   struct stat status;
   if (::lstat(path.c_str(), &status) != 0) return make_errno_status(errno, path);
   std::unique_lock lock(sandbox.puts_mutex);
   sandbox.put_sizes[status.st_ino] = status.st_size;
   lock.unlock();
-  absl::StatusOr<FileDigest> digest = store.add_file(sandbox.get_output_id(output_index), path);
+  const absl::StatusOr<FileDigest> digest = store.add_file(sandbox.get_output_id(output_index), path);
+  if (digest.ok()) return ObjectContent{digest->size_bytes, digest->checksum, false, get_modification_time(status)};
   lock.lock();
-  if (!digest.ok()) sandbox.put_sizes.erase(status.st_ino);
-  return digest;
+  sandbox.put_sizes.erase(status.st_ino);
+  return digest.status();
 }
 
 std::string read_tail(const std::string& path, size_t max_bytes) {

@@ -10,9 +10,9 @@
 #include <vector>
 
 #include "runtime/disk_reservation.h"
+#include "runtime/input_stager.h"
 #include "runtime/process_launcher.h"
 #include "runtime/sandbox_pool.h"
-#include "store/input_linker.h"
 #include "worker/effects.h"
 
 namespace handoff::worker {
@@ -47,7 +47,8 @@ struct Sandbox {
   std::atomic<uint64_t> reported_bytes = 0;     // In the last UsageMeasured, with the puts.
   std::atomic<uint64_t> peak_memory_bytes = 0;  // Of the samples, as is the next.
   std::atomic<uint64_t> peak_mapped_file_bytes = 0;
-  InputLinks links;
+  StagedInputs staged;
+  InputLinks& links = staged.links;
   ProcessHandle process;
   mutable std::mutex puts_mutex;           // Guards the next two while the command runs.
   std::map<uint32_t, ObjectContent> puts;  // By output index.
@@ -63,7 +64,7 @@ struct SandboxUsage {
 
 // Creates the directories, the input and output lists, and the verified inputs. If an input is the cause of an error,
 // `failed_input` receives its id.
-absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputLinker& linker,
+absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& stager,
                            std::optional<ObjectId>& failed_input);
 
 // Stores every output that was not put, without a sync, and returns the contents of all outputs. `stored_ids` receives
@@ -72,8 +73,8 @@ absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, Repli
                                                          std::vector<ObjectId>& stored_ids);
 
 // Moves a file that `handoff put` has staged in the sandbox into the store, without a sync.
-absl::StatusOr<FileDigest> store_put(Sandbox& sandbox, uint32_t output_index, const std::string& staged_name,
-                                     ReplicaStore& store);
+absl::StatusOr<ObjectContent> store_put(Sandbox& sandbox, uint32_t output_index, const std::string& staged_name,
+                                        ReplicaStore& store);
 
 // Returns the bytes that the attempt adds to the disk.
 SandboxUsage measure_sandbox(const Sandbox& sandbox);

@@ -19,7 +19,7 @@ SandboxMeter::SandboxMeter(const Sandbox& sandbox)
 SandboxUsage SandboxMeter::measure_usage(bool is_complete) {
   const std::lock_guard lock(sandbox_.puts_mutex);
   is_complete ? update_all_sizes() : update_sizes();
-  SandboxUsage usage{.file_bytes = get_total_bytes()};
+  SandboxUsage usage{.file_bytes = get_total_bytes() + sandbox_.staged.copy_bytes};
   for (const auto& [inode, size_bytes] : sandbox_.put_sizes) {
     usage.put_bytes += size_bytes;
     usage.file_bytes = subtract_saturating(usage.file_bytes, get_file_bytes(inode));

@@ -196,7 +196,10 @@ ProcessSet Supervisor::signal_tasks(int signal_number) const {
   ProcessSet processes = list_process_trees(std::move(roots));
   processes.erase(worker_);
   processes.erase(::getpid());
-  for (pid_t process : processes) ::kill(process, signal_number);
+  for (pid_t process : processes) {
+    // The worker blocks on the child that mounts an overlay, and no command runs in the worker's session.
+    if (signal_number != SIGSTOP || ::getsid(process) != ::getsid(worker_)) ::kill(process, signal_number);
+  }
   for (pid_t leader : sessions) ::kill(-leader, signal_number);
   return processes;
 }

@@ -98,6 +98,7 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
                   .working_directory = sandbox.get_working_directory(),
                   .stdout_path = sandbox.get_stdout_path(),
                   .stderr_path = sandbox.get_stderr_path()};
+  if (sandbox.staged.overlay) command.namespace_descriptors = sandbox.staged.overlay->list_namespace_descriptors();
   for (const std::string& argument : spec.arguments()) command.arguments.push_back(argument.c_str());
   command.arguments.push_back(nullptr);
   for (auto& [name, value] : environment) command.environment.push_back(value.insert(0, name + "=").c_str());
@@ -109,7 +110,7 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
       launcher_.run_command(command, sandbox.process, [&] { waiter.wait_for_processes(); });
   AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, waiter.check_outputs())};
   const bool succeeded = event.exit.outcome() == pb::OUTCOME_SUCCEEDED;
-  sandbox.may_reuse_directory = succeeded && !process_exit.may_have_left_processes &&
+  sandbox.may_reuse_directory = !sandbox.staged.overlay && succeeded && !process_exit.may_have_left_processes &&
                                 get_time_us() - sandbox.started_at_us < kMaxRunTimeForReuseUs;
   if (!succeeded || std::ranges::any_of(waiter.get_fatal_signals(), is_termination_signal)) {
     attribute_to_worker_signal(sandbox, event.exit);

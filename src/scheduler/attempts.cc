@@ -163,11 +163,13 @@ void assign_task(State& state, Job& job, TaskIndex task, WorkerEntry& worker, ui
   to_proto(AttemptId{job.get_id(), task, row.attempt_count}, assign->mutable_id());
   job.graph->build_task_spec(task, assign->mutable_spec(), assign->mutable_input_objects());
   for (const ObjectIndex input : assign->input_objects()) {
+    if (!job.can_rerun(job.graph->get_producer(input))) assign->add_irreplaceable_inputs(assign->input_contents_size());
     to_proto(job.ledger.objects[input].get_content(), assign->add_input_contents());
   }
   assign->set_first_output_object(job.graph->get_first_output(task));
   assign->set_reserved_disk_bytes(reserved_bytes);
   assign->set_copy_inputs(job.tasks[task].needs_input_copies);
+  assign->set_follows_failure(row.failure_count > 0);
   assign->set_priority(job.graph->get_priority());
   assign->set_has_disk_hint(job.graph->get_settings(task).disk_hint_bytes > 0);
   if (worker.attempts.at(make_key(job.get_id(), task)).absent_input_count == 0) return;

@@ -1,4 +1,4 @@
-// Presents replicas to tasks as hard links with copy-on-write. See journal/task-inputs.md.
+// Hard links to the files that attempts share, and the detection of writes to them. See journal/task-inputs.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "store/file_verifier.h"
 #include "store/replica_store.h"
 
 namespace handoff::worker {
@@ -22,30 +23,41 @@ struct LeasedFile;
 struct InputLinks {
   enum class Phase { kNotStarted, kRunning, kCollecting, kFinished };
 
+  struct WatchedLink {
+    std::shared_ptr<SharedFile> file;
+    std::string path;
+    std::unique_ptr<ChangeWatcher::Watch> watch;
+  };
+
   SandboxId sandbox = 0;
+  bool is_behind_overlay = false;                 // The attempt's processes cannot write to the links.
   std::atomic<Phase> phase = Phase::kNotStarted;  // Set by the owner.
   std::atomic<bool> was_input_opened_for_writing = false;
   std::atomic<bool> is_invalidated = false;  // Another process may have changed a linked input.
-  uint64_t unshared_bytes = 0;  // Of the inputs that were copied only because another attempt had linked them.
   absl::flat_hash_set<ino_t> inodes;
-  std::vector<std::shared_ptr<LeasedFile>> files;
+  std::vector<std::shared_ptr<LeasedFile>> leased_files;
+  std::vector<WatchedLink> watched_links;
 };
 
-// Holds a kernel read lease on every replica that is linked into a sandbox. A process that opens such a file for
-// writing blocks, even as root, and this process receives SIGIO, which it must block or handle. Thread-safe.
+// Holds a kernel read lease on every file that is linked into a sandbox. A process that opens such a file for writing
+// blocks, even as root, and this process receives SIGIO, which it must block or handle. Two kinds of change are only
+// found afterwards: open(O_RDONLY | O_TRUNC), which breaks no lease, and writes to the files beyond `max_lease_count`,
+// which have a watch instead. Thread-safe.
 class InputLinker {
  public:
-  // `on_invalidated` is called before the writer continues. At most `max_lease_count` descriptors are held.
-  // `claim_unreserved` precedes the copies that can be avoided: by sharing a link, or by invalidating a writer.
-  InputLinker(ReplicaStore& store, size_t max_lease_count, std::function<void(SandboxId)> on_invalidated,
-              DiskClaim claim_unreserved);
+  struct Callbacks {
+    std::function<void(SandboxId)> on_invalidated;  // Called before a blocked writer continues.
+    std::function<void(const ObjectId&)> on_replica_damaged;
+    DiskClaim claim_unreserved;  // Precedes the copy of a replica that has a blocked writer.
+  };
 
-  // Verifies the replica and creates `path` with its bytes: as a link if that is safe, and otherwise as a copy.
-  // `claim_disk` precedes every copy.
-  absl::Status link_input(const ObjectId& id, const std::string& path, InputLinks& links, const DiskClaim& claim_disk);
-  absl::Status copy_input(const ObjectId& id, const std::string& path, const DiskClaim& claim_disk) const;
-  // Verifies an archive and unpacks it as the directory `path`.
-  absl::Status unpack_input(const ObjectId& id, const std::string& path, const DiskClaim& claim_disk) const;
+  InputLinker(ReplicaStore& store, ChangeWatcher& watcher, size_t max_lease_count, Callbacks callbacks)
+      : store_(store), watcher_(watcher), max_lease_count_(max_lease_count), callbacks_(std::move(callbacks)) {}
+
+  // Creates `path` as a link to the file, which the caller verifies afterwards. Returns false, and leaves `path`
+  // absent, if a change of the file could go unnoticed.
+  bool link_file(const std::shared_ptr<SharedFile>& file, const std::string& path, int64_t modified_at_ns,
+                 InputLinks& links);
 
   // Ends the leases that only `links` needs. Call it after unlinking the inputs and before destroying `links`.
   void release_links(InputLinks& links);
@@ -54,24 +66,23 @@ class InputLinker {
   // that share the old inode with the writer, and lets the writer continue.
   void handle_lease_breaks();
 
-  // Whether a process has tried to open one of the linked inputs for writing, even if its SIGIO is still pending.
-  // Also restores their modes.
-  bool has_seen_writer(const InputLinks& links);
+  // Brings the flags of `links` up to date, even if a SIGIO is still pending, and restores the modes of its files.
+  void check_links(InputLinks& links);
 
  private:
-  std::shared_ptr<LeasedFile> find_or_add_file(const ObjectId& id, uint64_t serial);
-  void break_lease_if_pending(LeasedFile& file);
-  // Undoes a chmod, which breaks no lease, and invalidates the running users if it may have kept one from reading.
-  // Requires the file's mutex.
-  void restore_mode(LeasedFile& file);
-  void invalidate_user(InputLinks& user);
+  std::shared_ptr<LeasedFile> find_or_add_lease(const std::shared_ptr<SharedFile>& file);
+  void break_lease_if_pending(LeasedFile& lease);
+  // Looks for the changes that break no lease. Requires the lease's mutex.
+  void check_attributes(LeasedFile& lease);
+  void mark_damaged(SharedFile& file) const;
+  void invalidate_user(InputLinks& user) const;
 
   ReplicaStore& store_;
+  ChangeWatcher& watcher_;
   const size_t max_lease_count_;
-  const std::function<void(SandboxId)> on_invalidated_;
-  const DiskClaim claim_unreserved_;
+  const Callbacks callbacks_;
   std::mutex mutex_;
-  absl::flat_hash_map<uint64_t, std::shared_ptr<LeasedFile>> files_;  // By ReplicaFile::serial.
+  absl::flat_hash_map<const SharedFile*, std::shared_ptr<LeasedFile>> leases_;
 };
 
 }  // namespace handoff::worker

@@ -345,11 +345,18 @@ absl::Status ReplicaStore::replace_file(const ObjectId& id, uint64_t serial, int
   return sync_directory(get_job_path(id.job));
 }
 
+void ReplicaStore::set_deletion_handler(std::function<void(const ObjectId&)> handler) {
+  const std::lock_guard lock(mutex_);
+  deletion_handler_ = std::move(handler);
+}
+
 absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
   ReplicaName name{id};
   bool may_have_marker = false;
+  std::function<void(const ObjectId&)> handler;
   {
     const std::lock_guard lock(mutex_);
+    handler = deletion_handler_;
     if (const auto entry = entries_.extract(id)) {
       if (entry.mapped().is_complete) name = {id, entry.mapped().digest, entry.mapped().is_cache};
       may_have_marker = entry.mapped().may_have_marker;
@@ -358,6 +365,7 @@ absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
       name = orphan.mapped();
     }
   }
+  if (handler) handler(id);
   const std::string path = get_path(name);
   free_space_.measure_bytes();
   // A marker that a power loss restores must not vouch for a later, unsynced copy with the same name.

@@ -76,6 +76,8 @@ class ReplicaStore {
 
   // Deletes a replica that is complete, partial, or an orphan of the last scan. An absent one is not an error.
   absl::Status delete_replica(const ObjectId& id);
+  // delete_replica calls `handler` once find_replica no longer returns the replica, and before it unlinks the file.
+  void set_deletion_handler(std::function<void(const ObjectId&)> handler);
 
   // Lists the replica files, and removes every other entry of a job directory for which `is_in_use(path)` is false.
   DiskScanned scan_disk(const std::function<bool(const std::string& path)>& is_in_use);
@@ -104,6 +106,7 @@ class ReplicaStore {
   absl::flat_hash_map<ObjectId, ReplicaName> orphans_;
   std::map<JobId, bool> is_job_durable_;  // For each known job: whether its entry in jobs/ is synced.
   uint64_t last_serial_ = 0;
+  std::function<void(const ObjectId&)> deletion_handler_;
 };
 
 // Opens a replica for reading, after restoring its mode if a task has changed that.

@@ -21,7 +21,7 @@ class ArchiveTest : public testing::Test {
   }
 
   absl::Status unpack_tree(const char* name) {
-    return unpack_directory(get_value(open_file(archive_path_, O_RDONLY)).get(), directory_ / name);
+    return unpack_directory(get_value(open_file(archive_path_, O_RDONLY)).get(), directory_ / name).status();
   }
 
   // Writes an archive of empty files, and of symbolic links where a target is given.

@@ -1,0 +1,223 @@
+#include "runtime/input_stager.h"
+
+#include <absl/strings/ascii.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/file_time.h"
+#include "base/log.h"
+
+namespace handoff::worker {
+namespace {
+
+// More files than this cost more to copy than an overlay costs to mount.
+constexpr int kMaxCopiedInputCount = 32;
+// Where tasks see hard links, an input up to this size is copied instead.
+constexpr uint64_t kMaxSmallInputBytes = 256 << 10;
+
+// These pass paths to a daemon outside the attempt's mount namespace, or may need a set-user-ID program or the owners
+// of files, which a user namespace hides.
+constexpr std::array<std::string_view, 8> kHostPrograms = {"apptainer", "docker",      "fusermount", "nerdctl",
+                                                           "podman",    "singularity", "ssh",        "sudo"};
+
+bool contains_word(std::string_view text, std::string_view word) {
+  const auto is_letter = [&](size_t index) { return index < text.size() && absl::ascii_isalpha(text[index]); };
+  for (size_t start = 0; (start = text.find(word, start)) != std::string_view::npos; ++start) {
+    if (!is_letter(start - 1) && !is_letter(start + word.size())) return true;
+  }
+  return false;
+}
+
+bool needs_host_namespaces(const pb::TaskSpec& spec) {
+  return spec.has_wrapper() || std::ranges::any_of(spec.arguments(), [](const std::string& argument) {
+           return std::ranges::any_of(kHostPrograms,
+                                      [&](std::string_view word) { return contains_word(argument, word); });
+         });
+}
+
+bool supports_reflinks(const std::string& scratch_path) {
+  const std::filesystem::path directory = std::filesystem::path(scratch_path).parent_path();
+  const absl::StatusOr<FileDescriptor> source = open_file(directory, O_RDWR | O_TMPFILE);
+  const absl::StatusOr<FileDescriptor> target = open_file(directory, O_RDWR | O_TMPFILE);
+  return source.ok() && target.ok() && ::ioctl(target->get(), FICLONE, source->get()) == 0;
+}
+
+}  // namespace
+
+// Stages the inputs of one attempt. Paths are relative to its working directory.
+class InputStager::Run {
+ public:
+  Run(InputStager& stager, const std::string& sandbox_path, const DiskClaim& claim_disk, StagedInputs& staged)
+      : stager_(stager), working_directory_(sandbox_path + "/work/"), claim_disk_(claim_disk), staged_(staged) {}
+
+  absl::Status stage_input(const ObjectId& id, const ObjectContent& content, const std::string& path,
+                           bool is_irreplaceable) {
+    modified_at_ns_ = content.modified_at_ns;
+    HANDOFF_RETURN_IF_ERROR(make_parents(path));
+    HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<SharedFile> replica, stager_.cache_.get_replica(id));
+    bool is_private = staged_.method == StagingMethod::kCopies;
+    bool needs_staged_copy = content.is_directory;
+    if (staged_.method == StagingMethod::kLinks) {
+      // A task can truncate a link before the worker learns of it.
+      needs_staged_copy |=
+          (is_irreplaceable || id.job == stager_.damaging_job_) && stager_.has_ample_disk(content.size_bytes);
+      // A private copy costs no more than a staged one, unless the object has another reader.
+      is_private = (needs_staged_copy && !stager_.cache_.record_use(id)) || take_unreserved_bytes(content.size_bytes);
+    }
+    if (is_private) {
+      HANDOFF_RETURN_IF_ERROR(claim_disk_(content.size_bytes));
+      return content.is_directory ? unpack_shared_file(*replica, working_directory_ + path, modified_at_ns_).status()
+                                  : copy_file(*replica, working_directory_ + path);
+    }
+    if (!needs_staged_copy) return add_file(replica, path);
+
+    HANDOFF_RETURN_IF_ERROR(claim_disk_(content.size_bytes));
+    HANDOFF_ASSIGN_OR_RETURN(StagedCopy* const copy, stager_.cache_.acquire_copy(id, content));
+    staged_.copies.push_back(copy);
+    staged_.copy_bytes += content.size_bytes;
+    for (const InputEntry& entry : copy->entries) HANDOFF_RETURN_IF_ERROR(add_entry(entry, path + entry.path_suffix));
+    return absl::OkStatus();
+  }
+
+ private:
+  bool take_unreserved_bytes(uint64_t size_bytes) {
+    if (size_bytes > std::min(kMaxSmallInputBytes, unreserved_bytes_)) return false;
+    unreserved_bytes_ -= size_bytes;
+    return true;
+  }
+
+  absl::Status make_parents(const std::string& path) {
+    constexpr std::string_view kInputDirectory = "in/";
+    size_t end = staged_.overlay ? 0 : path.find('/', kInputDirectory.size());
+    while (end != std::string::npos && (end = path.find('/', end + 1)) != std::string::npos) {
+      const auto [directory, is_new] = parents_.insert(path.substr(0, end));
+      if (is_new) HANDOFF_RETURN_IF_ERROR(add_directory(*directory, 0));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status add_directory(const std::string& path, int64_t modified_at_ns) {
+    if (staged_.overlay) {
+      staged_.overlay->add_directory(path, modified_at_ns);
+    } else if (::mkdir((working_directory_ + path).c_str(), 0755) != 0) {
+      return make_errno_status(errno, "cannot create " + path);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status add_entry(const InputEntry& entry, const std::string& path) {
+    if (entry.file != nullptr) return add_file(entry.file, path);
+    if (S_ISDIR(entry.mode)) return add_directory(path, modified_at_ns_);
+    if (staged_.overlay) {
+      staged_.overlay->add_symbolic_link(path, entry.link_target, modified_at_ns_);
+    } else if (::symlink(entry.link_target.c_str(), (working_directory_ + path).c_str()) != 0) {
+      return make_errno_status(errno, "cannot create " + path);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status add_file(const std::shared_ptr<SharedFile>& file, const std::string& path) {
+    const uint64_t size_bytes = file->digest.size_bytes;
+    const std::string target_path = staged_.overlay
+                                        ? staged_.overlay->add_file(path, file->mode, size_bytes, modified_at_ns_)
+                                        : working_directory_ + path;
+    if (staged_.method != StagingMethod::kReflinks &&
+        stager_.linker_.link_file(file, target_path, modified_at_ns_, staged_.links)) {
+      return stager_.verifier_.verify_file(file, target_path);
+    }
+    if (staged_.method == StagingMethod::kReflinks && file->replica_serial == 0) {
+      // The reflink takes over the charge for the blocks that it shares with the staged copy.
+      staged_.copy_bytes -= std::min(size_bytes, staged_.copy_bytes);
+    } else {
+      HANDOFF_RETURN_IF_ERROR(claim_disk_(size_bytes));
+    }
+    return copy_file(*file, target_path);
+  }
+
+  absl::Status copy_file(SharedFile& file, const std::string& path) const {
+    // A reflink forces the source to the disk, and is then read from there.
+    return copy_shared_file(file, path, modified_at_ns_,
+                            stager_.has_reflinks_ && file.digest.size_bytes > kMaxSmallInputBytes);
+  }
+
+  InputStager& stager_;
+  const std::string working_directory_;
+  const DiskClaim& claim_disk_;
+  StagedInputs& staged_;
+  absl::flat_hash_set<std::string> parents_;
+  uint64_t unreserved_bytes_ = stager_.options_.unreserved_bytes;
+  int64_t modified_at_ns_ = 0;  // Of the present input.
+};
+
+InputStager::InputStager(ReplicaStore& store, const Options& options, InputLinker::Callbacks callbacks)
+    : options_(options),
+      overlay_kind_(options.allows_overlay ? find_overlay_kind(options.scratch_path) : nullptr),
+      has_reflinks_(supports_reflinks(options.scratch_path)),
+      cache_(store, verifier_, has_reflinks_),
+      linker_(store, verifier_.get_watcher(), options.max_lease_count,
+              {callbacks.on_invalidated,
+               [this, report = callbacks.on_replica_damaged](const ObjectId& id) {
+                 damaging_job_ = id.job;
+                 report(id);
+               },
+               callbacks.claim_unreserved}) {
+  log_info("tasks get large inputs {}", overlay_kind_ != nullptr ? "through an overlay"
+                                        : has_reflinks_          ? "as reflinks"
+                                                                 : "as hard links");
+}
+
+StagingMethod InputStager::choose_method(const pb::Assign& assign) const {
+  uint64_t total_bytes = 0;
+  uint64_t file_bytes = 0;  // The scheduler reserves space for directories, and not for these.
+  for (const pb::ObjectContent& content : assign.input_contents()) {
+    total_bytes += content.size_bytes();
+    file_bytes += content.is_directory() ? 0 : content.size_bytes();
+  }
+  const bool is_small =
+      total_bytes <= options_.unreserved_bytes && assign.input_contents_size() <= kMaxCopiedInputCount;
+  // The earlier attempt may have failed because of a link count or a namespace.
+  if (is_small || assign.copy_inputs() || assign.spec().copy_inputs() ||
+      (assign.follows_failure() && file_bytes <= free_disk_bytes_ / 2)) {
+    return StagingMethod::kCopies;
+  }
+  if (overlay_kind_ != nullptr && !needs_host_namespaces(assign.spec())) return StagingMethod::kOverlay;
+  return has_reflinks_ && has_ample_disk(file_bytes) ? StagingMethod::kReflinks : StagingMethod::kLinks;
+}
+
+absl::Status InputStager::stage_inputs(const pb::Assign& assign, const std::vector<ObjectId>& ids,
+                                       const std::string& sandbox_path, const DiskClaim& claim_disk,
+                                       StagedInputs& staged, std::optional<ObjectId>& failed_input) {
+  if (staged.method == StagingMethod::kOverlay) {
+    staged.links.is_behind_overlay = true;
+    staged.overlay = std::make_unique<Overlay>(*overlay_kind_, sandbox_path);
+    HANDOFF_RETURN_IF_ERROR(staged.overlay->make_layers());
+    // A program outside the namespace then fails, instead of finding no inputs.
+    ::rmdir((sandbox_path + "/work/in").c_str());
+  }
+  Run run(*this, sandbox_path, claim_disk, staged);
+  for (int index = 0; index < assign.input_contents_size(); ++index) {
+    const std::string path = "in/" + assign.spec().input_paths(index);
+    const bool is_irreplaceable =
+        std::ranges::binary_search(assign.irreplaceable_inputs(), static_cast<uint32_t>(index));
+    const absl::Status status =
+        run.stage_input(ids[index], from_proto(assign.input_contents(index)), path, is_irreplaceable);
+    if (status.ok()) continue;
+    failed_input = ids[index];
+    return add_context(status, "input " + path);
+  }
+  return staged.overlay ? staged.overlay->mount_layers() : absl::OkStatus();
+}
+
+void InputStager::release_copies(StagedInputs& staged) {
+  for (StagedCopy* copy : std::exchange(staged.copies, {})) cache_.release_copy(*copy);
+}
+
+bool InputStager::set_free_disk_bytes(uint64_t free_bytes) {
+  free_disk_bytes_ = free_bytes;
+  return cache_.set_free_disk_bytes(free_bytes);
+}
+
+}  // namespace handoff::worker

@@ -1,0 +1,80 @@
+// Puts the inputs of attempts into their sandboxes. See journal/task-inputs.md.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/overlay.h"
+#include "store/input_cache.h"
+#include "store/input_linker.h"
+
+namespace handoff::worker {
+
+enum class StagingMethod {
+  kCopies,    // Private copies and unpacked directories.
+  kOverlay,   // Links behind an overlay.
+  kReflinks,  // Private copies that share their blocks.
+  kLinks,     // Hard links that the task sees.
+};
+
+// The inputs of one attempt.
+struct StagedInputs {
+  StagingMethod method = StagingMethod::kCopies;
+  InputLinks links;
+  std::unique_ptr<Overlay> overlay;
+  std::vector<StagedCopy*> copies;
+  uint64_t copy_bytes = 0;  // Of `copies`, for which the attempt is charged.
+};
+
+// Thread-safe.
+class InputStager {
+ public:
+  struct Options {
+    std::string scratch_path;  // On the file system of the replicas. It is created and removed during construction.
+    uint32_t cpus = 1;
+    size_t max_lease_count = 0;
+    uint64_t unreserved_bytes = 0;  // What every attempt may copy beyond the scheduler's reservation.
+    bool allows_overlay = true;
+  };
+
+  InputStager(ReplicaStore& store, const Options& options, InputLinker::Callbacks callbacks);
+
+  // No I/O.
+  StagingMethod choose_method(const pb::Assign& assign) const;
+
+  // Creates the verified inputs below SANDBOX/work/in with `staged.method`. The directories of their producers exist,
+  // unless that is kOverlay. `claim_disk` precedes every copy. If an input is the cause of an error, `failed_input`
+  // receives its id.
+  absl::Status stage_inputs(const pb::Assign& assign, const std::vector<ObjectId>& ids, const std::string& sandbox_path,
+                            const DiskClaim& claim_disk, StagedInputs& staged, std::optional<ObjectId>& failed_input);
+
+  // To be called once the attempt is no longer charged for its staged copies. No I/O.
+  void release_copies(StagedInputs& staged);
+
+  // Returns whether InputCache::remove_surplus_copies has work to do. No I/O.
+  bool set_free_disk_bytes(uint64_t free_bytes);
+
+  InputLinker& get_linker() { return linker_; }
+  InputCache& get_cache() { return cache_; }
+  FileVerifier& get_verifier() { return verifier_; }
+
+ private:
+  class Run;
+
+  // Whether the attempts on all CPUs can each afford an unreserved copy of this size.
+  bool has_ample_disk(uint64_t size_bytes) const { return size_bytes <= free_disk_bytes_ / 2 / options_.cpus; }
+
+  const Options options_;
+  const OverlayKind* const overlay_kind_;
+  const bool has_reflinks_;
+  FileVerifier verifier_;
+  InputCache cache_;
+  InputLinker linker_;
+  std::atomic<uint64_t> free_disk_bytes_ = 0;
+  std::atomic<JobId> damaging_job_ = 0;  // The last job whose task has damaged a replica through a link.
+};
+
+}  // namespace handoff::worker

@@ -1,0 +1,65 @@
+// An overlay file system that shows an attempt its inputs as private files. See journal/task-inputs.md.
+//
+// It covers SANDBOX/work in a mount namespace of the attempt's own, and that directory is also its upper layer. Each
+// input is a metadata-only file on a tmpfs, with the attempt's own link count and times. It redirects to a hard link in
+// SANDBOX/layers/data, which the kernel copies to the upper layer before the first change.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+
+namespace handoff::worker {
+
+struct OverlayKind;
+
+// Returns the first kind of overlay that works in the directory `scratch_path`, which is created and removed, or null.
+const OverlayKind* find_overlay_kind(const std::string& scratch_path);
+
+// Blocks on the disk. The const methods are thread-safe.
+class Overlay {
+ public:
+  Overlay(const OverlayKind& kind, std::string sandbox_path) : kind_(kind), sandbox_path_(std::move(sandbox_path)) {}
+
+  absl::Status make_layers() const;
+  // These declare an entry at `path`, which is relative to work/. A directory must precede its entries.
+  void add_directory(std::string path, int64_t modified_at_ns);
+  void add_symbolic_link(std::string path, std::string target, int64_t modified_at_ns);
+  // Returns the path at which the caller must create the file's bytes.
+  std::string add_file(std::string path, mode_t mode, uint64_t size_bytes, int64_t modified_at_ns);
+
+  // The mount lasts until this object and the processes in its namespace are gone.
+  absl::Status mount_layers();
+
+  // A process sees the overlay after passing each of these to setns(2).
+  std::vector<int> list_namespace_descriptors() const;
+  // Follows the symbolic links of an absolute path as the attempt would, and returns a path with which this process
+  // reaches the same file. `path` may also be below an earlier result.
+  absl::StatusOr<std::string> resolve_path(const std::string& path) const;
+
+  // Whether a file of the upper layer has attributes of the overlay, and so may have its bytes in another layer.
+  static bool has_overlay_attributes(const std::string& path);
+
+ private:
+  struct Entry {
+    std::string path;
+    mode_t mode = 0;
+    uint64_t size_bytes = 0;
+    int64_t modified_at_ns = 0;
+    std::string target;  // Of a symbolic link, or of a file's redirect.
+  };
+  class Mounter;
+
+  const OverlayKind& kind_;
+  const std::string sandbox_path_;
+  std::vector<Entry> entries_;
+  FileDescriptor user_namespace_;
+  FileDescriptor mount_namespace_;
+  FileDescriptor root_directory_;
+};
+
+}  // namespace handoff::worker

@@ -1,0 +1,87 @@
+// What the attempts that read one object on a worker share: its verification, and its staged copy.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/archive.h"
+#include "store/file_verifier.h"
+#include "store/replica_store.h"
+
+namespace handoff::worker {
+
+// A file, directory or symbolic link of an input.
+struct InputEntry {
+  std::string path_suffix;  // Empty for the input itself, and otherwise "/RELATIVE_PATH".
+  mode_t mode = 0;
+  std::string link_target;
+  std::shared_ptr<SharedFile> file;
+};
+
+// An unpacked directory, or a copy of a file whose replica no task may reach.
+struct StagedCopy {
+  ObjectId id;
+  std::string path;
+  uint64_t size_bytes = 0;
+  std::vector<InputEntry> entries;  // A directory precedes its entries.
+  size_t user_count = 0;            // Guarded by the mutex of the InputCache, as is is_obsolete.
+  bool is_obsolete = false;
+};
+
+// These create `path`, verify it and set its modification time. After an error, the caller removes it.
+absl::Status copy_shared_file(SharedFile& file, const std::string& path, int64_t modified_at_ns, bool tries_reflink);
+absl::StatusOr<UnpackedArchive> unpack_shared_file(SharedFile& file, const std::string& path, int64_t modified_at_ns);
+
+// Each user of a staged copy is charged for it. An idle copy is charged to nobody, and stays only while the unused part
+// of the disk limit exceeds it. Thread-safe.
+class InputCache {
+ public:
+  InputCache(ReplicaStore& store, FileVerifier& verifier, bool has_reflinks);
+  ~InputCache();
+
+  // Returns the replica's present file. No I/O.
+  absl::StatusOr<std::shared_ptr<SharedFile>> get_replica(const ObjectId& id);
+  // Returns whether the object has been passed to this function before. Requires a successful get_replica. No I/O.
+  bool record_use(const ObjectId& id);
+
+  // Returns the object's staged copy, which is made if there is no intact one. Each success needs one release_copy.
+  absl::StatusOr<StagedCopy*> acquire_copy(const ObjectId& id, const ObjectContent& content);
+  // No I/O.
+  void release_copy(StagedCopy& copy);
+
+  // Returns whether remove_surplus_copies has work to do. No I/O.
+  bool set_free_disk_bytes(uint64_t free_bytes);
+  void remove_surplus_copies();
+  // No I/O.
+  uint64_t get_idle_bytes() const;
+  bool contains_path(const std::string& path) const;
+
+ private:
+  struct Object {
+    std::shared_ptr<SharedFile> replica;
+    bool was_used = false;
+    std::shared_ptr<std::mutex> staging_mutex;  // Held while a copy is being made.
+  };
+
+  void forget_object(const ObjectId& id);
+  absl::Status fill_copy(StagedCopy& copy, SharedFile& replica, const ObjectContent& content) const;
+  // These require mutex_.
+  StagedCopy* acquire_intact_copy(const ObjectId& id);
+  std::list<StagedCopy>::iterator find_surplus_copy();
+  uint64_t sum_idle_bytes() const;
+
+  ReplicaStore& store_;
+  FileVerifier& verifier_;
+  const bool has_reflinks_;
+  std::mutex removal_mutex_;  // Precedes mutex_.
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<ObjectId, Object> objects_;
+  std::list<StagedCopy> copies_;  // The least recently acquired first.
+  uint64_t free_disk_bytes_ = 0;
+  uint64_t last_serial_ = 0;
+};
+
+}  // namespace handoff::worker

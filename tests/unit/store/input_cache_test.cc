@@ -1,0 +1,115 @@
+#include "store/input_cache.h"
+
+#include <absl/strings/str_split.h>
+#include <sys/mman.h>
+
+#include <csignal>
+
+#include "store_fixture.h"
+
+namespace handoff::worker {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kFileBytes = 8 << 20;
+
+uint64_t get_read_bytes() {
+  const std::vector<std::string> fields = absl::StrSplit(get_value(read_file("/proc/thread-self/io")), ' ');
+  return std::stoull(fields[1]);
+}
+
+// Returns the start of this process's mapping of `path`, or null.
+void* find_mapping(const std::string& path) {
+  for (const absl::string_view line : absl::StrSplit(get_value(read_file("/proc/self/maps")), '\n')) {
+    if (line.find(path) != absl::string_view::npos) {
+      return reinterpret_cast<void*>(std::stoull(std::string(line), nullptr, 16));
+    }
+  }
+  return nullptr;
+}
+
+class InputCacheTest : public StoreTest {
+ protected:
+  void SetUp() override { std::signal(SIGIO, SIG_IGN); }
+
+  absl::Status verify_replica() { return verifier_.verify_file(get_value(cache_.get_replica(id_)), path_); }
+
+  // Returns how often `count` verifications read the replica.
+  uint64_t count_passes(int count) {
+    const uint64_t read_bytes = get_read_bytes();
+    for (int index = 0; index < count; ++index) EXPECT_OK(verify_replica());
+    return (get_read_bytes() - read_bytes) / kFileBytes;
+  }
+
+  StagedCopy* acquire_copy() { return get_value(cache_.acquire_copy(id_, {kFileBytes})); }
+
+  FileVerifier verifier_;
+  InputCache cache_{store_, verifier_, false};
+  const ObjectId id_ = add_replica(1, generate_bytes(kFileBytes, 1));
+  const std::string path_ = get_replica_path(id_);
+};
+
+TEST_F(InputCacheTest, VerificationLastsOneMinute) {
+  EXPECT_EQ(count_passes(10), 2);
+  verifier_.expire_verifications(get_time_us() + 50 * kSecond);
+  EXPECT_EQ(count_passes(10), 0);
+  verifier_.expire_verifications(get_time_us() + 60 * kSecond);
+  EXPECT_EQ(find_mapping(path_), nullptr);
+  EXPECT_EQ(count_passes(10), 1);
+}
+
+TEST_F(InputCacheTest, VerificationEndsWhenOnePageLeavesMemory) {
+  count_passes(2);
+  // This is what an eviction does to the mapping. The page is in the cache again afterwards.
+  ASSERT_EQ(::madvise(static_cast<char*>(find_mapping(path_)) + kFileBytes / 2, 4096, MADV_DONTNEED), 0);
+  get_value(hash_file(path_));
+  EXPECT_EQ(count_passes(10), 1);
+}
+
+TEST_F(InputCacheTest, VerificationEndsWithWriteThatKeepsSizeAndTime) {
+  count_passes(2);
+  const fs::file_time_type time = fs::last_write_time(path_);
+  ASSERT_OK(write_all_at(get_value(open_file(path_, O_WRONLY)).get(), "changed", 1000));
+  fs::last_write_time(path_, time);
+  EXPECT_TRUE(absl::IsDataLoss(verify_replica()));
+}
+
+TEST_F(InputCacheTest, RejectsCorruptReplica) {
+  ASSERT_OK(write_file(path_, generate_bytes(kFileBytes, 2)));
+  EXPECT_TRUE(absl::IsDataLoss(verify_replica()));
+  EXPECT_TRUE(absl::IsDataLoss(copy_shared_file(*get_value(cache_.get_replica(id_)), directory_ / "copy", 0, false)));
+  EXPECT_TRUE(absl::IsDataLoss(cache_.acquire_copy(id_, {kFileBytes}).status()));
+  EXPECT_EQ(list_job_files().size(), 1);
+}
+
+TEST_F(InputCacheTest, DeletionOfReplicaLeavesNoMappingAndNoIdleCopy) {
+  cache_.set_free_disk_bytes(UINT64_MAX);
+  count_passes(2);
+  cache_.release_copy(*acquire_copy());
+  ASSERT_OK(store_.delete_replica(id_));
+  EXPECT_EQ(find_mapping(path_), nullptr);
+  EXPECT_TRUE(list_job_files().empty());
+}
+
+TEST_F(InputCacheTest, IdleCopyStaysOnlyWhileDiskHasRoom) {
+  StagedCopy* const copy = acquire_copy();
+  EXPECT_FALSE(cache_.set_free_disk_bytes(0));
+  cache_.release_copy(*copy);
+  EXPECT_FALSE(cache_.set_free_disk_bytes(2 * kFileBytes));
+  EXPECT_EQ(acquire_copy(), copy);
+  cache_.release_copy(*copy);
+  EXPECT_TRUE(cache_.set_free_disk_bytes(kFileBytes));
+  cache_.remove_surplus_copies();
+  EXPECT_EQ(list_job_files().size(), 1);
+}
+
+TEST_F(InputCacheTest, DamagedCopyIsReplaced) {
+  StagedCopy* const copy = acquire_copy();
+  ASSERT_OK(write_file(copy->path, "changed"));
+  EXPECT_TRUE(absl::IsDataLoss(verifier_.verify_file(copy->entries[0].file, copy->path)));
+  EXPECT_TRUE(get_value(read_file(acquire_copy()->path)) == read_replica(id_));
+}
+
+}  // namespace
+}  // namespace handoff::worker
