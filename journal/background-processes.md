@@ -22,9 +22,12 @@ An output is unfinished if it is missing, has changed since the last inspection,
 output is never saved while a process is left: the attempt fails and names the process. The outputs are compared once more after the
 kill. [docs/workers.md](../docs/workers.md#background-processes) has the timeouts.
 
+The first version had two gaps. It cut off `tee >(sleep 7; cat >> out/x)`, so a process whose stdin is a pipe without a writer
+now counts like an unfinished output. And it failed a slow but steady writer as idle, so a change of an output now counts as work.
+
 A command that leaves no process pays one read of the worker's `children` file, as before.
 
 ## What remains
 
-A process that sleeps for more than 5 s with no output open, and would then append to an existing output, looks exactly like a
+A process that sleeps for more than 5 s with no output open and no pipe as its stdin, and would then append to an existing output, looks exactly like a
 daemon and is killed. A background process's exit code is ignored, as in Bash, since `>(grep x > out/hits)` may well exit with 1.

@@ -1,7 +1,9 @@
 #include "runtime/background_waiter.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <fts.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -18,7 +20,7 @@ constexpr TimeUs kFirstWindowUs = 250 * kMillisecond;
 constexpr TimeUs kWindowUs = kSecond;
 // The wait ends this long after the last work, or change of an output.
 constexpr TimeUs kIdleTimeoutUs = 5 * kSecond;
-constexpr TimeUs kIdleWriterTimeoutUs = 15 * kSecond;  // While an output is unfinished.
+constexpr TimeUs kIdleWriterTimeoutUs = 15 * kSecond;  // While an output may be incomplete.
 // After this time, being busy counts as work only with an unfinished output or other data of the task.
 constexpr TimeUs kBusyDaemonTimeoutUs = 10 * kSecond;
 // The whole wait is at most kMinWorkTimeoutUs plus this multiple of the command's own run time.
@@ -28,6 +30,13 @@ constexpr int kRunTimeFactor = 10;
 // Scripts send the other signals to the daemons that they no longer need.
 bool is_crash_signal(int signal_number) {
   return std::set{SIGKILL, SIGSEGV, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGXCPU, SIGXFSZ}.contains(signal_number);
+}
+
+// A process that outlives the writers of its stdin is finishing their data, as in `>(...)`. A daemon has /dev/null.
+bool is_pipe_without_writer(const OpenFile& file) {
+  const FileDescriptor pipe(::open(file.link_path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  pollfd request{pipe.get(), POLLIN, 0};
+  return ::poll(&request, 1, 0) == 1 && (request.revents & POLLHUP) != 0;
 }
 
 }  // namespace
@@ -54,6 +63,7 @@ BackgroundWaiter::Outputs BackgroundWaiter::scan_outputs() const {
 
 std::optional<int> BackgroundWaiter::update_outputs() {
   const std::optional<Outputs> previous = std::exchange(outputs_, scan_outputs());
+  have_outputs_changed_ = previous && previous->digests != outputs_->digests;
   for (size_t index = 0; index < outputs_->digests.size(); ++index) {
     const uint64_t digest = outputs_->digests[index];
     const bool is_put = digest == 1;
@@ -68,8 +78,9 @@ std::optional<int> BackgroundWaiter::inspect_files(pid_t process) {
   for (const OpenFile& file : list_open_files(process)) {
     const bool is_in_sandbox = file.target.starts_with(directory);
     const bool is_log = file.target == sandbox_.get_stdout_path() || file.target == sandbox_.get_stderr_path();
-    uses_task_data_ |=
-        (is_in_sandbox && !is_log) || (file.descriptor == STDIN_FILENO && file.target.starts_with("pipe:"));
+    const bool is_input_pipe = file.descriptor == STDIN_FILENO && file.target.starts_with("pipe:");
+    uses_task_data_ |= (is_in_sandbox && !is_log) || is_input_pipe;
+    has_pending_reader_ |= is_input_pipe && !outputs_->digests.empty() && is_pipe_without_writer(file);
     struct stat status;
     if (::lstat(file.link_path.c_str(), &status) != 0 || (status.st_mode & S_IWUSR) == 0) continue;
     if (::stat(file.link_path.c_str(), &status) != 0) continue;
@@ -87,6 +98,7 @@ std::optional<int> BackgroundWaiter::inspect_files(pid_t process) {
 
 void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
   unfinished_output_ = update_outputs();
+  has_pending_reader_ = false;
   int best_rank = -1;
   for (pid_t process : processes) {
     if (has_exited(process)) continue;
@@ -120,6 +132,7 @@ std::string BackgroundWaiter::describe_failure(const std::string& state) const {
 
 void BackgroundWaiter::wait_for_processes() {
   const TimeUs timeout_us = kMinWorkTimeoutUs + kRunTimeFactor * (get_time_us() - sandbox_.started_at_us);
+  has_waited_ = true;
   launcher_.take_orphan_signals(sandbox_.process);
   TimeUs waited_us = 0;  // Without the time in which the tasks are frozen.
   TimeUs window_end_us = kFirstWindowUs;
@@ -139,15 +152,15 @@ void BackgroundWaiter::wait_for_processes() {
     if (waited_us < window_end_us) continue;
 
     window_end_us = waited_us + kWindowUs;
-    const bool was_unfinished = unfinished_output_.has_value();
+    const bool was_unfinished = may_be_incomplete();
     inspect_processes(processes);
     const bool is_busy = std::exchange(busy_balance, 0) >= 0;
     const bool is_working = is_busy && (unfinished_output_ || uses_task_data_ || waited_us < kBusyDaemonTimeoutUs);
-    if (is_working || (was_unfinished && !unfinished_output_)) last_work_us = waited_us;
-    const bool is_idle = waited_us - last_work_us >= (unfinished_output_ ? kIdleWriterTimeoutUs : kIdleTimeoutUs);
+    if (is_working || have_outputs_changed_ || (was_unfinished && !may_be_incomplete())) last_work_us = waited_us;
+    const bool is_idle = waited_us - last_work_us >= (may_be_incomplete() ? kIdleWriterTimeoutUs : kIdleTimeoutUs);
     if (!is_idle && waited_us < timeout_us) continue;
     has_stopped_waiting_ = true;
-    if (!is_idle || unfinished_output_) {
+    if (!is_idle || may_be_incomplete()) {
       error_ = describe_failure(fmt::format("was still running {} later", format_duration(waited_us)));
     }
     return;
@@ -155,9 +168,9 @@ void BackgroundWaiter::wait_for_processes() {
 }
 
 std::string BackgroundWaiter::check_outputs() {
-  if (error_.empty() && has_stopped_waiting_ && (unfinished_output_ = update_outputs())) {
-    error_ = describe_failure("or one beside it was writing when it was killed");
-  }
+  if (!error_.empty() || !has_stopped_waiting_) return error_;
+  unfinished_output_ = update_outputs();
+  if (unfinished_output_) error_ = describe_failure("or one beside it was writing when it was killed");
   return error_;
 }
 

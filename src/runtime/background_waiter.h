@@ -24,6 +24,8 @@ class BackgroundWaiter {
   // To be called once the processes are dead. Returns why the outputs must not be saved, or "".
   std::string check_outputs();
 
+  bool has_waited() const { return has_waited_; }
+
   // The signals that have ended processes during the wait.
   const std::set<int>& get_fatal_signals() const { return fatal_signals_; }
 
@@ -40,10 +42,11 @@ class BackgroundWaiter {
   Outputs scan_outputs() const;
   // Compares the outputs with the last scan, and returns the index of one that is missing or has changed.
   std::optional<int> update_outputs();
-  // Updates `suspect_`, `unfinished_output_` and `uses_task_data_`.
+  // Updates `suspect_`, `unfinished_output_`, `has_pending_reader_` and `uses_task_data_`.
   void inspect_processes(const ProcessSet& processes);
   // Returns the index of an output that the process can write to through a descriptor or a mapping.
   std::optional<int> inspect_files(pid_t process);
+  bool may_be_incomplete() const { return unfinished_output_ || has_pending_reader_; }
   bool has_crashed_writer();
   std::string describe_failure(const std::string& state) const;
 
@@ -51,9 +54,12 @@ class BackgroundWaiter {
   Sandbox& sandbox_;
   std::optional<Outputs> outputs_;
   std::optional<int> unfinished_output_;  // At the last inspection, it was missing, changing or open for writing.
+  bool have_outputs_changed_ = false;     // Between the last two scans.
+  bool has_pending_reader_ = false;       // At the last inspection, a process had a pipe without a writer as its stdin.
   bool uses_task_data_ = false;           // A process has read a pipe as its stdin, or opened a file of the sandbox.
   std::string suspect_;                   // The process to name in an error.
   std::set<int> fatal_signals_;
+  bool has_waited_ = false;
   bool has_stopped_waiting_ = false;  // Processes remained.
   std::string error_;
 };

@@ -109,6 +109,8 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   const ProcessExit process_exit =
       launcher_.run_command(command, sandbox.process, [&] { waiter.wait_for_processes(); });
   AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, waiter.check_outputs())};
+  // A background writer cannot report its errors through the exit code.
+  if (waiter.has_waited()) attribute_to_full_disk(sandbox, event.exit);
   const bool succeeded = event.exit.outcome() == pb::OUTCOME_SUCCEEDED;
   sandbox.may_reuse_directory = !sandbox.staged.overlay && succeeded && !process_exit.may_have_left_processes &&
                                 get_time_us() - sandbox.started_at_us < kMaxRunTimeForReuseUs;

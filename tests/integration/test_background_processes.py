@@ -38,6 +38,8 @@ def test_late_writers_finish(start_cluster, results):
         "untagged": "echo a > out/x; ulimit -x unlimited; setsid --fork sh -c 'sleep 1; echo b >> out/x'; sleep 0.2",
         "linked": "ln -s ../y out/x; (echo a; sleep 7; echo b) > y &",
         "put": "echo a b > >(sleep 1; handoff put x -)",
+        "piped": "echo a > out/x; echo b > >(read -r line; sleep 7; echo $line >> out/x)",
+        "slow": "(echo a; for _ in {1..17}; do sleep 1; echo; done; echo b) > out/x &",
         "busy": "echo a > out/x; (until ((SECONDS > 6)); do :; done; echo b >> out/x) &",
     }
     cluster = start_cluster(worker_count=1, cpus=len(commands))

@@ -83,15 +83,29 @@ def test_endless_writer_is_stopped_and_its_neighbor_is_not(start_cluster, tmp_pa
     assert (tmp_path / "attempts").read_text() == "1\n"
 
 
+def start_worker_on_tmpfs(cluster, size, *arguments):
+    directory = cluster.directory / "worker-0"
+    directory.mkdir()
+    script = f'mount -t tmpfs -o size={size} none {directory}; exec "$@"'
+    cluster.launchers["worker-0"] = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script, "sh"]
+    return cluster.start_worker(*arguments)
+
+
+def test_output_that_a_full_disk_cuts_off_in_the_background_is_not_saved(start_cluster, tmp_path, results):
+    cluster = start_cluster(worker_count=0)
+    filler = start_worker_on_tmpfs(cluster, "20m").directory / "filler"
+    fill_once = f"if mkdir {tmp_path}/once; then cat /dev/zero > {filler} || :; fi"
+    command = f"({fill_once}; head -c 1MB /dev/zero || :; sleep 1; rm -f {filler}) > out/x &"
+    task = {"name": "t", "command": command, "outputs": ["x"], "results": ["x"], "retries": 0}
+    cluster.run("run", cluster.write_job([task]), "--results", results)
+    assert (results / "t" / "x").stat().st_size == 1_000_000
+
+
 def test_limit_holds_while_the_worker_is_stopped(start_cluster, tmp_path):
     """The worker has a file system of its own, because space that other tests free would hide the task's writes."""
     limit_megabytes = 100
     cluster = start_cluster(worker_count=0, scheduler_arguments=["--lease", "600s"])
-    directory = cluster.directory / "worker-0"
-    directory.mkdir()
-    script = f'mount -t tmpfs none {directory}; exec "$@"'
-    cluster.launchers["worker-0"] = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script, "sh"]
-    worker = cluster.start_worker("--disk-limit", f"{limit_megabytes}MB")
+    worker = start_worker_on_tmpfs(cluster, "1g", "--disk-limit", f"{limit_megabytes}MB")
     command = (
         f"echo $$ > {tmp_path}/new; mv {tmp_path}/{{new,leader}}; {make_wait_command(tmp_path / 'stopped')}; "
         f"for _ in {{1..200}}; do head -c 1MB /dev/zero >> scratch; echo >> {tmp_path}/megabytes; sleep 0.005; done"
