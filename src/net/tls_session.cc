@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "net/vector_cipher.h"
 
 namespace handoff {
 namespace {
@@ -116,7 +117,7 @@ struct TlsSession::OpenSslCallbacks {
 TlsContext::TlsContext(std::string_view secret) {
   // The machine's openssl.cnf could load shared libraries into this static program. Threads may outlive main.
   OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);
-  context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  context_.reset(SSL_CTX_new_ex(nullptr, register_vector_cipher(), TLS_method()), SSL_CTX_free);
   SSL_CTX* const context = context_.get();
   HANDOFF_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
                     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
