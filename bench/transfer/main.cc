@@ -18,6 +18,7 @@ namespace {
 struct ChainOptions {
   std::filesystem::path directory;
   size_t hop_count = 1;
+  size_t thread_count = 1;
   uint32_t object_count = 100;
   uint64_t size_bytes = 6'000'000;
   bool allow_plaintext = false;
@@ -53,8 +54,11 @@ void measure_chain(const ChainOptions& options) {
     callbacks.on_download_failed = [](const pb::FetchFailed& failure) {
       HANDOFF_CHECK(false, "{}", failure.DebugString());
     };
-    ports[index] = get_or_abort(DataPort::start(
-        tls, {.listen_address = {"127.0.0.1", 0}, .allow_plaintext = options.allow_plaintext}, callbacks));
+    ports[index] = get_or_abort(DataPort::start(tls,
+                                                {.listen_address = {"127.0.0.1", 0},
+                                                 .network_thread_count = options.thread_count,
+                                                 .allow_plaintext = options.allow_plaintext},
+                                                callbacks));
     ports[index]->set_serving_deadline(INT64_MAX);
   }
   const TimeUs start_us = get_time_us();
@@ -125,6 +129,7 @@ int main(int argc, char** argv) {
   CLI::App* const chain = app.add_subcommand("chain", "Copies objects along a chain of data ports");
   chain->add_option("--directory", options.directory)->required();
   chain->add_option("--hops", options.hop_count);
+  chain->add_option("--threads", options.thread_count, "Network threads per port");
   chain->add_option("--objects", options.object_count);
   chain->add_option("--bytes", options.size_bytes);
   chain->add_flag("--plaintext", options.allow_plaintext);

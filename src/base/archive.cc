@@ -241,7 +241,6 @@ class Unpacker {
       hasher.add_bytes(bytes);
       entry.digest.size_bytes += count;
     }
-    HANDOFF_RETURN_IF_ERROR(writer.finish_file());
     entry.digest.checksum = hasher.get_checksum();
     set_modification_time(file.get(), modified_at_ns_);
     return absl::OkStatus();
@@ -285,7 +284,6 @@ absl::Status pack_directory(const fs::path& directory, int archive_descriptor, c
     modified_at_ns = std::max(modified_at_ns, entry.modified_at_ns);
   }
   HANDOFF_RETURN_IF_ERROR(check_result(writer.get(), archive_write_close(writer.get())));
-  HANDOFF_RETURN_IF_ERROR(target.finish_file());
   set_modification_time(archive_descriptor, modified_at_ns);
   return absl::OkStatus();
 }

@@ -38,7 +38,6 @@ absl::StatusOr<FileDigest> digest_stream(int source_descriptor, std::optional<in
     if (writer) HANDOFF_RETURN_IF_ERROR(writer->write_bytes({buffer.get(), count}));
     size_bytes += count;
     if (count == kBufferBytes) continue;
-    if (writer) HANDOFF_RETURN_IF_ERROR(writer->finish_file());
     return FileDigest{size_bytes, hasher.get_checksum()};
   }
 }

@@ -27,28 +27,29 @@ bool has_holes(int descriptor) {
   return hole_offset >= 0 && hole_offset < status.st_size;
 }
 
-absl::Status SparseWriter::write_bytes(std::string_view bytes) {
-  if (!skips_zeros_) return write_all(descriptor_, bytes);
+absl::Status append_with_holes(int descriptor, std::string_view bytes, uint64_t offset) {
   size_t data_start = 0;
   const auto write_data = [&](size_t end) {
-    return write_all_at(descriptor_, bytes.substr(data_start, end - data_start), size_bytes_ + data_start);
+    return write_all_at(descriptor, bytes.substr(data_start, end - data_start), offset + data_start);
   };
   for (size_t start = 0; start < bytes.size();) {
-    const std::string_view block = bytes.substr(start, kBlockBytes - (size_bytes_ + start) % kBlockBytes);
+    const std::string_view block = bytes.substr(start, kBlockBytes - (offset + start) % kBlockBytes);
     if (is_zero(block)) {
       HANDOFF_RETURN_IF_ERROR(write_data(start));
       data_start = start + block.size();
     }
     start += block.size();
   }
-  HANDOFF_RETURN_IF_ERROR(write_data(bytes.size()));
-  size_bytes_ += bytes.size();
-  return absl::OkStatus();
+  if (bytes.empty() || data_start < bytes.size()) return write_data(bytes.size());
+  if (::ftruncate(descriptor, static_cast<off_t>(offset + bytes.size())) == 0) return absl::OkStatus();
+  return make_errno_status(errno, "ftruncate");
 }
 
-absl::Status SparseWriter::finish_file() const {
-  if (!skips_zeros_ || ::ftruncate(descriptor_, static_cast<off_t>(size_bytes_)) == 0) return absl::OkStatus();
-  return make_errno_status(errno, "ftruncate");
+absl::Status SparseWriter::write_bytes(std::string_view bytes) {
+  if (!skips_zeros_) return write_all(descriptor_, bytes);
+  HANDOFF_RETURN_IF_ERROR(append_with_holes(descriptor_, bytes, size_bytes_));
+  size_bytes_ += bytes.size();
+  return absl::OkStatus();
 }
 
 }  // namespace handoff

@@ -10,6 +10,9 @@ namespace handoff {
 // Whether the file at `descriptor` is a regular file with a hole before its end. Keeps the descriptor's offset.
 bool has_holes(int descriptor);
 
+// Extends a file of `offset` bytes. Aligned blocks of zero bytes become holes.
+absl::Status append_with_holes(int descriptor, std::string_view bytes, uint64_t offset);
+
 // Appends to an empty file. Not thread-safe.
 class SparseWriter {
  public:
@@ -17,8 +20,6 @@ class SparseWriter {
   SparseWriter(int descriptor, bool skips_zeros) : descriptor_(descriptor), skips_zeros_(skips_zeros) {}
 
   absl::Status write_bytes(std::string_view bytes);
-  // Extends the file over a final hole.
-  absl::Status finish_file() const;
 
  private:
   int descriptor_;

@@ -62,16 +62,25 @@ double measure_read_cost(const std::string& path) {
 
 }  // namespace
 
-PageCache::PageCache(asio::thread_pool& pool, const ReplicaStore& store, bool skip_sync)
+PageCache::PageCache(asio::thread_pool& pool, const ReplicaStore& store, bool skip_sync,
+                     std::function<void(bool)> set_cache_bypass)
     : pool_(pool),
       store_(store),
       is_enabled_(!skip_sync),
+      set_cache_bypass_(std::move(set_cache_bypass)),
       limiter_(kInitialLimitBytes, std::bind_front(&PageCache::measure_cost_ratio, this)) {}
 
 void PageCache::set_free_disk_bytes(uint64_t free_bytes) { has_space_for_probe_ = free_bytes >= 16 * kProbeFileBytes; }
 
 void PageCache::record_synced(std::span<const ObjectId> ids) {
   update_limiter(ids, [this](const ObjectId& id, uint64_t size_bytes) { limiter_.record_use(id, size_bytes, true); });
+}
+
+void PageCache::record_downloaded(const ObjectId& id) {
+  // A download that has bypassed the cache must not displace the replicas that are in it.
+  update_limiter({&id, 1}, [this](const ObjectId& id, uint64_t size_bytes) {
+    limiter_.record_use(id, size_bytes, !limiter_.prefers_disk());
+  });
 }
 
 void PageCache::record_served(const ObjectId& id) {
@@ -109,6 +118,7 @@ void PageCache::update_limiter(std::span<const ObjectId> ids, std::function<void
     for (const ObjectId& id : limiter_.take_evictions()) {
       if (const std::optional<ReplicaFile> replica = find_large_replica(id)) drop_cached_pages(replica->path);
     }
+    set_cache_bypass_(limiter_.prefers_disk());
   });
 }
 

@@ -15,12 +15,15 @@ namespace handoff::worker {
 class PageCache {
  public:
   // Dirty pages cannot be dropped, so the cache of a worker that skips syncs is left to the kernel.
-  PageCache(asio::thread_pool& pool, const ReplicaStore& store, bool skip_sync);
+  // `set_cache_bypass` runs on `pool`, and tells whether transfers should avoid the cache.
+  PageCache(asio::thread_pool& pool, const ReplicaStore& store, bool skip_sync,
+            std::function<void(bool)> set_cache_bypass);
 
   // A measurement writes a temporary file, and is skipped while little of the disk limit is free.
   void set_free_disk_bytes(uint64_t free_bytes);
 
   void record_synced(std::span<const ObjectId> ids);
+  void record_downloaded(const ObjectId& id);
   void record_served(const ObjectId& id);
   // Keeps the inputs of an attempt in the cache. Each call needs one unpin_inputs with the same ids.
   void pin_inputs(std::span<const ObjectId> ids);
@@ -37,6 +40,7 @@ class PageCache {
   asio::thread_pool& pool_;
   const ReplicaStore& store_;
   const bool is_enabled_;
+  const std::function<void(bool)> set_cache_bypass_;
   std::atomic<bool> has_space_for_probe_ = false;
   std::atomic<bool> has_seen_large_replica_ = false;
   CacheLimiter limiter_;

@@ -66,6 +66,7 @@ void ReplicaHost::apply_effect(const StartDownload& effect) {
 
 void ReplicaHost::finish_download(const ObjectId& id) {
   if (absl::Status status = store_.finish_download(id); !status.ok()) log_warning("{}", get_message(status));
+  page_cache_.record_downloaded(id);
   asio::post(loop_.io_context, [this, id] {
     if (downloading_ids_.erase(id) == 0) return;
     offer_replica(id);

@@ -9,6 +9,7 @@
 #include "base/checksum.h"
 #include "base/file.h"
 #include "base/log.h"
+#include "base/parallel.h"
 #include "base/random.h"
 #include "net/socket.h"
 #include "runtime/exit_report.h"
@@ -24,6 +25,8 @@ constexpr uint64_t kMinLogBytes = 8 << 20;
 constexpr uint64_t kMaxLogBytes = 32 << 20;
 constexpr uint64_t kMinMarginBytes = 1 << 20;
 constexpr uint64_t kMaxMarginBytes = uint64_t{4} << 30;
+// Each thread encrypts about 10 Gbit/s, and may have its own connection to each peer.
+constexpr uint32_t kMaxNetworkThreadCount = 16;
 
 // Subtracts the log's capacity from the limit, and a margin for the bytes that tasks write between two samples. The
 // default limit needs no margin, because it leaves a tenth of the file system free. See journal/disk-limit.md.
@@ -124,6 +127,8 @@ absl::StatusOr<int> host_worker(const WorkerOptions& options) {
   HANDOFF_RETURN_IF_ERROR(link_own_program(resources.directory.path));
   resources.config = make_config(options, resources);
   resources.config.lock_id = tags.compute_lock_id();
+  resources.data_port_options.network_thread_count =
+      std::min({resources.config.cpus, count_usable_cpus(), kMaxNetworkThreadCount});
   divide_disk_limit(options, resources);
   resources.config.resource_counts = std::move(resource_counts);
   HANDOFF_ASSIGN_OR_RETURN(resources.supervisor,

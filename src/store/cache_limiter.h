@@ -35,6 +35,8 @@ class CacheLimiter {
 
   // Forgets and returns the replicas that the caller should drop from the page cache.
   std::vector<ObjectId> take_evictions();
+  // Whether a probe has shown that reading from the disk is cheaper than a fresh page.
+  bool prefers_disk() const { return cost_ratio_.has_value(); }
 
  private:
   using Entry = std::pair<ObjectId, uint64_t>;

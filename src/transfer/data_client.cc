@@ -103,20 +103,21 @@ absl::Status DataClient::push_file(const std::string& address, const ObjectId& i
   to_proto(id, request.mutable_push_replica()->mutable_id());
   to_proto(content, request.mutable_push_replica()->mutable_content());
   std::optional<uint64_t> offset;  // Set while there are bytes or an end to send.
+  uint64_t send_limit = 0;
   std::optional<absl::Status> outcome;
   HANDOFF_ASSIGN_OR_RETURN(
       const StreamId stream,
-      state_->pool.open_stream(
-          address, std::move(request),
-          {.on_end = [&](const absl::Status& status) { outcome = status; },
-           .on_push_offset = [&](uint64_t value) { offset = std::min(value, content.size_bytes); }}));
+      state_->pool.open_stream(address, std::move(request),
+                               {.on_end = [&](const absl::Status& status) { outcome = status; },
+                                .on_push_offset = [&](uint64_t value) { offset = std::min(value, content.size_bytes); },
+                                .on_send_limit = [&](uint64_t value) { send_limit = value; }}));
   while (!outcome) {
     Connection& connection = state_->pool.get_connection(stream);
-    if (!offset || connection.get_queued_bytes() > 0 || !connection.is_open()) {
+    if (!offset || *offset >= send_limit || connection.get_queued_bytes() > 0 || !connection.is_open()) {
       state_->io_context.run_one();
       continue;
     }
-    const size_t size_bytes = std::min<uint64_t>(kSendBatchBytes, content.size_bytes - *offset);
+    const size_t size_bytes = std::min<uint64_t>(kSendBatchBytes, std::min(send_limit, content.size_bytes) - *offset);
     if (const absl::Status status = queue_chunks(connection, stream, file->get(), &*offset, size_bytes); !status.ok()) {
       state_->pool.cancel_stream(stream);
       connection.flush();

@@ -2,118 +2,167 @@
 
 #include <signal.h>
 
-#include <asio/post.hpp>
+#include <asio/executor_work_guard.hpp>
 #include <thread>
 
 #include "net/listener.h"
+#include "net/periodic_timer.h"
 #include "transfer/port_session.h"
 
 namespace handoff {
 namespace {
 
+// A stream has at most one disk call in progress, so this many streams can wait for the disk without delaying others.
+constexpr size_t kSpareDiskThreadCount = 12;
+
 class ThreadedDataPort final : public DataPort {
  public:
-  ThreadedDataPort(const TlsContext& tls, const DataPortOptions& options, DataPortCallbacks callbacks)
-      : state_(io_context_, tls, options, std::move(callbacks)) {}
+  ThreadedDataPort(const DataPortOptions& options, DataPortCallbacks callbacks)
+      : state_(options, std::move(callbacks)), sessions_(options.network_thread_count) {}
 
-  ~ThreadedDataPort() override { io_context_.stop(); }
+  ~ThreadedDataPort() override {
+    for (asio::io_context& io_context : state_.network_contexts) io_context.stop();
+    state_.disk_context.stop();
+    threads_.clear();
+    timers_.clear();
+    listener_.reset();
+    sessions_.clear();
+    state_.connection_sets.clear();
+    // Handlers of the first thread may own connections that have moved to the others.
+    while (!state_.network_contexts.empty()) state_.network_contexts.pop_front();
+  }
 
   absl::Status start_serving(const TlsContext& tls) {
-    HANDOFF_ASSIGN_OR_RETURN(
-        listener_, Listener::listen(io_context_, tls, state_.options.listen_address,
-                                    std::bind_front(&ThreadedDataPort::add_session, this),
-                                    {.connection = make_data_connection_options(state_.options.allow_plaintext)}));
-    schedule_check();
-    thread_ = std::jthread([this] {
-      // sendfile has no MSG_NOSIGNAL, and the process's other signals are not this thread's to handle.
-      sigset_t signals;
-      sigfillset(&signals);
-      pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-      pthread_setname_np(pthread_self(), "data-port");
-      io_context_.run();
+    DataPortOptions options = state_.options;
+    while (state_.network_contexts.size() < options.network_thread_count) state_.network_contexts.emplace_back(1);
+    asio::io_context& first_context = state_.network_contexts.front();
+    HANDOFF_ASSIGN_OR_RETURN(listener_,
+                             Listener::listen(first_context, tls, options.listen_address,
+                                              std::bind_front(&ThreadedDataPort::assign_connection, this),
+                                              {.connection = make_data_connection_options(options.allow_plaintext)}));
+    const TimeUs interval_us = options.progress_interval_us;
+    timers_.emplace_back(first_context, interval_us, [this] {
+      const std::lock_guard lock(state_.mutex);
+      downloads_.report_progress();
+      state_.replicas.wake_all_waiters();  // Frees those of streams that have ended.
     });
+    const size_t set_count = std::max(options.network_thread_count, options.connections_per_peer);
+    options.max_idle_connection_count /= set_count;
+    for (size_t index = 0; index < set_count; ++index) {
+      asio::io_context& io_context = state_.network_contexts[index % options.network_thread_count];
+      state_.connection_sets.push_back({io_context, std::make_unique<PeerPool>(io_context, tls, options)});
+    }
+    for (size_t index = 0; asio::io_context & io_context : state_.network_contexts) {
+      timers_.emplace_back(io_context, interval_us, [&sessions = sessions_[index++], interval_us] {
+        for (const auto& [key, session] : sessions) session->check_streams(interval_us);
+      });
+    }
+    for (asio::io_context& io_context : state_.network_contexts) start_thread(io_context, "data-port");
+    for (size_t count = 0; count < 2 * options.network_thread_count + kSpareDiskThreadCount; ++count) {
+      start_thread(state_.disk_context, "data-disk");
+    }
     return absl::OkStatus();
   }
 
   const Address& get_address() const override { return listener_->get_address(); }
 
-  TransferCounters get_counters() const override { return {state_.bytes_sent, state_.downloads.get_bytes_received()}; }
-
-  void set_serving_deadline(TimeUs deadline_us) override {
-    const bool was_serving = state_.serving_deadline_us.exchange(deadline_us) > get_time_us();
-    if (!was_serving) asio::post(io_context_, [this] { state_.replicas.wake_all_waiters(); });
+  TransferCounters get_counters() const override {
+    TransferCounters counters{state_.bytes_sent, state_.bytes_received};
+    for (const clockid_t clock : cpu_clocks_) counters.cpu_us += read_clock_us(clock);
+    return counters;
   }
 
+  void set_serving_deadline(TimeUs deadline_us) override {
+    if (state_.serving_deadline_us.exchange(deadline_us) > get_time_us()) return;
+    const std::lock_guard lock(state_.mutex);
+    state_.replicas.wake_all_waiters();
+  }
+
+  void set_cache_bypass(bool bypasses_cache) override { state_.bypasses_cache = bypasses_cache; }
+
   void add_replica(const ObjectId& id, const ObjectContent& content, std::filesystem::path path) override {
-    asio::post(io_context_, [this, id, content, path = path.string()]() mutable {
-      state_.downloads.cancel_download(id);
-      const ServedReplica* const previous = state_.replicas.find_replica(id);
-      state_.replicas.put_replica(id, {.content = content,
-                                       .path = std::move(path),
-                                       .is_complete = true,
-                                       .corruption_count = previous == nullptr ? 0 : previous->corruption_count});
-    });
+    const std::lock_guard lock(state_.mutex);
+    downloads_.remove_download(id);
+    const ServedReplica* const previous = state_.replicas.find_replica(id);
+    state_.replicas.put_replica(id, {.content = content,
+                                     .location = std::make_shared<FileLocation>(path),
+                                     .readable_bytes = content.size_bytes,
+                                     .is_complete = true,
+                                     .corruption_count = previous == nullptr ? 0 : previous->corruption_count});
   }
 
   void start_download(Download download) override {
-    asio::post(io_context_, [this, download = std::move(download)]() mutable {
-      state_.downloads.start_download(std::move(download));
-    });
+    const std::lock_guard lock(state_.mutex);
+    downloads_.start_download(std::move(download));
   }
 
   void remove_replicas(std::vector<ObjectId> ids, std::function<void()> on_removed) override {
-    asio::post(io_context_, [this, ids = std::move(ids), on_removed = std::move(on_removed)] {
-      for (const ObjectId& id : ids) {
-        state_.downloads.cancel_download(id);
-        state_.replicas.erase_replica(id);
-      }
+    // The thread that releases the last reference runs the callback.
+    const std::shared_ptr<void> token(nullptr, [on_removed = std::move(on_removed)](void*) {
       if (on_removed) on_removed();
     });
+    const std::lock_guard lock(state_.mutex);
+    for (const ObjectId& id : ids) {
+      downloads_.remove_download(id, token);
+      state_.replicas.erase_replica(id);
+    }
   }
 
   void add_logs(const AttemptId& id, std::filesystem::path stdout_path, std::filesystem::path stderr_path) override {
-    asio::post(io_context_, [this, id, paths = std::array{std::move(stdout_path), std::move(stderr_path)}]() mutable {
-      state_.log_paths[id] = std::move(paths);
-    });
+    const std::lock_guard lock(state_.mutex);
+    state_.log_paths[id] = {std::move(stdout_path), std::move(stderr_path)};
   }
 
   void remove_logs(const AttemptId& id) override {
-    asio::post(io_context_, [this, id] { state_.log_paths.erase(id); });
+    const std::lock_guard lock(state_.mutex);
+    state_.log_paths.erase(id);
   }
 
  private:
-  void add_session(std::shared_ptr<Connection> connection) {
-    if (connection->get_role() != PeerRole::kData) return;
-    const auto session = std::make_shared<PortSession>(io_context_, state_, std::move(connection),
-                                                       [this](PortSession* closed) { sessions_.erase(closed); });
-    sessions_.emplace(session.get(), session);
-  }
-
-  void schedule_check() {
-    const TimeUs interval_us = state_.options.progress_interval_us;
-    timer_.expires_after(std::chrono::microseconds(interval_us));
-    timer_.async_wait([this, interval_us](const asio::error_code& error) {
-      if (error) return;
-      schedule_check();
-      state_.downloads.report_progress();
-      state_.replicas.wake_all_waiters();
-      for (const auto& [key, session] : sessions_) session->check_streams(interval_us);
+  void start_thread(asio::io_context& io_context, const char* name) {
+    threads_.emplace_back([&io_context, name] {
+      // sendfile has no MSG_NOSIGNAL, and the process's other signals are not this thread's to handle.
+      sigset_t signals;
+      sigfillset(&signals);
+      pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+      pthread_setname_np(pthread_self(), name);
+      const auto work_guard = asio::make_work_guard(io_context);
+      io_context.run();
     });
+    pthread_getcpuclockid(threads_.back().native_handle(), &cpu_clocks_.emplace_back());
   }
 
-  asio::io_context io_context_{1};
-  asio::steady_timer timer_{io_context_};
+  // Consecutive connections go to different threads, so those that one peer opens together run in parallel.
+  void assign_connection(std::shared_ptr<Connection> connection) {
+    if (connection->get_role() != PeerRole::kData) return;
+    const size_t index = accepted_count_++ % sessions_.size();
+    if (index == 0) return add_session(index, std::move(connection));
+    connection->move_to(state_.network_contexts[index], std::bind_front(&ThreadedDataPort::add_session, this, index));
+  }
+
+  void add_session(size_t thread_index, std::shared_ptr<Connection> connection) {
+    auto& sessions = sessions_[thread_index];
+    const auto session =
+        std::make_shared<PortSession>(state_.network_contexts[thread_index], state_, downloads_, std::move(connection),
+                                      [&sessions](PortSession* closed) { sessions.erase(closed); });
+    sessions.emplace(session.get(), session);
+  }
+
   PortState state_;
+  DownloadManager downloads_{state_};
+  std::vector<PeriodicTimer> timers_;
   std::shared_ptr<Listener> listener_;
-  std::map<PortSession*, std::shared_ptr<PortSession>> sessions_;
-  std::jthread thread_;  // Last, so that it is joined before the other members are destroyed.
+  size_t accepted_count_ = 0;
+  std::vector<std::map<PortSession*, std::shared_ptr<PortSession>>> sessions_;  // By network thread.
+  std::vector<std::jthread> threads_;
+  std::vector<clockid_t> cpu_clocks_;
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<DataPort>> DataPort::start(const TlsContext& tls, const DataPortOptions& options,
                                                           DataPortCallbacks callbacks) {
-  auto port = std::make_unique<ThreadedDataPort>(tls, options, std::move(callbacks));
+  auto port = std::make_unique<ThreadedDataPort>(options, std::move(callbacks));
   HANDOFF_RETURN_IF_ERROR(port->start_serving(tls));
   return port;
 }

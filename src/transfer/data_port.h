@@ -17,10 +17,14 @@ namespace handoff {
 
 struct DataPortOptions {
   Address listen_address = {"0.0.0.0", 0};
+  size_t network_thread_count = 1;
+  // Many networks limit each TCP flow. Large objects from one peer use this many, or one per network thread while
+  // threads are idle.
+  size_t connections_per_peer = 4;
   TimeUs silence_timeout_us = 5 * kSecond;  // A peer that sends nothing, not even a keep-alive, is unreachable.
   TimeUs replica_wait_us = 3 * kSecond;     // How long a request waits for a replica that cannot be served.
   TimeUs progress_interval_us = 200 * kMillisecond;
-  size_t max_idle_connection_count = 256;  // Outgoing connections that are kept for reuse.
+  size_t max_idle_connection_count = 512;  // Outgoing connections that are kept for reuse.
   // Sends replicas unencrypted, with sendfile(2), between workers that both set it; requests stay in TLS. It saves
   // the CPU time of the cipher. It is off because objects can be personal data. Turn it on only on a trusted network
   // whose links are faster than one core encrypts. See journal/tls-against-sendfile.md.
@@ -36,7 +40,7 @@ struct Download {
   std::filesystem::path path;  // Created with its missing ancestors, replacing any file. Ignored on a resume.
 };
 
-// All run on the data port's thread and must not block. One may still arrive for a replica whose removal is pending.
+// They run on the data port's threads, one at a time, and must neither block nor call the port.
 struct DataPortCallbacks {
   // The file is complete and verified, and not synced. The port serves it from an open descriptor, so the caller may
   // rename it. The caller must follow with add_replica or a removal, which closes that descriptor.
@@ -54,10 +58,12 @@ struct DataPortCallbacks {
 struct TransferCounters {
   uint64_t bytes_sent = 0;
   uint64_t bytes_received = 0;
+  TimeUs cpu_us = 0;  // Of the port's threads.
 };
 
-// Runs on its own thread, which the destructor joins. Every method is thread-safe and returns without blocking;
-// calls take effect in order. The port never syncs or deletes a replica.
+// Runs on its own threads, which the destructor joins. Network threads own the connections and never wait for the disk;
+// disk threads make the calls that may. Every method is thread-safe, takes effect at once and performs no I/O. The
+// port never syncs or deletes a replica.
 class DataPort {
  public:
   static absl::StatusOr<std::unique_ptr<DataPort>> start(const TlsContext& tls, const DataPortOptions& options,
@@ -68,8 +74,11 @@ class DataPort {
   virtual const Address& get_address() const = 0;
   virtual TransferCounters get_counters() const = 0;
 
-  // Replicas are served only while get_time_us() < deadline_us. The initial value is 0. Takes effect at once.
+  // Replicas are served only while get_time_us() < deadline_us. The initial value is 0.
   virtual void set_serving_deadline(TimeUs deadline_us) = 0;
+
+  // While set, large downloads and the replicas that are not cached take no page cache. Affects speed only.
+  virtual void set_cache_bypass(bool bypasses_cache) = 0;
 
   // Offers a complete replica, or gives it a new path. The file is open only while it is being sent.
   virtual void add_replica(const ObjectId& id, const ObjectContent& content, std::filesystem::path path) = 0;
@@ -79,7 +88,7 @@ class DataPort {
   virtual void start_download(Download download) = 0;
 
   // Stops the transfers of these replicas, complete or partial, without a callback, and forgets them. Unknown ids are
-  // ignored. `on_removed` runs on the port's thread once the port has closed their files and will not create them:
+  // ignored. `on_removed` runs on any thread once the port has closed their files and will not create them:
   // unlink a partial replica only after it.
   virtual void remove_replicas(std::vector<ObjectId> ids, std::function<void()> on_removed = {}) = 0;
 

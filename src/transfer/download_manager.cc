@@ -1,9 +1,14 @@
 #include "transfer/download_manager.h"
 
+#include <asio/post.hpp>
+
 #include "base/log.h"
 
 namespace handoff {
 namespace {
+
+// Each hop of a chain delays an object by one block.
+constexpr uint64_t kMaxRelayedBlockCount = 2048;
 
 pb::FetchFailed::Cause get_cause(const absl::Status& status) {
   if (absl::IsNotFound(status)) return pb::FetchFailed::CAUSE_NOT_FOUND;
@@ -12,120 +17,197 @@ pb::FetchFailed::Cause get_cause(const absl::Status& status) {
   return pb::FetchFailed::CAUSE_UNREACHABLE;
 }
 
-absl::Status make_stale_push_error(const ObjectId& id) {
-  return absl::NotFoundError(fmt::format("the worker no longer expects this push of {}", describe_object(id)));
+pb::FetchFailed make_failure(const Download& request, const absl::Status& status) {
+  pb::FetchFailed failure;
+  to_proto(request.id, failure.mutable_id());
+  failure.set_fetch_id(request.fetch_id);
+  failure.set_cause(get_cause(status));
+  failure.set_source_worker_id(request.source_worker_id);
+  return failure;
 }
 
 }  // namespace
 
-DownloadManager::DownloadManager(asio::io_context& io_context, const TlsContext& tls, const DataPortOptions& options,
-                                 const DataPortCallbacks& callbacks, ReplicaTable& table)
-    : options_(options), callbacks_(callbacks), table_(table), pool_(io_context, tls, options) {}
-
 void DownloadManager::start_download(Download request) {
   const ObjectId id = request.id;
-  ServedReplica* replica = table_.find_replica(id);
+  ServedReplica* replica = port_.replicas.find_replica(id);
   if (replica != nullptr && replica->is_complete) return;
   if (replica == nullptr || !has_same_bytes(replica->content, request.content)) {
-    cancel_download(id);
-    replica = &table_.put_replica(
-        id, {.content = request.content, .incoming = std::make_unique<IncomingFile>(request.path, request.content)});
+    remove_download(id);
+    replica = &port_.replicas.put_replica(id, {request.content, std::make_shared<FileLocation>(request.path)});
+    partials_[id].disk = std::make_shared<DiskState>(IncomingFile(request.path, request.content));
+    ++disk_queues_.try_emplace(id, asio::make_strand(port_.disk_context)).first->second.reference_count;
   }
-  replica->is_downloading = true;
-  table_.wake_waiters(id);
-  const auto [position, is_new] = downloads_.try_emplace(id, ActiveDownload{.started_at_us = get_time_us()});
-  ActiveDownload& download = position->second;
-  const bool has_new_source = is_new || download.request.source_address != request.source_address;
-  download.request = std::move(request);
+  request.path = replica->location->path;
+  PartialReplica& partial = partials_.at(id);
+  if (partial.is_ending) {
+    partial.deferred_request = std::move(request);
+    return;
+  }
+  const bool is_new = !std::exchange(replica->is_downloading, true);
+  if (is_new) partial.started_at_us = get_time_us();
+  port_.replicas.wake_waiters(id);
+  const bool has_new_source = is_new || partial.request.source_address != request.source_address;
+  partial.request = std::move(request);
   if (!has_new_source) return;
-  detach_source(download);
-  if (!download.request.source_address.empty()) request_bytes(download);
+  detach_stream(partial);
+  if (!partial.request.source_address.empty()) request_bytes(partial);
 }
 
-void DownloadManager::request_bytes(ActiveDownload& download) {
-  const ObjectId id = download.request.id;
-  const absl::StatusOr<StreamId> stream =
-      pool_.open_stream(download.request.source_address, table_.find_replica(id)->incoming->make_request(id),
-                        {.on_bytes = [this, id](std::string_view bytes) { return append_bytes(id, bytes); },
-                         .on_end = [this, id](const absl::Status& status) { end_download(id, status).IgnoreError(); }});
-  if (!stream.ok()) return end_download(id, stream.status()).IgnoreError();
-  download.stream = *stream;
+void DownloadManager::attach_stream(PartialReplica& partial) {
+  const ObjectId id = partial.request.id;
+  const auto post_block = [this, id, disk = partial.disk, strand = disk_queues_.at(id).strand](DiskBlock block) {
+    asio::post(strand, [this, id, disk, block = std::move(block)] { write_block(id, *disk, block); });
+  };
+  partial.stream = std::make_shared<IncomingStream>(
+      id, std::make_shared<BlockAssembler>(partial.next_offset, partial.request.content.size_bytes, post_block));
 }
 
-void DownloadManager::detach_source(ActiveDownload& download) {
-  pool_.cancel_stream(std::exchange(download.stream, 0));
-  download.push_serial = 0;
+void DownloadManager::request_bytes(PartialReplica& partial) {
+  attach_stream(partial);
+  partial.fetcher = std::make_shared<RangeFetcher>(
+      port_, partial.request, partial.next_offset, partial.stream->assembler,
+      [this, stream = partial.stream](const absl::Status& status) { end_stream(*stream, status); });
+  partial.fetcher->request_ranges(port_.replicas.find_replica(partial.request.id)->readable_bytes);
 }
 
-void DownloadManager::cancel_download(const ObjectId& id) {
-  if (auto node = downloads_.extract(id)) {
-    detach_source(node.mapped());
-    table_.find_replica(id)->is_downloading = false;
+DownloadManager::Push DownloadManager::begin_push(const ObjectId& id) {
+  const auto position = partials_.find(id);
+  if (position == partials_.end() || !port_.replicas.find_replica(id)->is_downloading) return {};
+  PartialReplica& partial = position->second;
+  if (partial.is_ending || !partial.request.source_address.empty()) return {};
+  detach_stream(partial);
+  attach_stream(partial);
+  return {partial.stream, partial.next_offset};
+}
+
+void DownloadManager::close_stream(PartialReplica& partial) {
+  partial.next_offset = partial.stream->assembler->close();
+  if (partial.fetcher) std::exchange(partial.fetcher, nullptr)->stop_requests();
+}
+
+void DownloadManager::detach_stream(PartialReplica& partial) {
+  if (partial.stream == nullptr) return;
+  if (!partial.is_ending) close_stream(partial);
+  const ObjectId& id = partial.request.id;
+  std::exchange(partial.stream, nullptr)->outcome =
+      absl::NotFoundError("the worker no longer expects this push of " + describe_object(id));
+  port_.replicas.wake_waiters(id);
+}
+
+void DownloadManager::remove_download(const ObjectId& id, std::shared_ptr<void> token) {
+  const auto queue = disk_queues_.find(id);
+  if (queue == disk_queues_.end()) return;
+  std::shared_ptr<DiskState> disk;
+  if (auto partial = partials_.extract(id)) {
+    detach_stream(partial.mapped());
+    disk = partial.mapped().disk;
+  } else {
+    ++queue->second.reference_count;
+  }
+  asio::post(queue->second.strand, [this, id, disk, token = std::move(token)] {
+    if (disk) disk->file.discard_bytes();
+    const std::lock_guard lock(port_.mutex);
+    release_disk_queue(id);
+  });
+}
+
+void DownloadManager::release_disk_queue(const ObjectId& id) {
+  if (--disk_queues_.at(id).reference_count == 0) disk_queues_.erase(id);
+}
+
+DownloadManager::PartialReplica* DownloadManager::find_partial(const ObjectId& id, const DiskState& disk) {
+  const auto position = partials_.find(id);
+  return position != partials_.end() && position->second.disk.get() == &disk ? &position->second : nullptr;
+}
+
+void DownloadManager::mark_relayed(const ObjectId& id) {
+  const PartialReplica& partial = partials_.at(id);
+  partial.disk->is_relayed = true;
+  if (partial.stream == nullptr) return;
+  partial.stream->assembler->set_flush_threshold(
+      std::max(kMaxChunkBytes, partial.request.content.size_bytes / kMaxRelayedBlockCount));
+}
+
+void DownloadManager::write_block(const ObjectId& id, DiskState& disk, const DiskBlock& block) {
+  if (!disk.write_error.ok()) return;
+  const bool is_large = block.get_offset() + block.get_bytes().size() >= kMaxBlockBytes;
+  disk.write_error = disk.file.append_bytes(block.get_bytes(), port_.bypasses_cache && is_large && !disk.is_relayed);
+  const std::lock_guard lock(port_.mutex);
+  PartialReplica* const partial = find_partial(id, disk);
+  if (partial == nullptr) return;
+  port_.replicas.find_replica(id)->readable_bytes = disk.file.get_size();
+  port_.replicas.wake_waiters(id);
+  if (disk.write_error.ok()) {
+    if (partial->fetcher) partial->fetcher->request_ranges(disk.file.get_size());
+    return;
+  }
+  // The download may have begun to wait for a push since it received this block.
+  if (partial->stream == nullptr) attach_stream(*partial);
+  end_stream(*partial->stream, disk.write_error);
+}
+
+void DownloadManager::end_stream(const IncomingStream& stream, const absl::Status& status) {
+  if (stream.outcome) return;
+  PartialReplica& partial = partials_.at(stream.id);
+  if (std::exchange(partial.is_ending, true)) return;
+  close_stream(partial);
+  asio::post(disk_queues_.at(stream.id).strand,
+             [this, request = partial.request, disk = partial.disk, status] { finish_file(request, *disk, status); });
+}
+
+void DownloadManager::finish_file(const Download& request, DiskState& disk, absl::Status status) {
+  if (!disk.write_error.ok() && !absl::IsDataLoss(status)) status = disk.write_error;
+  disk.write_error = absl::OkStatus();
+  if (status.ok()) status = disk.file.verify_content();
+  absl::StatusOr<FileDescriptor> verified_file = status.ok() ? open_file(request.path, O_RDONLY) : FileDescriptor();
+  // A writable descriptor would prevent a lease on a verified file, and its execution.
+  if (status.ok() || absl::IsDataLoss(status)) disk.file.discard_bytes();
+  if (!verified_file.ok()) status = absl::InternalError(verified_file.status().message());
+  const std::lock_guard lock(port_.mutex);
+  if (PartialReplica* const partial = find_partial(request.id, disk)) {
+    partial->next_offset = disk.file.get_size();
+    report_outcome(*partial, status, std::move(verified_file).value_or(FileDescriptor()));
   }
 }
 
-absl::Status DownloadManager::append_bytes(const ObjectId& id, std::string_view bytes) {
-  bytes_received_ += bytes.size();
-  table_.wake_waiters(id);
-  return table_.find_replica(id)->incoming->append_bytes(bytes);
-}
-
-absl::Status DownloadManager::end_download(ObjectId id, absl::Status status) {
-  const Download request = downloads_.at(id).request;
-  cancel_download(id);
-  table_.wake_waiters(id);
-  ServedReplica& replica = *table_.find_replica(id);
-  if (status.ok()) status = replica.incoming->verify_content();
+void DownloadManager::report_outcome(PartialReplica& partial, const absl::Status& status,
+                                     FileDescriptor verified_file) {
+  const Download request = partial.request;
+  const ObjectId& id = request.id;
+  partial.is_ending = false;
+  std::exchange(partial.stream, nullptr)->outcome = status;
+  port_.replicas.wake_waiters(id);
+  ServedReplica& replica = *port_.replicas.find_replica(id);
+  replica.is_downloading = false;
   if (status.ok()) {
+    log_debug("downloaded job={} object={} size_bytes={} source={} seconds={:.3f}", id.job, id.object,
+              request.content.size_bytes, request.source_address, to_seconds(get_time_us() - partial.started_at_us));
     replica.is_complete = true;
-    replica.incoming->reopen_read_only();
-    callbacks_.on_download_finished(id, request.fetch_id);
-    return status;
+    replica.location = make_open_location(std::move(verified_file));
+    partials_.erase(id);
+    release_disk_queue(id);
+    return port_.callbacks.on_download_finished(id, request.fetch_id);
   }
-  if (absl::IsDataLoss(status)) {
-    replica.incoming->discard_bytes();
-    ++replica.corruption_count;
-  }
+  replica.readable_bytes = partial.next_offset;
+  replica.corruption_count += absl::IsDataLoss(status);
   log_info("download of {} failed: {}", describe_object(id), get_message(status));
-  pb::FetchFailed failure;
-  to_proto(id, failure.mutable_id());
-  failure.set_fetch_id(request.fetch_id);
-  failure.set_cause(get_cause(status));
-  failure.set_source_worker_id(request.source_worker_id);
-  callbacks_.on_download_failed(failure);
-  return status;
+  port_.callbacks.on_download_failed(make_failure(request, status));
+  if (partial.deferred_request) start_download(*std::exchange(partial.deferred_request, std::nullopt));
 }
 
 void DownloadManager::report_progress() {
-  if (!callbacks_.on_download_progress) return;
   const TimeUs now_us = get_time_us();
-  for (const auto& [id, download] : downloads_) {
-    if (now_us - download.started_at_us < options_.progress_interval_us) continue;
-    callbacks_.on_download_progress(id, download.request.fetch_id, table_.find_replica(id)->get_readable_bytes());
+  for (auto& [id, partial] : partials_) {
+    const ServedReplica& replica = *port_.replicas.find_replica(id);
+    if (!replica.is_downloading || now_us - partial.started_at_us < port_.options.progress_interval_us) continue;
+    // A partial block is unaligned, which is worth it only if no block has filled for a whole interval.
+    const bool has_stalled = std::exchange(partial.reported_bytes, replica.readable_bytes) == replica.readable_bytes;
+    if (has_stalled && partial.stream) partial.stream->assembler->flush_block();
+    if (port_.callbacks.on_download_progress) {
+      port_.callbacks.on_download_progress(id, partial.request.fetch_id, replica.readable_bytes);
+    }
   }
-}
-
-std::optional<DownloadManager::PushHandle> DownloadManager::begin_push(const ObjectId& id) {
-  const auto position = downloads_.find(id);
-  if (position == downloads_.end() || !position->second.request.source_address.empty()) return std::nullopt;
-  detach_source(position->second);
-  position->second.push_serial = ++last_push_serial_;
-  return PushHandle{id, last_push_serial_};
-}
-
-absl::Status DownloadManager::append_push(const PushHandle& push, std::string_view bytes) {
-  if (!is_current(push)) return make_stale_push_error(push.id);
-  const absl::Status status = append_bytes(push.id, bytes);
-  return status.ok() ? status : end_download(push.id, status);
-}
-
-absl::Status DownloadManager::end_push(const PushHandle& push, const absl::Status& status) {
-  return is_current(push) ? end_download(push.id, status) : make_stale_push_error(push.id);
-}
-
-bool DownloadManager::is_current(const PushHandle& push) const {
-  const auto position = downloads_.find(push.id);
-  return position != downloads_.end() && position->second.push_serial == push.serial;
 }
 
 }  // namespace handoff

@@ -1,61 +1,81 @@
 #pragma once
 
-#include <atomic>
-#include <map>
+#include <asio/strand.hpp>
 
-#include "transfer/peer_pool.h"
-#include "transfer/replica_table.h"
+#include "transfer/incoming_file.h"
+#include "transfer/range_fetcher.h"
 
 namespace handoff {
 
-// Fills partial replicas, from peers or from pushes, and reports the outcomes. Only the counter is thread-safe.
+// The bytes from one peer, or of one push, into a download. A change of source or a removal closes it.
+struct IncomingStream {
+  const ObjectId id;
+  const std::shared_ptr<BlockAssembler> assembler;
+  std::optional<absl::Status> outcome;  // Set once the download has no more use for it. Guarded by the port's mutex.
+};
+
+// Fills partial replicas, from peers or from pushes, and reports the outcomes. Network threads receive the bytes, and
+// disk threads write and hash them. Calls require the port's mutex.
 class DownloadManager {
  public:
-  // Identifies one push. A later push, a change of source or a removal invalidates it.
-  struct PushHandle {
-    ObjectId id;
-    uint64_t serial = 0;
-  };
+  explicit DownloadManager(PortState& port) : port_(port) {}
 
-  DownloadManager(asio::io_context& io_context, const TlsContext& tls, const DataPortOptions& options,
-                  const DataPortCallbacks& callbacks, ReplicaTable& table);
-
-  void start_download(Download download);
-  // Runs no callback. Ignores a replica that has no download.
-  void cancel_download(const ObjectId& id);
+  void start_download(Download request);
+  // Forgets a download, running or failed, without a callback. `token` is released once the file is closed.
+  void remove_download(const ObjectId& id, std::shared_ptr<void> token = nullptr);
   // Call once per progress interval.
   void report_progress();
+  // Makes a download's bytes readable soon after they arrive, and keeps them in the page cache.
+  void mark_relayed(const ObjectId& id);
 
-  // Returns nullopt unless the replica's download expects a push.
-  std::optional<PushHandle> begin_push(const ObjectId& id);
-  // An error ends the push.
-  absl::Status append_push(const PushHandle& push, std::string_view bytes);
-  // Verifies the replica if `status` is OK, and returns the outcome.
-  absl::Status end_push(const PushHandle& push, const absl::Status& status);
-
-  uint64_t get_bytes_received() const { return bytes_received_; }
+  struct Push {
+    std::shared_ptr<IncomingStream> stream;  // Null unless the replica's download expects a push.
+    uint64_t offset = 0;
+  };
+  Push begin_push(const ObjectId& id);
+  // Verifies the replica if `status` is OK. Later sets the stream's outcome and wakes the replica's waiters.
+  void end_stream(const IncomingStream& stream, const absl::Status& status);
 
  private:
-  struct ActiveDownload {
+  // Only for the replica's strand.
+  struct DiskState {
+    IncomingFile file;
+    absl::Status write_error;  // Later blocks are dropped until the stream has ended.
+    std::atomic<bool> is_relayed = false;
+  };
+  struct PartialReplica {
     Download request;
+    std::shared_ptr<DiskState> disk;
+    std::shared_ptr<IncomingStream> stream;
+    std::shared_ptr<RangeFetcher> fetcher;  // Set while a peer feeds `stream`.
+    uint64_t next_offset = 0;               // Where the next stream starts.
+    uint64_t reported_bytes = 0;
     TimeUs started_at_us = 0;
-    StreamId stream = 0;       // Non-zero while a peer is the source.
-    uint64_t push_serial = 0;  // Non-zero once a push has begun.
+    bool is_ending = false;                    // `stream` has ended, and the disk thread has not reported yet.
+    std::optional<Download> deferred_request;  // Arrived while is_ending.
+  };
+  // Orders the disk calls for one id, also those of a removed download before those of its successor.
+  struct DiskQueue {
+    asio::strand<asio::io_context::executor_type> strand;
+    size_t reference_count = 0;
   };
 
-  void request_bytes(ActiveDownload& download);
-  void detach_source(ActiveDownload& download);
-  absl::Status append_bytes(const ObjectId& id, std::string_view bytes);
-  absl::Status end_download(ObjectId id, absl::Status status);
-  bool is_current(const PushHandle& push) const;
+  void attach_stream(PartialReplica& partial);
+  void request_bytes(PartialReplica& partial);
+  void close_stream(PartialReplica& partial);
+  void detach_stream(PartialReplica& partial);
+  void report_outcome(PartialReplica& partial, const absl::Status& status, FileDescriptor verified_file);
+  // Returns null if the download that owns `disk` was removed.
+  PartialReplica* find_partial(const ObjectId& id, const DiskState& disk);
+  void release_disk_queue(const ObjectId& id);
 
-  const DataPortOptions& options_;
-  const DataPortCallbacks& callbacks_;
-  ReplicaTable& table_;
-  PeerPool pool_;
-  std::map<ObjectId, ActiveDownload> downloads_;  // The replicas with is_downloading.
-  uint64_t last_push_serial_ = 0;
-  std::atomic<uint64_t> bytes_received_ = 0;
+  // These run on the replica's strand, without the mutex.
+  void write_block(const ObjectId& id, DiskState& disk, const DiskBlock& block);
+  void finish_file(const Download& request, DiskState& disk, absl::Status status);
+
+  PortState& port_;
+  std::map<ObjectId, PartialReplica> partials_;
+  std::map<ObjectId, DiskQueue> disk_queues_;
 };
 
 }  // namespace handoff

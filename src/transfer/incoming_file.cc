@@ -2,11 +2,15 @@
 
 #include <fmt/format.h>
 
+#include "base/sparse_writer.h"
+#include "transfer/disk_block.h"
+#include "transfer/wire.h"
+
 namespace handoff {
 
 absl::Status IncomingFile::create_file() {
   // An existing file is unlinked instead of truncated, because it may have other hard links.
-  constexpr int kFlags = O_RDWR | O_CREAT | O_EXCL;
+  constexpr int kFlags = O_WRONLY | O_CREAT | O_EXCL;
   absl::StatusOr<FileDescriptor> file = open_file(path_, kFlags, kUserFileMode);
   if (!file.ok()) {
     HANDOFF_RETURN_IF_ERROR(get_errno(file.status()) == ENOENT ? make_directories(path_.parent_path())
@@ -18,17 +22,25 @@ absl::Status IncomingFile::create_file() {
   return absl::OkStatus();
 }
 
-absl::Status IncomingFile::write_bytes(std::string_view bytes) {
+absl::Status IncomingFile::write_bytes(std::string_view bytes, bool bypasses_cache) {
   if (!file_.is_open()) HANDOFF_RETURN_IF_ERROR(create_file());
-  const absl::Status status = write_all_at(file_.get(), bytes, size_bytes_);
+  absl::Status status;
+  size_t direct_bytes = 0;
+  if (bypasses_cache && size_bytes_ % kDirectAlignmentBytes == 0 && ::fcntl(file_.get(), F_SETFL, O_DIRECT) == 0) {
+    direct_bytes = bytes.size() - bytes.size() % kDirectAlignmentBytes;
+    status = append_with_holes(file_.get(), bytes.substr(0, direct_bytes), size_bytes_);
+    ::fcntl(file_.get(), F_SETFL, 0);
+  }
+  if (status.ok()) status = append_with_holes(file_.get(), bytes.substr(direct_bytes), size_bytes_ + direct_bytes);
   return add_context(status, path_.native());
 }
 
-absl::Status IncomingFile::append_bytes(std::string_view bytes) {
+absl::Status IncomingFile::append_bytes(std::string_view bytes, bool bypasses_cache) {
   if (bytes.size() > content_.size_bytes - size_bytes_) {
     return absl::DataLossError(fmt::format("received more than size_bytes={}", content_.size_bytes));
   }
-  if (const absl::Status status = write_bytes(bytes); !status.ok()) return absl::InternalError(status.message());
+  if (const absl::Status status = write_bytes(bytes, bypasses_cache); !status.ok())
+    return absl::InternalError(status.message());
   hasher_.add_bytes(bytes);
   size_bytes_ += bytes.size();
   return absl::OkStatus();
@@ -44,18 +56,8 @@ absl::Status IncomingFile::verify_content() {
   return append_bytes({});  // Creates the file of an empty object.
 }
 
-void IncomingFile::reopen_read_only() {
-  if (absl::StatusOr<FileDescriptor> file = open_file(path_, O_RDONLY); file.ok()) file_ = *std::move(file);
-}
-
 pb::DataMessage IncomingFile::make_request(const ObjectId& id) const {
-  pb::DataMessage message;
-  pb::ReadReplica* const request = message.mutable_read_replica();
-  request->set_job(id.job);
-  request->set_object(id.object);
-  to_proto(content_, request->mutable_content());
-  request->set_offset(size_bytes_);
-  return message;
+  return make_read_request(id, content_, size_bytes_);
 }
 
 }  // namespace handoff

@@ -10,31 +10,27 @@
 namespace handoff {
 
 // A file that is written in order and hashed on the way. It is created with the first bytes, so a queued download
-// holds no descriptor. Errors are kInternal for the disk and kDataLoss for bytes that do not match the content.
+// holds no descriptor. Blocks of zeros become holes. Errors are kInternal for the disk and kDataLoss for bytes that do
+// not match the content.
 class IncomingFile {
  public:
   IncomingFile(std::filesystem::path path, const ObjectContent& content) : path_(std::move(path)), content_(content) {}
 
-  // Appends nothing after an error.
-  absl::Status append_bytes(std::string_view bytes);
+  // Appends nothing after an error. `bypasses_cache` selects O_DIRECT, and requires the bytes of a DiskBlock.
+  absl::Status append_bytes(std::string_view bytes, bool bypasses_cache = false);
   // Checks the size and the checksum.
   absl::Status verify_content();
-  // Exchanges the descriptor for a read-only one if it can. A writable one prevents a lease on the file and its
-  // execution.
-  void reopen_read_only();
-  // Continues at offset 0, in a new file.
+  // Closes the file. Further bytes start at offset 0, in a new file.
   void discard_bytes() { *this = IncomingFile(std::move(path_), content_); }
 
   // Returns the request for the remaining bytes.
   pb::DataMessage make_request(const ObjectId& id) const;
 
   uint64_t get_size() const { return size_bytes_; }
-  // Readable. Valid once there are bytes.
-  int get_descriptor() const { return file_.get(); }
 
  private:
   absl::Status create_file();
-  absl::Status write_bytes(std::string_view bytes);
+  absl::Status write_bytes(std::string_view bytes, bool bypasses_cache);
 
   std::filesystem::path path_;
   ObjectContent content_;

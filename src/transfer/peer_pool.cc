@@ -94,6 +94,8 @@ void PeerPool::handle_frame(Peer& peer, std::string_view bytes) {
     remove_stream(peer, frame->stream).on_end(add_context(get_end_status(frame->message.end()), peer.name));
   } else if (frame->message.kind_case() == pb::DataMessage::kPushOffset && callbacks.on_push_offset) {
     callbacks.on_push_offset(frame->message.push_offset());
+  } else if (frame->message.has_send_limit() && callbacks.on_send_limit) {
+    callbacks.on_send_limit(frame->message.send_limit());
   } else {
     fail_peer(peer, absl::UnavailableError("unexpected data port frame"));
   }

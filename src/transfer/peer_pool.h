@@ -16,6 +16,7 @@ struct StreamCallbacks {
   std::function<absl::Status(std::string_view bytes)> on_bytes;  // An error cancels the stream and goes to on_end.
   std::function<void(const absl::Status& status)> on_end;
   std::function<void(uint64_t offset)> on_push_offset;
+  std::function<void(uint64_t offset)> on_send_limit;
 };
 
 // The connecting side of data port connections: one connection for each address, with any number of streams.

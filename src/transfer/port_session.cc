@@ -13,9 +13,13 @@ constexpr int kKeepAlivesPerSilenceTimeout = 8;
 
 }  // namespace
 
-PortSession::PortSession(asio::io_context& io_context, PortState& port, std::shared_ptr<Connection> connection,
-                         std::function<void(PortSession*)> on_closed)
-    : io_context_(io_context), port_(port), connection_(std::move(connection)), on_closed_(std::move(on_closed)) {
+PortSession::PortSession(asio::io_context& io_context, PortState& port, DownloadManager& downloads,
+                         std::shared_ptr<Connection> connection, std::function<void(PortSession*)> on_closed)
+    : io_context_(io_context),
+      port_(port),
+      downloads_(downloads),
+      connection_(std::move(connection)),
+      on_closed_(std::move(on_closed)) {
   connection_->set_callbacks({.on_frame = [this](std::string_view frame) { handle_frame(frame); },
                               .on_drained = [this] { send_batch(); },
                               .on_closed = [this](const absl::Status& cause) { close_session(cause); }});
@@ -28,16 +32,17 @@ void PortSession::handle_frame(std::string_view bytes) {
   const auto position = streams_.find(id);
   if (frame->is_chunk || frame->message.has_end()) {
     if (position == streams_.end()) return;
-    if (const std::optional<absl::Status> end = position->second->handle_input(*frame)) {
+    if (const std::optional<absl::Status> end = position->second.stream->handle_input(*frame)) {
       end_stream(id, *end);
       schedule_send();
     }
   } else if (frame->message.has_cancel()) {
     if (position == streams_.end()) return;
-    position->second->abort(absl::CancelledError("cancelled by the peer"));
+    position->second.stream->abort(absl::CancelledError("cancelled by the peer"));
     streams_.erase(position);
   } else if (id != 0) {
-    std::unique_ptr<ServedStream> stream = ServedStream::create(port_, *connection_, frame->message);
+    std::unique_ptr<ServedStream> stream =
+        ServedStream::create({port_, downloads_, *connection_, id, make_wake_function(id)}, frame->message);
     if (!stream || position != streams_.end()) {
       return close_session(absl::UnavailableError(fmt::format("invalid request for stream={}", id)));
     }
@@ -50,7 +55,7 @@ void PortSession::close_session(const absl::Status& cause) {
   const auto self = shared_from_this();
   log_debug("data connection from {}: {}", format_address(connection_->get_peer_address()), get_message(cause));
   connection_->close();
-  for (const auto& [id, stream] : std::exchange(streams_, {})) stream->abort(cause);
+  for (const auto& [id, entry] : std::exchange(streams_, {})) entry.stream->abort(cause);
   on_closed_(this);
 }
 
@@ -63,9 +68,11 @@ void PortSession::check_streams(TimeUs interval_us) {
   if (streams_.empty()) return;
   const TimeUs silence_us = silence_.add_interval(*connection_, interval_us);
   for (auto position = streams_.begin(); position != streams_.end();) {
-    const auto& [id, stream] = *position++;
-    if (const absl::Status status = stream->check_timeout(silence_us); !status.ok()) {
-      stream->abort(status);
+    const auto& [id, entry] = *position++;
+    if (const absl::Status status = entry.stream->check_timeout(silence_us); status.ok()) {
+      mark_ready(id);
+    } else {
+      entry.stream->abort(status);
       end_stream(id, status);
     }
   }
@@ -76,7 +83,17 @@ void PortSession::check_streams(TimeUs interval_us) {
   schedule_send();
 }
 
+std::function<void()> PortSession::make_wake_function(StreamId id) {
+  return [&io_context = io_context_, weak_self = weak_from_this(), id] {
+    asio::post(io_context, [weak_self, id] {
+      if (const auto self = weak_self.lock()) self->mark_ready(id);
+    });
+  };
+}
+
 void PortSession::mark_ready(StreamId id) {
+  const auto position = streams_.find(id);
+  if (position == streams_.end() || std::exchange(position->second.is_ready, true)) return;
   ready_streams_.push_back(id);
   schedule_send();
 }
@@ -98,15 +115,13 @@ void PortSession::send_batch() {
     if (const auto position = streams_.find(id); position != streams_.end()) {
       // Whole chunks keep the receiver's writes aligned to pages.
       const size_t chunk_count = (kSendBatchBytes - batch_bytes + kMaxChunkBytes - 1) / kMaxChunkBytes;
-      const StreamStep step = position->second->advance(chunk_count * kMaxChunkBytes);
+      const StreamStep step = position->second.stream->advance(chunk_count * kMaxChunkBytes);
       batch_bytes += step.sent_bytes;
       turn_bytes_ += step.sent_bytes;
       if (step.end) {
         end_stream(id, *step.end);
       } else if (step.sent_bytes == 0) {
-        port_.replicas.add_waiter(position->second->get_awaited_object(), [weak_self = weak_from_this(), id] {
-          if (const auto self = weak_self.lock()) self->mark_ready(id);
-        });
+        position->second.is_ready = false;
       } else if (turn_bytes_ < kMaxTurnBytes) {
         continue;
       } else {

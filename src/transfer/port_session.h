@@ -14,27 +14,34 @@ namespace handoff {
 class PortSession : public std::enable_shared_from_this<PortSession> {
  public:
   // `on_closed` runs once, from the io_context, and drops the session.
-  PortSession(asio::io_context& io_context, PortState& port, std::shared_ptr<Connection> connection,
-              std::function<void(PortSession*)> on_closed);
+  PortSession(asio::io_context& io_context, PortState& port, DownloadManager& downloads,
+              std::shared_ptr<Connection> connection, std::function<void(PortSession*)> on_closed);
 
   // Sends keep-alives and enforces timeouts. Call once per `interval_us`.
   void check_streams(TimeUs interval_us);
 
  private:
+  struct Entry {
+    std::unique_ptr<ServedStream> stream;
+    bool is_ready = false;  // It is in ready_streams_.
+  };
+
   void handle_frame(std::string_view bytes);
   void close_session(const absl::Status& cause);
   void end_stream(StreamId id, const absl::Status& status);
+  std::function<void()> make_wake_function(StreamId id);
   void mark_ready(StreamId id);
   void schedule_send();
   void send_batch();
 
   asio::io_context& io_context_;
   PortState& port_;
+  DownloadManager& downloads_;
   const std::shared_ptr<Connection> connection_;
   const std::function<void(PortSession*)> on_closed_;
-  std::map<StreamId, std::unique_ptr<ServedStream>> streams_;  // Each is in ready_streams_ or is a waiter of the table.
-  std::deque<StreamId> ready_streams_;                         // May name streams that have ended.
-  size_t turn_bytes_ = 0;                                      // Sent by the first ready stream in its present turn.
+  std::map<StreamId, Entry> streams_;
+  std::deque<StreamId> ready_streams_;  // May name streams that have ended.
+  size_t turn_bytes_ = 0;               // Sent by the first ready stream in its present turn.
   SilenceMeter silence_;
   TimeUs keep_alive_at_us_ = 0;
   bool is_send_scheduled_ = false;

@@ -4,6 +4,11 @@
 
 namespace handoff {
 
+std::shared_ptr<const FileLocation> make_open_location(FileDescriptor file) {
+  const std::string path = fmt::format("/proc/self/fd/{}", file.get());
+  return std::make_shared<FileLocation>(path, std::move(file));
+}
+
 bool has_same_bytes(const ObjectContent& left, const ObjectContent& right) {
   return left.size_bytes == right.size_bytes && left.checksum == right.checksum;
 }
@@ -23,9 +28,9 @@ std::optional<ObjectId> ReplicaTable::select_replica(const ObjectId& id, const O
     const auto& [candidate_id, replica] = *position;
     if (!replica.is_available() || !has_same_bytes(replica.content, content)) continue;
     if (replica.is_complete) return candidate_id;
-    if (!best_id || replica.get_readable_bytes() > best_bytes) {
+    if (!best_id || replica.readable_bytes > best_bytes) {
       best_id = candidate_id;
-      best_bytes = replica.get_readable_bytes();
+      best_bytes = replica.readable_bytes;
     }
   }
   return best_id;

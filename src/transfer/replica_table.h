@@ -8,21 +8,30 @@
 #include <utility>
 #include <vector>
 
-#include "transfer/incoming_file.h"
+#include "base/file_descriptor.h"
+#include "protocol/ids.h"
 
 namespace handoff {
 
+// Where a replica or a log can be read. Immutable, so a reader can tell by its address whether the file has moved.
+struct FileLocation {
+  std::string path;  // A std::filesystem::path would take several times the memory.
+  FileDescriptor file;
+};
+
+// Returns a location that owns `file`, and stays valid when the file is renamed or unlinked.
+std::shared_ptr<const FileLocation> make_open_location(FileDescriptor file);
+
 struct ServedReplica {
   ObjectContent content;
-  std::string path;  // Of a replica without `incoming`. A std::filesystem::path would take several times the memory.
-  std::unique_ptr<IncomingFile> incoming;  // From the start of a download until DataPort::add_replica.
+  std::shared_ptr<const FileLocation> location;
+  uint64_t readable_bytes = 0;
   bool is_complete = false;
   bool is_downloading = false;
   uint32_t corruption_count = 0;  // Times that the bytes received so far were discarded.
 
   // Whether it has the bytes or is getting them.
   bool is_available() const { return is_complete || is_downloading; }
-  uint64_t get_readable_bytes() const { return is_complete ? content.size_bytes : incoming->get_size(); }
 };
 
 // Compares size and checksum. Identical bytes may be a file in one attempt and a directory in another.

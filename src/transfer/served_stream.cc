@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/units.h"
+#include "transfer/file_sender.h"
 
 namespace handoff {
 namespace {
@@ -13,7 +14,7 @@ constexpr TimeUs kLogDrainTimeoutUs = 10 * kSecond;
 
 class PortStream : public ServedStream {
  public:
-  PortStream(PortState& port, Connection& connection, StreamId id) : port_(port), connection_(connection), id_(id) {}
+  explicit PortStream(StreamContext context) : context_(std::move(context)) {}
 
  protected:
   // Waits, or ends the stream with `error` once it has been blocked for `timeout_us`.
@@ -23,52 +24,83 @@ class PortStream : public ServedStream {
     return {.end = std::move(error)};
   }
 
-  PortState& port_;
-  Connection& connection_;
-  const StreamId id_;
+  FileSender make_sender(uint64_t offset) const {
+    return {port_, context_.connection, context_.id, offset, context_.wake};
+  }
+
+  const StreamContext context_;
+  PortState& port_ = context_.port;
   std::optional<TimeUs> blocked_since_us_;
 };
 
 // Looks its replica up, and opens its file, in every step. It therefore never keeps a deleted replica open.
 class ReplicaStream final : public PortStream {
  public:
-  ReplicaStream(PortState& port, Connection& connection, StreamId id, const pb::ReadReplica& request)
-      : PortStream(port, connection, id),
+  ReplicaStream(StreamContext context, const pb::ReadReplica& request)
+      : PortStream(std::move(context)),
         replica_id_{request.job(), request.object()},
         content_(from_proto(request.content())),
-        offset_(request.offset()) {}
-
-  ObjectId get_awaited_object() const override { return replica_id_; }
+        end_offset_(request.has_end_offset() ? request.end_offset() : content_.size_bytes),
+        sender_(make_sender(request.offset())) {}
 
   StreamStep advance(size_t max_bytes) override {
+    std::unique_lock lock(port_.mutex);
+    if (const std::optional<StreamStep> step = check_replica()) {
+      if (!step->end) port_.replicas.add_waiter(replica_id_, context_.wake);
+      return *step;
+    }
+    const ServedReplica replica = *port_.replicas.find_replica(replica_id_);
+    lock.unlock();
+
+    absl::StatusOr<size_t> sent_bytes = 0;
+    if (const uint64_t end_offset = std::min(replica.readable_bytes, end_offset_); sender_.get_offset() < end_offset) {
+      sent_bytes = sender_.send_bytes(replica.location, end_offset, max_bytes);
+    }
+    if (!sent_bytes.ok()) return {.end = report_read_error(replica, sent_bytes.status())};
+    port_.bytes_sent += *sent_bytes;
+    if (sender_.get_offset() < end_offset_) return {.sent_bytes = *sent_bytes};
+    if (end_offset_ < content_.size_bytes) return {*sent_bytes, absl::OkStatus()};
+    if (!replica.is_complete) return {.sent_bytes = *sent_bytes};
+    lock.lock();
+    if (port_.callbacks.on_replica_served) port_.callbacks.on_replica_served(replica_id_);
+    return {*sent_bytes, absl::OkStatus()};
+  }
+
+  absl::Status check_timeout(TimeUs) override {
+    // Keep-alives hide a blocked disk from the peer, which should turn to another holder.
+    const TimeUs read_time_us = sender_.add_interval(port_.options.progress_interval_us);
+    if (read_time_us < port_.options.silence_timeout_us) return absl::OkStatus();
+    return absl::UnavailableError(fmt::format("a disk read of {} has not returned after {}",
+                                              describe_object(replica_id_), format_duration(read_time_us)));
+  }
+
+ private:
+  // Returns nullopt if the replica is complete or has further bytes. Requires the port's mutex.
+  std::optional<StreamStep> check_replica() {
     const TimeUs wait_us = port_.options.replica_wait_us;
-    if (offset_ > content_.size_bytes) return {.end = make_not_found_error()};
+    if (sender_.get_offset() > end_offset_ || end_offset_ > content_.size_bytes) {
+      return StreamStep{.end = make_not_found_error()};
+    }
     if (get_time_us() >= port_.serving_deadline_us) {
       return wait_or_fail(wait_us, absl::UnavailableError("the worker holds no lease and serves no data"));
     }
     if (!corruption_count_ && !select_replica()) return wait_or_fail(wait_us, make_not_found_error());
     const ServedReplica* const replica = port_.replicas.find_replica(replica_id_);
-    if (replica == nullptr || !has_same_bytes(replica->content, content_)) return {.end = make_not_found_error()};
+    if (replica == nullptr || !has_same_bytes(replica->content, content_)) {
+      return StreamStep{.end = make_not_found_error()};
+    }
     if (replica->corruption_count != *corruption_count_) {
-      return {.end = absl::DataLossError(
-                  fmt::format("the relay received corrupt bytes of {}", describe_object(replica_id_)))};
+      return StreamStep{.end =
+                            absl::DataLossError("the relay received corrupt bytes of " + describe_object(replica_id_))};
     }
-    const uint64_t readable_bytes = replica->get_readable_bytes();
-    if (readable_bytes <= offset_ && !replica->is_available()) return wait_or_fail(wait_us, make_not_found_error());
+    const bool can_send = replica->is_complete || replica->readable_bytes > sender_.get_offset();
+    if (!can_send && !replica->is_available()) return wait_or_fail(wait_us, make_not_found_error());
     blocked_since_us_.reset();
-
-    StreamStep step;
-    if (readable_bytes > offset_) step.sent_bytes = std::min<uint64_t>(max_bytes, readable_bytes - offset_);
-    if (const absl::Status status = send_bytes(*replica, step.sent_bytes); !status.ok()) {
-      step.end = report_read_error(*replica, status);
-    } else if (replica->is_complete && offset_ == content_.size_bytes) {
-      step.end = absl::OkStatus();
-      if (port_.callbacks.on_replica_served) port_.callbacks.on_replica_served(replica_id_);
-    }
-    return step;
+    if (can_send) return std::nullopt;
+    context_.downloads.mark_relayed(replica_id_);
+    return StreamStep{};
   }
 
- private:
   bool select_replica() {
     const std::optional<ObjectId> id = port_.replicas.select_replica(replica_id_, content_);
     if (!id) return false;
@@ -77,25 +109,17 @@ class ReplicaStream final : public PortStream {
     return true;
   }
 
-  absl::Status send_bytes(const ServedReplica& replica, size_t size_bytes) {
-    if (size_bytes == 0) return absl::OkStatus();
-    FileDescriptor file;
-    if (!replica.incoming) {
-      HANDOFF_ASSIGN_OR_RETURN(file, open_file(replica.path, O_RDONLY | O_NONBLOCK));
-    }
-    const int descriptor = replica.incoming ? replica.incoming->get_descriptor() : file.get();
-    HANDOFF_RETURN_IF_ERROR(queue_chunks(connection_, id_, descriptor, &offset_, size_bytes));
-    port_.bytes_sent += size_bytes;
-    return absl::OkStatus();
-  }
-
   absl::Status report_read_error(const ServedReplica& replica, const absl::Status& error) {
     const std::string message = fmt::format("cannot read {}: {}", describe_object(replica_id_), get_message(error));
     log_warning("{}", message);
     // A lack of descriptors or memory says nothing about the replica.
     if (absl::IsResourceExhausted(error)) return absl::UnavailableError(message);
-    if (replica.is_complete && port_.callbacks.on_replica_unreadable)
+    const std::lock_guard lock(port_.mutex);
+    const ServedReplica* const current = port_.replicas.find_replica(replica_id_);
+    if (replica.is_complete && current != nullptr && current->location == replica.location &&
+        port_.callbacks.on_replica_unreadable) {
       port_.callbacks.on_replica_unreadable(replica_id_);
+    }
     return absl::NotFoundError(message);
   }
 
@@ -106,24 +130,28 @@ class ReplicaStream final : public PortStream {
 
   ObjectId replica_id_;
   const ObjectContent content_;
-  uint64_t offset_;
+  const uint64_t end_offset_;
+  FileSender sender_;
   std::optional<uint32_t> corruption_count_;  // The replica's, from when it was selected.
 };
 
 class LogFileStream final : public PortStream {
  public:
-  LogFileStream(PortState& port, Connection& connection, StreamId id, const pb::ReadLog& request)
-      : PortStream(port, connection, id), attempt_id_(from_proto(request.id())), follow_(request.follow()) {
-    if (const auto paths = port.log_paths.find(attempt_id_); paths != port.log_paths.end()) {
-      file_ = open_file(paths->second[request.is_stderr()], O_RDONLY | O_NONBLOCK);
+  LogFileStream(StreamContext context, const pb::ReadLog& request)
+      : PortStream(std::move(context)), attempt_id_(from_proto(request.id())), follow_(request.follow()) {
+    std::unique_lock lock(port_.mutex);
+    if (const auto paths = port_.log_paths.find(attempt_id_); paths != port_.log_paths.end()) {
+      const std::filesystem::path path = paths->second[request.is_stderr()];
+      lock.unlock();
+      // The command has the file open, so that its inode is in memory.
+      absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY | O_NONBLOCK);
+      file.ok() ? location_ = make_open_location(*std::move(file)) : location_ = file.status();
     }
   }
 
   StreamStep advance(size_t max_bytes) override {
-    const absl::StatusOr<size_t> sent_bytes = send_bytes(max_bytes);
-    if (!sent_bytes.ok()) return {.end = absl::NotFoundError(sent_bytes.status().message())};
-    if (*sent_bytes == 0 && final_size_bytes_) return {.end = absl::OkStatus()};
-    return {.sent_bytes = *sent_bytes};
+    const absl::StatusOr<StreamStep> step = send_bytes(max_bytes);
+    return step.ok() ? *step : StreamStep{.end = absl::NotFoundError(step.status().message())};
   }
 
   absl::Status check_timeout(TimeUs) override {
@@ -133,56 +161,59 @@ class LogFileStream final : public PortStream {
   }
 
  private:
-  bool is_running() const { return port_.log_paths.contains(attempt_id_); }
+  bool is_running() const {
+    const std::lock_guard lock(port_.mutex);
+    return port_.log_paths.contains(attempt_id_);
+  }
 
-  absl::StatusOr<size_t> send_bytes(size_t max_bytes) {
-    HANDOFF_RETURN_IF_ERROR(file_.status());
-    HANDOFF_ASSIGN_OR_RETURN(const uint64_t file_bytes, get_file_size(file_->get()));
-    if (!final_size_bytes_ && !(follow_ && is_running())) final_size_bytes_ = file_bytes;
-    const uint64_t end_offset = std::max(offset_, std::min(file_bytes, final_size_bytes_.value_or(file_bytes)));
-    const size_t size_bytes = std::min<uint64_t>(max_bytes, end_offset - offset_);
-    HANDOFF_RETURN_IF_ERROR(queue_chunks(connection_, id_, file_->get(), &offset_, size_bytes));
-    return size_bytes;
+  absl::StatusOr<StreamStep> send_bytes(size_t max_bytes) {
+    HANDOFF_RETURN_IF_ERROR(location_.status());
+    const bool is_final = !(follow_ && is_running());
+    HANDOFF_ASSIGN_OR_RETURN(const uint64_t file_bytes, get_file_size((*location_)->file.get()));
+    if (!final_size_bytes_ && is_final) final_size_bytes_ = file_bytes;
+    const uint64_t end_offset = std::min(file_bytes, final_size_bytes_.value_or(file_bytes));
+    if (sender_.get_offset() >= end_offset)
+      return final_size_bytes_ ? StreamStep{.end = absl::OkStatus()} : StreamStep{};
+    HANDOFF_ASSIGN_OR_RETURN(const size_t sent_bytes, sender_.send_bytes(*location_, end_offset, max_bytes));
+    return StreamStep{.sent_bytes = sent_bytes};
   }
 
   const AttemptId attempt_id_;
   const bool follow_;
-  absl::StatusOr<FileDescriptor> file_ = absl::NotFoundError("the attempt is not running");
-  uint64_t offset_ = 0;
+  absl::StatusOr<std::shared_ptr<const FileLocation>> location_ = absl::NotFoundError("the attempt is not running");
+  FileSender sender_ = make_sender(0);
   std::optional<uint64_t> final_size_bytes_;
 };
 
 class PushStream final : public PortStream {
  public:
-  PushStream(PortState& port, Connection& connection, StreamId id, const pb::PushReplica& request)
-      : PortStream(port, connection, id),
+  PushStream(StreamContext context, const pb::PushReplica& request)
+      : PortStream(std::move(context)),
         replica_id_(from_proto(request.id())),
         content_(from_proto(request.content())) {}
 
-  ObjectId get_awaited_object() const override { return push_ ? ObjectId() : replica_id_; }
-
   StreamStep advance(size_t) override {
-    if (push_) return {};
-    const ServedReplica* const replica = port_.replicas.find_replica(replica_id_);
-    if (replica != nullptr && has_same_bytes(replica->content, content_)) {
-      if (replica->is_complete) return {.end = absl::OkStatus()};
-      push_ = port_.downloads.begin_push(replica_id_);
-    }
-    if (!push_) {
-      return wait_or_fail(port_.options.replica_wait_us,
-                          absl::NotFoundError("the worker expects no push of " + describe_object(replica_id_)));
-    }
-    pb::DataMessage message;
-    message.set_push_offset(replica->get_readable_bytes());
-    queue_data_message(connection_, id_, std::move(message));
-    return {};
+    const std::lock_guard lock(port_.mutex);
+    const StreamStep step = push_ ? StreamStep{.end = push_->outcome} : begin_push();
+    if (step.end) return step;
+    port_.replicas.add_waiter(replica_id_, context_.wake);
+    if (push_) raise_send_limit();
+    return step;
   }
 
   std::optional<absl::Status> handle_input(const DataFrame& frame) override {
     if (!push_) return ServedStream::handle_input(frame);
-    if (!frame.is_chunk) return port_.downloads.end_push(*push_, absl::OkStatus());
-    const absl::Status status = port_.downloads.append_push(*push_, frame.chunk);
-    return status.ok() ? std::nullopt : std::optional(status);
+    port_.bytes_received += frame.chunk.size();
+    if (const uint64_t end_offset = std::min(send_limit_, content_.size_bytes);
+        frame.chunk.size() > end_offset - offset_) {
+      end_push(absl::DataLossError(fmt::format("received bytes past end_offset={}", end_offset)));
+    } else if (frame.is_chunk) {
+      push_->assembler->add_chunk(offset_, frame.chunk);
+      offset_ += frame.chunk.size();
+    } else {
+      end_push(absl::OkStatus());
+    }
+    return std::nullopt;
   }
 
   absl::Status check_timeout(TimeUs silence_us) override {
@@ -191,26 +222,61 @@ class PushStream final : public PortStream {
   }
 
   void abort(const absl::Status& cause) override {
-    if (push_) port_.downloads.end_push(*push_, absl::UnavailableError(cause.message())).IgnoreError();
+    if (push_) end_push(absl::UnavailableError(cause.message()));
   }
 
  private:
+  // Requires the port's mutex.
+  StreamStep begin_push() {
+    const ServedReplica* const replica = port_.replicas.find_replica(replica_id_);
+    DownloadManager::Push push;
+    if (replica != nullptr && has_same_bytes(replica->content, content_)) {
+      if (replica->is_complete) return {.end = absl::OkStatus()};
+      push = context_.downloads.begin_push(replica_id_);
+    }
+    if (!push.stream) {
+      return wait_or_fail(port_.options.replica_wait_us,
+                          absl::NotFoundError("the worker expects no push of " + describe_object(replica_id_)));
+    }
+    push_ = push.stream;
+    offset_ = push.offset;
+    pb::DataMessage message;
+    message.set_push_offset(push.offset);
+    queue_data_message(context_.connection, context_.id, std::move(message));
+    return {};
+  }
+
+  // Requires the port's mutex.
+  void raise_send_limit() {
+    const uint64_t limit = port_.replicas.find_replica(replica_id_)->readable_bytes + kReceiveWindowBytes;
+    if (limit < send_limit_ + kMaxBlockBytes) return;
+    pb::DataMessage message;
+    message.set_send_limit(send_limit_ = limit);
+    queue_data_message(context_.connection, context_.id, std::move(message));
+  }
+
+  void end_push(const absl::Status& status) {
+    const std::lock_guard lock(port_.mutex);
+    context_.downloads.end_stream(*push_, status);
+  }
+
   const ObjectId replica_id_;
   const ObjectContent content_;
-  std::optional<DownloadManager::PushHandle> push_;
+  std::shared_ptr<IncomingStream> push_;
+  uint64_t offset_ = 0;
+  uint64_t send_limit_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<ServedStream> ServedStream::create(PortState& port, Connection& connection,
-                                                   const pb::DataMessage& request) {
+std::unique_ptr<ServedStream> ServedStream::create(StreamContext context, const pb::DataMessage& request) {
   switch (request.kind_case()) {
     case pb::DataMessage::kReadReplica:
-      return std::make_unique<ReplicaStream>(port, connection, request.stream(), request.read_replica());
+      return std::make_unique<ReplicaStream>(std::move(context), request.read_replica());
     case pb::DataMessage::kReadLog:
-      return std::make_unique<LogFileStream>(port, connection, request.stream(), request.read_log());
+      return std::make_unique<LogFileStream>(std::move(context), request.read_log());
     case pb::DataMessage::kPushReplica:
-      return std::make_unique<PushStream>(port, connection, request.stream(), request.push_replica());
+      return std::make_unique<PushStream>(std::move(context), request.push_replica());
     default:
       return nullptr;
   }

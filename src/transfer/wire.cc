@@ -32,6 +32,16 @@ absl::StatusOr<DataFrame> parse_data_frame(std::string_view frame) {
   return absl::UnavailableError(fmt::format("malformed data port frame of {} bytes", frame.size()));
 }
 
+pb::DataMessage make_read_request(const ObjectId& id, const ObjectContent& content, uint64_t offset) {
+  pb::DataMessage message;
+  pb::ReadReplica* const request = message.mutable_read_replica();
+  request->set_job(id.job);
+  request->set_object(id.object);
+  to_proto(content, request->mutable_content());
+  request->set_offset(offset);
+  return message;
+}
+
 void queue_data_message(Connection& connection, StreamId stream, pb::DataMessage message) {
   message.set_stream(stream);
   char* const frame = connection.allocate_frame(sizeof(StreamId) + message.ByteSizeLong()).data();
@@ -65,6 +75,15 @@ absl::Status queue_chunks(Connection& connection, StreamId stream, int descripto
     size_bytes -= chunk_bytes;
   }
   return absl::OkStatus();
+}
+
+void queue_chunks(Connection& connection, StreamId stream, std::string_view bytes) {
+  for (size_t offset = 0; offset < bytes.size(); offset += kMaxChunkBytes) {
+    const std::string_view chunk = bytes.substr(offset, kMaxChunkBytes);
+    char* const frame = connection.allocate_frame(sizeof(StreamId) + chunk.size()).data();
+    store_uint32(stream, frame);
+    chunk.copy(frame + sizeof(StreamId), chunk.size());
+  }
 }
 
 }  // namespace handoff

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "net/connection.h"
+#include "protocol/ids.h"
 #include "transfer/data_port.pb.h"
 
 namespace handoff {
@@ -26,12 +27,15 @@ struct DataFrame {
 
 absl::StatusOr<DataFrame> parse_data_frame(std::string_view frame);
 
+pb::DataMessage make_read_request(const ObjectId& id, const ObjectContent& content, uint64_t offset);
+
 void queue_data_message(Connection& connection, StreamId stream, pb::DataMessage message);
 void queue_end(Connection& connection, StreamId stream, const absl::Status& status);
 absl::Status get_end_status(const pb::EndStream& end);
 
 // Queues `size_bytes` of the file from `*offset` as chunks, and advances `*offset` past those that it queued.
 absl::Status queue_chunks(Connection& connection, StreamId stream, int descriptor, uint64_t* offset, size_t size_bytes);
+void queue_chunks(Connection& connection, StreamId stream, std::string_view bytes);
 
 // Measures how long a connection has received nothing. It adds up timer intervals instead of reading a clock, so a
 // stall of this process does not count against the peer.

@@ -46,6 +46,7 @@ class TestPort {
  public:
   static DataPortOptions make_options() {
     return {.listen_address = {"127.0.0.1", 0},
+            .network_thread_count = 3,
             .silence_timeout_us = kTestTimeoutUs,
             .replica_wait_us = kTestTimeoutUs,
             .progress_interval_us = 10 * kMillisecond};

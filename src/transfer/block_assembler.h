@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "transfer/disk_block.h"
+
+namespace handoff {
+
+// Gathers chunks into blocks for a disk thread, and puts the blocks in order. Thread-safe.
+class BlockAssembler {
+ public:
+  // `on_block` must neither block nor call the assembler.
+  BlockAssembler(uint64_t offset, uint64_t size_bytes, std::function<void(DiskBlock)> on_block)
+      : size_bytes_(size_bytes), on_block_(std::move(on_block)), emitted_offset_(offset) {}
+
+  // Chunks must arrive once, and in order within each aligned range of kMaxBlockBytes. No effect after close().
+  void add_chunk(uint64_t offset, std::string_view bytes);
+  // Passes on the next block even if it is not full.
+  void flush_block();
+  // From now on passes on the next block as soon as it has `size_bytes`.
+  void set_flush_threshold(size_t size_bytes);
+  // Flushes, discards the bytes after the first gap, and returns the offset of that gap.
+  uint64_t close();
+
+ private:
+  void emit_blocks(size_t min_size_bytes);
+
+  const uint64_t size_bytes_;
+  std::mutex mutex_;
+  std::function<void(DiskBlock)> on_block_;  // Empty after close().
+  uint64_t emitted_offset_;
+  size_t flush_threshold_bytes_ = kMaxBlockBytes;
+  std::map<uint64_t, DiskBlock> blocks_;  // By offset / kMaxBlockBytes.
+};
+
+}  // namespace handoff

@@ -1,0 +1,104 @@
+#include "transfer/disk_block.h"
+
+#include <fmt/format.h>
+#include <linux/openat2.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <mutex>
+#include <vector>
+
+#include "base/file.h"
+
+namespace handoff {
+namespace {
+
+constexpr std::align_val_t kAlignment{kDirectAlignmentBytes};
+// malloc returns larger blocks to the kernel, so that each use would fault in new pages.
+constexpr size_t kMinRecycledBytes = 64 << 10;
+constexpr size_t kMaxFreeBlockCount = 128;
+
+struct FreeList {
+  std::mutex mutex;
+  std::vector<char*> blocks;
+};
+
+FreeList& get_free_list() {
+  static auto* const free_list = new FreeList;  // Threads may outlive main.
+  return *free_list;
+}
+
+uint64_t round_up(uint64_t value, uint64_t unit) { return (value + unit - 1) / unit * unit; }
+
+char* take_recycled_memory() {
+  FreeList& free_list = get_free_list();
+  if (const std::lock_guard lock(free_list.mutex); !free_list.blocks.empty()) {
+    char* const memory = free_list.blocks.back();
+    free_list.blocks.pop_back();
+    return memory;
+  }
+  return static_cast<char*>(::operator new(kMaxBlockBytes, kAlignment));
+}
+
+}  // namespace
+
+DiskBlock::DiskBlock(uint64_t offset, uint64_t end_offset)
+    : offset_(offset), capacity_bytes_(std::min(end_offset, round_up(offset + 1, kMaxBlockBytes)) - offset) {
+  const size_t memory_bytes = round_up(offset % kDirectAlignmentBytes + capacity_bytes_, kDirectAlignmentBytes);
+  const bool is_recycled = memory_bytes >= kMinRecycledBytes;
+  memory_ = {is_recycled ? take_recycled_memory() : static_cast<char*>(::operator new(memory_bytes, kAlignment)),
+             MemoryDeleter{is_recycled}};
+}
+
+void DiskBlock::MemoryDeleter::operator()(char* memory) const {
+  if (is_recycled) {
+    FreeList& free_list = get_free_list();
+    const std::lock_guard lock(free_list.mutex);
+    if (free_list.blocks.size() < kMaxFreeBlockCount) return free_list.blocks.push_back(memory);
+  }
+  ::operator delete(memory, kAlignment);
+}
+
+size_t DiskBlock::append_bytes(std::string_view bytes) {
+  const size_t count =
+      bytes.copy(memory_.get() + offset_ % kDirectAlignmentBytes + size_bytes_, capacity_bytes_ - size_bytes_);
+  size_bytes_ += count;
+  return count;
+}
+
+absl::Status DiskBlock::read_file(const std::string& path, bool bypasses_cache) {
+  // O_NONBLOCK keeps a FIFO from blocking the open.
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY | O_NONBLOCK));
+  if (bypasses_cache) ::fcntl(file.get(), F_SETFL, O_DIRECT);
+  const size_t padding_bytes = offset_ % kDirectAlignmentBytes;
+  const size_t required_bytes = padding_bytes + capacity_bytes_;
+  for (size_t read_bytes = 0; read_bytes < required_bytes;) {
+    const ssize_t count = TEMP_FAILURE_RETRY(::pread(file.get(), memory_.get() + read_bytes,
+                                                     round_up(required_bytes, kDirectAlignmentBytes) - read_bytes,
+                                                     offset_ - padding_bytes + read_bytes));
+    if (count < 0) return make_errno_status(errno, path);
+    if (count == 0)
+      return absl::DataLossError(fmt::format("{} ends before offset {}", path, offset_ + capacity_bytes_));
+    read_bytes += count;
+  }
+  size_bytes_ = capacity_bytes_;
+  return absl::OkStatus();
+}
+
+FileDescriptor open_if_cached(const std::string& path, uint64_t offset, size_t size_bytes) {
+  // An update of the access time could wait for the file system's journal.
+  const open_how how{.flags = O_RDONLY | O_NONBLOCK | O_NOATIME | O_CLOEXEC, .resolve = RESOLVE_CACHED};
+  FileDescriptor file(static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how))));
+  // A read with RWF_NOWAIT would also tell, but it starts readahead.
+  const auto page_bytes = static_cast<size_t>(::getpagesize());
+  const size_t mapped_bytes = round_up(offset % page_bytes + size_bytes, page_bytes);
+  void* const address = ::mmap(nullptr, mapped_bytes, PROT_NONE, MAP_SHARED, file.get(), offset - offset % page_bytes);
+  if (address == MAP_FAILED) return {};
+  std::vector<unsigned char> pages(mapped_bytes / page_bytes);
+  ::mincore(address, mapped_bytes, pages.data());
+  ::munmap(address, mapped_bytes);
+  return std::ranges::all_of(pages, [](unsigned char page) { return page & 1; }) ? std::move(file) : FileDescriptor();
+}
+
+}  // namespace handoff

@@ -1,0 +1,53 @@
+#include "transfer/file_sender.h"
+
+#include <asio/post.hpp>
+
+namespace handoff {
+
+absl::StatusOr<size_t> FileSender::send_bytes(const std::shared_ptr<const FileLocation>& location, uint64_t end_offset,
+                                              size_t max_bytes) {
+  if (is_reading()) return 0;
+  if (read_.valid()) {
+    absl::StatusOr<DiskBlock> block = read_.get();
+    if (block.ok()) {
+      block_ = *std::move(block);
+    } else if (read_location_.lock() == location) {
+      return block.status();
+    }
+  }
+  const size_t size_bytes = std::min<uint64_t>(max_bytes, end_offset - offset_);
+  if (block_) {
+    const std::string_view remainder = block_->get_bytes().substr(offset_ - block_->get_offset());
+    const size_t sent_bytes = std::min(size_bytes, remainder.size());
+    queue_chunks(connection_, stream_, remainder.substr(0, sent_bytes));
+    offset_ += sent_bytes;
+    if (sent_bytes == remainder.size()) block_.reset();
+    return sent_bytes;
+  }
+  const uint64_t first_offset = offset_;
+  if (const FileDescriptor file = open_if_cached(location->path, offset_, size_bytes); file.is_open()) {
+    // The disk thread repeats a read that fails here.
+    queue_chunks(connection_, stream_, file.get(), &offset_, size_bytes).IgnoreError();
+  }
+  if (offset_ == first_offset) start_read(location, end_offset);
+  return offset_ - first_offset;
+}
+
+bool FileSender::is_reading() const {
+  return read_.valid() && read_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
+}
+
+void FileSender::start_read(const std::shared_ptr<const FileLocation>& location, uint64_t end_offset) {
+  std::promise<absl::StatusOr<DiskBlock>> promise;
+  read_ = promise.get_future();
+  read_location_ = location;
+  read_time_us_ = 0;
+  asio::post(port_.disk_context, [promise = std::move(promise), block = DiskBlock(offset_, end_offset), location,
+                                  bypasses_cache = port_.bypasses_cache.load(), wake = wake_]() mutable {
+    const absl::Status status = block.read_file(location->path, bypasses_cache);
+    status.ok() ? promise.set_value(std::move(block)) : promise.set_value(status);
+    wake();
+  });
+}
+
+}  // namespace handoff

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <future>
+
+#include "transfer/disk_block.h"
+#include "transfer/port_state.h"
+
+namespace handoff {
+
+// Queues the bytes of a file on one stream without waiting for the disk. Cached bytes are read in place; the others by
+// a disk thread, which then calls `wake`. It keeps no file open between reads. Not thread-safe.
+class FileSender {
+ public:
+  FileSender(PortState& port, Connection& connection, StreamId stream, uint64_t offset, std::function<void()> wake)
+      : port_(port), connection_(connection), stream_(stream), wake_(std::move(wake)), offset_(offset) {}
+
+  // Queues up to `max_bytes` of the bytes before `end_offset`, and returns their number, which is 0 while a read is in
+  // progress. A read that has failed at an earlier location is repeated. Requires get_offset() < end_offset.
+  absl::StatusOr<size_t> send_bytes(const std::shared_ptr<const FileLocation>& location, uint64_t end_offset,
+                                    size_t max_bytes);
+
+  uint64_t get_offset() const { return offset_; }
+  // Call once per `interval_us`. Returns how long the read in progress has taken, or 0.
+  TimeUs add_interval(TimeUs interval_us) { return is_reading() ? read_time_us_ += interval_us : 0; }
+
+ private:
+  bool is_reading() const;
+  void start_read(const std::shared_ptr<const FileLocation>& location, uint64_t end_offset);
+
+  PortState& port_;
+  Connection& connection_;
+  const StreamId stream_;
+  const std::function<void()> wake_;
+  uint64_t offset_;
+  std::future<absl::StatusOr<DiskBlock>> read_;
+  std::weak_ptr<const FileLocation> read_location_;
+  TimeUs read_time_us_ = 0;
+  std::optional<DiskBlock> block_;  // Contains offset_.
+};
+
+}  // namespace handoff
