@@ -46,8 +46,8 @@ absl::StatusOr<std::filesystem::path> find_etcd_program() {
 EtcdConsensus::EtcdConsensus(asio::io_context& io_context, EtcdOptions options)
     : io_context_(io_context),
       options_(std::move(options)),
-      directory_(options_.state_directory / "etcd"),
-      log_path_(options_.state_directory / "etcd.log"),
+      directory_(options_.state_directory / "group-etcd"),
+      log_path_(options_.state_directory / "group-etcd.log"),
       channel_(std::make_shared<GrpcChannel>(io_context)),
       poll_timer_(io_context, kPollIntervalUs, [this] { poll_process(); }) {
   state_.failure = add_context(start_process(), "cannot start etcd");

@@ -22,7 +22,7 @@ absl::StatusOr<std::filesystem::path> find_etcd_program();
 
 struct EtcdOptions {
   std::filesystem::path program;
-  std::filesystem::path state_directory;  // Gets `etcd/`, which the destructor removes, and `etcd.log`.
+  std::filesystem::path state_directory;  // Gets `group-etcd/`, which the destructor removes, and its log.
   size_t member_index = 0;
   pb::Generation generation;
   bool is_founder = false;

@@ -22,6 +22,12 @@ std::pair<uint64_t, uint64_t> get_sort_key(const pb::JournalVersion& version) {
   return {version.position() == 0 ? 0 : version.generation(), version.position()};
 }
 
+// A journal without a generation is a single scheduler's, from before the group or from after its end.
+bool is_newer(const pb::JournalVersion& version, const pb::JournalVersion& other) {
+  if (version.generation() == 0 || other.generation() == 0) return version.position() > other.position();
+  return get_sort_key(version) > get_sort_key(other);
+}
+
 bool is_waiting(const pb::MemberStatus* status) {
   return status != nullptr && status->incarnation() != 0 && !status->has_generation();
 }
@@ -92,8 +98,7 @@ void Member::found_generation() {
     cluster_id |= status->cluster_id();
     generation.add_founders(status->incarnation());
     generation.set_number(std::max(generation.number(), status->journal().generation() + 1));
-    if (get_sort_key(status->journal()) > get_sort_key(generation.base()))
-      *generation.mutable_base() = status->journal();
+    if (is_newer(status->journal(), generation.base())) *generation.mutable_base() = status->journal();
   }
   generation.set_id(host_.generate_id());
   join_generation(generation, true);

@@ -40,7 +40,8 @@ absl::Status start_scheduler(Scheduler& scheduler, const GraphStore& graphs, uin
 }  // namespace
 
 absl::StatusOr<FileDescriptor> lock_state_directory(const std::filesystem::path& directory) {
-  HANDOFF_RETURN_IF_ERROR(make_private_directory(directory, {"lock", "journal", "graphs", "dashboard-*"}));
+  HANDOFF_RETURN_IF_ERROR(make_private_directory(
+      directory, {"lock", "journal", "journal-replacement", "graphs", "group-etcd*", "dashboard-*"}));
   return lock_directory(directory);
 }
 

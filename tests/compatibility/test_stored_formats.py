@@ -7,6 +7,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
+from group_harness import Group
 from harness import REPOSITORY, Cluster, read_tree, wait_until
 
 ARCHIVES = sorted((Path(__file__).parent / "releases").glob("*.tar.gz"))
@@ -98,7 +99,7 @@ def test_ended_jobs_keep_status_tasks_events_and_reports(cluster):
             assert select_keys(cluster.get_json("logs", job["id"], name)["last_report"], expected) == expected
 
 
-@pytest.mark.parametrize("variant", ["unchanged", "rewritten-snapshot", "replicas-only-in-log"])
+@pytest.mark.parametrize("variant", ["unchanged", "rewritten-snapshot", "replicas-only-in-log", "group"])
 def test_unfinished_jobs_finish_without_reruns(cluster, variant):
     if variant == "rewritten-snapshot":
         stored_snapshots = set(cluster.state_directory.glob("journal/snapshot-*"))
@@ -110,7 +111,13 @@ def test_unfinished_jobs_finish_without_reruns(cluster, variant):
     elif variant == "replicas-only-in-log":
         for name in cluster.expected["workers"]:
             delete_logged_replicas(cluster.directory / name)
-    cluster.start_scheduler("--missing-input-timeout=1h")
+    if variant == "group":
+        group = Group(cluster, "--missing-input-timeout=1h")
+        group.start_members()
+        group.wait_for_all_members()
+        group.kill_members(0)  # The member with the stored directory.
+    else:
+        cluster.start_scheduler("--missing-input-timeout=1h")
     cluster.start_stored_workers("holder")
     jobs = cluster.list_jobs("running", "missing-input")
     for job in jobs:

@@ -66,7 +66,7 @@ class Group:
         """Returns a copy of the state directory of a member that does not run."""
         copy = self.directories[index].with_suffix(".old")
         shutil.rmtree(copy, ignore_errors=True)
-        return Path(shutil.copytree(self.directories[index], copy, ignore=shutil.ignore_patterns("etcd")))
+        return Path(shutil.copytree(self.directories[index], copy, ignore=shutil.ignore_patterns("group-etcd")))
 
     def replace_directory(self, index: int, copy: Path | None) -> None:
         """Without `copy`, the member returns with an empty disk."""

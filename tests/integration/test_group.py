@@ -146,7 +146,7 @@ def test_etcd_opens_no_network_socket_and_ends_with_its_member(group):
         os.path.realpath(link).rpartition("/")[2] for pid in process_ids for link in Path(f"/proc/{pid}/fd").iterdir()
     }
     assert links & unix_sockets and not links & {f"socket:[{line.split()[9]}]" for line in tcp_lines}
-    assert (group.directories[0] / "etcd").stat().st_mode & 0o777 == 0o700
+    assert (group.directories[0] / "group-etcd").stat().st_mode & 0o777 == 0o700
     group.processes[0].terminate()
     assert group.processes[0].wait() == 0
     group.kill_members()
@@ -166,6 +166,25 @@ def test_single_scheduler_becomes_a_group_with_its_running_job(stopped_cluster):
     group.kill_members(0)
     job.finish()
     assert waiter.wait() == 0
+
+
+def test_group_becomes_a_single_scheduler_whose_journal_then_outranks_the_former_members(group):
+    cluster = group.cluster
+    submit_job(cluster)
+    cluster.run("cancel", 1)
+    leader = group.wait_for_leader()
+    group.kill_members()
+    group.write_access_file(cluster.access_file, [group.addresses[leader]])
+    (group.directories[leader] / "journal/generation").unlink()
+    group.start_members(leader)
+    wait_until(lambda: group.get_states() == ["leader"])
+    cluster.start_worker()
+    job = GatedJob(cluster)
+    group.kill_members(leader)
+    group.write_access_file(cluster.access_file, group.addresses)
+    group.start_members()
+    group.wait_for_all_members()
+    job.finish()
 
 
 def test_replaces_a_machine_and_then_recovers_from_that_one_member(group):

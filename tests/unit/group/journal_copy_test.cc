@@ -1,0 +1,28 @@
+#include "group/journal_copy.h"
+
+#include <absl/strings/escaping.h>
+#include <gtest/gtest.h>
+
+#include "base/file.h"
+#include "base/random.h"
+
+namespace handoff {
+namespace {
+
+TEST(JournalCopyTest, ReadsGenerationFileOfVersion1AndRefusesACorruptOne) {
+  const std::filesystem::path directory = testing::TempDir() + "copy-test-" + generate_random_hex(8);
+  ASSERT_TRUE(JournalCopy::open(directory).ok());
+  std::string bytes = absl::HexStringToBytes("484f464647454e520100000011e5fd250100000000000000b7efdc830000000031");
+  ASSERT_TRUE(write_file(directory / "journal/generation", bytes, 0600).ok());
+  const auto copy = JournalCopy::open(directory);
+  ASSERT_TRUE(copy.ok()) << copy.status();
+  EXPECT_EQ((*copy)->get_state().version.generation(), 1);
+
+  bytes.back() = '2';
+  ASSERT_TRUE(write_file(directory / "journal/generation", bytes, 0600).ok());
+  EXPECT_TRUE(absl::IsDataLoss(JournalCopy::open(directory).status()));
+  ASSERT_TRUE(remove_recursively(directory).ok());
+}
+
+}  // namespace
+}  // namespace handoff
