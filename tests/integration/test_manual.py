@@ -50,6 +50,15 @@ def test_cluster_by_hand(tmp_path):
     assert "10/10 tasks" in output
 
 
+def test_group_by_hand(tmp_path):
+    with reserve_port() as first, reserve_port() as second, reserve_port() as third:
+        sockets = {"address_a": first, "address_b": second, "address_c": third}
+        variables = {name: f"127.0.0.1:{value.getsockname()[1]}" for name, value in sockets.items()}
+        script = "".join(read_code_blocks("docs/failover.md", "sh"))
+        script += "timeout 60 sh -c 'until handoff schedulers | grep -w leader; do sleep 0.1; done'"
+        assert re.search(r"^127\.0\.0\.1:\d+ +leader", run_script(script, tmp_path, **variables), re.MULTILINE)
+
+
 def test_readme_job_merges_the_reads_of_both_lanes(tmp_path):
     directory = copy_example(REPOSITORY / "examples/somatic_calling", tmp_path / "example")
     (job,) = read_code_blocks("README.md", "toml")
