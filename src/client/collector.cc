@@ -8,6 +8,7 @@
 
 #include "base/archive.h"
 #include "base/file.h"
+#include "base/file_time.h"
 #include "base/parallel.h"
 #include "client/check_recorder.h"
 #include "client/result_check.h"
@@ -32,7 +33,8 @@ constexpr TimeUs kFailureReportIntervalUs = 30 * kSecond;
 absl::Status unpack_result(const StagedResult& result) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor archive, open_file(result.staged_path, O_RDONLY));
   HANDOFF_RETURN_IF_ERROR(remove_recursively(result.staged_path));
-  return add_context(unpack_directory(archive.get(), result.staged_path).status(), result.path);
+  return add_context(unpack_directory(archive.get(), result.staged_path, result.record.content.modified_at_ns).status(),
+                     result.path);
 }
 
 // A pipeline of three stages. The calling thread lists results, a pool downloads them to the staging directory, and
@@ -152,6 +154,7 @@ class Collector {
     std::vector<StagedResult> results;
     std::vector<size_t> directory_indexes;
     for (const pb::ObjectLocation& location : locations) {
+      set_modification_time(get_download_path(location).c_str(), location.content().modified_at_ns());
       if (location.content().is_directory()) directory_indexes.push_back(results.size());
       results.push_back({get_download_path(location),
                          location.path(),

@@ -9,6 +9,7 @@
 #include "base/archive.h"
 #include "base/checksum.h"
 #include "base/file.h"
+#include "base/file_time.h"
 #include "base/parallel.h"
 #include "base/units.h"
 #include "job/job_error.h"
@@ -34,8 +35,7 @@ absl::StatusOr<ObjectContent> hash_upload(const std::string& path) {
   if (stat(path.c_str(), &status) != 0) return make_errno_status(errno, path);
   const bool is_directory = S_ISDIR(status.st_mode);
   HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest, is_directory ? hash_directory(path) : hash_file(path));
-  return ObjectContent{digest.size_bytes, digest.checksum, is_directory,
-                       status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
+  return ObjectContent{digest.size_bytes, digest.checksum, is_directory, get_modification_time(status)};
 }
 
 }  // namespace
