@@ -92,6 +92,7 @@ void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
   std::optional<ObjectId> failed_input;
   absl::Status status = build_sandbox(sandbox, pool_, stager_, failed_input);
   if (status.ok()) status = temporary_directories_.create_directory(sandbox);
+  if (status.ok() && sandbox.staged.overlay) status = sandbox.staged.overlay->mount_layers();
   if (status.ok()) return loop_.post_event(AttemptPrepared{sandbox.id});
   pb::AttemptExit exit = make_error_exit(status);
   if (failed_input && (replicas_.report_if_corrupt(*failed_input) || absl::IsDataLoss(status))) {

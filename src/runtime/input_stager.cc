@@ -17,6 +17,8 @@ namespace {
 constexpr int kMaxCopiedInputCount = 32;
 // Where tasks see hard links, an input up to this size is copied instead.
 constexpr uint64_t kMaxSmallInputBytes = 256 << 10;
+// A reflink has its own page cache, so each costs a pass over the disk. A file with more readers is linked.
+constexpr uint64_t kMaxReflinkCount = 2;
 
 // These pass paths to a daemon outside the attempt's mount namespace, or may need a set-user-ID program or the owners
 // of files, which a user namespace hides.
@@ -60,12 +62,13 @@ class InputStager::Run {
     HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<SharedFile> replica, stager_.cache_.get_replica(id));
     bool is_private = staged_.method == StagingMethod::kCopies;
     bool needs_staged_copy = content.is_directory;
-    if (staged_.method == StagingMethod::kLinks) {
+    if (staged_.method == StagingMethod::kLinks || staged_.method == StagingMethod::kReflinks) {
       // A task can truncate a link before the worker learns of it.
       needs_staged_copy |=
           (is_irreplaceable || id.job == stager_.damaging_job_) && stager_.has_ample_disk(content.size_bytes);
       // A private copy costs no more than a staged one, unless the object has another reader.
-      is_private = (needs_staged_copy && !stager_.cache_.record_use(id)) || take_unreserved_bytes(content.size_bytes);
+      const uint64_t private_copy_count = can_reflink(content) ? kMaxReflinkCount : needs_staged_copy ? 1 : 0;
+      is_private = stager_.cache_.record_use(id) < private_copy_count || take_unreserved_bytes(content.size_bytes);
     }
     if (is_private) {
       HANDOFF_RETURN_IF_ERROR(claim_disk_(content.size_bytes));
@@ -83,6 +86,11 @@ class InputStager::Run {
   }
 
  private:
+  bool can_reflink(const ObjectContent& content) const {
+    return staged_.method == StagingMethod::kReflinks && !content.is_directory &&
+           content.size_bytes > kMaxSmallInputBytes;
+  }
+
   bool take_unreserved_bytes(uint64_t size_bytes) {
     if (size_bytes > std::min(kMaxSmallInputBytes, unreserved_bytes_)) return false;
     unreserved_bytes_ -= size_bytes;
@@ -124,16 +132,10 @@ class InputStager::Run {
     const std::string target_path = staged_.overlay
                                         ? staged_.overlay->add_file(path, file->mode, size_bytes, modified_at_ns_)
                                         : working_directory_ + path;
-    if (staged_.method != StagingMethod::kReflinks &&
-        stager_.linker_.link_file(file, target_path, modified_at_ns_, staged_.links)) {
+    if (stager_.linker_.link_file(file, target_path, modified_at_ns_, staged_.links)) {
       return stager_.verifier_.verify_file(file, target_path);
     }
-    if (staged_.method == StagingMethod::kReflinks && file->replica_serial == 0) {
-      // The reflink takes over the charge for the blocks that it shares with the staged copy.
-      staged_.copy_bytes -= std::min(size_bytes, staged_.copy_bytes);
-    } else {
-      HANDOFF_RETURN_IF_ERROR(claim_disk_(size_bytes));
-    }
+    HANDOFF_RETURN_IF_ERROR(claim_disk_(size_bytes));
     return copy_file(*file, target_path);
   }
 
@@ -195,7 +197,7 @@ absl::Status InputStager::stage_inputs(const pb::Assign& assign, const std::vect
     staged.overlay = std::make_unique<Overlay>(*overlay_kind_, sandbox_path);
     HANDOFF_RETURN_IF_ERROR(staged.overlay->make_layers());
     // A program outside the namespace then fails, instead of finding no inputs.
-    ::rmdir((sandbox_path + "/work/in").c_str());
+    ::rmdir((staged.overlay->get_mount_path() + "/work/in").c_str());
   }
   Run run(*this, sandbox_path, claim_disk, staged);
   for (int index = 0; index < assign.input_contents_size(); ++index) {
@@ -208,7 +210,7 @@ absl::Status InputStager::stage_inputs(const pb::Assign& assign, const std::vect
     failed_input = ids[index];
     return add_context(status, "input " + path);
   }
-  return staged.overlay ? staged.overlay->mount_layers() : absl::OkStatus();
+  return absl::OkStatus();
 }
 
 void InputStager::release_copies(StagedInputs& staged) {

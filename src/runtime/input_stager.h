@@ -16,7 +16,7 @@ namespace handoff::worker {
 enum class StagingMethod {
   kCopies,    // Private copies and unpacked directories.
   kOverlay,   // Links behind an overlay.
-  kReflinks,  // Private copies that share their blocks.
+  kReflinks,  // As kLinks, but a file's first readers get private copies that share its blocks.
   kLinks,     // Hard links that the task sees.
 };
 
@@ -46,8 +46,8 @@ class InputStager {
   StagingMethod choose_method(const pb::Assign& assign) const;
 
   // Creates the verified inputs below SANDBOX/work/in with `staged.method`. The directories of their producers exist,
-  // unless that is kOverlay. `claim_disk` precedes every copy. If an input is the cause of an error, `failed_input`
-  // receives its id.
+  // unless that is kOverlay, whose overlay the caller then mounts. `claim_disk` precedes every copy. If an input is the
+  // cause of an error, `failed_input` receives its id.
   absl::Status stage_inputs(const pb::Assign& assign, const std::vector<ObjectId>& ids, const std::string& sandbox_path,
                             const DiskClaim& claim_disk, StagedInputs& staged, std::optional<ObjectId>& failed_input);
 

@@ -1,11 +1,13 @@
 // An overlay file system that shows an attempt its inputs as private files. See journal/task-inputs.md.
 //
-// It covers SANDBOX/work in a mount namespace of the attempt's own, and that directory is also its upper layer. Each
-// input is a metadata-only file on a tmpfs, with the attempt's own link count and times. It redirects to a hard link in
-// SANDBOX/layers/data, which the kernel copies to the upper layer before the first change.
+// It covers SANDBOX/view in a mount namespace of the attempt's own, and that directory is also its upper layer. It
+// holds both work/ and TMPDIR, because rename(2) and link(2) fail between mounts.
+//
+// Each input is a metadata-only file on a tmpfs, with the attempt's own link count and times. It redirects to a hard
+// link in SANDBOX/layers/data, which the kernel copies to the upper layer before the first change.
 #pragma once
 
-#include <sys/types.h>
+#include <sys/stat.h>
 
 #include <optional>
 #include <string>
@@ -25,12 +27,15 @@ class Overlay {
  public:
   Overlay(const OverlayKind& kind, std::string sandbox_path) : kind_(kind), sandbox_path_(std::move(sandbox_path)) {}
 
+  std::string get_mount_path() const { return sandbox_path_ + "/view"; }
+
+  // Moves SANDBOX/work below get_mount_path().
   absl::Status make_layers() const;
   // These declare an entry at `path`, which is relative to work/. A directory must precede its entries.
-  void add_directory(std::string path, int64_t modified_at_ns);
-  void add_symbolic_link(std::string path, std::string target, int64_t modified_at_ns);
+  void add_directory(const std::string& path, int64_t modified_at_ns);
+  void add_symbolic_link(const std::string& path, std::string target, int64_t modified_at_ns);
   // Returns the path at which the caller must create the file's bytes.
-  std::string add_file(std::string path, mode_t mode, uint64_t size_bytes, int64_t modified_at_ns);
+  std::string add_file(const std::string& path, mode_t mode, uint64_t size_bytes, int64_t modified_at_ns);
 
   // The mount lasts until this object and the processes in its namespace are gone.
   absl::Status mount_layers();
@@ -56,7 +61,7 @@ class Overlay {
 
   const OverlayKind& kind_;
   const std::string sandbox_path_;
-  std::vector<Entry> entries_;
+  std::vector<Entry> entries_ = {{"work", S_IFDIR | 0755, 0, 0}};
   FileDescriptor user_namespace_;
   FileDescriptor mount_namespace_;
   FileDescriptor root_directory_;

@@ -28,7 +28,8 @@ struct Sandbox {
   // The outputs that the command writes, which excludes kept logs.
   int get_declared_output_count() const { return get_spec().output_names_size() - (get_spec().keep_logs() ? 2 : 0); }
 
-  std::string get_working_directory() const { return path + "/work"; }
+  std::string get_work_parent() const { return staged.overlay ? staged.overlay->get_mount_path() : path; }
+  std::string get_working_directory() const { return get_work_parent() + "/work"; }
   std::string get_stdout_path() const { return path + "/stdout"; }
   std::string get_stderr_path() const { return path + "/stderr"; }
   // Holds the lists and TMPDIR. A wrapper may start a container that has only the working directory.

@@ -15,7 +15,9 @@ namespace {
 constexpr size_t kMaxPathBytes = 52;
 
 std::string get_directory_path(const Sandbox& sandbox) {
-  return fmt::format("{}/tmp{}", sandbox.get_auxiliary_directory(), sandbox.id);
+  const bool has_wrapper = sandbox.get_spec().has_wrapper();
+  return fmt::format("{}/tmp{}", has_wrapper ? sandbox.get_auxiliary_directory() : sandbox.get_work_parent(),
+                     sandbox.id);
 }
 
 }  // namespace

@@ -65,10 +65,10 @@ absl::StatusOr<std::shared_ptr<SharedFile>> InputCache::get_replica(const Object
   return file;
 }
 
-bool InputCache::record_use(const ObjectId& id) {
+uint64_t InputCache::record_use(const ObjectId& id) {
   const std::lock_guard lock(mutex_);
   const auto object = objects_.find(id);
-  return object != objects_.end() && std::exchange(object->second.was_used, true);
+  return object == objects_.end() ? 0 : object->second.use_count++;
 }
 
 void InputCache::forget_object(const ObjectId& id) {

@@ -44,8 +44,8 @@ class InputCache {
 
   // Returns the replica's present file. No I/O.
   absl::StatusOr<std::shared_ptr<SharedFile>> get_replica(const ObjectId& id);
-  // Returns whether the object has been passed to this function before. Requires a successful get_replica. No I/O.
-  bool record_use(const ObjectId& id);
+  // Returns how often the object has been passed to this function before. Requires a successful get_replica. No I/O.
+  uint64_t record_use(const ObjectId& id);
 
   // Returns the object's staged copy, which is made if there is no intact one. Each success needs one release_copy.
   absl::StatusOr<StagedCopy*> acquire_copy(const ObjectId& id, const ObjectContent& content);
@@ -62,7 +62,7 @@ class InputCache {
  private:
   struct Object {
     std::shared_ptr<SharedFile> replica;
-    bool was_used = false;
+    uint64_t use_count = 0;
     std::shared_ptr<std::mutex> staging_mutex;  // Held while a copy is being made.
   };
 

@@ -1,6 +1,7 @@
 """Inputs are ordinary, private files, with every method of staging that a worker's privileges allow."""
 
 import hashlib
+import os
 import random
 import subprocess
 import sys
@@ -191,6 +192,8 @@ def test_large_input_can_become_output(start_worker, run_tasks, tmp_path, mode):
         "relative": "ln -s ../in/p/x out/x",
         "absolute": "ln -s $PWD/in/p/x out/x",
         "put": "handoff put x in/p/x",
+        "link_via_tmpdir": "ln in/p/x $TMPDIR; ln $TMPDIR/x out",
+        "background_writer": "(sleep 0.5; cat in/p/x) > out/x &",
         "moved_parent": "rmdir out; mv in/p/d out",
         "directory_move": "mv in/p/d out/x",
         "directory_link": "ln -s $PWD/in/p/d out/x",
@@ -250,3 +253,17 @@ def test_container_command_sees_inputs_outside_its_namespace(start_worker, run_t
     producer = {"name": "p", "command": f"head -c {2 * MEGABYTE} /dev/zero > out/x", "outputs": ["x"]}
     consumer = make_task("c", f'docker() {{ wc -c < "{worker_root}$PWD/$1"; }}; docker in/p/x > out/x', ["p/x"])
     assert run_tasks(cluster, [producer, consumer]) == {"c": f"{2 * MEGABYTE}\n"}
+
+
+@pytest.mark.parametrize("mode", ["default", "user_without_namespaces"])
+def test_copy_inputs_gives_private_files_without_namespace(start_worker, run_tasks, mode):
+    producer = {"name": "p", "command": f"head -c {2 * MEGABYTE} /dev/urandom > out/x", "outputs": ["x"]}
+    consumer = make_task("c", "(stat -c %h in/p/x; readlink /proc/self/ns/mnt) > out/x", ["p/x"], copy_inputs=True)
+    assert run_tasks(start_worker(mode), [producer, consumer])["c"].split() == ["1", os.readlink("/proc/self/ns/mnt")]
+
+
+def test_supervisor_does_not_freeze_a_slow_mount(start_worker):
+    """A worker has no lease while it tests its first overlay, and the supervisor stops tasks every 250 ms."""
+    prefix = ["strace", "-Dfqq", "--seccomp-bpf", "--trace=mount", "--inject=mount:delay_exit=300ms"]
+    cluster = start_worker("default", prefix=prefix)
+    assert [row["state"] for row in cluster.get_json("workers")] == ["active"]
