@@ -20,7 +20,7 @@ struct WorkerOptions {
   std::vector<std::string> resources;  // NAME=COUNT.
   uint64_t disk_limit_bytes = 0;       // 0: 90% of the space that the file system has for the directory.
   std::string listen_address;          // HOST:PORT of the data port. Empty: every interface, an ephemeral port.
-  std::string advertise_address;       // Empty: the local address of the scheduler connection, with the data port.
+  std::string advertise_address;       // Empty: see choose_data_addresses.
   TimeUs idle_timeout_us = 0;          // 0: none.
   TimeUs time_limit_us = 0;            // 0: none.
   TimeUs drain_timeout_us = 60 * kSecond;
