@@ -153,7 +153,9 @@ void DownloadManager::end_stream(const IncomingStream& stream, const absl::Statu
   if (std::exchange(partial.is_ending, true)) return;
   close_stream(partial);
   asio::post(disk_queues_.at(stream.id).strand,
-             [this, request = partial.request, disk = partial.disk, status] { finish_file(request, *disk, status); });
+             [this, request = partial.request, disk = partial.disk, status = clone_status(status)] {
+               finish_file(request, *disk, status);
+             });
 }
 
 void DownloadManager::finish_file(const Download& request, DiskState& disk, absl::Status status) {
@@ -176,7 +178,7 @@ void DownloadManager::report_outcome(PartialReplica& partial, const absl::Status
   const Download request = partial.request;
   const ObjectId& id = request.id;
   partial.is_ending = false;
-  std::exchange(partial.stream, nullptr)->outcome = status;
+  std::exchange(partial.stream, nullptr)->outcome = clone_status(status);
   port_.replicas.wake_waiters(id);
   ServedReplica& replica = *port_.replicas.find_replica(id);
   replica.is_downloading = false;

@@ -7,6 +7,9 @@
 
 namespace handoff {
 
+// Copies of a Status share a reference count that ThreadSanitizer cannot see, so another thread gets a deep copy.
+inline absl::Status clone_status(const absl::Status& status) { return {status.code(), status.message()}; }
+
 // The bytes from one peer, or of one push, into a download. A change of source or a removal closes it.
 struct IncomingStream {
   const ObjectId id;

@@ -44,8 +44,8 @@ void FileSender::start_read(const std::shared_ptr<const FileLocation>& location,
   read_time_us_ = 0;
   asio::post(port_.disk_context, [promise = std::move(promise), block = DiskBlock(offset_, end_offset), location,
                                   bypasses_cache = port_.bypasses_cache.load(), wake = wake_]() mutable {
-    const absl::Status status = block.read_file(location->path, bypasses_cache);
-    status.ok() ? promise.set_value(std::move(block)) : promise.set_value(status);
+    absl::Status status = block.read_file(location->path, bypasses_cache);
+    status.ok() ? promise.set_value(std::move(block)) : promise.set_value(std::move(status));
     wake();
   });
 }

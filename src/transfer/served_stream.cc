@@ -194,7 +194,8 @@ class PushStream final : public PortStream {
 
   StreamStep advance(size_t) override {
     const std::lock_guard lock(port_.mutex);
-    const StreamStep step = push_ ? StreamStep{.end = push_->outcome} : begin_push();
+    if (push_ && push_->outcome) return {.end = clone_status(*push_->outcome)};
+    const StreamStep step = push_ ? StreamStep{} : begin_push();
     if (step.end) return step;
     port_.replicas.add_waiter(replica_id_, context_.wake);
     if (push_) raise_send_limit();
