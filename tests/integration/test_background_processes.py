@@ -20,6 +20,13 @@ def make_tasks(commands, **keys):
     ]
 
 
+def write_job_with_overlays(cluster, commands):
+    """Adds a twin NAME-overlay of each task. Its large input gives it an overlay, where the machine allows one."""
+    twins = make_tasks({f"{name}-overlay": command for name, command in commands.items()}, inputs=["source/x"])
+    source = {"name": "source", "command": "head -c 4MB /dev/urandom > out/x", "outputs": ["x"]}
+    return cluster.write_job([source, *make_tasks(commands), *twins])
+
+
 def test_process_substitution_finishes_its_output(start_cluster, results):
     cluster = start_cluster(worker_count=1)
     tasks = make_tasks({"t": "seq 500000 | tee >(LC_ALL=C sort -r | gzip > out/x) > /dev/null"})
@@ -42,10 +49,10 @@ def test_late_writers_finish(start_cluster, results):
         "slow": "(echo a; for _ in {1..17}; do sleep 1; echo; done; echo b) > out/x &",
         "busy": "echo a > out/x; (until ((SECONDS > 6)); do :; done; echo b >> out/x) &",
     }
-    cluster = start_cluster(worker_count=1, cpus=len(commands))
-    cluster.run("run", cluster.write_job(make_tasks(commands)), "--results", results)
+    cluster = start_cluster(worker_count=1, cpus=2 * len(commands))
+    cluster.run("run", write_job_with_overlays(cluster, commands), "--results", results)
     assert {path: text.split() for path, text in read_tree(results).items()} == {
-        f"{name}/x": ["a", "b"] for name in commands
+        f"{name}{suffix}/x": ["a", "b"] for name in commands for suffix in ("", "-overlay")
     }
 
 
@@ -84,12 +91,13 @@ def test_writer_that_does_not_finish_fails_the_attempt_by_name(start_cluster, tm
         "mapped": r"import ctypes.* was still running",
         "crashed": r"killed by signal 9",
     }
-    cluster = start_cluster(worker_count=1, cpus=len(commands))
-    cluster.run("run", cluster.write_job(make_tasks(commands)), "--results", results, exit_code=1)
+    cluster = start_cluster(worker_count=1, cpus=2 * len(commands))
+    cluster.run("run", write_job_with_overlays(cluster, commands), "--results", results, exit_code=1)
     assert read_tree(results) == {}
     for name, pattern in expected_patterns.items():
-        message = cluster.get_json("logs", 1, name)["last_report"]["exit"]["message"]
-        assert re.search(rf"^out/x may be incomplete: .* process \d+ .*{pattern}", message), name
+        for task in (name, f"{name}-overlay"):
+            message = cluster.get_json("logs", 1, task)["last_report"]["exit"]["message"]
+            assert re.search(rf"^out/x may be incomplete: .* process \d+ .*{pattern}", message), task
 
 
 def test_timeout_covers_background_writer(start_cluster, tmp_path, results):
