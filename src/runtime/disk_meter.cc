@@ -11,10 +11,14 @@ namespace {
 
 // An entry takes about 2 microseconds.
 constexpr size_t kEntriesPerUpdate = 512;
+constexpr size_t kNewDirectoryEntriesPerUpdate = 2048;
+constexpr size_t kBacklogEntriesPerUpdate = 128;
 constexpr size_t kVerifiedEntriesPerUpdate = 32;
-constexpr size_t kEventBytesPerUpdate = 64 << 10;
+constexpr size_t kEventBytesPerUpdate = 256 << 10;
+constexpr size_t kMaxChangedNameCount = 1 << 20;
 // Without IN_MODIFY, so that no write costs an event.
 constexpr uint32_t kEventMask = IN_CREATE | IN_CLOSE_WRITE | IN_DELETE | IN_MOVE | IN_ONLYDIR | IN_DONT_FOLLOW;
+constexpr uint32_t kRemovalMask = IN_DELETE | IN_MOVED_FROM;
 
 }  // namespace
 
@@ -82,8 +86,8 @@ void DiskMeter::update_entry(const std::string& directory_path, const std::strin
 }
 
 void DiskMeter::open_next_directory(Walk& walk) {
-  walk.path = std::move(walk.pending_paths.front());
-  walk.pending_paths.pop_front();
+  walk.path = std::move(walk.pending_paths.back());
+  walk.pending_paths.pop_back();
   const auto directory = directories_.find(walk.path);
   if (directory == directories_.end()) return;
   if (is_large_) {
@@ -129,7 +133,10 @@ void DiskMeter::read_events() {
   for (ssize_t offset = 0; offset < size_bytes;) {
     const auto* event = reinterpret_cast<const inotify_event*>(buffer + offset);
     offset += static_cast<ssize_t>(sizeof(inotify_event) + event->len);
-    if (event->mask & IN_Q_OVERFLOW) discovery_ = {.pending_paths = {root_}};
+    if ((event->mask & IN_Q_OVERFLOW) || changed_names_.size() >= kMaxChangedNameCount) {
+      discovery_ = {.pending_paths = {root_}};
+      if (changed_names_.size() >= kMaxChangedNameCount) changed_names_.clear();
+    }
     const auto watch = watched_paths_.find(event->wd);
     if (watch == watched_paths_.end()) continue;
     const std::string path = watch->second;
@@ -137,10 +144,31 @@ void DiskMeter::read_events() {
       watched_paths_.erase(watch);
     } else if (event->len > 0) {
       // A directory may have been replaced by another of the same name.
-      if (event->mask & IN_ISDIR) remove_entry(path, event->name);
-      update_entry(path, event->name, AT_FDCWD, (path + "/" + event->name).c_str(), discovery_);
+      if (event->mask & (IN_ISDIR | kRemovalMask)) remove_entry(path, event->name);
+      std::pair<int, std::string> change(event->wd, event->name);
+      const bool is_repeated = !changed_names_.empty() && changed_names_.back() == change;
+      if (!(event->mask & kRemovalMask) && !is_repeated) changed_names_.push_back(std::move(change));
     }
   }
+}
+
+void DiskMeter::update_changed_names() {
+  const auto update_name = [this](const std::pair<int, std::string>& change) {
+    const auto& [watch, name] = change;
+    if (!watched_paths_.contains(watch)) return;
+    const std::string path = watched_paths_.at(watch);
+    if (directories_.contains(path)) update_entry(path, name, AT_FDCWD, (path + "/" + name).c_str(), new_directories_);
+  };
+  // Both ends advance, so that a backlog of small files does not hide the large ones that follow it.
+  const auto get_batch_size = [this] {
+    return std::min<ptrdiff_t>(std::ssize(changed_names_), kBacklogEntriesPerUpdate);
+  };
+  const auto oldest_end = changed_names_.begin() + get_batch_size();
+  std::for_each(changed_names_.begin(), oldest_end, update_name);
+  changed_names_.erase(changed_names_.begin(), oldest_end);
+  const auto newest_begin = changed_names_.end() - get_batch_size();
+  std::for_each(newest_begin, changed_names_.end(), update_name);
+  changed_names_.erase(newest_begin, changed_names_.end());
 }
 
 void DiskMeter::find_open_files(const ProcessSet& processes) {
@@ -180,7 +208,9 @@ void DiskMeter::update_sizes() {
     discovery_.pending_paths.push_back(root_);
   } else if (is_large_) {
     read_events();
-    advance_walk(discovery_, kEntriesPerUpdate);
+    update_changed_names();
+    advance_walk(new_directories_, kNewDirectoryEntriesPerUpdate);
+    advance_walk(discovery_, kBacklogEntriesPerUpdate);
   }
   measure_open_files();
 }

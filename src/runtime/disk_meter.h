@@ -1,7 +1,7 @@
 // Measures the bytes of a directory tree that processes are changing. See journal/disk-limit.md.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 #include <dirent.h>
 #include <sys/stat.h>
 
@@ -38,7 +38,9 @@ class DiskMeter {
   // Whether the tree is too large for one walk, so that find_open_files should precede every update.
   bool is_large() const { return is_large_; }
   // Whether changes are known that the updates so far have not covered.
-  bool has_backlog() const { return has_unread_events_ || !discovery_.is_done(); }
+  bool has_backlog() const {
+    return has_unread_events_ || !changed_names_.empty() || !discovery_.is_done() || !new_directories_.is_done();
+  }
   bool had_events() const { return had_events_; }
 
  private:
@@ -55,14 +57,14 @@ class DiskMeter {
     uint64_t seen_at = 0;  // A value of `sequence_`.
   };
   struct Directory {
-    absl::flat_hash_map<std::string, Entry> entries;
+    absl::btree_map<std::string, Entry> entries;
     int watch = -1;
   };
   // A walk that can stop after any entry.
   struct Walk {
     bool is_done() const { return stream == nullptr && pending_paths.empty(); }
 
-    std::deque<std::string> pending_paths;
+    std::vector<std::string> pending_paths;  // The last one is next.
     std::unique_ptr<DIR, int (*)(DIR*)> stream{nullptr, ::closedir};
     std::string path;  // Of `stream`.
     uint64_t opened_at = 0;
@@ -79,28 +81,32 @@ class DiskMeter {
   uint64_t get_counted_size(const struct stat& status) const;
   void update_file(const struct stat& status, int added_name_count);
   void read_events();
+  void update_changed_names();
   void measure_open_files();
 
   const std::string root_;
   const std::string excluded_path_;
   const std::function<bool(const struct stat&)> is_counted_;
   dev_t device_ = 0;
-  absl::flat_hash_map<std::string, Directory> directories_;  // By path.
-  absl::flat_hash_map<ino_t, File> files_;
+  // The rehash of a large hash table would delay an update.
+  absl::btree_map<std::string, Directory> directories_;  // By path.
+  absl::btree_map<ino_t, File> files_;
   uint64_t linked_bytes_ = 0;  // Of `files_`.
   uint64_t sequence_ = 0;
-  Walk verification_;  // Of the whole tree, repeated.
-  Walk discovery_;     // Of directories whose changes no event has reported.
+  Walk verification_;     // Of the whole tree, repeated.
+  Walk discovery_;        // Of directories whose changes no event has reported.
+  Walk new_directories_;  // Of those that events have named.
 
   bool is_large_ = false;
   FileDescriptor events_;
-  absl::flat_hash_map<int, std::string> watched_paths_;
-  bool is_fully_watched_ = true;  // The limits of inotify were not reached.
+  absl::btree_map<int, std::string> watched_paths_;
+  std::deque<std::pair<int, std::string>> changed_names_;  // With their watches, oldest first. Not yet measured.
+  bool is_fully_watched_ = true;                           // The limits of inotify were not reached.
   bool has_unread_events_ = false;
   bool had_events_ = false;
 
-  absl::flat_hash_map<ino_t, std::string> open_files_;  // The link under /proc, by inode.
-  uint64_t unlinked_bytes_ = 0;                         // Of open files that are not in `files_`.
+  absl::btree_map<ino_t, std::string> open_files_;  // The link under /proc, by inode.
+  uint64_t unlinked_bytes_ = 0;                     // Of open files that are not in `files_`.
 };
 
 }  // namespace handoff::worker

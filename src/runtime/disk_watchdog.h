@@ -1,4 +1,4 @@
-// Protects the disk limit while the worker is stopped or hangs, and so takes no measurements. See
+// Protects the disk limit while the worker is stopped, hangs, or is behind with its measurements. See
 // journal/disk-limit.md.
 #pragma once
 

@@ -114,15 +114,15 @@ UsageMonitor::Schedule UsageMonitor::measure_disk(Measurement& measurement) {
     sandbox.process.kill_processes();
     releasing_disk_bytes_ += disk_bytes;
   }
+  if (meter.has_backlog()) return {.measured_at_us = get_time_us(), .has_backlog = true};
   const TimeUs cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time_us;
   const bool is_urgent = growth_bytes > free_bytes / kUrgentGrowthCount;
   const TimeUs pause_us = std::min(is_urgent ? cpu_time_us : kPauseFactor * cpu_time_us, kMaxPauseUs);
   return {.measured_at_us = get_time_us(),
-          .min_interval_us = meter.has_backlog() ? 0 : std::max(pause_us, kMinIntervalUs),
-          .max_interval_us = meter.has_backlog()  ? 0
-                             : meter.had_events() ? kChangingSandboxIntervalUs
-                             : meter.is_large()   ? kLargeSandboxIntervalUs
-                                                  : kTickIntervalUs};
+          .min_interval_us = std::max(pause_us, kMinIntervalUs),
+          .max_interval_us = meter.had_events() ? kChangingSandboxIntervalUs
+                             : meter.is_large() ? kLargeSandboxIntervalUs
+                                                : kTickIntervalUs};
 }
 
 TimeUs UsageMonitor::get_due_time(const Entry& entry) const {
@@ -136,14 +136,18 @@ void UsageMonitor::run_disk_measurements(const std::stop_token& stop_token) {
   DiskAllowance& allowance = launcher_.get_supervisor().get_disk_allowance();
   while (!stop_token.stop_requested()) {
     // The other half covers what the tasks have written since their last measurements.
-    allowance.min_free_bytes = subtract_saturating(free_space_.measure_bytes(), free_disk_bytes_ / 2);
+    const uint64_t min_free_bytes = subtract_saturating(free_space_.measure_bytes(), free_disk_bytes_ / 2);
     std::unique_lock lock(mutex_);
     assumed_free_disk_bytes_ = entries_.empty() ? 0 : free_disk_bytes_.load();
     const auto next =
         std::ranges::min_element(entries_, {}, [this](const auto& pair) { return get_due_time(pair.second); });
     const TimeUs now_us = get_time_us();
     disk_wakeup_us_ = next == entries_.end() ? now_us + kTickIntervalUs : get_due_time(next->second);
-    allowance.renewal_due_us = std::max(now_us, disk_wakeup_us_);
+    // Files that a backlog hides may already use the space that seems free.
+    if (std::ranges::none_of(entries_, [](const auto& pair) { return pair.second.schedule.has_backlog; })) {
+      allowance.min_free_bytes = min_free_bytes;
+      allowance.renewal_due_us = std::max(now_us, disk_wakeup_us_);
+    }
     if (now_us < disk_wakeup_us_) {
       disk_wakeup_.wait_for(lock, stop_token, std::chrono::microseconds(disk_wakeup_us_ - now_us),
                             [this] { return disk_wakeup_us_ == 0; });

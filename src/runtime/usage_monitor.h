@@ -44,6 +44,7 @@ class UsageMonitor {
     TimeUs measured_at_us = 0;  // Or added.
     TimeUs min_interval_us = 0;
     TimeUs max_interval_us = 0;
+    bool has_backlog = false;
   };
   struct Entry {
     std::shared_ptr<Measurement> measurement;
