@@ -102,6 +102,27 @@ void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
   loop_.post_event(AttemptExited{sandbox.id, std::move(exit)});
 }
 
+AttemptExited AttemptHost::run_attempt(Sandbox& sandbox, const TaskRunner::Environment& variables) {
+  if (const absl::Status status = stager_.renew_verification(sandbox.staged); !status.ok()) {
+    AttemptExited event{.sandbox = sandbox.id, .exit = make_error_exit(status)};
+    event.exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
+    return event;
+  }
+  AttemptExited event = runner_.run_task(sandbox, variables);
+  pb::AttemptExit& exit = event.exit;
+  // The query also precedes a success, which must not overtake a pending invalidation.
+  stager_.get_linker().check_links(sandbox.links);
+  if (sandbox.links.is_invalidated) {
+    exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
+    exit.set_message(kInvalidationMessage);
+  } else if (sandbox.links.was_input_opened_for_writing && exit.outcome() == pb::OUTCOME_FAILED) {
+    // Opening a leased file with O_NONBLOCK, as truncate(1) does, fails instead of waiting for the copy.
+    exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
+    exit.set_message("the command failed after a linked input was opened for writing");
+  }
+  return event;
+}
+
 void AttemptHost::apply_effect(const StartAttempt& effect) {
   const std::shared_ptr<Sandbox>& sandbox = attempts_.at(effect.sandbox).sandbox;
   sandbox->links.phase = Phase::kRunning;
@@ -110,18 +131,7 @@ void AttemptHost::apply_effect(const StartAttempt& effect) {
                const AttemptId id = from_proto(sandbox->assign->id());
                replicas_.get_data_port().add_logs(id, sandbox->get_stdout_path(), sandbox->get_stderr_path());
                monitor_.add_sandbox(sandbox);
-               AttemptExited event = runner_.run_task(*sandbox, variables);
-               pb::AttemptExit& exit = event.exit;
-               // The query also precedes a success, which must not overtake a pending invalidation.
-               stager_.get_linker().check_links(sandbox->links);
-               if (sandbox->links.is_invalidated) {
-                 exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
-                 exit.set_message(kInvalidationMessage);
-               } else if (sandbox->links.was_input_opened_for_writing && exit.outcome() == pb::OUTCOME_FAILED) {
-                 // Opening a leased file with O_NONBLOCK, as truncate(1) does, fails instead of waiting for the copy.
-                 exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
-                 exit.set_message("the command failed after a linked input was opened for writing");
-               }
+               AttemptExited event = run_attempt(*sandbox, variables);
                sandbox->links.phase = Phase::kCollecting;
                monitor_.remove_sandbox(sandbox->id);
                replicas_.get_data_port().remove_logs(id);

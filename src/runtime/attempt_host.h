@@ -50,6 +50,7 @@ class AttemptHost {
   };
 
   void prepare_sandbox(Sandbox& sandbox);
+  AttemptExited run_attempt(Sandbox& sandbox, const TaskRunner::Environment& variables);
   void collect_outputs(const std::shared_ptr<Sandbox>& sandbox);
   void report_exit_if_due(Attempt& attempt);
   void handle_put(const pb::PutRequest& request, PutServer::Responder respond);

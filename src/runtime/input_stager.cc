@@ -19,6 +19,8 @@ constexpr int kMaxCopiedInputCount = 32;
 constexpr uint64_t kMaxSmallInputBytes = 256 << 10;
 // A reflink has its own page cache, so each costs a pass over the disk. A file with more readers is linked.
 constexpr uint64_t kMaxReflinkCount = 2;
+// Attempts are staged ahead of a free slot. After a longer wait, the pages of their inputs may have left memory.
+constexpr TimeUs kMaxUnverifiedWaitUs = kSecond;
 
 // These pass paths to a daemon outside the attempt's mount namespace, or may need a set-user-ID program or the owners
 // of files, which a user namespace hides.
@@ -72,7 +74,7 @@ class InputStager::Run {
     }
     if (is_private) {
       HANDOFF_RETURN_IF_ERROR(claim_disk_(content.size_bytes));
-      return content.is_directory ? unpack_shared_file(*replica, working_directory_ + path, modified_at_ns_).status()
+      return content.is_directory ? unpack_archive(*replica, working_directory_ + path)
                                   : copy_file(*replica, working_directory_ + path);
     }
     if (!needs_staged_copy) return add_file(replica, path);
@@ -133,13 +135,23 @@ class InputStager::Run {
                                         ? staged_.overlay->add_file(path, file->mode, size_bytes, modified_at_ns_)
                                         : working_directory_ + path;
     if (stager_.linker_.link_file(file, target_path, modified_at_ns_, staged_.links)) {
+      staged_.files.push_back({target_path, file->digest, file});
       return stager_.verifier_.verify_file(file, target_path);
     }
     HANDOFF_RETURN_IF_ERROR(claim_disk_(size_bytes));
     return copy_file(*file, target_path);
   }
 
+  absl::Status unpack_archive(SharedFile& file, const std::string& path) const {
+    HANDOFF_ASSIGN_OR_RETURN(const UnpackedArchive archive, unpack_shared_file(file, path, modified_at_ns_));
+    for (const UnpackedEntry& entry : archive.entries) {
+      if (S_ISREG(entry.mode)) staged_.files.push_back({path + "/" + entry.relative_path, entry.digest});
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status copy_file(SharedFile& file, const std::string& path) const {
+    staged_.files.push_back({path, file.digest});
     // A reflink forces the source to the disk, and is then read from there.
     return copy_shared_file(file, path, modified_at_ns_,
                             stager_.has_reflinks_ && file.digest.size_bytes > kMaxSmallInputBytes);
@@ -156,6 +168,7 @@ class InputStager::Run {
 
 InputStager::InputStager(ReplicaStore& store, const Options& options, InputLinker::Callbacks callbacks)
     : options_(options),
+      on_replica_damaged_(callbacks.on_replica_damaged),
       overlay_kind_(options.allows_overlay ? find_overlay_kind(options.scratch_path) : nullptr),
       has_reflinks_(supports_reflinks(options.scratch_path)),
       cache_(store, verifier_, has_reflinks_),
@@ -209,6 +222,20 @@ absl::Status InputStager::stage_inputs(const pb::Assign& assign, const std::vect
     if (status.ok()) continue;
     failed_input = ids[index];
     return add_context(status, "input " + path);
+  }
+  staged.staged_at_us = get_time_us();
+  return absl::OkStatus();
+}
+
+absl::Status InputStager::renew_verification(const StagedInputs& staged) {
+  if (get_time_us() - staged.staged_at_us <= kMaxUnverifiedWaitUs) return absl::OkStatus();
+  for (const auto& [path, digest, linked_file] : staged.files) {
+    SharedFile copy{.path = path, .digest = digest};
+    const absl::Status status =
+        linked_file ? verifier_.verify_file(linked_file, path) : check_digest(hash_file(path), copy);
+    if (status.ok()) continue;
+    if (linked_file) on_replica_damaged_(linked_file->id);
+    return status;
   }
   return absl::OkStatus();
 }

@@ -20,9 +20,18 @@ enum class StagingMethod {
   kLinks,     // Hard links that the task sees.
 };
 
+// A regular file among the inputs of an attempt.
+struct StagedFile {
+  std::string path;
+  FileDigest digest;
+  std::shared_ptr<SharedFile> linked_file;  // Null for a private copy.
+};
+
 // The inputs of one attempt.
 struct StagedInputs {
   StagingMethod method = StagingMethod::kCopies;
+  std::vector<StagedFile> files;
+  TimeUs staged_at_us = 0;
   InputLinks links;
   std::unique_ptr<Overlay> overlay;
   std::vector<StagedCopy*> copies;
@@ -51,6 +60,9 @@ class InputStager {
   absl::Status stage_inputs(const pb::Assign& assign, const std::vector<ObjectId>& ids, const std::string& sandbox_path,
                             const DiskClaim& claim_disk, StagedInputs& staged, std::optional<ObjectId>& failed_input);
 
+  // Verifies the inputs again if the attempt has waited since stage_inputs. To be called before its command starts.
+  absl::Status renew_verification(const StagedInputs& staged);
+
   // To be called once the attempt is no longer charged for its staged copies. No I/O.
   void release_copies(StagedInputs& staged);
 
@@ -68,6 +80,7 @@ class InputStager {
   bool has_ample_disk(uint64_t size_bytes) const { return size_bytes <= free_disk_bytes_ / 2 / options_.cpus; }
 
   const Options options_;
+  const std::function<void(const ObjectId&)> on_replica_damaged_;
   const OverlayKind* const overlay_kind_;
   const bool has_reflinks_;
   FileVerifier verifier_;

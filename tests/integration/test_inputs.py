@@ -5,10 +5,11 @@ import os
 import random
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
-from harness import make_wait_command, read_tree
+from harness import make_wait_command, read_tree, wait_until
 
 MEGABYTE = 1_000_000
 AS_USER = ["unshare", "--map-user=1000", "--map-group=1000"]
@@ -267,3 +268,20 @@ def test_supervisor_does_not_freeze_a_slow_mount(start_worker):
     prefix = ["strace", "-Dfqq", "--seccomp-bpf", "--trace=mount", "--inject=mount:delay_exit=300ms"]
     cluster = start_worker("default", prefix=prefix)
     assert [row["state"] for row in cluster.get_json("workers")] == ["active"]
+
+
+def test_input_is_verified_again_after_waiting_for_a_slot(start_worker, results, tmp_path):
+    cluster = start_worker("default", cpus=1)
+    command = f"touch started; {make_wait_command(tmp_path / 'release')}; cp in/p/x out/x"
+    producer = {"name": "p", "command": "echo saved > out/x", "outputs": ["x"]}
+    job = cluster.submit([producer, make_task("a", command, ["p/x"]), make_task("b", command, ["p/x"])])
+    job_directory = cluster.workers["worker"].directory / "jobs" / str(job)
+    wait_until(lambda: len([*job_directory.glob("*/work/in/p/x"), *job_directory.glob("*/work/started")]) == 3)
+    time.sleep(1.1)  # Exceeds kMaxUnverifiedWaitUs.
+    [waiting_input] = [
+        path for path in job_directory.glob("*/work/in/p/x") if not (path.parents[2] / "started").exists()
+    ]
+    waiting_input.write_text("wrong\n")
+    (tmp_path / "release").touch()
+    cluster.run("collect", job, "--results", results)
+    assert read_tree(results) == {"a/x": "saved\n", "b/x": "saved\n"}
