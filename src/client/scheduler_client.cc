@@ -18,6 +18,8 @@ constexpr TimeUs kSubmitTimeoutUs = 60 * kSecond;
 constexpr TimeUs kElectionTimeoutUs = 8 * kSecond;
 // A vanished leader closes no connection, so a client that waits asks the members this often who leads.
 constexpr TimeUs kLeaderCheckIntervalUs = kSecond;
+// A group answers a submit only after it has copied the graph to a second member.
+constexpr int64_t kMinReplicationBytesPerSecond = 1 << 20;
 constexpr size_t kPayloadFrameBytes = 1 << 20;
 
 // The delay is a fraction of the outage so far, so a scheduler that returns quickly is noticed quickly.
@@ -81,7 +83,8 @@ absl::Status SchedulerClient::exchange_frames(const pb::ClientRequest& request, 
   for (size_t offset = 0; offset < payload.size(); offset += kPayloadFrameBytes) {
     HANDOFF_RETURN_IF_ERROR(connection_->send_frame(payload.substr(offset, kPayloadFrameBytes), send_timeout_us));
   }
-  return access_.is_group() ? receive_leader_reply(timeout_us, reply) : connection_->receive_message(reply, timeout_us);
+  if (!access_.is_group()) return connection_->receive_message(reply, timeout_us);
+  return receive_leader_reply(timeout_us + std::ssize(payload) / kMinReplicationBytesPerSecond * kSecond, reply);
 }
 
 absl::Status SchedulerClient::receive_leader_reply(TimeUs timeout_us, pb::ClientReply* reply) {
