@@ -1,10 +1,11 @@
 """Fixtures for tests on real processes. Each test has its own directories and ports, so tests can run in parallel."""
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
+from group_harness import Group
 from harness import Argument, Cluster, reserve_port
 
 
@@ -38,6 +39,23 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
 def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
     """A scheduler and two workers with two CPUs each."""
     return start_cluster()
+
+
+@pytest.fixture
+def stopped_cluster(tmp_path: Path) -> Iterator[Cluster]:
+    """A cluster without processes."""
+    with closing(Cluster(tmp_path / "cluster")) as cluster:
+        yield cluster
+        cluster.check_cleanup()
+
+
+@pytest.fixture
+def group(stopped_cluster: Cluster) -> Group:
+    """A leader and two followers, without workers."""
+    group = Group(stopped_cluster)
+    group.start_members()
+    group.wait_for_all_members()
+    return group
 
 
 @pytest.fixture

@@ -15,6 +15,7 @@ from urllib.parse import SplitResult, urlsplit
 
 import pytest
 from emulated_cluster import EmulatedCluster
+from group_harness import Group
 from harness import Cluster, make_wait_command, wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -193,6 +194,22 @@ def test_page_marks_data_of_an_absent_scheduler_as_stale(cluster, browser, signa
     cluster.start_scheduler()
     wait_for_text(browser, "#connection", "Updated")
     assert content.value_of_css_property("opacity") == "1"
+
+
+def test_page_of_a_follower_shows_the_members_and_that_of_the_next_leader_the_jobs(
+    group: Group, browser: webdriver.Chrome
+) -> None:
+    leader, follower, _ = group.wait_for_all_members()
+    group.cluster.submit([{"name": "cohort", "priority": 0}, {"name": "a", "command": "true"}])
+    browser.get((group.directories[follower] / "dashboard-url").read_text())
+    wait_for_text(browser, "#group", f"{group.addresses[leader]} leader")
+    assert "does not lead" in get_text(browser, "main") and "No jobs" not in get_text(browser, "main")
+    group.kill_members(leader)
+    browser.get((group.directories[group.wait_for_leader()] / "dashboard-url").read_text())
+    wait_for_text(browser, "main", "1. cohort running")
+    wait_for_text(browser, "#group", f"{group.addresses[leader]} unreachable")
+    assert "does not lead" not in get_text(browser, "main")
+    save_screenshot(browser, "group")
 
 
 def test_page_lists_the_jobs_that_ended_last(cluster: Cluster, browser: webdriver.Chrome, tmp_path: Path) -> None:

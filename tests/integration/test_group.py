@@ -9,25 +9,7 @@ from pathlib import Path
 
 import pytest
 from group_harness import MEMBERS, Group
-from harness import Cluster, make_wait_command, read_tree, run_handoff, wait_until
-
-
-@pytest.fixture
-def stopped_cluster(tmp_path):
-    cluster = Cluster(tmp_path / "cluster")
-    yield cluster
-    try:
-        cluster.check_cleanup()
-    finally:
-        cluster.close()
-
-
-@pytest.fixture
-def group(stopped_cluster):
-    group = Group(stopped_cluster)
-    group.start_members()
-    group.wait_for_all_members()
-    return group
+from harness import make_wait_command, read_tree, run_handoff, wait_until
 
 
 class GatedJob:

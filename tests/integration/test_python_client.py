@@ -6,11 +6,13 @@ import numbers
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+from group_harness import Group
 from handoff import Client, HandoffError, InvalidJobError, Job, JobFailedError, Task
 from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, Cluster, read_tree
 
@@ -160,3 +162,15 @@ def test_installs_offline_and_runs_the_documented_example(tmp_path: Path) -> Non
     command = [sys.executable, "-c", example]
     output = subprocess.check_output(command, cwd=tmp_path, env=environment, text=True, timeout=TIMEOUT_SECONDS)
     assert output == "finished 3\n"
+
+
+def test_job_runs_across_the_failover_of_a_group(group: Group, results: Path) -> None:
+    group.cluster.start_worker()
+    leader, follower, _ = group.wait_for_all_members()
+    group.cluster.scheduler = group.processes[follower]
+    job = Job("failover")
+    command = f"kill -KILL {group.processes[leader].pid}; echo $HANDOFF_ATTEMPT > out/attempt"
+    job.add_task("task", command, outputs=["attempt"], results=["attempt"])
+    Client(group.cluster.access_file, program=BINARY).run_job(job, results_directory=results)
+    assert read_tree(results) == {"task/attempt": "1\n"}
+    assert group.processes[leader].wait() == -signal.SIGKILL

@@ -1,0 +1,50 @@
+#include "group/member.h"
+
+#include <gtest/gtest.h>
+
+#include "consensus_model.h"
+
+namespace handoff::simulation {
+namespace {
+
+// Member 0 with an empty journal. Its peers exist only as the statuses that a test sends.
+class MemberTest : public testing::Test, public MemberHost {
+ protected:
+  void send_waiting_statuses(uint64_t seen_incarnation) {
+    for (const size_t index : {1, 2}) {
+      pb::MemberStatus status;
+      status.set_incarnation(index);
+      status.mutable_journal()->set_position(10 * index);
+      for (const uint64_t incarnation : {seen_incarnation, 1UL, 2UL}) status.add_seen_incarnations(incarnation);
+      member_.handle_peer_status(index, status);
+    }
+    member_.handle_tick();
+  }
+
+  TimeUs get_time() const override { return network_.events.get_time(); }
+  uint64_t generate_id() override { return network_.random.draw_bits() | 4; }
+  std::unique_ptr<Consensus> start_consensus(const pb::Generation& /*generation*/, bool is_founder) override {
+    return model_.start_participant(0, std::make_shared<Process>(network_.events), is_founder);
+  }
+  void queue_copy_command(CopyCommand /*command*/) override {}
+  void publish_status(const pb::MemberStatus& /*status*/) override {}
+  void begin_term() override {}
+  void report_term_progress(const LeaderProgress& /*progress*/, bool /*is_checkpoint_requested*/) override {}
+  void end_term() override {}
+  void report_failure(const absl::Status& cause) override { ADD_FAILURE() << cause; }
+
+  GroupNetwork network_{1};
+  ConsensusModel model_{network_};
+  Member member_{0, {}, *this};
+};
+
+TEST_F(MemberTest, ComparesOnlyStatusesThatAreLaterThanItsOwnIncarnation) {
+  const uint64_t incarnation = member_.get_status().incarnation();
+  send_waiting_statuses(incarnation + 1);
+  EXPECT_EQ(member_.get_generation_id(), 0);
+  send_waiting_statuses(incarnation);
+  EXPECT_EQ(member_.get_status().generation().base().position(), 20);
+}
+
+}  // namespace
+}  // namespace handoff::simulation
