@@ -20,7 +20,7 @@ include_directories(SYSTEM ${CMAKE_BINARY_DIR}/generated)
 
 # Builds the .cc and .proto files of the current directory as handoff_NAME. Further arguments are its dependencies.
 function(add_handoff_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   file(GLOB schemas CONFIGURE_DEPENDS *.proto)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   foreach(schema ${schemas})

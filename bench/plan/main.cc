@@ -17,9 +17,7 @@ struct Scenario {
   std::string_view name;
   std::function<GraphShape(uint32_t seed)> make_shape;
   uint32_t seed_count;
-  uint32_t min_part_count;
-  uint32_t max_part_count;
-  uint64_t max_part_bytes = 0;
+  uint32_t part_count;
   bool is_shuffled = true;
 };
 
@@ -31,11 +29,11 @@ double measure_cpu_ms(Function function) {
 }
 
 // Returns the objects that the busiest part sends or receives, relative to the mean.
-double measure_link_imbalance(const PlannedJob& job, const PartitionRequest& request, const Partition& partition) {
-  const size_t part_count = partition.part_peak_bytes.size();
+double measure_link_imbalance(const PlannedJob& job, const PartitionRequest& request,
+                              std::span<const uint32_t> partition) {
+  const size_t part_count = request.part_count;
   std::vector<int64_t> parts(job.graph->get_task_count(), -1);
-  for (uint32_t index = 0; index < request.tasks.size(); ++index)
-    parts[request.tasks[index]] = partition.task_parts[index];
+  for (uint32_t index = 0; index < request.tasks.size(); ++index) parts[request.tasks[index]] = partition[index];
   std::vector<double> link_loads(2 * part_count);
   std::set<std::pair<ObjectIndex, int64_t>> copies;
   for (TaskIndex task : request.tasks) {
@@ -51,23 +49,22 @@ double measure_link_imbalance(const PlannedJob& job, const PartitionRequest& req
 
 // Prints the means over the seeds.
 void run_scenario(const Scenario& scenario) {
-  std::vector<double> means(10);
+  std::vector<double> means(8);
   for (uint32_t seed = 1; seed <= scenario.seed_count; ++seed) {
     const PlannedJob job(scenario.make_shape(seed), scenario.is_shuffled ? seed : PlannedJob::kUnshuffledSeed);
     const double plan_ms = measure_cpu_ms([&] { build_job_plan(*job.graph); });
-    PartitionRequest request = job.make_request(scenario.min_part_count, scenario.max_part_count, kObjectBytes);
-    request.max_part_bytes = scenario.max_part_bytes;
-    Partition partition;
-    const double partition_ms = measure_cpu_ms([&] { partition = partition_group(*job.graph, job.plan, request); });
+    PartitionRequest request = job.make_request(scenario.part_count, kObjectBytes);
+    std::vector<uint32_t> partition;
+    const double partition_ms = measure_cpu_ms([&] { partition = partition_tasks(*job.graph, job.plan, request); });
     const double values[] = {1.0 * job.plan.get_group_count(),
                              plan_ms,
                              1.0 * job.measure_peak_object_count(),
                              1.0 * request.tasks.size(),
-                             estimate_peak_bytes(*job.graph, job.plan, request.tasks, request.estimates) / 1e9,
-                             1.0 * partition.part_peak_bytes.size(),
-                             job.measure_copy_ratio(request.tasks, partition.task_parts),
+
+                             1.0 * request.part_count,
+                             job.measure_copy_ratio(request.tasks, partition),
                              measure_link_imbalance(job, request, partition),
-                             std::ranges::max(partition.part_peak_bytes) / 1e9,
+
                              partition_ms};
     for (size_t index = 0; index < means.size(); ++index) means[index] += values[index] / scenario.seed_count;
   }
@@ -86,30 +83,26 @@ std::vector<Scenario> list_scenarios() {
     return bind_campaign({.cohort_count = cohort_count, .batch_size = 25, .outputs_per_region = 2}, make_shape);
   };
   return {
-      {"joint-4", bind_campaign({.batch_size = 8}), 20, 4, 4},
-      {"joint-16", bind_campaign({.batch_size = 8}), 20, 16, 16},
-      {"batch-8", bind_full(50), 20, 8, 8},
-      {"batch-5GB", bind_full(50), 20, 1, 400, 5'000'000'000},
-      {"batch-4GB", bind_full(50), 20, 1, 400, 4'000'000'000},
-      {"shuffle-16", bind_campaign({.cohort_count = 1, .aligner_count = 64, .region_count = 48}), 20, 16, 16},
-      {"stencil-16", [](uint32_t) { return make_stencil(400, 25); }, 3, 16, 16},
-      {"random-16", [](uint32_t seed) { return make_random_graph(10'000, 1000, seed); }, 3, 16, 16},
-      {"full", bind_full(5000), 1, 1, 400, 5'000'000'000},
-      {"full-x10", bind_full(50'000), 1, 1, 400, 5'000'000'000},
-      {"unshuffled", bind_full(5000), 1, 1, 400, 5'000'000'000, false},
-      {"unshuffled-x10", bind_full(50'000), 1, 1, 400, 5'000'000'000, false},
-      {"giant-16-5GB", bind_full(5000, make_connected_campaign), 1, 16, 16, 5'000'000'000},
-      {"cross-400", [](uint32_t) { return make_cross_product(100, 2000); }, 1, 400, 400},
-      {"giant-400", bind_full(5000, make_connected_campaign), 1, 400, 400},
-      {"giant-4000", bind_full(5000, make_connected_campaign), 1, 4000, 4000},
-      {"giant-400-5GB", bind_full(5000, make_connected_campaign), 1, 400, 400, 5'000'000'000},
-      {"stencil-400", [](uint32_t) { return make_stencil(4000, 50); }, 1, 400, 400},
-      {"random-400", [](uint32_t seed) { return make_random_graph(200'000, 200'000, seed); }, 1, 400, 400},
-      {"independent-tasks", [](uint32_t) { return make_chains(200'000, 1); }, 1, 1, 400},
-      {"gather", [](uint32_t) { return make_chains(100'000, 1, true); }, 1, 1, 400},
-      {"chain", [](uint32_t) { return make_chains(1, 200'000); }, 1, 400, 400},
-      {"caterpillar", [](uint32_t) { return make_caterpillar(100'000); }, 1, 400, 400},
-      {"tree", [](uint32_t) { return make_reduction_tree(100'000, 2); }, 1, 1, 400},
+      {"joint-4", bind_campaign({.batch_size = 8}), 20, 4},
+      {"joint-16", bind_campaign({.batch_size = 8}), 20, 16},
+      {"batch-8", bind_full(50), 20, 8},
+      {"shuffle-16", bind_campaign({.cohort_count = 1, .aligner_count = 64, .region_count = 48}), 20, 16},
+      {"stencil-16", [](uint32_t) { return make_stencil(400, 25); }, 3, 16},
+      {"random-16", [](uint32_t seed) { return make_random_graph(10'000, 1000, seed); }, 3, 16},
+      {"full", bind_full(5000), 1, 8},
+      {"full-x10", bind_full(50'000), 1, 8},
+      {"unshuffled", bind_full(5000), 1, 8, false},
+      {"unshuffled-x10", bind_full(50'000), 1, 8, false},
+      {"cross-400", [](uint32_t) { return make_cross_product(100, 2000); }, 1, 400},
+      {"giant-400", bind_full(5000, make_connected_campaign), 1, 400},
+      {"giant-4000", bind_full(5000, make_connected_campaign), 1, 4000},
+      {"stencil-400", [](uint32_t) { return make_stencil(4000, 50); }, 1, 400},
+      {"random-400", [](uint32_t seed) { return make_random_graph(200'000, 200'000, seed); }, 1, 400},
+      {"independent-tasks", [](uint32_t) { return make_chains(200'000, 1); }, 1, 1},
+      {"gather", [](uint32_t) { return make_chains(100'000, 1, true); }, 1, 1},
+      {"chain", [](uint32_t) { return make_chains(1, 200'000); }, 1, 400},
+      {"caterpillar", [](uint32_t) { return make_caterpillar(100'000); }, 1, 400},
+      {"tree", [](uint32_t) { return make_reduction_tree(100'000, 2); }, 1, 1},
   };
 }
 
@@ -118,8 +111,8 @@ std::vector<Scenario> list_scenarios() {
 
 int main(int argc, char** argv) {
   const std::set<std::string_view> names(argv + 1, argv + argc);
-  const std::string_view columns[] = {"groups", "plan_ms",    "peak_count", "group_tasks", "serial_GB",
-                                      "parts",  "copy_ratio", "link_ratio", "part_GB",     "group_ms"};
+  const std::string_view columns[] = {"groups", "plan_ms",    "peak_count", "group_tasks",
+                                      "parts",  "copy_ratio", "link_ratio", "group_ms"};
   fmt::print("{:<18}{:>11}\n", "scenario", fmt::join(columns, " "));
   for (const handoff::Scenario& scenario : handoff::list_scenarios()) {
     if (names.empty() || names.contains(scenario.name)) handoff::run_scenario(scenario);

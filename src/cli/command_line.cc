@@ -303,19 +303,11 @@ class CommandLine {
     add_size(command, "--snapshot-interval", options.snapshot_interval_bytes, "Journal bytes between snapshots");
 
     command->option_defaults()->group(kComparisonGroup);
-    command->add_flag("!--no-partitioning", options.use_partitioning, "Assign tasks greedily, by their input bytes");
-    command->add_flag("!--no-early-transfers", options.use_early_transfers, "Move inputs only once a task is assigned");
     add_choice(command, "--replication", options.replication,
                {{"cost-aware", ReplicationPolicy::kCostAware},
                 {"none", ReplicationPolicy::kNone},
                 {"all", ReplicationPolicy::kAll}},
                "Which intermediate objects get a second copy (default: cost-aware)");
-    add_choice(command, "--broadcast", options.broadcast,
-               {{"automatic", BroadcastShape::kAutomatic},
-                {"chain", BroadcastShape::kChain},
-                {"tree", BroadcastShape::kTree},
-                {"no-relay", BroadcastShape::kNoRelay}},
-               "How an object reaches many workers (default: automatic)");
     add_duration(command, "--fsync-delay", server_.fsync_delay_us, "Emulate a slow journal disk");
     command->add_flag("--sync-each-record", server_.sync_each_record, "Sync the journal without group commit");
   }

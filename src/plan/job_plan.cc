@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "plan/dependency_graph.h"
+#include "plan/serial_order.h"
 #include "plan/task_groups.h"
 #include "plan/task_order.h"
 
@@ -46,15 +47,17 @@ void assign_groups(const TaskGroups& groups, JobPlan* plan) {
 }  // namespace
 
 JobPlan build_job_plan(const JobGraph& graph) {
-  const DependencyGraph dependencies = build_dependency_graph(graph);
+  DependencyGraph dependencies = build_dependency_graph(graph);
   TaskGroups groups = find_task_groups(graph, dependencies);
   JobPlan plan;
-  plan.task_order = order_tasks(dependencies, groups);
+  plan.task_order = choose_serial_order(graph, dependencies.depths, order_tasks(dependencies, groups));
   plan.task_ranks.resize(plan.task_order.size());
   for (uint32_t rank = 0; rank < plan.task_order.size(); ++rank) plan.task_ranks[plan.task_order[rank]] = rank;
   assign_groups(groups, &plan);
   assign_classes(graph, dependencies, &plan);
   plan.is_hot_object = std::move(groups.is_hot_object);
+  plan.task_consumers = std::move(dependencies.consumers);
+  plan.task_depths = std::move(dependencies.depths);
   return plan;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "job/job_graph.h"
+#include "plan/index_lists.h"
 
 namespace handoff {
 
@@ -15,6 +16,9 @@ struct JobPlan {
   // tasks of a group are adjacent and groups appear by index.
   std::vector<TaskIndex> task_order;
   std::vector<uint32_t> task_ranks;
+
+  IndexLists task_consumers;
+  std::vector<uint32_t> task_depths;  // Edges on the longest path from a root.
 
   // Tasks that exchange data belong to one group. Hot objects, uploads and global barriers connect nothing.
   // Groups that produce hot objects come first, then those with long critical paths.

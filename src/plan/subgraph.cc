@@ -61,14 +61,6 @@ Subgraph build_subgraph(const JobGraph& graph, const JobPlan& plan, std::span<co
     subgraph.depths.push_back(depth);
   }
   subgraph.consumers = subgraph.inputs.transpose(subgraph.objects.size());
-  uint32_t local_object = 0;
-  for (TaskIndex task : tasks) {
-    for (ObjectIndex object : graph.get_outputs(task)) {
-      subgraph.objects[local_object].has_outside_consumer =
-          subgraph.consumers[local_object].size() < graph.get_consumers(object).size();
-      ++local_object;
-    }
-  }
   return subgraph;
 }
 

@@ -15,7 +15,6 @@ struct Subgraph {
     uint64_t size_bytes = 0;
     uint32_t producer = kNoIndex;  // kNoIndex: outside the subgraph.
     bool is_hot = false;
-    bool has_outside_consumer = false;  // Set for outputs only.
   };
 
   std::vector<Object> objects;           // The outputs by task, then the inputs from outside.

@@ -12,35 +12,18 @@
 #include "job/job_graph.h"
 #include "protocol/client.pb.h"
 #include "protocol/worker.pb.h"
-#include "scheduler/effects.h"
-#include "scheduler/options.h"
+#include "scheduler/core/effects.h"
+#include "scheduler/core/metrics.h"
+#include "scheduler/core/options.h"
 
 namespace handoff {
 
 struct Job;
-struct State;
+class Core;
+class RequestHandler;
 
 // Plans `graph` and allocates the job's tables. Slow for a large graph; callable on any thread.
 std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph);
-
-// Cumulative since the process started.
-struct SchedulerMetrics {
-  uint64_t attempt_count = 0;
-  uint64_t commit_count = 0;
-  uint64_t failed_attempt_count = 0;
-  uint64_t rerun_count = 0;
-  uint64_t location_update_count = 0;   // Replicas added or removed.
-  uint64_t reference_update_count = 0;  // Reference counts changed.
-  uint64_t transfer_count = 0;
-  uint64_t eviction_count = 0;
-  uint64_t stolen_task_count = 0;
-  uint64_t lost_worker_count = 0;
-  uint64_t digest_mismatch_count = 0;
-  uint64_t lookup_count = 0;  // Table entries that placement and the worklists examined.
-
-  // Each unit costs about one cache miss.
-  uint64_t get_work_count() const { return location_update_count + reference_update_count + lookup_count; }
-};
 
 // Not thread-safe. The host restores it, calls `start`, and then repeats: set_time, any number of handle_* calls,
 // take_effects.
@@ -72,7 +55,7 @@ class Scheduler {
   // Places work, and returns everything that accumulated since the last call.
   Effects take_effects();
 
-  bool is_snapshot_due() const;
+  bool is_snapshot_due() const { return bytes_since_snapshot_ >= snapshot_due_bytes_; }
   // Call directly after take_effects: the snapshot covers exactly that journal_position. Copies the state and returns
   // a function that encodes the copy on any thread.
   std::function<std::string()> take_snapshot();
@@ -85,7 +68,10 @@ class Scheduler {
   absl::Status check_invariants() const;
 
  private:
-  std::unique_ptr<State> state_;
+  std::unique_ptr<Core> core_;
+  std::unique_ptr<RequestHandler> requests_;
+  uint64_t bytes_since_snapshot_ = 0;
+  uint64_t snapshot_due_bytes_;
 };
 
 }  // namespace handoff

@@ -13,7 +13,7 @@
 #include "net/connection.h"
 #include "protocol/client.pb.h"
 #include "protocol/worker.pb.h"
-#include "scheduler/effects.h"
+#include "scheduler/core/effects.h"
 
 namespace handoff {
 

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "protocol/ids.h"
-#include "scheduler/options.h"
+#include "scheduler/core/options.h"
 
 namespace handoff {
 

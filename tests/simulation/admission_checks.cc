@@ -1,25 +1,23 @@
 // The part of PromiseChecker that decides whether a job may fail for lack of disk space.
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "simulation/disk_demand.h"
 #include "simulation/promise_checker.h"
+#include "simulation/task_command.h"
+#include "simulation/worker_machine.h"
 
 namespace handoff::simulation {
 namespace {
-
-bool can_run_every_task(const WorkerSettings& worker, const JobGraph& graph) {
-  return std::ranges::all_of(std::views::iota(TaskIndex{0}, graph.get_task_count()), [&](TaskIndex task) {
-    return graph.get_settings(task).cpus <= worker.cpus && graph.get_settings(task).memory_bytes <= worker.memory_bytes;
-  });
-}
 
 // Returns, by object, whether it is a committed output that a consumer or the collector has yet to read.
 std::vector<bool> find_saved_objects(const JobHistory& job) {
   std::vector<bool> is_saved(job.graph.get_object_count());
   for (ObjectIndex object = 0; object < is_saved.size(); ++object) {
     const TaskIndex producer = job.graph.get_producer(object);
-    const bool exists = job.graph.get_settings(producer).is_upload || job.ledger.tasks[producer].committed_attempt != 0;
+    const bool exists =
+        job.graph.get_settings(producer).is_upload || job.journaled.tasks[producer].committed_attempt != 0;
     is_saved[object] = exists && job.is_needed(object);
   }
   return is_saved;
@@ -30,7 +28,7 @@ std::vector<bool> find_saved_objects(const JobHistory& job) {
 std::vector<bool> PromiseChecker::find_remaining_tasks(const JobHistory& job, std::vector<bool>& is_stored) const {
   std::vector<bool> is_remaining(job.graph.get_task_count());
   for (const TaskIndex task : job.graph.get_topological_order() | std::views::reverse) {
-    const TaskRow& row = job.ledger.tasks[task];
+    const TaskRow& row = job.journaled.tasks[task];
     const bool is_upload = job.graph.get_settings(task).is_upload;
     is_remaining[task] = !is_upload && row.state < TaskState::kDone;
     for (const ObjectIndex output : job.graph.get_outputs(task)) {
@@ -47,14 +45,45 @@ std::vector<bool> PromiseChecker::find_remaining_tasks(const JobHistory& job, st
   return is_remaining;
 }
 
-void PromiseChecker::check_disk_failure(const JobHistory& job) const {
+uint64_t PromiseChecker::find_largest_disk(const JobHistory& job, std::span<const TaskIndex> tasks) const {
   uint64_t disk_limit_bytes = 0;
   for (uint32_t worker = 0; worker < world_.workers.size(); ++worker) {
     const WorkerSettings& settings = world_.scenario.workers[worker];
-    if (has_had_lease_[worker] && replicas_.is_healthy(worker, turn_time_) && can_run_every_task(settings, job.graph)) {
+    const auto can_run_task = [&](TaskIndex task) {
+      return job.graph.get_settings(task).cpus <= settings.cpus &&
+             job.graph.get_settings(task).memory_bytes <= settings.memory_bytes;
+    };
+    if (has_had_lease_[worker] && replicas_.is_healthy(worker, turn_time_) &&
+        std::ranges::all_of(tasks, can_run_task)) {
       disk_limit_bytes = std::max(disk_limit_bytes, settings.disk_limit_bytes);
     }
   }
+  return disk_limit_bytes;
+}
+
+bool PromiseChecker::may_be_oversized(const JobHistory& job, TaskIndex task) const {
+  if (!job.scenario.may_exceed_disks) return false;
+  const std::vector<uint64_t> sizes = parse_task_command(job.graph, task).output_sizes;
+  return 2 * std::reduce(sizes.begin(), sizes.end()) > find_largest_disk(job, {&task, 1}) && describe_fit(job).empty();
+}
+
+bool PromiseChecker::may_be_unadmitted(const JobHistory& job, TaskIndex task, const AttemptHistory& attempt) const {
+  uint64_t allocated_bytes = 0;
+  for (const auto& machine : world_.workers) allocated_bytes += machine->statistics.peak_allocated_bytes;
+  for (const JobHistory& other : jobs_ | std::views::values | std::views::filter(&JobHistory::is_live)) {
+    for (TaskIndex index = 0; index < other.graph.get_task_count(); ++index) {
+      if (other.journaled.tasks[index].state == TaskState::kAssigned) {
+        allocated_bytes += other.graph.get_settings(index).disk_hint_bytes;
+      }
+    }
+  }
+  // Half of a disk must be taken. Second copies and running attempts may have booked as much as is stored.
+  return attempt.outputs && job.graph.get_settings(task).disk_hint_bytes == 0 &&
+         2 * allocated_bytes > world_.scenario.workers[attempt.worker].disk_limit_bytes / 2;
+}
+
+std::string PromiseChecker::describe_fit(const JobHistory& job) const {
+  const uint64_t disk_limit_bytes = find_largest_disk(job, job.graph.get_topological_order());
   const DiskDemand demand(job.graph);
   uint64_t other_upload_bytes = 0, other_saved_bytes = 0;
   const uint64_t peak_factor = demand.get_peak_factor();
@@ -71,16 +100,12 @@ void PromiseChecker::check_disk_failure(const JobHistory& job) const {
   std::vector<bool> is_stored = find_saved_objects(job);
   const std::vector<bool> is_remaining = find_remaining_tasks(job, is_stored);
   const uint64_t remaining_bytes = demand.compute_peak_bytes(is_remaining, is_stored) + other_saved_bytes;
-  SIMULATION_EXPECT(
-      peak_factor * remaining_bytes > disk_limit_bytes,
-      "admission: job={} fails for space, but {} times its remaining peak_bytes={} fits disk_limit_bytes={}",
-      job.ledger.id, peak_factor, remaining_bytes, disk_limit_bytes);
-  if (replicas_.count_affected_workers() > 0) return;
-  const uint64_t peak_bytes = demand.compute_peak_bytes() + other_upload_bytes;
-  SIMULATION_EXPECT(
-      peak_factor * peak_bytes > disk_limit_bytes,
-      "admission: job={} fails for space without a loss, but {} times its peak_bytes={} fits disk_limit_bytes={}",
-      job.ledger.id, peak_factor, peak_bytes, disk_limit_bytes);
+  const uint64_t whole_bytes = demand.compute_peak_bytes() + other_upload_bytes;
+  const uint64_t peak_bytes =
+      replicas_.count_affected_workers() > 0 ? remaining_bytes : std::min(remaining_bytes, whole_bytes);
+  if (peak_factor * peak_bytes > disk_limit_bytes) return "";
+  return fmt::format("{} times its {} peak_bytes={} fits disk_limit_bytes={}", peak_factor,
+                     peak_bytes == remaining_bytes ? "remaining" : "whole", peak_bytes, disk_limit_bytes);
 }
 
 }  // namespace handoff::simulation

@@ -1,27 +1,21 @@
 #include "simulation/disk_demand.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "simulation/task_command.h"
 
 namespace handoff::simulation {
 
-DiskDemand::DiskDemand(const JobGraph& graph) : graph_(graph), object_bytes_(graph.get_object_count()) {
+DiskDemand::DiskDemand(const JobGraph& graph) : graph_(graph), object_bytes_(compute_costs(graph, {}).object_bytes) {
   std::vector<bool> is_visited(graph.get_task_count());
   const auto is_unread = [&](ObjectIndex object) { return graph.get_consumers(object).empty(); };
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (std::ranges::all_of(graph.get_outputs(task), is_unread)) append_to_order(task, is_visited);
     const TaskSettings& settings = graph.get_settings(task);
-    if (settings.is_upload) {
-      for (const ObjectIndex output : graph.get_outputs(task)) {
-        if (!is_unread(output)) upload_bytes_ += object_bytes_[output] = graph.get_upload_content(output).size_bytes;
-      }
-      continue;
-    }
-    const std::vector<uint64_t> sizes = parse_task_command(graph, task).output_sizes;
-    std::ranges::copy(sizes, object_bytes_.begin() + graph.get_first_output(task));
-    has_exact_hints_ &= settings.disk_hint_bytes == std::reduce(sizes.begin(), sizes.end());
+    uint64_t output_bytes = 0;
+    for (const ObjectIndex output : graph.get_outputs(task)) output_bytes += object_bytes_[output];
+    upload_bytes_ += settings.is_upload ? output_bytes : 0;
+    has_exact_hints_ &= settings.is_upload || settings.disk_hint_bytes == output_bytes;
   }
 }
 

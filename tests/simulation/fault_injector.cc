@@ -8,31 +8,19 @@
 namespace handoff::simulation {
 
 std::string_view get_fault_name(FaultKind kind) {
-  static constexpr auto kNames = std::to_array<std::string_view>({"connection_reset",
-                                                                  "delay",
-                                                                  "partition",
-                                                                  "outgoing_partition",
-                                                                  "incoming_partition",
-                                                                  "control_partition",
-                                                                  "blocked_data_port",
-                                                                  "worker_pause",
-                                                                  "worker_crash",
-                                                                  "worker_power_loss",
-                                                                  "empty_disk",
-                                                                  "stale_disk",
-                                                                  "corrupt_replica",
-                                                                  "corrupt_transfer",
-                                                                  "failing_disk",
-                                                                  "slow_worker_disk",
-                                                                  "drain",
-                                                                  "drain_request",
-                                                                  "scheduler_pause",
-                                                                  "scheduler_crash",
-                                                                  "scheduler_power_loss",
-                                                                  "scheduler_failover",
-                                                                  "scheduler_partition",
-                                                                  "slow_journal",
-                                                                  "scheduler_backlog",
+  static constexpr auto kNames = std::to_array<std::string_view>({"connection_reset",   "delay",
+                                                                  "partition",          "outgoing_partition",
+                                                                  "incoming_partition", "control_partition",
+                                                                  "peer_partition",     "blocked_data_port",
+                                                                  "worker_pause",       "worker_crash",
+                                                                  "worker_power_loss",  "empty_disk",
+                                                                  "stale_disk",         "corrupt_replica",
+                                                                  "corrupt_transfer",   "failing_disk",
+                                                                  "slow_worker_disk",   "drain",
+                                                                  "drain_request",      "scheduler_pause",
+                                                                  "scheduler_crash",    "scheduler_power_loss",
+                                                                  "scheduler_failover", "scheduler_partition",
+                                                                  "slow_journal",       "scheduler_backlog",
                                                                   "client_crash"});
   static_assert(kNames.size() == static_cast<size_t>(FaultKind::kCount));
   return kNames[static_cast<size_t>(kind)];
@@ -89,6 +77,9 @@ void FaultInjector::inject_fault(const Fault& fault) {
       return network.block_path(kAnyNode, machine.node, fault.duration_us);
     case FaultKind::kControlPartition:
       return block_both_ways(machine.node, kSchedulerNode);
+    case FaultKind::kPeerPartition:
+      return network.block_path(machine.node, world_.workers[(fault.worker + 1) % world_.workers.size()]->node,
+                                fault.duration_us);
     case FaultKind::kBlockedDataPort:
       return network.block_data_port(machine.node, fault.duration_us);
     case FaultKind::kWorkerPause:

@@ -29,9 +29,7 @@ struct Totals {
 
 void print_scenario(const Scenario& scenario) {
   const SchedulerOptions& options = scenario.scheduler_options;
-  fmt::print("lease_us={} use_partitioning={} use_early_transfers={} replication={} broadcast={}\n", options.lease_us,
-             options.use_partitioning, options.use_early_transfers, static_cast<int>(options.replication),
-             static_cast<int>(options.broadcast));
+  fmt::print("lease_us={} replication={}\n", options.lease_us, static_cast<int>(options.replication));
   for (const WorkerSettings& worker : scenario.workers) {
     fmt::print("worker: cpus={} disk_limit_bytes={} link_bytes_per_second={:.0f} slowdown={}\n", worker.cpus,
                worker.disk_limit_bytes, worker.link_bytes_per_second, worker.slowdown);
@@ -49,7 +47,7 @@ void print_scenario(const Scenario& scenario) {
 int run_seed(uint64_t seed, const FaultModeOptions& options, Totals& totals) {
   Scenario scenario = generate_random_scenario(seed);
   scenario.is_traced = options.is_traced;
-  scenario.has_strict_admission = options.has_strict_admission;
+  scenario.policy = options.policy;
   if (options.is_traced) {
     std::setvbuf(stdout, nullptr, _IOLBF, 0);  // An abort must not lose the end of the trace.
     print_scenario(scenario);

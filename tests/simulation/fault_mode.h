@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "simulation/scenario.h"
+
 namespace handoff::simulation {
 
 struct FaultModeOptions {
@@ -10,7 +12,7 @@ struct FaultModeOptions {
   uint64_t seed_count = 1;
   uint32_t process_count = 1;
   uint64_t max_failure_count = 20;
-  bool has_strict_admission = false;
+  PolicyKind policy = PolicyKind::kDefault;
   bool is_traced = false;
 };
 

@@ -8,9 +8,9 @@ namespace handoff::simulation {
 
 JobHistory::JobHistory(const JobScenario& scenario, JobId id)
     : scenario(scenario), graph(*scenario.graph), attempts(graph.get_task_count()) {
-  ledger.id = id;
-  ledger.tasks.resize(graph.get_task_count());
-  ledger.objects = ObjectRows(graph.get_object_count());
+  journaled.id = id;
+  journaled.tasks.resize(graph.get_task_count());
+  journaled.objects = ObjectRows(graph.get_object_count());
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (!graph.get_settings(task).is_upload) continue;
     AttemptHistory& upload = attempts[task][1] = {.outputs = ContentMap(), .has_processes = false};
@@ -32,9 +32,9 @@ std::vector<ObjectIndex> JobHistory::list_outputs(TaskIndex task) const {
 }
 
 bool JobHistory::is_needed(ObjectIndex object) const {
-  if (graph.is_result(object) && ledger.objects[object].delivery == Delivery::kPending) return true;
+  if (graph.is_result(object) && journaled.objects[object].delivery == Delivery::kPending) return true;
   return std::ranges::any_of(graph.get_consumers(object), [&](TaskIndex consumer) {
-    const TaskState state = ledger.tasks[consumer].state;
+    const TaskState state = journaled.tasks[consumer].state;
     return state != TaskState::kDone && state != TaskState::kFailed;
   });
 }

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "scheduler/ledger.h"
+#include "scheduler/core/journaled_job.h"
 #include "simulation/scenario.h"
 
 namespace handoff::simulation {
@@ -31,7 +31,7 @@ struct JobHistory {
 
   bool is_live() const { return !end_time.has_value(); }
   RerunMode get_rerun_mode(TaskIndex task) const { return graph.get_settings(task).rerun; }
-  ObjectContent get_content(ObjectIndex object) const { return ledger.objects[object].get_content(); }
+  ObjectContent get_content(ObjectIndex object) const { return journaled.objects[object].get_content(); }
   // Null if the attempt has not started.
   AttemptHistory* find_attempt(TaskIndex task, uint32_t attempt);
   std::vector<ObjectIndex> list_outputs(TaskIndex task) const;
@@ -51,7 +51,7 @@ struct JobHistory {
 
   const JobScenario& scenario;
   const JobGraph& graph;
-  Ledger ledger;
+  JournaledJob journaled;
   std::vector<std::map<uint32_t, AttemptHistory>> attempts;  // By task and attempt number.
   ContentMap collected_results;
   std::map<ObjectIndex, TimeUs> release_times;  // When each object last stopped being needed.

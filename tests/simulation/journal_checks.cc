@@ -90,24 +90,28 @@ void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
 void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   JobHistory& job = get_job(record.job());
   const TaskIndex task = record.task();
-  const TaskRow previous = job.ledger.tasks[task];
-  SIMULATION_EXPECT(job.is_live() && job.ledger.apply_task(record), "invalid record: {}", record.ShortDebugString());
-  const TaskRow row = job.ledger.tasks[task];
+  const TaskRow previous = job.journaled.tasks[task];
+  const bool is_oversized = static_cast<TaskState>(record.state()) == TaskState::kFailed && may_be_oversized(job, task);
+  SIMULATION_EXPECT(job.is_live() && job.journaled.apply_task(record), "invalid record: {}", record.ShortDebugString());
+  const TaskRow row = job.journaled.tasks[task];
   if (row.committed_attempt != 0 && row.committed_attempt != previous.committed_attempt) {
     check_commit(job, task, previous);
-  } else if (previous.state == TaskState::kAssigned && row.state != TaskState::kAssigned) {
+  } else if (previous.state == TaskState::kAssigned && !previous.is_revoked &&
+             (row.state != TaskState::kAssigned || row.is_revoked)) {
     check_discarded_attempt(job, task, previous.attempt_count);
   }
   if (row.has_committed()) get_attempt({record.job(), task, row.committed_attempt}).is_committed = true;
   if (row.state == previous.state) return;
   for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_release_if_unneeded(input, turn_time_);
-  if (row.state == TaskState::kFailed) batch_end_checks_.push_back([this, &job, task] { check_failure(job, task); });
+  if (row.state == TaskState::kFailed && !is_oversized) {
+    batch_end_checks_.push_back([this, &job, task] { check_failure(job, task); });
+  }
   const bool is_reopened = row.state == TaskState::kPending && previous.state == TaskState::kDone;
   if (is_reopened || (row.state == TaskState::kAssigned && row.has_committed())) check_rerun(job, task);
 }
 
 void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous) {
-  const AttemptId id = {job.ledger.id, task, job.ledger.tasks[task].committed_attempt};
+  const AttemptId id = {job.journaled.id, task, job.journaled.tasks[task].committed_attempt};
   AttemptHistory& attempt = get_attempt(id);
   SIMULATION_EXPECT(attempt.outputs && !attempt.has_failed, "promise 1: {} is committed without a success", id);
   SIMULATION_EXPECT(!job.has_superseded_input(attempt), "promise 1: {} is committed with a superseded input", id);
@@ -121,12 +125,12 @@ void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow
 }
 
 std::optional<uint32_t> PromiseChecker::find_healthy_holder(const JobHistory& job, ObjectIndex object) const {
-  return replicas_.find_healthy_holder(job.ledger.id, object, job.get_content(object), turn_time_);
+  return replicas_.find_healthy_holder(job.journaled.id, object, job.get_content(object), turn_time_);
 }
 
 void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
-  const TaskRow& row = job.ledger.tasks[task];
-  const AttemptId id = {job.ledger.id, task, row.committed_attempt};
+  const TaskRow& row = job.journaled.tasks[task];
+  const AttemptId id = {job.journaled.id, task, row.committed_attempt};
   SIMULATION_EXPECT(job.get_rerun_mode(task) != RerunMode::kNever, "{} reruns with rerun=never", id);
   if (row.is_stale) {
     // The producer's record follows in the same batch.
@@ -152,10 +156,24 @@ void PromiseChecker::check_discarded_attempt(JobHistory& job, TaskIndex task, ui
   // A worker kills an attempt for lack of space only if one has exceeded its reservation on a disk that is nearly full.
   const bool may_lack_disk = machine.statistics.overrun_count > 0 &&
                              machine.statistics.peak_allocated_bytes > machine.settings.disk_limit_bytes / 2;
-  SIMULATION_EXPECT(
-      may_lack_disk || !replicas_.is_healthy(attempt->worker, turn_time_) || job.has_superseded_input(*attempt),
-      "promise 5: {} is discarded on the healthy worker w{}", AttemptId{job.ledger.id, task, attempt_number},
-      attempt->worker);
+  if (may_lack_disk || may_be_unadmitted(job, task, *attempt) || !replicas_.is_healthy(attempt->worker, turn_time_) ||
+      job.has_superseded_input(*attempt) || is_rerun_unneeded(job, task)) {
+    return;
+  }
+  // The record that changes an input, or the Welcome of a returned holder, may follow in the same turn.
+  batch_end_checks_.push_back([=, this, &job] {
+    SIMULATION_EXPECT(job.has_superseded_input(*attempt) || is_rerun_unneeded(job, task),
+                      "promise 5: {} is discarded on the healthy worker w{}",
+                      AttemptId{job.journaled.id, task, attempt_number}, attempt->worker);
+  });
+}
+
+bool PromiseChecker::is_rerun_unneeded(const JobHistory& job, TaskIndex task) const {
+  const TaskRow& row = job.journaled.tasks[task];
+  return row.has_committed() && !row.is_stale && std::ranges::all_of(job.list_outputs(task), [&](ObjectIndex output) {
+           return !job.is_needed(output) ||
+                  replicas_.has_listed_copy(job.journaled.id, output, job.get_content(output), /*accepts_cache=*/true);
+         });
 }
 
 size_t PromiseChecker::count_faults(std::initializer_list<FaultKind> kinds) const {
@@ -166,7 +184,7 @@ size_t PromiseChecker::count_faults(std::initializer_list<FaultKind> kinds) cons
 
 bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex object) const {
   const TaskIndex producer = job.graph.get_producer(object);
-  const TaskRow& row = job.ledger.tasks[producer];
+  const TaskRow& row = job.journaled.tasks[producer];
   if (row.state == TaskState::kFailed) return !row.has_committed() || row.is_stale || !find_healthy_holder(job, object);
   if (job.get_rerun_mode(producer) != RerunMode::kNever || find_healthy_holder(job, object)) return false;
   // Such an object has two copies, so the faults of one worker cannot destroy it.
@@ -176,7 +194,7 @@ bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex obj
 }
 
 void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {
-  const TaskRow& row = job.ledger.tasks[task];
+  const TaskRow& row = job.journaled.tasks[task];
   const TaskSettings& settings = job.graph.get_settings(task);
   const auto attempts = job.attempts[task] | std::views::values;
   const bool is_out_of_retries = std::ranges::count_if(attempts, &AttemptHistory::has_failed) > settings.retries;
@@ -187,13 +205,13 @@ void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {
   const bool has_lost_workers = row.loss_count >= world_.scenario.scheduler_options.max_worker_losses;
   const bool has_disk_errors = row.failure_count > settings.retries && count_faults({FaultKind::kFailingDisk}) > 0;
   SIMULATION_EXPECT(is_out_of_retries || lacks_input || cannot_roll_back || has_lost_workers || has_disk_errors,
-                    "job={} task={} fails without a cause", job.ledger.id, task);
+                    "job={} task={} fails without a cause", job.journaled.id, task);
 }
 
 void PromiseChecker::apply_delivery_record(const pb::DeliveryRecord& record) {
   JobHistory& job = get_job(record.job());
   const ObjectIndex object = record.object();
-  const auto delivery = job.ledger.objects.get_mutable(object).delivery = static_cast<Delivery>(record.delivery());
+  const auto delivery = job.journaled.objects.get_mutable(object).delivery = static_cast<Delivery>(record.delivery());
   job.record_release_if_unneeded(object, turn_time_);
   SIMULATION_EXPECT(delivery != Delivery::kDelivered || job.collected_results.contains(object),
                     "job={} object={} is delivered, but the collector does not have it", record.job(), object);
@@ -204,7 +222,7 @@ void PromiseChecker::apply_delivery_record(const pb::DeliveryRecord& record) {
 void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status) {
   SIMULATION_EXPECT(job.is_live(), "job={} ends twice", status.id());
   job.end_time = world_.get_time();
-  job.ledger.final_status = status;
+  job.journaled.final_status = status;
   if (status.state() == "cancelled") {
     SIMULATION_EXPECT(job.scenario.cancel_time && job.scenario.cancel_time <= job.end_time,
                       "job={} is cancelled without a request", status.id());
@@ -212,23 +230,24 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
   }
   if (status.state() == "failed") {
     const auto is_abandoned = [&](size_t object) {
-      return job.ledger.objects[object].delivery == Delivery::kAbandoned;
+      return job.journaled.objects[object].delivery == Delivery::kAbandoned;
     };
     const bool has_lost_submitter = !status.errors().empty() &&
                                     status.errors(0).find("were not uploaded") != std::string::npos &&
                                     get_longest_client_outage(world_.scenario, turn_time_) >= kUploadTimeoutUs;
-    if (world_.scenario.has_strict_admission && has_failed_for_disk_space(status)) check_disk_failure(job);
-    const bool has_cause = has_lost_submitter ||
-                           std::ranges::count(job.ledger.tasks, TaskState::kFailed, &TaskRow::state) > 0 ||
-                           std::ranges::any_of(std::views::iota(size_t{0}, job.ledger.objects.size()), is_abandoned) ||
-                           (job.scenario.may_exceed_disks && has_failed_for_disk_space(status));
+    const std::string fit = has_failed_for_disk_space(status) ? describe_fit(job) : "";
+    SIMULATION_EXPECT(fit.empty(), "admission: job={} fails for space, but {}", status.id(), fit);
+    const bool has_cause =
+        has_lost_submitter || std::ranges::count(job.journaled.tasks, TaskState::kFailed, &TaskRow::state) > 0 ||
+        std::ranges::any_of(std::views::iota(size_t{0}, job.journaled.objects.size()), is_abandoned) ||
+        (job.scenario.may_exceed_disks && has_failed_for_disk_space(status));
     SIMULATION_EXPECT(has_cause, "job={} fails without a cause: {}", status.id(), fmt::join(status.errors(), "; "));
     SIMULATION_EXPECT(!status.errors().empty(), "promise 3: job={} fails without an error message", status.id());
     return;
   }
   for (TaskIndex task = 0; task < job.graph.get_task_count(); ++task) {
     if (job.graph.get_settings(task).is_upload) continue;
-    const TaskRow& row = job.ledger.tasks[task];
+    const TaskRow& row = job.journaled.tasks[task];
     SIMULATION_EXPECT(row.has_committed() && job.is_consistent(*job.find_attempt(task, row.committed_attempt)),
                       "promise 1: job={} finishes, but task={} has no commit with consistent inputs", status.id(),
                       task);
@@ -243,7 +262,7 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
 
 void PromiseChecker::check_delete_order(const ObjectId& id, const ObjectContent& content, bool is_cache) {
   const JobHistory& job = get_job(id.job);
-  const TaskRow& producer = job.ledger.tasks[job.graph.get_producer(id.object)];
+  const TaskRow& producer = job.journaled.tasks[job.graph.get_producer(id.object)];
   if (!job.is_live() || !producer.has_committed() || producer.is_stale || job.get_content(id.object) != content) return;
   SIMULATION_EXPECT(
       !job.is_needed(id.object) || replicas_.has_listed_copy(id.job, id.object, content, /*accepts_cache=*/is_cache),

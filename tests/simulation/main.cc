@@ -9,13 +9,21 @@
 namespace handoff::simulation {
 namespace {
 
+void add_policy_option(CLI::App& command, PolicyKind& policy) {
+  const std::map<std::string, PolicyKind> policies = {{"default", PolicyKind::kDefault},
+                                                      {"greedy", PolicyKind::kGreedy},
+                                                      {"clairvoyant", PolicyKind::kClairvoyant},
+                                                      {"hostile", PolicyKind::kHostile}};
+  command.add_option("--policy", policy, "What proposes commands to the core")
+      ->transform(CLI::CheckedTransformer(policies));
+}
+
 void add_fault_options(CLI::App& command, FaultModeOptions& options) {
   command.add_option("--seed", options.first_seed, "The first seed");
   command.add_option("--count", options.seed_count, "The number of consecutive seeds");
   command.add_option("--processes", options.process_count, "Seeds to run in parallel")->check(CLI::PositiveNumber);
   command.add_option("--max-failures", options.max_failure_count, "Stop after this many failing seeds");
-  command.add_flag("--strict-admission", options.has_strict_admission,
-                   "Accept no failure for space of a job that fits");
+  add_policy_option(command, options.policy);
   command.add_flag("--trace", options.is_traced, "Print the scenario, and every message, record, event and effect");
 }
 
@@ -66,14 +74,7 @@ void add_scheduler_options(CLI::App& command, SchedulerOptions& options) {
   const std::map<std::string, ReplicationPolicy> policies = {{"cost-aware", ReplicationPolicy::kCostAware},
                                                              {"none", ReplicationPolicy::kNone},
                                                              {"all", ReplicationPolicy::kAll}};
-  const std::map<std::string, BroadcastShape> shapes = {{"automatic", BroadcastShape::kAutomatic},
-                                                        {"chain", BroadcastShape::kChain},
-                                                        {"tree", BroadcastShape::kTree},
-                                                        {"no-relay", BroadcastShape::kNoRelay}};
   command.add_option("--replication", options.replication)->transform(CLI::CheckedTransformer(policies));
-  command.add_option("--broadcast", options.broadcast)->transform(CLI::CheckedTransformer(shapes));
-  command.add_flag("!--no-partitioning", options.use_partitioning);
-  command.add_flag("!--no-early-transfers", options.use_early_transfers);
   command.add_option("--lease-us", options.lease_us);
   command.add_option("--missing-input-timeout-us", options.missing_input_timeout_us);
   command.add_option("--max-worker-losses", options.max_worker_losses);
@@ -85,6 +86,7 @@ void add_performance_options(CLI::App& command, PerformanceOptions& options) {
   command.add_option("workload", options.workload_path, "A job file of synthetic_task commands")->required();
   command.add_option("--seed", options.seed);
   command.add_option("--jobs", options.job_count, "Copies of the workload to run at once")->check(CLI::PositiveNumber);
+  add_policy_option(command, options.policy);
   add_machine_options(command, options);
   add_scheduler_options(command, options.scheduler);
   command.add_option("--loss-rate", options.losses_per_worker_hour, "Losses per worker and hour, such as 0.02");

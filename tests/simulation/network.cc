@@ -136,10 +136,14 @@ TimeUs Network::draw_latency(NodeId source, NodeId target) {
   return latency_us;
 }
 
-TimeUs Network::get_transmission_time(NodeId node, uint64_t size_bytes) const {
+double Network::get_link_rate(NodeId node) const {
   const Degradation& degradation = nodes_[node].degradation;
   const double factor = events_.get_time() >= degradation.start_time ? degradation.link_factor : 1;
-  return static_cast<TimeUs>(size_bytes / nodes_[node].bytes_per_second * kSecond * factor);
+  return nodes_[node].bytes_per_second / factor;
+}
+
+TimeUs Network::get_transmission_time(NodeId node, uint64_t size_bytes) const {
+  return static_cast<TimeUs>(size_bytes / get_link_rate(node) * kSecond);
 }
 
 TimeUs Network::reserve_path(NodeId source, NodeId target, uint64_t size_bytes) {

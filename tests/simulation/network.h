@@ -86,6 +86,7 @@ class Network {
   bool can_reach_data_port(NodeId client, NodeId server) const;
   uint64_t get_sent_bytes(NodeId node) const { return nodes_[node].sent_bytes; }
   uint64_t get_received_bytes(NodeId node) const { return nodes_[node].received_bytes; }
+  double get_link_rate(NodeId node) const;
   TimeUs draw_latency(NodeId source, NodeId target);
   // Queues a chunk on the uplink of `source`, and then on the downlink of `target`. Transfers that keep a bounded
   // number of chunks queued therefore share each link evenly.

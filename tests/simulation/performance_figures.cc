@@ -24,32 +24,28 @@ WorkloadTotals sum_workload(const Scenario& scenario, double link_bytes_per_seco
       (hardware.replica_sync_us + hardware.journal_sync_us + 2 * hardware.round_trip_us) / 1e6;
   const double job_count = scenario.jobs.size();
   WorkloadTotals totals;
-  std::vector<uint64_t> object_sizes(graph.get_object_count());
+  const JobCosts costs = compute_costs(graph, hardware);
   std::vector<double> end_seconds(graph.get_task_count()), remote_end_seconds(graph.get_task_count());
   size_t max_consumer_count = 0;
   for (const TaskIndex task : graph.get_topological_order()) {
     if (graph.get_settings(task).is_upload) continue;
-    const TaskCommand command = parse_task_command(graph, task);
     double input_bytes = 0, output_bytes = 0;
     for (const ObjectIndex input : graph.get_inputs(task)) {
-      input_bytes += object_sizes[input];
+      input_bytes += costs.object_bytes[input];
       end_seconds[task] = std::max(end_seconds[task], end_seconds[graph.get_producer(input)]);
       remote_end_seconds[task] = std::max(remote_end_seconds[task], remote_end_seconds[graph.get_producer(input)]);
     }
-    ObjectIndex output = graph.get_first_output(task);
-    for (const uint64_t size_bytes : command.output_sizes) {
+    for (const ObjectIndex output : graph.get_outputs(task)) {
+      const uint64_t size_bytes = costs.object_bytes[output];
       const size_t consumer_count = graph.get_consumers(output).size();
       if (consumer_count > max_consumer_count) {
         max_consumer_count = consumer_count;
         totals.hottest_object_bytes = std::max<uint64_t>(size_bytes, 1);
       }
       totals.remote_bytes += job_count * size_bytes * std::min(consumer_count, scenario.workers.size() - 1);
-      object_sizes[output++] = size_bytes;
       output_bytes += size_bytes;
     }
-    const double run_seconds = (command.sleep_us + hardware.spawn_us / 2) / 1e6 +
-                               input_bytes / hardware.read_bytes_per_second +
-                               output_bytes / hardware.write_bytes_per_second;
+    const double run_seconds = costs.run_seconds[task];
     totals.output_bytes += job_count * output_bytes;
     totals.cpu_seconds += job_count * run_seconds * graph.get_settings(task).cpus;
     totals.critical_path_seconds = std::max(totals.critical_path_seconds, end_seconds[task] += run_seconds);

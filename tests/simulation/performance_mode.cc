@@ -61,6 +61,7 @@ void add_permanent_losses(const PerformanceOptions& options, Scenario& scenario)
 Scenario build_scenario(const PerformanceOptions& options, std::shared_ptr<const JobGraph> graph) {
   const JobScenario job = {.graph = std::move(graph), .submit_time = 50 * kMillisecond, .may_exceed_disks = true};
   Scenario scenario{.seed = options.seed,
+                    .policy = options.policy,
                     .scheduler_options = options.scheduler,
                     .hardware = options.hardware,
                     .jobs = std::vector(options.job_count, job),

@@ -19,6 +19,7 @@ struct PerformanceOptions {
   bool has_minimal_disks = false;  // Overrides worker.disk_limit_bytes.
   HardwareSettings hardware;
   SchedulerOptions scheduler;
+  PolicyKind policy = PolicyKind::kDefault;
 
   // Each worker's speed and link rate are divided by their own random factor between 1 and this.
   double max_speed_ratio = 1;

@@ -13,7 +13,7 @@ PromiseChecker::PromiseChecker(World& world)
                 [this](const ObjectId& id) {
                   JobHistory& job = get_job(id.job);
                   const TaskIndex producer = job.graph.get_producer(id.object);
-                  const TaskRow& row = job.ledger.tasks[producer];
+                  const TaskRow& row = job.journaled.tasks[producer];
                   return row.state != TaskState::kAssigned || row.attempt_count != id.attempt;
                 }),
       lease_deadlines_(world.workers.size()),
@@ -38,7 +38,7 @@ void PromiseChecker::observe_attempt_start(uint32_t worker, const pb::Assign& as
                                            const std::vector<ObjectContent>& inputs) {
   const AttemptId id = from_proto(assign.id());
   JobHistory& job = get_job(id.job);
-  const TaskRow& row = job.ledger.tasks[id.task];
+  const TaskRow& row = job.journaled.tasks[id.task];
   SIMULATION_EXPECT(!job.is_live() || (row.state == TaskState::kAssigned && row.attempt_count == id.attempt),
                     "promise 5: w{} starts {}, which the journal does not assign", worker, id);
   const auto [entry, is_new] =
@@ -119,7 +119,7 @@ void PromiseChecker::observe_result(const ObjectId& id, const ObjectContent& con
   SIMULATION_EXPECT(job.is_from_one_commit(job.graph.get_producer(id.object), {{id.object, content}}),
                     "promise 1: the collector gets {}, which is not committed", id);
   job.collected_results[id.object] = content;
-  if (job.is_live() || job.ledger.final_status->state() != "finished") return;
+  if (job.is_live() || job.journaled.final_status->state() != "finished") return;
   SIMULATION_EXPECT(job.is_consistent(id.object, content), "the collector replaces {} after the job has finished", id);
 }
 

@@ -56,11 +56,20 @@ class PromiseChecker : public Observer {
   void check_job_end(JobHistory& job, const pb::JobStatus& status);
   void check_delete_order(const ObjectId& id, const ObjectContent& content, bool is_cache);
   std::optional<uint32_t> find_healthy_holder(const JobHistory& job, ObjectIndex object) const;
+  // Whether `task` has committed, and the scheduler knows a copy of each output that is needed.
+  bool is_rerun_unneeded(const JobHistory& job, TaskIndex task) const;
   bool may_be_unrecoverable(const JobHistory& job, ObjectIndex object) const;
   size_t count_faults(std::initializer_list<FaultKind> kinds) const;
 
   // admission_checks.cc.
-  void check_disk_failure(const JobHistory& job) const;
+  // Returns why the job must not fail for space, or an empty string if it may.
+  std::string describe_fit(const JobHistory& job) const;
+  // Returns the largest disk limit of a healthy worker that can run each of `tasks`.
+  uint64_t find_largest_disk(const JobHistory& job, std::span<const TaskIndex> tasks) const;
+  // Whether `task` may fail alone for space.
+  bool may_be_oversized(const JobHistory& job, TaskIndex task) const;
+  // Whether admission may discard the outputs of `attempt`.
+  bool may_be_unadmitted(const JobHistory& job, TaskIndex task, const AttemptHistory& attempt) const;
   // Returns, by task, whether it has yet to run or rerun. Adds the existing objects that those read to `is_stored`.
   std::vector<bool> find_remaining_tasks(const JobHistory& job, std::vector<bool>& is_stored) const;
 

@@ -16,12 +16,12 @@ void draw_options(Random& random, Scenario& scenario) {
   SchedulerOptions& options = scenario.scheduler_options;
   options.lease_us = random.draw_choice({2 * kSecond, 4 * kSecond, 10 * kSecond});
   options.digest_interval_us = random.draw_choice({kSecond, 7 * kSecond, 60 * kSecond});
-  options.use_partitioning = random.draw_bool(0.8);
-  options.use_early_transfers = random.draw_bool(0.8);
+  // The unused draws keep the scenarios of the seeds that regression tests name.
+  random.draw_bool(0.8);
+  random.draw_bool(0.8);
   options.replication = random.draw_choice({ReplicationPolicy::kCostAware, ReplicationPolicy::kCostAware,
                                             ReplicationPolicy::kNone, ReplicationPolicy::kAll});
-  options.broadcast = random.draw_choice({BroadcastShape::kAutomatic, BroadcastShape::kAutomatic,
-                                          BroadcastShape::kChain, BroadcastShape::kTree, BroadcastShape::kNoRelay});
+  random.draw_choice({0, 1, 2, 3, 4});
   options.work_budget = random.draw_choice<uint64_t>({4, 32, 4096, 4096});
   scenario.drain_timeout_us = random.draw_choice({4 * kSecond, 30 * kSecond});
   scenario.hardware = {.round_trip_us = random.draw_log_uniform(100, 10 * kMillisecond),

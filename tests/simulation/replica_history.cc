@@ -132,6 +132,12 @@ void ReplicaHistory::record_fault(const Fault& fault) {
     case FaultKind::kCorruptReplica:
       target.has_had_corruption = true;
       return;
+    case FaultKind::kPeerPartition:
+      for (WorkerHistory* worker : {&target, &workers_[(fault.worker + 1) % workers_.size()]}) {
+        extend(worker->fault_end_time);
+        extend(worker->data_fault_end_time);
+      }
+      return;
     case FaultKind::kConnectionReset:
     case FaultKind::kClientCrash:
       return;

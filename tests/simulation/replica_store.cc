@@ -132,6 +132,7 @@ void ReplicaStore::run_effect(const worker::SyncReplica& effect) {
     // The promotion of a cache copy also verifies it.
     file.is_synced = world_.get_time() >= host_.machine.failing_disk_until && !(file.is_cache && file.is_corrupt);
     if (file.is_synced) file.is_cache = false;
+    file.is_corrupt |= !file.is_synced;
     host_.deliver_event(worker::ReplicaSynced{id, file.is_synced});
   });
 }

@@ -9,7 +9,7 @@
 
 #include "job/job_graph.h"
 #include "protocol/client.pb.h"
-#include "scheduler/options.h"
+#include "scheduler/core/options.h"
 
 namespace handoff::simulation {
 
@@ -77,6 +77,7 @@ enum class FaultKind : uint8_t {
   kOutgoingPartition,  // What a worker sends is lost.
   kIncomingPartition,  // What a worker receives is lost.
   kControlPartition,   // A worker reaches its peers but not the scheduler.
+  kPeerPartition,      // What a worker sends to the next worker is lost.
   kBlockedDataPort,    // Nobody can connect to a worker's data port.
   kWorkerPause,        // The worker process hangs; its supervisor and tasks go on.
   kWorkerCrash,        // The process dies and restarts on its directory.
@@ -108,8 +109,12 @@ struct Fault {
   TimeUs magnitude = 0;
 };
 
+// policies.h describes the others.
+enum class PolicyKind : uint8_t { kDefault, kGreedy, kClairvoyant, kHostile };
+
 struct Scenario {
   uint64_t seed = 0;
+  PolicyKind policy = PolicyKind::kDefault;
   SchedulerOptions scheduler_options;
   TimeUs drain_timeout_us = 60 * kSecond;
   HardwareSettings hardware;
@@ -124,7 +129,6 @@ struct Scenario {
   uint32_t invariant_check_period = 0;  // Scheduler::check_invariants runs once in this many turns. 0: never.
   TimeUs deadline = 0;                  // Every job must have ended by then.
   bool is_checked = true;  // Whether PromiseChecker observes the run. Its cost grows with the number of workers.
-  bool has_strict_admission = false;  // Whether PromiseChecker applies check_disk_failure.
   bool is_traced = false;
   bool is_measured = false;       // Whether to record the TaskTimeline and the scheduler's CPU time.
   TimeUs status_interval_us = 0;  // How often to print the status of the running job. 0: never.

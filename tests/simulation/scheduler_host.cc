@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "simulation/journal_reader.h"
+#include "simulation/policies.h"
 
 namespace handoff::simulation {
 namespace {
@@ -41,7 +42,9 @@ void SchedulerHost::start_process() {
   SIMULATION_TRACE(world_, kName, "starts with snapshot_position={} record_count={}", snapshot_position_,
                    records_.size());
   process_ = std::make_shared<Process>(world_.events);
-  scheduler_ = std::make_unique<Scheduler>(scenario_.scheduler_options);
+  SchedulerOptions options = scenario_.scheduler_options;
+  options.make_policy = make_policy_factory(world_);
+  scheduler_ = std::make_unique<Scheduler>(options);
   // A reboot resets the monotonic clock.
   clock_offset_us_ = world_.random.draw_log_uniform(kSecond, 100000 * kSecond) - world_.get_time();
   if (snapshot_position_ > 0) {

@@ -49,4 +49,28 @@ TaskCommand parse_task_command(const JobGraph& graph, TaskIndex task) {
   return parse_task_command(assign.spec());
 }
 
+JobCosts compute_costs(const JobGraph& graph, const HardwareSettings& hardware) {
+  JobCosts costs = {std::vector<double>(graph.get_task_count()), std::vector<uint64_t>(graph.get_object_count())};
+  double sleep_seconds = 0, total_seconds = 0;
+  for (const UploadRecord& upload : graph.get_uploads()) {
+    if (!graph.get_consumers(upload.object).empty()) {
+      costs.object_bytes[upload.object] = graph.get_upload_content(upload.object).size_bytes;
+    }
+  }
+  for (const TaskIndex task : graph.get_topological_order()) {
+    if (graph.get_settings(task).is_upload) continue;
+    const TaskCommand command = parse_task_command(graph, task);
+    std::ranges::copy(command.output_sizes, costs.object_bytes.begin() + graph.get_first_output(task));
+    double& seconds = costs.run_seconds[task] = (command.sleep_us + hardware.spawn_us / 2) / 1e6;
+    for (const ObjectIndex input : graph.get_inputs(task)) {
+      seconds += costs.object_bytes[input] / hardware.read_bytes_per_second;
+    }
+    for (const uint64_t size_bytes : command.output_sizes) seconds += size_bytes / hardware.write_bytes_per_second;
+    sleep_seconds += command.sleep_us / 1e6;
+    total_seconds += seconds;
+  }
+  if (total_seconds > 0) costs.sleep_share = sleep_seconds / total_seconds;
+  return costs;
+}
+
 }  // namespace handoff::simulation

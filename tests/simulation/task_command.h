@@ -7,6 +7,7 @@
 
 #include "job/job_graph.h"
 #include "protocol/ids.h"
+#include "simulation/scenario.h"
 
 namespace handoff::simulation {
 
@@ -22,5 +23,14 @@ struct TaskCommand {
 // Aborts if the command is not of the form PROGRAM NAME [OPTION VALUE]... OUTPUT:BYTES...
 TaskCommand parse_task_command(const pb::TaskSpec& spec);
 TaskCommand parse_task_command(const JobGraph& graph, TaskIndex task);
+
+// What one successful attempt of each task costs, on a worker without slowdown.
+struct JobCosts {
+  std::vector<double> run_seconds;     // By task.
+  std::vector<uint64_t> object_bytes;  // 0 for an input file that nothing reads.
+  double sleep_share = 0;              // Of the sum of the run times.
+};
+
+JobCosts compute_costs(const JobGraph& graph, const HardwareSettings& hardware);
 
 }  // namespace handoff::simulation

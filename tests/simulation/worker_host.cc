@@ -38,19 +38,16 @@ WorkerHost::WorkerHost(WorkerMachine& machine)
       state_machine_(make_config(machine, incarnation), read_directory(machine.disk), world.get_time()) {
   schedule_effects(world.get_time());
   if (!world.scenario.hardware.has_cpu_costs()) return;
-  process->schedule_periodic_action(kStatisticsIntervalUs, [this, busy_us = machine.cores.get_busy_us()]() mutable {
-    constexpr double kMinIdleCpus = 0.25;  // As in src/runtime.
-    const double previous_busy_us = std::exchange(busy_us, this->machine.cores.get_busy_us());
-    are_cpus_saturated_ =
-        this->machine.settings.cpus - (busy_us - previous_busy_us) / kStatisticsIntervalUs < kMinIdleCpus;
-    update_statistics();
-  });
+  process->schedule_periodic_action(kStatisticsIntervalUs, [this] { update_statistics(); });
 }
 
 void WorkerHost::update_statistics() {
-  deliver_event(worker::StatisticsUpdated{.bytes_sent = world.network.get_sent_bytes(machine.node),
-                                          .bytes_received = world.network.get_received_bytes(machine.node),
-                                          .are_cpus_saturated = are_cpus_saturated_});
+  const uint64_t sent_bytes = world.network.get_sent_bytes(machine.node);
+  const uint64_t received_bytes = world.network.get_received_bytes(machine.node);
+  const double cpu_us = (sent_bytes + received_bytes) * world.scenario.hardware.transfer_cpu_seconds_per_gb / 1e3 *
+                        machine.settings.slowdown;
+  deliver_event(worker::StatisticsUpdated{
+      .bytes_sent = sent_bytes, .bytes_received = received_bytes, .transfer_cpu_us = static_cast<uint64_t>(cpu_us)});
 }
 
 void WorkerHost::deliver_event(worker::Event event) {

@@ -60,7 +60,6 @@ class WorkerHost {
   worker::Worker state_machine_;
   Socket* socket_ = nullptr;
   bool is_hello_next_ = false;
-  bool are_cpus_saturated_ = false;
   absl::btree_set<TimeUs> timer_times_;
   TimeUs lease_deadline_ = 0;
   TimeUs serving_deadline_ = 0;

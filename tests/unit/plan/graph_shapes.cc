@@ -153,12 +153,6 @@ GraphShape make_random_graph(uint32_t task_count, uint32_t span, uint32_t seed) 
   return shape;
 }
 
-uint64_t estimate_peak_bytes(const JobGraph& graph, const JobPlan& plan, std::span<const TaskIndex> tasks,
-                             const std::vector<ClassEstimate>& estimates) {
-  return partition_group(graph, plan, {.tasks = {tasks.begin(), tasks.end()}, .estimates = estimates})
-      .part_peak_bytes[0];
-}
-
 PlannedJob::PlannedJob(GraphShape graph_shape, uint32_t seed)
     : shape(std::move(graph_shape)), task_indexes(shape.tasks.size()) {
   std::mt19937 random(seed);
@@ -189,15 +183,14 @@ std::vector<TaskIndex> PlannedJob::get_stage_tasks(std::string_view stage) const
   return tasks;
 }
 
-PartitionRequest PlannedJob::make_request(uint32_t min_part_count, uint32_t max_part_count, double object_bytes) const {
+PartitionRequest PlannedJob::make_request(uint32_t part_count, double object_bytes) const {
   std::span<const TaskIndex> largest;
   for (uint32_t group = 0; group < plan.get_group_count(); ++group) {
     if (plan.get_group_tasks(group).size() > largest.size()) largest = plan.get_group_tasks(group);
   }
   return {.tasks = {largest.begin(), largest.end()},
           .estimates = std::vector(plan.class_count, ClassEstimate{.object_bytes = object_bytes}),
-          .min_part_count = min_part_count,
-          .max_part_count = max_part_count};
+          .part_count = part_count};
 }
 
 uint64_t PlannedJob::measure_peak_object_count() const {

@@ -55,10 +55,6 @@ GraphShape make_stencil(uint32_t width, uint32_t step_count);
 // Each task reads up to four outputs of the previous `span` tasks.
 GraphShape make_random_graph(uint32_t task_count, uint32_t span, uint32_t seed);
 
-// Returns the planner's estimate of the bytes stored at the peak when one worker runs `tasks`, which are by rank.
-uint64_t estimate_peak_bytes(const JobGraph& graph, const JobPlan& plan, std::span<const TaskIndex> tasks,
-                             const std::vector<ClassEstimate>& estimates);
-
 // A shape that is compiled with its lines shuffled, and its plan.
 struct PlannedJob {
   static constexpr uint32_t kUnshuffledSeed = UINT32_MAX;
@@ -67,7 +63,7 @@ struct PlannedJob {
 
   std::vector<TaskIndex> get_stage_tasks(std::string_view stage) const;
   // Requests the largest group, with equal estimates for all classes.
-  PartitionRequest make_request(uint32_t min_part_count, uint32_t max_part_count, double object_bytes = 1) const;
+  PartitionRequest make_request(uint32_t part_count, double object_bytes = 1) const;
   // The most objects that are stored at a time when one worker runs plan.task_order.
   uint64_t measure_peak_object_count() const;
   // Copies per object written, without hot objects. `task_parts` is parallel to `tasks`.

@@ -172,8 +172,6 @@ TEST(JobPlanTest, UploadsConnectNothing) {
   const JobPlan plan = build_job_plan(*job->graph);
   EXPECT_EQ(plan.get_group_count(), 3);
   EXPECT_TRUE(job->graph->get_settings(plan.task_order[0]).is_upload);
-  const std::vector<ClassEstimate> estimates(plan.class_count, {.object_bytes = 7});
-  EXPECT_EQ(estimate_peak_bytes(*job->graph, plan, plan.get_group_tasks(1), estimates), 1007);
 }
 
 TEST(JobPlanTest, AssignsOneClassPerStage) {

@@ -1,4 +1,4 @@
-#include "scheduler/copy_on_write_array.h"
+#include "scheduler/core/copy_on_write_array.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "scheduler/health.h"
+#include "scheduler/core/health.h"
 #include "scheduler_fixture.h"
 
 namespace handoff {
@@ -143,7 +143,7 @@ TEST(HealthTest, SourceThatServesAnotherPeerIsNotQuarantined) {
   WorkerEntry& receiver = state.get_worker(1);
   for (state.now = kSecond; state.now < 2 * kLeaseUs; state.now += kSecond) {
     source.last_heard_at = state.last_tick_at = state.now;
-    record_transfer_success(state, state.get_worker(2), source.index);
+    record_transfer_success(state, state.get_worker(2), source);
     record_transfer_failure(state, receiver, source, pb::FetchFailed::CAUSE_UNREACHABLE);
   }
   EXPECT_TRUE(source.can_serve());

@@ -130,6 +130,7 @@ void expect_no_worker_loss(const std::vector<Fault>& faults, int64_t max_attempt
     Scenario scenario = make_scenario(job, 3, faults);
     scenario.seed = seed;
     scenario.scheduler_options.lease_us = 2 * kSecond;
+    scenario.workers[0].reports_exit = false;  // A reported exit is a loss, whatever the journal does.
     const SimulationResult result = run_simulation(scenario);
     ASSERT_EQ(result.violation, "");
     EXPECT_EQ(result.metrics.lost_worker_count, 0);

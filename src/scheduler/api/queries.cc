@@ -1,0 +1,236 @@
+#include "scheduler/api/queries.h"
+
+#include "base/units.h"
+#include "scheduler/api/status.h"
+
+namespace handoff {
+namespace {
+
+constexpr uint32_t kMaxPageSize = 10000;
+constexpr uint64_t kMaxScannedPerPage = 100000;
+constexpr int kMaxListedCount = 10;
+
+const char* get_task_state(const Job& job, TaskIndex task) {
+  const TaskState state = job.get_row(task).state;
+  if (state == TaskState::kDone) return "finished";
+  if (state == TaskState::kFailed) return "failed";
+  if (!job.is_live()) return "cancelled";
+  if (state != TaskState::kPending) return "running";
+  return job.tasks[task].is_ready ? "ready" : "waiting";
+}
+
+const char* get_object_state(const Job& job, ObjectIndex object) {
+  if (job.objects[object].present_count > 0) return "stored";
+  if (job.get_object_row(object).attempt == 0) return "pending";
+  return job.objects[object].reference_count > 0 ? "lost" : "deleted";
+}
+
+void summarize_task(const CoreView& core, const Job& job, TaskIndex task, pb::TaskSummary* summary) {
+  const TaskRow& row = job.get_row(task);
+  summary->set_name(job.graph->get_task_name(task));
+  summary->set_state(get_task_state(job, task));
+  summary->set_attempt_count(row.attempt_count);
+  summary->set_rerun_count(row.rerun_count);
+  if (row.worker != kNone) summary->set_worker(core.get_worker(row.worker).get_name());
+  summary->set_run_seconds(row.run_time_ms / 1000.0);
+}
+
+void describe_object(const CoreView& core, const Job& job, ObjectIndex object, pb::ObjectStatus* status) {
+  const ObjectRow& row = job.get_object_row(object);
+  status->set_name(job.graph->get_object_name(object));
+  status->set_state(get_object_state(job, object));
+  status->set_size_bytes(row.size_bytes);
+  if (row.attempt != 0) status->set_checksum(format_checksum(row.checksum));
+  status->set_attempt(row.attempt);
+  status->set_reference_count(job.objects[object].reference_count);
+  for (const WorkerIndex holder : job.objects[object].holders) {
+    const WorkerEntry& worker = core.get_worker(holder);
+    if (worker.has_present_replica(make_key(job.get_id(), object))) status->add_holders(worker.get_name());
+  }
+  if (job.is_pending_result(object)) status->add_needed_by("(collector)");
+  for (const TaskIndex consumer : job.graph->get_consumers(object)) {
+    if (status->needed_by_size() == kMaxListedCount) break;
+    if (is_open(job.get_row(consumer).state)) status->add_needed_by(job.graph->get_task_name(consumer));
+  }
+  if (status->needed_by().empty() && job.objects[object].hold_count > 0) status->add_needed_by("(possible reruns)");
+}
+
+// Calls `add_entry` for one page of the indexes below `count` that pass the request's filters.
+template <typename GetState, typename GetName, typename AddEntry>
+void list_page(const pb::ListRequest& request, uint64_t count, pb::ClientReply* reply, GetState get_state,
+               GetName get_name, AddEntry add_entry) {
+  uint32_t remaining_count = request.limit() == 0 ? kMaxPageSize : std::min(request.limit(), kMaxPageSize);
+  uint64_t index = std::min(request.offset(), count);
+  const uint64_t end = std::min(count, index + kMaxScannedPerPage);
+  for (; index < end && remaining_count > 0; ++index) {
+    const std::string_view entry_state = get_state(index);
+    if (entry_state.empty() || (!request.state().empty() && request.state() != entry_state)) continue;
+    if (!request.name_prefix().empty() && !get_name(index).starts_with(request.name_prefix())) continue;
+    add_entry(index);
+    --remaining_count;
+  }
+  if (index < count) reply->set_next_offset(index);
+}
+
+void explain_inputs(const Job& job, TaskIndex task, pb::TaskDetails* details) {
+  int count = 0;
+  for (const ObjectIndex input : job.graph->get_inputs(task)) {
+    const TaskIndex producer = job.graph->get_producer(input);
+    const bool is_missing = job.get_row(task).state == TaskState::kFailed || !job.is_live()
+                                ? job.get_row(producer).state != TaskState::kDone
+                                : !job.objects[input].is_available;
+    if (!is_missing || ++count > kMaxListedCount) continue;
+    details->add_explanation(fmt::format("input {} is not available: its producer {} is {}",
+                                         job.graph->get_object_name(input), job.graph->get_task_name(producer),
+                                         job.is_upload(producer) ? "an upload" : get_task_state(job, producer)));
+  }
+  if (count > kMaxListedCount)
+    details->add_explanation(fmt::format("{} more inputs are not available", count - kMaxListedCount));
+}
+
+void explain_task(const CoreView& core, const Policy& policy, const Job& job, TaskIndex task,
+                  pb::TaskDetails* details) {
+  const TaskRow& row = job.get_row(task);
+  summarize_task(core, job, task, details->mutable_summary());
+  google::protobuf::RepeatedField<uint32_t> input_objects;
+  if (job.is_upload(task)) {
+    details->add_explanation(
+        "it does not run in this job: the submitter uploads what other tasks read of it, from [files] or from the "
+        "results that --resume kept");
+    return;
+  }
+  job.graph->build_task_spec(task, details->mutable_spec(), &input_objects);
+  if (row.state == TaskState::kDone) return;
+  if (!job.is_live() || row.state == TaskState::kFailed || row.state == TaskState::kPending) {
+    explain_inputs(job, task, details);
+  } else if (row.state == TaskState::kSaving) {
+    details->add_explanation("its outputs cannot be remade, and wait for their second copy");
+  } else {
+    const WorkerEntry& worker = core.get_worker(row.worker);
+    details->add_explanation(fmt::format("attempt {} is assigned to worker {}", row.attempt_count, worker.get_name()));
+    to_proto(AttemptId{job.get_id(), task, row.attempt_count}, details->mutable_running_attempt());
+    details->set_worker_address(worker.data_address);
+  }
+  if (!job.is_live()) return;
+  std::string reason = job.tasks[task].is_ready ? describe_unfit_task(core, job, task) : "";
+  if (reason.empty()) reason = policy.explain_task(job, task);
+  if (!reason.empty()) details->add_explanation(reason);
+}
+
+void describe_task(const CoreView& core, const Policy& policy, const Job& job, const std::string& name,
+                   pb::ClientReply* reply) {
+  const std::optional<TaskIndex> task = job.graph ? job.graph->find_task(name) : std::nullopt;
+  const pb::AttemptReport* failure = job.journaled.failure_reports.find_report(name);
+  const pb::AttemptReport* success = job.journaled.success_reports.find_report(name);
+  const pb::AttemptReport* report =
+      success == nullptr || (failure != nullptr && failure->attempt() > success->attempt()) ? failure : success;
+  if (!task && report == nullptr) {
+    reply->set_error(job.graph ? fmt::format("job {} has no task named {}", job.get_id(), name)
+                               : fmt::format("the task details of job {} are no longer kept", job.get_id()));
+    return;
+  }
+  pb::TaskDetails* details = reply->mutable_task();
+  if (report != nullptr) *details->mutable_last_report() = *report;
+  if (task) {
+    explain_task(core, policy, job, *task, details);
+  } else {
+    details->mutable_summary()->set_name(name);
+  }
+  for (const pb::JobEvent& event : job.journaled.events) {
+    if (event.task() == name) details->add_explanation(fmt::format("{}: {}", event.kind(), event.message()));
+  }
+}
+
+void list_tasks(const CoreView& core, const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+  if (job.graph == nullptr) {
+    return reply->set_error(fmt::format("the task details of job {} are no longer kept", job.get_id()));
+  }
+  list_page(
+      request, job.journaled.tasks.size(), reply,
+      [&](TaskIndex task) { return job.is_upload(task) ? "" : get_task_state(job, task); },
+      [&](TaskIndex task) { return job.graph->get_task_name(task); },
+      [&](TaskIndex task) { summarize_task(core, job, task, reply->add_tasks()); });
+}
+
+void list_objects(const CoreView& core, const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+  list_page(
+      request, job.objects.size(), reply, [&](ObjectIndex object) { return get_object_state(job, object); },
+      [&](ObjectIndex object) { return job.graph->get_object_name(object); },
+      [&](ObjectIndex object) { describe_object(core, job, object, reply->add_objects()); });
+}
+
+void list_result_paths(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+  const auto get_name = [&](ObjectIndex object) { return job.graph->get_object_name(object); };
+  list_page(
+      request, job.objects.size(), reply,
+      [&](ObjectIndex object) { return job.graph->is_result(object) ? "result" : ""; }, get_name,
+      [&](ObjectIndex object) { reply->add_result_paths(get_name(object)); });
+}
+
+void list_checks(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+  if (job.graph == nullptr) return;
+  const std::span<const TaskIndex> checks = job.graph->get_checks();
+  list_page(
+      request, checks.size(), reply, [&](size_t index) { return get_task_state(job, checks[index]); },
+      [&](size_t index) { return job.graph->get_task_name(checks[index]); },
+      [&](size_t index) {
+        const bool has_succeeded = job.get_row(checks[index]).state == TaskState::kDone;
+        (has_succeeded ? reply->mutable_succeeded_checks() : reply->mutable_other_checks())
+            ->Add(job.graph->get_fingerprint(checks[index]));
+      });
+}
+
+void list_events(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+  const auto& events = job.journaled.events;
+  list_page(
+      request, events.size(), reply, [&](size_t index) -> std::string_view { return events[index].kind(); },
+      [&](size_t index) { return events[index].task(); }, [&](size_t index) { *reply->add_events() = events[index]; });
+}
+
+}  // namespace
+
+const Job* find_requested_job(const CoreView& core, JobId id, pb::ClientReply* reply) {
+  if (const Job* job = core.find_job(id)) return job;
+  reply->set_error(fmt::format("there is no job {}", id));
+  return nullptr;
+}
+
+void answer_query(const Core& core, const pb::ClientRequest& request, pb::ClientReply* reply) {
+  const CoreView view = core.get_view();
+  const auto find_job = [&](JobId id) { return find_requested_job(view, id, reply); };
+  switch (request.kind_case()) {
+    case pb::ClientRequest::kStatus:
+      if (const Job* job = find_job(request.status().job()))
+        *reply->mutable_job_status() = build_job_status(core, *job);
+      break;
+    case pb::ClientRequest::kJobs:
+      for (const Job& job : view.get_jobs()) *reply->add_jobs() = build_job_status(core, job);
+      break;
+    case pb::ClientRequest::kWorkers:
+      list_workers(view, reply);
+      break;
+    case pb::ClientRequest::kTasks:
+      if (const Job* job = find_job(request.tasks().job())) list_tasks(view, *job, request.tasks(), reply);
+      break;
+    case pb::ClientRequest::kObjects:
+      if (const Job* job = find_job(request.objects().job())) list_objects(view, *job, request.objects(), reply);
+      break;
+    case pb::ClientRequest::kResults:
+      if (const Job* job = find_job(request.results().job())) list_result_paths(*job, request.results(), reply);
+      break;
+    case pb::ClientRequest::kEvents:
+      if (const Job* job = find_job(request.events().job())) list_events(*job, request.events(), reply);
+      break;
+    case pb::ClientRequest::kChecks:
+      if (const Job* job = find_job(request.checks().job())) list_checks(*job, request.checks(), reply);
+      break;
+    case pb::ClientRequest::kTask:
+      if (const Job* job = find_job(request.task().job()))
+        describe_task(view, core.get_policy(), *job, request.task().name(), reply);
+      break;
+    default:
+      reply->set_error(fmt::format("request kind {} is not supported", static_cast<int>(request.kind_case())));
+  }
+}
+
+}  // namespace handoff

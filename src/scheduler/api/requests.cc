@@ -1,0 +1,176 @@
+#include "scheduler/api/requests.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/status.h"
+#include "scheduler/api/queries.h"
+#include "scheduler/api/status.h"
+#include "scheduler/core/locations.h"
+
+namespace handoff {
+namespace {
+
+constexpr uint32_t kMaxResultsPerReply = 4096;
+constexpr int kMaxResultAddresses = 4;
+constexpr uint32_t kMaxWaitMs = 60000;
+// While tasks still run, results are listed at most this often, which batches the collector's syncs and requests.
+constexpr TimeUs kCollectIntervalUs = 100 * kMillisecond;
+constexpr size_t kResultBatchSize = 64;
+
+void list_results(const CoreView& core, const Job& job, const pb::CollectRequest& request, pb::ClientReply* reply) {
+  const absl::flat_hash_set<uint32_t> skipped(request.skipped_objects().begin(), request.skipped_objects().end());
+  const uint32_t max_count =
+      request.max_count() == 0 ? kMaxResultsPerReply : std::min(request.max_count(), kMaxResultsPerReply);
+  for (const ObjectIndex object : job.collectable_results) {
+    if (static_cast<uint32_t>(reply->locations_size()) == max_count) return;
+    if (skipped.contains(object)) continue;
+    pb::ObjectLocation* location = nullptr;
+    for (const WorkerIndex holder : job.objects[object].holders) {
+      const WorkerEntry& worker = core.get_worker(holder);
+      if (!core.is_source(worker) || !worker.has_present_replica(job.get_key(object))) continue;
+      if (location == nullptr) location = add_location(job, object, reply);
+      if (location->addresses_size() < kMaxResultAddresses) location->add_addresses(worker.data_address);
+    }
+  }
+}
+
+}  // namespace
+
+void RequestHandler::handle_submit(ConnectionId connection, const std::string& token, std::shared_ptr<Job> job) {
+  PendingSubmit submit = {connection, token, std::move(job)};
+  if (core_.can_submit_job(token)) return answer_submit(std::move(submit));
+  pending_submits_.push_back(std::move(submit));
+}
+
+void RequestHandler::answer_pending_submits() {
+  for (; !pending_submits_.empty() && core_.can_submit_job(pending_submits_.front().token);
+       pending_submits_.pop_front()) {
+    answer_submit(std::move(pending_submits_.front()));
+  }
+}
+
+void RequestHandler::answer_submit(PendingSubmit submit) {
+  pb::ClientReply reply;
+  if (const absl::StatusOr<JobId> id = core_.submit_job(submit.token, std::move(submit.job)); id.ok()) {
+    *reply.mutable_job_status() = build_job_status(core_, *view_.find_job(*id));
+  } else {
+    reply.set_error(std::string(get_message(id.status())));
+  }
+  core_.send_reply(submit.connection, reply);
+}
+
+void RequestHandler::handle_request(ConnectionId connection, const pb::ClientRequest& request) {
+  pb::ClientReply reply;
+  if (request.protocol_version() != kProtocolVersion) {
+    reply.set_error(fmt::format("the client has protocol_version={}, and the scheduler has {}",
+                                request.protocol_version(), kProtocolVersion));
+  } else if (request.cluster_id() != 0 && request.cluster_id() != view_.get_cluster_id()) {
+    reply.set_error(fmt::format("the request is for cluster_id={:016x}", request.cluster_id()));
+  } else if (view_.has_other_token(request.job_token())) {
+    reply.set_error(
+        fmt::format("job {} is now another job: the scheduler was restored from an outdated copy of its "
+                    "--state-directory, which does not have the job with token={}",
+                    request.job_token().job(), request.job_token().token()));
+  } else if (request.has_status() || request.has_collect()) {
+    if (request.has_collect()) core_.confirm_deliveries(request.collect());
+    return add_pending_request(connection, request);
+  } else if (request.has_cancel() || request.has_upload()) {
+    const JobId id = request.has_cancel() ? request.cancel().job() : request.upload().job();
+    if (request.has_cancel()) core_.cancel_job(id);
+    if (request.has_upload()) core_.request_uploads(connection, request.upload(), &reply);
+    if (const Job* job = find_requested_job(view_, id, &reply))
+      *reply.mutable_job_status() = build_job_status(core_, *job);
+  } else if (request.has_drain_worker()) {
+    handle_drain(request.drain_worker(), &reply);
+  } else {
+    answer_query(core_, request, &reply);
+  }
+  core_.send_reply(connection, reply);
+}
+
+void RequestHandler::handle_drain(const pb::DrainWorkerRequest& request, pb::ClientReply* reply) {
+  const auto kill_after_ms = request.kill_after_ms() > 0 ? std::optional(request.kill_after_ms()) : std::nullopt;
+  for (const WorkerIndex index : view_.get_live_workers()) {
+    if (view_.get_worker(index).get_name() == request.name()) core_.drain_worker(index, kill_after_ms);
+  }
+  pb::ClientReply all;
+  list_workers(view_, &all);
+  for (const pb::WorkerStatus& worker : all.workers()) {
+    if (worker.name() == request.name()) *reply->add_workers() = worker;
+  }
+  if (reply->workers().empty()) reply->set_error(fmt::format("there is no worker named {}", request.name()));
+}
+
+void RequestHandler::handle_disconnect(ConnectionId connection) {
+  remove_pending_request(connection);
+  const auto submit = std::ranges::find(pending_submits_, connection, &PendingSubmit::connection);
+  if (submit == pending_submits_.end()) return;
+  core_.abandon_submit(submit->token);
+  pending_submits_.erase(submit);
+}
+
+void RequestHandler::add_pending_request(ConnectionId connection, const pb::ClientRequest& request) {
+  remove_pending_request(connection);
+  const uint32_t wait_ms = request.has_collect() ? request.collect().wait_ms() : request.status().wait_ms();
+  const JobId job = request.has_collect() ? request.collect().job() : request.status().job();
+  const TimeUs now = view_.get_time();
+  pending_requests_[connection] = {request, job, now, now + std::min(wait_ms, kMaxWaitMs) * kMillisecond, now};
+  requests_by_job_.emplace(job, connection);
+  requests_by_time_.emplace(now, connection);
+}
+
+void RequestHandler::remove_pending_request(ConnectionId connection) {
+  const auto node = pending_requests_.extract(connection);
+  if (!node) return;
+  requests_by_job_.erase({node.mapped().job, connection});
+  requests_by_time_.erase({node.mapped().check_at, connection});
+}
+
+bool RequestHandler::try_answer(ConnectionId connection, const PendingRequest& pending) {
+  const pb::CollectRequest& collect = pending.request.collect();
+  const bool is_due = view_.get_time() >= pending.deadline;
+  pb::ClientReply reply;
+  const Job* job = find_requested_job(view_, pending.job, &reply);
+  if (job != nullptr && job->is_live()) {
+    const bool is_collector = pending.request.has_collect() && core_.attach_collector(collect);
+    const bool is_batch_due = view_.get_time() >= pending.received_at + kCollectIntervalUs ||
+                              job->counts.open_task_count == 0 ||
+                              job->collectable_results.size() >= kResultBatchSize + collect.skipped_objects_size();
+    if (is_collector && (is_due || is_batch_due) && !job->collectable_results.empty()) {
+      list_results(view_, *job, collect, &reply);
+    }
+    if (!is_due && reply.locations().empty()) return false;
+    if (is_collector && collect.include_digests()) core_.add_digests(connection, pending.job, &reply);
+  }
+  if (job != nullptr) *reply.mutable_job_status() = build_job_status(core_, *job);
+  core_.send_reply(connection, reply);
+  return true;
+}
+
+void RequestHandler::answer_pending_requests(const absl::btree_set<JobId>& changed_jobs) {
+  absl::btree_set<ConnectionId> connections;
+  for (const JobId job : changed_jobs) {
+    for (auto entry = requests_by_job_.lower_bound({job, 0}); entry != requests_by_job_.end() && entry->first == job;
+         ++entry) {
+      connections.insert(entry->second);
+    }
+  }
+  for (const auto& [check_at, connection] : requests_by_time_) {
+    if (check_at > view_.get_time()) break;
+    connections.insert(connection);
+  }
+  for (const ConnectionId connection : connections) {
+    PendingRequest& pending = pending_requests_.at(connection);
+    if (try_answer(connection, pending)) {
+      remove_pending_request(connection);
+    } else if (pending.check_at <= view_.get_time()) {
+      requests_by_time_.erase({pending.check_at, connection});
+      pending.check_at = pending.request.has_collect()
+                             ? std::min(view_.get_time() + kCollectIntervalUs, pending.deadline)
+                             : pending.deadline;
+      requests_by_time_.emplace(pending.check_at, connection);
+    }
+  }
+}
+
+}  // namespace handoff

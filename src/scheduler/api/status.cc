@@ -1,0 +1,119 @@
+#include "scheduler/api/status.h"
+
+#include "base/units.h"
+
+namespace handoff {
+namespace {
+
+// Bounds the listing, the dashboard and the Prometheus series of a cluster whose workers come and go.
+constexpr size_t kMaxDepartedWorkerCount = 1000;
+
+void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::JobStatus* status) {
+  const auto accepts_work = [&](WorkerIndex index) { return core.get_worker(index).accepts_work(); };
+  if (core.get_awaited_worker_count() > 0) {
+    status->add_notes(
+        fmt::format("waiting for {} workers to report after a scheduler restart", core.get_awaited_worker_count()));
+  } else if (job.is_stopped) {
+    status->add_notes(
+        fmt::format("no further task starts, because max_failed_tasks={}", job.graph->get_max_failed_tasks()));
+  } else if (job.counts.open_task_count > 0 && std::ranges::none_of(core.get_live_workers(), accepts_work)) {
+    status->add_notes("no worker is active");
+  } else if (const auto [count, task] = policy.count_unfit_tasks(job); count > 0) {
+    status->add_notes(fmt::format("{} tasks fit no connected worker: {}", count, describe_unfit_task(core, job, task)));
+  }
+  if (job.counts.open_upload_count > 0) {
+    status->add_notes(fmt::format("waiting for the upload of {} input files", job.counts.open_upload_count));
+  }
+  if (!job.collectable_results.empty() && !job.has_collector(core.get_time())) {
+    status->add_notes(fmt::format("{} results are waiting for a collector: run `handoff collect {} --results DIR`",
+                                  job.collectable_results.size(), job.get_id()));
+  }
+  const auto missing_objects = core.get_missing_objects(job);
+  const auto missing =
+      std::ranges::find_if(missing_objects, [&](const auto& entry) { return entry.second > core.get_time(); });
+  if (missing != missing_objects.end()) {
+    status->add_notes(fmt::format("{} cannot be remade; waiting {} more for a holder to return",
+                                  job.graph->get_object_name(get_index(missing->first)),
+                                  format_duration(missing->second - core.get_time())));
+  }
+}
+
+const char* get_worker_state(const WorkerEntry& worker) {
+  switch (worker.session) {
+    case SessionState::kLost:
+      return worker.record.is_drained() ? "drained" : "lost";
+    case SessionState::kAwaited:
+    case SessionState::kDisconnected:
+      return "disconnected";
+    case SessionState::kConnecting:
+      return "connecting";
+    case SessionState::kActive:
+      break;
+  }
+  if (worker.is_unreachable()) return "unreachable";
+  if (worker.record.is_draining()) return "draining";
+  return worker.health.exclusion != Exclusion::kNone ? "suspended" : "active";
+}
+
+}  // namespace
+
+std::string describe_unfit_task(const CoreView& core, const Job& job, TaskIndex task) {
+  const Demand demand = job.get_demand(task);
+  uint32_t max_cpus = 0;
+  uint64_t max_memory_bytes = 0;
+  ResourceCounts max_counts;
+  for (const WorkerIndex index : core.get_live_workers()) {
+    const WorkerEntry& worker = core.get_worker(index);
+    if (!worker.accepts_work()) continue;
+    if (worker.can_fit(demand)) return {};
+    max_cpus = std::max(max_cpus, worker.cpus);
+    max_memory_bytes = std::max(max_memory_bytes, worker.memory_bytes);
+    for (const auto& [name, count] : worker.resources) max_counts[name] = std::max(max_counts[name], count);
+  }
+  std::string needed_resources;
+  std::string offered_resources;
+  for (const auto& [name, count] : demand.resources) {
+    needed_resources += fmt::format(" and {}={}", name, count);
+    offered_resources += fmt::format(" and {}={}", name, max_counts[name]);
+  }
+  return fmt::format(
+      "task {} needs cpus={} and memory={}{}, and the active workers have at most cpus={} and memory={}{}",
+      job.graph->get_task_name(task), demand.cpus, format_size(demand.memory_bytes), needed_resources, max_cpus,
+      format_size(max_memory_bytes), offered_resources);
+}
+
+pb::JobStatus build_job_status(const Core& core, const Job& job) {
+  pb::JobStatus status = core.get_view().summarize_job(job);
+  if (job.is_live()) add_notes(core.get_view(), core.get_policy(), job, &status);
+  return status;
+}
+
+void list_workers(const CoreView& core, pb::ClientReply* reply) {
+  // A worker that is gone is hidden by a later one with its name.
+  absl::flat_hash_map<std::string_view, WorkerIndex> latest_indexes;
+  for (WorkerIndex index = 0; index < core.get_worker_count(); ++index)
+    latest_indexes[core.get_worker(index).get_name()] = index;
+  size_t departed_count = core.get_worker_count() - core.get_live_workers().size();
+  for (WorkerIndex index = 0; index < core.get_worker_count(); ++index) {
+    const WorkerEntry* worker = &core.get_worker(index);
+    if (!worker->is_live() && departed_count-- > kMaxDepartedWorkerCount) continue;
+    if (worker->connection == 0 && latest_indexes.at(worker->get_name()) != worker->index) continue;
+    pb::WorkerStatus& status = *reply->add_workers();
+    status.set_name(worker->get_name());
+    status.set_state(get_worker_state(*worker));
+    status.set_bytes_stored(worker->last_heartbeat.bytes_stored());
+    status.set_bytes_sent(std::max(worker->last_heartbeat.bytes_sent(), worker->outgoing.finished_bytes));
+    status.set_bytes_received(std::max(worker->last_heartbeat.bytes_received(), worker->incoming.finished_bytes));
+    status.set_orphan_count(worker->last_heartbeat.orphan_count());
+    status.set_address(worker->data_address);
+    status.set_cpus(worker->cpus);
+    status.set_memory_bytes(worker->memory_bytes);
+    status.set_disk_limit_bytes(worker->capacity_bytes);
+    status.set_attempt_count(worker->attempts.size());
+    status.set_replica_count(worker->replicas.size());
+    status.set_peak_bytes_stored(worker->peak_bytes_stored);
+    status.set_loss_count(worker->record.loss_count());
+  }
+}
+
+}  // namespace handoff

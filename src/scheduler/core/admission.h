@@ -1,0 +1,35 @@
+// Decides whether a task may start now, so that every job that fits on the disks finishes.
+//
+// Each job has a fixed serial order. A task starts ahead of that order only if the jobs can still finish one after
+// another, each in its serial order (the banker's algorithm). So the first open task of some job always fits.
+//
+// With exact `disk` hints, the booked sizes are upper bounds, and that is the proof. Other sizes are estimates. For
+// them, what lies ahead of the order must also leave half of the largest disk, which suffices for a job whose serial
+// order fits in that half. An attempt that wrote more than expected is checked again before it commits.
+//
+// The disks count as one pool, less the largest object per disk. Then the objects can always be moved so that one
+// worker has the space for the next task; stall.cc does that.
+#pragma once
+
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+// Recomputes the capacity of the pool. Linear in the workers.
+void measure_pool(State& state);
+
+// Whether the pending `task` may allocate `bytes` now.
+bool is_admitted(State& state, Job& job, TaskIndex task, int64_t bytes);
+// Whether the assigned `task`, which has written `output_bytes`, may keep them.
+bool is_commit_admitted(const State& state, const Job& job, TaskIndex task, uint64_t output_bytes);
+// Returns the jobs that hold disk space, the one that needs the least further space first.
+const absl::btree_set<std::pair<int64_t, JobId>>& get_started_jobs(State& state);
+
+// Returns the bytes of `task`'s inputs that its sandbox copies or unpacks.
+uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task);
+// Returns what an attempt of `task` reserves on `worker`.
+uint64_t get_reservation_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker);
+// Returns the free space, less what attempts with guessed reservations are by now expected to write beyond them.
+uint64_t estimate_free_bytes(const State& state, const WorkerEntry& worker);
+
+}  // namespace handoff

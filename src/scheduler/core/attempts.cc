@@ -1,0 +1,313 @@
+#include "scheduler/core/attempts.h"
+
+#include <numeric>
+
+#include "base/units.h"
+#include "base/utf8.h"
+#include "scheduler/core/admission.h"
+#include "scheduler/core/booking.h"
+#include "scheduler/core/commit.h"
+#include "scheduler/core/digests.h"
+#include "scheduler/core/health.h"
+#include "scheduler/core/journal.h"
+#include "scheduler/core/recovery.h"
+#include "scheduler/core/tasks.h"
+
+namespace handoff {
+namespace {
+
+// After this many, errors of the worker count as failures of the task, which is then their likely cause.
+constexpr uint32_t kMaxWorkerErrors = 10;
+
+// Returns the attempt if `id` is the current one of its task and is assigned to `worker`.
+Attempt* find_attempt(const State& state, WorkerEntry& worker, const pb::AttemptId& id) {
+  const auto entry = worker.attempts.find(make_key(id.job(), id.task()));
+  if (entry == worker.attempts.end()) return nullptr;
+  return state.get_job(entry->first).get_row(id.task()).attempt_count == id.attempt() ? &entry->second : nullptr;
+}
+
+// Makes the task pending again, with `row` as its row.
+void requeue_task(State& state, Job& job, TaskIndex task, TaskRow row) {
+  row.state = TaskState::kPending;
+  row.is_revoked = false;
+  update_task(state, job, task, row);
+  review_inputs(state, job, task);
+  cancel_unneeded_rerun(state, job, task);
+}
+
+void requeue_unstarted_task(State& state, Job& job, TaskIndex task) {
+  TaskRow row = job.get_row(task);
+  --row.attempt_count;
+  requeue_task(state, job, task, row);
+}
+
+std::string describe_exit(const pb::AttemptExit& exit) {
+  if (!exit.message().empty()) return replace_invalid_utf8(exit.message());
+  if (exit.outcome() == pb::OUTCOME_TIMEOUT) return "timeout";
+  if (exit.outcome() == pb::OUTCOME_OUT_OF_MEMORY) return "out of memory";
+  if (exit.signal() != 0) return fmt::format("killed by signal {}", exit.signal());
+  return fmt::format("exit code {}", exit.exit_code());
+}
+
+void raise_min_disk_bytes(State& state, Job& job, TaskIndex task, uint64_t bytes) {
+  book_task(state, job, task, -1);
+  job.tasks[task].min_disk_bytes = std::max(bytes, job.tasks[task].min_disk_bytes + 1);
+  book_task(state, job, task, 1);
+}
+
+bool exceeds_every_disk(const State& state, const Job& job, TaskIndex task) {
+  const uint64_t bytes = count_input_bytes(job, task) + job.tasks[task].min_disk_bytes;
+  return std::ranges::all_of(state.live_workers, [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.get_worker(index);
+    return worker.session != SessionState::kAwaited && bytes > worker.configured_capacity_bytes;
+  });
+}
+
+// Acts on the cause of a failure, and returns whether it was the task's own.
+bool handle_failure_cause(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
+                          const pb::AttemptFinished& report, uint64_t reserved_bytes) {
+  const pb::Outcome outcome = report.exit().outcome();
+  Task& entry = job.tasks[task];
+  if (outcome == pb::OUTCOME_INPUT_WRITTEN) {
+    entry.needs_input_copies = true;
+  } else if (outcome == pb::OUTCOME_DISK_FULL && report.peak_disk_bytes() >= reserved_bytes - reserved_bytes / 8) {
+    // Both numbers include the inputs in the sandbox, which a reservation adds separately.
+    const uint64_t input_bytes = get_sandbox_input_bytes(job, task);
+    raise_min_disk_bytes(state, job, task,
+                         std::max({report.peak_disk_bytes(), reserved_bytes + 1, input_bytes}) - input_bytes);
+  } else if ((outcome == pb::OUTCOME_WORKER_ERROR || outcome == pb::OUTCOME_DISK_FULL) &&
+             entry.worker_error_count < kMaxWorkerErrors) {
+    ++entry.worker_error_count;
+    suspend_worker(state, worker, describe_exit(report.exit()));
+  } else {
+    ++worker.health.consecutive_failure_count;
+    entry.failed_worker = worker.index;
+    return true;
+  }
+  return false;
+}
+
+void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report,
+                    uint64_t reserved_bytes) {
+  const pb::AttemptExit& exit = report.exit();
+  TaskRow row = job.get_row(task);
+  row.failure_count += handle_failure_cause(state, job, task, worker, report, reserved_bytes) ? 1 : 0;
+  // After a commit, the run time of that attempt stays, because estimates are derived from it.
+  if (!row.has_committed()) row.run_time_ms = report.run_time_us() / kMillisecond;
+  const std::string cause =
+      fmt::format("attempt {} on worker {}: {}", row.attempt_count, worker.get_name(), describe_exit(exit));
+  ++state.metrics.failed_attempt_count;
+  add_attempt_report(state, job, task, worker, exit);
+  add_job_event(state, job, "attempt_failed", task, cause);
+  if (row.failure_count > job.graph->get_settings(task).retries) {
+    ++job.exhausted_task_count;
+    fail_task(state, job, task, row, cause);
+  } else if (exit.outcome() == pb::OUTCOME_DISK_FULL && exceeds_every_disk(state, job, task)) {
+    fail_oversized_task(state, job, task);
+  } else {
+    requeue_task(state, job, task, row);
+  }
+}
+
+enum class Verdict : uint8_t { kCommit, kHold, kNotStarted, kDiscard, kNoSpace, kUnreproduced, kFailure };
+
+Verdict judge_report(const State& state, const Job& job, TaskIndex task, const pb::AttemptFinished& report,
+                     uint64_t output_bytes, bool is_overrun) {
+  const TaskRow& row = job.get_row(task);
+  const pb::Outcome outcome = report.exit().outcome();
+  if (outcome == pb::OUTCOME_NOT_STARTED) return Verdict::kNotStarted;
+  if (row.is_revoked || outcome == pb::OUTCOME_KILLED) return Verdict::kDiscard;
+  const bool is_complete = outcome == pb::OUTCOME_SUCCEEDED &&
+                           static_cast<uint32_t>(report.outputs_size()) == job.graph->get_output_count(task);
+  // While a silent worker may return with the lost outputs, a rerun uses no retry and causes no rollback.
+  if (row.has_committed() && !row.is_stale && (!is_complete || changes_outputs(job, task, report))) {
+    if (is_rerun_unneeded(job, task) && !state.may_have_unprocessed_loss()) return Verdict::kDiscard;
+    if (job.silent_replica_count > 0) return Verdict::kHold;
+  }
+  if (!is_complete) return Verdict::kFailure;
+  if (!matches_expected_digest(job, task, report)) return Verdict::kUnreproduced;
+  return !is_overrun || is_commit_admitted(state, job, task, output_bytes) ? Verdict::kCommit : Verdict::kNoSpace;
+}
+
+}  // namespace
+
+bool has_all_inputs(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  return std::ranges::all_of(job.get_inputs(task),
+                             [&](ObjectIndex input) { return worker.has_present_replica(job.get_key(input)); });
+}
+
+uint64_t count_input_bytes(const Job& job, TaskIndex task) {
+  uint64_t bytes = get_sandbox_input_bytes(job, task);
+  for (const ObjectIndex input : job.get_inputs(task)) bytes += job.get_size(input);
+  return bytes;
+}
+
+void fail_oversized_task(State& state, Job& job, TaskIndex task) {
+  ++job.exhausted_task_count;
+  fail_task(state, job, task, job.get_row(task),
+            fmt::format("it does not fit on a worker's disk: it needs {} for its inputs and more than {} for its "
+                        "outputs, and the largest disk limit is {}. Raise --disk-limit if the task is right",
+                        format_size(count_input_bytes(job, task)), format_size(job.tasks[task].min_disk_bytes),
+                        format_size(state.admission.largest_disk_bytes)));
+}
+
+void register_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes) {
+  const TaskSettings& settings = job.graph->get_settings(task);
+  const Attempt& attempt = worker.attempts[job.get_key(task)] = {.reserved_bytes = reserved_bytes,
+                                                                 .assigned_at = state.now,
+                                                                 .slot_count = worker.count_slots(job.get_demand(task)),
+                                                                 .is_guessed = !estimate_max_disk_bytes(job, task)};
+  for (const ObjectIndex input : job.get_inputs(task)) ++worker.input_user_counts[job.get_key(input)];
+  worker.used_slots += attempt.slot_count;
+  worker.used_bytes += reserved_bytes;
+  worker.guessed_attempt_count += attempt.is_guessed ? 1 : 0;
+  for (const auto& [name, count] : settings.resources) worker.used_resources[name] += count;
+  job.assigned_cpus += settings.cpus;
+  ++state.activity_count;
+}
+
+void unregister_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
+  const Attempt attempt = worker.attempts.extract(job.get_key(task)).mapped();
+  for (const ObjectIndex input : job.get_inputs(task)) {
+    const auto users = worker.input_user_counts.find(job.get_key(input));
+    if (--users->second == 0) worker.input_user_counts.erase(users);
+  }
+  worker.used_slots -= attempt.slot_count;
+  worker.used_bytes -= attempt.reserved_bytes;
+  worker.guessed_attempt_count -= attempt.is_guessed ? 1 : 0;
+  for (const auto& [name, count] : job.get_demand(task).resources) worker.used_resources[name] -= count;
+  job.assigned_cpus -= job.graph->get_settings(task).cpus;
+  --state.activity_count;
+  if (attempt.held_report != nullptr) state.worklists.held_attempts.erase(job.get_key(task));
+  state.notify_load(worker);
+}
+
+void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes) {
+  TaskRow row = job.get_row(task);
+  row.state = TaskState::kAssigned;
+  row.worker = worker.index;
+  ++row.attempt_count;
+  update_task(state, job, task, row);
+  register_attempt(state, job, task, worker, reserved_bytes);
+  ++state.metrics.attempt_count;
+  state.stall = {};
+
+  pb::Assign* assign = state.outbox.add_message(worker)->mutable_assign();
+  to_proto(AttemptId{job.get_id(), task, row.attempt_count}, assign->mutable_id());
+  job.graph->build_task_spec(task, assign->mutable_spec(), assign->mutable_input_objects());
+  for (const ObjectIndex input : assign->input_objects()) {
+    if (!job.can_remake(input)) assign->add_irreplaceable_inputs(assign->input_contents_size());
+    to_proto(job.get_object_row(input).get_content(), assign->add_input_contents());
+  }
+  assign->set_first_output_object(job.graph->get_first_output(task));
+  assign->set_reserved_disk_bytes(reserved_bytes);
+  assign->set_copy_inputs(job.copies_inputs(task));
+  assign->set_follows_failure(row.failure_count > 0);
+  assign->set_priority(job.graph->get_priority());
+  assign->set_has_disk_hint(job.graph->get_settings(task).disk_hint_bytes > 0);
+}
+
+void resume_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
+  worker.attempts.at(job.get_key(task)).is_retracted = false;
+  if (job.get_row(task).is_revoked) return send_kill(state, job, task, false);
+  if (!has_all_inputs(job, task, worker)) retract_attempt(state, worker, job.get_key(task));
+}
+
+void handle_attempt_started(State& state, WorkerEntry& worker, const pb::AttemptStarted& message) {
+  Attempt* attempt = find_attempt(state, worker, message.id());
+  if (attempt != nullptr && attempt->started_at == 0) attempt->started_at = std::max<TimeUs>(state.now, 1);
+}
+
+void handle_put(State& state, WorkerEntry& worker, const pb::Put& put) {
+  if (find_attempt(state, worker, put.id()) == nullptr) return;
+  commit_record(state, [&](pb::JournalRecord& record) {
+    *record.mutable_put()->mutable_id() = put.id();
+    record.mutable_put()->set_output_index(put.output_index());
+    *record.mutable_put()->mutable_content() = put.content();
+  });
+  pb::PutAck* ack = state.outbox.add_message(worker)->mutable_put_ack();
+  *ack->mutable_id() = put.id();
+  ack->set_output_index(put.output_index());
+}
+
+void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::AttemptFinished& report) {
+  Attempt* attempt = find_attempt(state, worker, report.id());
+  if (attempt == nullptr) return;  // The worker forgets the attempt with the DropJob that crossed this report.
+  Job& job = *state.find_live_job(report.id().job());
+  const TaskIndex task = report.id().task();
+  std::vector<uint64_t> sizes;
+  for (const pb::ObjectContent& output : report.outputs()) sizes.push_back(output.size_bytes());
+  const uint64_t output_bytes = std::reduce(sizes.begin(), sizes.end());
+  const uint64_t reserved_bytes = attempt->reserved_bytes;
+  const Verdict verdict = judge_report(state, job, task, report, output_bytes, output_bytes > reserved_bytes);
+  if (verdict == Verdict::kHold) {
+    attempt->held_report = std::make_shared<const pb::AttemptFinished>(report);
+    worker.used_slots -= std::exchange(attempt->slot_count, 0);
+    state.worklists.held_attempts.insert(job.get_key(task));
+    return state.notify_load(worker);
+  }
+  pb::AttemptAck* ack = state.outbox.add_message(worker)->mutable_attempt_ack();
+  *ack->mutable_id() = report.id();
+  ack->set_is_committed(verdict == Verdict::kCommit);
+  const auto run_time_us = static_cast<TimeUs>(report.run_time_us());
+  const TimeUs delay_us = attempt->started_at == 0 ? 0 : state.now - attempt->started_at - run_time_us;
+  unregister_attempt(state, job, task, worker);
+  pb::JobTotals& totals = state.change_totals(job);
+  totals.set_task_time_us(totals.task_time_us() + run_time_us);
+  if (job.get_row(task).has_committed()) totals.set_rerun_time_us(totals.rerun_time_us() + run_time_us);
+
+  switch (verdict) {
+    case Verdict::kCommit:
+      learn_sizes(state, job, task, sizes, report.peak_disk_bytes());
+      record_attempt_success(state, job, task, worker);
+      state.notify_change({Change::kTaskCommitted, job.get_key(task), worker.index, kNone, 0, run_time_us, delay_us});
+      return commit_attempt(state, job, task, worker, report);
+    case Verdict::kNoSpace:
+      learn_sizes(state, job, task, sizes, report.peak_disk_bytes());
+      raise_min_disk_bytes(state, job, task, output_bytes);
+      add_job_event(state, job, "attempt_failed", task,
+                    fmt::format("attempt {} wrote {} and was discarded, because earlier tasks need the disk space",
+                                report.id().attempt(), format_size(output_bytes)));
+      return requeue_task(state, job, task, job.get_row(task));
+    case Verdict::kUnreproduced:
+      return fail_unreproduced_task(state, job, task);
+    case Verdict::kNotStarted:
+      return requeue_unstarted_task(state, job, task);
+    case Verdict::kFailure:
+      return handle_failure(state, job, task, worker, report, reserved_bytes);
+    default:
+      return requeue_task(state, job, task, job.get_row(task));
+  }
+}
+
+void release_held_reports(State& state) {
+  for (const Key key : std::vector(state.worklists.held_attempts.begin(), state.worklists.held_attempts.end())) {
+    WorkerEntry& worker = state.get_worker(state.get_job(key).get_row(get_index(key)).worker);
+    if (worker.session != SessionState::kActive) continue;
+    const std::shared_ptr<const pb::AttemptFinished> report = worker.attempts.at(key).held_report;
+    handle_attempt_finished(state, worker, *report);
+  }
+}
+
+void withdraw_attempt(State& state, WorkerEntry& worker, Key attempt_key) {
+  Job& job = state.get_job(attempt_key);
+  unregister_attempt(state, job, get_index(attempt_key), worker);
+  requeue_unstarted_task(state, job, get_index(attempt_key));
+}
+
+void lose_attempt(State& state, WorkerEntry& worker, Key attempt_key, bool counts_against_task) {
+  Job& job = state.get_job(attempt_key);
+  const TaskIndex task = get_index(attempt_key);
+  const Attempt& attempt = worker.attempts.at(attempt_key);
+  TaskRow row = job.get_row(task);
+  row.loss_count += counts_against_task && attempt.started_at != 0 && attempt.held_report == nullptr ? 1 : 0;
+  unregister_attempt(state, job, task, worker);
+  add_job_event(state, job, "worker_lost", task,
+                fmt::format("attempt {} was lost with worker {}", row.attempt_count, worker.get_name()));
+  if (row.loss_count < state.options.max_worker_losses) return requeue_task(state, job, task, row);
+  fail_task(state, job, task, row,
+            fmt::format("{} workers were lost while it ran on them (max_worker_losses={}); the last was {}",
+                        row.loss_count, state.options.max_worker_losses, worker.get_name()));
+}
+
+}  // namespace handoff

@@ -1,0 +1,32 @@
+// The life of an attempt, from its assignment to its outcome.
+#pragma once
+
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+// Requires that `task` is ready, and that `worker` has its inputs and `reserved_bytes` of free space.
+void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes);
+// Enters the assigned `task` in the tables of `worker`.
+void register_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes);
+void unregister_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker);
+// After a reconnect: repeats the attempt's revocation, or retracts it if the worker lacks an input.
+void resume_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker);
+bool has_all_inputs(const Job& job, TaskIndex task, const WorkerEntry& worker);
+
+void handle_attempt_started(State& state, WorkerEntry& worker, const pb::AttemptStarted& message);
+void handle_put(State& state, WorkerEntry& worker, const pb::Put& put);
+void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::AttemptFinished& report);
+// Handles the held reports that no longer wait for a silent worker.
+void release_held_reports(State& state);
+// Ends an attempt that the worker never received.
+void withdraw_attempt(State& state, WorkerEntry& worker, Key attempt_key);
+// Ends an attempt whose worker is gone. `counts_against_task` counts the loss against the task if it had started.
+void lose_attempt(State& state, WorkerEntry& worker, Key attempt_key, bool counts_against_task);
+
+// Fails the pending or just unregistered `task`, whose attempts have outgrown all the space that it could get.
+void fail_oversized_task(State& state, Job& job, TaskIndex task);
+// Returns the disk space that `task` needs for its inputs on a worker that has none of them.
+uint64_t count_input_bytes(const Job& job, TaskIndex task);
+
+}  // namespace handoff

@@ -1,0 +1,266 @@
+#include "scheduler/core/booking.h"
+
+#include <cmath>
+#include <numeric>
+
+namespace handoff {
+namespace {
+
+// Keeps sums over millions of tasks within int64_t, whatever a hint says.
+constexpr uint64_t kMaxBookedBytes = uint64_t{1} << 40;
+
+const SizeSamples& get_samples(const Job& job, TaskIndex task) {
+  return job.booking.classes[job.plan->task_classes[task]];
+}
+
+int64_t get_copy_count(const Job& job, TaskIndex task) { return job.can_rerun(task) ? 1 : job.booking.copy_count; }
+
+// A rerun is expected to write the same sizes.
+int64_t get_booked_size(const Job& job, TaskIndex task, ObjectIndex output) {
+  if (job.get_row(task).committed_attempt != 0) return static_cast<int64_t>(job.get_size(output));
+  const std::vector<int64_t>& sizes = get_samples(job, task).booked_output_bytes;
+  return sizes.empty() ? 0 : sizes[(output - job.graph->get_first_output(task)) % sizes.size()];
+}
+
+void add_allocation(Job& job, TaskIndex task, int64_t bytes) {
+  job.booking.profile.add_value(2 * size_t{job.get_rank(task)}, bytes);
+  job.booking.future_bytes += bytes;
+}
+
+void add_release(Job& job, uint32_t rank, int64_t bytes) {
+  if (bytes != 0) job.booking.profile.add_value(2 * size_t{rank} + 1, -bytes);
+}
+
+void add_task(Job& job, TaskIndex task, int sign) {
+  const TaskState state = job.get_row(task).state;
+  if (state > TaskState::kAssigned) return;
+  int64_t bytes = get_booked_bytes(job, task);
+  if (bytes == 0) return;
+  if (state == TaskState::kPending) {
+    add_allocation(job, task, sign * bytes);
+  } else {
+    job.booking.held_bytes += sign * bytes;
+  }
+  // Scratch files go when the task ends. Any part of a hint may be the output that stays longest.
+  const bool is_bound = job.graph->get_settings(task).disk_hint_bytes > 0 && job.get_row(task).committed_attempt == 0;
+  uint32_t last_rank = job.get_rank(task);
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    if (is_bound) {
+      last_rank = std::max(last_rank, job.objects[output].release_rank);
+      continue;
+    }
+    const int64_t size = std::min(bytes, get_booked_size(job, task, output) * get_copy_count(job, task));
+    add_release(job, job.objects[output].release_rank, sign * size);
+    bytes -= size;
+  }
+  add_release(job, last_rank, sign * bytes);
+}
+
+Booking get_due_booking(const Job& job, ObjectIndex object) {
+  const Object& entry = job.objects[object];
+  if (entry.reference_count == 0 && (entry.hold_count == 0 || job.can_remake(object))) return Booking::kNone;
+  if (!entry.holders.empty()) return Booking::kStored;
+  return job.is_upload(job.graph->get_producer(object)) ? Booking::kAwaitedUpload : Booking::kNone;
+}
+
+void add_object(Job& job, ObjectIndex object, int sign) {
+  const Object& entry = job.objects[object];
+  if (entry.booking == Booking::kNone) return;
+  const TaskIndex producer = job.graph->get_producer(object);
+  const int64_t bytes = sign * static_cast<int64_t>(job.get_size(object)) * get_copy_count(job, producer);
+  add_release(job, entry.release_rank, bytes);
+  if (entry.booking == Booking::kAwaitedUpload) return add_allocation(job, producer, bytes);
+  job.booking.held_bytes += bytes;
+  job.tasks[producer].stored_bytes += bytes;
+  if (job.get_rank(producer) < job.booking.front_rank) job.booking.in_order_bytes += bytes;
+}
+
+void move_front(Job& job, uint32_t open_rank) {
+  DiskBooking& booking = job.booking;
+  const std::vector<TaskIndex>& order = job.plan->task_order;
+  while (booking.front_rank > open_rank) booking.in_order_bytes -= job.tasks[order[--booking.front_rank]].stored_bytes;
+  while (booking.front_rank < order.size() && !is_open(job.get_row(order[booking.front_rank]).state)) {
+    booking.in_order_bytes += job.tasks[order[booking.front_rank++]].stored_bytes;
+  }
+}
+
+void update_booked_sizes(Job& job) {
+  for (SizeSamples& samples : job.booking.classes) {
+    if (samples.sample_count == 0) continue;
+    samples.booked_peak_bytes = std::llround(samples.peak_bytes / samples.sample_count);
+    samples.booked_output_bytes.clear();
+    for (const double bytes : samples.output_bytes) {
+      samples.booked_output_bytes.push_back(std::llround(bytes / samples.sample_count));
+    }
+  }
+}
+
+void build_profile(Job& job) {
+  DiskBooking& booking = job.booking;
+  booking.profile = PrefixPeakTree(2 * job.tasks.size());
+  booking.held_bytes = booking.future_bytes = booking.in_order_bytes = 0;
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    job.tasks[task].stored_bytes = 0;
+    add_task(job, task, 1);
+    if (job.get_row(task).committed_attempt == 0) continue;
+    for (const ObjectIndex output : job.get_outputs(task)) add_object(job, output, 1);
+  }
+}
+
+// What cannot be remade stays until no consumer can rerun.
+void derive_release_ranks(Job& job) {
+  std::vector<uint32_t> component_ends(job.components.size());
+  for (const TaskIndex task : job.plan->task_order) component_ends[job.tasks[task].component] = job.get_rank(task);
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    for (const ObjectIndex output : job.get_outputs(task)) {
+      uint32_t rank = job.get_rank(task);
+      for (const TaskIndex consumer : job.graph->get_consumers(output)) {
+        const bool is_held = !job.can_rerun(task) && job.can_rerun(consumer);
+        rank = std::max(rank, is_held ? component_ends[job.tasks[consumer].component] : job.get_rank(consumer));
+      }
+      job.objects[output].release_rank = rank;
+      job.objects[output].booking = get_due_booking(job, output);
+    }
+  }
+}
+
+void add_sample(Job& job, TaskIndex task, std::span<const uint64_t> output_sizes, uint64_t peak_bytes) {
+  SizeSamples& samples = job.booking.classes[job.plan->task_classes[task]];
+  peak_bytes = std::max(peak_bytes, std::reduce(output_sizes.begin(), output_sizes.end()));
+  if (samples.sample_count++ == 0) samples.output_bytes.resize(output_sizes.size());
+  samples.peak_bytes += static_cast<double>(peak_bytes);
+  samples.max_peak_bytes = std::max(samples.max_peak_bytes, peak_bytes);
+  for (size_t index = 0; index < samples.output_bytes.size(); ++index) {
+    samples.output_bytes[index] += static_cast<double>(output_sizes[index % output_sizes.size()]);
+  }
+  for (const uint64_t size : output_sizes) job.booking.max_output_bytes = std::max(job.booking.max_output_bytes, size);
+}
+
+}  // namespace
+
+int64_t get_booked_bytes(const Job& job, TaskIndex task) {
+  uint64_t bytes = job.graph->get_settings(task).disk_hint_bytes;
+  if (bytes == 0) bytes = get_samples(job, task).booked_peak_bytes;
+  if (job.get_row(task).committed_attempt != 0) {
+    uint64_t output_bytes = 0;
+    for (const ObjectIndex output : job.get_outputs(task)) output_bytes += job.get_size(output);
+    bytes = std::max(bytes, output_bytes);
+  }
+  bytes = std::min(std::max(bytes, job.tasks[task].min_disk_bytes), kMaxBookedBytes);
+  return static_cast<int64_t>(bytes) * get_copy_count(job, task);
+}
+
+std::optional<uint64_t> estimate_max_disk_bytes(const Job& job, TaskIndex task) {
+  if (const uint64_t hint_bytes = job.graph->get_settings(task).disk_hint_bytes; hint_bytes > 0) return hint_bytes;
+  const SizeSamples& samples = get_samples(job, task);
+  if (samples.sample_count == 0) return std::nullopt;
+  // The margin shrinks as the largest sample becomes a better bound.
+  return samples.max_peak_bytes + samples.max_peak_bytes / std::min(samples.sample_count, 8U);
+}
+
+std::optional<double> estimate_size(const Job& job, ObjectIndex object) {
+  if (job.get_object_row(object).attempt != 0) return static_cast<double>(job.get_size(object));
+  const TaskIndex task = job.graph->get_producer(object);
+  const SizeSamples& samples = get_samples(job, task);
+  if (samples.output_bytes.empty()) return std::nullopt;
+  return samples.output_bytes[(object - job.graph->get_first_output(task)) % samples.output_bytes.size()] /
+         samples.sample_count;
+}
+
+void derive_booking(Job& job) {
+  DiskBooking& booking = job.booking;
+  booking.classes.resize(job.plan->class_count);
+  std::vector<uint64_t> sizes;
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    const uint64_t hint_bytes = job.graph->get_settings(task).disk_hint_bytes;
+    ++booking.classes[job.plan->task_classes[task]].task_count;
+    booking.max_output_bytes = std::max(booking.max_output_bytes, hint_bytes);
+    booking.has_unhinted_task |=
+        hint_bytes == 0 && !job.is_upload(task) && job.graph->get_declared_output_count(task) > 0;
+    if (job.get_row(task).committed_attempt == 0) continue;
+    sizes.clear();
+    for (const ObjectIndex output : job.get_outputs(task)) sizes.push_back(job.get_size(output));
+    add_sample(job, task, sizes, 0);
+  }
+  derive_release_ranks(job);
+  update_booked_sizes(job);
+  build_profile(job);
+  move_front(job, kNone);
+}
+
+void book_job(State& state, Job& job, int sign) {
+  AdmissionState& admission = state.admission;
+  admission.held_bytes += sign * job.booking.held_bytes;
+  admission.future_bytes += sign * job.booking.future_bytes;
+  if (!std::exchange(job.booking.is_dirty, true)) admission.dirty_jobs.push_back(job.get_id());
+}
+
+void book_task(State& state, Job& job, TaskIndex task, int sign) {
+  book_job(state, job, -1);
+  add_task(job, task, sign);
+  if (sign > 0) move_front(job, is_open(job.get_row(task).state) ? job.get_rank(task) : kNone);
+  book_job(state, job, 1);
+}
+
+void book_object(State& state, Job& job, ObjectIndex object) {
+  const Booking booking = get_due_booking(job, object);
+  if (booking == job.objects[object].booking) return;
+  book_job(state, job, -1);
+  add_object(job, object, -1);
+  job.objects[object].booking = booking;
+  add_object(job, object, 1);
+  book_job(state, job, 1);
+}
+
+void learn_sizes(State& state, Job& job, TaskIndex task, std::span<const uint64_t> output_sizes, uint64_t peak_bytes) {
+  constexpr double kTolerance = 0.1;
+  add_sample(job, task, output_sizes, peak_bytes);
+  const SizeSamples& samples = get_samples(job, task);
+  const auto booked_bytes = static_cast<double>(samples.booked_peak_bytes);
+  if (samples.sample_count < samples.task_count &&
+      std::abs(samples.peak_bytes / samples.sample_count - booked_bytes) > kTolerance * booked_bytes) {
+    state.admission.outdated_profiles.insert(job.get_id());
+  }
+}
+
+bool is_booking_consistent(const Job& job) {
+  Job expected = {.journaled = {.tasks = job.journaled.tasks, .objects = job.journaled.objects},
+                  .graph = job.graph,
+                  .plan = job.plan,
+                  .tasks = job.tasks,
+                  .objects = job.objects,
+                  .booking = job.booking};
+  const auto summarize = [&] {
+    DiskBooking& booking = expected.booking;
+    return std::tuple(booking.held_bytes, booking.future_bytes, booking.in_order_bytes, booking.front_rank,
+                      booking.profile.get_peak(2 * job.tasks.size()));
+  };
+  const auto summary = summarize();
+  for (ObjectIndex object = 0; object < job.objects.size(); ++object) {
+    expected.objects[object].booking = get_due_booking(job, object);
+  }
+  expected.booking.front_rank = 0;
+  build_profile(expected);
+  move_front(expected, kNone);
+  return summary == summarize();
+}
+
+void rebuild_profiles(State& state) {
+  // A rebuild takes about a twentieth of this.
+  constexpr double kPausePerRowUs = 0.3;
+  absl::erase_if(state.admission.outdated_profiles, [&](JobId id) {
+    Job* job = state.find_live_job(id);
+    if (job == nullptr) return true;
+    if (state.now < job->booking.next_rebuild_at) return false;
+    const auto row_count = static_cast<double>(job->tasks.size() + job->objects.size());
+    job->booking.next_rebuild_at = state.now + static_cast<TimeUs>(kPausePerRowUs * row_count);
+    book_job(state, *job, -1);
+    job->booking.copy_count = state.admission.copy_count;
+    update_booked_sizes(*job);
+    build_profile(*job);
+    book_job(state, *job, 1);
+    return true;
+  });
+}
+
+}  // namespace handoff

@@ -1,0 +1,32 @@
+// Keeps each job's DiskBooking equal to what follows from its tasks and objects, and learns how much tasks write.
+#pragma once
+
+#include <optional>
+
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+// Learns from the committed tasks and books everything. Requires the derived tables. Callable on any thread.
+void derive_booking(Job& job);
+// Adds the job's booking to the cluster's sums (sign = 1) or removes it (sign = -1).
+void book_job(State& state, Job& job, int sign);
+// Call with sign = -1 before a change of the task's rows or its min_disk_bytes, and with sign = 1 after it.
+void book_task(State& state, Job& job, TaskIndex task, int sign);
+// Call after a change of whether the object is needed or has a holder.
+void book_object(State& state, Job& job, ObjectIndex object);
+// Takes a sample from an attempt of `task` that wrote `output_sizes` and used `peak_bytes` with its scratch files.
+void learn_sizes(State& state, Job& job, TaskIndex task, std::span<const uint64_t> output_sizes, uint64_t peak_bytes);
+// Books the jobs again whose estimates have changed, as often as a small share of the CPU time allows.
+void rebuild_profiles(State& state);
+// Whether booking everything again would give the same sums. Linear in the job; for tests.
+bool is_booking_consistent(const Job& job);
+
+// Returns the bytes that `task` has booked for its outputs and scratch files. They are 0 if nothing is known.
+int64_t get_booked_bytes(const Job& job, TaskIndex task);
+// Returns a likely upper bound of those bytes, if `task` has a hint or its class has a sample.
+std::optional<uint64_t> estimate_max_disk_bytes(const Job& job, TaskIndex task);
+// Returns the size of `object` if it was ever put, or else the mean of its class, if there is one.
+std::optional<double> estimate_size(const Job& job, ObjectIndex object);
+
+}  // namespace handoff

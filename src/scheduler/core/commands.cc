@@ -1,0 +1,104 @@
+#include "scheduler/core/commands.h"
+
+#include "scheduler/core/attempts.h"
+#include "scheduler/core/recovery.h"
+#include "scheduler/core/replicas.h"
+#include "scheduler/core/tasks.h"
+
+namespace handoff {
+
+Job* Commands::find_task_job(Key task) const {
+  Job* job = state_.find_live_job(get_job_id(task));
+  return job != nullptr && get_index(task) < job->tasks.size() ? job : nullptr;
+}
+
+Job* Commands::find_object_job(Key object) const {
+  Job* job = state_.find_live_job(get_job_id(object));
+  return job != nullptr && get_index(object) < job->objects.size() ? job : nullptr;
+}
+
+WorkerEntry* Commands::find_worker(WorkerIndex index) const {
+  return index < state_.workers.size() ? &state_.get_worker(index) : nullptr;
+}
+
+Refusal Commands::assign_task(Key task_key, WorkerIndex worker_index) {
+  Job* job = find_task_job(task_key);
+  WorkerEntry* worker = find_worker(worker_index);
+  const TaskIndex task = get_index(task_key);
+  if (job == nullptr || worker == nullptr || is_paused()) return Refusal::kInvalid;
+  state_.metrics.lookup_count += job->get_inputs(task).size() + job->graph->get_output_count(task) / 2;
+  if (job->tasks[task].is_ready) cancel_unneeded_rerun(state_, *job, task);
+  if (!job->tasks[task].is_ready || !state_.is_usable(*worker) || !worker->can_fit(job->get_demand(task)))
+    return Refusal::kInvalid;
+  if (job->is_throttled(task)) return Refusal::kThrottled;
+  if (!has_all_inputs(*job, task, *worker)) return Refusal::kMissingInput;
+  if (!is_admitted(task_key)) return Refusal::kNotAdmitted;
+  const uint64_t reserved_bytes = get_reservation_bytes(*job, task, *worker);
+  if (reserved_bytes > estimate_free_bytes(state_, *worker) || worker->used_bytes > worker->capacity_bytes) {
+    return Refusal::kNoSpace;
+  }
+  start_attempt(state_, *job, task, *worker, reserved_bytes);
+  return Refusal::kNone;
+}
+
+bool Commands::retract_task(Key task) {
+  const Job* job = find_task_job(task);
+  if (job == nullptr || job->get_row(get_index(task)).state != TaskState::kAssigned) return false;
+  retract_attempt(state_, state_.get_worker(job->get_row(get_index(task)).worker), task);
+  return true;
+}
+
+bool Commands::start_fetch(Key object, WorkerIndex worker_index, WorkerIndex source_index, bool is_durable) {
+  Job* job = find_object_job(object);
+  WorkerEntry* worker = find_worker(worker_index);
+  const WorkerEntry* source = find_worker(source_index);
+  if (job == nullptr || worker == nullptr || source == nullptr || !state_.is_usable(*worker)) return false;
+  const Object& entry = job->objects[get_index(object)];
+  if (entry.present_count == 0 || !entry.is_needed() || !can_download(state_, object, *worker, *source)) return false;
+  if (const Download* download = worker->find_download(object)) {
+    if (download->source == kClientSource || download->source == source_index) return false;
+  } else if (is_paused() || worker->replicas.contains(object) ||
+             job->get_size(get_index(object)) > estimate_free_bytes(state_, *worker)) {
+    return false;
+  }
+  start_download(state_, *job, get_index(object), *worker, source_index, is_durable);
+  return true;
+}
+
+bool Commands::evict_replica(Key object, WorkerIndex worker_index) {
+  WorkerEntry* worker = find_worker(worker_index);
+  if (worker == nullptr || is_paused() || !worker->can_serve() || !worker->replicas.contains(object)) return false;
+  Job& job = state_.get_job(object);
+  const Download* download = worker->find_download(object);
+  if (download != nullptr &&
+      (download->source == kClientSource || (download->source != kNone && download->is_durable))) {
+    return false;
+  }
+  if (!can_drop_replica(state_, job, get_index(object), *worker)) return false;
+  if (!state_.stall.evicted_replicas.emplace(object, worker_index).second) return false;
+  delete_replica(state_, job, get_index(object), *worker);
+  ++state_.metrics.eviction_count;
+  return true;
+}
+
+bool Commands::move_replica(Key object, WorkerIndex worker) {
+  Job* job = find_object_job(object);
+  if (job == nullptr || is_paused()) return false;
+  const Object& entry = job->objects[get_index(object)];
+  return entry.present_count > 0 && entry.is_needed() && !state_.stall.moved_replicas.contains({object, worker}) &&
+         add_durable_copy(state_, *job, get_index(object), worker) &&
+         state_.stall.moved_replicas.emplace(object, worker).second;
+}
+
+bool Commands::is_admitted(Key task, int64_t extra_bytes) {
+  Job* job = find_task_job(task);
+  return job != nullptr &&
+         handoff::is_admitted(state_, *job, get_index(task), get_booked_bytes(*job, get_index(task)) + extra_bytes);
+}
+
+JobId Commands::find_leading_job() {
+  const auto& jobs = get_started_jobs(state_);
+  return jobs.empty() ? 0 : jobs.begin()->second;
+}
+
+}  // namespace handoff

@@ -1,0 +1,174 @@
+#include "scheduler/core/commit.h"
+
+#include "scheduler/core/digests.h"
+#include "scheduler/core/journal.h"
+#include "scheduler/core/recovery.h"
+#include "scheduler/core/replicas.h"
+#include "scheduler/core/retention.h"
+#include "scheduler/core/tasks.h"
+
+namespace handoff {
+namespace {
+
+bool has_outdated_producer(const Job& job, TaskIndex task) {
+  return std::ranges::any_of(job.get_inputs(task),
+                             [&](ObjectIndex input) { return !job.is_current(job.graph->get_producer(input)); });
+}
+
+// Call after the task's is_stale, has_stale_ancestor or has_committed changed. The outputs of a committed task with a
+// stale ancestor are unavailable until that ancestor's rerun shows whether they have to change.
+void propagate_staleness(State& state, Job& job, TaskIndex origin) {
+  std::vector<TaskIndex> stack = {origin};
+  while (!stack.empty()) {
+    const TaskIndex task = stack.back();
+    stack.pop_back();
+    const bool is_outdated = !job.is_current(task);
+    for (const ObjectIndex output : job.get_outputs(task)) {
+      update_availability(state, job, output);
+      for (const TaskIndex consumer : job.graph->get_consumers(output)) {
+        if (!job.get_row(consumer).has_committed() || job.tasks[consumer].has_stale_ancestor == is_outdated) continue;
+        if (!is_outdated && has_outdated_producer(job, consumer)) continue;
+        job.tasks[consumer].has_stale_ancestor = is_outdated;
+        stack.push_back(consumer);
+      }
+    }
+  }
+}
+
+// Handles a consumer that has read, or is reading, the old bytes of `input`.
+void roll_back_consumer(State& state, Job& job, TaskIndex consumer, ObjectIndex input, bool keeps_commit) {
+  TaskRow row = job.get_row(consumer);
+  if (row.state == TaskState::kSaving && !keeps_commit) return discard_unsaved_outputs(state, job, consumer);
+  if (row.has_committed() && !keeps_commit && !row.is_stale) {
+    const std::string cause = fmt::format("input {} changed in a rerun", job.graph->get_object_name(input));
+    row.is_stale = true;
+    if (row.state == TaskState::kFailed || !job.can_rerun(consumer)) {
+      fail_task(state, job, consumer, row,
+                cause + (job.can_rerun(consumer) ? ", and the task had failed" : ", and the task has rerun=never"));
+    } else {
+      if (row.state == TaskState::kDone) row.state = TaskState::kPending;
+      update_task(state, job, consumer, row);
+      add_job_event(state, job, "rerun", consumer, cause);
+    }
+    propagate_staleness(state, job, consumer);
+  }
+  if (row.state == TaskState::kAssigned) revoke_attempt(state, job, consumer);
+}
+
+// Returns the rows that the outputs get, and deletes the replicas of those whose bytes are new. Appends the outputs
+// that had other bytes before to `changed_outputs`.
+std::vector<ObjectRow> build_output_rows(State& state, Job& job, TaskIndex task, const pb::AttemptFinished& report,
+                                         std::vector<ObjectIndex>* changed_outputs) {
+  std::vector<ObjectRow> rows = copy_output_rows(job, task);
+  pb::JobTotals& totals = state.change_totals(job);
+  for (int index = 0; index < report.outputs_size(); ++index) {
+    const ObjectContent content = from_proto(report.outputs(index));
+    const ObjectIndex output = job.graph->get_first_output(task) + index;
+    ObjectRow& row = rows[index];
+    totals.set_bytes_written(totals.bytes_written() + content.size_bytes);
+    if (row.attempt != 0 && row.get_content() == content) continue;
+    delete_all_replicas(state, job, output);
+    if (job.get_row(task).has_committed()) changed_outputs->push_back(output);
+    row = {content.size_bytes, content.checksum, content.modified_at_ns, report.id().attempt(), content.is_directory};
+  }
+  return rows;
+}
+
+void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry& worker, uint32_t attempt) {
+  const Key key = job.get_key(output);
+  const ReplicaState replica_state = worker.get_replica_state(key);
+  if (replica_state == ReplicaState::kDurable) return state.outbox.add_delete(worker, {job.get_id(), output, attempt});
+  if (replica_state == ReplicaState::kIncoming) delete_replica(state, job, output, worker);
+  if (replica_state > ReplicaState::kIncoming) {
+    replace_cache_copy(state, job, output, worker, attempt);
+  } else {
+    add_replica(state, job, output, worker, attempt, true);
+  }
+  if (!job.can_remake(output) || !worker.keeps_replicas()) state.worklists.unsecured_objects.push_back(key);
+  if (job.objects[output].reference_count == 0) state.worklists.released_objects.push_back(key);
+}
+
+}  // namespace
+
+void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report) {
+  TaskRow row = job.get_row(task);
+  const bool is_rerun = row.has_committed();
+  const bool is_rollback_in_progress = job.counts.stale_task_count > 0;
+  const bool is_equivalent = job.graph->get_settings(task).rerun == RerunMode::kEquivalent;
+  // After a stale task's rerun, different bytes are a real change even with rerun=equivalent.
+  const bool keeps_consumers = is_equivalent && !row.is_stale;
+  if (!report.exit().stdout_tail().empty() || !report.exit().stderr_tail().empty() || row.failure_count > 0) {
+    add_attempt_report(state, job, task, worker, report.exit());
+  }
+  std::vector<ObjectIndex> changed_outputs;
+  std::vector<ObjectRow> outputs = build_output_rows(state, job, task, report, &changed_outputs);
+  // Like any consumer, the collector gets all results from one attempt, so it keeps only a complete set.
+  const bool keeps_results = keeps_consumers && std::ranges::none_of(job.get_outputs(task), [&](ObjectIndex output) {
+                               return job.is_pending_result(output);
+                             });
+  for (const ObjectIndex output : changed_outputs) {
+    if (!keeps_results && job.graph->is_result(output)) set_delivery(state, job, output, Delivery::kPending);
+    for (const TaskIndex consumer : job.graph->get_consumers(output)) {
+      roll_back_consumer(state, job, consumer, output, keeps_consumers);
+    }
+  }
+  if (is_equivalent && row.is_stale && row.rerun_count > 0) {
+    // An earlier rerun may have kept the delivered results, so even an unchanged output may differ from them.
+    for (const ObjectIndex output : job.get_outputs(task)) {
+      if (job.graph->is_result(output)) set_delivery(state, job, output, Delivery::kPending);
+    }
+  }
+  if (!changed_outputs.empty()) {
+    uint8_t& rollback_count = job.tasks[task].rollback_count;
+    if (!is_equivalent && !row.is_stale && rollback_count < UINT8_MAX) ++rollback_count;
+    invalidate_sent_digests(job, task);
+    add_job_event(state, job, "output_changed", task,
+                  fmt::format("attempt {} changed {} outputs, such as {}; committed consumers {}", row.attempt_count,
+                              changed_outputs.size(), job.graph->get_object_name(changed_outputs.front()),
+                              keeps_consumers ? "stay (rerun=equivalent)" : "rerun"));
+  }
+
+  row.state = job.can_rerun(task) ? TaskState::kDone : TaskState::kSaving;
+  row.committed_attempt = row.attempt_count;
+  row.run_time_ms = report.run_time_us() / kMillisecond;
+  row.rerun_count += is_rerun ? 1 : 0;
+  row.loss_count = 0;
+  row.is_stale = false;
+  job.tasks[task].has_stale_ancestor =
+      is_rollback_in_progress && row.has_committed() && has_outdated_producer(job, task);
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    outputs[index].delivery = job.get_object_row(job.graph->get_first_output(task) + index).delivery;
+  }
+  update_task(state, job, task, row, outputs);
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    add_output_replica(state, job, output, worker, row.attempt_count);
+  }
+  if (is_rollback_in_progress) propagate_staleness(state, job, task);
+  if (job.tasks[task].has_stale_ancestor) review_inputs(state, job, task);  // An ancestor may have failed meanwhile.
+
+  ++state.metrics.commit_count;
+  state.metrics.rerun_count += is_rerun ? 1 : 0;
+  if (row.state == TaskState::kSaving) finish_saving(state, job, task);
+}
+
+void finish_saving(State& state, Job& job, TaskIndex task) {
+  if (job.get_row(task).state != TaskState::kSaving) return;
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    if (job.objects[output].is_needed() && !has_required_copies(state, job, output)) return;
+  }
+  TaskRow row = job.get_row(task);
+  row.state = TaskState::kDone;
+  job.tasks[task].has_stale_ancestor = job.counts.stale_task_count > 0 && has_outdated_producer(job, task);
+  update_task(state, job, task, row, job.is_upload(task) ? copy_output_rows(job, task) : std::vector<ObjectRow>());
+  if (job.tasks[task].has_stale_ancestor) review_inputs(state, job, task);
+}
+
+bool changes_outputs(const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
+  ObjectIndex output = job.graph->get_first_output(task);
+  return job.get_row(task).has_committed() &&
+         std::ranges::any_of(report.outputs(), [&](const pb::ObjectContent& content) {
+           return from_proto(content) != job.get_object_row(output++).get_content();
+         });
+}
+
+}  // namespace handoff

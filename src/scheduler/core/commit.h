@@ -1,0 +1,15 @@
+// Promise 1: makes the outputs of a successful attempt visible, and rolls back whatever read other bytes.
+#pragma once
+
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+// Requires that the attempt is the task's current one, is not revoked, and has reported every output.
+void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report);
+// Whether `report`, which has every output, differs from the task's committed attempt.
+bool changes_outputs(const Job& job, TaskIndex task, const pb::AttemptFinished& report);
+// Ends the state kSaving of `task` once its needed outputs have their durable copies.
+void finish_saving(State& state, Job& job, TaskIndex task);
+
+}  // namespace handoff

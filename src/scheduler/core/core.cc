@@ -1,0 +1,231 @@
+#include "scheduler/core/core.h"
+
+#include "base/status.h"
+#include "scheduler/core/attempts.h"
+#include "scheduler/core/commit.h"
+#include "scheduler/core/deliveries.h"
+#include "scheduler/core/digests.h"
+#include "scheduler/core/downloads.h"
+#include "scheduler/core/drain.h"
+#include "scheduler/core/invariants.h"
+#include "scheduler/core/journal.h"
+#include "scheduler/core/recovery.h"
+#include "scheduler/core/replicas.h"
+#include "scheduler/core/sessions.h"
+#include "scheduler/core/stall.h"
+#include "scheduler/core/tasks.h"
+#include "scheduler/core/uploads.h"
+
+namespace handoff {
+namespace {
+
+void handle_worker_message(State& state, WorkerEntry& worker, const pb::WorkerMessage& message) {
+  switch (message.kind_case()) {
+    case pb::WorkerMessage::kReady:
+      return handle_ready(state, worker);
+    case pb::WorkerMessage::kHeartbeat:
+      return handle_heartbeat(state, worker, message.heartbeat());
+    case pb::WorkerMessage::kAttemptStarted:
+      return handle_attempt_started(state, worker, message.attempt_started());
+    case pb::WorkerMessage::kReplicaSynced:
+      return handle_replica_synced(state, worker, message.replica_synced());
+    case pb::WorkerMessage::kPut:
+      return handle_put(state, worker, message.put());
+    case pb::WorkerMessage::kAttemptFinished:
+      return handle_attempt_finished(state, worker, message.attempt_finished());
+    case pb::WorkerMessage::kFetchFinished:
+      return handle_fetch_finished(state, worker, message.fetch_finished());
+    case pb::WorkerMessage::kFetchFailed:
+      return handle_fetch_failed(state, worker, message.fetch_failed());
+    case pb::WorkerMessage::kFetchProgress:
+      return handle_fetch_progress(state, worker, message.fetch_progress());
+    case pb::WorkerMessage::kReplicaLost:
+      return handle_replica_lost(state, worker, message.replica_lost());
+    case pb::WorkerMessage::kDigestResult:
+      return handle_digest_result(state, worker, message.digest_result());
+    case pb::WorkerMessage::kDrainRequest:
+      return start_drain(state, worker, message.drain_request().kill_after_ms());
+    default:
+      return;
+  }
+}
+
+}  // namespace
+
+Core::Core(const SchedulerOptions& options, const PolicyFactory& make_policy) {
+  state_.options = options;
+  policy_ = make_policy(Commands(state_));
+  state_.suggest_copy_target = [this](Key object) { return policy_->suggest_copy_target(object); };
+}
+
+absl::Status Core::restore_snapshot(std::string_view snapshot, uint64_t journal_position) {
+  state_.outbox.set_position(journal_position);
+  return replay_records(state_, snapshot);
+}
+
+absl::Status Core::replay_batch(std::string_view journal_batch) {
+  state_.outbox.set_position(state_.outbox.get_position() + 1);
+  return replay_records(state_, journal_batch);
+}
+
+absl::Status Core::start(uint64_t new_cluster_id, const GraphLoader& load_graph) {
+  if (!state_.cluster.outdated_error().empty()) return absl::FailedPreconditionError(state_.cluster.outdated_error());
+  state_.started_at = state_.last_tick_at = state_.now;
+  commit_record(state_, [&](pb::JournalRecord& record) {
+    pb::ClusterRecord& cluster = *record.mutable_cluster() = state_.cluster;
+    if (cluster.cluster_id() == 0) cluster.set_cluster_id(new_cluster_id);
+    cluster.set_format_version(kJournalRecordVersion);
+    cluster.set_lease_us(std::max<uint64_t>(cluster.lease_us(), state_.options.lease_us));
+  });
+  HANDOFF_RETURN_IF_ERROR(restore_jobs(state_, load_graph));
+  restore_sessions(state_);
+  return absl::OkStatus();
+}
+
+void Core::set_time(TimeUs now, int64_t unix_ms) {
+  state_.now = now;
+  state_.unix_ms = unix_ms;
+}
+
+void Core::handle_tick() {
+  check_sessions(state_);
+  postpone_missing_deadlines(state_);
+  state_.last_tick_at = state_.now;
+  has_ticked_ = true;
+  if (state_.now - state_.last_slow_tick_at < std::min(state_.options.lease_us / 20, 250 * kMillisecond)) return;
+  state_.last_slow_tick_at = state_.now;
+  handle_slow_tick();
+}
+
+// Rechecks the conditions that no single event announces.
+void Core::handle_slow_tick() {
+  Worklists& lists = state_.worklists;
+  measure_pool(state_);
+  for (const Key key : std::vector(state_.saving_tasks.begin(), state_.saving_tasks.end())) {
+    finish_saving(state_, state_.get_job(key), get_index(key));
+  }
+  release_held_reports(state_);
+  review_retained_objects(state_);
+  expire_missing_objects(state_);
+  check_drains(state_);
+  for (const JobId id : std::vector(state_.uploading_jobs.begin(), state_.uploading_jobs.end())) {
+    Job& job = *state_.find_live_job(id);
+    if (const std::optional<std::string> error = check_submitter(state_, job)) {
+      add_job_error(state_, job, *error);
+      end_job(state_, job, "failed");
+    }
+  }
+  std::ranges::copy(std::exchange(lists.unjudged_losses, {}), std::back_inserter(lists.lost_objects));
+  std::ranges::copy(std::exchange(lists.copy_retries, {}), std::back_inserter(lists.unsecured_objects));
+  for (const WorkerIndex index : state_.live_workers) {
+    WorkerEntry& worker = state_.get_worker(index);
+    if (!worker.is_window_open(worker.outgoing) && state_.is_source(worker)) continue;
+    std::ranges::copy(std::exchange(worker.waiting_copies, {}), std::back_inserter(lists.unsecured_objects));
+  }
+}
+
+void Core::handle_worker_frame(ConnectionId connection, const pb::WorkerFrame& frame) {
+  const auto known = state_.workers_by_connection.find(connection);
+  if (known == state_.workers_by_connection.end()) {
+    if (frame.messages_size() != 1) return;
+    if (frame.messages(0).has_hello()) handle_hello(state_, connection, frame.messages(0).hello());
+    if (frame.messages(0).has_worker_exited()) handle_worker_exited(state_, frame.messages(0).worker_exited());
+    return;
+  }
+  WorkerEntry& worker = state_.get_worker(known->second);
+  if (frame.session_epoch() != worker.record.session_epoch()) return;
+  record_contact(state_, worker);
+  for (const pb::WorkerMessage& message : frame.messages()) {
+    if (worker.connection != connection) break;
+    handle_worker_message(state_, worker, message);
+  }
+}
+
+void Core::handle_disconnect(ConnectionId connection) {
+  const auto known = state_.workers_by_connection.find(connection);
+  if (known == state_.workers_by_connection.end()) return;
+  WorkerEntry& worker = state_.get_worker(known->second);
+  state_.log_line(fmt::format("worker {} disconnected", worker.get_name()));
+  disconnect_worker(state_, worker);
+}
+
+std::function<std::string()> Core::take_snapshot() { return copy_snapshot(state_); }
+
+absl::Status Core::check_invariants() const { return handoff::check_invariants(state_); }
+
+bool Core::can_submit_job(const std::string& token) const {
+  return !state_.is_in_grace_period() || state_.now >= state_.no_submit_before || state_.jobs_by_token.contains(token);
+}
+
+void Core::abandon_submit(const std::string& token) { state_.outbox.get_effects().released_graphs.push_back(token); }
+
+absl::StatusOr<JobId> Core::submit_job(const std::string& token, std::shared_ptr<Job> job) {
+  HANDOFF_CHECK(can_submit_job(token), "awaited_worker_count={}", state_.awaited_worker_count);
+  return accept_job(state_, token, std::move(job));
+}
+
+void Core::cancel_job(JobId id) {
+  if (Job* job = state_.find_live_job(id)) end_job(state_, *job, "cancelled");
+}
+
+void Core::drain_worker(WorkerIndex worker, std::optional<uint64_t> kill_after_ms) {
+  start_drain(state_, state_.get_worker(worker), kill_after_ms);
+}
+
+void Core::request_uploads(ConnectionId connection, const pb::UploadRequest& request, pb::ClientReply* reply) {
+  notify_policy();  // It suggests the targets.
+  if (Job* job = state_.find_live_job(request.job())) handle_upload(state_, *job, connection, request, reply);
+}
+
+void Core::confirm_deliveries(const pb::CollectRequest& request) {
+  if (Job* job = state_.find_live_job(request.job())) handoff::confirm_deliveries(state_, *job, request);
+}
+
+bool Core::attach_collector(const pb::CollectRequest& request) {
+  Job* job = state_.find_live_job(request.job());
+  return job != nullptr && handoff::attach_collector(state_, *job, request);
+}
+
+void Core::add_digests(ConnectionId connection, JobId id, pb::ClientReply* reply) {
+  if (Job* job = state_.find_live_job(id)) add_ancestor_digests(*job, connection, reply);
+}
+
+void Core::send_reply(ConnectionId connection, pb::ClientReply& reply) {
+  reply.set_cluster_id(state_.cluster.cluster_id());
+  state_.outbox.add_reply(connection, reply);
+}
+
+void Core::notify_policy() {
+  delivered_changes_.clear();
+  std::swap(delivered_changes_, state_.changes);
+  const std::vector<WorkerIndex> workers = std::exchange(state_.changed_workers, {});
+  for (const WorkerIndex index : workers) state_.get_worker(index).is_changed = false;
+  policy_->handle_changes(delivered_changes_, workers);
+}
+
+absl::btree_set<JobId> Core::finish_turn() {
+  process_object_worklists(state_);
+  absl::btree_set<JobId> changed_jobs = std::exchange(state_.worklists.changed_jobs, {});
+  end_completed_jobs(state_, changed_jobs);
+  rebuild_profiles(state_);
+  if (state_.admission.dirty_jobs.size() > 2 * state_.live_jobs.size()) get_started_jobs(state_);
+  notify_policy();
+  turn_result_ = policy_->take_turn(std::exchange(has_ticked_, false));
+  resolve_stall(state_);
+  notify_policy();
+  return changed_jobs;
+}
+
+Effects Core::take_effects() {
+  if (state_.outbox.has_records()) record_changed_totals(state_);
+  const Worklists& lists = state_.worklists;
+  const bool has_listed_work =
+      !(lists.lost_objects.empty() && lists.released_objects.empty() && lists.finished_components.empty());
+  Effects effects = state_.outbox.take_effects();
+  effects.has_starving_workers = turn_result_.has_idle_workers;
+  effects.has_deferred_work = turn_result_.has_deferred_work || !lists.unsecured_objects.empty() ||
+                              (has_listed_work && !state_.is_in_grace_period());
+  return effects;
+}
+
+}  // namespace handoff

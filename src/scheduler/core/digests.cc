@@ -1,0 +1,75 @@
+#include "scheduler/core/digests.h"
+
+#include "scheduler/core/recovery.h"
+
+namespace handoff {
+namespace {
+
+// Bounds the size of a reply and the duration of a turn.
+constexpr int kMaxDigestsPerReply = 32768;
+
+// `get_content` takes a position among the outputs of `task`. The digest is never 0.
+template <typename Function>
+uint64_t compute_digest(const Job& job, TaskIndex task, const Function& get_content) {
+  uint64_t digest = 0;
+  for (uint32_t index = 0; index < job.graph->get_declared_output_count(task); ++index) {
+    const ObjectContent content = get_content(index);
+    digest = mix_bits(digest + content.checksum.low) + content.checksum.high;
+  }
+  return digest | 1;
+}
+
+}  // namespace
+
+bool matches_expected_digest(const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
+  const uint64_t expected_digest = job.graph->get_expected_digest(task);
+  const auto get_content = [&](uint32_t index) { return from_proto(report.outputs(static_cast<int>(index))); };
+  return expected_digest == 0 || expected_digest == compute_digest(job, task, get_content);
+}
+
+void fail_unreproduced_task(State& state, Job& job, TaskIndex task) {
+  state.change_totals(job).add_unreproduced_fingerprints(job.graph->get_fingerprint(task));
+  fail_task(state, job, task, job.journaled.tasks[task],
+            "its outputs differ from those that the results kept by --resume were made from. Run with --resume again "
+            "to remake those results, or set rerun=equivalent if the difference does not matter");
+}
+
+void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* reply) {
+  std::vector<TaskIndex>& stack = job.digest_stack;
+  if (std::exchange(job.digest_connection, connection) != connection) {
+    job.is_digest_sent.assign(job.tasks.size(), false);
+    stack.clear();
+  }
+  const auto push_producer = [&](ObjectIndex object) {
+    const TaskIndex task = job.graph->get_producer(object);
+    if (job.is_digest_sent[task] || job.is_upload(task)) return;
+    job.is_digest_sent[task] = true;
+    stack.push_back(task);
+  };
+  for (const pb::ObjectLocation& location : reply->locations()) push_producer(location.id().object());
+  while (!stack.empty()) {
+    if (reply->task_digests_size() == kMaxDigestsPerReply) return reply->clear_locations();
+    const TaskIndex task = stack.back();
+    stack.pop_back();
+    const ObjectIndex first_output = job.graph->get_first_output(task);
+    reply->add_task_fingerprints(job.graph->get_fingerprint(task));
+    reply->add_task_digests(compute_digest(
+        job, task, [&](uint32_t index) { return job.journaled.objects[first_output + index].get_content(); }));
+    for (const ObjectIndex input : job.graph->get_inputs(task)) push_producer(input);
+  }
+}
+
+void invalidate_sent_digests(Job& job, TaskIndex task) {
+  if (job.is_digest_sent.empty()) return;
+  for (std::vector<TaskIndex> stack = {task}; !stack.empty();) {
+    const TaskIndex current = stack.back();
+    stack.pop_back();
+    if (!job.is_digest_sent[current]) continue;
+    job.is_digest_sent[current] = false;
+    for (const ObjectIndex output : job.get_outputs(current)) {
+      std::ranges::copy(job.graph->get_consumers(output), std::back_inserter(stack));
+    }
+  }
+}
+
+}  // namespace handoff

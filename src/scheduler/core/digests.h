@@ -1,0 +1,22 @@
+// Digests of tasks' outputs, by which --resume detects that a task has not reproduced an earlier job's bytes.
+#pragma once
+
+#include "protocol/client.pb.h"
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+// Requires that `report` has every output of `task`.
+bool matches_expected_digest(const Job& job, TaskIndex task, const pb::AttemptFinished& report);
+
+// Fails `task` without a retry, and lists its fingerprint in the job's status for the collector.
+void fail_unreproduced_task(State& state, Job& job, TaskIndex task);
+
+// Adds the digests of the producers of `reply->locations()` and of their ancestors, unless `connection` has them.
+// If they exceed one reply, removes the locations, which a later request lists again.
+void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* reply);
+
+// Call after the outputs of `task` have changed, so that add_ancestor_digests reaches it again.
+void invalidate_sent_digests(Job& job, TaskIndex task);
+
+}  // namespace handoff

@@ -1,0 +1,124 @@
+#include "scheduler/core/downloads.h"
+
+#include "scheduler/core/commit.h"
+#include "scheduler/core/health.h"
+#include "scheduler/core/replicas.h"
+#include "scheduler/core/retention.h"
+
+namespace handoff {
+namespace {
+
+Key get_key(const pb::ObjectId& id) { return make_key(id.job(), id.object()); }
+
+// Returns the download that a worker's message is about, or null if the message is outdated.
+Download* find_download(WorkerEntry& worker, const pb::ObjectId& id, uint64_t fetch_id) {
+  const auto entry = worker.downloads.find(get_key(id));
+  return entry != worker.downloads.end() && entry->second.fetch_id == fetch_id ? &entry->second : nullptr;
+}
+
+void notify_transfer(State& state, Change::Kind kind, Key key, const WorkerEntry& worker, const Download& download) {
+  state.notify_change({kind, key, worker.index, download.source,
+                       download.received_bytes - std::min(download.received_bytes, download.changed_offset),
+                       state.now - download.changed_at});
+}
+
+void handle_new_copy(State& state, Job& job, ObjectIndex object, const WorkerEntry& worker) {
+  const Key key = job.get_key(object);
+  // The usual cache copy has a durable source, and its object needs nothing more.
+  const WorkerEntry& first_holder = state.get_worker(job.objects[object].holders.front());
+  const bool is_secured = job.can_remake(object) && state.is_safe_holder(first_holder) &&
+                          first_holder.get_replica_state(key) == ReplicaState::kDurable;
+  if (!is_secured) state.worklists.unsecured_objects.push_back(key);
+  if (worker.get_replica_state(key) != ReplicaState::kDurable) return;
+  finish_saving(state, job, job.graph->get_producer(object));
+  for (const WorkerIndex holder : job.objects[object].holders | std::views::take(2)) {
+    state.notify_load(state.get_worker(holder));  // Its replica may be redundant now.
+  }
+}
+
+// Before a holder is blamed for failed downloads, other peers try. One that succeeds passes the object on.
+void start_relay(State& state, Job& job, ObjectIndex object) {
+  constexpr size_t kMaxHolderCount = 4;
+  if (job.objects[object].holders.size() >= kMaxHolderCount) return;
+  WorkerEntry* relay = choose_copy_target(state, job, object);
+  const WorkerEntry* source = relay == nullptr ? nullptr : choose_source(state, job, object, *relay);
+  if (source != nullptr) start_download(state, job, object, *relay, source->index, !job.can_remake(object));
+}
+
+}  // namespace
+
+void handle_fetch_progress(State& state, WorkerEntry& worker, const pb::FetchProgress& message) {
+  Download* download = find_download(worker, message.id(), message.fetch_id());
+  if (download == nullptr || download->source == kNone) return;
+  const Key key = get_key(message.id());
+  const bool has_advanced =
+      std::exchange(download->received_bytes, message.received_bytes()) < message.received_bytes();
+  if (download->source != kClientSource)
+    return notify_transfer(state, Change::kDownloadAdvanced, key, worker, *download);
+  if (has_advanced) state.get_job(key).uploads.last_progress_at = state.now;
+}
+
+void handle_fetch_finished(State& state, WorkerEntry& worker, const pb::FetchFinished& message) {
+  Download* download = find_download(worker, message.id(), message.fetch_id());
+  if (download == nullptr) return;
+  const Key key = get_key(message.id());
+  Job& job = state.get_job(key);
+  const ObjectIndex object = get_index(key);
+  const uint64_t size_bytes = download->received_bytes = job.get_size(object);
+  if (job.is_upload(job.graph->get_producer(object))) job.uploads.last_progress_at = state.now;
+  if (download->source != kClientSource) {
+    pb::JobTotals& totals = state.change_totals(job);
+    totals.set_bytes_transferred(totals.bytes_transferred() + size_bytes);
+    ++state.metrics.transfer_count;
+    worker.incoming.finished_bytes += size_bytes;
+  }
+  if (download->source < state.workers.size()) {
+    WorkerEntry& source = state.get_worker(download->source);
+    record_transfer_success(state, worker, source);
+    if (!download->is_redirected) source.outgoing.finished_bytes += size_bytes;
+  }
+  notify_transfer(state, Change::kDownloadFinished, key, worker, *download);
+  set_replica_state(state, job, object, worker, message.is_cache() ? ReplicaState::kCache : ReplicaState::kDurable);
+  handle_new_copy(state, job, object, worker);
+}
+
+void handle_fetch_failed(State& state, WorkerEntry& worker, const pb::FetchFailed& message) {
+  Download* download = find_download(worker, message.id(), message.fetch_id());
+  if (download == nullptr || download->source == kNone) return;
+  const Key key = get_key(message.id());
+  Job& job = state.get_job(key);
+  if (download->source == kClientSource || message.cause() == pb::FetchFailed::CAUSE_LOCAL_DISK) {
+    if (download->source == kClientSource) record_push_failure(state, worker);
+    delete_replica(state, job, get_index(key), worker);
+    if (message.cause() == pb::FetchFailed::CAUSE_LOCAL_DISK) {
+      suspend_worker(state, worker, "a download failed on its disk");
+    }
+    return;
+  }
+  WorkerEntry& source = state.get_worker(download->source);
+  if (source.record.worker_id() != message.source_worker_id()) return;
+  if (message.cause() != pb::FetchFailed::CAUSE_UNREACHABLE) {
+    request_verification(state, source, key);
+  } else if (download->received_bytes > download->changed_offset) {
+    record_transfer_progress(state, worker, source);
+  }
+  interrupt_download(state, worker, key);
+  const bool is_repeated = worker.health.failed_sources.contains(source.index);
+  record_transfer_failure(state, worker, source, message.cause());
+  if (is_repeated && job.objects[get_index(key)].reference_count > 0 &&
+      choose_source(state, job, get_index(key), worker) == nullptr) {
+    start_relay(state, job, get_index(key));
+  }
+}
+
+void handle_replica_synced(State& state, WorkerEntry& worker, const pb::ReplicaSynced& message) {
+  const Key key = get_key(message.id());
+  const Replica* replica = worker.find_replica(key);
+  if (replica == nullptr || replica->state != ReplicaState::kSyncing || replica->attempt != message.id().attempt()) {
+    return;
+  }
+  set_replica_state(state, state.get_job(key), get_index(key), worker, ReplicaState::kDurable);
+  handle_new_copy(state, state.get_job(key), get_index(key), worker);
+}
+
+}  // namespace handoff

@@ -1,0 +1,166 @@
+#include "scheduler/core/health.h"
+
+#include "base/units.h"
+#include "scheduler/core/replicas.h"
+#include "scheduler/core/tasks.h"
+
+namespace handoff {
+namespace {
+
+constexpr uint32_t kMaxProvenFailures = 3;
+// Between one pair of workers, without a success in between, before either counts as unreachable.
+constexpr uint32_t kMinTransferFailures = 3;
+// The failures do not show which end is faulty, so an end is excluded this often before the next, costlier step.
+constexpr uint32_t kMaxTrialExclusions = 3;
+
+TimeUs get_exclusion_duration(const State& state, uint32_t previous_count) {
+  return state.options.lease_us * 3 / 2 << std::min(previous_count, 8U);
+}
+
+void exclude_worker(State& state, WorkerEntry& worker, Exclusion exclusion, TimeUs duration_us,
+                    std::string_view reason) {
+  state.log_line(
+      fmt::format("worker {} gets no tasks for {}: {}", worker.get_name(), format_duration(duration_us), reason));
+  worker.health.exclusion = exclusion;
+  worker.health.excluded_until = state.now + duration_us;
+  for (const Key key : worker.list_attempts()) retract_attempt(state, worker, key);
+  state.notify_change({Change::kWorkerChanged, 0, worker.index});
+}
+
+// Treats the worker's replicas and attempts as lost while it stays connected, so that job ends still reach it.
+void exclude_source(State& state, WorkerEntry& worker) {
+  WorkerHealth& health = worker.health;
+  exclude_worker(state, worker, Exclusion::kUnreachable, get_exclusion_duration(state, health.unreachable_count),
+                 fmt::format("at {} it cannot exchange data with its peers", worker.data_address));
+  for (const Key key : worker.list_attempts()) revoke_attempt(state, state.get_job(key), get_index(key));
+  const bool is_trial = ++health.unreachable_count <= kMaxTrialExclusions;
+  for (const Key key : worker.list_replicas()) {
+    Job& job = state.get_job(key);
+    if (is_trial && worker.has_present_replica(key) && !job.can_remake(get_index(key))) {
+      health.unreachable_replicas.push_back(key);
+    }
+    forget_replica(state, job, get_index(key), worker);
+  }
+}
+
+// Cancels the worker's downloads. Its running attempts go on, and it still serves its replicas.
+void exclude_receiver(State& state, WorkerEntry& worker, const WorkerEntry& source) {
+  WorkerHealth& health = worker.health;
+  exclude_worker(
+      state, worker, Exclusion::kFailingDownloads, get_exclusion_duration(state, health.download_exclusion_count++),
+      fmt::format("its downloads from worker {} at {} keep failing", source.get_name(), source.data_address));
+  for (auto& [index, period] : health.failed_sources) {
+    if (std::exchange(period.count, 0) == 0 && index != source.index) continue;
+    ++period.suspension_count;
+    period.suspended_at = state.now;
+  }
+  for (const Key key : worker.list_downloads()) delete_replica(state, state.get_job(key), get_index(key), worker);
+}
+
+bool has_irreplaceable_replica(const State& state, const WorkerEntry& worker) {
+  return std::ranges::any_of(worker.replicas, [&](const auto& entry) {
+    const Job& job = state.get_job(entry.first);
+    const ObjectIndex object = get_index(entry.first);
+    return entry.second.is_present() && !job.can_remake(object) && job.objects[object].present_count == 1;
+  });
+}
+
+bool should_suspect_receiver(const State& state, const WorkerEntry& destination, const WorkerEntry& source,
+                             pb::FetchFailed::Cause cause) {
+  const auto is_recent = [&](const FailurePeriod& failure) {
+    return state.now - failure.last_at < 20 * state.options.lease_us;
+  };
+  // Failures before the destination's last success say nothing against it.
+  const auto source_count = std::ranges::count_if(
+      destination.health.failed_sources | std::views::values,
+      [&](const auto& failure) { return is_recent(failure) && failure.last_at > destination.health.last_received_at; });
+  const auto destination_count = std::ranges::count_if(state.live_workers, [&](WorkerIndex index) {
+    const auto& failures = state.get_worker(index).health.failed_sources;
+    const auto failure = failures.find(source.index);
+    return failure != failures.end() && is_recent(failure->second);
+  });
+  const FailurePeriod& period = destination.health.failed_sources.at(source.index);
+  if (period.suspension_count >= kMaxTrialExclusions) {
+    // A further suspension helps only if another worker could download from the source after the previous one.
+    return source_count > destination_count && source.health.last_served_at > period.suspended_at;
+  }
+  if (source.health.last_served_at > period.first_at) return true;
+  if (source_count != destination_count) return source_count > destination_count;
+  // The source has rehashed its replica after each checksum mismatch, and has reported no loss.
+  if (cause == pb::FetchFailed::CAUSE_CORRUPT) return true;
+  // Otherwise the source is the likelier cause. But if that guess has not helped, repeating it could fail a job.
+  return period.suspension_count < source.health.unreachable_count && has_irreplaceable_replica(state, source);
+}
+
+}  // namespace
+
+void record_attempt_success(State& state, const Job& job, TaskIndex task, WorkerEntry& worker) {
+  WorkerHealth& health = worker.health;
+  health.consecutive_failure_count = health.proven_failure_count = health.task_exclusion_count = 0;
+  if (job.tasks[task].failed_worker == kNone) return;
+  WorkerEntry& failed_worker = state.get_worker(job.tasks[task].failed_worker);
+  if (failed_worker.health.consecutive_failure_count > 0 &&
+      ++failed_worker.health.proven_failure_count >= kMaxProvenFailures) {
+    suspend_worker(state, failed_worker, "tasks that fail there succeed elsewhere");
+  }
+}
+
+void suspend_worker(State& state, WorkerEntry& worker, std::string_view reason) {
+  if (worker.health.exclusion != Exclusion::kNone || !worker.is_live()) return;
+  exclude_worker(state, worker, Exclusion::kFailingTasks,
+                 state.options.lease_us / 10 << std::min(worker.health.task_exclusion_count++, 5U), reason);
+}
+
+void end_exclusion(State& state, WorkerEntry& worker) {
+  worker.health.exclusion = Exclusion::kNone;
+  state.notify_change({Change::kWorkerChanged, 0, worker.index});
+}
+
+void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& source,
+                             pb::FetchFailed::Cause cause) {
+  const TimeUs lease_us = state.options.lease_us;
+  auto& failed_sources = destination.health.failed_sources;
+  if (!source.can_serve() || !state.is_responsive(source)) {
+    failed_sources.erase(source.index);
+    return;
+  }
+  auto& period = failed_sources[source.index];
+  if (state.now - period.last_at > 3 * lease_us / 2 + 5 * kSecond) period.count = 0;
+  if (period.count == 0) period.first_at = state.now;
+  period.last_at = state.now;
+  if (++period.count < kMinTransferFailures || state.now - period.first_at < 3 * lease_us / 2) return;
+  // A report that waited through a pause of the scheduler may describe a fault that has ended.
+  if (state.was_paused() || state.now <= state.no_loss_before) return;
+
+  period.count = 0;
+  // If both ends work with other peers, only the path between them is broken, and relays bypass it.
+  if (source.health.last_served_at > period.first_at && destination.health.last_received_at > period.first_at) return;
+  if (should_suspect_receiver(state, destination, source, cause)) return exclude_receiver(state, destination, source);
+  exclude_source(state, source);
+}
+
+void record_transfer_progress(State& state, WorkerEntry& destination, WorkerEntry& source) {
+  if (const auto period = destination.health.failed_sources.find(source.index);
+      period != destination.health.failed_sources.end()) {
+    period->second.count = 0;
+  }
+  source.health.last_served_at = state.now;
+}
+
+void record_transfer_success(State& state, WorkerEntry& destination, WorkerEntry& source) {
+  destination.health.last_received_at = source.health.last_served_at = state.now;
+  destination.health.download_exclusion_count = source.health.unreachable_count = 0;
+  destination.health.failed_sources.erase(source.index);
+}
+
+void record_push_failure(State& state, WorkerEntry& target) {
+  target.health.push_failed_until = state.now + 6 * state.options.lease_us;
+}
+
+void forget_transfer_failures(WorkerEntry& worker) {
+  if (worker.health.exclusion != Exclusion::kFailingTasks) worker.health.exclusion = Exclusion::kNone;
+  worker.health.unreachable_replicas.clear();
+  worker.health.failed_sources.clear();
+}
+
+}  // namespace handoff

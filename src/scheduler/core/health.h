@@ -1,0 +1,22 @@
+// Excludes a connected worker for a while if its tasks or its transfers keep failing.
+#pragma once
+
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+void record_attempt_success(State& state, const Job& job, TaskIndex task, WorkerEntry& worker);
+// Gives the worker no tasks for a time that doubles until one of its attempts succeeds.
+void suspend_worker(State& state, WorkerEntry& worker, std::string_view reason);
+void end_exclusion(State& state, WorkerEntry& worker);
+
+// May exclude either worker.
+void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& source, pb::FetchFailed::Cause cause);
+// For a download that advanced and then stalled, as on a congested link.
+void record_transfer_progress(State& state, WorkerEntry& destination, WorkerEntry& source);
+void record_transfer_success(State& state, WorkerEntry& destination, WorkerEntry& source);
+// Makes uploads and copies prefer other workers for a while.
+void record_push_failure(State& state, WorkerEntry& target);
+void forget_transfer_failures(WorkerEntry& worker);
+
+}  // namespace handoff

@@ -1,0 +1,94 @@
+#include "scheduler/core/invariants.h"
+
+#include "base/status.h"
+#include "scheduler/core/booking.h"
+
+#define HANDOFF_REQUIRE(condition, ...) \
+  if (!(condition)) return absl::InternalError(std::string(#condition ": ") + fmt::format(__VA_ARGS__))
+
+namespace handoff {
+namespace {
+
+absl::Status check_objects(const State& state, const Job& job, const Job& expected) {
+  for (ObjectIndex object = 0; object < job.objects.size(); ++object) {
+    const Object& entry = job.objects[object];
+    const TaskIndex producer = job.graph->get_producer(object);
+    uint32_t present_count = 0;
+    uint32_t silent_count = 0;
+    for (const WorkerIndex holder : entry.holders) {
+      const WorkerEntry& worker = state.get_worker(holder);
+      HANDOFF_REQUIRE(worker.replicas.contains(job.get_key(object)), "object={} worker={}", object, holder);
+      (worker.is_silent ? silent_count : present_count) += worker.has_present_replica(job.get_key(object)) ? 1 : 0;
+    }
+    HANDOFF_REQUIRE(entry.present_count == present_count && entry.silent_count == silent_count, "object={}", object);
+    HANDOFF_REQUIRE(entry.reference_count == expected.objects[object].reference_count, "object={}", object);
+    // Holds are released from a worklist, so they may lag.
+    HANDOFF_REQUIRE(entry.hold_count >= expected.objects[object].hold_count, "object={}", object);
+    HANDOFF_REQUIRE(
+        entry.is_available == (present_count > 0 && job.get_row(producer).has_committed() && job.is_current(producer)),
+        "object={}", object);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_job(const State& state, const Job& job) {
+  Job expected = {.journaled = {.tasks = job.journaled.tasks, .objects = job.journaled.objects},
+                  .graph = job.graph,
+                  .plan = job.plan};
+  derive_job_tables(expected);
+  HANDOFF_REQUIRE(job.counts == expected.counts, "open_task_count={}", job.counts.open_task_count);
+  HANDOFF_RETURN_IF_ERROR(check_objects(state, job, expected));
+  HANDOFF_REQUIRE(is_booking_consistent(job), "held_bytes={}", job.booking.held_bytes);
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    const Task& entry = job.tasks[task];
+    const TaskRow& row = job.get_row(task);
+    const uint32_t missing_count = std::ranges::count_if(
+        job.get_inputs(task), [&](ObjectIndex input) { return !job.objects[input].is_available; });
+    HANDOFF_REQUIRE(entry.missing_input_count == missing_count, "task={}", task);
+    HANDOFF_REQUIRE(entry.is_ready == (missing_count == 0 && row.state == TaskState::kPending && !job.is_stopped),
+                    "task={}", task);
+    HANDOFF_REQUIRE(entry.has_stale_ancestor == expected.tasks[task].has_stale_ancestor, "task={}", task);
+    HANDOFF_REQUIRE(
+        row.state != TaskState::kAssigned || state.get_worker(row.worker).attempts.contains(job.get_key(task)),
+        "task={}", task);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_worker(const State& state, const WorkerEntry& worker) {
+  HANDOFF_REQUIRE(worker.is_live() || (worker.replicas.empty() && worker.attempts.empty()), "worker={}", worker.index);
+  uint64_t used_bytes = 0;
+  for (const auto& [key, replica] : worker.replicas) {
+    const Job* job = state.find_live_job(get_job_id(key));
+    HANDOFF_REQUIRE(job != nullptr, "worker={} job={}", worker.index, get_job_id(key));
+    HANDOFF_REQUIRE(std::ranges::count(job->objects[get_index(key)].holders, worker.index) == 1, "worker={}",
+                    worker.index);
+    HANDOFF_REQUIRE(replica.is_present() != worker.downloads.contains(key), "worker={}", worker.index);
+    used_bytes += replica.size_bytes;
+  }
+  uint32_t slot_count = 0;
+  for (const auto& [key, attempt] : worker.attempts) {
+    used_bytes += attempt.reserved_bytes;
+    slot_count += attempt.slot_count;
+  }
+  HANDOFF_REQUIRE(worker.used_bytes == used_bytes, "worker={}", worker.index);
+  HANDOFF_REQUIRE(worker.used_slots == slot_count, "worker={}", worker.index);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status check_invariants(const State& state) {
+  for (const Job* job : state.list_live_jobs()) {
+    HANDOFF_RETURN_IF_ERROR(add_context(check_job(state, *job), fmt::format("job {}", job->get_id())));
+  }
+  uint64_t activity_count = 0;
+  for (const auto& worker : state.workers) {
+    HANDOFF_RETURN_IF_ERROR(check_worker(state, *worker));
+    activity_count += worker->attempts.size() + worker->incoming.transfer_count + worker->syncing_count;
+  }
+  HANDOFF_REQUIRE(state.activity_count == activity_count, "activity_count={}", state.activity_count);
+  return absl::OkStatus();
+}
+
+}  // namespace handoff

@@ -1,0 +1,113 @@
+#include "scheduler/core/job.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace handoff {
+namespace {
+
+void find_components(Job& job) {
+  const JobGraph& graph = *job.graph;
+  std::vector<TaskIndex> parents(graph.get_task_count());
+  std::iota(parents.begin(), parents.end(), 0);
+  const auto find_root = [&](TaskIndex task) {
+    while (parents[task] != task) task = parents[task] = parents[parents[task]];
+    return task;
+  };
+  for (TaskIndex task = 0; task < parents.size(); ++task) {
+    if (!job.can_rerun(task)) continue;
+    for (const ObjectIndex output : job.get_outputs(task)) {
+      for (const TaskIndex consumer : graph.get_consumers(output)) {
+        const TaskIndex left = find_root(task);
+        const TaskIndex right = find_root(consumer);
+        parents[std::max(left, right)] = std::min(left, right);
+      }
+    }
+  }
+  job.next_component_task.resize(parents.size());
+  for (TaskIndex task = 0; task < parents.size(); ++task) {
+    const TaskIndex root = find_root(task);
+    job.tasks[task].component = root == task ? job.components.size() : job.tasks[root].component;
+    if (root == task) job.components.emplace_back();
+    job.next_component_task[task] = std::exchange(job.components[job.tasks[task].component].first_task, task);
+  }
+}
+
+void derive_references(Job& job, TaskIndex task) {
+  const bool is_task_open = is_open(job.journaled.tasks[task].state);
+  Component& component = job.components[job.tasks[task].component];
+  component.open_count += is_task_open ? 1 : 0;
+  if (is_task_open) {
+    for (const ObjectIndex input : job.graph->get_inputs(task)) ++job.objects[input].reference_count;
+  }
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    if (!job.graph->is_result(output)) continue;
+    ++job.counts.result_count;
+    job.counts.delivered_result_count += job.journaled.objects[output].delivery == Delivery::kDelivered ? 1 : 0;
+    if (!job.is_pending_result(output)) continue;
+    ++job.objects[output].reference_count;
+    ++job.counts.pending_result_count;
+    ++component.open_count;
+  }
+}
+
+// Requires the open counts of the components, and that the producers of `task` were derived before it.
+void derive_task(Job& job, TaskIndex task) {
+  const TaskRow& row = job.journaled.tasks[task];
+  Task& entry = job.tasks[task];
+  Component& component = job.components[entry.component];
+  const bool may_rerun = job.can_rerun(task) && component.open_count > 0;
+  entry.missing_input_count = job.graph->get_inputs(task).size();
+  for (const ObjectIndex input : job.graph->get_inputs(task)) {
+    if (may_rerun && job.is_held_for_reruns(input)) {
+      ++job.objects[input].hold_count;
+      component.has_holds = true;
+    }
+    if (job.counts.stale_task_count > 0 && row.has_committed() && !job.is_current(job.graph->get_producer(input))) {
+      entry.has_stale_ancestor = true;
+    }
+  }
+  if (row.state == TaskState::kFailed && row.failure_count > job.graph->get_settings(task).retries) {
+    ++job.exhausted_task_count;
+  }
+}
+
+}  // namespace
+
+void count_task(Job& job, TaskIndex task, int sign) {
+  const TaskRow& row = job.journaled.tasks[task];
+  const auto add = [sign](auto& count, uint64_t amount) { count += sign * static_cast<int64_t>(amount); };
+  add(job.counts.open_task_count, is_open(row.state) ? 1 : 0);
+  if (job.is_upload(task)) {
+    add(job.counts.open_upload_count, is_open(row.state) ? 1 : 0);
+    return;
+  }
+  add(job.counts.tasks_by_state[static_cast<int>(row.state)], 1);
+  add(job.counts.stale_task_count, row.is_stale ? 1 : 0);
+  add(job.counts.open_stale_task_count, row.is_stale && is_open(row.state) ? 1 : 0);
+  add(job.counts.attempt_count, row.attempt_count);
+  add(job.counts.rerun_count, row.rerun_count);
+  ArrayProgress& array = job.arrays[job.graph->get_settings(task).array];
+  add(array.task_count, 1);
+  add(array.failed_count, row.state == TaskState::kFailed ? 1 : 0);
+  add(array.running_count, row.state == TaskState::kAssigned ? 1 : 0);
+  if (row.state == TaskState::kDone) {
+    add(array.finished_count, 1);
+    add(array.run_time_ms, row.run_time_ms);
+  }
+}
+
+void derive_job_tables(Job& job) {
+  const JobGraph& graph = *job.graph;
+  job.tasks.resize(graph.get_task_count());
+  job.objects.resize(graph.get_object_count());
+  job.arrays.resize(graph.get_array_count());
+  find_components(job);
+  for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
+    count_task(job, task, 1);
+    derive_references(job, task);
+  }
+  for (const TaskIndex task : graph.get_topological_order()) derive_task(job, task);
+}
+
+}  // namespace handoff

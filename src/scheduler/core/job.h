@@ -1,0 +1,189 @@
+// One job in the core: its journaled state, and the tables that are derived from it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <vector>
+
+#include "job/job_graph.h"
+#include "plan/job_plan.h"
+#include "scheduler/core/effects.h"
+#include "scheduler/core/journaled_job.h"
+#include "scheduler/core/prefix_peak_tree.h"
+#include "scheduler/core/worker_entry.h"
+
+namespace handoff {
+
+struct Task {
+  uint64_t min_disk_bytes = 0;       // An attempt ran out of disk with less for its outputs.
+  int64_t stored_bytes = 0;          // Its outputs' share of DiskBooking::held_bytes.
+  uint32_t missing_input_count = 0;  // Inputs that are not available.
+  uint32_t component = 0;
+  WorkerIndex failed_worker = kNone;  // Where the last failed attempt ran.
+  uint8_t worker_error_count = 0;
+  uint8_t rollback_count = 0;       // Reruns that changed its outputs although its inputs were the same. Saturates.
+  bool is_ready = false;            // Pending, and every input is available.
+  bool has_stale_ancestor = false;  // Set only for a committed task.
+  bool needs_input_copies = false;
+};
+
+enum class Booking : uint8_t { kNone, kAwaitedUpload, kStored };
+
+struct Object {
+  absl::InlinedVector<WorkerIndex, 4> holders;  // Workers with a replica in any state.
+  uint32_t reference_count = 0;                 // Open consumers, plus one for an undelivered result.
+  uint32_t hold_count = 0;                      // Consumers that may rerun, if Job::is_held_for_reruns.
+  uint32_t release_rank = 0;                    // In the serial order, it is deleted after the task of this rank.
+  uint32_t present_count = 0;                   // Complete replicas on workers that are not silent.
+  uint32_t silent_count = 0;                    // The other complete replicas.
+  bool is_available = false;                    // Consumers may be assigned.
+  Booking booking = Booking::kNone;
+
+  bool is_needed() const { return reference_count + hold_count > 0; }
+};
+
+// Tasks that are connected through objects that can be remade. None of them reruns once `open_count` is zero.
+struct Component {
+  uint32_t open_count = 0;  // Open tasks and undelivered results.
+  bool has_holds = false;
+  TaskIndex first_task = kNone;  // Whose holds are not released. The others follow in Job::next_component_task.
+};
+
+struct ArrayProgress {
+  uint32_t task_count = 0;
+  uint32_t finished_count = 0;
+  uint32_t failed_count = 0;
+  uint32_t running_count = 0;
+  uint64_t run_time_ms = 0;  // Of the finished tasks.
+};
+
+// Counts that follow from the task rows and the object rows.
+struct JobCounts {
+  uint32_t tasks_by_state[5] = {};  // Without uploads.
+  uint32_t open_task_count = 0;     // With uploads.
+  uint32_t open_upload_count = 0;
+  uint32_t result_count = 0;
+  uint32_t pending_result_count = 0;
+  uint32_t delivered_result_count = 0;
+  uint32_t stale_task_count = 0;
+  uint32_t open_stale_task_count = 0;  // Non-zero while a rollback is in progress.
+  uint64_t attempt_count = 0;
+  uint64_t rerun_count = 0;
+
+  bool operator==(const JobCounts&) const = default;
+};
+
+// The sizes that the attempts of one class of tasks have written.
+struct SizeSamples {
+  uint32_t task_count = 0;  // In the class.
+  uint32_t sample_count = 0;
+  uint64_t max_peak_bytes = 0;  // Of outputs and scratch files.
+  double peak_bytes = 0;        // A sum, as are the next.
+  std::vector<double> output_bytes;
+  // The means that the profile was built with.
+  int64_t booked_peak_bytes = 0;
+  std::vector<int64_t> booked_output_bytes;
+};
+
+// The disk space that the job holds, and how that would change if its open tasks ran in the serial order.
+struct DiskBooking {
+  std::vector<SizeSamples> classes;
+  PrefixPeakTree profile;      // At 2 * rank what that task allocates, and at 2 * rank + 1 what is released after it.
+  int64_t held_bytes = 0;      // Needed objects, and the expected writes of assigned attempts.
+  int64_t future_bytes = 0;    // The sum of the allocations in `profile`.
+  int64_t in_order_bytes = 0;  // The stored outputs of the tasks before `front_rank`.
+  int64_t listed_need_bytes = -1;  // Its key in AdmissionState::started_jobs. -1: not listed.
+  uint64_t max_output_bytes = 0;   // No object that is known or hinted is larger.
+  uint32_t front_rank = 0;         // Of the first open task.
+  int64_t copy_count = 2;          // Booked for an object that cannot be remade.
+  bool has_unhinted_task = false;
+  bool is_dirty = false;  // It is listed in AdmissionState::dirty_jobs.
+  TimeUs next_rebuild_at = 0;
+};
+
+struct JobUploads {
+  absl::btree_set<std::pair<uint32_t, ObjectIndex>> unplaced;  // With the rank of the upload's task.
+  absl::btree_map<ObjectIndex, ConnectionId> in_flight;        // With the connection that was told the target.
+  ConnectionId polling_connection = 0;  // Of the last request, unless its reply let the submitter leave.
+  TimeUs last_request_at = 0;
+  TimeUs last_progress_at = 0;  // A target was listed, or received bytes.
+};
+
+struct Job {
+  JournaledJob journaled;                 // Only apply_record changes it.
+  std::shared_ptr<const JobGraph> graph;  // Null once released.
+
+  // The rest exists only while the job is live.
+  std::shared_ptr<const JobPlan> plan;
+  std::vector<Task> tasks;
+  std::vector<Object> objects;
+  std::vector<Component> components;
+  std::vector<TaskIndex> next_component_task;
+  std::vector<ArrayProgress> arrays;
+  JobCounts counts;
+  pb::JobTotals totals;  // Journaled with the next batch.
+  DiskBooking booking;
+  JobUploads uploads;
+  std::vector<uint32_t> replica_counts;              // By worker index; grown on demand.
+  absl::btree_set<ObjectIndex> collectable_results;  // Available and not delivered.
+  ConnectionId digest_connection = 0;                // The collector that `is_digest_sent` refers to.
+  std::vector<bool> is_digest_sent;                  // By task. Also set for those in `digest_stack`.
+  std::vector<TaskIndex> digest_stack;               // Tasks whose digests and ancestors are still to be sent.
+  uint32_t ready_task_count = 0;
+  uint32_t exhausted_task_count = 0;  // Failed by their own commands.
+  uint64_t silent_replica_count = 0;  // While it is positive, every rerun of the job is speculative.
+  uint64_t assigned_cpus = 0;
+  uint64_t bytes_stored = 0;
+  TimeUs last_collect_at = 0;
+  // It would otherwise have failed for space, so it keeps one copy of what is referenced, and nothing for reruns.
+  bool is_short_of_space = false;
+  bool is_stopped = false;  // By max_failed_tasks. No task is ready, and the job ends once its results are collected.
+
+  JobId get_id() const { return journaled.id; }
+  Key get_key(uint32_t index) const { return make_key(journaled.id, index); }
+  bool is_live() const { return !journaled.final_status.has_value(); }
+  const TaskRow& get_row(TaskIndex task) const { return journaled.tasks[task]; }
+  const ObjectRow& get_object_row(ObjectIndex object) const { return journaled.objects[object]; }
+  uint32_t get_rank(TaskIndex task) const { return plan->task_ranks[task]; }
+  auto get_inputs(TaskIndex task) const { return graph->get_inputs(task); }
+  auto get_outputs(TaskIndex task) const { return graph->get_outputs(task); }
+  uint64_t get_size(ObjectIndex object) const { return journaled.objects[object].size_bytes; }
+  Demand get_demand(TaskIndex task) const {
+    const TaskSettings& settings = graph->get_settings(task);
+    return {settings.cpus, settings.memory_bytes, settings.resources};
+  }
+  bool is_throttled(TaskIndex task) const {
+    const uint32_t array = graph->get_settings(task).array;
+    const uint32_t max_concurrent = graph->get_array(array).max_concurrent;
+    return max_concurrent != 0 && arrays[array].running_count >= max_concurrent;
+  }
+  bool has_collector(TimeUs now) const { return last_collect_at != 0 && now - last_collect_at <= 3 * kSecond; }
+  bool copies_inputs(TaskIndex task) const {
+    return tasks[task].needs_input_copies || graph->get_settings(task).copy_inputs;
+  }
+  bool can_rerun(TaskIndex task) const { return graph->get_settings(task).rerun != RerunMode::kNever; }
+  bool can_remake(ObjectIndex object) const { return can_rerun(graph->get_producer(object)); }
+  bool needs_two_copies(ObjectIndex object) const { return !can_remake(object) && !is_short_of_space; }
+  bool is_upload(TaskIndex task) const { return graph->get_settings(task).is_upload; }
+  // Whether consumers that may rerun keep `object` stored after they commit.
+  bool is_held_for_reruns(ObjectIndex object) const { return plan->is_hot_object[object] || !can_remake(object); }
+  bool is_pending_result(ObjectIndex object) const {
+    return graph->is_result(object) && journaled.objects[object].delivery == Delivery::kPending;
+  }
+  // Whether the task's outputs, if committed, descend from current bytes only.
+  bool is_current(TaskIndex task) const { return !get_row(task).is_stale && !tasks[task].has_stale_ancestor; }
+  bool is_lost(ObjectIndex object) const {
+    return objects[object].reference_count > 0 && objects[object].present_count == 0;
+  }
+};
+
+// Adds the row of `task` to the job's counts (sign = 1) or removes it (sign = -1).
+void count_task(Job& job, TaskIndex task, int sign);
+
+// Computes the tables of tasks, objects and components from `job.journaled`, with no replica known.
+void derive_job_tables(Job& job);
+
+}  // namespace handoff

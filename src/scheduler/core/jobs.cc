@@ -1,0 +1,292 @@
+#include "scheduler/core/jobs.h"
+
+#include "base/status.h"
+#include "base/units.h"
+#include "scheduler/core/attempts.h"
+#include "scheduler/core/booking.h"
+#include "scheduler/core/commit.h"
+#include "scheduler/core/journal.h"
+#include "scheduler/core/replicas.h"
+#include "scheduler/core/tasks.h"
+
+namespace handoff {
+namespace {
+
+// Ended jobs keep their graphs and task rows up to this many tasks in all, and the latest one always does.
+constexpr size_t kMaxRetainedTaskCount = 250000;
+constexpr size_t kMaxEndedJobCount = 1000;
+constexpr uint32_t kMaxArrayCount = 100;
+
+// Until an upload is saved, its rows follow from the graph and are not journaled.
+void derive_upload_rows(Job& job) {
+  for (TaskIndex task = 0; task < job.journaled.tasks.size(); ++task) {
+    if (!job.is_upload(task) || job.get_row(task).state != TaskState::kPending) continue;
+    job.journaled.tasks[task] = {.attempt_count = 1, .committed_attempt = 1, .state = TaskState::kSaving};
+    for (const ObjectIndex output : job.get_outputs(task)) {
+      if (job.graph->get_consumers(output).empty()) continue;
+      const ObjectContent content = job.graph->get_upload_content(output);
+      job.journaled.objects.get_mutable(output) = {content.size_bytes, content.checksum, content.modified_at_ns, 1,
+                                                   content.is_directory};
+    }
+  }
+}
+
+void derive_job(Job& job) {
+  derive_upload_rows(job);
+  job.totals = job.journaled.totals;
+  job.plan = std::make_shared<const JobPlan>(build_job_plan(*job.graph));
+  derive_job_tables(job);
+  derive_booking(job);
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    job.tasks[task].is_ready = job.get_inputs(task).empty() && job.get_row(task).state == TaskState::kPending;
+    job.ready_task_count += job.tasks[task].is_ready ? 1 : 0;
+  }
+}
+
+std::vector<ObjectIndex> list_unsaved_uploads(const Job& job) {
+  std::vector<ObjectIndex> objects;
+  for (const UploadRecord& upload : job.graph->get_uploads()) {
+    if (job.objects[upload.object].is_needed()) objects.push_back(upload.object);
+  }
+  return objects;
+}
+
+absl::Status check_upload_size(const State& state, const Job& job) {
+  uint64_t upload_bytes = 0;
+  for (const ObjectIndex object : list_unsaved_uploads(job)) upload_bytes += job.get_size(object);
+  uint64_t capacity_bytes = 0;
+  uint64_t worker_count = 0;
+  for (const WorkerIndex index : state.live_workers) {
+    if (state.get_worker(index).session == SessionState::kAwaited) return absl::OkStatus();
+    capacity_bytes += state.get_worker(index).configured_capacity_bytes;
+    ++worker_count;
+  }
+  const uint64_t copy_count = std::min<uint64_t>(worker_count, 2);
+  if (upload_bytes * copy_count <= capacity_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "the job's input files are {}, and {} copies of them do not fit the disk limits of the {} workers, {} in all. "
+      "Let the first task of each sample fetch bulk data instead of listing it in [files]",
+      format_size(upload_bytes), copy_count, worker_count, format_size(capacity_bytes)));
+}
+
+void activate_job(State& state, Job& job) {
+  const JobId id = job.get_id();
+  job.uploads.last_request_at = state.now;
+  state.stall = {};
+  book_job(state, job, 1);
+  if (job.booking.copy_count != state.admission.copy_count) state.admission.outdated_profiles.insert(id);
+  if (job.counts.open_upload_count > 0) state.uploading_jobs.insert(id);
+  if (!job.totals.missing_objects().empty()) state.jobs_with_waits.insert(id);
+  state.worklists.changed_jobs.insert(id);
+  state.notify_change({Change::kJobStarted, job.get_key(0)});
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    if (job.get_row(task).state != TaskState::kSaving) continue;
+    state.saving_tasks.insert(job.get_key(task));
+    finish_saving(state, job, task);
+  }
+}
+
+// Attempts that have started continue until the job ends.
+void stop_tasks(State& state, Job& job) {
+  if (std::exchange(job.is_stopped, true)) return;
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    const TaskRow& row = job.get_row(task);
+    if (row.state == TaskState::kAssigned) retract_attempt(state, state.get_worker(row.worker), job.get_key(task));
+    update_readiness(state, job, task);
+  }
+}
+
+// During the grace period, the holder of any pending result may still report it.
+bool may_have_collectable_results(const State& state, const Job& job) {
+  return !job.collectable_results.empty() ||
+         ((state.is_in_grace_period() || job.silent_replica_count > 0) && job.counts.pending_result_count > 0);
+}
+
+void limit_retention(State& state) {
+  const auto release_graph = [&](JobId id) {
+    if (state.jobs.at(id)->graph == nullptr) return;
+    state.outbox.get_effects().released_graphs.push_back(state.jobs.at(id)->journaled.token);
+    commit_record(state, [&](pb::JournalRecord& record) { record.set_graph_released(id); });
+  };
+  size_t& released_count = state.released_job_count;
+  while (state.retained_task_count > kMaxRetainedTaskCount && released_count + 1 < state.ended_jobs.size()) {
+    release_graph(state.ended_jobs[released_count++]);
+  }
+  while (state.ended_jobs.size() > kMaxEndedJobCount) {
+    // The highest id stays, because the next job's id follows from it.
+    const JobId id = state.ended_jobs[state.ended_jobs[0] == state.jobs.rbegin()->first ? 1 : 0];
+    release_graph(id);
+    commit_record(state, [&](pb::JournalRecord& record) { record.set_job_removed(id); });
+    released_count -= std::min<size_t>(released_count, 1);
+  }
+}
+
+}  // namespace
+
+std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph) {
+  auto job = std::make_shared<Job>();
+  job->journaled.tasks.resize(graph->get_task_count());
+  job->journaled.objects = ObjectRows(graph->get_object_count());
+  job->graph = std::move(graph);
+  derive_job(*job);
+  return job;
+}
+
+absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::shared_ptr<Job> job) {
+  if (const auto existing = state.jobs_by_token.find(token); existing != state.jobs_by_token.end()) {
+    state.outbox.get_effects().released_graphs.push_back(token);
+    state.free_in_background(std::move(job));
+    // A repeated submit shows that the submitter is still there.
+    if (Job* live_job = state.find_live_job(existing->second)) live_job->uploads.last_request_at = state.now;
+    return existing->second;
+  }
+  if (absl::Status status = check_upload_size(state, *job); !status.ok()) {
+    state.outbox.get_effects().released_graphs.push_back(token);
+    return status;
+  }
+  const auto fill_record = [&](pb::JournalRecord& record) {
+    job->journaled.encode_job(record.mutable_job());
+    record.mutable_job()->set_job(state.jobs.empty() ? 1 : state.jobs.rbegin()->first + 1);
+    record.mutable_job()->set_token(token);
+    record.mutable_job()->set_submitted_at_unix_ms(state.unix_ms);
+  };
+  commit_record(state, fill_record, job);
+  for (const WorkerIndex index : state.live_workers)
+    state.outbox.add_job_token(state.get_worker(index), job->journaled);
+  add_job_event(state, *job, "submitted", kNone,
+                fmt::format("{} tasks", job->counts.open_task_count - job->counts.open_upload_count));
+  activate_job(state, *job);
+  for (const ObjectIndex object : list_unsaved_uploads(*job)) {
+    job->uploads.unplaced.emplace(job->get_rank(job->graph->get_producer(object)), object);
+  }
+  return job->get_id();
+}
+
+absl::Status restore_jobs(State& state, const GraphLoader& load_graph) {
+  for (auto& [id, job] : state.jobs) {
+    const JournaledJob& journaled = job->journaled;
+    if (!job->is_live() && journaled.tasks.empty()) continue;
+    HANDOFF_ASSIGN_OR_RETURN(job->graph, load_graph(journaled.token));
+    if (job->graph->get_task_count() != journaled.tasks.size() ||
+        (job->is_live() && job->graph->get_object_count() != journaled.objects.size())) {
+      return absl::DataLossError(fmt::format("the stored graph of job {} has task_count={}, and the journal has {}", id,
+                                             job->graph->get_task_count(), journaled.tasks.size()));
+    }
+    if (!job->is_live()) continue;
+    derive_job(*job);
+    activate_job(state, *job);
+  }
+  return absl::OkStatus();
+}
+
+pb::JobStatus summarize_job(const State& state, const Job& job) {
+  const JournaledJob& journaled = job.journaled;
+  pb::JobStatus status = journaled.final_status.value_or(pb::JobStatus());
+  status.set_token(journaled.token);
+  if (!job.is_live()) return status;
+  const auto count_tasks = [&](TaskState task_state) {
+    return job.counts.tasks_by_state[static_cast<int>(task_state)];
+  };
+  status.set_id(journaled.id);
+  *status.mutable_results_directory() = job.totals.results_directory();
+  status.set_name(job.graph->get_name());
+  status.set_priority(job.graph->get_priority());
+  status.set_state(job.counts.open_task_count > 0 && !job.is_stopped ? "running" : "collecting");
+  pb::TaskCounts& counts = *status.mutable_task_counts();
+  counts.set_waiting(count_tasks(TaskState::kPending) - job.ready_task_count);
+  counts.set_ready(job.ready_task_count);
+  counts.set_running(count_tasks(TaskState::kAssigned) + count_tasks(TaskState::kSaving));
+  counts.set_finished(count_tasks(TaskState::kDone));
+  counts.set_failed(count_tasks(TaskState::kFailed));
+  status.set_attempt_count(job.counts.attempt_count);
+  status.set_rerun_count(job.counts.rerun_count);
+  status.set_bytes_written(job.totals.bytes_written());
+  *status.mutable_unreproduced_fingerprints() = job.totals.unreproduced_fingerprints();
+  status.set_bytes_transferred(job.totals.bytes_transferred());
+  status.set_peak_bytes_stored(job.totals.peak_bytes_stored());
+  status.set_bytes_stored(job.bytes_stored);
+  status.set_task_seconds(to_seconds(static_cast<TimeUs>(job.totals.task_time_us())));
+  status.set_rerun_seconds(to_seconds(static_cast<TimeUs>(job.totals.rerun_time_us())));
+  status.set_result_count(job.counts.result_count);
+  status.set_kept_result_count(job.graph->get_kept_result_count());
+  status.set_delivered_result_count(job.counts.delivered_result_count);
+  status.set_uncollected_result_count(job.collectable_results.size());
+  status.set_submitted_at_unix_ms(journaled.submitted_at_unix_ms);
+  status.set_elapsed_seconds(static_cast<double>(std::max<int64_t>(0, state.unix_ms - journaled.submitted_at_unix_ms)) /
+                             1000);
+  for (const std::string& error : journaled.errors) status.add_errors(error);
+  for (uint32_t index = 0; index < job.arrays.size() && status.arrays_size() < int{kMaxArrayCount}; ++index) {
+    const ArrayProgress& progress = job.arrays[index];
+    if (progress.task_count == 0) continue;
+    pb::ArrayStatus& array = *status.add_arrays();
+    array.set_name(job.graph->get_array(index).name);
+    array.set_task_count(progress.task_count);
+    array.set_finished(progress.finished_count);
+    array.set_failed(progress.failed_count);
+    array.set_running(progress.running_count);
+    array.set_mean_run_seconds(static_cast<double>(progress.run_time_ms) / 1000 /
+                               std::max(progress.finished_count, 1U));
+  }
+  return status;
+}
+
+void end_job(State& state, Job& job, const char* final_state) {
+  const JobId id = job.get_id();
+  pb::JobStatus status = summarize_job(state, job);
+  status.set_state(final_state);
+  status.set_bytes_stored(0);
+  pb::TaskCounts& counts = *status.mutable_task_counts();
+  counts.set_cancelled(counts.waiting() + counts.ready() + counts.running());
+  counts.set_waiting(0);
+  counts.set_ready(0);
+  counts.set_running(0);
+  for (pb::ArrayStatus& array : *status.mutable_arrays()) array.set_running(0);
+  add_job_event(state, job, "ended", kNone, final_state);
+  state.log_line(fmt::format("job {} {} after {:.1f}s", id, final_state, status.elapsed_seconds()));
+
+  for (const WorkerIndex index : state.live_workers) {
+    WorkerEntry& worker = state.get_worker(index);
+    for (auto attempt = worker.attempts.lower_bound(job.get_key(0));
+         attempt != worker.attempts.end() && get_job_id(attempt->first) == id;
+         attempt = worker.attempts.lower_bound(job.get_key(0))) {
+      unregister_attempt(state, job, get_index(attempt->first), worker);
+    }
+    state.outbox.add_message(worker)->mutable_drop_job()->set_job(id);
+  }
+  forget_job_replicas(state, job);
+  book_job(state, job, -1);
+  state.admission.started_jobs.erase({job.booking.listed_need_bytes, id});
+  state.saving_tasks.erase(state.saving_tasks.lower_bound(job.get_key(0)),
+                           state.saving_tasks.upper_bound(job.get_key(kNone)));
+  state.uploading_jobs.erase(id);
+  state.worklists.changed_jobs.insert(id);
+  state.stall = {};
+  state.notify_change({Change::kJobEnded, job.get_key(0)});
+  commit_record(state, [&](pb::JournalRecord& record) { *record.mutable_job_ended() = std::move(status); });
+  limit_retention(state);
+}
+
+void end_completed_jobs(State& state, const absl::btree_set<JobId>& ids) {
+  for (const JobId id : ids) {
+    Job* job = state.find_live_job(id);
+    if (job == nullptr) continue;
+    const uint32_t max_failed_tasks = job->graph->get_max_failed_tasks();
+    if (job->counts.open_task_count == 0 && job->counts.pending_result_count == 0) {
+      const bool has_failed =
+          !job->journaled.errors.empty() || job->counts.tasks_by_state[static_cast<int>(TaskState::kFailed)] > 0;
+      end_job(state, *job, has_failed ? "failed" : "finished");
+    } else if (max_failed_tasks != 0 && job->exhausted_task_count >= max_failed_tasks) {
+      if (may_have_collectable_results(state, *job)) {
+        stop_tasks(state, *job);
+        state.worklists.changed_jobs.insert(id);
+        continue;
+      }
+      add_job_error(state, *job,
+                    fmt::format("the job was stopped: {} tasks failed and max_failed_tasks={}",
+                                job->exhausted_task_count, max_failed_tasks));
+      end_job(state, *job, "failed");
+    }
+  }
+}
+
+}  // namespace handoff

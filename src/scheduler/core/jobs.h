@@ -1,0 +1,26 @@
+// The start and the end of a job, and how long an ended job is remembered.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+using GraphLoader = std::function<absl::StatusOr<std::shared_ptr<const JobGraph>>(const std::string& token)>;
+
+// Plans `graph` and allocates the job's tables. Slow for a large graph; callable on any thread.
+std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph);
+// Returns the id of the job with `token`, which is new unless the submit is a repeat.
+absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::shared_ptr<Job> job);
+// After the replay: derives the tables of the journaled jobs.
+absl::Status restore_jobs(State& state, const GraphLoader& load_graph);
+
+// Returns the counts and totals of a job, without notes.
+pb::JobStatus summarize_job(const State& state, const Job& job);
+// Promise 4: tells every worker to drop the job. Invalidates `job`.
+void end_job(State& state, Job& job, const char* final_state);
+// Ends those of `ids` that have nothing left to do.
+void end_completed_jobs(State& state, const absl::btree_set<JobId>& ids);
+
+}  // namespace handoff

@@ -1,0 +1,296 @@
+#include "scheduler/core/journal.h"
+
+#include <google/protobuf/arena.h>
+
+#include "base/status.h"
+#include "base/utf8.h"
+
+namespace handoff {
+namespace {
+
+// Keeps the start of `list`, within a budget of bytes. A cut inside a character would make the record unparsable.
+void truncate_list(google::protobuf::RepeatedPtrField<std::string>* list, size_t max_bytes) {
+  constexpr size_t kEntryBytes = 32;
+  const int count = list->size();
+  int kept_count = 0;
+  for (; kept_count < count && max_bytes > kEntryBytes; ++kept_count) {
+    std::string& entry = *list->Mutable(kept_count);
+    if (entry.size() > max_bytes) entry = replace_invalid_utf8(entry.substr(0, max_bytes)) + "...";
+    max_bytes -= std::min(max_bytes, entry.size() + kEntryBytes);
+  }
+  if (kept_count == count) return;
+  list->DeleteSubrange(kept_count, count - kept_count);
+  *list->Add() = fmt::format("... and {} more", count - kept_count);
+}
+
+void build_bounded_spec(const Job& job, TaskIndex task, pb::TaskSpec* spec) {
+  constexpr size_t kListBytes = 4096;
+  google::protobuf::RepeatedField<uint32_t> input_objects;
+  job.graph->build_task_spec(task, spec, &input_objects);
+  spec->clear_input_labels();
+  spec->clear_output_labels();
+  for (auto* list : {spec->mutable_arguments(), spec->mutable_environment(), spec->mutable_input_paths(),
+                     spec->mutable_output_names()}) {
+    truncate_list(list, kListBytes);
+  }
+}
+
+JobId get_record_job(const pb::JournalRecord& record) {
+  switch (record.kind_case()) {
+    case pb::JournalRecord::kTask:
+      return record.task().job();
+    case pb::JournalRecord::kDelivery:
+      return record.delivery().job();
+    case pb::JournalRecord::kTotals:
+      return record.totals().job();
+    case pb::JournalRecord::kError:
+      return record.error().job();
+    case pb::JournalRecord::kEvent:
+      return record.event().job();
+    case pb::JournalRecord::kReport:
+      return record.report().job();
+    case pb::JournalRecord::kJobEnded:
+      return record.job_ended().id();
+    case pb::JournalRecord::kGraphReleased:
+      return record.graph_released();
+    default:
+      return record.job_removed();
+  }
+}
+
+// The ended job keeps the task rows. A snapshot on another thread may share it, so it is a new object.
+void apply_job_end(State& state, std::shared_ptr<Job>& job, const pb::JobStatus& status) {
+  auto ended = std::make_shared<Job>(Job{.journaled = std::move(job->journaled), .graph = job->graph});
+  ended->journaled.final_status = status;
+  job->journaled.objects = std::exchange(ended->journaled.objects, {});
+  state.live_jobs.erase(status.id());
+  state.ended_jobs.push_back(status.id());
+  state.retained_task_count += ended->journaled.tasks.size();
+  state.free_in_background(std::exchange(job, std::move(ended)));
+}
+
+void apply_graph_release(State& state, std::shared_ptr<Job>& job) {
+  auto released = std::make_shared<Job>(Job{.journaled = job->journaled});
+  state.retained_task_count -= released->journaled.tasks.size();
+  released->journaled.release_graph();
+  state.free_in_background(std::exchange(job, std::move(released)));
+}
+
+bool apply_job_record(State& state, const pb::JournalRecord& record) {
+  const auto entry = state.jobs.find(get_record_job(record));
+  if (entry == state.jobs.end()) return false;
+  JournaledJob& job = entry->second->journaled;
+  switch (record.kind_case()) {
+    case pb::JournalRecord::kTask:
+      return record.task().worker() <= state.workers.size() && job.apply_task(record.task());
+    case pb::JournalRecord::kDelivery:
+      if (record.delivery().object() >= job.objects.size()) return false;
+      job.objects.get_mutable(record.delivery().object()).delivery =
+          static_cast<Delivery>(record.delivery().delivery());
+      return true;
+    case pb::JournalRecord::kTotals:
+      job.totals = record.totals();
+      return true;
+    case pb::JournalRecord::kError:
+      job.add_error(record.error().message());
+      return true;
+    case pb::JournalRecord::kEvent:
+      job.add_event(record.event().event());
+      return true;
+    case pb::JournalRecord::kReport:
+      job.add_report(record.report().report());
+      return true;
+    case pb::JournalRecord::kJobEnded:
+      apply_job_end(state, entry->second, record.job_ended());
+      return true;
+    case pb::JournalRecord::kGraphReleased:
+      apply_graph_release(state, entry->second);
+      return true;
+    case pb::JournalRecord::kJobRemoved:
+      state.jobs_by_token.erase(job.token);
+      state.retained_task_count -= job.tasks.size();
+      state.ended_jobs.erase(std::ranges::find(state.ended_jobs, job.id));
+      state.jobs.erase(entry);
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool apply_worker_record(State& state, const pb::WorkerRecord& record) {
+  if (record.index() > state.workers.size()) return false;
+  if (record.index() == state.workers.size()) state.workers.push_back(std::make_unique<WorkerEntry>());
+  state.get_worker(record.index()).index = record.index();
+  state.get_worker(record.index()).record = record;
+  state.workers_by_id[record.worker_id()] = record.index();
+  return true;
+}
+
+// A submit has allocated the tables of `job` on another thread.
+void apply_job_start(State& state, const pb::JobRecord& record, std::shared_ptr<Job> job) {
+  if (job == nullptr) {
+    job = std::make_shared<Job>();
+    job->journaled.tasks.resize(record.task_count());
+    job->journaled.objects = ObjectRows(record.object_count());
+  }
+  job->journaled.id = record.job();
+  job->journaled.token = record.token();
+  job->journaled.submitted_at_unix_ms = record.submitted_at_unix_ms();
+  state.jobs_by_token[record.token()] = record.job();
+  state.live_jobs[record.job()] = job.get();
+  state.jobs[record.job()] = std::move(job);
+}
+
+// The only function that changes journaled state, both live and in replay. Returns false if `record` contradicts it.
+bool apply_record(State& state, const pb::JournalRecord& record, std::shared_ptr<Job> prepared_job) {
+  switch (record.kind_case()) {
+    case pb::JournalRecord::kCluster:
+      state.cluster = record.cluster();
+      return true;
+    case pb::JournalRecord::kWorker:
+      return apply_worker_record(state, record.worker());
+    case pb::JournalRecord::kJob:
+      apply_job_start(state, record.job(), std::move(prepared_job));
+      return true;
+    case pb::JournalRecord::kPut:   // It takes effect with the record that commits its attempt.
+    case pb::JournalRecord::kPart:  // A placement hint of record version 1.
+      return true;
+    default:
+      return apply_job_record(state, record);
+  }
+}
+
+// Concatenated batches parse as one, so a snapshot is encoded a few records at a time.
+void encode_job(const Job& job, std::string* snapshot) {
+  constexpr int kRecordsPerChunk = 1024;
+  const JournaledJob& journaled = job.journaled;
+  pb::JournalBatch batch;
+  journaled.encode_job(batch.add_records()->mutable_job());
+  for (TaskIndex task = 0; task < journaled.tasks.size(); ++task) {
+    const TaskRow& row = journaled.tasks[task];
+    if (row.state == TaskState::kPending && row.attempt_count == 0) continue;
+    pb::TaskRecord* record = batch.add_records()->mutable_task();
+    encode_task_row(journaled.id, task, row, record);
+    if (!journaled.objects.empty()) {
+      record->set_first_output(job.graph->get_first_output(task));
+      for (const ObjectIndex output : job.get_outputs(task)) encode_object_row(journaled.objects[output], record);
+    }
+    if (batch.records_size() < kRecordsPerChunk) continue;
+    batch.AppendToString(snapshot);
+    batch.Clear();
+  }
+  pb::JobTotals* totals = batch.add_records()->mutable_totals();
+  *totals = journaled.totals;
+  totals->set_job(journaled.id);
+  for (const std::string& message : journaled.errors) {
+    pb::ErrorRecord* record = batch.add_records()->mutable_error();
+    record->set_job(journaled.id);
+    record->set_message(message);
+  }
+  for (const pb::JobEvent& event : journaled.events) {
+    pb::EventRecord* record = batch.add_records()->mutable_event();
+    record->set_job(journaled.id);
+    *record->mutable_event() = event;
+  }
+  for (const ReportLog* log : {&journaled.failure_reports, &journaled.success_reports}) {
+    for (const pb::AttemptReport& report : log->get_reports()) {
+      pb::ReportRecord* record = batch.add_records()->mutable_report();
+      record->set_job(journaled.id);
+      *record->mutable_report() = report;
+    }
+  }
+  if (journaled.final_status) *batch.add_records()->mutable_job_ended() = *journaled.final_status;
+  batch.AppendToString(snapshot);
+}
+
+}  // namespace
+
+void commit_record(State& state, absl::FunctionRef<void(pb::JournalRecord&)> fill_record,
+                   std::shared_ptr<Job> prepared_job) {
+  pb::JournalRecord& record = *state.outbox.add_record();
+  fill_record(record);
+  HANDOFF_CHECK(apply_record(state, record, std::move(prepared_job)), "{}", record.ShortDebugString());
+}
+
+void update_worker_record(State& state, const WorkerEntry& worker, absl::FunctionRef<void(pb::WorkerRecord&)> edit) {
+  commit_record(state, [&](pb::JournalRecord& record) { edit(*record.mutable_worker() = worker.record); });
+}
+
+void record_changed_totals(State& state) {
+  for (const JobId id : std::exchange(state.worklists.changed_totals, {})) {
+    const Job* job = state.find_live_job(id);
+    if (job == nullptr) continue;
+    commit_record(state, [&](pb::JournalRecord& record) { (*record.mutable_totals() = job->totals).set_job(id); });
+  }
+}
+
+void add_job_error(State& state, const Job& job, const std::string& message) {
+  if (!job.journaled.has_error_capacity()) return;
+  commit_record(state, [&](pb::JournalRecord& record) {
+    record.mutable_error()->set_job(job.get_id());
+    record.mutable_error()->set_message(message);
+  });
+}
+
+void add_job_event(State& state, const Job& job, const char* kind, TaskIndex task, std::string message) {
+  commit_record(state, [&](pb::JournalRecord& record) {
+    record.mutable_event()->set_job(job.get_id());
+    pb::JobEvent* event = record.mutable_event()->mutable_event();
+    event->set_time_unix_ms(state.unix_ms);
+    event->set_kind(kind);
+    if (task != kNone) event->set_task(job.graph->get_task_name(task));
+    event->set_message(std::move(message));
+  });
+}
+
+void add_attempt_report(State& state, const Job& job, TaskIndex task, const WorkerEntry& worker,
+                        const pb::AttemptExit& exit) {
+  commit_record(state, [&](pb::JournalRecord& record) {
+    record.mutable_report()->set_job(job.get_id());
+    pb::AttemptReport* report = record.mutable_report()->mutable_report();
+    report->set_task_name(job.graph->get_task_name(task));
+    report->set_attempt(job.get_row(task).attempt_count);
+    report->set_worker(worker.get_name());
+    *report->mutable_exit() = exit;
+    if (exit.outcome() != pb::OUTCOME_SUCCEEDED) build_bounded_spec(job, task, report->mutable_spec());
+  });
+}
+
+absl::Status replay_records(State& state, std::string_view bytes) {
+  google::protobuf::Arena arena;
+  auto* batch = google::protobuf::Arena::CreateMessage<pb::JournalBatch>(&arena);
+  if (!batch->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return absl::DataLossError(fmt::format("a journal batch of {} bytes does not parse", bytes.size()));
+  }
+  for (const pb::JournalRecord& record : batch->records()) {
+    if (const uint32_t version = record.cluster().format_version();
+        record.has_cluster() && (version == 0 || version > kJournalRecordVersion)) {
+      return absl::FailedPreconditionError(
+          fmt::format("the journal has record format_version={}, and this release reads versions 1 to {}", version,
+                      kJournalRecordVersion));
+    }
+    if (!apply_record(state, record, nullptr)) {
+      return absl::DataLossError("a journal record contradicts the earlier ones: " + record.ShortDebugString());
+    }
+  }
+  state.outbox.get_effects().background_work.clear();
+  return absl::OkStatus();
+}
+
+std::function<std::string()> copy_snapshot(State& state) {
+  auto header = std::make_shared<pb::JournalBatch>();
+  *header->add_records()->mutable_cluster() = state.cluster;
+  for (const auto& worker : state.workers) *header->add_records()->mutable_worker() = worker->record;
+  auto jobs = std::make_shared<std::vector<std::shared_ptr<const Job>>>();
+  for (const JobId id : state.ended_jobs) jobs->push_back(state.jobs.at(id));
+  for (const Job* job : state.list_live_jobs()) {
+    jobs->push_back(std::make_shared<Job>(Job{.journaled = job->journaled, .graph = job->graph}));
+  }
+  return [header, jobs] {
+    std::string snapshot = header->SerializeAsString();
+    for (const auto& job : *jobs) encode_job(*job, &snapshot);
+    return snapshot;
+  };
+}
+
+}  // namespace handoff

@@ -1,0 +1,122 @@
+#include "scheduler/core/journaled_job.h"
+
+#include <algorithm>
+
+namespace handoff {
+namespace {
+
+constexpr size_t kMaxErrorCount = 50;
+constexpr size_t kMaxEventCount = 5000;
+constexpr size_t kMaxReportBytes = 4 << 20;
+constexpr size_t kMaxReleasedEventCount = 50;
+constexpr size_t kMaxReleasedReportBytes = 128 << 10;
+
+size_t get_report_bytes(const pb::AttemptReport& report) {
+  constexpr size_t kAllocationBytes = 512;
+  return report.ByteSizeLong() + kAllocationBytes;
+}
+
+}  // namespace
+
+void ReportLog::add_report(const pb::AttemptReport& report) {
+  size_bytes_ += get_report_bytes(reports_.emplace_back(report));
+  trim_to(kMaxReportBytes);
+}
+
+void ReportLog::trim_to(size_t max_bytes) {
+  for (; size_bytes_ > max_bytes; reports_.pop_front()) size_bytes_ -= get_report_bytes(reports_.front());
+}
+
+const pb::AttemptReport* ReportLog::find_report(std::string_view task_name) const {
+  for (auto report = reports_.rbegin(); report != reports_.rend(); ++report) {
+    if (report->task_name() == task_name) return &*report;
+  }
+  return nullptr;
+}
+
+void JournaledJob::encode_job(pb::JobRecord* record) const {
+  record->set_job(id);
+  record->set_token(token);
+  record->set_task_count(tasks.size());
+  record->set_object_count(objects.size());
+  record->set_submitted_at_unix_ms(submitted_at_unix_ms);
+}
+
+void encode_task_row(JobId job, TaskIndex task, const TaskRow& row, pb::TaskRecord* record) {
+  record->set_job(job);
+  record->set_task(task);
+  record->set_state(static_cast<uint32_t>(row.state));
+  record->set_attempt_count(row.attempt_count);
+  record->set_committed_attempt(row.committed_attempt);
+  record->set_worker(row.worker + 1);
+  record->set_run_time_ms(row.run_time_ms);
+  record->set_failure_count(row.failure_count);
+  record->set_rerun_count(row.rerun_count);
+  record->set_loss_count(row.loss_count);
+  record->set_is_stale(row.is_stale);
+  record->set_is_revoked(row.is_revoked);
+}
+
+void encode_object_row(const ObjectRow& row, pb::TaskRecord* record) {
+  record->add_output_sizes(row.size_bytes);
+  record->add_output_checksums(row.checksum.low);
+  record->add_output_checksums(row.checksum.high);
+  record->add_output_times_ns(row.modified_at_ns);
+  record->add_output_attempts(row.attempt);
+  record->add_output_flags(static_cast<uint32_t>(row.delivery) << 1 | (row.is_directory ? 1 : 0));
+}
+
+bool JournaledJob::apply_task(const pb::TaskRecord& record) {
+  const int output_count = record.output_sizes_size();
+  if (record.task() >= tasks.size() || record.state() > static_cast<uint32_t>(TaskState::kFailed) ||
+      size_t{record.first_output()} + output_count > objects.size() ||
+      record.output_checksums_size() != 2 * output_count || record.output_attempts_size() != output_count ||
+      record.output_flags_size() != output_count) {
+    return false;
+  }
+  tasks[record.task()] = {.attempt_count = record.attempt_count(),
+                          .committed_attempt = record.committed_attempt(),
+                          .worker = record.worker() - 1,
+                          .run_time_ms = record.run_time_ms(),
+                          .failure_count = record.failure_count(),
+                          .rerun_count = record.rerun_count(),
+                          .loss_count = record.loss_count(),
+                          .state = static_cast<TaskState>(record.state()),
+                          .is_stale = record.is_stale(),
+                          .is_revoked = record.is_revoked()};
+  for (int index = 0; index < output_count; ++index) {
+    objects.get_mutable(record.first_output() + index) = {
+        .size_bytes = record.output_sizes(index),
+        .checksum = {record.output_checksums(2 * index), record.output_checksums(2 * index + 1)},
+        .modified_at_ns = index < record.output_times_ns_size() ? record.output_times_ns(index) : 0,
+        .attempt = record.output_attempts(index),
+        .is_directory = (record.output_flags(index) & 1) != 0,
+        .delivery = static_cast<Delivery>(record.output_flags(index) >> 1)};
+  }
+  return true;
+}
+
+bool JournaledJob::has_error_capacity() const { return errors.size() < kMaxErrorCount; }
+
+void JournaledJob::add_error(const std::string& message) {
+  if (has_error_capacity()) errors.push_back(message);
+}
+
+void JournaledJob::add_event(const pb::JobEvent& event) {
+  events.push_back(event);
+  if (events.size() > kMaxEventCount) events.pop_front();
+}
+
+void JournaledJob::add_report(const pb::AttemptReport& report) {
+  (report.exit().outcome() == pb::OUTCOME_SUCCEEDED ? success_reports : failure_reports).add_report(report);
+}
+
+void JournaledJob::release_graph() {
+  tasks = std::vector<TaskRow>();
+  success_reports = {};
+  failure_reports.trim_to(kMaxReleasedReportBytes);
+  while (events.size() > kMaxReleasedEventCount) events.pop_front();
+  events.shrink_to_fit();
+}
+
+}  // namespace handoff

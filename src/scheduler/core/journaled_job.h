@@ -1,0 +1,105 @@
+// The journaled state of one job. Everything else about the job is derived from it.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/ids.h"
+#include "protocol/journal.pb.h"
+#include "scheduler/core/copy_on_write_array.h"
+
+namespace handoff {
+
+using WorkerIndex = uint32_t;
+inline constexpr uint32_t kNone = std::numeric_limits<uint32_t>::max();
+
+// The values of these two enums are stored.
+enum class TaskState : uint8_t {
+  kPending = 0,
+  kAssigned = 1,
+  kSaving = 2,  // The outputs cannot be remade, and do not have their two copies yet.
+  kDone = 3,
+  kFailed = 4,
+};
+enum class Delivery : uint8_t { kPending = 0, kDelivered = 1, kAbandoned = 2 };
+
+// An open task holds a reference on each of its inputs.
+inline bool is_open(TaskState state) { return state < TaskState::kDone; }
+
+struct TaskRow {
+  uint32_t attempt_count = 0;      // Also the number of the current attempt.
+  uint32_t committed_attempt = 0;  // Stays set while the task is reopened for a rerun.
+  WorkerIndex worker = kNone;      // Of the current or last attempt.
+  uint32_t run_time_ms = 0;
+  uint32_t failure_count = 0;
+  uint32_t rerun_count = 0;
+  uint32_t loss_count = 0;  // Workers lost while the task was assigned to them.
+  TaskState state = TaskState::kPending;
+  bool is_stale = false;    // An input changed after the commit, so the outputs are invalid.
+  bool is_revoked = false;  // The current attempt must not commit.
+
+  // Whether consumers may have seen the outputs.
+  bool has_committed() const { return committed_attempt != 0 && state != TaskState::kSaving; }
+};
+
+struct ObjectRow {
+  uint64_t size_bytes = 0;
+  Checksum checksum;
+  int64_t modified_at_ns = 0;  // Of the attempt that first produced these bytes.
+  uint32_t attempt = 0;        // The attempt that first produced these bytes. 0: not put.
+  bool is_directory = false;
+  Delivery delivery = Delivery::kPending;
+
+  ObjectContent get_content() const { return {size_bytes, checksum, is_directory, modified_at_ns}; }
+};
+
+using ObjectRows = CopyOnWriteArray<ObjectRow>;
+
+// The most recent reports within a budget of bytes.
+class ReportLog {
+ public:
+  void add_report(const pb::AttemptReport& report);
+  void trim_to(size_t max_bytes);
+  const pb::AttemptReport* find_report(std::string_view task_name) const;
+  const std::deque<pb::AttemptReport>& get_reports() const { return reports_; }
+
+ private:
+  std::deque<pb::AttemptReport> reports_;
+  size_t size_bytes_ = 0;
+};
+
+struct JournaledJob {
+  JobId id = 0;
+  std::string token;
+  int64_t submitted_at_unix_ms = 0;
+  std::vector<TaskRow> tasks;  // Empty once the graph is released.
+  ObjectRows objects;          // Empty once the job has ended.
+  pb::JobTotals totals;
+  std::vector<std::string> errors;
+  std::deque<pb::JobEvent> events;
+  ReportLog failure_reports;
+  ReportLog success_reports;
+  std::optional<pb::JobStatus> final_status;
+
+  void encode_job(pb::JobRecord* record) const;
+  // Returns false if `record` does not fit the job's tables.
+  bool apply_task(const pb::TaskRecord& record);
+
+  // These keep a bounded number of entries.
+  bool has_error_capacity() const;
+  void add_error(const std::string& message);
+  void add_event(const pb::JobEvent& event);
+  void add_report(const pb::AttemptReport& report);
+  void release_graph();
+};
+
+void encode_task_row(JobId job, TaskIndex task, const TaskRow& row, pb::TaskRecord* record);
+// Appends the row of the task's next output.
+void encode_object_row(const ObjectRow& row, pb::TaskRecord* record);
+
+}  // namespace handoff

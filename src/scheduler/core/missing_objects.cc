@@ -1,0 +1,86 @@
+#include "scheduler/core/missing_objects.h"
+
+#include "scheduler/core/journal.h"
+
+namespace handoff {
+namespace {
+
+// Bounds the size of JobTotals. After a restart, the waits for further objects start anew.
+constexpr int kMaxRecordedCount = 1000;
+
+// Returns the index of `object` in the journaled waits.
+std::optional<int> find_recorded_wait(const pb::JobTotals& totals, ObjectIndex object) {
+  const auto index = std::ranges::find(totals.missing_objects(), object) - totals.missing_objects().begin();
+  if (index >= std::min(totals.missing_objects_size(), totals.missing_wait_us_size())) return std::nullopt;
+  return static_cast<int>(index);
+}
+
+// Returns whether the totals changed.
+bool update_totals(const State& state, Job& job) {
+  pb::JobTotals& totals = job.totals;
+  const bool had_waits = !totals.missing_objects().empty();
+  totals.clear_missing_objects();
+  totals.clear_missing_wait_us();
+  for (const auto& [key, deadline] : get_missing_objects(state, job)) {
+    if (deadline <= state.now) continue;
+    totals.add_missing_objects(get_index(key));
+    totals.add_missing_wait_us(state.options.missing_input_timeout_us - (deadline - state.now));
+    if (totals.missing_objects_size() == kMaxRecordedCount) break;
+  }
+  return had_waits || !totals.missing_objects().empty();
+}
+
+}  // namespace
+
+void start_missing_wait(State& state, const Job& job, ObjectIndex object) {
+  const pb::JobTotals& totals = job.totals;
+  const std::optional<int> index = find_recorded_wait(totals, object);
+  const TimeUs elapsed_us = index ? static_cast<TimeUs>(totals.missing_wait_us(*index)) : 0;
+  state.jobs_with_waits.insert(job.get_id());
+  state.missing_objects.try_emplace(make_key(job.get_id(), object),
+                                    state.now + state.options.missing_input_timeout_us - elapsed_us);
+}
+
+void end_missing_wait(State& state, Job& job, ObjectIndex object) {
+  if (!state.missing_objects.empty()) state.missing_objects.erase(make_key(job.get_id(), object));
+  if (const std::optional<int> index = find_recorded_wait(job.totals, object)) {
+    state.change_totals(job).set_missing_wait_us(*index, 0);
+  }
+}
+
+void postpone_missing_deadlines(State& state) {
+  if (!state.was_paused()) return;
+  const TimeUs pause_us = state.now - state.last_tick_at;
+  for (auto& [key, deadline] : state.missing_objects) {
+    if (deadline <= state.last_tick_at) continue;
+    deadline = std::min(deadline + pause_us, state.now + state.options.missing_input_timeout_us);
+  }
+}
+
+void restart_unreachable_waits(State& state) {
+  if (state.missing_objects.empty()) return;
+  const TimeUs deadline = state.now + std::max<TimeUs>(state.options.missing_input_timeout_us, 1);
+  for (const WorkerIndex index : state.live_workers) {
+    for (const Key key : state.get_worker(index).health.unreachable_replicas) {
+      if (const auto wait = state.missing_objects.find(key); wait != state.missing_objects.end())
+        wait->second = deadline;
+    }
+  }
+}
+
+void record_missing_waits(State& state) {
+  // Until every loss is processed, State::missing_objects lacks waits that the journal has.
+  if (state.may_have_unprocessed_loss()) return;
+  bool has_changed = false;
+  for (const JobId id : std::exchange(state.jobs_with_waits, {})) {
+    Job* job = state.find_live_job(id);
+    if (job == nullptr) continue;
+    if (!get_missing_objects(state, *job).empty()) state.jobs_with_waits.insert(id);
+    if (!update_totals(state, *job)) continue;
+    has_changed = true;
+    state.change_totals(*job);
+  }
+  if (has_changed) record_changed_totals(state);
+}
+
+}  // namespace handoff

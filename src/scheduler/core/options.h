@@ -1,0 +1,38 @@
+// Settings of the scheduler's state machine.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "protocol/ids.h"
+
+namespace handoff {
+
+class Commands;
+class Policy;
+using PolicyFactory = std::function<std::unique_ptr<Policy>(const Commands& commands)>;
+
+enum class ReplicationPolicy : uint8_t { kCostAware, kNone, kAll };
+
+struct SchedulerOptions {
+  // Heartbeats are sent ten times per lease. A silent worker is declared lost after 1.2 leases.
+  TimeUs lease_us = 10 * kSecond;
+  // How long a consumer waits for the holder of an input that cannot be remade to return.
+  TimeUs missing_input_timeout_us = 20 * kSecond;
+  // A task fails after this many workers were lost while it ran on them.
+  uint32_t max_worker_losses = 5;
+  TimeUs digest_interval_us = 60 * kSecond;
+  // A snapshot is due once the journal since the last one exceeds both this and about half a snapshot.
+  uint64_t snapshot_interval_bytes = 16 << 20;
+  // Scales the work that one turn may do; see metrics.h. Tests lower it, so that small jobs are sliced too.
+  uint64_t work_budget = 4096;
+
+  // kNone moves the fewest bytes and suits workers that are never lost. kAll minimizes reruns and suits a network that
+  // is far faster than the tasks. journal/replication.md.
+  ReplicationPolicy replication = ReplicationPolicy::kCostAware;
+  // Empty: the default policy. The simulator compares it with others.
+  PolicyFactory make_policy;
+};
+
+}  // namespace handoff

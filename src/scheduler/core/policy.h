@@ -1,0 +1,34 @@
+// The interface between the core and whatever decides where and when tasks run.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "scheduler/core/commands.h"
+
+namespace handoff {
+
+class Policy {
+ public:
+  struct TurnResult {
+    bool has_idle_workers = false;   // If not, a delay of the next turn leaves no worker idle.
+    bool has_deferred_work = false;  // Another turn should follow without waiting for an event.
+  };
+
+  virtual ~Policy() = default;
+
+  // Called before each take_turn, with the changes since the last call, including those that commands caused.
+  // `loaded_workers` are those whose free slots, free space or transfers have changed.
+  virtual void handle_changes(std::span<const Change> changes, std::span<const WorkerIndex> loaded_workers) = 0;
+  // Issues commands. `is_tick` is set about every 50 ms.
+  virtual TurnResult take_turn(bool is_tick) = 0;
+
+  // Returns a worker on which a copy of the object would also be useful, or kNone. The core may ignore it.
+  virtual WorkerIndex suggest_copy_target(Key /*object*/) const { return kNone; }
+  // Says why a ready task waits, or why an assigned one is where it is.
+  virtual std::string explain_task(const Job& /*job*/, TaskIndex /*task*/) const { return {}; }
+  // Returns the ready tasks that fit no connected worker: their count, and one of them.
+  virtual std::pair<size_t, TaskIndex> count_unfit_tasks(const Job& /*job*/) const { return {0, kNone}; }
+};
+
+}  // namespace handoff

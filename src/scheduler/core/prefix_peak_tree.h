@@ -1,0 +1,74 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <vector>
+
+namespace handoff {
+
+// An array of signed values that returns the largest prefix sum of any prefix. An update takes constant time. A query
+// takes logarithmic time for itself and for each block that was updated since the last one.
+class PrefixPeakTree {
+ public:
+  PrefixPeakTree() : PrefixPeakTree(0) {}
+  explicit PrefixPeakTree(size_t size)
+      : block_count_(std::bit_ceil(size / kBlockSize + 1)),
+        values_((size / kBlockSize + 1) * kBlockSize),
+        nodes_(2 * block_count_),
+        is_dirty_(block_count_) {}
+
+  void add_value(size_t index, int64_t amount) {
+    values_[index] += amount;
+    if (is_dirty_[index / kBlockSize]) return;
+    is_dirty_[index / kBlockSize] = true;
+    dirty_blocks_.push_back(index / kBlockSize);
+  }
+
+  // Returns the largest sum of the first n values for n from 0 to `end`. Requires end <= size.
+  int64_t get_peak(size_t end) {
+    refresh_nodes();
+    Summary summary = summarize_values(end - end % kBlockSize, end);
+    for (size_t node = block_count_ + end / kBlockSize; node > 1; node /= 2) {
+      if (node % 2 == 1) summary = join_summaries(nodes_[node - 1], summary);
+    }
+    return summary.peak;
+  }
+
+ private:
+  static constexpr size_t kBlockSize = 16;
+
+  struct Summary {
+    int64_t sum = 0;
+    int64_t peak = 0;
+  };
+
+  static Summary join_summaries(const Summary& left, const Summary& right) {
+    return {left.sum + right.sum, std::max(left.peak, left.sum + right.peak)};
+  }
+
+  Summary summarize_values(size_t begin, size_t end) const {
+    Summary summary;
+    for (size_t index = begin; index < end; ++index)
+      summary.peak = std::max(summary.peak, summary.sum += values_[index]);
+    return summary;
+  }
+
+  void refresh_nodes() {
+    for (const size_t block : dirty_blocks_) {
+      is_dirty_[block] = false;
+      size_t node = block_count_ + block;
+      nodes_[node] = summarize_values(block * kBlockSize, (block + 1) * kBlockSize);
+      while ((node /= 2) > 0) nodes_[node] = join_summaries(nodes_[2 * node], nodes_[2 * node + 1]);
+    }
+    dirty_blocks_.clear();
+  }
+
+  size_t block_count_;
+  std::vector<int64_t> values_;
+  std::vector<Summary> nodes_;  // A complete binary tree over the blocks, with its root at index 1.
+  std::vector<bool> is_dirty_;
+  std::vector<size_t> dirty_blocks_;
+};
+
+}  // namespace handoff

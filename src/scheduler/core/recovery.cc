@@ -1,0 +1,195 @@
+#include "scheduler/core/recovery.h"
+
+#include "scheduler/core/journal.h"
+#include "scheduler/core/missing_objects.h"
+#include "scheduler/core/replicas.h"
+#include "scheduler/core/retention.h"
+#include "scheduler/core/tasks.h"
+
+namespace handoff {
+namespace {
+
+// Fails what still waits for `object`. An attempt that is assigned may still succeed; if not, this is called again.
+void abandon_object(State& state, Job& job, ObjectIndex object, const std::string& reason) {
+  const auto describe = [&](const char* role) {
+    return reason.empty() ? "" : fmt::format("{} {} {}", role, job.graph->get_object_name(object), reason);
+  };
+  if (job.is_pending_result(object)) {
+    set_delivery(state, job, object, Delivery::kAbandoned);
+    if (!reason.empty()) add_job_error(state, job, describe("result"));
+  }
+  for (const TaskIndex consumer : job.graph->get_consumers(object)) {
+    const TaskRow& row = job.get_row(consumer);
+    if (row.state == TaskState::kPending) fail_task(state, job, consumer, row, describe("input"));
+  }
+}
+
+// The committed consumers of a task that is stale and cannot rerun have outputs that can never be confirmed.
+void fail_committed_consumers(State& state, Job& job, ObjectIndex object) {
+  for (const TaskIndex consumer : job.graph->get_consumers(object)) {
+    TaskRow row = job.get_row(consumer);
+    if (!row.has_committed() || row.is_stale || row.state == TaskState::kAssigned) continue;
+    row.is_stale = true;
+    fail_task(state, job, consumer, row, "");
+  }
+}
+
+void recover_object(State& state, Job& job, ObjectIndex object) {
+  const Object& entry = job.objects[object];
+  const TaskIndex producer = job.graph->get_producer(object);
+  const TaskRow& row = job.get_row(producer);
+  if (entry.is_available) return;
+  if (row.state == TaskState::kSaving && job.is_upload(producer)) {
+    if (entry.present_count > 0 || job.uploads.in_flight.contains(object) || !entry.is_needed()) return;
+    delete_incomplete_replicas(state, job, object);
+    job.uploads.unplaced.emplace(job.get_rank(producer), object);
+    state.uploading_jobs.insert(job.get_id());
+    return;
+  }
+  if (entry.present_count == 0) delete_incomplete_replicas(state, job, object);
+  // Only a silent worker's loss, not its silence, may fail a task or discard one that cannot rerun.
+  const bool is_speculative = job.silent_replica_count > 0 && row.committed_attempt != 0 && !row.is_stale;
+  if (is_speculative && (row.state == TaskState::kFailed || !job.can_rerun(producer))) {
+    state.worklists.unjudged_losses.insert(job.get_key(object));
+    return;
+  }
+  if (row.state == TaskState::kFailed) {
+    if (row.is_stale) fail_committed_consumers(state, job, object);
+    if (entry.present_count > 0 && row.has_committed() && !row.is_stale) return;
+    const bool is_explained = !row.has_committed() || row.is_stale;
+    return abandon_object(state, job, object,
+                          is_explained ? "" : "has replica_count=0 and its producer failed to rerun");
+  }
+  if (row.state == TaskState::kSaving && entry.present_count == 0 && entry.is_needed()) {
+    return discard_unsaved_outputs(state, job, producer);
+  }
+  if (row.state != TaskState::kDone || !job.is_lost(object)) return;
+  if (!job.can_rerun(producer)) return start_missing_wait(state, job, object);
+  add_job_event(state, job, "rerun", producer,
+                fmt::format("output {} is needed and {}", job.graph->get_object_name(object),
+                            entry.silent_count > 0 ? "its holder is silent" : "has replica_count=0"));
+  set_task_state(state, job, producer, TaskState::kPending);
+}
+
+// Returns whether the list is empty afterwards.
+template <typename Handler>
+bool process_worklist(State& state, std::deque<Key>& list, Handler handle_entry) {
+  for (const WorkBudget budget(state.metrics, state.options, WorkBudget::kWorklist);
+       !list.empty() && !budget.is_spent(); ++state.metrics.lookup_count) {
+    const Key key = list.front();
+    list.pop_front();
+    if (Job* job = state.find_live_job(get_job_id(key))) handle_entry(state, *job, get_index(key));
+  }
+  return list.empty();
+}
+
+void release_object(State& state, Job& job, ObjectIndex object) {
+  cancel_unneeded_rerun(state, job, job.graph->get_producer(object));
+  collect_garbage(state, job, object);
+}
+
+}  // namespace
+
+void process_object_worklists(State& state) {
+  Worklists& lists = state.worklists;
+  // A rerun may need an unreferenced object, so nothing is deleted while a loss is unprocessed.
+  if (!state.is_in_grace_period() && process_worklist(state, lists.lost_objects, recover_object)) {
+    process_worklist(state, lists.finished_components, release_holds);
+    process_worklist(state, lists.released_objects, release_object);
+  }
+  process_worklist(state, lists.unsecured_objects, secure_object);
+}
+
+void review_inputs(State& state, const Job& job, TaskIndex task) {
+  for (const ObjectIndex input : job.get_inputs(task)) {
+    if (!job.objects[input].is_available) state.worklists.lost_objects.push_back(job.get_key(input));
+  }
+}
+
+void review_all_objects(State& state) {
+  for (const Job* job : state.list_live_jobs()) {
+    for (TaskIndex task = 0; task < job->tasks.size(); ++task) {
+      const TaskRow& row = job->get_row(task);
+      if (row.committed_attempt == 0 && row.state != TaskState::kFailed) continue;
+      for (const ObjectIndex output : job->get_outputs(task)) {
+        const Object& entry = job->objects[output];
+        const Key key = job->get_key(output);
+        if (!entry.is_available && (entry.is_needed() || row.is_stale)) state.worklists.lost_objects.push_back(key);
+        if (entry.reference_count == 0 && row.state == TaskState::kPending) {
+          state.worklists.released_objects.push_back(key);
+        }
+      }
+    }
+  }
+}
+
+void expire_missing_objects(State& state) {
+  restart_unreachable_waits(state);
+  record_missing_waits(state);
+  std::vector<Key> expired_keys;
+  for (const auto& [key, deadline] : state.missing_objects) {
+    if (deadline <= state.now) expired_keys.push_back(key);
+  }
+  for (const Key key : expired_keys) {
+    Job* job = state.find_live_job(get_job_id(key));
+    const ObjectIndex object = get_index(key);
+    if (job == nullptr || !job->is_lost(object)) {
+      state.missing_objects.erase(key);
+    } else {
+      abandon_object(state, *job, object,
+                     job->is_upload(job->graph->get_producer(object))
+                         ? "has replica_count=0 and was uploaded by the submitter"
+                         : "has replica_count=0 and its producer has rerun=never");
+    }
+  }
+}
+
+bool is_rerun_unneeded(const Job& job, TaskIndex task) {
+  const TaskRow& row = job.get_row(task);
+  return row.has_committed() && !row.is_stale &&
+         std::ranges::none_of(job.get_outputs(task), [&](ObjectIndex output) { return job.is_lost(output); });
+}
+
+void cancel_unneeded_rerun(State& state, Job& job, TaskIndex task) {
+  if (job.get_row(task).state > TaskState::kAssigned) return;
+  for (std::vector<TaskIndex> stack = {task}; !stack.empty();) {
+    const TaskIndex next = stack.back();
+    stack.pop_back();
+    const TaskState task_state = job.get_row(next).state;
+    if (task_state > TaskState::kAssigned || !is_rerun_unneeded(job, next)) continue;
+    if (task_state == TaskState::kAssigned) {
+      // A consumer that an unprocessed loss reopens may still need it.
+      if (!state.may_have_unprocessed_loss()) revoke_attempt(state, job, next);
+      continue;
+    }
+    set_task_state(state, job, next, TaskState::kDone);
+    for (const ObjectIndex input : job.get_inputs(next)) stack.push_back(job.graph->get_producer(input));
+  }
+}
+
+void discard_unsaved_outputs(State& state, Job& job, TaskIndex task) {
+  for (const ObjectIndex output : job.get_outputs(task)) delete_all_replicas(state, job, output);
+  std::vector<ObjectRow> outputs = copy_output_rows(job, task);
+  for (ObjectRow& output : outputs) output.attempt = 0;
+  TaskRow row = job.get_row(task);
+  row.state = TaskState::kPending;
+  row.committed_attempt = 0;
+  update_task(state, job, task, row, outputs);
+  review_inputs(state, job, task);
+  add_job_event(state, job, "attempt_failed", task,
+                fmt::format("the outputs of attempt {} were dropped before they had two copies", row.attempt_count));
+}
+
+void fail_task(State& state, Job& job, TaskIndex task, TaskRow row, const std::string& cause) {
+  row.state = TaskState::kFailed;
+  row.is_revoked = false;
+  update_task(state, job, task, row);
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    state.worklists.lost_objects.push_back(job.get_key(output));
+  }
+  if (cause.empty()) return;
+  add_job_error(state, job, fmt::format("task {} failed: {}", job.graph->get_task_name(task), cause));
+  add_job_event(state, job, "task_failed", task, cause);
+}
+
+}  // namespace handoff

@@ -1,0 +1,36 @@
+// The object directory: which worker holds which replica in which state, indexed in both directions.
+#pragma once
+
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+// Lists a complete replica. Requires that `worker` has none of `object`.
+void add_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt, bool is_durable);
+// Requires a listed replica, and a new state other than kAbsent and kIncoming.
+void set_replica_state(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, ReplicaState replica_state);
+// Tells the worker to sync and verify its cache copy.
+void promote_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker);
+// Deletes the cache copy in favour of the same bytes, which `attempt` has just saved on that worker.
+void replace_cache_copy(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt);
+void request_verification(State& state, WorkerEntry& holder, Key key);
+
+// Tells `worker` to download `object` from `source`, which may be kClientSource, or moves its download there.
+void start_download(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, WorkerIndex source,
+                    bool is_durable);
+// Leaves the download without a source, and likewise those that it relays to, which would otherwise wait forever.
+void interrupt_download(State& state, WorkerEntry& worker, Key key);
+
+// Unlists a replica that the worker no longer has or cannot offer. Attempts that wait for it are retracted.
+void forget_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker);
+// Like forget_replica, and tells the worker to delete it.
+void delete_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker);
+void delete_all_replicas(State& state, Job& job, ObjectIndex object);
+void delete_incomplete_replicas(State& state, Job& job, ObjectIndex object);
+// Unlists every replica of a job that is ending. Leaves the job's own tables as they are.
+void forget_job_replicas(State& state, const Job& job);
+
+// The replicas of a silent worker stay listed, and make no object available.
+void set_silent(State& state, WorkerEntry& worker, bool is_silent);
+
+}  // namespace handoff

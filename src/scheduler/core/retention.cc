@@ -1,0 +1,268 @@
+#include "scheduler/core/retention.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "scheduler/core/replicas.h"
+
+namespace handoff {
+namespace {
+
+uint32_t get_required_copy_count(const Job& job, ObjectIndex object) { return job.needs_two_copies(object) ? 2 : 1; }
+
+// Counts the durable replicas on safe holders other than `excluded`, up to two.
+uint32_t count_safe_copies(const State& state, const Job& job, ObjectIndex object, WorkerIndex excluded = kNone) {
+  uint32_t count = 0;
+  for (const WorkerIndex index : job.objects[object].holders) {
+    const WorkerEntry& holder = state.get_worker(index);
+    if (index != excluded && state.is_safe_holder(holder) &&
+        holder.get_replica_state(job.get_key(object)) == ReplicaState::kDurable && ++count == 2) {
+      break;
+    }
+  }
+  return count;
+}
+
+// Whether no safe holder other than the present one could take a durable copy.
+bool lacks_second_holder(const State& state, const Job& job, ObjectIndex object) {
+  return std::ranges::none_of(state.live_workers, [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.get_worker(index);
+    return worker.keeps_replicas() && worker.health.exclusion != Exclusion::kFailingDownloads &&
+           worker.get_replica_state(job.get_key(object)) != ReplicaState::kDurable &&
+           (worker.session == SessionState::kAwaited || worker.configured_capacity_bytes >= job.get_size(object));
+  });
+}
+
+// Remaking an output of a nondeterministic task can restart the rollback that needs it, without end.
+bool is_pinned_for_rollback(const Job& job, ObjectIndex object) {
+  return job.counts.open_stale_task_count > 0 && job.tasks[job.graph->get_producer(object)].rollback_count > 1;
+}
+
+// A later step of a rollback may need the output of a rerun. Remaking it could change its producer's other outputs
+// again, and so restart the rollback without end.
+bool is_retained_for_rollback(State& state, const Job& job, ObjectIndex object) {
+  if (job.counts.open_stale_task_count == 0 || job.get_row(job.graph->get_producer(object)).rerun_count == 0)
+    return false;
+  if (is_pinned_for_rollback(job, object)) return true;
+  absl::flat_hash_set<TaskIndex> visited_tasks;
+  for (std::vector<ObjectIndex> stack = {object}; !stack.empty();) {
+    const ObjectIndex next = stack.back();
+    stack.pop_back();
+    for (const TaskIndex consumer : job.graph->get_consumers(next)) {
+      ++state.metrics.lookup_count;
+      if (!job.get_row(consumer).has_committed() || !visited_tasks.insert(consumer).second) continue;
+      if (!job.is_current(consumer)) return true;
+      std::ranges::copy(job.get_outputs(consumer), std::back_inserter(stack));
+    }
+  }
+  return false;
+}
+
+bool has_copy_on_machine(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
+  return worker.machine_id != 0 && std::ranges::any_of(job.objects[object].holders, [&](WorkerIndex index) {
+           const WorkerEntry& holder = state.get_worker(index);
+           return holder.machine_id == worker.machine_id && holder.keeps_replicas() &&
+                  holder.get_replica_state(job.get_key(object)) == ReplicaState::kDurable;
+         });
+}
+
+// Whether a durable copy on `worker` would share its machine with another, although the cluster has a second machine.
+bool shares_machine_needlessly(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
+  return has_copy_on_machine(state, job, object, worker) &&
+         std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
+           const WorkerEntry& other = state.get_worker(index);
+           return other.machine_id != worker.machine_id && state.is_usable(other) &&
+                  other.get_free_bytes() >= job.get_size(object);
+         });
+}
+
+}  // namespace
+
+bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
+  const Key key = job.get_key(object);
+  const Replica& replica = worker.replicas.at(key);
+  const Object& entry = job.objects[object];
+  if (replica.upload_count > 0 || worker.input_user_counts.contains(key) || state.is_in_grace_period()) return false;
+  if (!replica.is_present()) return true;
+  if (entry.reference_count == 0) {
+    if (state.may_have_unprocessed_loss()) return false;
+    if (!is_pinned_for_rollback(job, object) && (entry.hold_count == 0 || !job.needs_two_copies(object))) return true;
+  }
+  const uint32_t safe_count = count_safe_copies(state, job, object, worker.index);
+  if (safe_count >= get_required_copy_count(job, object)) return true;
+  return safe_count == 1 && worker.record.is_draining() && lacks_second_holder(state, job, object);
+}
+
+bool has_required_copies(const State& state, const Job& job, ObjectIndex object) {
+  const uint32_t safe_count = count_safe_copies(state, job, object);
+  return safe_count >= get_required_copy_count(job, object) ||
+         (safe_count == 1 && lacks_second_holder(state, job, object));
+}
+
+void collect_garbage(State& state, Job& job, ObjectIndex object) {
+  constexpr size_t kHeldCopyCount = 2;
+  const Object& entry = job.objects[object];
+  if (entry.reference_count > 0) return;
+  const bool is_retained = is_retained_for_rollback(state, job, object);
+  if (entry.hold_count == 0 && !is_retained) return delete_all_replicas(state, job, object);
+  if (entry.holders.size() == 1)
+    state.get_worker(entry.holders[0]).replicas.at(job.get_key(object)).is_only_copy = false;
+  if (is_retained) {
+    state.worklists.retained_objects.insert(job.get_key(object));
+    return;
+  }
+  for (size_t index = entry.holders.size(); index-- > 0 && entry.present_count > kHeldCopyCount;) {
+    WorkerEntry& worker = state.get_worker(entry.holders[index]);
+    if (count_safe_copies(state, job, object, worker.index) > 0 && can_drop_replica(state, job, object, worker)) {
+      delete_replica(state, job, object, worker);
+    }
+  }
+}
+
+void review_retained_objects(State& state) {
+  absl::erase_if(state.worklists.retained_objects, [&](Key key) {
+    const Job* job = state.find_live_job(get_job_id(key));
+    if (job != nullptr && is_retained_for_rollback(state, *job, get_index(key))) return false;
+    state.worklists.released_objects.push_back(key);
+    return true;
+  });
+}
+
+bool make_space(State& state, WorkerEntry& worker, uint64_t bytes, std::span<const Key> kept_keys) {
+  if (worker.used_bytes + bytes <= worker.capacity_bytes) return true;
+  std::vector<Key> keys;
+  uint64_t droppable_bytes = 0;
+  state.metrics.lookup_count += worker.replicas.size() / 8;
+  for (const auto& [key, replica] : worker.replicas) {
+    if (replica.is_only_copy || std::ranges::binary_search(kept_keys, key)) continue;
+    const Download* download = worker.find_download(key);
+    if (download != nullptr && download->source != kNone) continue;
+    if (!can_drop_replica(state, state.get_job(key), get_index(key), worker)) continue;
+    keys.push_back(key);
+    droppable_bytes += replica.size_bytes;
+  }
+  if (worker.used_bytes - droppable_bytes + bytes > worker.capacity_bytes) return false;
+  std::ranges::sort(keys);
+  for (const Key key : keys) {
+    if (worker.used_bytes + bytes <= worker.capacity_bytes) break;
+    delete_replica(state, state.get_job(key), get_index(key), worker);
+    ++state.metrics.eviction_count;
+  }
+  return true;
+}
+
+bool can_download(const State& state, Key key, const WorkerEntry& worker, const WorkerEntry& source) {
+  if (!state.is_source(source) || source.is_silent) return false;
+  // After a failure, another source is tried at once and the same one after a pause.
+  if (const auto failure = worker.health.failed_sources.find(source.index);
+      failure != worker.health.failed_sources.end() &&
+      state.now < failure->second.last_at + state.options.lease_us / 20) {
+    return false;
+  }
+  for (WorkerIndex relay = source.index; relay != kNone && relay != kClientSource && relay != worker.index;) {
+    const WorkerEntry& holder = state.get_worker(relay);
+    const Download* download = holder.find_download(key);
+    if (download == nullptr) return holder.replicas.contains(key);
+    relay = download->source;
+  }
+  return false;
+}
+
+WorkerEntry* choose_source(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
+  const auto get_order = [&](const WorkerEntry& holder) {
+    return std::pair(worker.health.failed_sources.contains(holder.index), holder.outgoing.active_bytes);
+  };
+  WorkerEntry* best = nullptr;
+  for (const WorkerIndex index : job.objects[object].holders) {
+    WorkerEntry& holder = state.get_worker(index);
+    if ((best == nullptr || get_order(holder) < get_order(*best)) && holder.has_present_replica(job.get_key(object)) &&
+        can_download(state, job.get_key(object), worker, holder)) {
+      best = &holder;
+    }
+  }
+  return best;
+}
+
+WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object) {
+  constexpr size_t kSampleCount = 8;
+  const Key key = job.get_key(object);
+  const uint64_t size_bytes = job.get_size(object);
+  const WorkerIndex suggested = state.suggest_copy_target(key);
+  using Order = std::tuple<bool, bool, TimeUs, bool, uint64_t>;
+  std::vector<std::pair<Order, WorkerIndex>> candidates;
+  size_t ideal_count = 0;
+  const auto add_candidate = [&](const WorkerEntry& worker) {
+    if (!state.is_usable(worker) || worker.replicas.contains(key) || worker.capacity_bytes < size_bytes) return;
+    const bool shares_machine = has_copy_on_machine(state, job, object, worker);
+    const bool is_full = worker.get_free_bytes() < size_bytes;
+    const TimeUs avoided_until = std::max(worker.health.push_failed_until, state.now);
+    ideal_count += !is_full && avoided_until == state.now && !shares_machine ? 1 : 0;
+    candidates.emplace_back(Order(is_full, shares_machine, avoided_until, worker.index != suggested,
+                                  ~(worker.get_free_bytes() / (1 + worker.incoming.transfer_count))),
+                            worker.index);
+  };
+  if (suggested < state.workers.size()) add_candidate(state.get_worker(suggested));
+  const size_t worker_count = state.live_workers.size();
+  const size_t start = mix_bits(++state.target_choice_count) >> 1;
+  for (size_t step = 0; step < worker_count && ideal_count < kSampleCount; ++step, ++state.metrics.lookup_count) {
+    add_candidate(state.get_worker(state.live_workers[(start + step) % worker_count]));
+  }
+  std::ranges::sort(candidates);
+  for (const auto& [order, index] : candidates | std::views::take(4 * kSampleCount)) {
+    if (make_space(state, state.get_worker(index), size_bytes)) return &state.get_worker(index);
+  }
+  return nullptr;
+}
+
+bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex excluded) {
+  const Key key = job.get_key(object);
+  WorkerEntry* target = nullptr;
+  WorkerEntry* neighbour = nullptr;  // It has a cache copy, on a machine that has a durable one.
+  for (const WorkerIndex index : job.objects[object].holders) {
+    WorkerEntry& holder = state.get_worker(index);
+    const ReplicaState replica_state = holder.get_replica_state(key);
+    if (index == excluded || replica_state == ReplicaState::kDurable || !state.is_safe_holder(holder)) continue;
+    if (replica_state == ReplicaState::kSyncing) return true;
+    if (shares_machine_needlessly(state, job, object, holder)) {
+      if (replica_state == ReplicaState::kCache) neighbour = &holder;
+    } else if (replica_state == ReplicaState::kCache) {
+      promote_replica(state, job, object, holder);
+      return true;
+    } else if (target == nullptr || holder.downloads.at(key).source != kNone) {
+      target = &holder;
+    }
+  }
+  if (target != nullptr && target->downloads.at(key).source != kNone) return true;
+  if (target == nullptr) target = choose_copy_target(state, job, object);
+  if (target == nullptr && neighbour != nullptr) promote_replica(state, job, object, *neighbour);
+  if (target == nullptr) return neighbour != nullptr;
+  WorkerEntry* source = choose_source(state, job, object, *target);
+  if (source == nullptr) return false;
+  if (source->is_window_open(source->outgoing)) {
+    start_download(state, job, object, *target, source->index, true);
+  } else {
+    source->waiting_copies.push_back(key);
+  }
+  return true;
+}
+
+void secure_object(State& state, Job& job, ObjectIndex object) {
+  const Object& entry = job.objects[object];
+  if (entry.present_count == 0 || (job.can_remake(object) ? entry.reference_count == 0 : !entry.is_needed())) return;
+  // An object that cannot be remade does not wait for a holder that has stopped responding.
+  uint32_t copy_count = 0;
+  for (const WorkerIndex index : entry.holders) {
+    const WorkerEntry& holder = state.get_worker(index);
+    const bool is_counted =
+        holder.keeps_replicas() && (job.can_remake(object) ? !holder.is_silent : state.is_responsive(holder));
+    if (is_counted && holder.get_replica_state(job.get_key(object)) == ReplicaState::kDurable &&
+        ++copy_count == get_required_copy_count(job, object)) {
+      return;
+    }
+  }
+  // The holder of a durable copy may still report it.
+  const bool must_wait = state.is_in_grace_period() &&
+                         (job.can_remake(object) || state.now < state.started_at + state.options.lease_us / 3);
+  if (must_wait || !add_durable_copy(state, job, object)) state.worklists.copy_retries.insert(job.get_key(object));
+}
+
+}  // namespace handoff

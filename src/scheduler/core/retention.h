@@ -1,0 +1,34 @@
+// Promise 3: which replicas may go, and which durable copies an object must have.
+#pragma once
+
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+// The one rule for deleting a replica of an object that is not garbage. Drains and every eviction ask it.
+bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
+// Whether the object has its durable copies, or as many as the workers can give it.
+bool has_required_copies(const State& state, const Job& job, ObjectIndex object);
+
+// Deletes the replicas of `object` if nothing needs it, and all but two if only reruns may.
+void collect_garbage(State& state, Job& job, ObjectIndex object);
+// Has the objects that were kept for a rollback collected, unless it still needs them.
+void review_retained_objects(State& state);
+// Evicts replicas, except those of the sorted `kept_keys`, until `bytes` are free. Evicts none if that is impossible.
+bool make_space(State& state, WorkerEntry& worker, uint64_t bytes, std::span<const Key> kept_keys = {});
+
+// Whether `worker` may download `object` from `source` now. A relay needs a path to a complete replica.
+bool can_download(const State& state, Key key, const WorkerEntry& worker, const WorkerEntry& source);
+// Returns the least busy worker with a complete replica from which `worker` may download, or null.
+WorkerEntry* choose_source(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
+// Returns a worker without a replica of `object` that has the space for one, if need be after evictions, or null.
+// It prefers a machine that has no durable copy.
+WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object);
+
+// Works towards one more durable copy, on a worker other than `excluded`: promotes a cache copy, or starts a download.
+// Returns whether that is under way.
+bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex excluded = kNone);
+// Orders the durable copies that `object` lacks.
+void secure_object(State& state, Job& job, ObjectIndex object);
+
+}  // namespace handoff

@@ -1,0 +1,401 @@
+#include "scheduler/core/sessions.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/units.h"
+#include "scheduler/core/admission.h"
+#include "scheduler/core/attempts.h"
+#include "scheduler/core/booking.h"
+#include "scheduler/core/health.h"
+#include "scheduler/core/journal.h"
+#include "scheduler/core/recovery.h"
+#include "scheduler/core/replicas.h"
+#include "scheduler/core/uploads.h"
+
+namespace handoff {
+namespace {
+
+// The margin covers clock drift and the time that a worker needs to freeze its tasks.
+TimeUs get_loss_timeout(TimeUs lease_us) { return lease_us + lease_us / 5; }
+
+void set_session(State& state, WorkerEntry& worker, SessionState session) {
+  const SessionState previous = std::exchange(worker.session, session);
+  if (previous == SessionState::kLost && worker.is_live()) state.live_workers.push_back(worker.index);
+  if (previous != SessionState::kLost && !worker.is_live()) std::erase(state.live_workers, worker.index);
+  if (session == SessionState::kAwaited) ++state.awaited_worker_count;
+  if (previous == SessionState::kAwaited && --state.awaited_worker_count == 0) review_all_objects(state);
+  state.notify_change({Change::kWorkerChanged, 0, worker.index});
+}
+
+// Returns what the worker has seen and this journal lacks, if anything.
+std::optional<std::string> find_outdated_evidence(const State& state, const pb::Hello& hello) {
+  if (hello.cluster_id() == 0) return std::nullopt;
+  const auto known = state.workers_by_id.find(hello.worker_id());
+  if (known == state.workers_by_id.end()) return "a session with this cluster that this journal does not have";
+  // Records that were added since the restart that followed its last session do not cover what it saw before.
+  const uint64_t max_position = state.get_worker(known->second).record.max_journal_position();
+  const uint64_t position = max_position != 0 ? max_position : state.outbox.get_position();
+  if (hello.journal_position() > position) {
+    return fmt::format("journal_position={} where this journal ended at {}", hello.journal_position(), position);
+  }
+  for (const pb::JobToken& job_token : hello.job_tokens()) {
+    if (state.has_other_token(job_token)) return fmt::format("another job {} than this journal", job_token.job());
+  }
+  return std::nullopt;
+}
+
+// Returns whether `hello` may start a session, and refuses it otherwise.
+bool check_hello(State& state, ConnectionId connection, const pb::Hello& hello) {
+  const bool is_foreign = hello.cluster_id() != 0 && hello.cluster_id() != state.cluster.cluster_id();
+  const bool is_newly_foreign = is_foreign && state.foreign_worker_ids.insert(hello.worker_id()).second;
+  const auto refuse = [&](const std::string& message, bool is_permanent) {
+    if (is_permanent || is_newly_foreign) state.log_line(message);
+    state.outbox.add_refusal(connection, message, is_permanent);
+    return false;
+  };
+  if (hello.protocol_version() != kProtocolVersion) {
+    return refuse(fmt::format("worker {} has protocol_version={}, and the scheduler has {}", hello.name(),
+                              hello.protocol_version(), kProtocolVersion),
+                  true);
+  }
+  if (is_foreign) {
+    return refuse(fmt::format("worker {} belongs to cluster_id={:016x}, and this scheduler's journal has "
+                              "cluster_id={:016x}. The worker's data is untouched. Start the scheduler with the "
+                              "original --state-directory, or discard the worker's data with `handoff worker --reset`",
+                              hello.name(), hello.cluster_id(), state.cluster.cluster_id()),
+                  false);
+  }
+  if (const std::optional<std::string> evidence = find_outdated_evidence(state, hello)) {
+    commit_record(state, [&](pb::JournalRecord& record) {
+      (*record.mutable_cluster() = state.cluster)
+          .set_outdated_error(fmt::format(
+              "worker {} has seen {}, so --state-directory is an outdated copy. Nothing was deleted. Start the "
+              "scheduler with the current state directory, or start it with an empty one and each worker with "
+              "--reset",
+              hello.name(), *evidence));
+    });
+    state.outbox.get_effects().fatal_error = state.cluster.outdated_error();
+    return false;
+  }
+  const auto known = state.workers_by_id.find(hello.worker_id());
+  if (known == state.workers_by_id.end()) return true;
+  // A delayed Hello must not replace a newer session.
+  WorkerEntry& worker = state.get_worker(known->second);
+  const bool is_restarted = worker.record.incarnation() != hello.incarnation();
+  if (is_restarted ? worker.connection != 0 && state.is_responsive(worker)
+                   : hello.sent_at_us() < worker.last_heartbeat.sent_at_us()) {
+    return refuse(fmt::format("worker {} has another session for the same directory", hello.name()), false);
+  }
+  // With another lock_id, nothing shows that the attempts of the previous incarnation have stopped.
+  const auto lease_us = static_cast<TimeUs>(state.cluster.lease_us());
+  if (is_restarted && worker.record.lock_id() != hello.lock_id() && !worker.attempts.empty() &&
+      state.now - worker.last_heard_at <= get_loss_timeout(lease_us)) {
+    worker.no_loss_before = state.now + lease_us;
+    return refuse(fmt::format("an earlier process of worker {} may still run tasks on another copy of its directory; "
+                              "its lease must expire first",
+                              hello.name()),
+                  false);
+  }
+  return true;
+}
+
+WorkerEntry& find_or_add_worker(State& state, uint64_t worker_id) {
+  if (!state.workers_by_id.contains(worker_id)) {
+    commit_record(state, [&](pb::JournalRecord& record) {
+      record.mutable_worker()->set_index(state.workers.size());
+      record.mutable_worker()->set_worker_id(worker_id);
+      record.mutable_worker()->set_is_live(true);
+    });
+  }
+  return state.get_worker(state.workers_by_id.at(worker_id));
+}
+
+// Ends the attempts that the worker does not have. The remaining ones are resumed.
+void reconcile_attempts(State& state, WorkerEntry& worker, const pb::Hello& hello, bool is_restarted,
+                        pb::Welcome* welcome) {
+  absl::flat_hash_set<AttemptId> reported_ids;
+  for (const pb::AttemptId& id : hello.attempts()) reported_ids.insert(from_proto(id));
+  for (const Key key : worker.list_attempts()) {
+    const AttemptId id = {get_job_id(key), get_index(key),
+                          state.get_job(key).journaled.tasks[get_index(key)].attempt_count};
+    if (is_restarted) {
+      lose_attempt(state, worker, key, true);
+    } else if (reported_ids.contains(id)) {
+      to_proto(id, welcome->add_resumed_attempts());
+    } else {
+      withdraw_attempt(state, worker, key);
+    }
+  }
+}
+
+// Adopts the reported replicas that are valid, and forgets the listed ones that were not reported. An unneeded replica
+// is deleted only at the end of the turn, because a later event of the turn may report a loss that needs it.
+void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hello, pb::Welcome* welcome) {
+  absl::flat_hash_set<ObjectId> reported_ids;
+  for (const pb::InventoryEntry& entry : hello.replicas()) reported_ids.insert(from_proto(entry.id()));
+  for (const Key key : worker.list_replicas()) {
+    if (reported_ids.contains({get_job_id(key), get_index(key), worker.replicas.at(key).attempt})) continue;
+    forget_replica(state, state.get_job(key), get_index(key), worker);
+  }
+  for (const pb::InventoryEntry& entry : hello.replicas()) {
+    const ObjectId id = from_proto(entry.id());
+    Job* job = state.find_live_job(id.job);
+    if (job == nullptr || id.object >= job->objects.size()) continue;
+    const Key key = make_key(id.job, id.object);
+    const TaskIndex producer = job->graph->get_producer(id.object);
+    const ObjectRow& row = job->get_object_row(id.object);
+    const ObjectContent content = from_proto(entry.content());
+    bool is_kept =
+        worker.attempts.contains(make_key(id.job, producer)) && job->get_row(producer).attempt_count == id.attempt;
+    if (const Replica* listed = worker.find_replica(key)) {
+      if (listed->attempt == id.attempt) {
+        is_kept = true;
+        set_replica_state(state, *job, id.object, worker,
+                          entry.is_cache() ? ReplicaState::kCache : ReplicaState::kDurable);
+      }
+    } else if (!is_kept && row.attempt != 0 && row.size_bytes == content.size_bytes &&
+               row.checksum == content.checksum) {
+      is_kept = true;
+      add_replica(state, *job, id.object, worker, id.attempt, !entry.is_cache());
+      cancel_push(state, *job, id.object);
+      cancel_unneeded_rerun(state, *job, producer);
+      state.worklists.released_objects.push_back(key);
+    }
+    if (is_kept && (entry.is_cache() || !job->can_rerun(producer))) state.worklists.unsecured_objects.push_back(key);
+    if (is_kept) *welcome->add_kept_replicas() = entry.id();
+  }
+}
+
+// When the scheduler stalled, or most workers are silent at once, the scheduler's side is the likely cause.
+void extend_loss_deadline(State& state) {
+  const TimeUs lease_us = state.options.lease_us;
+  const size_t silent_count = std::ranges::count_if(state.live_workers, [&](WorkerIndex index) {
+    return state.now - state.get_worker(index).last_heard_at > lease_us / 2;
+  });
+  const bool was_mass_silence = std::exchange(state.is_mass_silence, 2 * silent_count > state.live_workers.size());
+  if (state.was_paused() || silent_count == state.live_workers.size() || (state.is_mass_silence && !was_mass_silence)) {
+    state.no_loss_before = std::max(state.no_loss_before, state.now + get_loss_timeout(lease_us));
+  }
+}
+
+// A worker that stops responding gets no work after a third of a lease, and then what cannot be remade gets another
+// copy. After 0.7 leases its outputs are recomputed, and after 1.2 leases its attempts are.
+void check_silence(State& state, WorkerEntry& worker) {
+  const TimeUs silence_us = state.now - worker.last_heard_at;
+  if (state.is_responsive(worker)) return;
+  if (std::exchange(worker.secured_for_silence_at, state.now) < worker.last_heard_at) {
+    state.notify_change({Change::kWorkerChanged, 0, worker.index});
+    for (const Key key : worker.list_replicas()) {
+      if (!state.get_job(key).can_remake(get_index(key))) state.worklists.unsecured_objects.push_back(key);
+    }
+  }
+  // A Welcome waits for the journal, and a slow journal is not the worker's fault.
+  const TimeUs lease_us = std::max(state.options.lease_us, worker.is_ready_pending ? kWelcomeTimeoutUs : 0);
+  if (state.now <= std::max(state.no_loss_before, worker.no_loss_before)) return;
+  if (silence_us > get_loss_timeout(lease_us)) {
+    state.log_line(fmt::format("worker {} is lost: silent for {}", worker.get_name(), format_duration(silence_us)));
+    remove_worker(state, worker, false);
+  } else if (silence_us > lease_us * 7 / 10 && !worker.is_ready_pending) {
+    set_silent(state, worker, true);
+  }
+}
+
+}  // namespace
+
+void restore_sessions(State& state) {
+  for (const auto& worker : state.workers) {
+    if (worker->record.max_journal_position() == 0) {
+      update_worker_record(state, *worker, [&](pb::WorkerRecord& record) {
+        record.set_max_journal_position(state.outbox.get_position());
+      });
+    }
+    worker->last_heard_at = state.now;
+    if (worker->record.is_live()) set_session(state, *worker, SessionState::kAwaited);
+  }
+  state.no_loss_before = state.now + get_loss_timeout(static_cast<TimeUs>(state.cluster.lease_us()));
+  state.no_submit_before = state.no_loss_before;
+  for (Job* job : state.list_live_jobs()) {
+    for (TaskIndex task = 0; task < job->tasks.size(); ++task) {
+      const TaskRow& row = job->get_row(task);
+      if (row.state != TaskState::kAssigned) continue;
+      register_attempt(state, *job, task, state.get_worker(row.worker),
+                       estimate_max_disk_bytes(*job, task).value_or(0));
+    }
+  }
+  if (!state.is_in_grace_period()) review_all_objects(state);
+}
+
+void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello) {
+  if (!check_hello(state, connection, hello)) return;
+  WorkerEntry& worker = find_or_add_worker(state, hello.worker_id());
+  disconnect_worker(state, worker);
+  const bool is_restarted = worker.record.incarnation() != hello.incarnation();
+  if (is_restarted) {
+    worker.drain_deadline = 0;
+    worker.incoming.finished_bytes = worker.outgoing.finished_bytes = 0;
+    worker.last_heartbeat = {};
+  }
+  update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
+    record.set_incarnation(hello.incarnation());
+    record.set_lock_id(hello.lock_id());
+    record.set_max_journal_position(0);
+    record.set_name(hello.name());
+    record.set_session_epoch(record.session_epoch() + 1);
+    record.set_is_live(true);
+    record.set_is_draining(record.is_draining() && !is_restarted);
+    record.set_is_drained(false);
+  });
+  worker.is_ready_pending = true;
+  worker.data_address = hello.data_address();
+  worker.machine_id = hello.machine_id();
+  worker.cpus = hello.cpus();
+  worker.memory_bytes = hello.memory_bytes();
+  worker.resources.clear();
+  for (const pb::ResourceCount& resource : hello.resources()) worker.resources[resource.name()] = resource.count();
+  worker.configured_capacity_bytes = worker.capacity_bytes = hello.disk_limit_bytes();
+  worker.last_heard_at = state.now;
+  worker.last_heartbeat.set_sent_at_us(hello.sent_at_us());
+  forget_transfer_failures(worker);
+
+  pb::Welcome welcome;
+  welcome.set_cluster_id(state.cluster.cluster_id());
+  welcome.set_lease_us(state.options.lease_us);
+  welcome.set_heartbeat_interval_us(state.options.lease_us / 10);
+  for (const Job* job : state.list_live_jobs()) welcome.add_live_jobs(job->get_id());
+  reconcile_attempts(state, worker, hello, is_restarted, &welcome);
+  reconcile_replicas(state, worker, hello, &welcome);
+  set_silent(state, worker, false);
+  set_session(state, worker, SessionState::kConnecting);
+  worker.connection = connection;
+  state.workers_by_connection[connection] = worker.index;
+  *state.outbox.add_message(worker)->mutable_welcome() = std::move(welcome);
+  for (const Job* job : state.list_live_jobs()) state.outbox.add_job_token(worker, job->journaled);
+}
+
+void handle_ready(State& state, WorkerEntry& worker) {
+  if (worker.session != SessionState::kConnecting) return;
+  set_session(state, worker, SessionState::kActive);
+  worker.is_ready_pending = false;
+  worker.digest_due_at = state.now + state.options.digest_interval_us;
+  state.log_line(fmt::format("worker {} is active: address={} cpus={} disk_limit={} replica_count={}",
+                             worker.get_name(), worker.data_address, worker.cpus, format_size(worker.capacity_bytes),
+                             worker.replicas.size()));
+  for (const Key key : worker.list_attempts()) resume_attempt(state, state.get_job(key), get_index(key), worker);
+  measure_pool(state);
+}
+
+void record_contact(State& state, WorkerEntry& worker) {
+  if (!state.is_responsive(worker)) state.notify_change({Change::kWorkerChanged, 0, worker.index});
+  worker.last_heard_at = state.now;
+  set_silent(state, worker, false);
+}
+
+void handle_heartbeat(State& state, WorkerEntry& worker, const pb::Heartbeat& heartbeat) {
+  state.outbox.add_heartbeat_ack(worker, heartbeat.sent_at_us());
+  worker.last_heartbeat = heartbeat;
+  worker.peak_bytes_stored = std::max(worker.peak_bytes_stored, heartbeat.bytes_stored());
+  if (std::exchange(worker.capacity_bytes, heartbeat.disk_limit_bytes()) < heartbeat.disk_limit_bytes()) {
+    worker.configured_capacity_bytes = std::max(worker.configured_capacity_bytes, worker.capacity_bytes);
+    state.notify_load(worker);
+  }
+}
+
+void handle_digest_result(State& state, WorkerEntry& worker, const pb::DigestResult& result) {
+  if (!std::exchange(worker.is_digest_pending, false) || !worker.is_digest_comparable || result.matches()) return;
+  ++state.metrics.digest_mismatch_count;
+  state.log_line(
+      fmt::format("the replicas of worker {} differ from the directory; repeating the handshake", worker.get_name()));
+  disconnect_worker(state, worker);
+}
+
+void handle_replica_lost(State& state, WorkerEntry& worker, const pb::ReplicaLost& message) {
+  const ObjectId id = from_proto(message.id());
+  const Replica* replica = worker.find_replica(make_key(id.job, id.object));
+  worker.is_digest_comparable = false;
+  if (replica == nullptr || !replica->is_present() || replica->attempt != id.attempt) return;
+  Job& job = *state.find_live_job(id.job);
+  state.log_line(fmt::format("worker {} dropped its corrupt or missing replica of {} (job {})", worker.get_name(),
+                             job.graph->get_object_name(id.object), id.job));
+  forget_replica(state, job, id.object, worker);
+  // That explains the failed downloads from this worker.
+  for (const WorkerIndex index : state.live_workers) state.get_worker(index).health.failed_sources.erase(worker.index);
+}
+
+void disconnect_worker(State& state, WorkerEntry& worker) {
+  if (worker.connection == 0) return;
+  state.workers_by_connection.erase(worker.connection);
+  state.outbox.close_connection(worker);
+  set_session(state, worker, SessionState::kDisconnected);
+  worker.is_digest_pending = false;
+  for (const Key key : worker.list_downloads()) forget_replica(state, state.get_job(key), get_index(key), worker);
+  if (worker.syncing_count == 0) return;
+  for (const Key key : worker.list_replicas()) {
+    if (worker.get_replica_state(key) != ReplicaState::kSyncing) continue;
+    set_replica_state(state, state.get_job(key), get_index(key), worker, ReplicaState::kCache);
+    state.worklists.unsecured_objects.push_back(key);
+  }
+}
+
+void remove_worker(State& state, WorkerEntry& worker, bool is_drained) {
+  // The attempts of a worker that never reported may have been lost with the scheduler's own machine.
+  const bool counts_against_tasks = !is_drained && worker.session != SessionState::kAwaited;
+  disconnect_worker(state, worker);
+  set_session(state, worker, SessionState::kLost);
+  update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
+    record.set_is_live(false);
+    record.set_is_drained(is_drained);
+    record.set_loss_count(record.loss_count() + (is_drained ? 0 : 1));
+  });
+  if (!is_drained) {
+    ++state.metrics.lost_worker_count;
+    state.notify_change({Change::kWorkerLost, 0, worker.index});
+  }
+  for (const Key key : worker.list_attempts()) lose_attempt(state, worker, key, counts_against_tasks);
+  for (const Key key : worker.list_replicas()) forget_replica(state, state.get_job(key), get_index(key), worker);
+  worker.replicas.rehash(0);
+  worker.is_silent = false;
+  worker.last_heartbeat.set_bytes_stored(0);
+  forget_transfer_failures(worker);
+  worker.health.exclusion = Exclusion::kNone;
+  measure_pool(state);
+}
+
+void handle_worker_exited(State& state, const pb::WorkerExited& message) {
+  const auto known = state.workers_by_id.find(message.worker_id());
+  if (known == state.workers_by_id.end()) return;
+  WorkerEntry& worker = state.get_worker(known->second);
+  if (!worker.is_live() || worker.record.incarnation() != message.incarnation()) return;
+  state.log_line(fmt::format("worker {} is lost: its process has exited", worker.get_name()));
+  remove_worker(state, worker, false);
+}
+
+void check_sessions(State& state) {
+  extend_loss_deadline(state);
+  // Losing a worker takes time in proportion to its replicas, so a mass loss is spread over several ticks.
+  const WorkBudget budget(state.metrics, state.options, WorkBudget::kWorkerLoss);
+  for (const WorkerIndex index : std::vector(state.live_workers)) {
+    WorkerEntry& worker = state.get_worker(index);
+    if (!budget.is_spent()) check_silence(state, worker);
+    if (worker.health.exclusion != Exclusion::kNone && state.now >= worker.health.excluded_until) {
+      // The handshake of an unreachable worker lists its replicas again.
+      if (worker.is_unreachable()) {
+        disconnect_worker(state, worker);
+      } else {
+        end_exclusion(state, worker);
+      }
+    } else if (worker.can_serve() && state.now >= worker.digest_due_at) {
+      worker.digest_due_at = state.now + state.options.digest_interval_us;
+      if (std::exchange(worker.is_digest_pending, true)) continue;
+      worker.is_digest_comparable = true;
+      state.outbox.add_message(worker)->mutable_check_digest()->set_digest(worker.digest);
+    }
+  }
+  // Once the leases of the previous process have expired, the configured lease is the longest.
+  const auto lease_us = static_cast<uint64_t>(state.options.lease_us);
+  if (state.cluster.lease_us() != lease_us && state.now > state.no_loss_before) {
+    commit_record(
+        state, [&](pb::JournalRecord& record) { (*record.mutable_cluster() = state.cluster).set_lease_us(lease_us); });
+  }
+}
+
+}  // namespace handoff

@@ -1,0 +1,295 @@
+#include "scheduler/core/stall.h"
+
+#include "base/units.h"
+#include "scheduler/core/admission.h"
+#include "scheduler/core/attempts.h"
+#include "scheduler/core/booking.h"
+#include "scheduler/core/jobs.h"
+#include "scheduler/core/journal.h"
+#include "scheduler/core/replicas.h"
+#include "scheduler/core/retention.h"
+
+namespace handoff {
+namespace {
+
+// The policy may be about to act, as after a retraction.
+constexpr TimeUs kPolicyDelayUs = 40 * kMillisecond;
+// These bound the search beyond the first open task of the first job, which is the one that admission guarantees.
+constexpr size_t kMaxJobCount = 8;
+constexpr size_t kMaxTaskCount = 8;
+constexpr size_t kMaxWorkerCount = 4;
+
+bool is_cluster_idle(const State& state) {
+  return state.activity_count == 0 && !state.may_have_unprocessed_loss() && state.worklists.released_objects.empty() &&
+         state.worklists.unsecured_objects.empty();
+}
+
+TaskIndex get_front_task(const Job& job) { return job.plan->task_order[job.booking.front_rank]; }
+
+bool can_run_on(const State& state, const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  return state.is_usable(worker) && worker.can_fit(job.get_demand(task));
+}
+
+bool fits_any_worker(const State& state, const Job& job, TaskIndex task) {
+  return std::ranges::any_of(state.live_workers,
+                             [&](WorkerIndex index) { return can_run_on(state, job, task, state.get_worker(index)); });
+}
+
+uint64_t count_absent_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  uint64_t bytes = 0;
+  for (const ObjectIndex input : job.get_inputs(task)) {
+    if (!worker.replicas.contains(job.get_key(input))) bytes += job.get_size(input);
+  }
+  return bytes;
+}
+
+// Returns how long a stall must last to be final, or nothing while a worker or a collector may end it.
+std::optional<TimeUs> get_stall_timeout(const State& state) {
+  TimeUs timeout_us = state.options.lease_us / 2;
+  for (const WorkerIndex index : state.live_workers) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (worker.health.exclusion != Exclusion::kNone &&
+        worker.health.excluded_until > state.now + 4 * state.options.lease_us) {
+      // The other workers do not wait out a long exclusion, but no job fails during it.
+      timeout_us = std::numeric_limits<TimeUs>::max();
+      continue;
+    }
+    if (!state.is_source(worker) || worker.health.exclusion != Exclusion::kNone) return std::nullopt;
+    // Something else fills its file system, which may pass.
+    if (worker.capacity_bytes < worker.configured_capacity_bytes) {
+      timeout_us = std::max(timeout_us, 30 * state.options.lease_us);
+    }
+  }
+  const auto has_results = [](const auto& entry) { return !entry.second->collectable_results.empty(); };
+  const auto is_waiting = [&](const auto& entry) { return entry.second > state.now; };
+  if (std::ranges::any_of(state.live_jobs, has_results) || std::ranges::any_of(state.missing_objects, is_waiting)) {
+    return std::nullopt;
+  }
+  return timeout_us;
+}
+
+// Returns the jobs that wait for disk space or for the policy: those that admission lets go on come first, and then
+// those that hold the most.
+std::vector<Job*> list_stalled_jobs(State& state) {
+  std::vector<std::tuple<bool, int64_t, JobId>> order;
+  for (Job* job : state.list_live_jobs()) {
+    if (job->counts.open_task_count == 0 || job->is_stopped) continue;
+    const TaskIndex front = get_front_task(*job);
+    const bool can_go_on = job->tasks[front].is_ready && fits_any_worker(state, *job, front) &&
+                           is_admitted(state, *job, front, get_booked_bytes(*job, front));
+    order.emplace_back(!can_go_on, -job->booking.held_bytes, job->get_id());
+  }
+  std::ranges::sort(order);
+  std::vector<Job*> jobs;
+  for (const auto& [is_blocked, order_bytes, id] : order) jobs.push_back(state.live_jobs.at(id));
+  return jobs;
+}
+
+bool lacks_copy_target(State& state, Job& job, ObjectIndex object) {
+  const auto is_durable = [&](WorkerIndex holder) {
+    return state.get_worker(holder).get_replica_state(job.get_key(object)) == ReplicaState::kDurable;
+  };
+  return job.objects[object].is_needed() && !has_required_copies(state, job, object) &&
+         std::ranges::all_of(job.objects[object].holders, is_durable) &&
+         choose_copy_target(state, job, object) == nullptr;
+}
+
+// Whether the job's first open task lacks disk space, as opposed to a larger worker or its submitter.
+bool waits_for_space(State& state, Job& job) {
+  const TaskIndex front = get_front_task(job);
+  if (job.get_row(front).state == TaskState::kSaving) {
+    return std::ranges::any_of(job.get_outputs(front),
+                               [&](ObjectIndex output) { return lacks_copy_target(state, job, output); });
+  }
+  return job.tasks[front].is_ready && fits_any_worker(state, job, front);
+}
+
+void add_candidates(State& state, const Job& job, TaskIndex task) {
+  const uint64_t input_bytes = count_input_bytes(job, task);
+  std::vector<std::tuple<bool, int64_t, WorkerIndex>> order;
+  const WorkerEntry* largest = nullptr;
+  for (const WorkerIndex index : state.live_workers) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (!can_run_on(state, job, task, worker) || input_bytes + job.tasks[task].min_disk_bytes > worker.capacity_bytes) {
+      continue;
+    }
+    order.emplace_back(input_bytes + get_booked_bytes(job, task) > worker.capacity_bytes,
+                       worker.used_bytes + count_absent_bytes(job, task, worker) - worker.capacity_bytes, index);
+    if (largest == nullptr || worker.capacity_bytes > largest->capacity_bytes) largest = &worker;
+  }
+  std::ranges::sort(order);
+  for (const auto& [is_small, shortfall_bytes, index] : order | std::views::take(kMaxWorkerCount)) {
+    state.stall.candidates.emplace_back(job.get_key(task), index);
+  }
+  if (order.size() > kMaxWorkerCount) state.stall.candidates.emplace_back(job.get_key(task), largest->index);
+}
+
+// With `ignores_admission`, the estimates have said that no job can finish, and they may be wrong.
+void list_candidates(State& state, bool ignores_admission) {
+  std::vector<Job*> jobs = list_stalled_jobs(state);
+  std::erase_if(jobs, [](const Job* job) { return job->ready_task_count == 0; });
+  for (Job* job : jobs | std::views::take(kMaxJobCount)) {
+    const bool is_forced = ignores_admission && waits_for_space(state, *job);
+    size_t count = 0;
+    for (uint32_t rank = job->booking.front_rank; rank < job->tasks.size(); ++rank) {
+      const TaskIndex task = job->plan->task_order[rank];
+      if (!job->tasks[task].is_ready) continue;
+      if (is_forced || is_admitted(state, *job, task, get_booked_bytes(*job, task))) add_candidates(state, *job, task);
+      if (++count == std::min<size_t>(kMaxTaskCount, job->ready_task_count)) break;
+    }
+  }
+}
+
+// Starts durable downloads of the inputs that fit. Returns whether it started any.
+bool fetch_inputs(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
+  bool has_started = false;
+  for (const ObjectIndex input : job.get_inputs(task)) {
+    const ReplicaState replica_state = worker.get_replica_state(job.get_key(input));
+    if (replica_state > ReplicaState::kIncoming) continue;
+    if (replica_state == ReplicaState::kAbsent && job.get_size(input) > worker.get_free_bytes()) continue;
+    const WorkerEntry* source = choose_source(state, job, input, worker);
+    state.stall.has_waited |= source == nullptr;
+    if (source == nullptr) continue;
+    start_download(state, job, input, worker, source->index, true);
+    has_started = true;
+    if (!worker.is_window_open(worker.incoming)) break;
+  }
+  return has_started;
+}
+
+// Frees space on `worker` at once where it can, and otherwise starts to make its replicas redundant. Its copies of the
+// task's inputs become durable, so that other workers can drop theirs.
+void move_replicas(State& state, WorkerEntry& worker, std::span<const Key> input_keys, uint64_t needed_bytes) {
+  uint64_t moving_bytes = 0;
+  for (const Key key : worker.list_replicas()) {
+    Job& job = state.get_job(key);
+    if (std::ranges::binary_search(input_keys, key)) {
+      if (worker.get_replica_state(key) == ReplicaState::kCache) promote_replica(state, job, get_index(key), worker);
+    } else if (worker.get_free_bytes() + moving_bytes >= needed_bytes) {
+      continue;
+    } else if (can_drop_replica(state, job, get_index(key), worker)) {
+      delete_replica(state, job, get_index(key), worker);
+    } else if (add_durable_copy(state, job, get_index(key), worker.index)) {
+      moving_bytes += job.get_size(get_index(key));
+    }
+  }
+}
+
+// Takes one step towards running `task` on `worker`. Returns false if there is none. Every step moves an input to the
+// worker or another object away from it, so the steps end.
+bool advance_candidate(State& state, Job& job, TaskIndex task, WorkerEntry& worker, bool may_overcommit) {
+  if (!job.tasks[task].is_ready || !can_run_on(state, job, task, worker)) return false;
+  std::vector<Key> input_keys;
+  for (const ObjectIndex input : job.get_inputs(task)) input_keys.push_back(job.get_key(input));
+  std::ranges::sort(input_keys);
+  const uint64_t absent_bytes = count_absent_bytes(job, task, worker);
+  uint64_t reserved_bytes = get_reservation_bytes(job, task, worker);
+  if (!make_space(state, worker, absent_bytes + reserved_bytes, input_keys)) {
+    state.stall.is_making_space = true;
+    move_replicas(state, worker, input_keys, absent_bytes + reserved_bytes);
+    if (state.activity_count > 0 || fetch_inputs(state, job, task, worker)) return true;
+    // A reservation is an estimate with a margin, so the task gets what there is.
+    const uint64_t min_bytes = job.tasks[task].min_disk_bytes + get_sandbox_input_bytes(job, task);
+    reserved_bytes = worker.get_free_bytes();
+    if (!may_overcommit || worker.used_bytes > worker.capacity_bytes || reserved_bytes < min_bytes) return false;
+  }
+  if (!has_all_inputs(job, task, worker)) return fetch_inputs(state, job, task, worker);
+  start_attempt(state, job, task, worker, reserved_bytes);
+  return true;
+}
+
+// Returns whether a step is under way.
+bool advance_candidates(State& state, bool may_overcommit) {
+  for (auto& candidates = state.stall.candidates; !candidates.empty(); candidates.pop_front()) {
+    const auto [key, index] = candidates.front();
+    if (advance_candidate(state, state.get_job(key), get_index(key), state.get_worker(index), may_overcommit)) {
+      return true;
+    }
+    state.stall.is_making_space = false;
+  }
+  return false;
+}
+
+// Admission covers no task that takes over half of a disk unannounced.
+bool is_oversized(const State& state, const Job& job, TaskIndex task) {
+  return job.tasks[task].is_ready &&
+         job.tasks[task].min_disk_bytes >
+             std::max<uint64_t>(job.graph->get_settings(task).disk_hint_bytes, state.admission.largest_disk_bytes / 2);
+}
+
+void fail_for_space(State& state, Job& job) {
+  const TaskIndex task = get_front_task(job);
+  const uint64_t min_bytes = job.tasks[task].min_disk_bytes;
+  if (is_oversized(state, job, task)) return fail_oversized_task(state, job, task);
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  for (const WorkerIndex index : state.live_workers) {
+    capacity_bytes += state.get_worker(index).capacity_bytes;
+    used_bytes += state.get_worker(index).used_bytes;
+  }
+  const std::string need =
+      job.tasks[task].is_ready
+          ? fmt::format("task {} needs {} for its inputs and more than {} for its outputs",
+                        job.graph->get_task_name(task), format_size(count_input_bytes(job, task)),
+                        format_size(min_bytes))
+          : fmt::format("the outputs of {} cannot be remade and need two copies", job.graph->get_task_name(task));
+  add_job_error(state, job,
+                fmt::format("the job does not fit on the workers' disks: {}; {} workers hold {} that is still needed, "
+                            "with disk limits of {} in all and {} at most. Raise --disk-limit or add workers",
+                            need, state.live_workers.size(), format_size(used_bytes), format_size(capacity_bytes),
+                            format_size(state.admission.largest_disk_bytes)));
+  end_job(state, job, "failed");
+}
+
+// Returns whether the job had objects that cannot be remade, and has now stopped protecting them.
+bool give_up_redundancy(State& state, Job& job) {
+  const auto is_protected = [&](ObjectIndex object) {
+    return job.needs_two_copies(object) && !job.objects[object].holders.empty();
+  };
+  if (std::ranges::none_of(std::views::iota(ObjectIndex{0}, job.graph->get_object_count()), is_protected)) return false;
+  add_job_event(state, job, "disks_full", kNone,
+                "the disks are full, so input files and outputs with rerun=never keep only one copy from now on, "
+                "and only until their consumers have finished");
+  return job.is_short_of_space = true;
+}
+
+// The last resort. The job that holds the most frees the most for the others.
+void give_up_space(State& state) {
+  Job* victim = nullptr;
+  bool has_freed_space = false;
+  for (Job* job : list_stalled_jobs(state)) {
+    if (!waits_for_space(state, *job)) continue;
+    has_freed_space |= !is_oversized(state, *job, get_front_task(*job)) && give_up_redundancy(state, *job);
+    if (victim == nullptr || job->booking.held_bytes > victim->booking.held_bytes) victim = job;
+  }
+  state.stall = {};
+  if (victim != nullptr && !has_freed_space) fail_for_space(state, *victim);
+}
+
+}  // namespace
+
+void resolve_stall(State& state) {
+  StallState& stall = state.stall;
+  if (!is_cluster_idle(state) || state.live_jobs.empty()) {
+    stall.idle_since = 0;
+    return;
+  }
+  if (stall.idle_since == 0) stall.idle_since = state.now;
+  if (stall.candidates.empty() && state.now < std::max(stall.idle_since + kPolicyDelayUs, stall.next_search_at)) return;
+  stall.next_search_at = state.now + kPolicyDelayUs;
+  const auto is_usable = [&](WorkerIndex index) { return state.is_usable(state.get_worker(index)); };
+  const bool has_worker = std::ranges::any_of(state.live_workers, is_usable);
+  const std::optional<TimeUs> timeout_us = has_worker ? get_stall_timeout(state) : std::nullopt;
+  if (!timeout_us) stall.exhausted_at = 0;
+  if (stall.candidates.empty() && has_worker) {
+    stall.has_waited = false;
+    list_candidates(state, timeout_us.has_value());
+  }
+  if (advance_candidates(state, timeout_us.has_value()) || !timeout_us || stall.has_waited) return;
+  // A search that has failed is repeated rarely, because it moves objects back and forth.
+  stall.next_search_at = state.now + state.options.lease_us / 2;
+  if (stall.exhausted_at == 0) stall.exhausted_at = state.now;
+  if (state.now - stall.exhausted_at >= *timeout_us) give_up_space(state);
+}
+
+}  // namespace handoff

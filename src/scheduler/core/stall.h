@@ -1,0 +1,12 @@
+// Liveness without the policy. While nothing runs or moves, the core itself starts the next task of the serial order,
+// and moves objects to make space for it. Only if that fails too does a task or a job fail for space.
+#pragma once
+
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+// Call at the end of every turn, after the policy.
+void resolve_stall(State& state);
+
+}  // namespace handoff

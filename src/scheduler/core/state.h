@@ -1,0 +1,156 @@
+// The whole state of the core. Only the files of this directory change it; the others read it through a CoreView.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/check.h"
+#include "scheduler/core/change.h"
+#include "scheduler/core/job.h"
+#include "scheduler/core/metrics.h"
+#include "scheduler/core/options.h"
+#include "scheduler/core/outbox.h"
+#include "scheduler/core/worker_entry.h"
+
+namespace handoff {
+
+// Work that handlers defer to the end of the turn. This bounds recursion and slices long cascades.
+struct Worklists {
+  std::deque<Key> lost_objects;           // May be needed and have no replica.
+  std::deque<Key> released_objects;       // May have replicas to delete, or a rerun to cancel.
+  std::deque<Key> finished_components;    // May be able to release their holds.
+  std::deque<Key> unsecured_objects;      // May lack a durable copy.
+  absl::btree_set<Key> copy_retries;      // Unsecured, and found no source or no worker with disk space.
+  absl::btree_set<Key> unjudged_losses;   // Lost and impossible to remake, unless a silent worker returns.
+  absl::btree_set<Key> retained_objects;  // Unreferenced, and kept for a rollback.
+  absl::btree_set<Key> held_attempts;     // Those with a held_report.
+  absl::btree_set<JobId> changed_jobs;    // May have ended.
+  absl::btree_set<JobId> changed_totals;
+};
+
+struct AdmissionState {
+  absl::btree_set<std::pair<int64_t, JobId>> started_jobs;  // They hold disk space. By the further space they need.
+  std::vector<JobId> dirty_jobs;                            // Their keys in `started_jobs` are outdated.
+  absl::btree_set<JobId> outdated_profiles;                 // Their size estimates have changed.
+  int64_t held_bytes = 0;                                   // The sums over the live jobs.
+  int64_t future_bytes = 0;
+  uint64_t max_output_bytes = 0;
+  int64_t capacity_bytes = 0;  // What the disks can hold however the objects are placed now.
+  int64_t largest_disk_bytes = 0;
+  int64_t copy_count = 2;
+};
+
+// The core's own search for a task that can run, while nothing does.
+struct StallState {
+  TimeUs idle_since = 0;
+  TimeUs next_search_at = 0;
+  TimeUs exhausted_at = 0;  // Non-zero: then the last candidate failed.
+  std::deque<std::pair<Key, WorkerIndex>> candidates;
+  bool is_making_space = false;  // For the first candidate. Meanwhile the policy's commands are refused.
+  bool has_waited = false;       // A candidate failed for a reason that may pass.
+  // Since the last attempt started. The policy may not repeat these, so its transfers end and the search can begin.
+  absl::btree_set<std::pair<Key, WorkerIndex>> evicted_replicas;
+  absl::btree_set<std::pair<Key, WorkerIndex>> moved_replicas;
+};
+
+struct State {
+  SchedulerOptions options;
+  TimeUs now = 0;
+  int64_t unix_ms = 0;
+  pb::ClusterRecord cluster;  // Journaled: only apply_record changes it.
+  Outbox outbox;
+  SchedulerMetrics metrics;
+  Worklists worklists;
+  AdmissionState admission;
+  StallState stall;
+
+  // For the policy.
+  std::vector<Change> changes;
+  std::vector<WorkerIndex> changed_workers;  // Their free slots, free space or transfers have changed.
+  // Returns a worker on which a copy of the object would also be useful, or kNone.
+  std::function<WorkerIndex(Key)> suggest_copy_target;
+
+  // An ended job is never modified, only replaced, because a snapshot on another thread may share it.
+  absl::btree_map<JobId, std::shared_ptr<Job>> jobs;
+  absl::flat_hash_map<JobId, Job*> live_jobs;
+  absl::flat_hash_map<std::string, JobId> jobs_by_token;
+  std::deque<JobId> ended_jobs;       // In the order of their ends.
+  size_t released_job_count = 0;      // At the front of `ended_jobs`, which have no graph.
+  size_t retained_task_count = 0;     // Of the others.
+  absl::btree_set<Key> saving_tasks;  // Without the uploads that have no copy yet.
+  absl::btree_set<JobId> uploading_jobs;
+  absl::btree_map<Key, TimeUs> missing_objects;  // Lost and impossible to remake, with the end of the wait.
+  absl::btree_set<JobId> jobs_with_waits;        // Their totals list such waits.
+
+  std::vector<std::unique_ptr<WorkerEntry>> workers;
+  std::vector<WorkerIndex> live_workers;
+  absl::flat_hash_map<uint64_t, WorkerIndex> workers_by_id;
+  absl::flat_hash_map<ConnectionId, WorkerIndex> workers_by_connection;
+  absl::btree_set<uint64_t> foreign_worker_ids;  // Refused for their cluster id, which is logged once.
+  uint32_t awaited_worker_count = 0;
+  uint64_t activity_count = 0;  // Attempts, downloads with a source, and promotions.
+  uint64_t next_fetch_id = 1;
+  uint64_t target_choice_count = 0;
+  bool is_mass_silence = false;
+
+  TimeUs started_at = 0;
+  TimeUs last_tick_at = 0;
+  TimeUs last_slow_tick_at = 0;
+  TimeUs no_loss_before = 0;    // No worker is declared lost before this.
+  TimeUs no_submit_before = 0;  // In the grace period, no job is created before this.
+
+  WorkerEntry& get_worker(WorkerIndex index) const { return *workers[index]; }
+  // Returns null if the job is unknown or has ended.
+  Job* find_live_job(JobId id) const {
+    const auto entry = live_jobs.find(id);
+    return entry == live_jobs.end() ? nullptr : entry->second;
+  }
+  bool has_other_token(const pb::JobToken& job_token) const {
+    const auto entry = jobs.find(job_token.job());
+    return entry != jobs.end() && entry->second->journaled.token != job_token.token();
+  }
+  // For keys in a worker's tables, which list live jobs only.
+  Job& get_job(Key key) const { return *live_jobs.at(get_job_id(key)); }
+  // By id. Linear in the jobs, so not for ordinary events.
+  std::vector<Job*> list_live_jobs() const {
+    std::vector<Job*> list;
+    for (const auto& [id, job] : jobs) {
+      if (job->is_live()) list.push_back(job.get());
+    }
+    return list;
+  }
+
+  // Until every journaled worker has reported or is lost, no object is declared lost and none is deleted.
+  bool is_in_grace_period() const { return awaited_worker_count > 0; }
+  // A loss that is unknown or unprocessed may reopen the consumers of an unreferenced object.
+  bool may_have_unprocessed_loss() const { return is_in_grace_period() || !worklists.lost_objects.empty(); }
+  // Whether the scheduler itself was paused since the last tick. Valid until the current tick sets last_tick_at.
+  bool was_paused() const { return now - last_tick_at > options.lease_us / 5; }
+  bool is_responsive(const WorkerEntry& worker) const { return now - worker.last_heard_at < options.lease_us / 3; }
+  bool is_usable(const WorkerEntry& worker) const { return worker.accepts_work() && is_responsive(worker); }
+  bool is_source(const WorkerEntry& worker) const { return worker.can_serve() && is_responsive(worker); }
+  // Whether another replica may be deleted in reliance on a durable one that `worker` has.
+  bool is_safe_holder(const WorkerEntry& worker) const { return worker.keeps_replicas() && is_source(worker); }
+
+  void notify_change(const Change& change) { changes.push_back(change); }
+  void notify_load(WorkerEntry& worker) {
+    if (!std::exchange(worker.is_changed, true)) changed_workers.push_back(worker.index);
+  }
+  pb::JobTotals& change_totals(Job& job) {
+    worklists.changed_totals.insert(job.get_id());
+    return job.totals;
+  }
+  void log_line(std::string line) { outbox.get_effects().log_lines.push_back(std::move(line)); }
+  // Freeing a large job takes too long for the event loop.
+  void free_in_background(std::shared_ptr<const void> garbage) {
+    outbox.get_effects().background_work.push_back({[garbage = std::move(garbage)]() mutable { garbage.reset(); }});
+  }
+};
+
+}  // namespace handoff

@@ -1,0 +1,170 @@
+#include "scheduler/core/tasks.h"
+
+#include "scheduler/core/booking.h"
+#include "scheduler/core/journal.h"
+#include "scheduler/core/missing_objects.h"
+#include "scheduler/core/transitions.h"
+
+namespace handoff {
+namespace {
+
+void change_reference(State& state, Job& job, ObjectIndex object, bool is_added) {
+  Object& entry = job.objects[object];
+  ++state.metrics.reference_update_count;
+  HANDOFF_CHECK(is_added || entry.reference_count > 0, "object={} has reference_count=0", object);
+  entry.reference_count += is_added ? 1 : -1;
+  if (is_added && !entry.is_available) state.worklists.lost_objects.push_back(job.get_key(object));
+  if (entry.reference_count != (is_added ? 1 : 0)) return;
+  book_object(state, job, object);
+  if (!is_added) state.worklists.released_objects.push_back(job.get_key(object));
+  if (is_added && entry.present_count > 0) state.worklists.unsecured_objects.push_back(job.get_key(object));
+}
+
+void change_open_count(State& state, Job& job, TaskIndex task, bool is_added) {
+  const uint32_t index = job.tasks[task].component;
+  Component& component = job.components[index];
+  component.open_count += is_added ? 1 : -1;
+  if (component.open_count == 0 && component.has_holds) {
+    state.worklists.finished_components.push_back(job.get_key(index));
+  }
+  state.worklists.changed_jobs.insert(job.get_id());
+}
+
+void update_collectable(State& state, Job& job, ObjectIndex object) {
+  if (job.objects[object].is_available && job.is_pending_result(object)) {
+    job.collectable_results.insert(object);
+  } else {
+    job.collectable_results.erase(object);
+  }
+  state.worklists.changed_jobs.insert(job.get_id());
+}
+
+bool refresh_readiness(Job& job, TaskIndex task) {
+  Task& entry = job.tasks[task];
+  const bool is_ready =
+      entry.missing_input_count == 0 && job.get_row(task).state == TaskState::kPending && !job.is_stopped;
+  if (std::exchange(entry.is_ready, is_ready) == is_ready) return false;
+  job.ready_task_count += is_ready ? 1 : -1;
+  return true;
+}
+
+}  // namespace
+
+void update_task(State& state, Job& job, TaskIndex task, const TaskRow& row, std::span<const ObjectRow> outputs) {
+  const TaskRow previous = job.get_row(task);
+  HANDOFF_CHECK(is_legal_transition(previous.state, row.state), "task={} changes from state {} to {}", task,
+                static_cast<int>(previous.state), static_cast<int>(row.state));
+  count_task(job, task, -1);
+  book_task(state, job, task, -1);
+  commit_record(state, [&](pb::JournalRecord& record) {
+    encode_task_row(job.get_id(), task, row, record.mutable_task());
+    if (!outputs.empty()) record.mutable_task()->set_first_output(job.graph->get_first_output(task));
+    for (const ObjectRow& output : outputs) encode_object_row(output, record.mutable_task());
+  });
+  count_task(job, task, 1);
+  book_task(state, job, task, 1);
+  if (is_open(previous.state) != is_open(row.state)) {
+    for (const ObjectIndex input : job.get_inputs(task)) change_reference(state, job, input, is_open(row.state));
+    change_open_count(state, job, task, is_open(row.state));
+  }
+  if (previous.state == TaskState::kSaving) state.saving_tasks.erase(job.get_key(task));
+  if (row.state == TaskState::kSaving) state.saving_tasks.insert(job.get_key(task));
+  refresh_readiness(job, task);
+  state.notify_change({Change::kTaskChanged, job.get_key(task)});
+  if (previous.has_committed() != row.has_committed() || previous.is_stale != row.is_stale) {
+    for (const ObjectIndex output : job.get_outputs(task)) update_availability(state, job, output);
+  }
+  if (!previous.is_stale || job.counts.open_stale_task_count > 0) return;
+  std::ranges::copy(std::exchange(state.worklists.retained_objects, {}),
+                    std::back_inserter(state.worklists.released_objects));
+}
+
+void set_task_state(State& state, Job& job, TaskIndex task, TaskState task_state) {
+  TaskRow row = job.get_row(task);
+  row.state = task_state;
+  update_task(state, job, task, row);
+}
+
+std::vector<ObjectRow> copy_output_rows(const Job& job, TaskIndex task) {
+  std::vector<ObjectRow> rows;
+  rows.reserve(job.graph->get_output_count(task));
+  for (const ObjectIndex output : job.get_outputs(task)) rows.push_back(job.get_object_row(output));
+  return rows;
+}
+
+void set_delivery(State& state, Job& job, ObjectIndex object, Delivery delivery) {
+  const Delivery previous = job.get_object_row(object).delivery;
+  if (previous == delivery) return;
+  commit_record(state, [&](pb::JournalRecord& record) {
+    record.mutable_delivery()->set_job(job.get_id());
+    record.mutable_delivery()->set_object(object);
+    record.mutable_delivery()->set_delivery(static_cast<uint32_t>(delivery));
+  });
+  job.counts.delivered_result_count += (delivery == Delivery::kDelivered) - (previous == Delivery::kDelivered);
+  if (previous == Delivery::kPending || delivery == Delivery::kPending) {
+    const bool is_pending = delivery == Delivery::kPending;
+    job.counts.pending_result_count += is_pending ? 1 : -1;
+    change_reference(state, job, object, is_pending);
+    change_open_count(state, job, job.graph->get_producer(object), is_pending);
+  }
+  update_collectable(state, job, object);
+}
+
+void update_availability(State& state, Job& job, ObjectIndex object) {
+  Object& entry = job.objects[object];
+  const TaskIndex producer = job.graph->get_producer(object);
+  const bool is_available =
+      entry.present_count > 0 && job.get_row(producer).has_committed() && job.is_current(producer);
+  if (std::exchange(entry.is_available, is_available) == is_available) return;
+  if (job.graph->is_result(object)) update_collectable(state, job, object);
+  if (is_available) {
+    end_missing_wait(state, job, object);
+    state.notify_change({Change::kObjectAvailable, job.get_key(object)});
+  }
+  for (const TaskIndex consumer : job.graph->get_consumers(object)) {
+    job.tasks[consumer].missing_input_count += is_available ? -1 : 1;
+    update_readiness(state, job, consumer);
+  }
+}
+
+void update_readiness(State& state, Job& job, TaskIndex task) {
+  if (refresh_readiness(job, task)) state.notify_change({Change::kTaskChanged, job.get_key(task)});
+}
+
+void release_holds(State& state, Job& job, uint32_t component) {
+  Component& entry = job.components[component];
+  if (entry.open_count > 0 || !entry.has_holds) return;
+  for (const WorkBudget budget(state.metrics, state.options, WorkBudget::kWorklist); entry.first_task != kNone;) {
+    if (budget.is_spent()) return state.worklists.finished_components.push_front(job.get_key(component));
+    const TaskIndex task = std::exchange(entry.first_task, job.next_component_task[entry.first_task]);
+    state.metrics.lookup_count += 1 + job.get_inputs(task).size();
+    if (!job.can_rerun(task)) continue;
+    for (const ObjectIndex input : job.get_inputs(task)) {
+      if (!job.is_held_for_reruns(input) || --job.objects[input].hold_count > 0) continue;
+      book_object(state, job, input);
+      state.worklists.released_objects.push_back(job.get_key(input));
+    }
+  }
+  entry.has_holds = false;
+}
+
+void send_kill(State& state, const Job& job, TaskIndex task, bool only_if_queued) {
+  const TaskRow& row = job.get_row(task);
+  pb::KillAttempt* kill = state.outbox.add_message(state.get_worker(row.worker))->mutable_kill_attempt();
+  to_proto(AttemptId{job.get_id(), task, row.attempt_count}, kill->mutable_id());
+  kill->set_only_if_queued(only_if_queued);
+}
+
+void retract_attempt(State& state, WorkerEntry& worker, Key attempt_key) {
+  if (std::exchange(worker.attempts.at(attempt_key).is_retracted, true)) return;
+  send_kill(state, state.get_job(attempt_key), get_index(attempt_key), true);
+}
+
+void revoke_attempt(State& state, Job& job, TaskIndex task) {
+  TaskRow row = job.get_row(task);
+  if (std::exchange(row.is_revoked, true)) return;
+  update_task(state, job, task, row);
+  send_kill(state, job, task, false);
+}
+
+}  // namespace handoff

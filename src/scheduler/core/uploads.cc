@@ -1,0 +1,141 @@
+#include "scheduler/core/uploads.h"
+
+#include "base/units.h"
+#include "scheduler/core/admission.h"
+#include "scheduler/core/health.h"
+#include "scheduler/core/locations.h"
+#include "scheduler/core/missing_objects.h"
+#include "scheduler/core/replicas.h"
+#include "scheduler/core/retention.h"
+#include "scheduler/core/tasks.h"
+
+namespace handoff {
+namespace {
+
+constexpr size_t kMaxUploadsInFlight = 64;
+constexpr TimeUs kUploadTimeoutUs = 60 * kSecond;
+
+bool needs_push(const Object& upload) { return upload.holders.size() == upload.silent_count && upload.is_needed(); }
+
+// Requires that the upload of `object` is in flight.
+WorkerEntry& find_upload_target(const State& state, const Job& job, ObjectIndex object) {
+  return state.get_worker(*std::ranges::find_if(job.objects[object].holders, [&](WorkerIndex holder) {
+    const auto& downloads = state.get_worker(holder).downloads;
+    const auto download = downloads.find(job.get_key(object));
+    return download != downloads.end() && download->second.source == kClientSource;
+  }));
+}
+
+// An upload takes its turn in the serial order, like the output of a task.
+WorkerEntry* choose_upload_target(State& state, Job& job, ObjectIndex object) {
+  const auto bytes = static_cast<int64_t>(job.get_size(object)) * job.booking.copy_count;
+  const bool may_start = state.activity_count == 0 && state.stall.exhausted_at != 0;
+  return may_start || is_admitted(state, job, job.graph->get_producer(object), bytes)
+             ? choose_copy_target(state, job, object)
+             : nullptr;
+}
+
+std::optional<ObjectIndex> find_unplaced_upload(const Job& job) {
+  for (const auto& [rank, object] : job.uploads.unplaced) {
+    if (needs_push(job.objects[object])) return object;
+  }
+  return std::nullopt;
+}
+
+void place_uploads(State& state, Job& job) {
+  JobUploads& uploads = job.uploads;
+  auto& unplaced = uploads.unplaced;
+  for (; !unplaced.empty() && uploads.in_flight.size() < kMaxUploadsInFlight; unplaced.erase(unplaced.begin())) {
+    const ObjectIndex object = unplaced.begin()->second;
+    if (!needs_push(job.objects[object])) continue;
+    WorkerEntry* target = choose_upload_target(state, job, object);
+    if (target == nullptr) return;
+    start_download(state, job, object, *target, kClientSource, true);
+    uploads.in_flight[object] = 0;
+  }
+}
+
+// Makes the submitter push `object` again if it is a saved upload that is needed and has lost every replica.
+void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
+  const TaskIndex task = job.graph->get_producer(object);
+  if (state.is_in_grace_period() || !job.is_upload(task) || job.get_row(task).state != TaskState::kDone ||
+      !job.objects[object].is_needed() || job.objects[object].present_count > 0) {
+    return;
+  }
+  set_task_state(state, job, task, TaskState::kSaving);
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    end_missing_wait(state, job, output);
+    state.worklists.lost_objects.push_back(job.get_key(output));
+  }
+}
+
+// Reopens lost uploads if `has_submitter`. Returns for how many uploads the submitter must stay: those that are not
+// saved, and those that are lost or whose holders are all disconnected.
+uint32_t review_uploads(State& state, Job& job, bool has_submitter) {
+  if (has_submitter) {
+    std::vector<ObjectIndex> missing_objects;
+    for (const auto& [key, deadline] : get_missing_objects(state, job)) missing_objects.push_back(get_index(key));
+    for (const ObjectIndex object : missing_objects) reopen_lost_upload(state, job, object);
+  }
+  // The scan of all uploads runs only when the submitter would otherwise leave.
+  if (job.counts.open_upload_count > 0) return job.counts.open_upload_count;
+  uint32_t remaining_count = 0;
+  for (const UploadRecord& upload : job.graph->get_uploads()) {
+    const auto can_serve_upload = [&](WorkerIndex holder) {
+      const WorkerEntry& worker = state.get_worker(holder);
+      return worker.can_serve() && worker.has_present_replica(job.get_key(upload.object));
+    };
+    const Object& entry = job.objects[upload.object];
+    if (!entry.is_needed() || std::ranges::any_of(entry.holders, can_serve_upload)) continue;
+    if (has_submitter) reopen_lost_upload(state, job, upload.object);
+    ++remaining_count;
+  }
+  return remaining_count;
+}
+
+}  // namespace
+
+void handle_upload(State& state, Job& job, ConnectionId connection, const pb::UploadRequest& request,
+                   pb::ClientReply* reply) {
+  JobUploads& uploads = job.uploads;
+  uploads.last_request_at = state.now;
+  for (const pb::ObjectId& id : request.failed()) {
+    const auto upload = uploads.in_flight.find(id.object());
+    if (upload == uploads.in_flight.end() || upload->second == 0) continue;
+    WorkerEntry& target = find_upload_target(state, job, id.object());
+    record_push_failure(state, target);
+    delete_replica(state, job, id.object(), target);
+  }
+  place_uploads(state, job);
+  // A push that the submitter completed may have gone to an earlier Fetch, whose replica was then deleted.
+  const bool is_stalled = state.now - uploads.last_progress_at > state.options.lease_us;
+  for (auto& [object, informed_connection] : uploads.in_flight) {
+    if (std::exchange(informed_connection, connection) == connection && !is_stalled) continue;
+    uploads.last_progress_at = state.now;
+    add_location(job, object, reply)->add_addresses(find_upload_target(state, job, object).data_address);
+  }
+  // A request on an abandoned connection can arrive after the submitter has left. Each connection has at most one such
+  // request, so only a second request in a row on one connection shows that the submitter is still there.
+  reply->set_remaining_upload_count(review_uploads(state, job, uploads.polling_connection == connection));
+  uploads.polling_connection = reply->remaining_upload_count() > 0 ? connection : 0;
+}
+
+void cancel_push(State& state, Job& job, ObjectIndex object) {
+  if (job.uploads.in_flight.contains(object))
+    delete_replica(state, job, object, find_upload_target(state, job, object));
+}
+
+std::optional<std::string> check_submitter(State& state, const Job& job) {
+  const JobUploads& uploads = job.uploads;
+  if (job.counts.open_upload_count == 0) state.uploading_jobs.erase(job.get_id());
+  const TimeUs last_contact_at = std::max({uploads.last_request_at, uploads.last_progress_at, state.no_loss_before});
+  if (state.now < last_contact_at + kUploadTimeoutUs) return std::nullopt;
+  const std::optional<ObjectIndex> object =
+      uploads.in_flight.empty() ? find_unplaced_upload(job) : uploads.in_flight.begin()->first;
+  if (!object) return std::nullopt;
+  return fmt::format("{} input files were not uploaded, such as {}: the submitter was silent for {}",
+                     job.counts.open_upload_count, job.graph->get_object_name(*object),
+                     format_duration(kUploadTimeoutUs));
+}
+
+}  // namespace handoff

@@ -1,0 +1,19 @@
+// Input files, which the submitter pushes to workers.
+#pragma once
+
+#include <optional>
+
+#include "protocol/client.pb.h"
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+// Lists where to push the next files.
+void handle_upload(State& state, Job& job, ConnectionId connection, const pb::UploadRequest& request,
+                   pb::ClientReply* reply);
+// For an object that a connecting worker has reported.
+void cancel_push(State& state, Job& job, ObjectIndex object);
+// Returns the job's error if it needs a submitter that has been silent for too long.
+std::optional<std::string> check_submitter(State& state, const Job& job);
+
+}  // namespace handoff

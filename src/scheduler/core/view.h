@@ -1,0 +1,62 @@
+// Read-only access to the core, for the model, the policy and the client API.
+#pragma once
+
+#include "scheduler/core/admission.h"
+#include "scheduler/core/booking.h"
+#include "scheduler/core/jobs.h"
+#include "scheduler/core/missing_objects.h"
+#include "scheduler/core/retention.h"
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+class CoreView {
+ public:
+  // `state` must outlive the view.
+  explicit CoreView(const State& state) : state_(state) {}
+
+  TimeUs get_time() const { return state_.now; }
+  TimeUs get_start_time() const { return state_.started_at; }
+  const SchedulerOptions& get_options() const { return state_.options; }
+  const SchedulerMetrics& get_metrics() const { return state_.metrics; }
+  uint64_t get_cluster_id() const { return state_.cluster.cluster_id(); }
+  // Positive during the grace period after a restart.
+  uint32_t get_awaited_worker_count() const { return state_.awaited_worker_count; }
+
+  size_t get_worker_count() const { return state_.workers.size(); }
+  const WorkerEntry& get_worker(WorkerIndex index) const { return state_.get_worker(index); }
+  std::span<const WorkerIndex> get_live_workers() const { return state_.live_workers; }
+  // Whether it may get tasks and downloads.
+  bool is_usable(const WorkerEntry& worker) const { return state_.is_usable(worker); }
+  // Whether peers and clients may download from it.
+  bool is_source(const WorkerEntry& worker) const { return state_.is_source(worker); }
+  uint64_t estimate_free_bytes(const WorkerEntry& worker) const { return handoff::estimate_free_bytes(state_, worker); }
+
+  // These return null if there is no such job.
+  const Job* find_live_job(JobId id) const { return state_.find_live_job(id); }
+  const Job* find_job(JobId id) const {
+    const auto entry = state_.jobs.find(id);
+    return entry == state_.jobs.end() ? nullptr : entry->second.get();
+  }
+  const Job& get_job(Key key) const { return state_.get_job(key); }
+  bool has_other_token(const pb::JobToken& token) const { return state_.has_other_token(token); }
+  // Live and ended, by id.
+  auto get_jobs() const {
+    return state_.jobs | std::views::transform([](const auto& entry) -> const Job& { return *entry.second; });
+  }
+  pb::JobStatus summarize_job(const Job& job) const { return handoff::summarize_job(state_, job); }
+  // Returns the keys of the job's objects that are lost and cannot be remade, each with the end of its wait.
+  auto get_missing_objects(const Job& job) const { return handoff::get_missing_objects(state_, job); }
+
+  bool can_drop_replica(Key key, const WorkerEntry& worker) const {
+    return handoff::can_drop_replica(state_, get_job(key), get_index(key), worker);
+  }
+  bool can_download(Key key, const WorkerEntry& worker, const WorkerEntry& source) const {
+    return handoff::can_download(state_, key, worker, source);
+  }
+
+ private:
+  const State& state_;
+};
+
+}  // namespace handoff

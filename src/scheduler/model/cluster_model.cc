@@ -1,0 +1,119 @@
+#include "scheduler/model/cluster_model.h"
+
+#include <cmath>
+
+namespace handoff {
+namespace {
+
+// The order to download, the request to the source and the report each cross the network.
+constexpr double kTransferLatencySeconds = 0.004;
+
+}  // namespace
+
+double ClusterModel::estimate_finish_seconds(const WorkerEntry& worker, const Load& load) const {
+  const double slowdown = get_slowdown(worker.index);
+  const double cpus = std::max(worker.cpus, 1U);
+  const double cpu_seconds = load.slot_seconds + cpu_seconds_per_byte_ * (load.incoming_bytes + load.outgoing_bytes);
+  const double link_seconds =
+      load.incoming_bytes > 0 ? load.incoming_bytes / get_link_rate(worker.index) + kTransferLatencySeconds : 0;
+  // The last task runs alone for about half of its time.
+  const double compute_seconds = std::max(cpu_seconds / cpus + load.run_seconds * (1 - 1 / cpus) / 2, load.run_seconds);
+  return std::max(
+      load.start_seconds + std::max(slowdown * compute_seconds, load.outgoing_bytes / get_link_rate(worker.index)),
+      std::max(link_seconds, load.arrival_seconds) + slowdown * load.run_seconds);
+}
+
+double ClusterModel::get_slowdown(WorkerIndex worker) const {
+  return oracle_ != nullptr ? oracle_->get_slowdown(core_.get_worker(worker))
+                            : workers_[worker].slowdown / mean_slowdown_;
+}
+
+double ClusterModel::get_link_rate(WorkerIndex worker) const {
+  return oracle_ != nullptr ? oracle_->get_link_rate(core_.get_worker(worker))
+                            : link_rate_ * workers_[worker].link_factor;
+}
+
+// The posterior mean under a normal prior. So the run times of a class that varies widely say little about a worker.
+void ClusterModel::add_run_sample(WorkerIndex worker, RunTimeResidual residual, double report_seconds) {
+  constexpr double kPriorPrecision = 12;
+  constexpr double kMemory = 0.95;
+  constexpr double kSurprisingSquaredDeviation = 12;
+  report_seconds_ += (std::clamp(report_seconds, 0.0, 1.0) - report_seconds_) * (1 - kMemory);
+  if (residual.precision == 0) return;
+  WorkerSamples& samples = workers_[worker];
+  // A run time that the estimate cannot explain suggests that the worker has changed.
+  const double memory =
+      residual.value * residual.value * residual.precision > kSurprisingSquaredDeviation ? 0.1 : kMemory;
+  samples.weighted_log_slowdown =
+      memory * samples.weighted_log_slowdown + residual.precision * (residual.value + std::log(get_slowdown(worker)));
+  samples.precision = memory * samples.precision + residual.precision;
+  samples.slowdown = std::exp(samples.weighted_log_slowdown / (samples.precision + kPriorPrecision));
+}
+
+// The throughput of an end is a lower bound of its rate. It is the rate itself at the end that has limited the
+// transfer, which is likelier the less each transfer got there.
+void ClusterModel::add_transfer_sample(const std::array<LinkSample, 2>& ends, double pair_bytes, double seconds) {
+  // Fewer bytes mostly measure latency.
+  constexpr double kSignificantBytes = 4e6;
+  const double net_seconds = std::max(seconds - kTransferLatencySeconds, seconds / 2 + 1e-6);
+  const auto get_error = [&](const LinkSample& end) {
+    return std::clamp(std::log((end.bytes + 1) / net_seconds / get_link_rate(end.worker)), -2.5, 2.5);
+  };
+  const std::array errors = {get_error(ends[0]), get_error(ends[1])};
+  // Most pairs share their links, so this follows the fastest ones.
+  const double pair_error = std::log((pair_bytes + 1) / net_seconds / pair_rate_);
+  const double pair_weight = 1 / (1 + std::pow(kSignificantBytes / (pair_bytes + 1), 2));
+  pair_rate_ *=
+      std::exp(pair_error * pair_weight * std::max(pair_error > 0 ? 0.1 : 0.01, 1 / (link_sample_weight_ + 1.5)));
+  for (const int index : {0, 1}) {
+    const LinkSample& end = ends[index];
+    const LinkSample& other = ends[1 - index];
+    const double weight = 1 / (1 + std::pow(kSignificantBytes / (end.bytes + 1), 2)) / end.transfer_count;
+    const double share =
+        1 / (1 + std::pow((end.bytes + 1) / end.transfer_count / (other.bytes + 1) * other.transfer_count, 3));
+    const double error = errors[index] > 0 ? errors[index] : share * std::min(0.0, std::max(errors[0], errors[1]));
+    link_sample_weight_ += weight;
+    const double common_error = error * weight / (link_sample_weight_ + 0.5);
+    link_rate_ *= std::exp(common_error);
+    workers_[end.worker].link_factor *= std::exp((error - common_error) * weight * TUNE(0.5));
+  }
+}
+
+void ClusterModel::advance_time(double seconds) {
+  // The loss rate is the observed one over about the last hour, and at least 2% per hour.
+  constexpr double kMinHazardPerSecond = 0.02 / 3600;
+  constexpr double kLossMemorySeconds = 3600;
+  constexpr double kPriorWorkerSeconds = 300;
+  // A worker that is avoided yields no samples, so its estimates return to the typical ones.
+  constexpr double kRecoverySeconds = 600;
+  const std::span<const WorkerIndex> live_workers = core_.get_live_workers();
+  if (live_workers.empty()) return;
+  const double decay = std::exp(-seconds / kLossMemorySeconds);
+  recent_loss_count_ *= decay;
+  recent_worker_seconds_ = recent_worker_seconds_ * decay + seconds * static_cast<double>(live_workers.size());
+  cumulative_hazard_ +=
+      seconds * std::max(kMinHazardPerSecond, recent_loss_count_ / (recent_worker_seconds_ + kPriorWorkerSeconds));
+
+  std::vector<double> link_factors;
+  double speed = 0;
+  double transfer_cpu_seconds = 0;
+  double transfer_bytes = 20e6;  // Keeps the handshakes of a few small transfers from counting as a cost per byte.
+  const double recovery = std::min(1.0, seconds / kRecoverySeconds);
+  for (const WorkerIndex index : live_workers) {
+    const WorkerEntry& worker = core_.get_worker(index);
+    WorkerSamples& samples = workers_[index];
+    if (worker.attempts.empty()) samples.slowdown += (mean_slowdown_ - samples.slowdown) * recovery;
+    link_factors.push_back(samples.link_factor += (1 - samples.link_factor) * recovery);
+    speed += 1 / samples.slowdown;
+    transfer_cpu_seconds += static_cast<double>(worker.last_heartbeat.transfer_cpu_us()) / 1e6;
+    transfer_bytes += static_cast<double>(worker.last_heartbeat.bytes_sent() + worker.last_heartbeat.bytes_received());
+  }
+  mean_slowdown_ = static_cast<double>(live_workers.size()) / speed;
+  cpu_seconds_per_byte_ = transfer_cpu_seconds / transfer_bytes;
+  const auto median = link_factors.begin() + std::ssize(link_factors) / 2;
+  std::ranges::nth_element(link_factors, median);
+  link_rate_ = oracle_ != nullptr ? get_link_rate(live_workers[0]) : link_rate_ * *median;
+  for (const WorkerIndex index : live_workers) workers_[index].link_factor /= *median;
+}
+
+}  // namespace handoff

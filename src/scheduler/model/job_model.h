@@ -1,0 +1,76 @@
+// What is known about one job's run times and sizes, and the order of its tasks that follows from that.
+#pragma once
+
+#include "scheduler/core/view.h"
+#include "scheduler/model/oracle.h"
+#include "scheduler/model/tune.h"
+
+namespace handoff {
+
+// Lower goes first. The low half is the task's rank in the serial order.
+using Priority = int64_t;
+
+// How far one run time is from the mean of its class, on a logarithmic scale.
+struct RunTimeResidual {
+  double value = 0;
+  double precision = 0;  // The inverse of its variance. 0: the class has too few samples.
+};
+
+// Run times, bottom levels and priorities change only in `refresh`, so that sums and ordered sets of them stay valid.
+class JobModel {
+ public:
+  // `job` and `oracle`, which may be null, must outlive the model.
+  JobModel(const Job& job, const Oracle* oracle);
+
+  // `seconds` is for a worker whose slowdown is 1.
+  RunTimeResidual add_sample(TaskIndex task, double seconds);
+  // For an attempt that has run for `seconds` and goes on.
+  void add_lower_bound(TaskIndex task, double seconds);
+  void mark_outdated() { is_outdated_ = true; }
+  bool is_outdated() const { return is_outdated_; }
+  // Keeps the time in `refresh` to a small share.
+  bool is_refresh_due(TimeUs now) const { return is_outdated_ && now >= next_refresh_at_; }
+  // Linear in the job.
+  void refresh(TimeUs now, double cluster_cpus);
+
+  double get_run_seconds(TaskIndex task) const {
+    return oracle_ != nullptr ? oracle_->get_run_seconds(job_, task) : get_class(task).planned_seconds;
+  }
+  double get_cpu_seconds(TaskIndex task) const { return get_run_seconds(task) * job_.graph->get_settings(task).cpus; }
+  bool has_sample(TaskIndex task) const { return get_class(task).sample_count > 0; }
+  // The longest path from the task's start to the job's end, in seconds.
+  double get_bottom_level(TaskIndex task) const { return bottom_levels_[task]; }
+  // The serial order, which needs little disk space, except that long paths start early enough to end with the job.
+  Priority get_priority(TaskIndex task) const;
+  TaskIndex get_task(Priority priority) const { return job_.plan->task_order[static_cast<uint32_t>(priority)]; }
+
+  double estimate_size(ObjectIndex object) const;
+  // The mean of its class, in constant time.
+  double estimate_output_bytes(TaskIndex task) const;
+
+ private:
+  struct ClassSamples {
+    uint32_t sample_count = 0;
+    double seconds = 0;  // A sum, as are the next three.
+    double log_seconds = 0;
+    double squared_log_seconds = 0;
+    double object_bytes = 0;  // Each task adds the mean of its outputs.
+    double min_seconds = 0;   // The longest time that an unfinished attempt has taken.
+    double planned_seconds = 1;
+  };
+
+  const ClassSamples& get_class(TaskIndex task) const { return classes_[job_.plan->task_classes[task]]; }
+  double compute_run_seconds(const ClassSamples& samples) const;
+  void check_estimate(const ClassSamples& samples);
+
+  const Job& job_;
+  const Oracle* oracle_;
+  std::vector<ClassSamples> classes_;
+  ClassSamples overall_;  // Stands in for a class without samples.
+  std::vector<float> bottom_levels_;
+  double tasks_per_second_ = 0;
+  bool is_outdated_ = true;
+  TimeUs next_refresh_at_ = 0;
+};
+
+}  // namespace handoff

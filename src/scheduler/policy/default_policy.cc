@@ -1,0 +1,274 @@
+#include "scheduler/policy/default_policy.h"
+
+#include "base/units.h"
+#include "scheduler/policy/dispatch.h"
+#include "scheduler/policy/explain.h"
+#include "scheduler/policy/fetch_requests.h"
+#include "scheduler/policy/locality.h"
+#include "scheduler/policy/parts.h"
+#include "scheduler/policy/queues.h"
+#include "scheduler/policy/replication.h"
+#include "scheduler/policy/stealing.h"
+#include "scheduler/policy/transfers.h"
+
+namespace handoff {
+namespace policy {
+namespace {
+
+class DefaultPolicy : public Policy {
+ public:
+  DefaultPolicy(const Commands& commands, const Oracle* oracle) : state_(commands, oracle), replicator_(state_) {}
+
+  void handle_changes(std::span<const Change> changes, std::span<const WorkerIndex> loaded_workers) override {
+    state_.workers.resize(state_.core.get_worker_count());
+    state_.cluster.add_workers();
+    // The other handlers may look at any job and any worker.
+    for (const Change& change : changes) {
+      if (change.kind == Change::kJobEnded) forget_job(state_, get_job_id(change.key));
+    }
+    for (const Change& change : changes) {
+      if (change.kind == Change::kWorkerChanged) update_worker(change.worker);
+      if (change.kind == Change::kWorkerLost) state_.cluster.add_loss();
+    }
+    for (const Change& change : changes) {
+      if (change.kind == Change::kJobStarted) add_job(get_job_id(change.key));
+      if (JobState* job = state_.find_job(get_job_id(change.key))) handle_job_change(*job, change);
+    }
+    for (const WorkerIndex index : loaded_workers) {
+      --state_.workers[index].scan_delay;
+      state_.workers[index].changed_at = state_.core.get_time();
+      state_.request_dispatch(index);
+      state_.request_transfers(index);
+    }
+  }
+
+  TurnResult take_turn(bool is_tick) override {
+    if (is_tick) handle_tick();
+    // After a restart, the first workers to reconnect would claim every part.
+    const bool awaits_workers =
+        state_.core.get_awaited_worker_count() > 0 &&
+        state_.core.get_time() < state_.core.get_start_time() + state_.core.get_options().lease_us / 8;
+    if (awaits_workers || state_.commands.is_paused() || state_.usable_worker_count == 0) return {true, false};
+    for (const auto& apply_result : std::exchange(state_.background_results, {})) apply_result();
+    refresh_jobs();
+    review_deferred_tasks(is_tick);
+    dispatch_tasks(state_);
+    start_transfers(state_);
+    if (state_.dispatch_workers.empty()) steal_tasks(state_);
+    dispatch_tasks(state_);
+    start_transfers(state_);
+    return {!state_.idle_workers.empty(),
+            !state_.dispatch_workers.empty() || !state_.transfer_workers.empty() || !state_.touched_workers.empty()};
+  }
+
+  WorkerIndex suggest_copy_target(Key object) const override {
+    const JobState* job = state_.find_job(get_job_id(object));
+    return job == nullptr ? kNone : replicator_.find_consumer_home(*job, get_index(object));
+  }
+
+  std::string explain_task(const Job& job, TaskIndex task) const override {
+    const JobState* entry = state_.find_job(job.get_id());
+    return entry == nullptr ? "" : explain_placement(state_, *entry, task);
+  }
+
+  std::pair<size_t, TaskIndex> count_unfit_tasks(const Job& job) const override {
+    const JobState* entry = state_.find_job(job.get_id());
+    if (entry == nullptr || !entry->deferred_tasks.contains({Stage::kUnfit, 0})) return {0, kNone};
+    const auto& ranks = entry->deferred_tasks.at({Stage::kUnfit, 0});
+    return {ranks.size(), job.plan->task_order[*ranks.begin()]};
+  }
+
+ private:
+  void add_job(JobId id) {
+    const Job* core_job = state_.core.find_live_job(id);
+    if (core_job == nullptr) return;
+    JobState& job = *(state_.jobs[id] = std::make_unique<JobState>(*core_job, state_.oracle));
+    job.model.refresh(state_.core.get_time(), static_cast<double>(state_.usable_cpus));
+    for (const TaskIndex task : core_job->plan->task_order) {
+      update_task(job, task);
+      if (core_job->get_row(task).state == TaskState::kDone) replicator_.handle_commit(job, task);
+    }
+  }
+
+  void update_open_seconds(JobState& job, TaskIndex task) {
+    const auto seconds =
+        static_cast<float>(job.job.get_row(task).state <= TaskState::kAssigned ? job.model.get_cpu_seconds(task) : 0);
+    const double difference = double{seconds} - std::exchange(job.tasks[task].open_seconds, seconds);
+    job.open_cpu_seconds += difference;
+    state_.open_cpu_seconds += difference;
+  }
+
+  // Makes the task's stage agree with the core.
+  void update_task(JobState& job, TaskIndex task) {
+    update_open_seconds(job, task);
+    const Stage stage = job.tasks[task].stage;
+    if (job.job.get_row(task).state == TaskState::kAssigned) return mark_assigned(state_, job, task);
+    if (stage == Stage::kAssigned) {
+      state_.workers[job.tasks[task].home].no_lookahead_until = 0;
+      if (!job.deferred_tasks.empty()) changed_jobs_.insert(job.job.get_id());
+      has_freed_space_ = true;
+    }
+    if (!job.job.tasks[task].is_ready) return dequeue_task(state_, job, task);
+    if (stage == Stage::kNone || stage == Stage::kAssigned) place_task(state_, job, task);
+  }
+
+  void handle_job_change(JobState& job, const Change& change) {
+    const uint32_t index = get_index(change.key);
+    switch (change.kind) {
+      case Change::kTaskChanged:
+        return update_task(job, index);
+      case Change::kTaskCommitted: {
+        const double seconds = to_seconds(change.duration_us) / state_.cluster.get_slowdown(change.worker);
+        state_.cluster.add_run_sample(change.worker, job.model.add_sample(index, seconds), to_seconds(change.delay_us));
+        if (job.model.is_outdated()) state_.outdated_jobs.insert(job.job.get_id());
+        return replicator_.handle_commit(job, index);
+      }
+      case Change::kObjectAvailable:
+        return handle_available_object(state_, job, index);
+      case Change::kDownloadAdvanced:
+      case Change::kDownloadFinished:
+      case Change::kDownloadInterrupted:
+        return handle_download_change(state_, change);
+      default:
+        return;
+    }
+  }
+
+  void update_worker(WorkerIndex index) {
+    const WorkerEntry& worker = state_.core.get_worker(index);
+    WorkerState& entry = state_.workers[index];
+    const bool is_usable = state_.core.is_usable(worker);
+    state_.usable_worker_count += int{is_usable} - int{std::exchange(entry.is_usable, is_usable)};
+    state_.usable_cpus -= std::exchange(entry.cpus, is_usable ? worker.cpus : 0);
+    state_.usable_cpus += entry.cpus;
+    state_.usable_capacity_bytes -=
+        static_cast<double>(std::exchange(entry.capacity_bytes, is_usable ? worker.capacity_bytes : 0));
+    state_.usable_capacity_bytes += static_cast<double>(entry.capacity_bytes);
+    state_.request_dispatch(index);
+    has_new_worker_ |= is_usable;
+    if (is_usable) return;
+    while (!entry.queues.empty()) {
+      const auto& [key, queue] = *entry.queues.begin();
+      JobState& job = *state_.find_job(std::get<1>(key));
+      move_task(state_, job, job.model.get_task(*(queue.runnable.empty() ? queue.fetching : queue.runnable).begin()),
+                kNone);
+    }
+    while (!entry.requests.empty()) erase_request(state_, index, entry.requests.begin()->first);
+    entry.open_sources.clear();
+  }
+
+  void refresh_jobs() {
+    if (5 * state_.usable_cpus > 6 * planned_cpus_ || 6 * state_.usable_cpus < 5 * planned_cpus_) {
+      planned_cpus_ = state_.usable_cpus;
+      for (const auto& [id, job] : state_.jobs) {
+        job->model.mark_outdated();
+        state_.outdated_jobs.insert(id);
+      }
+    }
+    absl::erase_if(state_.outdated_jobs, [&](JobId id) {
+      JobState& job = *state_.find_job(id);
+      if (!job.model.is_refresh_due(state_.core.get_time())) return false;
+      job.model.refresh(state_.core.get_time(), static_cast<double>(state_.usable_cpus));
+      for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+        update_open_seconds(job, task);
+        refresh_task(state_, job, task);
+      }
+      review_groups(state_, job);
+      return true;
+    });
+  }
+
+  // The job that admission serves first is looked at whenever space was freed, and the others in turn.
+  void review_deferred_tasks(bool is_tick) {
+    constexpr size_t kJobsPerTick = 64;
+    absl::btree_set<JobId> ids = std::exchange(changed_jobs_, {});
+    const bool has_new_worker = std::exchange(has_new_worker_, false);
+    const bool has_freed_space = std::exchange(has_freed_space_, false);
+    const auto& jobs = state_.deferring_jobs;
+    if (jobs.empty()) return;
+    if (has_new_worker) ids = jobs;
+    if (has_freed_space || is_tick) {
+      ids.insert({state_.commands.find_leading_job(), *jobs.begin()});
+      for (size_t count = std::min(jobs.size(), is_tick ? kJobsPerTick : 2); count > 0; --count) {
+        const auto next = jobs.upper_bound(last_reviewed_job_);
+        ids.insert(last_reviewed_job_ = next == jobs.end() ? *jobs.begin() : *next);
+      }
+    }
+    for (const JobId id : ids) {
+      if (JobState* job = state_.find_job(id)) release_deferred_tasks(state_, *job, has_new_worker);
+    }
+  }
+
+  // Some decisions change with time alone.
+  void handle_tick() {
+    const TimeUs now = state_.core.get_time();
+    state_.cluster.advance_time(last_tick_at_ == 0 ? 0 : to_seconds(now - last_tick_at_));
+    last_tick_at_ = now;
+    if (state_.jobs.empty()) return;
+    replicator_.handle_tick();
+    // DBG-BEGIN
+    static TimeUs next_dump = 0;
+    static const char* dump = getenv("DUMP");
+    if (dump && now >= next_dump) {
+      next_dump = now + atof(dump) * 1e6;
+      fmt::print("--- t={:.2f} horizon={:.2f} link={:.0f} cpb={:.1f} idle={}",
+                 (now - state_.core.get_start_time()) / 1e6, state_.get_horizon_seconds(),
+                 state_.cluster.get_typical_link_rate() / 1e6, state_.cluster.get_cpu_seconds_per_byte() * 1e9,
+                 state_.idle_workers.size());
+      for (auto& [id, job] : state_.jobs) {
+        int n[8] = {};
+        for (auto& t : job->tasks) ++n[int(t.stage)];
+        fmt::print(" [open={} shared={} fetch={} runnable={} assigned={} unadmitted={} front={} held={:.0f}MB]",
+                   job->job.counts.open_task_count, n[1], n[2], n[3], n[4], n[5], job->job.booking.front_rank,
+                   job->job.booking.held_bytes / 1e6);
+      }
+      fmt::print("\n");
+      for (const WorkerIndex i :
+           state_.core.get_live_workers() | std::views::take(getenv("NW") ? atoi(getenv("NW")) : 16)) {
+        auto& e = state_.workers[i];
+        auto& w = state_.core.get_worker(i);
+        size_t r = 0, f = 0;
+        for (auto& [k, q] : e.queues) r += q.runnable.size(), f += q.fetching.size();
+        fmt::print(
+            "  w{:<2} run={} q={}+{} slow={:.2f} link={:.0f} in={}:{:.0f}/{:.0f} out={}:{:.0f}/{:.0f} disk={:.0f}% "
+            "rx={:.0f} tx={:.0f}{}\n",
+            i, w.used_slots, r, f, state_.cluster.get_slowdown(i), state_.cluster.get_link_rate(i) / 1e6,
+            w.incoming.transfer_count, e.incoming.urgent_bytes / 1e6, e.incoming.all_bytes / 1e6,
+            w.outgoing.transfer_count, e.outgoing.urgent_bytes / 1e6, e.outgoing.all_bytes / 1e6,
+            100.0 * w.used_bytes / w.capacity_bytes, w.incoming.finished_bytes / 1e6, w.outgoing.finished_bytes / 1e6,
+            e.blocked_since ? " B" : "");
+      }
+    }
+    // DBG-END
+    for (const WorkerIndex index : state_.core.get_live_workers()) {
+      WorkerState& entry = state_.workers[index];
+      const WorkerEntry& worker = state_.core.get_worker(index);
+      if (entry.is_usable != state_.core.is_usable(worker)) update_worker(index);
+      if (state_.has_starving_worker()) retract_waiting_attempts(state_, worker);
+      // The longer nothing has happened on a worker, the less often it is looked at.
+      if (!entry.is_usable || 8 * (now - entry.reviewed_at) < std::min(now - entry.changed_at, 8 * kSecond)) continue;
+      entry.reviewed_at = now;
+      entry.scan_delay = 0;
+      retry_transfers(state_, index);
+      if (!entry.queues.empty() || (entry.idle_order && !state_.sharing_jobs.empty())) state_.request_dispatch(index);
+    }
+  }
+
+  PolicyState state_;
+  Replicator replicator_;
+  absl::btree_set<JobId> changed_jobs_;  // They have deferred tasks, and one of their attempts has ended.
+  JobId last_reviewed_job_ = 0;
+  uint64_t planned_cpus_ = 0;
+  TimeUs last_tick_at_ = 0;
+  bool has_new_worker_ = false;
+  bool has_freed_space_ = false;
+};
+
+}  // namespace
+}  // namespace policy
+
+std::unique_ptr<Policy> make_default_policy(const Commands& commands, const Oracle* oracle) {
+  return std::make_unique<policy::DefaultPolicy>(commands, oracle);
+}
+
+}  // namespace handoff

@@ -1,0 +1,398 @@
+#include "scheduler/policy/dispatch.h"
+
+#include "scheduler/policy/loads.h"
+#include "scheduler/policy/locality.h"
+#include "scheduler/policy/parts.h"
+#include "scheduler/policy/queues.h"
+#include "scheduler/policy/space.h"
+
+namespace handoff::policy {
+namespace {
+
+struct Candidate {
+  JobOrder job_order;
+  Priority priority = 0;
+  JobState* job = nullptr;
+  TaskIndex task = 0;
+  WorkerQueue* queue = nullptr;  // Null: the task is shared.
+};
+using Candidates = absl::InlinedVector<Candidate, 8>;
+
+// Returns the heads of the worker's own queues and of the shared ones, the most urgent first.
+Candidates list_candidates(PolicyState& state, WorkerState& worker, bool includes_shared) {
+  constexpr size_t kMaxQueueCount = 16;
+  Candidates candidates;
+  for (auto& [key, queue] : worker.queues) {
+    if (queue.runnable.empty()) continue;
+    JobState* job = state.find_job(std::get<1>(key));
+    candidates.push_back(
+        {job->get_order(), *queue.runnable.begin(), job, job->model.get_task(*queue.runnable.begin()), &queue});
+    if (candidates.size() == kMaxQueueCount) break;
+  }
+  const size_t own_count = candidates.size();
+  const auto add_shared_heads = [&](JobState* job) {
+    const auto& groups = job->job.plan->task_groups;
+    for (const auto& [kind, queue] : job->shared_queues) {
+      Candidate head = {job->get_order(), *queue.begin(), job, job->model.get_task(*queue.begin())};
+      // The other parts of its own group are for other workers.
+      for (const Candidate& own : std::span(candidates).first(own_count)) {
+        if (own.job == job && groups[own.task] == groups[head.task])
+          head.priority = std::max(head.priority, own.priority + 1);
+      }
+      candidates.push_back(head);
+    }
+  };
+  if (includes_shared) {
+    for (const JobOrder& order : state.sharing_jobs | std::views::take(kMaxQueueCount))
+      add_shared_heads(state.find_job(std::get<2>(order)));
+  }
+  state.commands.count_lookups(1 + candidates.size());
+  std::ranges::sort(candidates, {},
+                    [](const Candidate& entry) { return std::tuple(entry.job_order, entry.priority, entry.task); });
+  return candidates;
+}
+
+// Queued attempts hide the time from an exit to the next start: a sync, a journal commit and a round trip.
+double get_lookahead_seconds(const PolicyState& state) { return 2 * state.cluster.get_report_seconds() + 0.02; }
+
+uint32_t count_lookahead_slots(const PolicyState& state, const WorkerEntry& worker) {
+  const double kMinTasksPerSlot = TUNE(0.03);
+  constexpr double kMaxTasksPerSlot = 12;
+  const WorkerState& entry = state.workers[worker.index];
+  if (worker.used_slots == 0 || state.core.get_time() < entry.no_lookahead_until) return 0;
+  const double run_seconds = entry.assigned_slot_seconds / worker.used_slots * state.cluster.get_slowdown(worker.index);
+  const double tasks_per_slot = std::min(get_lookahead_seconds(state) / (run_seconds + 1e-6), kMaxTasksPerSlot);
+  if (tasks_per_slot < (state.has_starving_worker() ? 1 : kMinTasksPerSlot)) return 0;
+  return static_cast<uint32_t>(worker.cpus * tasks_per_slot) + 1;
+}
+
+// Whether a delay of the task by `delay_seconds` is likely to delay its job's end.
+bool is_critical(const PolicyState& state, const JobState& job, TaskIndex task, double delay_seconds) {
+  return job.model.get_bottom_level(task) + delay_seconds > state.get_horizon_seconds();
+}
+
+// Returns the seconds, at a slowdown of 1, until `slot_count` slots are free.
+double estimate_slot_wait(PolicyState& state, const WorkerEntry& worker, uint32_t slot_count) {
+  std::vector<std::pair<double, uint32_t>> ends;
+  for (const auto& [key, attempt] : worker.attempts)
+    ends.emplace_back(estimate_remaining_seconds(state, worker, key, attempt), attempt.slot_count);
+  std::ranges::sort(ends);
+  uint32_t used_slots = worker.used_slots;
+  for (const auto& [seconds, count] : ends) {
+    if ((used_slots -= count) + slot_count <= worker.cpus) return seconds;
+  }
+  return 0;
+}
+
+// Returns how long `task` should wait for another worker instead of starting on `worker`, or 0.
+double estimate_handicap_seconds(PolicyState& state, const JobState& job, TaskIndex task, const WorkerEntry& worker) {
+  // A typical worker would first finish its present task.
+  const double run_seconds = job.model.get_run_seconds(task);
+  const double delay_seconds = (state.cluster.get_slowdown(worker.index) - 2) * run_seconds;
+  if (delay_seconds > 0 && is_critical(state, job, task, delay_seconds)) return delay_seconds;
+  // More outputs would only wait for a link that is far behind the others.
+  const double link_seconds =
+      static_cast<double>(state.workers[worker.index].outgoing.all_bytes) / state.cluster.get_link_rate(worker.index);
+  const double typical_seconds = static_cast<double>(std::max(state.requested_bytes / state.usable_worker_count,
+                                                              state.workers[worker.index].outgoing.all_bytes)) /
+                                 state.cluster.get_typical_link_rate();
+  const bool is_behind = link_seconds > std::max(state.get_horizon_seconds(), TUNE(2.5) * typical_seconds);
+  return is_behind && estimate_growth_bytes(job, task) > 0 ? link_seconds : 0;
+}
+
+// Sends a critical task to an idle worker that would finish it sooner. Returns whether it did.
+bool move_to_faster_worker(PolicyState& state, JobState& job, TaskIndex task, const WorkerEntry& worker) {
+  const double kMinSpeedup = TUNE(1.15);
+  if (!state.has_starving_worker() || !job.model.has_sample(task)) return false;
+  const WorkerEntry& other = state.core.get_worker(std::get<2>(*state.idle_workers.begin()));
+  const double slowdown = state.cluster.get_slowdown(worker.index);
+  const Demand demand = job.job.get_demand(task);
+  if (slowdown < kMinSpeedup * state.cluster.get_slowdown(other.index) || !other.can_fit(demand) ||
+      is_avoided(job.job, task, other) ||
+      other.used_slots + state.workers[other.index].queued_slots + other.count_slots(demand) > other.cpus ||
+      state.workers[other.index].blocked_since != 0 ||
+      !is_critical(state, job, task, job.model.get_bottom_level(task))) {
+    return false;
+  }
+  const double return_seconds =
+      (job.model.estimate_output_bytes(task) + static_cast<double>(state.workers[other.index].incoming.urgent_bytes)) /
+      state.cluster.get_link_rate(other.index);
+  if (kMinSpeedup * (estimate_task_seconds(state, job, task, other) + return_seconds) >
+      slowdown * job.model.get_run_seconds(task))
+    return false;
+  job.tasks[task].has_left_part = true;
+  move_task(state, job, task, other.index);
+  return true;
+}
+
+// One step for one worker. Each function returns whether it has changed a queue.
+class Dispatcher {
+ public:
+  Dispatcher(PolicyState& state, WorkerIndex index)
+      : state_(state), worker_(state.core.get_worker(index)), entry_(state.workers[index]) {}
+
+  bool is_blocked() const { return is_blocked_; }
+
+  bool take_step() {
+    if (!entry_.is_usable || !state_.core.is_usable(worker_)) return false;
+    const uint32_t max_slots = worker_.cpus + count_lookahead_slots(state_, worker_);
+    if (worker_.used_slots >= max_slots) return false;
+    const bool is_ahead = worker_.used_slots >= worker_.cpus;
+    // Set once a task that needs several slots waits for them: only tasks that end by then may overtake it.
+    std::optional<double> max_run_seconds;
+    const Candidates candidates = list_candidates(state_, entry_, !is_ahead || !state_.has_starving_worker());
+    for (const Candidate& candidate : candidates) {
+      JobState& job = *candidate.job;
+      const TaskIndex task = candidate.task;
+      if (!job.job.tasks[task].is_ready) return dequeue_task(state_, job, task), true;
+      const Demand demand = job.job.get_demand(task);
+      if (!worker_.can_fit(demand)) {
+        if (handle_unfit_task(job, task, demand)) return true;
+        continue;
+      }
+      if (!worker_.has_resources(demand, worker_.used_resources)) {
+        is_blocked_ |= candidate.queue != nullptr;
+        continue;
+      }
+      if (max_run_seconds && job.model.get_run_seconds(task) > *max_run_seconds) continue;
+      const uint32_t slot_count = worker_.count_slots(demand);
+      // Until a class has shown its sizes, its reservations are large guesses and its homes may change.
+      if (worker_.used_slots + slot_count > (job.model.has_sample(task) ? max_slots : worker_.cpus)) {
+        if (is_ahead) return false;
+        if (!max_run_seconds) max_run_seconds = reserve_slots(candidate, slot_count, candidates.back().job != &job);
+        continue;
+      }
+      if (candidate.queue == nullptr ? claim_task(job, task) : start_task(job, task, *candidate.queue)) return true;
+      is_blocked_ |= candidate.queue != nullptr;
+    }
+    return false;
+  }
+
+ private:
+  bool handle_unfit_task(JobState& job, TaskIndex task, const Demand& demand) {
+    if (job.tasks[task].stage != Stage::kShared) return enqueue_task(state_, job, task), true;
+    const auto can_fit = [&](WorkerIndex index) {
+      return state_.workers[index].is_usable && state_.core.get_worker(index).can_fit(demand);
+    };
+    if (std::ranges::any_of(state_.core.get_live_workers(), can_fit)) return false;
+    defer_task(state_, job, task, Stage::kUnfit);
+    return true;
+  }
+
+  // Slots idle while they are collected for a task. So other tasks overtake it for a few times as long as that takes,
+  // unless it is critical or another job would overtake it.
+  std::optional<double> reserve_slots(const Candidate& candidate, uint32_t slot_count, bool has_other_job) {
+    const double kOvertakingFactor = TUNE(4);
+    const double wait_seconds = estimate_slot_wait(state_, worker_, slot_count);
+    if (has_other_job) return 0;
+    if (candidate.queue != nullptr) {
+      is_blocked_ = true;
+      entry_.blocked_seconds = wait_seconds;
+      TimeUs& since = candidate.queue->overtaken_since;
+      if (since == 0) since = state_.core.get_time();
+      if (to_seconds(state_.core.get_time() - since) > kOvertakingFactor * wait_seconds) return wait_seconds;
+      if (is_critical(state_, *candidate.job, candidate.task, candidate.job->model.get_bottom_level(candidate.task)))
+        return wait_seconds;
+    }
+    return std::nullopt;
+  }
+
+  bool should_wait_for_other_worker(const JobState& job, TaskIndex task) {
+    const double handicap_seconds = estimate_handicap_seconds(state_, job, task, worker_);
+    if (handicap_seconds == 0) return false;
+    entry_.blocked_seconds = handicap_seconds;
+    return entry_.blocked_since == 0 || to_seconds(state_.core.get_time() - entry_.blocked_since) < handicap_seconds;
+  }
+
+  bool claim_task(JobState& job, TaskIndex task) {
+    const double kOvercommitFactor = TUNE(1.3);
+    const bool has_enough_tasks = entry_.queued_slots > 0 && worker_.used_slots + entry_.queued_slots >= worker_.cpus;
+    const auto is_local = [&](ObjectIndex input) { return worker_.has_present_replica(job.job.get_key(input)); };
+    if (has_enough_tasks && !entry_.waiters.empty() && !std::ranges::all_of(job.job.get_inputs(task), is_local))
+      return false;
+    if (lacks_space_ || estimate_handicap_seconds(state_, job, task, worker_) > 0) return false;
+    if (job.job.is_throttled(task)) return defer_task(state_, job, task, Stage::kThrottled), true;
+    if (!should_admit(state_, job, task)) return defer_task(state_, job, task, Stage::kNotAdmitted), true;
+    // Its earlier tasks free space while the new part fills it.
+    double max_bytes = kOvercommitFactor * get_spare_bytes(state_, worker_);
+    if (entry_.queues.empty() &&
+        static_cast<double>(state_.core.estimate_free_bytes(worker_)) > job.model.estimate_output_bytes(task) &&
+        (is_leading_task(state_, job, task) || worker_.replicas.empty())) {
+      max_bytes = std::numeric_limits<double>::infinity();
+    }
+    return claim_part(state_, job, task, worker_, max_bytes);
+  }
+
+  bool move_to_emptiest_worker(JobState& job, TaskIndex task) {
+    if (!worker_.attempts.empty() || worker_.incoming.transfer_count > 0) return false;
+    job.tasks[task].has_left_part = true;
+    move_task(state_, job, task, find_emptiest_worker(state_, worker_, job.job.get_demand(task)));
+    return true;
+  }
+
+  bool start_task(JobState& job, TaskIndex task, WorkerQueue& queue) {
+    if (move_to_faster_worker(state_, job, task, worker_)) return true;
+    if (should_wait_for_other_worker(job, task)) return false;
+    if (!should_admit(state_, job, task)) return defer_task(state_, job, task, Stage::kNotAdmitted), true;
+    const Key key = job.job.get_key(task);
+    if (job.model.estimate_output_bytes(task) > get_spare_bytes(state_, worker_) &&
+        estimate_growth_bytes(job, task) > 0 && worker_.guessed_attempt_count == 0 &&
+        !(is_leading_task(state_, job, task) &&
+          find_emptiest_worker(state_, worker_, job.job.get_demand(task)) == worker_.index)) {
+      const double missing_bytes = job.model.estimate_output_bytes(task) - get_spare_bytes(state_, worker_);
+      lacks_space_ = !make_space(
+          state_, worker_, state_.core.estimate_free_bytes(worker_) + static_cast<uint64_t>(missing_bytes), job, task);
+      if (lacks_space_) return is_leading_task(state_, job, task) && move_to_emptiest_worker(job, task);
+    }
+    Refusal refusal = state_.commands.assign_task(key, worker_.index);
+    if (refusal == Refusal::kNoSpace &&
+        make_space(state_, worker_, get_reservation_bytes(job.job, task, worker_), job, task)) {
+      refusal = state_.commands.assign_task(key, worker_.index);
+    }
+    switch (refusal) {
+      case Refusal::kNone:
+        queue.overtaken_since = 0;
+        DBG(8, "start t={:.3f} w{} {} est={:.3f} bl={:.2f} cpus={}\n",
+            (state_.core.get_time() - state_.core.get_start_time()) / 1e6, worker_.index,
+            job.job.graph->get_task_name(task), job.model.get_run_seconds(task), job.model.get_bottom_level(task),
+            job.job.get_demand(task).cpus);
+        mark_assigned(state_, job, task);
+        // A queued attempt would start before the successor of this one.
+        if (const double run_seconds = job.model.get_run_seconds(task);
+            2 * (job.model.get_bottom_level(task) - run_seconds) > state_.get_horizon_seconds()) {
+          entry_.no_lookahead_until =
+              state_.core.get_time() + static_cast<TimeUs>(2 * run_seconds / worker_.cpus * kSecond);
+        }
+        return true;
+      case Refusal::kThrottled:
+        return defer_task(state_, job, task, Stage::kThrottled), true;
+      case Refusal::kNotAdmitted:
+        return defer_task(state_, job, task, Stage::kNotAdmitted), true;
+      case Refusal::kMissingInput:
+        return enqueue_task(state_, job, task), true;
+      case Refusal::kNoSpace:
+        lacks_space_ = true;
+        return false;
+      case Refusal::kInvalid:
+        break;
+    }
+    return !job.job.tasks[task].is_ready;
+  }
+
+  PolicyState& state_;
+  const WorkerEntry& worker_;
+  WorkerState& entry_;
+  bool is_blocked_ = false;  // One of its own tasks must not start.
+  bool lacks_space_ = false;
+};
+
+// Lists the worker as a thief or a victim.
+void publish_load(PolicyState& state, const WorkerEntry& worker, bool is_blocked) {
+  WorkerState& entry = state.workers[worker.index];
+  is_blocked |= !entry.waiters.empty() && !entry.sources_without_space.empty() && worker.incoming.transfer_count == 0;
+  if (!is_blocked) entry.blocked_seconds = 0;
+  if (!is_blocked || entry.blocked_since == 0) entry.blocked_since = is_blocked ? state.core.get_time() : 0;
+  std::optional<IdleOrder> idle_order;
+  const bool has_enough_tasks = worker.used_slots + entry.queued_slots >= worker.cpus;
+  // A worker whose link is busy for its queued tasks is not idle.
+  if (entry.is_usable && worker.used_slots < worker.cpus && (!has_enough_tasks || entry.open_sources.empty())) {
+    idle_order = {has_enough_tasks, static_cast<float>(state.cluster.get_slowdown(worker.index)), worker.index};
+  }
+  if (idle_order != entry.idle_order) {
+    if (entry.idle_order) state.idle_workers.erase(*entry.idle_order);
+    if (idle_order) state.idle_workers.insert(*idle_order);
+    entry.idle_order = idle_order;
+  }
+  if (entry.listed_backlog_seconds > 0)
+    state.backlogged_workers.erase({std::exchange(entry.listed_backlog_seconds, 0), worker.index});
+  if (!entry.queues.empty()) {
+    const Load load = {.slot_seconds = entry.queued_slot_seconds + entry.assigned_slot_seconds / 2,
+                       .incoming_bytes = static_cast<double>(entry.incoming.urgent_bytes),
+                       .start_seconds = entry.blocked_seconds + 1e-6};
+    entry.listed_backlog_seconds = static_cast<float>(state.cluster.estimate_finish_seconds(worker, load));
+    state.backlogged_workers.emplace(entry.listed_backlog_seconds, worker.index);
+  }
+  if (!std::exchange(entry.is_touched, true)) state.touched_workers.push_back(worker.index);
+}
+
+// Returns whether the worker has changed a queue.
+bool step_worker(PolicyState& state, WorkerIndex index) {
+  Dispatcher dispatcher(state, index);
+  const bool has_progressed = dispatcher.take_step();
+  has_progressed ? state.request_dispatch(index)
+                 : publish_load(state, state.core.get_worker(index), dispatcher.is_blocked());
+  return has_progressed;
+}
+
+}  // namespace
+
+void dispatch_tasks(PolicyState& state) {
+  constexpr int kMaxFailureCount = 16;
+  for (const WorkBudget budget = state.make_budget(WorkBudget::kDispatch); !budget.is_spent();) {
+    // The fastest idle workers are offered new shared tasks first. The next tick offers them to all.
+    if (std::exchange(state.has_new_shared_tasks, false)) {
+      int failure_count = 0;
+      for (auto next = state.idle_workers.begin();
+           next != state.idle_workers.end() && !state.sharing_jobs.empty() && failure_count < kMaxFailureCount;) {
+        const IdleOrder order = *next;
+        if (budget.is_spent()) {
+          state.request_dispatch(std::get<2>(order));
+        } else {
+          failure_count += step_worker(state, std::get<2>(order)) ? 0 : 1;
+        }
+        next = state.idle_workers.upper_bound(order);
+      }
+    }
+    if (state.dispatch_workers.empty()) return;
+    // One step per worker in turn spreads scarce tasks evenly.
+    const WorkerIndex index = state.dispatch_workers.front();
+    state.dispatch_workers.pop_front();
+    state.workers[index].needs_dispatch = false;
+    step_worker(state, index);
+  }
+}
+
+void release_deferred_tasks(PolicyState& state, JobState& job, bool has_new_worker) {
+  constexpr int kMaxRefusalCount = 4;
+  std::vector<TaskIndex> tasks;
+  size_t queued_count = job.job.ready_task_count;
+  for (const auto& [key, ranks] : job.deferred_tasks) queued_count -= std::min(queued_count, ranks.size());
+  for (const auto& [key, ranks] : job.deferred_tasks) {
+    const auto [stage, array] = key;
+    size_t count = has_new_worker ? ranks.size() : 0;
+    if (stage == Stage::kThrottled) {
+      const uint32_t max_count = job.job.graph->get_array(array).max_concurrent;
+      count = max_count - std::min(max_count, job.job.arrays[array].running_count);
+    } else if (stage == Stage::kNotAdmitted) {
+      count =
+          std::max(state.idle_workers.size(), 2 * state.usable_cpus - std::min(2 * state.usable_cpus, queued_count));
+    }
+    int refusal_count = 0;
+    int64_t released_bytes = 0;
+    for (auto rank = ranks.begin(); rank != ranks.end() && count > 0 && refusal_count < kMaxRefusalCount; ++rank) {
+      const TaskIndex task = job.job.plan->task_order[*rank];
+      if (stage == Stage::kNotAdmitted && !should_admit(state, job, task, released_bytes)) {
+        ++refusal_count;
+        continue;
+      }
+      released_bytes += get_booked_bytes(job.job, task);
+      tasks.push_back(task);
+      --count;
+    }
+  }
+  for (const TaskIndex task : tasks) enqueue_task(state, job, task);
+}
+
+void retract_waiting_attempts(PolicyState& state, const WorkerEntry& worker) {
+  if (worker.used_slots <= worker.cpus) return;
+  const TimeUs now = state.core.get_time();
+  for (const auto& [key, attempt] : worker.attempts) {
+    if (attempt.started_at != 0 || attempt.is_retracted ||
+        to_seconds(now - attempt.assigned_at) < 2 * get_lookahead_seconds(state))
+      continue;
+    state.commands.retract_task(key);
+    state.workers[worker.index].no_lookahead_until = std::numeric_limits<TimeUs>::max();
+  }
+}
+
+}  // namespace handoff::policy

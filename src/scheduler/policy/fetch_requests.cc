@@ -1,0 +1,125 @@
+#include "scheduler/policy/fetch_requests.h"
+
+namespace handoff::policy {
+namespace {
+
+void count_request(PolicyState& state, WorkerIndex index, Key key, const FetchRequest& request, int sign) {
+  WorkerState& worker = state.workers[index];
+  const int64_t bytes = sign * static_cast<int64_t>(request.remaining_bytes);
+  state.requested_bytes += bytes;
+  for (LinkBacklog* link : {&worker.incoming, &state.workers[request.source].outgoing}) {
+    link->all_bytes += bytes;
+    if (request.is_started || !is_prefetch(request.priority)) link->urgent_bytes += bytes;
+  }
+  if (request.is_started) {
+    LinkLoad& load = worker.source_loads[request.source];
+    load.active_bytes += bytes;
+    if ((load.transfer_count += sign) == 0) worker.source_loads.erase(request.source);
+  } else if (sign > 0) {
+    const auto entry = worker.unstarted_requests.emplace(request.source, request.priority, key).first;
+    if (entry != worker.unstarted_requests.begin() && std::get<0>(*std::prev(entry)) == request.source) return;
+    worker.open_sources.emplace(request.priority, request.source);
+    state.request_transfers(index);
+  } else {
+    worker.unstarted_requests.erase({request.source, request.priority, key});
+  }
+}
+
+}  // namespace
+
+SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
+  constexpr size_t kSampleCount = 8;
+  const double kRelayDelaySeconds = TUNE(0.01);
+  constexpr double kFailedSourceSeconds = 60;
+  const Key key = job.get_key(object);
+  const auto& holders = job.objects[object].holders;
+  const Download* download = worker.find_download(key);
+  const auto bytes = static_cast<double>(job.get_size(object) - (download == nullptr ? 0 : download->received_bytes));
+  SourceChoice best;
+  // Among many holders it tries the latest ones, which have sent the least, and some random ones.
+  for (size_t step = 0; step < std::min(holders.size(), 2 * kSampleCount); ++step) {
+    const bool is_drawn = step >= kSampleCount && holders.size() > 2 * kSampleCount;
+    const WorkerEntry& holder =
+        state.core.get_worker(holders[is_drawn ? state.draw_index(holders.size()) : holders.size() - 1 - step]);
+    if (&holder == &worker || (download != nullptr && download->source == holder.index)) continue;
+    const double rate = state.cluster.get_link_rate(holder.index);
+    // Sharing the link delays this transfer, and the others by as much.
+    const double shared_bytes =
+        std::min(static_cast<double>(holder.outgoing.active_bytes), bytes * holder.outgoing.transfer_count);
+    const auto pair_load = state.workers[worker.index].source_loads.find(holder.index);
+    const double pair_bytes = pair_load == state.workers[worker.index].source_loads.end()
+                                  ? 0
+                                  : static_cast<double>(pair_load->second.active_bytes);
+    double seconds = std::max((bytes + pair_bytes) / state.cluster.get_pair_rate() + shared_bytes / rate / 8,
+                              (bytes + shared_bytes) / rate);
+    if (holders.size() > 1 && !holder.has_present_replica(key)) {
+      const auto& requests = state.workers[holder.index].requests;
+      const auto relay = requests.find(key);
+      const double relay_seconds =
+          relay == requests.end() ? 2 * seconds : to_seconds(relay->second.expected_end - state.core.get_time());
+      seconds = std::max(seconds, relay_seconds) + kRelayDelaySeconds;
+    }
+    if (worker.health.failed_sources.contains(holder.index)) seconds += kFailedSourceSeconds;
+    if ((best.source == kNone || seconds < best.seconds) && state.core.can_download(key, worker, holder))
+      best = {holder.index, seconds};
+  }
+  state.commands.count_lookups(std::min(holders.size(), 2 * kSampleCount));
+  return best;
+}
+
+void request_fetch(PolicyState& state, const Job& job, ObjectIndex object, WorkerIndex worker, Priority priority,
+                   TaskIndex task) {
+  const Key key = job.get_key(object);
+  const auto [entry, is_new] = state.workers[worker].requests.try_emplace(key);
+  FetchRequest& request = entry->second;
+  if (is_new) {
+    const auto& holders = job.objects[object].holders;
+    if (holders.size() > 1) request.source = choose_source(state, job, object, state.core.get_worker(worker)).source;
+    if (request.source == kNone) request.source = holders.front();
+    request.remaining_bytes = job.get_size(object);
+  } else if (priority < request.priority) {
+    count_request(state, worker, key, request, -1);
+  } else {
+    return;
+  }
+  request.priority = priority;
+  request.task = task;
+  count_request(state, worker, key, request, 1);
+}
+
+void request_prefetches(PolicyState& state, const JobState& job, TaskIndex task) {
+  const auto inputs = job.job.get_inputs(task);
+  if (job.job.tasks[task].missing_input_count == inputs.size()) return;
+  const WorkerEntry& home = state.core.get_worker(job.tasks[task].home);
+  state.commands.count_lookups(inputs.size());
+  for (const ObjectIndex input : inputs) {
+    if (!job.job.objects[input].is_available || home.has_present_replica(job.job.get_key(input))) continue;
+    request_fetch(state, job.job, input, home.index, job.model.get_priority(task) + kPrefetchOffset, task);
+  }
+}
+
+void edit_request(PolicyState& state, WorkerIndex worker, Key key, absl::FunctionRef<void(FetchRequest&)> edit) {
+  FetchRequest& request = state.workers[worker].requests.at(key);
+  const WorkerIndex source = request.source;
+  count_request(state, worker, key, request, -1);
+  edit(request);
+  count_request(state, worker, key, request, 1);
+  if (request.source != source) open_source(state, worker, source);
+}
+
+void erase_request(PolicyState& state, WorkerIndex worker, Key key) {
+  const auto node = state.workers[worker].requests.extract(key);
+  if (!node) return;
+  count_request(state, worker, key, node.mapped(), -1);
+  open_source(state, worker, node.mapped().source);
+}
+
+void open_source(PolicyState& state, WorkerIndex worker, WorkerIndex source) {
+  const auto& requests = state.workers[worker].unstarted_requests;
+  const auto first = requests.lower_bound({source, std::numeric_limits<Priority>::min(), 0});
+  if (first == requests.end() || std::get<0>(*first) != source) return;
+  state.workers[worker].open_sources.emplace(std::get<1>(*first), source);
+  state.request_transfers(worker);
+}
+
+}  // namespace handoff::policy

@@ -1,0 +1,30 @@
+// The downloads that each worker should make, their sources, and the backlogs of the links that follow from them.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "scheduler/policy/state.h"
+
+namespace handoff::policy {
+
+struct SourceChoice {
+  WorkerIndex source = kNone;
+  double seconds = 0;  // Until the source has sent the object.
+};
+
+// Returns the holder or relay that would deliver the object to `worker` soonest, or no source. Many requests for one
+// object form a chain or a tree this way, whichever its size favours.
+SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
+
+// Adds a request, or gives the present one an earlier priority. Requires that the object has a holder.
+void request_fetch(PolicyState& state, const Job& job, ObjectIndex object, WorkerIndex worker, Priority priority,
+                   TaskIndex task);
+// Requests the available inputs of a task that is not ready, for its home.
+void request_prefetches(PolicyState& state, const JobState& job, TaskIndex task);
+// The only way to change a request, because sums and ordered sets depend on its fields.
+void edit_request(PolicyState& state, WorkerIndex worker, Key key, absl::FunctionRef<void(FetchRequest&)> edit);
+void erase_request(PolicyState& state, WorkerIndex worker, Key key);
+// Has the worker look at its first unstarted request from `source`, if there is one.
+void open_source(PolicyState& state, WorkerIndex worker, WorkerIndex source);
+
+}  // namespace handoff::policy

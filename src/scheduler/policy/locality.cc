@@ -1,0 +1,130 @@
+#include "scheduler/policy/locality.h"
+
+#include "scheduler/policy/fetch_requests.h"
+#include "scheduler/policy/parts.h"
+#include "scheduler/policy/queues.h"
+
+namespace handoff::policy {
+namespace {
+
+// Returns a worker on which the task would download far less than at its home, or kNone. An input counts with the
+// task's share of it. One that other tasks read too draws the task away only if its producer has left their part;
+// otherwise the part's worker downloads it anyway.
+WorkerIndex find_better_home(PolicyState& state, const JobState& job, TaskIndex task) {
+  const double kMaxRemainingShare = TUNE(0.7);
+  constexpr size_t kMaxHolderCount = 3;
+  const WorkerIndex home = state.get_home(job, task);
+  absl::flat_hash_map<WorkerIndex, double> local_bytes;
+  double total_bytes = 0;
+  double home_bytes = 0;
+  state.commands.count_lookups(2 * job.job.get_inputs(task).size());
+  for (const ObjectIndex input : job.job.get_inputs(task)) {
+    const Object& object = job.job.objects[input];
+    const TaskIndex producer = job.job.graph->get_producer(input);
+    const TaskPlacement& origin = job.tasks[producer];
+    const std::span<const WorkerIndex> holders =
+        object.holders.empty() ? std::span(&origin.home, 1) : std::span(object.holders);
+    const bool is_at_home =
+        home != kNone && (holders.size() == 1 ? holders[0] == home
+                                              : state.core.get_worker(home).replicas.contains(job.job.get_key(input)));
+    const double bytes = job.model.estimate_size(input) / std::max(object.reference_count, 1U);
+    total_bytes += bytes;
+    home_bytes += is_at_home ? bytes : 0;
+    if (object.reference_count > 1 && !job.may_follow(task, producer)) continue;
+    for (const WorkerIndex holder : holders | std::views::take(kMaxHolderCount)) {
+      if (holder != home && holder != kNone) local_bytes[holder] += bytes;
+    }
+  }
+  std::pair<double, WorkerIndex> best = {kMaxRemainingShare * (total_bytes - home_bytes), 0};
+  WorkerIndex best_worker = kNone;
+  for (const auto& [worker, bytes] : local_bytes) {
+    const std::pair order(std::max(0.0, total_bytes - bytes), worker);
+    if (order >= best || !state.workers[worker].is_usable ||
+        !state.core.get_worker(worker).can_fit(job.job.get_demand(task)))
+      continue;
+    best = order;
+    best_worker = worker;
+  }
+  return best_worker;
+}
+
+void revise_home(PolicyState& state, JobState& job, TaskIndex task) {
+  const WorkerIndex worker = find_better_home(state, job, task);
+  if (worker == kNone) return;
+  DBG(4, "follow t={:.3f} w{}<-w{} {}\n", (state.core.get_time() - state.core.get_start_time()) / 1e6, worker,
+      job.tasks[task].home, job.job.graph->get_task_name(task));
+  job.tasks[task].has_left_part = true;
+  move_task(state, job, task, worker);
+}
+
+// A small group starts where its data is, unless that saves so little that it had better wait for any free worker.
+void claim_for_holder(PolicyState& state, JobState& job, ObjectIndex object) {
+  constexpr double kMinTransferShare = 0.02;
+  const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(object);
+  const TaskIndex task = consumers.front();
+  const auto& groups = job.job.plan->task_groups;
+  const WorkerEntry& holder = state.core.get_worker(job.job.objects[object].holders.front());
+  if (state.get_home(job, task) != kNone || job.job.get_row(task).state != TaskState::kPending ||
+      groups[task] != groups[consumers.back()] || !state.workers[holder.index].is_usable ||
+      !holder.can_fit(job.job.get_demand(task)) || !is_small_group(state, job, task)) {
+    return;
+  }
+  const auto bytes = static_cast<double>(job.job.get_size(object) * job.job.get_inputs(task).size());
+  if (bytes / state.cluster.get_typical_link_rate() < kMinTransferShare * job.model.get_cpu_seconds(task) / holder.cpus)
+    return;
+  claim_part(state, job, task, holder, std::numeric_limits<double>::infinity());
+}
+
+WorkerIndex choose_retry_worker(PolicyState& state, const JobState& job, TaskIndex task) {
+  std::optional<std::tuple<bool, bool, double, WorkerIndex>> best;
+  for (const WorkerIndex index : state.core.get_live_workers()) {
+    const WorkerEntry& worker = state.core.get_worker(index);
+    if (!state.workers[index].is_usable || !worker.can_fit(job.job.get_demand(task))) continue;
+    const std::tuple order(is_avoided(job.job, task, worker), index == job.job.tasks[task].failed_worker,
+                           static_cast<double>(worker.used_slots + state.workers[index].queued_slots) / worker.cpus,
+                           index);
+    if (!best || order < *best) best = order;
+  }
+  state.commands.count_lookups(state.core.get_live_workers().size());
+  return best ? std::get<3>(*best) : kNone;
+}
+
+}  // namespace
+
+void handle_available_object(PolicyState& state, JobState& job, ObjectIndex object) {
+  const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(object);
+  if (consumers.empty() || !job.job.objects[object].is_available) return;
+  claim_for_holder(state, job, object);
+  const WorkerIndex holder = job.job.objects[object].holders.front();
+  for (const TaskIndex task : consumers) {
+    TaskPlacement& entry = job.tasks[task];
+    const auto needs_prefetch = [&] {
+      return entry.home != holder && state.get_home(job, task) != kNone &&
+             !state.core.get_worker(entry.home).has_present_replica(job.job.get_key(object));
+    };
+    if (!needs_prefetch() || job.job.tasks[task].is_ready || job.job.get_row(task).state != TaskState::kPending)
+      continue;
+    // Ever more rarely, so that the time stays near linear in the inputs.
+    if (std::has_single_bit(++entry.prefetch_count)) revise_home(state, job, task);
+    if (needs_prefetch())
+      request_fetch(state, job.job, object, entry.home, job.model.get_priority(task) + kPrefetchOffset, task);
+  }
+}
+
+void place_task(PolicyState& state, JobState& job, TaskIndex task) {
+  dequeue_task(state, job, task);
+  if (job.job.tasks[task].failed_worker != kNone) {
+    move_task(state, job, task, choose_retry_worker(state, job, task));
+    job.tasks[task].has_left_part = true;
+  } else if (state.get_home(job, task) != kNone) {
+    revise_home(state, job, task);
+  }
+  enqueue_task(state, job, task);
+}
+
+bool is_avoided(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  const WorkerIndex failed_worker = job.tasks[task].failed_worker;
+  return failed_worker != kNone && (failed_worker == worker.index || worker.health.consecutive_failure_count > 0);
+}
+
+}  // namespace handoff::policy

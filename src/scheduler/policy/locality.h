@@ -1,0 +1,14 @@
+// Revises a task's home as its inputs appear, and prefetches them to it.
+#pragma once
+
+#include "scheduler/policy/state.h"
+
+namespace handoff::policy {
+
+void handle_available_object(PolicyState& state, JobState& job, ObjectIndex object);
+// Queues a task that has become ready.
+void place_task(PolicyState& state, JobState& job, TaskIndex task);
+// Whether `task` has failed before, and `worker` may have been the cause.
+bool is_avoided(const Job& job, TaskIndex task, const WorkerEntry& worker);
+
+}  // namespace handoff::policy

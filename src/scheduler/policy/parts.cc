@@ -1,0 +1,231 @@
+#include "scheduler/policy/parts.h"
+
+#include <queue>
+
+#include "plan/partition.h"
+#include "scheduler/policy/queues.h"
+
+namespace handoff::policy {
+namespace {
+
+bool is_pending(const JobState& job, TaskIndex task) { return job.job.get_row(task).state == TaskState::kPending; }
+
+// Returns the pending tasks of the task's part that have no home, by rank.
+std::vector<TaskIndex> list_unclaimed_tasks(PolicyState& state, const JobState& job, TaskIndex task) {
+  const uint32_t part = job.tasks[task].part;
+  const JobPlan& plan = *job.job.plan;
+  const std::span<const TaskIndex> members =
+      part == kNone ? plan.get_group_tasks(plan.task_groups[task]) : job.parts[part].tasks;
+  state.commands.count_lookups(members.size());
+  std::vector<TaskIndex> tasks;
+  std::ranges::copy_if(members, std::back_inserter(tasks), [&](TaskIndex member) {
+    return job.tasks[member].part == part && is_pending(job, member) && state.get_home(job, member) == kNone;
+  });
+  return tasks;
+}
+
+double sum_output_bytes(const JobState& job, std::span<const TaskIndex> tasks) {
+  double bytes = 0;
+  for (const TaskIndex task : tasks) bytes += job.model.estimate_output_bytes(task);
+  return bytes;
+}
+
+double get_part_budget_bytes(const PolicyState& state) {
+  const double kPartDiskShare = TUNE(0.7);
+  return kPartDiskShare * state.usable_capacity_bytes / std::max(state.usable_worker_count, 1U);
+}
+
+// Runs `tasks` in the serial order, and takes a further disk whenever the outputs on the present one exceed the budget.
+// Returns the number of disks, of which the last counts with its peak.
+double count_disks(PolicyState& state, const JobState& job, std::span<const TaskIndex> tasks) {
+  const double budget_bytes = get_part_budget_bytes(state);
+  using Release = std::pair<uint32_t, double>;
+  std::priority_queue<Release, std::vector<Release>, std::greater<>> releases;
+  double full_count = 0;
+  double stored_bytes = 0;
+  double peak_bytes = 0;
+  for (const TaskIndex task : tasks) {
+    for (; !releases.empty() && releases.top().first < job.job.get_rank(task); releases.pop())
+      stored_bytes -= releases.top().second;
+    const double output_bytes = job.model.estimate_output_bytes(task);
+    if (stored_bytes > 0 && stored_bytes + output_bytes > budget_bytes) {
+      ++full_count;
+      releases = {};
+      stored_bytes = peak_bytes = 0;
+    }
+    // A few outputs stand for all.
+    const uint32_t output_count = job.job.graph->get_output_count(task);
+    const uint32_t sample_count = std::min(output_count, 4U);
+    for (uint32_t sample = 0; sample < sample_count; ++sample) {
+      const ObjectIndex output =
+          job.job.graph->get_first_output(task) + (task + sample * output_count / sample_count) % output_count;
+      const double bytes = job.model.estimate_size(output) * output_count / sample_count;
+      releases.emplace(job.job.objects[output].release_rank, bytes);
+      stored_bytes += bytes;
+    }
+    peak_bytes = std::max(peak_bytes, stored_bytes);
+  }
+  state.commands.count_lookups(2 * tasks.size());
+  return full_count + std::min(1.0, peak_bytes / budget_bytes);
+}
+
+struct PartCount {
+  double worker_share = 0;  // The workers that the tasks should have, to end with the job.
+  double disk_count = 0;
+};
+
+PartCount count_parts(PolicyState& state, const JobState& job, std::span<const TaskIndex> tasks) {
+  double cpu_seconds = 0;
+  for (const TaskIndex task : tasks) cpu_seconds += job.tasks[task].open_seconds;
+  const double worker_share =
+      std::min(1.0, cpu_seconds / std::max(job.open_cpu_seconds, 1e-9)) * state.usable_worker_count;
+  const double max_disk_count = sum_output_bytes(job, tasks) / get_part_budget_bytes(state);
+  const bool is_ample = tasks.size() == 1 || max_disk_count < std::max(worker_share, 1.0) / 4;
+  return {worker_share, is_ample ? max_disk_count : count_disks(state, job, tasks)};
+}
+
+// Replaces the parts from `first_part` on with those of the partitioner. Each continues the part, and so the worker,
+// with which it has the most in common.
+void apply_partition(PolicyState& state, JobState& job, const PartitionRequest& request,
+                     std::span<const uint32_t> new_parts, uint32_t first_part) {
+  constexpr uint32_t kStartedTaskWeight = 8;
+  const auto get_old_part = [&](size_t index) { return job.tasks[request.tasks[index]].part - first_part; };
+  absl::btree_map<std::pair<uint32_t, uint32_t>, uint32_t> overlaps;
+  size_t started_count = 0;
+  for (size_t index = 0; index < new_parts.size(); ++index) {
+    if (get_old_part(index) >= request.part_count) return;  // It was split again meanwhile.
+    const bool has_started = !is_pending(job, request.tasks[index]);
+    started_count += has_started ? 1 : 0;
+    overlaps[{new_parts[index], get_old_part(index)}] += has_started ? kStartedTaskWeight : 1;
+  }
+  if (4 * started_count > new_parts.size()) return;
+  std::vector<std::pair<std::pair<uint32_t, uint32_t>, uint32_t>> pairs(overlaps.begin(), overlaps.end());
+  std::ranges::stable_sort(pairs, std::greater(), [](const auto& pair) { return pair.second; });
+  std::vector<uint32_t> matches(request.part_count, kNone);
+  absl::btree_set<uint32_t> unmatched_parts;
+  for (uint32_t part = 0; part < request.part_count; ++part) unmatched_parts.insert(part);
+  for (const auto& [parts, overlap] : pairs) {
+    if (matches[parts.first] == kNone && unmatched_parts.erase(parts.second) > 0) matches[parts.first] = parts.second;
+  }
+  for (uint32_t& match : matches) {
+    if (match == kNone) match = unmatched_parts.extract(unmatched_parts.begin()).value();
+    job.parts[first_part + match].tasks.clear();
+  }
+  for (size_t index = 0; index < new_parts.size(); ++index) {
+    const TaskIndex task = request.tasks[index];
+    TaskPlacement& entry = job.tasks[task];
+    entry.part = first_part + matches[new_parts[index]];
+    Part& part = job.parts[entry.part];
+    part.tasks.push_back(task);
+    if (is_pending(job, task) && !entry.has_left_part && entry.home != part.worker)
+      move_task(state, job, task, part.worker);
+    entry.has_left_part = entry.home != part.worker;
+  }
+}
+
+// Splits each depth of `tasks` in the serial order, which keeps related tasks adjacent. The partitioner then improves
+// on that in the background, so no task waits for it.
+void split_tasks(PolicyState& state, JobState& job, std::vector<TaskIndex> tasks, uint32_t part_count,
+                 double disk_count) {
+  // Applying a larger partition would stall the event loop, and the parts of so large a group have short boundaries.
+  constexpr size_t kMaxPartitionedTaskCount = 50000;
+  const JobPlan& plan = *job.job.plan;
+  absl::flat_hash_map<uint32_t, std::pair<uint32_t, uint32_t>> depths;  // The task count, and the next index.
+  uint32_t width = 0;
+  for (const TaskIndex task : tasks) width = std::max(width, ++depths[plan.task_depths[task]].first);
+  part_count = std::min(part_count, width);
+  const uint32_t first_part = job.parts.size();
+  DBG(2, "split t={:.3f} g={} n={} k={} disks={:.2f}\n", (state.core.get_time() - state.core.get_start_time()) / 1e6,
+      plan.task_groups[tasks[0]], tasks.size(), part_count, disk_count);
+  job.parts.resize(first_part + part_count,
+                   {.peak_bytes = std::min(1.0, disk_count / part_count) * get_part_budget_bytes(state)});
+  job.claimed_groups[plan.task_groups[tasks[0]]].part_count += part_count - 1;
+  for (const TaskIndex task : tasks) {
+    auto& [count, index] = depths[plan.task_depths[task]];
+    job.tasks[task].part = first_part + static_cast<uint32_t>((index++ + 0.5) * part_count / count);
+    job.parts[job.tasks[task].part].tasks.push_back(task);
+  }
+  // With more parts than workers, the disks hold only some of them, so they must stay in the serial order.
+  if (part_count == 1 || part_count > state.usable_worker_count || tasks.size() > kMaxPartitionedTaskCount) return;
+  auto request = std::make_shared<PartitionRequest>(
+      PartitionRequest{std::move(tasks), std::vector<ClassEstimate>(plan.class_count), part_count});
+  for (const TaskIndex task : request->tasks) {
+    request->estimates[plan.task_classes[task]] = {
+        job.model.get_cpu_seconds(task),
+        std::max(1.0, job.model.estimate_output_bytes(task) / std::max(job.job.graph->get_output_count(task), 1U))};
+  }
+  auto parts = std::make_shared<std::vector<uint32_t>>();
+  state.commands.run_in_background(
+      {[=, graph = job.job.graph, plan = job.job.plan] { *parts = partition_tasks(*graph, *plan, *request); },
+       [=, &state, id = job.job.get_id()] {
+         state.background_results.emplace_back([=, &state] {
+           if (JobState* live_job = state.find_job(id)) apply_partition(state, *live_job, *request, *parts, first_part);
+         });
+       }});
+}
+
+}  // namespace
+
+bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerEntry& worker, double max_bytes) {
+  const JobPlan& plan = *job.job.plan;
+  const uint32_t group = plan.task_groups[task];
+  if (plan.get_group_tasks(group).size() == 1) {
+    if (job.model.estimate_output_bytes(task) > max_bytes) return false;
+    move_task(state, job, task, worker.index);
+    return true;
+  }
+  // What is left of a claimed part has lost its worker, and is sized anew.
+  if (job.tasks[task].part == kNone || job.parts[job.tasks[task].part].worker != kNone) {
+    std::vector<TaskIndex> tasks = list_unclaimed_tasks(state, job, task);
+    if (!job.claimed_groups.contains(group)) {
+      job.claimed_groups[group] = {sum_output_bytes(job, plan.get_group_tasks(group)), state.usable_worker_count};
+    }
+    const auto [worker_share, disk_count] = count_parts(state, job, tasks);
+    // The rounding is carried over, so that the shares add up to the workers.
+    const double part_count =
+        std::max({1.0, std::round(worker_share + job.part_count_remainder), std::ceil(disk_count)});
+    job.part_count_remainder = std::clamp(job.part_count_remainder + worker_share - part_count, -0.49, 0.49);
+    split_tasks(state, job, std::move(tasks), static_cast<uint32_t>(part_count), disk_count);
+  }
+  Part& part = job.parts[job.tasks[task].part];
+  if (part.peak_bytes > max_bytes) return false;
+  part.worker = worker.index;
+  DBG(2, "claim t={:.3f} w{} g={} part={}\n", (state.core.get_time() - state.core.get_start_time()) / 1e6, worker.index,
+      group, job.tasks[task].part);
+  for (const TaskIndex member : list_unclaimed_tasks(state, job, task)) {
+    if (worker.can_fit(job.job.get_demand(member))) move_task(state, job, member, worker.index);
+  }
+  return true;
+}
+
+bool is_small_group(PolicyState& state, JobState& job, TaskIndex task) {
+  if (job.tasks[task].part != kNone) return false;
+  const std::span<const TaskIndex> tasks = job.job.plan->get_group_tasks(job.job.plan->task_groups[task]);
+  return tasks.size() == 1 || tasks.size() * state.usable_worker_count <= job.job.counts.open_task_count;
+}
+
+void review_groups(PolicyState& state, JobState& job) {
+  constexpr double kMinGrowth = 1.5;
+  absl::erase_if(job.claimed_groups, [&](const auto& entry) {
+    const auto& [group, plan] = entry;
+    const std::span<const TaskIndex> members = job.job.plan->get_group_tasks(group);
+    std::vector<TaskIndex> tasks;
+    std::ranges::copy_if(members, std::back_inserter(tasks), [&](TaskIndex task) { return is_pending(job, task); });
+    if (2 * tasks.size() <= members.size()) return true;
+    if (state.usable_worker_count < kMinGrowth * plan.worker_count &&
+        sum_output_bytes(job, members) <= kMinGrowth * plan.output_bytes)
+      return false;
+    const auto [worker_share, disk_count] = count_parts(state, job, tasks);
+    const bool needs_workers =
+        state.usable_worker_count >= kMinGrowth * plan.worker_count && worker_share >= kMinGrowth * plan.part_count;
+    if (!needs_workers && disk_count <= plan.part_count) return false;
+    for (const TaskIndex task : tasks) {
+      job.tasks[task].part = kNone;
+      job.tasks[task].has_left_part = false;
+      if (job.tasks[task].home != kNone) move_task(state, job, task, kNone);
+    }
+    return true;
+  });
+}
+
+}  // namespace handoff::policy

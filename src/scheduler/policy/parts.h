@@ -1,0 +1,16 @@
+// Tasks that exchange data get their home together. A group that is too much for one worker is split into parts.
+#pragma once
+
+#include "scheduler/policy/state.h"
+
+namespace handoff::policy {
+
+// Makes `worker` the home of `task` and of the other tasks of its part that have none. Returns false, and may only have
+// split the part, if the part needs more than `max_bytes` of disk space.
+bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerEntry& worker, double max_bytes);
+// Whether the task's group is unclaimed and would stay whole.
+bool is_small_group(PolicyState& state, JobState& job, TaskIndex task);
+// Takes the homes from the groups that now need far more parts, because they write more or the cluster has grown.
+void review_groups(PolicyState& state, JobState& job);
+
+}  // namespace handoff::policy

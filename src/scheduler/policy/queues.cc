@@ -1,0 +1,189 @@
+#include "scheduler/policy/queues.h"
+
+#include "scheduler/policy/fetch_requests.h"
+
+namespace handoff::policy {
+namespace {
+
+auto get_queue_key(const JobState& job, DemandKind kind) {
+  return std::tuple(job.negated_priority, job.job.get_id(), kind);
+}
+
+std::pair<Stage, uint32_t> get_deferral_key(const JobState& job, TaskIndex task, Stage stage) {
+  return {stage, stage == Stage::kThrottled ? job.job.graph->get_settings(task).array : 0};
+}
+
+DemandKind get_demand_kind(const Demand& demand) {
+  uint64_t kind = uint64_t{demand.cpus} << 8 | std::bit_width(demand.memory_bytes);
+  for (const auto& [name, count] : demand.resources) kind = mix_bits(kind + std::hash<std::string>()(name) + count);
+  return static_cast<DemandKind>(kind);
+}
+
+void update_job_order(PolicyState& state, JobState& job) {
+  const auto order = job.shared_queues.empty() ? std::nullopt : std::optional(job.get_order());
+  if (order == job.listed_order) return;
+  if (job.listed_order) state.sharing_jobs.erase(*job.listed_order);
+  if (order) state.sharing_jobs.insert(*order);
+  job.listed_order = order;
+}
+
+void count_placement(PolicyState& state, const TaskPlacement& entry, int sign) {
+  if (entry.stage < Stage::kFetching || entry.stage > Stage::kAssigned) return;
+  WorkerState& worker = state.workers[entry.home];
+  double& slot_seconds = entry.stage == Stage::kAssigned ? worker.assigned_slot_seconds : worker.queued_slot_seconds;
+  slot_seconds = std::max(0.0, slot_seconds + sign * double{entry.slot_seconds});
+  if (entry.stage != Stage::kAssigned) worker.queued_slots += sign * int64_t{entry.slot_count};
+  worker.changed_at = state.core.get_time();
+  state.request_dispatch(entry.home);
+}
+
+void enter_stage(PolicyState& state, JobState& job, TaskIndex task, Stage stage) {
+  TaskPlacement& entry = job.tasks[task];
+  entry.stage = stage;
+  entry.slot_count = state.core.get_worker(entry.home).count_slots(job.job.get_demand(task));
+  entry.slot_seconds = static_cast<float>(entry.slot_count * job.model.get_run_seconds(task));
+  count_placement(state, entry, 1);
+}
+
+// A request without a ready task becomes a prefetch, which is dropped at its turn if its task has left.
+void remove_waiter(PolicyState& state, const JobState& job, TaskIndex task) {
+  const WorkerIndex home = job.tasks[task].home;
+  auto& waiters = state.workers[home].waiters;
+  state.commands.count_lookups(job.job.get_inputs(task).size());
+  for (const ObjectIndex input : job.job.get_inputs(task)) {
+    const Key key = job.job.get_key(input);
+    if (waiters.erase({key, task}) == 0) continue;
+    if (const auto other = waiters.lower_bound({key, 0}); other != waiters.end() && other->first == key) continue;
+    edit_request(state, home, key,
+                 [&](FetchRequest& request) { request.priority = job.tasks[task].priority + kPrefetchOffset; });
+  }
+}
+
+}  // namespace
+
+void dequeue_task(PolicyState& state, JobState& job, TaskIndex task) {
+  TaskPlacement& entry = job.tasks[task];
+  if (entry.stage == Stage::kNone) return;
+  count_placement(state, entry, -1);
+  const Stage stage = std::exchange(entry.stage, Stage::kNone);
+  if (stage == Stage::kShared) {
+    const auto queue = job.shared_queues.find(entry.kind);
+    queue->second.erase(entry.priority);
+    if (queue->second.empty()) job.shared_queues.erase(queue);
+  } else if (stage == Stage::kFetching || stage == Stage::kRunnable) {
+    auto& queues = state.workers[entry.home].queues;
+    const auto queue = queues.find(get_queue_key(job, entry.kind));
+    (stage == Stage::kFetching ? queue->second.fetching : queue->second.runnable).erase(entry.priority);
+    if (queue->second.fetching.empty() && queue->second.runnable.empty()) queues.erase(queue);
+    if (stage == Stage::kFetching) remove_waiter(state, job, task);
+  } else if (stage != Stage::kAssigned) {
+    const auto ranks = job.deferred_tasks.find(get_deferral_key(job, task, stage));
+    ranks->second.erase(job.job.get_rank(task));
+    if (ranks->second.empty()) job.deferred_tasks.erase(ranks);
+    if (job.deferred_tasks.empty()) state.deferring_jobs.erase(job.job.get_id());
+  }
+  update_job_order(state, job);
+}
+
+void enqueue_task(PolicyState& state, JobState& job, TaskIndex task) {
+  dequeue_task(state, job, task);
+  TaskPlacement& entry = job.tasks[task];
+  const Demand demand = job.job.get_demand(task);
+  entry.priority = job.model.get_priority(task);
+  entry.kind = get_demand_kind(demand);
+  if (state.get_home(job, task) == kNone || !state.core.get_worker(entry.home).can_fit(demand)) {
+    entry.home = kNone;
+    entry.stage = Stage::kShared;
+    job.shared_queues[entry.kind].insert(entry.priority);
+    state.has_new_shared_tasks = true;
+    return update_job_order(state, job);
+  }
+  WorkerState& worker = state.workers[entry.home];
+  entry.absent_count = 0;
+  state.commands.count_lookups(1 + job.job.get_inputs(task).size());
+  for (const ObjectIndex input : job.job.get_inputs(task)) {
+    if (state.core.get_worker(entry.home).has_present_replica(job.job.get_key(input))) continue;
+    ++entry.absent_count;
+    worker.waiters.emplace(job.job.get_key(input), task);
+    request_fetch(state, job.job, input, entry.home, entry.priority, task);
+  }
+  WorkerQueue& queue = worker.queues[get_queue_key(job, entry.kind)];
+  (entry.absent_count > 0 ? queue.fetching : queue.runnable).insert(entry.priority);
+  enter_stage(state, job, task, entry.absent_count > 0 ? Stage::kFetching : Stage::kRunnable);
+}
+
+void defer_task(PolicyState& state, JobState& job, TaskIndex task, Stage stage) {
+  dequeue_task(state, job, task);
+  job.tasks[task].stage = stage;
+  job.deferred_tasks[get_deferral_key(job, task, stage)].insert(job.job.get_rank(task));
+  state.deferring_jobs.insert(job.job.get_id());
+}
+
+void mark_assigned(PolicyState& state, JobState& job, TaskIndex task) {
+  TaskPlacement& entry = job.tasks[task];
+  const WorkerIndex worker = job.job.get_row(task).worker;
+  if (entry.stage == Stage::kAssigned && entry.home == worker) return;
+  dequeue_task(state, job, task);
+  entry.has_left_part |= std::exchange(entry.home, worker) != worker;
+  enter_stage(state, job, task, Stage::kAssigned);
+}
+
+void refresh_task(PolicyState& state, JobState& job, TaskIndex task) {
+  const TaskPlacement& entry = job.tasks[task];
+  if (entry.stage < Stage::kShared || entry.stage > Stage::kAssigned) return;
+  if (entry.stage != Stage::kAssigned && entry.priority != job.model.get_priority(task))
+    return enqueue_task(state, job, task);
+  if (entry.stage == Stage::kShared) return;
+  count_placement(state, entry, -1);
+  enter_stage(state, job, task, entry.stage);
+}
+
+void move_task(PolicyState& state, JobState& job, TaskIndex task, WorkerIndex home) {
+  const Stage stage = job.tasks[task].stage;
+  const bool is_queued = stage >= Stage::kShared && stage <= Stage::kRunnable;
+  if (stage <= Stage::kAssigned) dequeue_task(state, job, task);
+  job.tasks[task].home = home;
+  if (is_queued && job.job.tasks[task].is_ready) enqueue_task(state, job, task);
+  if (home != kNone && !job.job.tasks[task].is_ready) request_prefetches(state, job, task);
+}
+
+void finish_fetch(PolicyState& state, WorkerIndex index, Key key) {
+  WorkerState& worker = state.workers[index];
+  erase_request(state, index, key);
+  for (auto waiter = worker.waiters.lower_bound({key, 0}); waiter != worker.waiters.end() && waiter->first == key;
+       waiter = worker.waiters.erase(waiter)) {
+    JobState& job = state.get_job(key);
+    TaskPlacement& entry = job.tasks[waiter->second];
+    if (--entry.absent_count > 0) continue;
+    WorkerQueue& queue = worker.queues.at(get_queue_key(job, entry.kind));
+    queue.fetching.erase(entry.priority);
+    queue.runnable.insert(entry.priority);
+    entry.stage = Stage::kRunnable;
+    state.request_dispatch(index);
+  }
+}
+
+void forget_job(PolicyState& state, JobId id) {
+  const auto node = state.jobs.extract(id);
+  if (!node) return;
+  const JobState* job = node.mapped().get();
+  for (const TaskPlacement& entry : job->tasks) count_placement(state, entry, -1);
+  for (WorkerIndex index = 0; index < state.workers.size(); ++index) {
+    WorkerState& worker = state.workers[index];
+    worker.queues.erase(worker.queues.lower_bound({job->negated_priority, id, 0}),
+                        worker.queues.upper_bound({job->negated_priority, id, kNone}));
+    worker.waiters.erase(worker.waiters.lower_bound({make_key(id, 0), 0}),
+                         worker.waiters.upper_bound({make_key(id, kNone), 0}));
+    for (auto request = worker.requests.lower_bound(make_key(id, 0));
+         request != worker.requests.end() && get_job_id(request->first) == id;
+         request = worker.requests.lower_bound(make_key(id, 0))) {
+      erase_request(state, index, request->first);
+    }
+  }
+  if (job->listed_order) state.sharing_jobs.erase(*job->listed_order);
+  state.deferring_jobs.erase(id);
+  state.outdated_jobs.erase(id);
+  state.open_cpu_seconds = state.jobs.empty() ? 0 : state.open_cpu_seconds - job->open_cpu_seconds;
+}
+
+}  // namespace handoff::policy

@@ -1,0 +1,120 @@
+#include "scheduler/policy/space.h"
+
+namespace handoff::policy {
+namespace {
+
+constexpr Priority kNoUse = std::numeric_limits<Priority>::max();
+
+// Returns the priority of the first pending task that will read the object on `worker`.
+Priority find_next_use(PolicyState& state, Key key, WorkerIndex worker) {
+  constexpr size_t kMaxConsumerCount = 64;
+  const JobState& job = state.get_job(key);
+  if (job.job.objects[get_index(key)].reference_count == 0) return kNoUse;
+  const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(get_index(key));
+  if (consumers.size() > kMaxConsumerCount) return kPrefetchOffset / 2;
+  state.commands.count_lookups(consumers.size());
+  Priority next_use = kNoUse;
+  for (const TaskIndex consumer : consumers) {
+    const TaskPlacement& entry = job.tasks[consumer];
+    if (entry.home != worker || job.job.get_row(consumer).state != TaskState::kPending) continue;
+    const bool is_queued = entry.stage == Stage::kFetching || entry.stage == Stage::kRunnable;
+    next_use = std::min(next_use, job.model.get_priority(consumer) + (is_queued ? 0 : kPrefetchOffset));
+  }
+  return next_use;
+}
+
+}  // namespace
+
+double get_spare_bytes(const PolicyState& state, const WorkerEntry& worker) {
+  const double kHeadroomShare = TUNE(0.12);
+  return static_cast<double>(state.core.estimate_free_bytes(worker)) -
+         kHeadroomShare * static_cast<double>(worker.capacity_bytes);
+}
+
+double estimate_growth_bytes(const JobState& job, TaskIndex task) {
+  double bytes = job.model.estimate_output_bytes(task);
+  for (const ObjectIndex input : job.job.get_inputs(task)) {
+    bytes -= static_cast<double>(job.job.get_size(input)) / std::max(job.job.objects[input].reference_count, 1U);
+  }
+  return bytes;
+}
+
+bool is_leading_task(PolicyState& state, const JobState& job, TaskIndex task) {
+  const JobPlan& plan = *job.job.plan;
+  if (plan.task_groups[task] != plan.task_groups[plan.task_order[job.job.booking.front_rank]]) return false;
+  const JobId leading_job = state.commands.find_leading_job();
+  return leading_job == 0 || leading_job == job.job.get_id();
+}
+
+SpaceOrder get_space_order(PolicyState& state, JobId job, Priority priority) {
+  return {job != state.commands.find_leading_job(), job, priority};
+}
+
+bool should_admit(PolicyState& state, const JobState& job, TaskIndex task, int64_t extra_bytes) {
+  const Key key = job.job.get_key(task);
+  return state.commands.is_admitted(key,
+                                    extra_bytes + static_cast<int64_t>(TUNE(0.15) * state.usable_capacity_bytes)) ||
+         ((is_leading_task(state, job, task) || estimate_growth_bytes(job, task) <= 0) &&
+          state.commands.is_admitted(key, extra_bytes));
+}
+
+WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, const Demand& demand) {
+  const WorkerEntry* best = &worker;
+  for (const WorkerIndex index : state.core.get_live_workers()) {
+    const WorkerEntry& other = state.core.get_worker(index);
+    if (state.workers[index].is_usable && other.get_free_bytes() > best->get_free_bytes() && other.can_fit(demand))
+      best = &other;
+  }
+  state.commands.count_lookups(state.core.get_live_workers().size());
+  return best->index;
+}
+
+bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, const JobState& job, TaskIndex task) {
+  const auto has_space = [&](uint64_t moving_bytes) {
+    return state.core.estimate_free_bytes(worker) + moving_bytes >= bytes &&
+           worker.used_bytes <= worker.capacity_bytes + moving_bytes;
+  };
+  WorkerState& entry = state.workers[worker.index];
+  if (has_space(0)) return true;
+  if (entry.scan_delay > 0) return false;
+  const bool is_stuck = worker.attempts.empty() && worker.incoming.transfer_count == 0;
+  double movable_bytes = 0;
+  if (is_stuck && worker.outgoing.transfer_count == 0 && is_leading_task(state, job, task) &&
+      estimate_growth_bytes(job, task) <= 0) {
+    for (const WorkerIndex index : state.core.get_live_workers()) {
+      if (state.workers[index].is_usable)
+        movable_bytes = std::max(movable_bytes, get_spare_bytes(state, state.core.get_worker(index)));
+    }
+  }
+  const bool may_move = movable_bytes > 0;
+  const SpaceOrder order = get_space_order(state, job.job.get_id(), job.model.get_priority(task));
+  std::vector<Key> inputs;
+  for (const ObjectIndex input : job.job.get_inputs(task)) inputs.push_back(job.job.get_key(input));
+  std::ranges::sort(inputs);
+  std::vector<std::pair<Priority, Key>> candidates;
+  state.commands.count_lookups(worker.replicas.size() / 8 + inputs.size());
+  for (const auto& [key, replica] : worker.replicas) {
+    if ((replica.is_only_copy && !may_move) || std::ranges::binary_search(inputs, key)) continue;
+    if (!replica.is_present() && worker.downloads.at(key).source != kNone) continue;
+    // What will be read here goes only if waiting would not help.
+    const Priority next_use = find_next_use(state, key, worker.index);
+    if (next_use == kNoUse || (is_stuck && get_space_order(state, get_job_id(key), next_use) > order))
+      candidates.emplace_back(next_use, key);
+  }
+  std::ranges::sort(candidates, std::greater());
+  std::erase_if(candidates, [&](const auto& candidate) {
+    return has_space(0) || state.commands.evict_replica(candidate.second, worker.index);
+  });
+  if (has_space(0)) return true;
+  entry.scan_delay = 1 + std::ssize(worker.replicas) / 128;
+  uint64_t moving_bytes = 0;
+  for (const auto& [next_use, key] : candidates) {
+    if (static_cast<double>(moving_bytes + worker.replicas.at(key).size_bytes) > movable_bytes ||
+        has_space(moving_bytes) || !state.commands.move_replica(key, worker.index))
+      break;
+    moving_bytes += worker.replicas.at(key).size_bytes;
+  }
+  return false;
+}
+
+}  // namespace handoff::policy

@@ -1,0 +1,28 @@
+// Decides what may take a worker's disk space, and what gives way.
+#pragma once
+
+#include "scheduler/policy/state.h"
+
+namespace handoff::policy {
+
+// Returns the free space that work which can wait may take. The rest is for the tasks that free space.
+double get_spare_bytes(const PolicyState& state, const WorkerEntry& worker);
+// Returns the bytes that `task` writes, less its shares of the inputs.
+double estimate_growth_bytes(const JobState& job, TaskIndex task);
+// Whether `task` is among those that must finish before any other space is freed.
+bool is_leading_task(PolicyState& state, const JobState& job, TaskIndex task);
+
+// Like Commands::is_admitted, but a task that can wait also leaves space for the copies that consumers download.
+bool should_admit(PolicyState& state, const JobState& job, TaskIndex task, int64_t extra_bytes = 0);
+// Returns `worker`, unless another one that fits `demand` has more free space.
+WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, const Demand& demand);
+
+// Lower gets scarce space first.
+using SpaceOrder = std::tuple<bool, JobId, Priority>;
+SpaceOrder get_space_order(PolicyState& state, JobId job, Priority priority);
+
+// Evicts redundant replicas of `worker`, those with the latest next use first, until `bytes` are free for `task`.
+// Returns whether they are. If not, and nothing else will free space there, starts to move other replicas away.
+bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, const JobState& job, TaskIndex task);
+
+}  // namespace handoff::policy

@@ -1,0 +1,216 @@
+// The state of the default policy. None of it is journaled, and no promise depends on it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "scheduler/core/commands.h"
+#include "scheduler/model/cluster_model.h"
+#include "scheduler/model/job_model.h"
+
+namespace handoff::policy {
+
+using TaskQueue = absl::btree_set<Priority>;
+// Tasks of one kind need about the same CPUs, memory and resources, so the head of their queue stands for all.
+using DemandKind = uint32_t;
+
+enum class Stage : uint8_t {
+  kNone,      // It is neither ready nor assigned.
+  kShared,    // It has no home, and any worker may claim it.
+  kFetching,  // Its home lacks an input.
+  kRunnable,
+  kAssigned,
+  kNotAdmitted,  // These three wait outside the workers' queues.
+  kThrottled,
+  kUnfit,
+};
+
+struct TaskPlacement {
+  Priority priority = 0;     // As it was queued.
+  WorkerIndex home = kNone;  // Where it is expected to run, or has run.
+  uint32_t part = kNone;     // kNone: its whole group.
+  uint32_t absent_count = 0;
+  uint32_t prefetch_count = 0;  // Inputs that have appeared on other workers than its home.
+  DemandKind kind = 0;
+  uint32_t slot_count = 0;  // Its share of its home's sums, as is the next.
+  float slot_seconds = 0;
+  float open_seconds = 0;  // Its share of PolicyState::open_cpu_seconds.
+  uint8_t steal_count = 0;
+  Stage stage = Stage::kNone;
+  bool has_left_part = false;  // Its consumers in that part may follow it.
+};
+
+// Tasks of a split group that one worker claims together.
+struct Part {
+  std::vector<TaskIndex> tasks;  // By rank.
+  WorkerIndex worker = kNone;    // The one that has claimed it.
+  double peak_bytes = 0;
+};
+
+// What was known when a group was first claimed.
+struct GroupPlan {
+  double output_bytes = 0;
+  uint32_t worker_count = 0;
+  uint32_t part_count = 1;
+};
+
+// Lower goes first: the negated priority, the assigned CPUs and the id. So a small job never waits behind a large one.
+using JobOrder = std::tuple<int64_t, uint64_t, JobId>;
+
+struct JobState {
+  JobState(const Job& job, const Oracle* oracle)
+      : job(job), negated_priority(-int64_t{job.graph->get_priority()}), model(job, oracle), tasks(job.tasks.size()) {}
+
+  const Job& job;
+  const int64_t negated_priority;
+  JobModel model;
+  std::vector<TaskPlacement> tasks;
+  std::vector<Part> parts;
+  absl::btree_map<uint32_t, GroupPlan> claimed_groups;
+  absl::btree_map<DemandKind, TaskQueue> shared_queues;  // None is empty, as in the next.
+  // Ranks, by stage and, for kThrottled, by array.
+  absl::btree_map<std::pair<Stage, uint32_t>, absl::btree_set<uint32_t>> deferred_tasks;
+  std::optional<JobOrder> listed_order;  // Its key in PolicyState::sharing_jobs.
+  std::vector<float> recompute_seconds;  // By task, with the ancestors that would rerun too.
+  double open_cpu_seconds = 0;
+  double part_count_remainder = 0;
+
+  // Whether `producer` has left the part that it shared with `task`.
+  bool may_follow(TaskIndex task, TaskIndex producer) const {
+    return tasks[producer].has_left_part && tasks[task].part != kNone && tasks[producer].part == tasks[task].part;
+  }
+  JobOrder get_order() const { return {negated_priority, job.assigned_cpus, job.get_id()}; }
+};
+
+// Added to the priority of a download whose consumer is not ready.
+inline constexpr Priority kPrefetchOffset = Priority{1} << 62;
+inline bool is_prefetch(Priority priority) { return priority > kPrefetchOffset / 2; }
+
+// An object that a worker should download.
+struct FetchRequest {
+  Priority priority = 0;
+  uint64_t remaining_bytes = 0;
+  TaskIndex task = kNone;      // The consumer that gave it its priority. kNone: it is a second copy.
+  WorkerIndex source = kNone;  // Until it starts, only the likely one.
+  uint8_t redirect_count = 0;
+  bool is_started = false;
+  bool follows_relay = false;               // Since `sampled_at`, it may have waited for its source's own download.
+  std::array<LinkSample, 2> sampled_links;  // The counters of its two ends at `sampled_at`.
+  uint64_t sampled_bytes = 0;               // `remaining_bytes` at that time.
+  TimeUs sampled_at = 0;
+  TimeUs expected_end = 0;
+};
+
+// The bytes that one direction of a link has yet to carry.
+struct LinkBacklog {
+  int64_t urgent_bytes = 0;  // Started, or for a ready task.
+  int64_t all_bytes = 0;
+  double carried_bytes = 0;  // So far.
+};
+
+struct WorkerQueue {
+  TaskQueue runnable;
+  TaskQueue fetching;
+  TimeUs overtaken_since = 0;  // Its head has lacked slots since then.
+};
+
+// Lower is a better thief: whether queued tasks will take its free slots, its slowdown and its index.
+using IdleOrder = std::tuple<bool, float, WorkerIndex>;
+
+struct WorkerState {
+  // By the job's negated priority, its id and the kind. None is empty.
+  absl::btree_map<std::tuple<int64_t, JobId, DemandKind>, WorkerQueue> queues;
+  uint64_t queued_slots = 0;
+  double queued_slot_seconds = 0;
+  double assigned_slot_seconds = 0;
+  TimeUs blocked_since = 0;    // Since then it has had a free slot and a task that must not start.
+  double blocked_seconds = 0;  // How much longer that will last, if it is known.
+  TimeUs no_lookahead_until = 0;
+  TimeUs changed_at = 0;  // Of its attempts, replicas or queues.
+  TimeUs reviewed_at = 0;
+  std::optional<IdleOrder> idle_order;  // Its key in PolicyState::idle_workers.
+  float listed_backlog_seconds = 0;     // Its key in PolicyState::backlogged_workers, if positive.
+  bool is_usable = false;
+  bool needs_dispatch = false;
+  bool needs_transfers = false;
+  bool is_touched = false;
+  uint32_t cpus = 0;  // Its share of the sums of the usable workers, as is the next.
+  uint64_t capacity_bytes = 0;
+  int64_t scan_delay = 0;  // Changes that must happen before its replicas are searched for evictions again.
+
+  absl::btree_map<Key, FetchRequest> requests;
+  absl::btree_set<std::pair<Key, TaskIndex>> waiters;  // The absent inputs of its tasks in stage kFetching.
+  absl::btree_set<std::tuple<WorkerIndex, Priority, Key>> unstarted_requests;  // By source.
+  // Sources from which it may be able to start a download, and destinations that wait for its upload window. Both may
+  // have outdated entries.
+  absl::btree_set<std::pair<Priority, WorkerIndex>> open_sources;
+  absl::btree_set<std::pair<Priority, WorkerIndex>> waiting_destinations;
+  absl::btree_set<WorkerIndex> sources_without_space;       // Their first requests wait for its disk.
+  absl::flat_hash_map<WorkerIndex, LinkLoad> source_loads;  // Its started requests.
+  LinkBacklog incoming;
+  LinkBacklog outgoing;
+  std::array<WorkerIndex, 4> recent_peers = {kNone, kNone, kNone, kNone};
+};
+
+struct PolicyState {
+  PolicyState(const Commands& commands, const Oracle* oracle)
+      : commands(commands), core(commands.get_view()), oracle(oracle), cluster(core, oracle) {}
+
+  Commands commands;
+  const CoreView core;
+  const Oracle* oracle;
+  ClusterModel cluster;
+
+  absl::flat_hash_map<JobId, std::unique_ptr<JobState>> jobs;
+  absl::btree_set<JobOrder> sharing_jobs;  // Those with shared tasks.
+  absl::btree_set<JobId> deferring_jobs;
+  absl::btree_set<JobId> outdated_jobs;
+  double open_cpu_seconds = 0;
+  bool has_new_shared_tasks = false;
+
+  std::deque<WorkerState> workers;
+  uint32_t usable_worker_count = 0;
+  uint64_t usable_cpus = 0;
+  double usable_capacity_bytes = 0;
+  int64_t requested_bytes = 0;
+  absl::btree_set<IdleOrder> idle_workers;  // They have a free slot and nothing to start.
+  absl::btree_set<std::pair<float, WorkerIndex>, std::greater<>> backlogged_workers;
+  IdleOrder last_thief;
+  std::deque<WorkerIndex> dispatch_workers;
+  std::deque<WorkerIndex> transfer_workers;
+  std::deque<WorkerIndex> touched_workers;                // Dispatched since stealing last looked at them.
+  std::vector<std::function<void()>> background_results;  // Applied in the next turn, after the core's changes.
+  uint64_t random_count = 0;
+
+  // Returns null if the job has ended.
+  JobState* find_job(JobId id) const {
+    const auto entry = jobs.find(id);
+    return entry == jobs.end() ? nullptr : entry->second.get();
+  }
+  JobState& get_job(Key key) const { return *jobs.at(get_job_id(key)); }
+  // Returns kNone unless the task's home is usable.
+  WorkerIndex get_home(const JobState& job, TaskIndex task) const {
+    const WorkerIndex home = job.tasks[task].home;
+    return home != kNone && workers[home].is_usable ? home : kNone;
+  }
+  // The time that all open tasks need if no CPU idles.
+  double get_horizon_seconds() const {
+    return open_cpu_seconds / static_cast<double>(std::max<uint64_t>(usable_cpus, 1));
+  }
+  // Whether a worker has a free slot and no queued task for it.
+  bool has_starving_worker() const { return !idle_workers.empty() && !std::get<0>(*idle_workers.begin()); }
+  size_t draw_index(size_t count) { return mix_bits(++random_count) % count; }
+  WorkBudget make_budget(WorkBudget::Phase phase) const { return {core.get_metrics(), core.get_options(), phase}; }
+
+  void request_dispatch(WorkerIndex worker) {
+    if (!std::exchange(workers[worker].needs_dispatch, true)) dispatch_workers.push_back(worker);
+  }
+  void request_transfers(WorkerIndex worker) {
+    if (!std::exchange(workers[worker].needs_transfers, true)) transfer_workers.push_back(worker);
+  }
+};
+
+}  // namespace handoff::policy

@@ -1,0 +1,267 @@
+#include "scheduler/policy/transfers.h"
+
+#include "scheduler/policy/fetch_requests.h"
+#include "scheduler/policy/queues.h"
+#include "scheduler/policy/space.h"
+
+namespace handoff::policy {
+namespace {
+
+// A few streams fill a link, and more would only delay the urgent ones. They should have different sources, because
+// one pair of machines may not fill a link.
+const uint32_t kIncomingStreamCount = TUNE(8);
+const uint32_t kOutgoingStreamCount = TUNE(12);
+const uint32_t kPairStreamCount = TUNE(2);
+
+// Small objects count as a fraction of a stream, to cover the round trips.
+bool is_window_open(const LinkLoad& load, uint32_t stream_count) {
+  constexpr uint64_t kStreamBytes = 4 << 20;
+  constexpr uint32_t kMaxObjectsPerStream = 32;
+  return load.transfer_count < stream_count ||
+         (load.transfer_count < stream_count * kMaxObjectsPerStream && load.active_bytes < stream_count * kStreamBytes);
+}
+
+// Returns a pending consumer of the object whose home is `worker`, or kNone.
+TaskIndex find_consumer(const PolicyState& state, const JobState& job, Key key, WorkerIndex worker,
+                        TaskIndex likely_task) {
+  constexpr size_t kMaxConsumerCount = 64;
+  const auto is_consumer = [&](TaskIndex task) {
+    return job.tasks[task].home == worker && job.job.get_row(task).state == TaskState::kPending;
+  };
+  if (likely_task != kNone && is_consumer(likely_task)) return likely_task;
+  const auto& waiters = state.workers[worker].waiters;
+  if (const auto waiter = waiters.lower_bound({key, 0}); waiter != waiters.end() && waiter->first == key)
+    return waiter->second;
+  const auto consumers = job.job.graph->get_consumers(get_index(key)) | std::views::take(kMaxConsumerCount);
+  const auto consumer = std::ranges::find_if(consumers, is_consumer);
+  return consumer == consumers.end() ? kNone : *consumer;
+}
+
+// Only the worker's first task may use the headroom. Otherwise the inputs of several could fill the disk, with none
+// complete.
+bool find_space(PolicyState& state, const JobState& job, Key key, const WorkerEntry& worker,
+                const FetchRequest& request, TaskIndex task) {
+  const double kPrefetchHeadroomShare = TUNE(0.15);
+  if (worker.replicas.contains(key)) return true;
+  const uint64_t bytes = job.job.get_size(get_index(key));
+  const double spare_bytes = get_spare_bytes(state, worker) - static_cast<double>(bytes);
+  if (is_prefetch(request.priority))
+    return spare_bytes >= kPrefetchHeadroomShare * static_cast<double>(worker.capacity_bytes);
+  if (spare_bytes >= 0 || task == kNone) return spare_bytes >= 0;
+  const WorkerState& entry = state.workers[worker.index];
+  std::optional<SpaceOrder> first;
+  for (const auto& [queue_key, queue] : entry.queues) {
+    if (queue.fetching.empty()) continue;
+    const SpaceOrder order = get_space_order(state, std::get<1>(queue_key), *queue.fetching.begin());
+    if (!first || order < *first) first = order;
+  }
+  if (!first || std::get<1>(*first) != job.job.get_id()) return false;
+  task = job.model.get_task(std::get<2>(*first));
+  return entry.waiters.contains({key, task}) && make_space(state, worker, bytes, job, task);
+}
+
+std::array<LinkSample, 2> read_link_counters(const PolicyState& state, const WorkerEntry& worker, WorkerIndex source) {
+  return {LinkSample{worker.index, state.workers[worker.index].incoming.carried_bytes,
+                     1.0 * worker.incoming.transfer_count},
+          LinkSample{source, state.workers[source].outgoing.carried_bytes,
+                     1.0 * state.core.get_worker(source).outgoing.transfer_count}};
+}
+
+void mark_started(PolicyState& state, const WorkerEntry& worker, Key key, const SourceChoice& choice) {
+  edit_request(state, worker.index, key, [&](FetchRequest& request) {
+    const double own_seconds = static_cast<double>(request.remaining_bytes) / state.cluster.get_link_rate(worker.index);
+    request.source = choice.source;
+    request.is_started = true;
+    request.follows_relay = !state.core.get_worker(choice.source).has_present_replica(key);
+    request.expected_end = state.core.get_time() + static_cast<TimeUs>(std::max(choice.seconds, own_seconds) * kSecond);
+    request.sampled_at = state.core.get_time();
+    request.sampled_bytes = request.remaining_bytes;
+    request.sampled_links = read_link_counters(state, worker, choice.source);
+  });
+}
+
+// Handles the worker's first unstarted request from `source`. Returns false if that must wait.
+bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex source) {
+  WorkerState& entry = state.workers[worker.index];
+  const auto first = entry.unstarted_requests.lower_bound({source, std::numeric_limits<Priority>::min(), 0});
+  if (first == entry.unstarted_requests.end() || std::get<0>(*first) != source) return true;
+  const Key key = std::get<2>(*first);
+  const FetchRequest request = entry.requests.at(key);
+  const JobState& job = state.get_job(key);
+  const Object& object = job.job.objects[get_index(key)];
+  const TaskIndex task = find_consumer(state, job, key, worker.index, request.task);
+  state.commands.count_lookups(4);
+  if (worker.has_present_replica(key) || !object.is_available || object.reference_count == 0 ||
+      (task == kNone && request.task != kNone)) {
+    finish_fetch(state, worker.index, key);
+    return true;
+  }
+  if (const Download* download = worker.find_download(key); download != nullptr && download->source != kNone) {
+    mark_started(state, worker, key, {download->source == kClientSource ? source : download->source});
+    open_source(state, worker.index, source);
+    return true;
+  }
+  const SourceChoice choice = choose_source(state, job.job, get_index(key), worker);
+  if (choice.source == kNone) return false;
+  const auto pair_load = entry.source_loads.find(choice.source);
+  const bool is_pair_full = pair_load != entry.source_loads.end() &&
+                            !is_window_open(pair_load->second, kPairStreamCount) &&
+                            (!entry.open_sources.empty() || !is_window_open(worker.incoming, kIncomingStreamCount / 2));
+  const bool is_source_full = !is_window_open(state.core.get_worker(choice.source).outgoing, kOutgoingStreamCount);
+  if (is_pair_full || is_source_full) {
+    if (choice.source != source) {
+      edit_request(state, worker.index, key, [&](FetchRequest& edited) { edited.source = choice.source; });
+      entry.open_sources.erase({request.priority, choice.source});
+    }
+    if (!is_pair_full) state.workers[choice.source].waiting_destinations.emplace(request.priority, worker.index);
+    return false;
+  }
+  if (!find_space(state, job, key, worker, request, task) ||
+      !state.commands.start_fetch(key, worker.index, choice.source, request.task == kNone)) {
+    entry.sources_without_space.insert(source);
+    return false;
+  }
+  mark_started(state, worker, key, choice);
+  open_source(state, worker.index, source);
+  return true;
+}
+
+bool can_start_download(const PolicyState& state, const WorkerEntry& worker) {
+  return state.workers[worker.index].is_usable && is_window_open(worker.incoming, kIncomingStreamCount);
+}
+
+// Updates the request and the model after a report of progress or of the end.
+void record_progress(PolicyState& state, const WorkerEntry& worker, const Change& change, uint64_t remaining_bytes) {
+  // Progress comes in bursts, and is reported at different times.
+  const double kBurstSeconds = TUNE(0.2);
+  const double burst_bytes =
+      kBurstSeconds * state.cluster.get_link_rate(worker.index) / std::max(worker.incoming.transfer_count, 1U);
+  constexpr TimeUs kMinSampleUs = 350 * kMillisecond;
+  const TimeUs now = state.core.get_time();
+  edit_request(state, worker.index, change.key, [&](FetchRequest& request) {
+    const auto bytes =
+        static_cast<double>(request.remaining_bytes - std::min(request.remaining_bytes, remaining_bytes));
+    request.remaining_bytes = remaining_bytes;
+    state.workers[worker.index].incoming.carried_bytes += bytes;
+    state.workers[request.source].outgoing.carried_bytes += bytes;
+    // A download that keeps up with its relay says nothing about the two links, and ends when the relay does.
+    const auto& relays = state.workers[request.source].requests;
+    const auto relay = relays.find(change.key);
+    if (relay != relays.end() && static_cast<double>(remaining_bytes) <=
+                                     static_cast<double>(relay->second.remaining_bytes) + bytes + burst_bytes) {
+      request.expected_end = relay->second.expected_end;
+      request.follows_relay = true;
+      return;
+    }
+    request.expected_end = now + static_cast<TimeUs>((to_seconds(change.duration_us) + kBurstSeconds) * kSecond *
+                                                     static_cast<double>(remaining_bytes) /
+                                                     (static_cast<double>(change.bytes) + burst_bytes));
+    if (remaining_bytes > 0 && now < request.sampled_at + kMinSampleUs + change.duration_us / 4) return;
+    std::array<LinkSample, 2> links = read_link_counters(state, worker, request.source);
+    const std::array<LinkSample, 2> previous_links = std::exchange(request.sampled_links, links);
+    const double seconds = to_seconds(now - std::exchange(request.sampled_at, now));
+    for (const int end : {0, 1}) {
+      links[end].bytes -= previous_links[end].bytes;
+      links[end].transfer_count = std::max(1.0, (links[end].transfer_count + previous_links[end].transfer_count) / 2);
+    }
+    const auto& loads = state.workers[worker.index].source_loads;
+    const double pair_bytes =
+        static_cast<double>(std::exchange(request.sampled_bytes, remaining_bytes) - remaining_bytes) *
+        (1 + (loads.contains(request.source) ? loads.at(request.source).transfer_count : 0));
+    if (!std::exchange(request.follows_relay, false))
+      state.cluster.add_transfer_sample(links, std::min({pair_bytes, links[0].bytes, links[1].bytes}), seconds);
+  });
+}
+
+void redirect_slow_download(PolicyState& state, const WorkerEntry& worker, Key key) {
+  constexpr double kMinGainFactor = 2;
+  constexpr double kMinGainSeconds = 0.3;
+  const Job& job = state.get_job(key).job;
+  if (job.objects[get_index(key)].holders.size() <= 2) return;
+  const FetchRequest& request = state.workers[worker.index].requests.at(key);
+  if (to_seconds(request.expected_end - state.core.get_time()) < kMinGainSeconds) return;
+  const SourceChoice choice = choose_source(state, job, get_index(key), worker);
+  const double own_seconds = static_cast<double>(request.remaining_bytes) * worker.incoming.transfer_count /
+                             state.cluster.get_link_rate(worker.index);
+  if (choice.source != kNone &&
+      to_seconds(request.expected_end - state.core.get_time()) >
+          kMinGainFactor * std::max(choice.seconds, own_seconds) + kMinGainSeconds &&
+      state.commands.start_fetch(key, worker.index, choice.source, false)) {
+    edit_request(state, worker.index, key, [](FetchRequest& edited) { ++edited.redirect_count; });
+    mark_started(state, worker, key, choice);
+  }
+}
+
+}  // namespace
+
+void start_transfers(PolicyState& state) {
+  const WorkBudget budget = state.make_budget(WorkBudget::kTransfers);
+  for (; !state.transfer_workers.empty(); state.transfer_workers.pop_front()) {
+    const WorkerEntry& worker = state.core.get_worker(state.transfer_workers.front());
+    WorkerState& entry = state.workers[worker.index];
+    // With a full window this goes on while the destinations find other sources, such as the one that has just started.
+    for (bool has_started = false; !entry.waiting_destinations.empty() &&
+                                   (has_started || is_window_open(worker.outgoing, kOutgoingStreamCount));) {
+      const WorkerEntry& destination =
+          state.core.get_worker(entry.waiting_destinations.extract(entry.waiting_destinations.begin()).value().second);
+      if (can_start_download(state, destination)) {
+        has_started = start_request(state, destination, worker.index);
+      } else {
+        open_source(state, destination.index, worker.index);
+      }
+    }
+    for (const WorkerIndex source : std::exchange(entry.sources_without_space, {}))
+      open_source(state, worker.index, source);
+    while (!entry.open_sources.empty() && can_start_download(state, worker)) {
+      if (budget.is_spent()) return;
+      start_request(state, worker, entry.open_sources.extract(entry.open_sources.begin()).value().second);
+      if (entry.sources_without_space.size() > 1) break;
+    }
+    entry.needs_transfers = false;
+  }
+}
+
+void handle_download_change(PolicyState& state, const Change& change) {
+  constexpr TimeUs kMinRedirectUs = 350 * kMillisecond;
+  const WorkerEntry& worker = state.core.get_worker(change.worker);
+  WorkerState& entry = state.workers[change.worker];
+  const auto request = entry.requests.find(change.key);
+  if (request == entry.requests.end()) return;
+  const Download* download = worker.find_download(change.key);
+  const bool is_tracked = request->second.is_started && request->second.source == change.source;
+  if (worker.has_present_replica(change.key)) {
+    if (change.kind == Change::kDownloadAdvanced) return;
+    if (is_tracked) {
+      record_progress(state, worker, change, 0);
+      entry.recent_peers[state.draw_index(entry.recent_peers.size())] = change.source;
+    }
+    finish_fetch(state, change.worker, change.key);
+  } else if (download == nullptr || download->source == kNone) {
+    edit_request(state, change.worker, change.key, [&](FetchRequest& edited) {
+      edited.is_started = false;
+      if (download == nullptr) edited.remaining_bytes = state.get_job(change.key).job.get_size(get_index(change.key));
+    });
+    open_source(state, change.worker, request->second.source);
+  } else if (is_tracked) {
+    record_progress(state, worker, change, worker.replicas.at(change.key).size_bytes - download->received_bytes);
+    const JobState& job = state.get_job(change.key);
+    if (request->second.task != kNone &&
+        job.job.objects[get_index(change.key)].reference_count < state.usable_worker_count &&
+        find_consumer(state, job, change.key, worker.index, request->second.task) == kNone) {
+      state.commands.evict_replica(change.key, worker.index);
+    } else if (change.duration_us > kMinRedirectUs << request->second.redirect_count) {
+      redirect_slow_download(state, worker, change.key);
+    }
+  }
+}
+
+void retry_transfers(PolicyState& state, WorkerIndex worker) {
+  const auto& requests = state.workers[worker].unstarted_requests;
+  for (auto next = requests.begin(); next != requests.end();
+       next = requests.lower_bound({std::get<0>(*next) + 1, std::numeric_limits<Priority>::min(), 0})) {
+    if (!can_start_download(state, state.core.get_worker(worker))) return;
+    open_source(state, worker, std::get<0>(*next));
+  }
+}
+
+}  // namespace handoff::policy
