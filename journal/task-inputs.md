@@ -43,3 +43,60 @@ instead of renamed.
   therefore reported as `INPUT_WRITTEN`. The first version relied on the signal for that, and the task sometimes exited
   before the signal was handled. The worker now queries the attempt's leases after a failure.
 - `chmod` breaks no lease. The mode is restored whenever a replica is linked.
+
+## Second design: ordinary files, and a verification that is reused
+
+### Problems
+
+- `open(path, O_RDONLY | O_TRUNC)` breaks no read lease, so another consumer read an empty file and succeeded.
+- `gunzip` refuses a file with two links, and `tar` notices the change time that another task's link sets.
+- Twelve readers of one reference cost 13 passes over it, or 26 if it was a directory.
+- Each lease needs a descriptor, so a large gather copied the rest of its inputs.
+
+### Calls that change a file
+
+| Call | What notices it on a hard link |
+|---|---|
+| `open` for writing, which `write`, `ftruncate`, `fallocate`, `copy_file_range` and a writable shared mapping need | The lease, beforehand |
+| `truncate` | The lease, beforehand |
+| `open` with `O_RDONLY` and `O_TRUNC`, also through `/proc/self/fd` or another link | The size, before any user of the file commits. It cannot grow again without a lease break |
+| Any of these on a file beyond the descriptor limit | inotify and a brief lease, before any user commits |
+| `chmod`, `utimensat` | They change no bytes, and are undone at the next link |
+
+Behind an overlay, all of them change a private copy.
+
+### Measurements
+
+`bench/measure_staging.py` runs a chain of empty tasks on one worker. These are milliseconds per task, in three alternating
+runs on an otherwise idle 32-core virtual machine with ext4, and the worker's passes over the reference, including the one
+that stored it. The builds also differ in how they start processes and reuse sandboxes.
+
+| Reference, readers | 0.2.0 | Hard links | Overlay | The change that the row shows |
+|---|---|---|---|---|
+| 10 kB, 500 | 4.5, 4.2, 4.7 | 3.9, 4.3, 4.7 | 3.8, 4.3, 4.4 | Small inputs are copied in both modes: no measurable cost, and still one pass per task |
+| 2 MB, 500 | 4.9, 5.2, 5.2; 501 passes | 4.6, 4.2, 5.0; 4 | 5.8, 6.1, 6.4; 4 | An overlay costs 1.5 ms per attempt |
+| 500 MB, 12 | 84, 93, 99; 13 | 36, 34, 37; 3 | 33, 39, 40; 3 | Reusing a verification |
+| 500 MB directory, 12 | 261, 282, 286; 26 | 65, 65, 64; 5 | 43, 48, 52; 4 | Sharing the unpacked tree as well |
+
+`control`, whose inputs are small enough to be copied, took a median of 1.23 s in nine runs (1.07 to 2.36), against 1.44 s
+(1.18 to 1.96) for 0.2.0. The slow runs of both coincided with waits for the host's CPUs, so this shows no difference.
+
+### Choices
+
+- **An overlay with metadata-only files.** A plain overlay shows the link count of the lower file. A metadata-only file on a
+  tmpfs has its own link count and times, and shares the page cache of the file that it redirects to.
+- **Copies for small inputs**, because they cost less than a mount.
+- **A mapping proves that pages stayed in memory.** `mincore` also counts a page that was evicted and read again. An evicted
+  page leaves the worker's mapping and does not return, which `/proc/self/pagemap` shows. Only the second reader creates the
+  mapping, because most objects have one.
+- **Reflinks for two readers only.** The first version gave one to every reader. A reflink has its own page cache, so each
+  needs its own pass over the disk, which is the cost that this design removes.
+
+### What went wrong
+
+- A process with threads cannot enter a user namespace, so a child mounts the overlay. The supervisor took that child for a
+  task and stopped it, because a starting worker has no lease. Under load, 9 workers of one test run hung. The supervisor now
+  stops no process in the worker's own session.
+- The overlay first covered only the working directory, so a rename from `TMPDIR` to `out/` would have crossed a mount.
+- Attempts are staged before a slot is free, so a verification could be hours old when the command started. After a wait of
+  more than a second, it is now renewed. For an input with one reader that is a second pass.
