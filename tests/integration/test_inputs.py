@@ -5,7 +5,6 @@ import os
 import random
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
@@ -270,18 +269,52 @@ def test_supervisor_does_not_freeze_a_slow_mount(start_worker):
     assert [row["state"] for row in cluster.get_json("workers")] == ["active"]
 
 
-def test_input_is_verified_again_after_waiting_for_a_slot(start_worker, results, tmp_path):
-    cluster = start_worker("default", cpus=1)
-    command = f"touch started; {make_wait_command(tmp_path / 'release')}; cp in/p/x out/x"
-    producer = {"name": "p", "command": "echo saved > out/x", "outputs": ["x"]}
-    job = cluster.submit([producer, make_task("a", command, ["p/x"]), make_task("b", command, ["p/x"])])
-    job_directory = cluster.workers["worker"].directory / "jobs" / str(job)
-    wait_until(lambda: len([*job_directory.glob("*/work/in/p/x"), *job_directory.glob("*/work/started")]) == 3)
-    time.sleep(1.1)  # Exceeds kMaxUnverifiedWaitUs.
-    [waiting_input] = [
-        path for path in job_directory.glob("*/work/in/p/x") if not (path.parents[2] / "started").exists()
-    ]
-    waiting_input.write_text("wrong\n")
-    (tmp_path / "release").touch()
+def test_input_is_verified_again_after_a_delayed_start(start_cluster, results, tmp_path):
+    cluster = start_cluster(worker_count=0)
+    sandbox = cluster.directory / "worker/jobs/1/sandbox-1"
+    # The worker makes this call between staging the inputs and starting the command.
+    delay = ["--trace=/^rename", f"--trace-path={sandbox}/tmp", "--inject=/^rename:delay_enter=3s"]
+    cluster.launchers["worker"] = ["strace", "-Dfqq", "--seccomp-bpf", *delay]
+    cluster.start_worker(name="worker")
+    (tmp_path / "u").write_text("saved")
+    job = cluster.submit([{"files": {"u": str(tmp_path / "u")}}, make_task("c", "cp in/files/u out/x", ["files/u"])])
+    staged_path = sandbox / "work/in/files/u"
+    wait_until(lambda: staged_path.exists() and staged_path.read_text() == "saved")
+    staged_path.write_text("wrong")
     cluster.run("collect", job, "--results", results)
-    assert read_tree(results) == {"a/x": "saved\n", "b/x": "saved\n"}
+    assert read_tree(results) == {"c/x": "saved"}
+
+
+@pytest.mark.parametrize("size_bytes", [100, 2 * MEGABYTE])
+@pytest.mark.parametrize("mode", ["default", "user_without_namespaces"])
+def test_modification_times_survive_transfer_and_scheduler_restart(start_worker, results, tmp_path, mode, size_bytes):
+    cluster = start_worker(mode)
+    expected = {"files/u": 1_500_000_000_000_000_001}
+    expected |= {
+        f"p/{name}": 1_600_000_000_000_000_001 + index for index, name in enumerate(["bam", "put", "bai", "d/x"])
+    }
+    write_random_file(tmp_path / "u", size_bytes)
+    os.utime(tmp_path / "u", ns=(0, expected["files/u"]))
+    commands = [f"cd out; mkdir d; head -c {size_bytes} /dev/urandom | tee bam put bai > d/x; touch -d @1 d"]
+    commands += [
+        f"touch -d @{time_ns // 10**9}.{time_ns % 10**9:09} {path[2:]}"
+        for path, time_ns in expected.items()
+        if path.startswith("p/")
+    ]
+    names = ["bam", "put", "bai", "d"]
+    tasks = [
+        {"files": {"u": str(tmp_path / "u")}},
+        {"name": "p", "command": "; ".join([*commands, "handoff put put put"]), "outputs": names, "results": names},
+        make_task("gate", f"touch {tmp_path}/started out/x", ["p/bam"]),
+        make_task("c", f"cd in; stat -c %.9Y {' '.join(expected)} > ../out/x", ["files/u", "p/*"], cpus=3),
+    ]
+    cluster.run("submit", cluster.write_job(tasks))
+    wait_until((tmp_path / "started").exists)
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    cluster.launchers["late"] = LAUNCHERS[mode]
+    cluster.start_worker(name="late", cpus=3)
+    cluster.run("collect", 1, "--results", results)
+    assert (results / "c" / "x").read_text().replace(".", "").split() == [str(time_ns) for time_ns in expected.values()]
+    del expected["files/u"]
+    assert {path: (results / path).stat().st_mtime_ns for path in expected} == expected
