@@ -243,7 +243,7 @@ def _add_replicas(history: History) -> None:
                 replica.last_seen, replica.end = previous_time, scan["time"]
             for path in scan["added"].keys() - present.keys():
                 job_id, _, file_name = path.partition("/")
-                _, attempt_number, size_bytes, checksum = file_name.split(".")
+                _, attempt_number, size_bytes, checksum = file_name.removesuffix(".cache").split(".")
                 present[path] = Replica(
                     worker, int(attempt_number), int(size_bytes), checksum, previous_time, scan["time"]
                 )
