@@ -36,12 +36,15 @@ void ResumePlan::verify_results(const std::filesystem::path& results_directory) 
     if (!graph_.is_result(object)) continue;
     const std::string name = graph_.get_object_name(object);
     const auto entry = manifest_.results.find(name);
+    const uint64_t fingerprint = graph_.get_fingerprint(graph_.get_producer(object));
     Result& result = results_[object];
     if (!check_upload(results_directory / name).ok()) {
       result.state = State::kMissing;
     } else if (entry == manifest_.results.end()) {
       result.state = State::kUnrecorded;
-    } else if (entry->second.fingerprint != graph_.get_fingerprint(graph_.get_producer(object))) {
+    } else if (entry->second.fingerprint == make_partial_fingerprint(fingerprint)) {
+      result.state = State::kPartial;
+    } else if (entry->second.fingerprint != fingerprint) {
       result.state = State::kOtherFingerprint;
     } else {
       result.record = &entry->second;
@@ -145,8 +148,7 @@ std::string ResumePlan::describe_change(TaskIndex task) const {
     if (is_new_or_changed(graph_.get_producer(input)))
       return fmt::format("its input {} is new or changed", graph_.get_object_name(input));
   }
-  return fmt::format("its command, variables, files or list of inputs changed{}",
-                     graph_.has_optional_inputs() ? ", or an optional input had failed" : "");
+  return "its command, variables, files or list of inputs changed";
 }
 
 std::string ResumePlan::explain_task(TaskIndex task) const {
@@ -164,6 +166,8 @@ std::string ResumePlan::explain_task(TaskIndex task) const {
       return fmt::format("result {} is missing", name);
     case State::kUnrecorded:
       return fmt::format("result {} is not in the manifest", name);
+    case State::kPartial:
+      return fmt::format("result {} was made without the output of a failed task", name);
     case State::kOtherFingerprint:
       return fmt::format("result {} is outdated: {}", name, describe_change(task));
     case State::kModified:

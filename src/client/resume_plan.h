@@ -35,7 +35,16 @@ class ResumePlan {
   std::string explain_task(TaskIndex task) const;
 
  private:
-  enum class State : uint8_t { kNone, kCurrent, kMissing, kUnrecorded, kOtherFingerprint, kModified, kChangedAncestor };
+  enum class State : uint8_t {
+    kNone,
+    kCurrent,
+    kMissing,
+    kUnrecorded,
+    kPartial,
+    kOtherFingerprint,
+    kModified,
+    kChangedAncestor
+  };
 
   struct Result {
     const ResultRecord* record = nullptr;

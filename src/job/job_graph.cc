@@ -4,12 +4,14 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <tuple>
 
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/status.h"
+#include "job/job_limits.h"
 #include "job/names.h"
 #include "job/task_size.h"
 
@@ -46,6 +48,11 @@ class Fingerprint {
 };
 
 }  // namespace
+
+TimeUs TaskSettings::get_retry_delay_us(uint32_t failure_count) const {
+  const double delay_us = std::ldexp(retry_delay_us, static_cast<int>(failure_count) - 1);
+  return static_cast<TimeUs>(std::min<double>(delay_us, kMaxRetryDelayMs * kMillisecond));
+}
 
 absl::StatusOr<std::shared_ptr<const JobGraph>> JobGraph::parse(std::string_view bytes) {
   HANDOFF_ASSIGN_OR_RETURN(GraphData data, decode_graph(bytes));

@@ -43,7 +43,13 @@ struct TaskSettings {
     const size_t step = std::min(out_of_memory_count, retry_memory_bytes.size());
     return step == 0 ? memory_bytes : retry_memory_bytes[step - 1];
   }
+  // The wait after `failure_count` attempts of a task have failed. Requires failure_count > 0.
+  TimeUs get_retry_delay_us(uint32_t failure_count) const;
 };
+
+// A partial task ran without an optional input whose producer had failed, or descends from such a task. Its results
+// and its digest are recorded under this fingerprint, so that --resume never takes them for complete ones.
+inline uint64_t make_partial_fingerprint(uint64_t fingerprint) { return ~fingerprint; }
 
 struct TaskArray {
   std::string name;
@@ -75,7 +81,6 @@ class JobGraph {
     return distinct_input_offsets_.empty() ? get_row(data_.input_offsets, data_.input_objects, task)
                                            : get_row(distinct_input_offsets_, distinct_inputs_, task);
   }
-  bool has_optional_inputs() const { return !optional_inputs_.empty(); }
   // Whether `task` reads `object` through optional_inputs only. Takes logarithmic time.
   bool is_optional_input(TaskIndex task, ObjectIndex object) const {
     return std::ranges::binary_search(optional_inputs_, std::pair(task, object));

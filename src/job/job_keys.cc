@@ -184,9 +184,8 @@ void parse_resources(const Value& value, std::string_view key, TaskKeys* keys) {
 }
 
 void parse_retry_delay(const Value& value, std::string_view key, TaskKeys* keys) {
-  constexpr uint64_t kMaxDelayMs = 24 * 3600 * 1000;
   const uint64_t delay_ms = parse_milliseconds(value, key);
-  if (delay_ms > kMaxDelayMs) reject_key({key}, "\"retry_delay\" exceeds the limit of 24h");
+  if (delay_ms > kMaxRetryDelayMs) reject_key({key}, "\"retry_delay\" exceeds the limit of 24h");
   keys->command.settings.retry_delay_ms = delay_ms;
 }
 

@@ -28,5 +28,6 @@ inline constexpr uint64_t kMaxNameBytes = 1024;
 inline constexpr uint64_t kMaxNameComponentBytes = 255;
 // Linux refuses to execute a program with a longer argument or environment variable.
 inline constexpr uint64_t kMaxArgumentBytes = 128 * 1024 - 1;
+inline constexpr uint64_t kMaxRetryDelayMs = 86'400'000;
 
 }  // namespace handoff

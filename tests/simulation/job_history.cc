@@ -47,6 +47,12 @@ bool JobHistory::is_from_one_commit(TaskIndex producer, const ContentMap& inputs
   });
 }
 
+bool JobHistory::may_omit_input(TaskIndex task, ObjectIndex input) const {
+  const TaskIndex producer = graph.get_producer(input);
+  return graph.is_optional_input(task, input) && journaled.tasks[producer].state == TaskState::kFailed &&
+         std::ranges::none_of(attempts[producer] | std::views::values, &AttemptHistory::is_committed);
+}
+
 bool JobHistory::has_superseded_input(const AttemptHistory& attempt) const {
   return std::ranges::any_of(attempt.inputs,
                              [&](const auto& input) { return get_content(input.first) != input.second; });

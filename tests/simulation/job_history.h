@@ -22,6 +22,9 @@ struct AttemptHistory {
   ContentMap journaled_puts;
   bool has_processes = true;
   bool has_failed = false;  // By its own exit code.
+  bool lacks_memory = false;
+  bool has_used_retry = false;  // The journal counts its failure.
+  TimeUs exit_time = 0;
   bool is_committed = false;
   bool has_worker_fault = false;  // Its worker process has ended, or could not store its outputs.
 };
@@ -44,6 +47,8 @@ struct JobHistory {
   // Whether a committed attempt of `producer` wrote all of those `inputs` that are its outputs.
   bool is_from_one_commit(TaskIndex producer, const ContentMap& inputs) const;
   bool has_superseded_input(const AttemptHistory& attempt) const;
+  // Whether `input` is optional for `task`, and its producer has failed without ever having committed.
+  bool may_omit_input(TaskIndex task, ObjectIndex input) const;
   // Whether one execution of the graph, with the final outputs of every task that is not rerun=equivalent, could have
   // produced these bytes.
   bool is_consistent(ObjectIndex object, const ObjectContent& content);

@@ -102,6 +102,10 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   }
   if (row.has_committed()) get_attempt({record.job(), task, row.committed_attempt}).is_committed = true;
   if (row.state == previous.state) return;
+  if (AttemptHistory* attempt = job.find_attempt(task, row.attempt_count);
+      attempt && row.failure_count > previous.failure_count)
+    attempt->has_used_retry = true;
+  if (row.state == TaskState::kAssigned) check_retry_delay(job, task);
   for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_release_if_unneeded(input, turn_time_);
   if (row.state == TaskState::kFailed && !is_oversized) {
     batch_end_checks_.push_back([this, &job, task] { check_failure(job, task); });
@@ -147,6 +151,16 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
   };
   SIMULATION_EXPECT(std::ranges::any_of(job.list_outputs(task), is_lost),
                     "promise 5: {} reruns although no needed output is lost", id);
+}
+
+void PromiseChecker::check_retry_delay(const JobHistory& job, TaskIndex task) const {
+  TimeUs delay_us = job.graph.get_settings(task).retry_delay_us;
+  for (const auto& [number, attempt] : job.attempts[task]) {
+    if (!attempt.has_used_retry) continue;
+    SIMULATION_EXPECT(turn_time_ >= attempt.exit_time + delay_us, "{} is retried before its delay_us={} has passed",
+                      AttemptId{job.journaled.id, task, number}, delay_us);
+    delay_us *= 2;
+  }
 }
 
 void PromiseChecker::check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number) {
@@ -198,8 +212,9 @@ void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {
   const TaskSettings& settings = job.graph.get_settings(task);
   const auto attempts = job.attempts[task] | std::views::values;
   const bool is_out_of_retries = std::ranges::count_if(attempts, &AttemptHistory::has_failed) > settings.retries;
-  const bool lacks_input = std::ranges::any_of(job.graph.get_inputs(task),
-                                               [&](ObjectIndex input) { return may_be_unrecoverable(job, input); });
+  const bool lacks_input = std::ranges::any_of(job.graph.get_inputs(task), [&](ObjectIndex input) {
+    return !job.may_omit_input(task, input) && may_be_unrecoverable(job, input);
+  });
   const bool cannot_roll_back = settings.rerun == RerunMode::kNever && row.has_committed() &&
                                 job.has_superseded_input(*job.find_attempt(task, row.committed_attempt));
   const bool has_lost_workers = row.loss_count >= world_.scenario.scheduler_options.max_worker_losses;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "simulation/task_command.h"
 #include "simulation/worker_host.h"
 
 namespace handoff::simulation {
@@ -46,13 +47,37 @@ void PromiseChecker::observe_attempt_start(uint32_t worker, const pb::Assign& as
   SIMULATION_EXPECT(is_new, "promise 5: w{} starts {} for the second time", worker, id);
   AttemptHistory& attempt = entry->second;
   for (size_t index = 0; index < inputs.size(); ++index) attempt.inputs[assign.input_objects(index)] = inputs[index];
-  for (const ObjectIndex input : job.graph.get_inputs(id.task)) {
-    SIMULATION_EXPECT(
-        attempt.inputs.contains(input) && job.is_from_one_commit(job.graph.get_producer(input), attempt.inputs),
-        "promise 1: {} does not get one committed attempt's bytes for object={}", id, input);
-  }
+  check_inputs(id);
+  check_memory(id, assign.spec());
   running_attempts_[worker].insert(id);
   check_single_execution(id.job, id.task);
+}
+
+void PromiseChecker::check_inputs(const AttemptId& id) {
+  const JobHistory& job = get_job(id.job);
+  const ContentMap& inputs = get_attempt(id).inputs;
+  bool is_partial = false;
+  for (const ObjectIndex input : job.graph.get_inputs(id.task)) {
+    const TaskIndex producer = job.graph.get_producer(input);
+    is_partial |= !inputs.contains(input) || job.journaled.tasks[producer].is_partial;
+    if (inputs.contains(input)) {
+      SIMULATION_EXPECT(job.is_from_one_commit(producer, inputs),
+                        "promise 1: {} does not get one committed attempt's bytes for object={}", id, input);
+    } else {
+      SIMULATION_EXPECT(job.may_omit_input(id.task, input), "promise 3: {} runs without object={}", id, input);
+    }
+  }
+  SIMULATION_EXPECT(job.journaled.tasks[id.task].is_partial == is_partial,
+                    "{} has is_partial={}, unlike its journal record", id, is_partial);
+}
+
+void PromiseChecker::check_memory(const AttemptId& id, const pb::TaskSpec& spec) {
+  const JobHistory& job = get_job(id.job);
+  const auto has_run_out = [](const AttemptHistory& attempt) { return attempt.lacks_memory && attempt.has_used_retry; };
+  const size_t count = std::ranges::count_if(job.attempts[id.task] | std::views::values, has_run_out);
+  SIMULATION_EXPECT(spec.memory_bytes() == job.graph.get_settings(id.task).get_memory_bytes(count),
+                    "{} gets memory_bytes={} after out_of_memory_count={}", id, spec.memory_bytes(), count);
+  get_attempt(id).lacks_memory = spec.memory_bytes() < parse_task_command(spec).memory_bytes;
 }
 
 void PromiseChecker::check_single_execution(JobId job, TaskIndex task) {
@@ -89,6 +114,7 @@ void PromiseChecker::observe_put_return(const AttemptId& id, uint32_t output_ind
 void PromiseChecker::observe_attempt_exit(const AttemptId& id, std::optional<int> exit_code) {
   AttemptHistory& attempt = get_attempt(id);
   attempt.has_processes = false;
+  attempt.exit_time = world_.get_time();
   attempt.has_failed = exit_code.value_or(0) != 0;
   running_attempts_[attempt.worker].erase(id);
 }

@@ -41,6 +41,8 @@ class PromiseChecker : public Observer {
   // promise_checker.cc: what workers and clients do.
   JobHistory& get_job(JobId job);
   AttemptHistory& get_attempt(const AttemptId& id);
+  void check_inputs(const AttemptId& id);
+  void check_memory(const AttemptId& id, const pb::TaskSpec& spec);
   void check_single_execution(JobId job, TaskIndex task);
   void check_cleanup();
 
@@ -51,6 +53,7 @@ class PromiseChecker : public Observer {
   void apply_delivery_record(const pb::DeliveryRecord& record);
   void check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous);
   void check_rerun(JobHistory& job, TaskIndex task);
+  void check_retry_delay(const JobHistory& job, TaskIndex task) const;
   void check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number);
   void check_failure(JobHistory& job, TaskIndex task);
   void check_job_end(JobHistory& job, const pb::JobStatus& status);

@@ -109,10 +109,10 @@ class JobGenerator {
     const std::string name = fmt::format("t{}", lines_.size());
     std::map<std::string, uint64_t> input_sizes;
     for (const NamedObject& input : inputs) input_sizes[input.quoted_name] = input.size_bytes;
-    std::vector<std::string> input_names, output_names, result_names, size_arguments;
+    std::vector<std::string> input_names, optional_names, output_names, result_names, size_arguments;
     uint64_t input_bytes = 0, output_bytes = 0;
     for (const auto& [quoted_name, size_bytes] : input_sizes) {
-      input_names.push_back(quoted_name);
+      (retry_random_.draw_bool(optional_probability_) ? optional_names : input_names).push_back(quoted_name);
       input_bytes += size_bytes;
     }
     const int output_count = random_.draw_bool(0.03) ? 0 : random_.draw_choice({1, 1, 2, 3, 5});
@@ -134,9 +134,19 @@ class JobGenerator {
     const int64_t put_count = draw_count(put_probability_, output_count);
     job_.total_sleep_us += sleep_ms * kMillisecond * (1 + fail_attempts);
     std::string keys;
-    if (random_.draw_bool(0.1)) keys += R"(,"retries":1)";
+    const bool has_one_retry = random_.draw_bool(0.1);
+    if (has_one_retry) keys += R"(,"retries":1)";
+    if (!optional_names.empty()) keys += fmt::format(R"(,"optional_inputs":[{}])", fmt::join(optional_names, ","));
+    if (retry_random_.draw_bool(delay_probability_))
+      keys += fmt::format(R"(,"retry_delay":{})", retry_random_.draw_log_uniform(1, 5000) / 1000.0);
     if (random_.draw_bool(wide_probability_)) keys += fmt::format(R"(,"cpus":{})", random_.draw_integer(1, max_cpus_));
-    if (random_.draw_bool(wide_probability_)) keys += R"(,"memory":"3GiB")";
+    int64_t memory_gib = 0;
+    if (random_.draw_bool(wide_probability_)) {
+      keys += R"(,"memory":"3GiB")";
+    } else if (retry_random_.draw_bool(memory_list_probability_)) {
+      keys += has_one_retry ? R"(,"memory":["1GiB","3GiB"])" : R"(,"memory":["1GiB","2GiB","3GiB"])";
+      memory_gib = retry_random_.draw_integer(1, 4);
+    }
     if (output_bytes > 0 && random_.draw_bool(hint_probability_)) keys += fmt::format(R"(,"disk":{})", output_bytes);
     if (random_.draw_bool(never_probability_)) {
       keys += R"(,"rerun":"never")";
@@ -145,9 +155,9 @@ class JobGenerator {
     }
     lines_.push_back(fmt::format(
         R"({{"name":"{0}","inputs":[{1}],"outputs":[{2}],"results":[{3}]{4},"command":["task","{0}","--sleep-ms","{5}",)"
-        R"("--fail-attempts","{6}","--random-outputs","{7}","--put-count","{8}"{9}]}})",
+        R"("--fail-attempts","{6}","--random-outputs","{7}","--put-count","{8}","--memory-gib","{9}"{10}]}})",
         name, fmt::join(input_names, ","), fmt::join(output_names, ","), fmt::join(result_names, ","), keys, sleep_ms,
-        fail_attempts, random_outputs, put_count, fmt::join(size_arguments, "")));
+        fail_attempts, random_outputs, put_count, memory_gib, fmt::join(size_arguments, "")));
   }
 
   Random& random_;
@@ -165,6 +175,11 @@ class JobGenerator {
   const double wide_probability_ = draw_feature_probability(0.5);
   const double never_probability_ = draw_feature_probability(favors_rollback_ ? 0.05 : 0.3);
   const double equivalent_probability_ = draw_feature_probability(0.6);
+  // The keys that act after a failure have their own stream, so they do not affect the rest of a seed's scenario.
+  Random retry_random_{Random(random_).draw_bits()};
+  const double optional_probability_ = retry_random_.draw_choice({0.0, 0.0, 0.5, 1.0});
+  const double delay_probability_ = retry_random_.draw_choice({0.0, 0.0, 0.5});
+  const double memory_list_probability_ = retry_random_.draw_bool(optional_probability_ > 0 ? 0.5 : 0.1) ? 0.3 : 0;
   CompileOptions options_;
   std::vector<std::string> lines_;
   RandomJob job_;

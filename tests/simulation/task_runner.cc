@@ -163,6 +163,10 @@ void TaskRunner::run_effect(const worker::AcknowledgePut& effect) {
 }
 
 void TaskRunner::exit_command(Sandbox& sandbox) {
+  if (sandbox.assign->spec().memory_bytes() < sandbox.command.memory_bytes) {
+    end_processes(sandbox, 1);
+    return host_.deliver_event(make_exit_event(sandbox.id, pb::OUTCOME_OUT_OF_MEMORY));
+  }
   const bool has_failed = sandbox.attempt.attempt <= sandbox.command.fail_attempts;
   end_processes(sandbox, has_failed ? 1 : 0);
   host_.deliver_event(make_exit_event(sandbox.id, has_failed ? pb::OUTCOME_FAILED : pb::OUTCOME_SUCCEEDED));

@@ -79,7 +79,7 @@ void explain_inputs(const Job& job, TaskIndex task, pb::TaskDetails* details) {
     const bool is_missing = job.get_row(task).state == TaskState::kFailed || !job.is_live()
                                 ? job.get_row(producer).state != TaskState::kDone
                                 : !job.objects[input].is_available;
-    if (!is_missing || ++count > kMaxListedCount) continue;
+    if (!is_missing || job.is_omitted_input(task, input) || ++count > kMaxListedCount) continue;
     details->add_explanation(fmt::format("input {} is not available: its producer {} is {}",
                                          job.graph->get_object_name(input), job.graph->get_task_name(producer),
                                          job.is_upload(producer) ? "an upload" : get_task_state(job, producer)));
@@ -99,7 +99,8 @@ void explain_task(const CoreView& core, const Policy& policy, const Job& job, Ta
         "results that --resume kept");
     return;
   }
-  job.graph->build_task_spec(task, details->mutable_spec(), &input_objects);
+  build_attempt_spec(job, task, details->mutable_spec(), &input_objects);
+  if (row.is_partial) details->add_explanation("it lacks the output of a failed task, so --resume runs it again");
   if (row.state == TaskState::kDone) return;
   if (!job.is_live() || row.state == TaskState::kFailed || row.state == TaskState::kPending) {
     explain_inputs(job, task, details);
@@ -112,6 +113,11 @@ void explain_task(const CoreView& core, const Policy& policy, const Job& job, Ta
     details->set_worker_address(worker.data_address);
   }
   if (!job.is_live()) return;
+  if (row.state == TaskState::kPending && job.tasks[task].is_delayed) {
+    const TimeUs delay_us = job.graph->get_settings(task).get_retry_delay_us(row.failure_count);
+    return details->add_explanation(fmt::format("it waits for its retry_delay of {} after attempt {}",
+                                                format_duration(delay_us), row.attempt_count));
+  }
   std::string reason = job.tasks[task].is_ready ? describe_unfit_task(core, job, task) : "";
   if (reason.empty()) reason = policy.explain_task(job, task);
   if (!reason.empty()) details->add_explanation(reason);
@@ -176,7 +182,7 @@ void list_checks(const Job& job, const pb::ListRequest& request, pb::ClientReply
       [&](size_t index) {
         const bool has_succeeded = job.get_row(checks[index]).state == TaskState::kDone;
         (has_succeeded ? reply->mutable_succeeded_checks() : reply->mutable_other_checks())
-            ->Add(job.graph->get_fingerprint(checks[index]));
+            ->Add(job.get_fingerprint(checks[index]));
       });
 }
 

@@ -21,6 +21,9 @@ void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::J
   } else if (const auto [count, task] = policy.count_unfit_tasks(job); count > 0) {
     status->add_notes(fmt::format("{} tasks fit no connected worker: {}", count, describe_unfit_task(core, job, task)));
   }
+  if (job.delayed_task_count > 0) {
+    status->add_notes(fmt::format("{} tasks wait for their retry_delay", job.delayed_task_count));
+  }
   if (job.counts.open_upload_count > 0) {
     status->add_notes(fmt::format("waiting for the upload of {} input files", job.counts.open_upload_count));
   }

@@ -11,6 +11,7 @@
 #include "scheduler/core/health.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/recovery.h"
+#include "scheduler/core/retry_delays.h"
 #include "scheduler/core/tasks.h"
 
 namespace handoff {
@@ -91,7 +92,9 @@ void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
                     uint64_t reserved_bytes) {
   const pb::AttemptExit& exit = report.exit();
   TaskRow row = job.get_row(task);
-  row.failure_count += handle_failure_cause(state, job, task, worker, report, reserved_bytes) ? 1 : 0;
+  const bool uses_retry = handle_failure_cause(state, job, task, worker, report, reserved_bytes);
+  row.failure_count += uses_retry ? 1 : 0;
+  row.out_of_memory_count += exit.outcome() == pb::OUTCOME_OUT_OF_MEMORY ? 1 : 0;
   // After a commit, the run time of that attempt stays, because estimates are derived from it.
   if (!row.has_committed()) row.run_time_ms = report.run_time_us() / kMillisecond;
   const std::string cause =
@@ -105,8 +108,15 @@ void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   } else if (exit.outcome() == pb::OUTCOME_DISK_FULL && exceeds_every_disk(state, job, task)) {
     fail_oversized_task(state, job, task);
   } else {
+    if (uses_retry) start_retry_delay(state, job, task, &row);
     requeue_task(state, job, task, row);
   }
+}
+
+bool has_partial_inputs(const Job& job, TaskIndex task) {
+  const auto is_partial = [&](ObjectIndex input) { return job.get_row(job.graph->get_producer(input)).is_partial; };
+  return !job.reduced_inputs.empty() &&
+         (job.reduced_inputs.contains(task) || std::ranges::any_of(job.get_inputs(task), is_partial));
 }
 
 enum class Verdict : uint8_t { kCommit, kHold, kNotStarted, kDiscard, kNoSpace, kUnreproduced, kFailure };
@@ -186,6 +196,7 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
   TaskRow row = job.get_row(task);
   row.state = TaskState::kAssigned;
   row.worker = worker.index;
+  row.is_partial = has_partial_inputs(job, task);
   ++row.attempt_count;
   update_task(state, job, task, row);
   register_attempt(state, job, task, worker, reserved_bytes);
@@ -194,7 +205,7 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
 
   pb::Assign* assign = state.outbox.add_message(worker)->mutable_assign();
   to_proto(AttemptId{job.get_id(), task, row.attempt_count}, assign->mutable_id());
-  job.graph->build_task_spec(task, assign->mutable_spec(), assign->mutable_input_objects());
+  build_attempt_spec(job, task, assign->mutable_spec(), assign->mutable_input_objects());
   for (const ObjectIndex input : assign->input_objects()) {
     if (!job.can_remake(input)) assign->add_irreplaceable_inputs(assign->input_contents_size());
     to_proto(job.get_object_row(input).get_content(), assign->add_input_contents());

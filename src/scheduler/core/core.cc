@@ -11,6 +11,7 @@
 #include "scheduler/core/journal.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
+#include "scheduler/core/retry_delays.h"
 #include "scheduler/core/sessions.h"
 #include "scheduler/core/stall.h"
 #include "scheduler/core/tasks.h"
@@ -90,6 +91,7 @@ void Core::set_time(TimeUs now, int64_t unix_ms) {
 void Core::handle_tick() {
   check_sessions(state_);
   postpone_missing_deadlines(state_);
+  expire_retry_delays(state_);
   state_.last_tick_at = state_.now;
   has_ticked_ = true;
   if (state_.now - state_.last_slow_tick_at < std::min(state_.options.lease_us / 20, 250 * kMillisecond)) return;

@@ -24,7 +24,8 @@ uint64_t compute_digest(const Job& job, TaskIndex task, const Function& get_cont
 bool matches_expected_digest(const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
   const uint64_t expected_digest = job.graph->get_expected_digest(task);
   const auto get_content = [&](uint32_t index) { return from_proto(report.outputs(static_cast<int>(index))); };
-  return expected_digest == 0 || expected_digest == compute_digest(job, task, get_content);
+  return expected_digest == 0 || job.get_row(task).is_partial ||
+         expected_digest == compute_digest(job, task, get_content);
 }
 
 void fail_unreproduced_task(State& state, Job& job, TaskIndex task) {
@@ -52,10 +53,10 @@ void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* re
     const TaskIndex task = stack.back();
     stack.pop_back();
     const ObjectIndex first_output = job.graph->get_first_output(task);
-    reply->add_task_fingerprints(job.graph->get_fingerprint(task));
+    reply->add_task_fingerprints(job.get_fingerprint(task));
     reply->add_task_digests(compute_digest(
         job, task, [&](uint32_t index) { return job.journaled.objects[first_output + index].get_content(); }));
-    for (const ObjectIndex input : job.graph->get_inputs(task)) push_producer(input);
+    for (const ObjectIndex input : job.get_inputs(task)) push_producer(input);
   }
 }
 

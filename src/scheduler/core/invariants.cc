@@ -42,10 +42,15 @@ absl::Status check_job(const State& state, const Job& job) {
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     const Task& entry = job.tasks[task];
     const TaskRow& row = job.get_row(task);
-    const uint32_t missing_count = std::ranges::count_if(
-        job.get_inputs(task), [&](ObjectIndex input) { return !job.objects[input].is_available; });
+    const uint32_t missing_count = std::ranges::count_if(job.graph->get_inputs(task), [&](ObjectIndex input) {
+      return !job.objects[input].is_available && !job.is_omitted_input(task, input);
+    });
+    HANDOFF_REQUIRE((missing_count > 0 && row.attempt_count == 0) ||
+                        std::ranges::equal(job.get_inputs(task), expected.get_inputs(task)),
+                    "task={}", task);
     HANDOFF_REQUIRE(entry.missing_input_count == missing_count, "task={}", task);
-    HANDOFF_REQUIRE(entry.is_ready == (missing_count == 0 && row.state == TaskState::kPending && !job.is_stopped),
+    HANDOFF_REQUIRE(entry.is_ready == (missing_count == 0 && !entry.is_delayed && row.state == TaskState::kPending &&
+                                       !job.is_stopped),
                     "task={}", task);
     HANDOFF_REQUIRE(entry.has_stale_ancestor == expected.tasks[task].has_stale_ancestor, "task={}", task);
     HANDOFF_REQUIRE(

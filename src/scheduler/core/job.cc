@@ -59,6 +59,7 @@ void derive_task(Job& job, TaskIndex task) {
   const bool may_rerun = job.can_rerun(task) && component.open_count > 0;
   entry.missing_input_count = job.graph->get_inputs(task).size();
   for (const ObjectIndex input : job.graph->get_inputs(task)) {
+    entry.missing_input_count -= job.is_omitted_input(task, input) ? 1 : 0;
     if (may_rerun && job.is_held_for_reruns(input)) {
       ++job.objects[input].hold_count;
       component.has_holds = true;
@@ -67,6 +68,7 @@ void derive_task(Job& job, TaskIndex task) {
       entry.has_stale_ancestor = true;
     }
   }
+  if (entry.missing_input_count < job.graph->get_inputs(task).size()) reduce_inputs(job, task);
   if (row.state == TaskState::kFailed && row.failure_count > job.graph->get_settings(task).retries) {
     ++job.exhausted_task_count;
   }
@@ -95,6 +97,19 @@ void count_task(Job& job, TaskIndex task, int sign) {
     add(array.finished_count, 1);
     add(array.run_time_ms, row.run_time_ms);
   }
+}
+
+void build_attempt_spec(const Job& job, TaskIndex task, pb::TaskSpec* spec,
+                        google::protobuf::RepeatedField<uint32_t>* input_objects) {
+  job.graph->build_task_spec(task, spec, input_objects,
+                             [&](ObjectIndex input) { return job.is_omitted_input(task, input); });
+  spec->set_memory_bytes(job.get_demand(task).memory_bytes);
+}
+
+void reduce_inputs(Job& job, TaskIndex task) {
+  std::vector<ObjectIndex>& inputs = job.reduced_inputs[task] = {};
+  std::ranges::remove_copy_if(job.graph->get_inputs(task), std::back_inserter(inputs),
+                              [&](ObjectIndex input) { return job.is_omitted_input(task, input); });
 }
 
 void derive_job_tables(Job& job) {

@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
@@ -20,12 +21,14 @@ namespace handoff {
 struct Task {
   uint64_t min_disk_bytes = 0;       // An attempt ran out of disk with less for its outputs.
   int64_t stored_bytes = 0;          // Its outputs' share of DiskBooking::held_bytes.
-  uint32_t missing_input_count = 0;  // Inputs that are not available.
+  uint32_t missing_input_count = 0;  // Inputs that are neither available nor omitted.
   uint32_t component = 0;
   WorkerIndex failed_worker = kNone;  // Where the last failed attempt ran.
   uint8_t worker_error_count = 0;
   uint8_t rollback_count = 0;       // Reruns that changed its outputs although its inputs were the same. Saturates.
-  bool is_ready = false;            // Pending, and every input is available.
+  bool is_ready = false;            // Pending, not delayed, and no input is missing.
+  bool is_delayed = false;          // By its retry_delay.
+  bool has_new_omission = false;    // Job::reduced_inputs is out of date.
   bool has_stale_ancestor = false;  // Set only for a committed task.
   bool needs_input_copies = false;
 };
@@ -132,7 +135,9 @@ struct Job {
   ConnectionId digest_connection = 0;                // The collector that `is_digest_sent` refers to.
   std::vector<bool> is_digest_sent;                  // By task. Also set for those in `digest_stack`.
   std::vector<TaskIndex> digest_stack;               // Tasks whose digests and ancestors are still to be sent.
+  absl::flat_hash_map<TaskIndex, std::vector<ObjectIndex>> reduced_inputs;  // Of the tasks with omitted inputs.
   uint32_t ready_task_count = 0;
+  uint32_t delayed_task_count = 0;
   uint32_t exhausted_task_count = 0;  // Failed by their own commands.
   uint64_t silent_replica_count = 0;  // While it is positive, every rerun of the job is speculative.
   uint64_t assigned_cpus = 0;
@@ -148,12 +153,23 @@ struct Job {
   const TaskRow& get_row(TaskIndex task) const { return journaled.tasks[task]; }
   const ObjectRow& get_object_row(ObjectIndex object) const { return journaled.objects[object]; }
   uint32_t get_rank(TaskIndex task) const { return plan->task_ranks[task]; }
-  auto get_inputs(TaskIndex task) const { return graph->get_inputs(task); }
+  // Without the omitted inputs, at the latest once the task is ready. References and holds cover all inputs.
+  std::span<const ObjectIndex> get_inputs(TaskIndex task) const {
+    return reduced_inputs.empty() || !reduced_inputs.contains(task) ? graph->get_inputs(task) : reduced_inputs.at(task);
+  }
+  bool is_omitted_input(TaskIndex task, ObjectIndex input) const {
+    return graph->is_optional_input(task, input) && get_row(graph->get_producer(input)).has_omitted_outputs();
+  }
+  // The fingerprint under which the collector records the task's results and digest.
+  uint64_t get_fingerprint(TaskIndex task) const {
+    const uint64_t fingerprint = graph->get_fingerprint(task);
+    return get_row(task).is_partial ? make_partial_fingerprint(fingerprint) : fingerprint;
+  }
   auto get_outputs(TaskIndex task) const { return graph->get_outputs(task); }
   uint64_t get_size(ObjectIndex object) const { return journaled.objects[object].size_bytes; }
   Demand get_demand(TaskIndex task) const {
     const TaskSettings& settings = graph->get_settings(task);
-    return {settings.cpus, settings.memory_bytes, settings.resources};
+    return {settings.cpus, settings.get_memory_bytes(get_row(task).out_of_memory_count), settings.resources};
   }
   bool is_throttled(TaskIndex task) const {
     const uint32_t array = graph->get_settings(task).array;
@@ -182,6 +198,13 @@ struct Job {
 
 // Adds the row of `task` to the job's counts (sign = 1) or removes it (sign = -1).
 void count_task(Job& job, TaskIndex task, int sign);
+
+// JobGraph::build_task_spec for the current attempt of `task`.
+void build_attempt_spec(const Job& job, TaskIndex task, pb::TaskSpec* spec,
+                        google::protobuf::RepeatedField<uint32_t>* input_objects);
+
+// Removes the inputs that are omitted so far from job.get_inputs(task).
+void reduce_inputs(Job& job, TaskIndex task);
 
 // Computes the tables of tasks, objects and components from `job.journaled`, with no replica known.
 void derive_job_tables(Job& job);

@@ -7,6 +7,7 @@
 #include "scheduler/core/commit.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/replicas.h"
+#include "scheduler/core/retry_delays.h"
 #include "scheduler/core/tasks.h"
 
 namespace handoff {
@@ -80,6 +81,7 @@ void activate_job(State& state, Job& job) {
   state.worklists.changed_jobs.insert(id);
   state.notify_change({Change::kJobStarted, job.get_key(0)});
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    restore_retry_delay(state, job, task);
     if (job.get_row(task).state != TaskState::kSaving) continue;
     state.saving_tasks.insert(job.get_key(task));
     finish_saving(state, job, task);
@@ -254,6 +256,7 @@ void end_job(State& state, Job& job, const char* final_state) {
     state.outbox.add_message(worker)->mutable_drop_job()->set_job(id);
   }
   forget_job_replicas(state, job);
+  forget_retry_delays(state, job);
   book_job(state, job, -1);
   state.admission.started_jobs.erase({job.booking.listed_need_bytes, id});
   state.saving_tasks.erase(state.saving_tasks.lower_bound(job.get_key(0)),

@@ -26,7 +26,7 @@ void truncate_list(google::protobuf::RepeatedPtrField<std::string>* list, size_t
 void build_bounded_spec(const Job& job, TaskIndex task, pb::TaskSpec* spec) {
   constexpr size_t kListBytes = 4096;
   google::protobuf::RepeatedField<uint32_t> input_objects;
-  job.graph->build_task_spec(task, spec, &input_objects);
+  build_attempt_spec(job, task, spec, &input_objects);
   spec->clear_input_labels();
   spec->clear_output_labels();
   for (auto* list : {spec->mutable_arguments(), spec->mutable_environment(), spec->mutable_input_paths(),

@@ -55,6 +55,9 @@ void encode_task_row(JobId job, TaskIndex task, const TaskRow& row, pb::TaskReco
   record->set_loss_count(row.loss_count);
   record->set_is_stale(row.is_stale);
   record->set_is_revoked(row.is_revoked);
+  record->set_is_partial(row.is_partial);
+  record->set_out_of_memory_count(row.out_of_memory_count);
+  record->set_retry_at_unix_s(row.retry_at_unix_s);
 }
 
 void encode_object_row(const ObjectRow& row, pb::TaskRecord* record) {
@@ -81,7 +84,10 @@ bool JournaledJob::apply_task(const pb::TaskRecord& record) {
                           .failure_count = record.failure_count(),
                           .rerun_count = record.rerun_count(),
                           .loss_count = record.loss_count(),
+                          .retry_at_unix_s = record.retry_at_unix_s(),
+                          .out_of_memory_count = static_cast<uint16_t>(record.out_of_memory_count()),
                           .state = static_cast<TaskState>(record.state()),
+                          .is_partial = record.is_partial(),
                           .is_stale = record.is_stale(),
                           .is_revoked = record.is_revoked()};
   for (int index = 0; index < output_count; ++index) {

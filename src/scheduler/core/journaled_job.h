@@ -38,13 +38,18 @@ struct TaskRow {
   uint32_t run_time_ms = 0;
   uint32_t failure_count = 0;
   uint32_t rerun_count = 0;
-  uint32_t loss_count = 0;  // Workers lost while the task was assigned to them.
+  uint32_t loss_count = 0;           // Workers lost while the task was assigned to them.
+  uint32_t retry_at_unix_s = 0;      // The end of its retry_delay, rounded up. 0: none.
+  uint16_t out_of_memory_count = 0;  // Selects the value of a `memory` list.
   TaskState state = TaskState::kPending;
+  bool is_partial = false;  // Its attempts lack an omitted input, or read the output of such a task.
   bool is_stale = false;    // An input changed after the commit, so the outputs are invalid.
   bool is_revoked = false;  // The current attempt must not commit.
 
   // Whether consumers may have seen the outputs.
   bool has_committed() const { return committed_attempt != 0 && state != TaskState::kSaving; }
+  // Whether optional consumers run without the outputs. This is final, and never true for outputs that were lost.
+  bool has_omitted_outputs() const { return state == TaskState::kFailed && committed_attempt == 0; }
 };
 
 struct ObjectRow {

@@ -12,7 +12,7 @@ inline pb::ObjectLocation* add_location(const Job& job, ObjectIndex object, pb::
   to_proto(ObjectId{job.get_id(), object, job.get_object_row(object).attempt}, location->mutable_id());
   to_proto(job.get_object_row(object).get_content(), location->mutable_content());
   location->set_path(job.graph->get_object_name(object));
-  location->set_fingerprint(job.graph->get_fingerprint(job.graph->get_producer(object)));
+  location->set_fingerprint(job.get_fingerprint(job.graph->get_producer(object)));
   return location;
 }
 

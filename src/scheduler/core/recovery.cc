@@ -20,7 +20,8 @@ void abandon_object(State& state, Job& job, ObjectIndex object, const std::strin
   }
   for (const TaskIndex consumer : job.graph->get_consumers(object)) {
     const TaskRow& row = job.get_row(consumer);
-    if (row.state == TaskState::kPending) fail_task(state, job, consumer, row, describe("input"));
+    if (row.state == TaskState::kPending && !job.is_omitted_input(consumer, object))
+      fail_task(state, job, consumer, row, describe("input"));
   }
 }
 

@@ -45,7 +45,8 @@ uint64_t count_absent_bytes(const Job& job, TaskIndex task, const WorkerEntry& w
 
 // Returns how long a stall must last to be final, or nothing while a worker or a collector may end it.
 std::optional<TimeUs> get_stall_timeout(const State& state) {
-  TimeUs timeout_us = state.options.lease_us / 2;
+  // A delayed task may free space, so no job fails before it has run.
+  TimeUs timeout_us = state.delayed_tasks.empty() ? state.options.lease_us / 2 : std::numeric_limits<TimeUs>::max();
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
     if (worker.health.exclusion != Exclusion::kNone &&

@@ -41,11 +41,22 @@ void update_collectable(State& state, Job& job, ObjectIndex object) {
 
 bool refresh_readiness(Job& job, TaskIndex task) {
   Task& entry = job.tasks[task];
-  const bool is_ready =
-      entry.missing_input_count == 0 && job.get_row(task).state == TaskState::kPending && !job.is_stopped;
+  // Once per task and not per omitted input, which would take quadratic time for a large gather.
+  if (entry.missing_input_count == 0 && std::exchange(entry.has_new_omission, false)) reduce_inputs(job, task);
+  const bool is_ready = entry.missing_input_count == 0 && !entry.is_delayed &&
+                        job.get_row(task).state == TaskState::kPending && !job.is_stopped;
   if (std::exchange(entry.is_ready, is_ready) == is_ready) return false;
   job.ready_task_count += is_ready ? 1 : -1;
   return true;
+}
+
+void omit_object(State& state, Job& job, ObjectIndex object) {
+  for (const TaskIndex consumer : job.graph->get_consumers(object)) {
+    if (!job.graph->is_optional_input(consumer, object)) continue;
+    --job.tasks[consumer].missing_input_count;
+    job.tasks[consumer].has_new_omission = true;
+    update_readiness(state, job, consumer);
+  }
 }
 
 }  // namespace
@@ -64,13 +75,16 @@ void update_task(State& state, Job& job, TaskIndex task, const TaskRow& row, std
   count_task(job, task, 1);
   book_task(state, job, task, 1);
   if (is_open(previous.state) != is_open(row.state)) {
-    for (const ObjectIndex input : job.get_inputs(task)) change_reference(state, job, input, is_open(row.state));
+    for (const ObjectIndex input : job.graph->get_inputs(task)) change_reference(state, job, input, is_open(row.state));
     change_open_count(state, job, task, is_open(row.state));
   }
   if (previous.state == TaskState::kSaving) state.saving_tasks.erase(job.get_key(task));
   if (row.state == TaskState::kSaving) state.saving_tasks.insert(job.get_key(task));
   refresh_readiness(job, task);
   state.notify_change({Change::kTaskChanged, job.get_key(task)});
+  if (row.has_omitted_outputs() && !previous.has_omitted_outputs()) {
+    for (const ObjectIndex output : job.get_outputs(task)) omit_object(state, job, output);
+  }
   if (previous.has_committed() != row.has_committed() || previous.is_stale != row.is_stale) {
     for (const ObjectIndex output : job.get_outputs(task)) update_availability(state, job, output);
   }
@@ -139,7 +153,7 @@ void release_holds(State& state, Job& job, uint32_t component) {
     const TaskIndex task = std::exchange(entry.first_task, job.next_component_task[entry.first_task]);
     state.metrics.lookup_count += 1 + job.get_inputs(task).size();
     if (!job.can_rerun(task)) continue;
-    for (const ObjectIndex input : job.get_inputs(task)) {
+    for (const ObjectIndex input : job.graph->get_inputs(task)) {
       if (!job.is_held_for_reruns(input) || --job.objects[input].hold_count > 0) continue;
       book_object(state, job, input);
       state.worklists.released_objects.push_back(job.get_key(input));

@@ -115,7 +115,9 @@ TEST_F(JobKeysTest, ResourcesComeFromColumns) {
   EXPECT_EQ(settings.retries, 3);
   EXPECT_EQ(settings.cpus, 16);
   EXPECT_EQ(settings.disk_hint_bytes, 16 * kGibibyte);
-  EXPECT_EQ(settings.retry_delay_us, 30 * kSecond);
+  EXPECT_EQ(settings.get_retry_delay_us(1), 30 * kSecond);
+  EXPECT_EQ(settings.get_retry_delay_us(3), 120 * kSecond);
+  EXPECT_EQ(settings.get_retry_delay_us(10000), 86400 * kSecond);
   EXPECT_THAT(settings.resources, ElementsAre(ResourceCount{"gpu", 16}));
   EXPECT_EQ(get_spec("t/A").timeout_ms(), 4000);
   EXPECT_EQ(get_spec("t/A").resources(0).count(), 4);

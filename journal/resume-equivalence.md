@@ -1,0 +1,38 @@
+# A resume has the results and the verdict of a fresh run
+
+## Problem
+
+0.2.0 ran only what a missing result needed. A failed task without results was therefore skipped, and the job succeeded.
+It also exported `HANDOFF_TASK_INDEX` to every task but fingerprinted it only if the command named it, so a script that
+read it kept stale results. `optional_inputs` adds a third case: a result that was made without a failed sample.
+
+## Tasks without results
+
+| Option | Outcome |
+|---|---|
+| Run them in every resume | Correct, but one check per sample realigns every sample whenever one is added |
+| Record their success by fingerprint in the manifest | Chosen. The collector polls, so an interrupted job keeps most records. A later failure revokes the record |
+
+## The task's index
+
+| Option | Outcome |
+|---|---|
+| Always fingerprint it | A row added at the top reruns every sample, and every result of 0.2.0 is outdated |
+| Export it only where the fingerprint covers it: the command, `env` or a small input file names it | Chosen. An installed program that reads it finds it unset, instead of a wrong result later |
+
+## Results that lack an optional input
+
+| Option | Outcome |
+|---|---|
+| Infer them from the missing digest of the failed producer | Wrong if an earlier job recorded that digest and the producer failed only later |
+| A new kind of manifest line | A second fact to keep consistent with the result's line |
+| Deliver them under another fingerprint | Chosen. Their digests cannot outdate complete results downstream, and the manifest's format is unchanged |
+
+An input is omitted only if its producer failed without ever committing. That state is final, so all attempts of a
+consumer have the same inputs and no rollback rule had to change. A producer that fails to *re*run has lost its output,
+and the consumer fails.
+
+## Test
+
+Seeded edits of a sheet, a script, `env` and a check's pattern, with failing samples and deleted results. After each edit
+the job runs both afresh and with `--resume`, and the exit codes and results are compared.
