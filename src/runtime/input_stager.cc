@@ -166,7 +166,7 @@ class InputStager::Run {
   int64_t modified_at_ns_ = 0;  // Of the present input.
 };
 
-InputStager::InputStager(ReplicaStore& store, const Options& options, InputLinker::Callbacks callbacks)
+InputStager::InputStager(ReplicaStore& store, const Options& options, const InputLinker::Callbacks& callbacks)
     : options_(options),
       on_replica_damaged_(callbacks.on_replica_damaged),
       overlay_kind_(options.allows_overlay ? find_overlay_kind(options.scratch_path) : nullptr),

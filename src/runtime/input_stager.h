@@ -49,7 +49,7 @@ class InputStager {
     bool allows_overlay = true;
   };
 
-  InputStager(ReplicaStore& store, const Options& options, InputLinker::Callbacks callbacks);
+  InputStager(ReplicaStore& store, const Options& options, const InputLinker::Callbacks& callbacks);
 
   // No I/O.
   StagingMethod choose_method(const pb::Assign& assign) const;

@@ -25,6 +25,8 @@ LAUNCHERS = {
         "sh",
     ],
 }
+# LeakSanitizer fails under ptrace.
+STRACE = ["strace", "-Dfqq", "--seccomp-bpf", "--env=LSAN_OPTIONS=detect_leaks=0"]
 WITH_OVERLAY = ["default", "user"]
 WITHOUT_OVERLAY = ["root_without_mounts", "user_without_namespaces"]
 
@@ -264,7 +266,7 @@ def test_copy_inputs_gives_private_files_without_namespace(start_worker, run_tas
 
 def test_supervisor_does_not_freeze_a_slow_mount(start_worker):
     """A worker has no lease while it tests its first overlay, and the supervisor stops tasks every 250 ms."""
-    prefix = ["strace", "-Dfqq", "--seccomp-bpf", "--trace=mount", "--inject=mount:delay_exit=300ms"]
+    prefix = [*STRACE, "--trace=mount", "--inject=mount:delay_exit=300ms"]
     cluster = start_worker("default", prefix=prefix)
     assert [row["state"] for row in cluster.get_json("workers")] == ["active"]
 
@@ -274,7 +276,7 @@ def test_input_is_verified_again_after_a_delayed_start(start_cluster, results, t
     sandbox = cluster.directory / "worker/jobs/1/sandbox-1"
     # The worker makes this call between staging the inputs and starting the command.
     delay = ["--trace=/^rename", f"--trace-path={sandbox}/tmp", "--inject=/^rename:delay_enter=3s"]
-    cluster.launchers["worker"] = ["strace", "-Dfqq", "--seccomp-bpf", *delay]
+    cluster.launchers["worker"] = [*STRACE, *delay]
     cluster.start_worker(name="worker")
     (tmp_path / "u").write_text("saved")
     job = cluster.submit([{"files": {"u": str(tmp_path / "u")}}, make_task("c", "cp in/files/u out/x", ["files/u"])])
