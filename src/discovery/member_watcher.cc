@@ -91,9 +91,10 @@ void MemberWatcher::check_connections() {
   for (size_t index = 0; index < kGroupSize; ++index) {
     if (index == options_.own_index) continue;
     // Checks are counted instead of time, so that a pause of this process does not look like silence.
+    watches_[index].silence_us += kCheckIntervalUs;
     if (!watches_[index].connection) {
       connect(index);
-    } else if ((watches_[index].silence_us += kCheckIntervalUs) > kSilenceTimeoutUs) {
+    } else if (watches_[index].silence_us > kSilenceTimeoutUs) {
       disconnect(index, absl::UnavailableError("no response within " + format_duration(kSilenceTimeoutUs)));
     }
   }

@@ -166,10 +166,11 @@ void EtcdConsensus::call(const std::string& method, const google::protobuf::Mess
 
 void EtcdConsensus::call_for_status(const std::string& method, const google::protobuf::MessageLite& request,
                                     Callback on_done) {
-  call<etcd::Empty>(method, request, [on_done = std::move(on_done)](auto response) { on_done(response.status()); });
+  call<etcd::Empty>(method, request,
+                    [on_done = std::move(on_done)](const auto& response) { on_done(response.status()); });
 }
 
-void EtcdConsensus::call_with_member_id(const std::string& method, size_t index, Callback on_done) {
+void EtcdConsensus::call_with_member_id(const std::string& method, size_t index, const Callback& on_done) {
   call<etcd::MemberListResponse>("Cluster/MemberList", etcd::Empty(), [=, this](auto list) {
     if (!list.ok()) return on_done(list.status());
     const auto member = std::ranges::find(list->members(), get_peer_url(index), &etcd::Member::peer_url);

@@ -57,7 +57,7 @@ class EtcdConsensus final : public Consensus {
             std::function<void(absl::StatusOr<Response>)> on_done);
   void call_for_status(const std::string& method, const google::protobuf::MessageLite& request, Callback on_done);
   // Calls `method` with the id of that member's participant. kNotFound: it has none.
-  void call_with_member_id(const std::string& method, size_t index, Callback on_done);
+  void call_with_member_id(const std::string& method, size_t index, const Callback& on_done);
 
   asio::io_context& io_context_;
   const EtcdOptions options_;

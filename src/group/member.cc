@@ -27,7 +27,8 @@ Member::Member(size_t index, CopyState copy, MemberHost& host)
 
 void Member::handle_tick() {
   // The ticks of a paused process stop, so its pause does not count.
-  if (pending_command_count_ > 0 && (copy_wait_us_ += kTickIntervalUs) > kDiskTimeoutUs) {
+  if (pending_command_count_ > 0) copy_wait_us_ += kTickIntervalUs;
+  if (copy_wait_us_ > kDiskTimeoutUs) {
     return host_.report_failure(absl::UnavailableError(
         fmt::format("a write to the state directory has not returned for {}", format_duration(kDiskTimeoutUs))));
   }

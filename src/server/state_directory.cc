@@ -51,7 +51,7 @@ absl::StatusOr<Segment> restore_scheduler(const std::filesystem::path& journal_d
   HANDOFF_ASSIGN_OR_RETURN(Segment segment, recover_journal(journal_directory, make_recovery_handlers(scheduler)));
   std::set<std::string> live_tokens;
   HANDOFF_RETURN_IF_ERROR(start_scheduler(scheduler, graphs, segment.get_next_position() - 1, start_us,
-                                          [&](const std::string& token, auto) { live_tokens.insert(token); }));
+                                          [&](const std::string& token, const auto&) { live_tokens.insert(token); }));
   HANDOFF_RETURN_IF_ERROR(graphs.remove_garbage(live_tokens));
   return segment;
 }

@@ -79,7 +79,7 @@ class ConsensusModel::Participant final : public Consensus {
   }
 
   // The change may also commit late, after its proposer has got an error or has stopped.
-  void propose_change(Callback on_done, std::function<absl::Status()> apply_change) {
+  void propose_change(const Callback& on_done, std::function<absl::Status()> apply_change) {
     const bool is_delayed = network_.random.draw_bool(0.0005);
     const TimeUs delay_us = is_delayed ? network_.random.draw_integer(0, 5 * kSecond) : network_.draw_delay();
     const auto result = std::make_shared<std::optional<absl::Status>>();

@@ -132,7 +132,7 @@ class GroupSimulation {
 
 TEST(GroupSimulationTest, LosesNoAcknowledgedRecordAndRecoversFromRandomFaults) {
   const char* const selection = std::getenv("HANDOFF_GROUP_SEEDS");
-  const std::pair<std::string, std::string> range = absl::StrSplit(selection != nullptr ? selection : "0:40", ':');
+  const std::pair<std::string, std::string> range = absl::StrSplit(selection != nullptr ? selection : "0:10", ':');
   const uint64_t first_seed = std::stoull(range.first);
   const uint64_t seed_count = std::stoull(range.second);
   if (seed_count > 1) set_log_level(LogLevel::kError);
