@@ -20,17 +20,18 @@ absl::Status make_directory(const std::string& path) {
                                                     : make_errno_status(errno, "cannot create " + path);
 }
 
-// Empties a log or a list for the next attempt, which costs less than a new inode. Fails for any other file, and for
-// one that the task has linked or made inaccessible.
+// Empties a log or a list for the next attempt, which costs less than a new inode. Fails for any other file, for
+// one that the task has linked or made inaccessible, and for one that is open, as for `handoff logs`.
 bool empty_reusable_file(int root, const std::string& name) {
   if (name != "stdout" && name != "stderr" && name != "inputs.tsv" && name != "outputs.tsv") return false;
+  const FileDescriptor file(::openat(root, name.c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
   struct stat status;
-  if (::fstatat(root, name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0 || status.st_nlink != 1 ||
+  if (::fstat(file.get(), &status) != 0 || status.st_nlink != 1 ||
       (status.st_mode & (S_IFMT | S_IRWXU)) != (S_IFREG | S_IRUSR | S_IWUSR)) {
     return false;
   }
-  return status.st_size == 0 ||
-         FileDescriptor(::openat(root, name.c_str(), O_WRONLY | O_TRUNC | O_NOFOLLOW | O_CLOEXEC)).is_open();
+  // The kernel grants this lease only to the sole open descriptor.
+  return ::fcntl(file.get(), F_SETLEASE, F_WRLCK) == 0 && (status.st_size == 0 || ::ftruncate(file.get(), 0) == 0);
 }
 
 // Empties a sandbox down to its reusable directories and files. A method fails if a task has changed a directory.

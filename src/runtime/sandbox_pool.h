@@ -16,8 +16,8 @@ class SandboxPool {
  public:
   SandboxPool(ReplicaStore& store, size_t max_idle_count) : store_(store), max_idle_count_(max_idle_count) {}
 
-  // Provides a sandbox that has no files, and no directories but tmp, work/out and work/in/NAME for each of
-  // `input_names`. Unless `path` stays empty, the caller must release it, also after an error.
+  // Provides a sandbox that has no files but empty logs and lists, and no directories but tmp, work/out and
+  // work/in/NAME for each of `input_names`. Unless `path` stays empty, the caller must release it, also after an error.
   absl::Status acquire_sandbox(JobId job, const std::set<std::string>& input_names, std::string& path);
 
   // Empties or removes the sandbox. `may_reuse` requires that no process can still use it.
