@@ -65,7 +65,7 @@ Release 0.2.0 walked the whole sandbox for each sample, and paused in proportion
 
 The first version handled the events in order. Under TSan it fell behind 60,000 small files, and the large ones after them passed a limit
 of 300 MB by 48 MB. A busy core would do the same. Events are now only queued as they are read, and each sample measures the
-newest names as well as the oldest. That was not enough: on two busy cores the excess reached 375 MB. A trace showed one long stall at
+newest names as well as the oldest. That was not enough: on two busy cores the excess reached 375 MB. A trace suggested one long stall at
 the size where a hash table grows, so the tables became B-trees. The test then passed on 32 cores, and still failed in 8 of 12 runs on
 two, by up to 1,259 MB. No sampler keeps up without CPU time, so the task has to wait: during a backlog the worker does not renew
 the floor described below. All 12 runs then passed.

@@ -61,6 +61,9 @@ The supervisor sends `WorkerExited` once three scans of `/proc` in a row find no
 that forks and exits meanwhile. If a process outlasts `SIGKILL` for a second, as in an uninterruptible disk call, it sends nothing and
 the lease decides. A closed connection would be earlier evidence, but it does not show that the tasks are gone.
 
+`bench/measure_recovery_delay.py`, at a load average of 54 on 32 cores: the producer of a lost output starts again 21 to 36 ms after the
+kill (20 runs, median 25), and its interrupted consumer after 95 to 133 ms. Release 0.2.0 took 12.0 and 12.1 s in three runs.
+
 ## A signal for every process
 
 `scancel` and a shutdown signal tasks and worker in no fixed order. A failure therefore waits for the worker's own signal before it is

@@ -49,3 +49,25 @@ In a profile of `independent --workers 4 --size-scale 1 --scale 0.75`, the worke
 8.5 CPU seconds and the tasks 8.0. The workers' largest known items were `unlink` (1.8 s), starting writeback (1.4 s) and
 XXH3 itself (0.7 s). Each byte is read once for its checksum and once per consumer. `mmap` does not make that cheaper; see
 [task-inputs.md](task-inputs.md). A put of 5 GB and its consumer left the worker with a peak RSS of 11 MB.
+
+## The additions of 0.3.0
+
+Each attempt now has a `TMPDIR`, reports its start and its usage, and gets small inputs as private copies. Without the copies, 1,000
+runs of `/bin/true` made 153 system calls each in all processes, against 132 in 0.2.0. `TMPDIR` accounts for about half of the
+difference, although the directory is kept with the sandbox and only renamed. No attempt scans `/proc`: its processes are found from
+the worker's own children.
+
+`openat` was the worker's most expensive call, at 9% of all samples, because of ext4's inode allocation. A reused sandbox therefore
+keeps its two logs and two lists as empty files. At a load average of 48 to 66, the median of five runs went from 2.54 s
+(2.14 to 3.39) to 2.28 s (2.09 to 3.39), which is within the noise. The first version emptied a log that `handoff logs` was still
+reading; a file is now kept only if a write lease shows that nobody has it open.
+
+With everything, on a quiet 32-core machine and alternating with 0.2.0:
+
+| Commit | Median s | Range | 0.2.0 | Range |
+|---|--:|---|--:|---|
+| 14ee515, with the old scheduler, 9 runs | 1.23 | 1.07 to 2.36 | 1.44 | 1.18 to 1.96 |
+| 52d46a3, with the new one, 7 runs | 1.40 | 1.28 to 1.47 | 1.32 | 1.16 to 1.45 |
+
+The second series had less noise, and each of its pairs was slower, with 10% more CPU time. One profile points to the inodes of the input
+copies. Reusing those was not tried.

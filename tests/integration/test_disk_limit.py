@@ -24,7 +24,7 @@ def test_task_that_exceeds_limit_fails_with_numbers(start_cluster, command):
     cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit", "50MB"])
     cluster.run("run", cluster.write_job([{"name": "t", "command": command, "outputs": ["x"]}]), exit_code=1)
     [error] = cluster.get_status(1)["errors"]
-    assert re.search(r"task t needs .* more than [\d.]+ MiB for its outputs; .* disk limits of 46\.2 MiB", error)
+    assert re.search(r"task t failed: .* more than [\d.]+ MiB for its outputs, .* disk limit is 46\.2 MiB", error)
     wait_until(lambda: not cluster.workers["worker-0"].list_job_entries())
 
 
