@@ -96,3 +96,17 @@ def test_calls_equal_serial_run_before_and_after_a_tumor_is_added(
 
     assert resume_job(cluster, example, results) == list_tasks_of_tumor("P2-metastasis")
     check_calls(example, results, tmp_path / "second serial run")
+
+
+def test_report_omits_a_failed_sample_until_it_is_repaired(
+    cluster: Cluster, example: Path, results: Path, tmp_path: Path
+) -> None:
+    # bwa refuses mates from another sample.
+    (example / "data/P1-relapse_L001_2.fq.gz").write_bytes((example / "data/P1-blood_L001_2.fq.gz").read_bytes())
+    cluster.run("run", example / "job.toml", "--results", results, exit_code=1)
+    expected_lines = [line for line in list_planted_mutations(example) if not line.startswith("P1-relapse\t")]
+    assert (results / REPORT_PATH).read_text().splitlines() == expected_lines
+    generate_data(example)
+
+    assert resume_job(cluster, example, results) == list_tasks_of_tumor("P1-relapse")
+    check_calls(example, results, tmp_path / "serial")
