@@ -37,12 +37,18 @@ delivery see nothing wrong in their own directories. The scheduler journals the 
 A resume with nothing to do ends before that request, and `collect` into an empty directory then succeeded. The number
 now comes from the graph. Which results they are is one manifest line of index ranges.
 
+The final check first trusted what the same process had verified, apart from its size. An edit of equal length during a
+long run then passed. It now hashes every result whose ctime is later than its verification.
+
 ## Outdated journals
 
 0.2.0 compared a worker's journal position with the position at the last start. A backup that had grown and been
 restarted therefore passed. Each worker's record now keeps the position of the first start after its last session, which
 no later growth changes. A worker that has the cluster's id and no record is evidence too. The verdict is journaled,
 because a restart loop could otherwise serve clients between two of that worker's connections.
+
+A supervisor's report that its worker has exited ends the wait for that worker's tasks, but not the wait of submits. It
+carries no journal position, and systemd may be about to restart the worker that knows better.
 
 Job tokens reach workers in one message per job, not in each assignment, which keeps them off the hot path.
 

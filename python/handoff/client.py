@@ -73,6 +73,10 @@ def _open_job_file(job: Job | PathArgument) -> Iterator[Path]:
         yield path
 
 
+def _format_option(name: str, value: object) -> list[str]:
+    return [] if value is None else [name, str(value)]
+
+
 def _format_results_options(results_directory: PathArgument | None, resume: bool = False) -> list[str]:
     options = [] if results_directory is None else ["--results", str(Path(results_directory).absolute())]
     return [*options, "--resume"] if resume else options
@@ -92,8 +96,7 @@ class Client:
     def validate_job(self, job: Job | PathArgument) -> dict[str, Any]:
         """Returns the output of `handoff validate --json`. Needs no scheduler."""
         with _open_job_file(job) as path:
-            description: dict[str, Any] = json.loads(self._run_command("validate", str(path), "--json"))
-        return description
+            return self._run_json_command("validate", str(path))
 
     def submit_job(
         self, job: Job | PathArgument, *, results_directory: PathArgument | None = None, resume: bool = False
@@ -111,9 +114,7 @@ class Client:
         local_worker_count: int | None = None,
     ) -> JobStatus:
         """Submits and collects, on a temporary cluster if `local_worker_count` is set. Raises JobFailedError."""
-        options = _format_results_options(results_directory, resume)
-        if local_worker_count is not None:
-            options += ["--local", str(local_worker_count)]
+        options = _format_results_options(results_directory, resume) + _format_option("--local", local_worker_count)
         with _open_job_file(job) as path:
             return self._finish_job("run", str(path), *options)
 
@@ -138,6 +139,38 @@ class Client:
     def get_status(self, job_id: int) -> JobStatus:
         return _parse_status(self._run_command("status", str(job_id), "--json"))
 
+    def get_usage(self, job_id: int) -> dict[str, Any]:
+        """Returns the output of `handoff usage --json`: the lists `arrays` and `tasks`."""
+        return self._run_json_command("usage", str(job_id))
+
+    def get_report(self, job_id: int, task_name: str, *, attempt: int | None = None) -> dict[str, Any]:
+        """Returns `last_report` of `handoff logs --json`: how `attempt`, or the last one, ended, and its logs."""
+        options = _format_option("--attempt", attempt)
+        report: dict[str, Any] = self._run_json_command("logs", *options, "--", str(job_id), task_name)["last_report"]
+        return report
+
+    def reproduce_task(
+        self,
+        job: Job | PathArgument,
+        task_name: str,
+        directory: PathArgument,
+        *,
+        results_directory: PathArgument | None = None,
+        failed_job_id: int | None = None,
+        local_worker_count: int | None = None,
+    ) -> Path:
+        """Puts the task's inputs in `directory`, and returns the path of a script that runs its command there."""
+        target = Path(directory).absolute()
+        options = [
+            *_format_option("--directory", target),
+            *_format_results_options(results_directory),
+            *_format_option("--compare", failed_job_id),
+            *_format_option("--local", local_worker_count),
+        ]
+        with _open_job_file(job) as path:
+            self._run_command("reproduce", *options, "--", str(path), task_name)
+        return target / "run"
+
     def cancel_job(self, job_id: int) -> JobStatus:
         return _parse_status(self._run_command("cancel", str(job_id), "--json"))
 
@@ -146,6 +179,10 @@ class Client:
         if process.stdout and (status := _parse_status(process.stdout)).state in ("failed", "cancelled"):
             raise JobFailedError(status)
         return _parse_status(self._check_exit_code(process))
+
+    def _run_json_command(self, command: str, *arguments: str) -> dict[str, Any]:
+        values: dict[str, Any] = json.loads(self._check_exit_code(self._run_process(command, "--json", *arguments)))
+        return values
 
     def _run_command(self, *arguments: str) -> str:
         return self._check_exit_code(self._run_process(*arguments))

@@ -20,6 +20,7 @@ namespace {
 
 constexpr char kComparisonGroup[] = "Switches for comparison (the defaults are the best general choice)";
 constexpr char kJobExitCodes[] = "Exit code: 0 finished, 1 failed or cancelled, 2 invalid job.";
+constexpr char kTaskDescription[] = "The task name, such as align/S1/L001";
 constexpr uint32_t kMaxLocalWorkers = 4096;
 
 // Adds an option whose text `parse` converts to `value`.
@@ -53,8 +54,9 @@ CLI::Option* add_text(CLI::App* command, const std::string& name, const std::str
 }
 
 // An empty path, as from an unset shell variable, must not mean that no results are collected.
-CLI::Option* add_results(CLI::App* command, std::filesystem::path& value, const std::string& description) {
-  return add_text(command, "--results", "DIR", value, description)->check([](const std::string& text) {
+CLI::Option* add_directory(CLI::App* command, const std::string& name, std::filesystem::path& value,
+                           const std::string& description) {
+  return add_text(command, name, "DIR", value, description)->check([](const std::string& text) {
     return text.empty() ? "the path is empty" : "";
   });
 }
@@ -137,7 +139,7 @@ class CommandLine {
 
   void add_submit_options(CLI::App* command, const std::string& results_description) {
     add_job_source(command);
-    CLI::Option* results = add_results(command, job_.results_directory, results_description);
+    CLI::Option* results = add_directory(command, "--results", job_.results_directory, results_description);
     CLI::Option* resume =
         command->add_flag("--resume", job_.resume, "Run only what missing or outdated results in DIR need")
             ->needs(results);
@@ -150,13 +152,17 @@ class CommandLine {
                         "Fail the job once this many tasks have failed; 0 is no limit (default: the job's, or 0)");
   }
 
+  void add_local_option(CLI::App* command) {
+    command->add_option("--local", job_.local_worker_count, "Use a temporary cluster of N workers on this machine")
+        ->check(CLI::Range(1U, kMaxLocalWorkers))
+        ->option_text("N");
+  }
+
   void add_job_commands() {
     CLI::App* run = add_command(&app_, "run", "Submit a job, show its progress and collect its results",
                                 [this] { return run_run_command(common_, job_); });
     add_submit_options(run, "Where to write the results; required if the job has any");
-    run->add_option("--local", job_.local_worker_count, "Use a temporary cluster of N workers on this machine")
-        ->check(CLI::Range(1U, kMaxLocalWorkers))
-        ->option_text("N");
+    add_local_option(run);
     run->footer(std::string("Ctrl-C detaches from the job, or cancels it with --local.\n") + kJobExitCodes);
 
     add_submit_options(add_command(&app_, "submit", "Submit a job, upload its files and print its id",
@@ -168,7 +174,7 @@ class CommandLine {
     CLI::App* collect = add_command_on_job(
         "collect", "Fetch a job's results as they appear, until the job ends",
         [this] { return run_collect_command(common_, job_id_, job_.results_directory, overwrite_); });
-    add_results(collect, job_.results_directory, "Results go to DIR/TASK/OUTPUT")->required();
+    add_directory(collect, "--results", job_.results_directory, "Results go to DIR/TASK/OUTPUT")->required();
     collect->add_flag("--overwrite", overwrite_, "Replace files in DIR that this job did not deliver");
     collect->footer(kJobExitCodes);
 
@@ -217,14 +223,38 @@ class CommandLine {
     add_command(&app_, "schedulers", "List the schedulers and their states",
                 [this] { return run_schedulers_command(common_); });
 
-    CLI::App* logs = add_command_on_job("logs", "Follow a running task's output, or show how its last attempt ended",
-                                        [this] { return run_logs_command(common_, job_id_, name_, follow_); });
+    CLI::App* logs =
+        add_command_on_job("logs", "Follow a running task's output, or show how its last attempt ended",
+                           [this] { return run_logs_command(common_, job_id_, name_, attempt_, follow_); });
+    logs->add_option("--attempt", attempt_, "Show this attempt instead of the last one")
+        ->check(CLI::PositiveNumber.description(""));
     logs->add_flag("--follow,!--no-follow", follow_, "With --no-follow, print a running task's output so far and exit");
     CLI::App* explain = add_command_on_job("explain", "Say why a task is waiting, has failed or was rerun",
                                            [this] { return run_explain_command(common_, job_id_, name_); });
-    for (CLI::App* command : {logs, explain}) {
-      command->add_option("TASK", name_, "The task name, such as align/S1/L001")->required();
-    }
+    for (CLI::App* command : {logs, explain}) command->add_option("TASK", name_, kTaskDescription)->required();
+    add_command_on_job("usage", "Compare run time, CPU time, peak memory and output size with what the job requested",
+                       [this] { return run_usage_command(common_, job_id_); });
+    add_reproduce_command();
+  }
+
+  void add_reproduce_command() {
+    CLI::App* command =
+        add_command(&app_, "reproduce", "Put one task's inputs and a script with its command in a directory",
+                    [this] { return run_reproduce_command(common_, job_, reproduce_); });
+    command
+        ->add_option_function<std::string>(
+            "JOB", [this](const std::string& path) { job_.job = {path}; }, "The job file")
+        ->required();
+    command->add_option("TASK", reproduce_.task, kTaskDescription)->required();
+    add_directory(command, "--directory", reproduce_.directory, "A new directory; DIR/run runs the task")->required();
+    add_directory(command, "--results", job_.results_directory,
+                  "Copy current results from DIR instead of recomputing them")
+        ->check(CLI::ExistingDirectory.description(""));
+    command
+        ->add_option("--compare", reproduce_.failed_job,
+                     "Compare the inputs with those of the failed attempt in job ID")
+        ->option_text("ID");
+    add_local_option(command);
   }
 
   void add_cluster_commands() {
@@ -359,7 +389,9 @@ class CommandLine {
   LocalClusterOptions cluster_;
   ServerOptions server_;
   WorkerOptions worker_;
+  ReproduceArguments reproduce_;
   uint32_t job_id_ = 0;
+  uint32_t attempt_ = 0;
   std::string name_;  // Of a task, an output or a worker.
   std::string put_file_;
   std::vector<std::string> scheduler_addresses_;

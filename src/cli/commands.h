@@ -16,6 +16,11 @@
 namespace handoff {
 
 class SchedulerClient;
+struct CompiledJob;
+namespace pb {
+class AttemptReport;
+class TaskSpec;
+}  // namespace pb
 
 inline constexpr int kExitSuccess = 0;
 inline constexpr int kExitFailure = 1;  // The job failed or was cancelled, or the command could not do its work.
@@ -45,6 +50,13 @@ struct JobArguments {
   uint32_t local_worker_count = 0;
 };
 
+// Prints the job's warnings.
+absl::StatusOr<CompiledJob> compile_job(const JobArguments& arguments, bool hash_files);
+// Prints `error` and returns kExitInvalid.
+int report_invalid_job(const absl::Status& error);
+// Like run_run_command, with `job` instead of the one that `arguments` names.
+CommandResult run_compiled_job(const CommonArguments& common, const JobArguments& arguments, CompiledJob job);
+
 CommandResult run_validate_command(const CommonArguments& common, const JobArguments& arguments);
 CommandResult run_run_command(const CommonArguments& common, const JobArguments& arguments);
 CommandResult run_submit_command(const CommonArguments& common, const JobArguments& arguments);
@@ -71,13 +83,36 @@ CommandResult run_list_command(const CommonArguments& common, Listing listing, u
 CommandResult run_drain_command(const CommonArguments& common, const std::string& name, TimeUs kill_after_us,
                                 bool wait);
 
+// ---- usage_command.cc ----
+
+CommandResult run_usage_command(const CommonArguments& common, uint32_t job);
+
+// ---- reproduce_command.cc ----
+
+struct ReproduceArguments {
+  std::string task;
+  std::filesystem::path directory;
+  uint32_t failed_job = 0;  // The inputs are compared with those of the task's failed attempt there. 0: none.
+};
+
+CommandResult run_reproduce_command(const CommonArguments& common, const JobArguments& job_arguments,
+                                    const ReproduceArguments& arguments);
+
 // ---- task_commands.cc ----
 
-// Returns the report of `logs` for the first task of `job` whose own command failed, or kNotFound.
-absl::StatusOr<std::string> describe_first_failure(SchedulerClient& client, uint32_t job);
+// Returns the arguments of `spec` as a shell command.
+std::string format_command(const pb::TaskSpec& spec);
+// Returns kNotFound unless the last report of `task` is a failure.
+absl::StatusOr<pb::AttemptReport> fetch_failure_report(SchedulerClient& client, uint32_t job, const std::string& task);
+
+// Returns the reports of the first `max_count` tasks of `job` whose own commands failed, or kNotFound.
+absl::StatusOr<std::string> describe_failures(SchedulerClient& client, uint32_t job, uint32_t max_count,
+                                              bool includes_full_logs);
 
 CommandResult run_explain_command(const CommonArguments& common, uint32_t job, const std::string& task);
-CommandResult run_logs_command(const CommonArguments& common, uint32_t job, const std::string& task, bool follow);
+// An `attempt` of 0 is the running or last one.
+CommandResult run_logs_command(const CommonArguments& common, uint32_t job, const std::string& task, uint32_t attempt,
+                               bool follow);
 
 // ---- cluster_commands.cc ----
 

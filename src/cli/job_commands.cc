@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "base/units.h"
 #include "cli/cli.pb.h"
 #include "cli/commands.h"
 #include "cli/job_session.h"
@@ -19,19 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-absl::StatusOr<CompiledJob> compile_job(const JobArguments& arguments, bool hash_files) {
-  CompileOptions options;
-  options.hash_files = hash_files;
-  options.priority = arguments.priority;
-  options.max_failed_tasks = arguments.max_failed_tasks;
-  if (!arguments.array.empty()) return compile_plain_array(arguments.array, arguments.job, options);
-  if (arguments.job.size() != 1)
-    return absl::InvalidArgumentError(fmt::format("expected one job file and got {}", arguments.job.size()));
-  HANDOFF_ASSIGN_OR_RETURN(CompiledJob job, load_job_file(arguments.job[0], options));
-  for (const std::string& warning : job.warnings) print_notice("warning: " + warning);
-  return job;
-}
-
 void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
   print_notice(fmt::format("resuming: {} results are current, {} tasks are skipped and {} remain",
                            resumed.kept_results.size(), resumed.skipped_task_count, resumed.remaining_task_count));
@@ -46,6 +32,7 @@ struct PreparedJob {
   ResumedJob resumed;  // Without --resume, only `job` is set.
   std::string token = generate_submit_token();
   std::shared_ptr<ResultClaim> claim;  // Null without --results.
+  int64_t claimed_at_ns = 0;           // The file system's time, before any result was read.
 
   // Whether `claim` is that of the same job, which is still live.
   bool is_attached() const { return claim != nullptr && claim->get_record().token != shorten_token(token); }
@@ -77,12 +64,10 @@ absl::StatusOr<std::vector<pb::JobStatus>> list_jobs(const CommonArguments& comm
   return jobs.ok() ? jobs : absl::UnavailableError(jobs.status().message());
 }
 
-// Compiles the job, claims its result paths and checks it against the results directory.
-absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const JobArguments& arguments) {
-  const std::jthread notice = schedule_notice(fmt::format("reading the job and computing the checksums of its files{}",
-                                                          arguments.resume ? " and results" : ""));
-  PreparedJob prepared;
-  HANDOFF_ASSIGN_OR_RETURN(prepared.resumed.job, compile_job(arguments, /*hash_files=*/true));
+// Claims the job's result paths and checks it against the results directory.
+absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const JobArguments& arguments,
+                                        CompiledJob compiled_job) {
+  PreparedJob prepared{.resumed = {.job = std::move(compiled_job)}};
   const CompiledJob& job = prepared.resumed.job;
   const fs::path& directory = arguments.results_directory;
   if (directory.empty()) return prepared;
@@ -92,7 +77,9 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
       ResultClaim::acquire(directory, make_claim_record(job, prepared.token, arguments.resume),
                            {arguments.resume, [&] { return list_jobs(common, arguments); }, print_notice}));
   if (prepared.is_attached()) return prepared;
+  prepared.claimed_at_ns = get_change_time_ns(prepared.claim->get_path());
   if (arguments.resume) {
+    const std::jthread notice = schedule_notice("computing the checksums of the results");
     HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, plan_resume(job, directory));
     print_resume_plan(prepared.resumed, directory);
     HANDOFF_RETURN_IF_ERROR(
@@ -102,11 +89,6 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
   }
   HANDOFF_RETURN_IF_ERROR(prepared.claim->evict_previous_owners());
   return prepared;
-}
-
-int report_invalid_job(const absl::Status& error) {
-  print_notice(get_message(error));
-  return kExitInvalid;
 }
 
 CommandResult report_submit_error(const absl::Status& error) {
@@ -160,7 +142,7 @@ absl::Status bind_submitted_job(JobSession& session, const PreparedJob& prepared
   if (prepared.claim->get_record().may_overwrite) {
     HANDOFF_RETURN_IF_ERROR(claim_results(prepared.resumed, binding.job, prepared.claim->get_directory()));
   }
-  binding.has_verified_kept_results = true;
+  binding.kept_results_verified_at_ns = prepared.claimed_at_ns;
   return session.set_binding(std::move(binding));
 }
 
@@ -179,12 +161,6 @@ absl::StatusOr<pb::JobStatus> attach_to_job(JobSession& session, const std::shar
 absl::StatusOr<pb::JobStatus> submit_prepared_job(JobSession& session, const PreparedJob& prepared) {
   if (prepared.is_attached()) return attach_to_job(session, prepared.claim);
   absl::StatusOr<pb::JobStatus> status = session.submit_job(prepared.resumed.job, prepared.token, prepared.claim.get());
-  if (absl::IsInvalidArgument(status.status()) && prepared.resumed.supplied_bytes > 0) {
-    return absl::InvalidArgumentError(
-        fmt::format("{}\nWith --resume, the input files include {} of current results that the remaining tasks read. "
-                    "Add workers, or move those results away so that they are remade",
-                    get_message(status.status()), format_size(prepared.resumed.supplied_bytes)));
-  }
   if (!status.ok() || prepared.claim == nullptr) return status;
   const absl::Status binding_status = bind_submitted_job(session, prepared, *status);
   if (!binding_status.ok()) session.cancel_incomplete_job(session.get_client());
@@ -202,6 +178,26 @@ absl::Status start_detached_collector(const CommonArguments& common, JobId job, 
 
 }  // namespace
 
+absl::StatusOr<CompiledJob> compile_job(const JobArguments& arguments, bool hash_files) {
+  const std::jthread notice =
+      schedule_notice(hash_files ? "reading the job and computing the checksums of its files" : "reading the job");
+  CompileOptions options;
+  options.hash_files = hash_files;
+  options.priority = arguments.priority;
+  options.max_failed_tasks = arguments.max_failed_tasks;
+  if (!arguments.array.empty()) return compile_plain_array(arguments.array, arguments.job, options);
+  if (arguments.job.size() != 1)
+    return absl::InvalidArgumentError(fmt::format("expected one job file and got {}", arguments.job.size()));
+  HANDOFF_ASSIGN_OR_RETURN(CompiledJob job, load_job_file(arguments.job[0], options));
+  for (const std::string& warning : job.warnings) print_notice("warning: " + warning);
+  return job;
+}
+
+int report_invalid_job(const absl::Status& error) {
+  print_notice(get_message(error));
+  return kExitInvalid;
+}
+
 CommandResult run_validate_command(const CommonArguments& common, const JobArguments& arguments) {
   const absl::StatusOr<CompiledJob> job = compile_job(arguments, /*hash_files=*/false);
   if (!job.ok()) return report_invalid_job(job.status());
@@ -211,15 +207,21 @@ CommandResult run_validate_command(const CommonArguments& common, const JobArgum
 
 CommandResult run_run_command(const CommonArguments& common, const JobArguments& arguments) {
   if (arguments.is_dry_run) return print_remaining_tasks(common, arguments);
-  const absl::StatusOr<PreparedJob> prepared = prepare_job(common, arguments);
+  absl::StatusOr<CompiledJob> job = compile_job(arguments, /*hash_files=*/true);
+  if (!job.ok()) return report_invalid_job(job.status());
+  return run_compiled_job(common, arguments, *std::move(job));
+}
+
+CommandResult run_compiled_job(const CommonArguments& common, const JobArguments& arguments, CompiledJob job) {
+  const absl::StatusOr<PreparedJob> prepared = prepare_job(common, arguments, std::move(job));
   if (!prepared.ok()) return report_preparation_error(prepared.status());
-  const CompiledJob& job = prepared->resumed.job;
-  if (arguments.results_directory.empty() && has_results(*job.graph)) {
+  const JobGraph& graph = *prepared->resumed.job.graph;
+  if (arguments.results_directory.empty() && has_results(graph)) {
     return report_invalid_job(absl::InvalidArgumentError("--results DIR is required, because the job has results"));
   }
   std::unique_ptr<TemporaryCluster> cluster;
   if (arguments.local_worker_count > 0) {
-    HANDOFF_ASSIGN_OR_RETURN(cluster, start_cluster_for(*job.graph, arguments.local_worker_count));
+    HANDOFF_ASSIGN_OR_RETURN(cluster, start_cluster_for(graph, arguments.local_worker_count));
   }
   HANDOFF_ASSIGN_OR_RETURN(const Access access, cluster != nullptr ? cluster->get_access() : load_access(common));
   JobSession session(common, access, cluster.get());
@@ -230,7 +232,9 @@ CommandResult run_run_command(const CommonArguments& common, const JobArguments&
 
 CommandResult run_submit_command(const CommonArguments& common, const JobArguments& arguments) {
   if (arguments.is_dry_run) return print_remaining_tasks(common, arguments);
-  const absl::StatusOr<PreparedJob> prepared = prepare_job(common, arguments);
+  absl::StatusOr<CompiledJob> job = compile_job(arguments, /*hash_files=*/true);
+  if (!job.ok()) return report_invalid_job(job.status());
+  const absl::StatusOr<PreparedJob> prepared = prepare_job(common, arguments, *std::move(job));
   if (!prepared.ok()) return report_preparation_error(prepared.status());
   HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
   JobSession session(common, access);

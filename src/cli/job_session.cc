@@ -44,7 +44,8 @@ absl::StatusOr<pb::JobStatus> JobSession::submit_job(const CompiledJob& job, con
 }
 
 absl::Status JobSession::upload_job_files() {
-  const absl::Status status = serve_uploads(client_, uploading_job_, upload_sources_, {}, [] { return false; });
+  const absl::Status status =
+      serve_uploads(client_, uploading_job_, upload_sources_, {}, {.stays_attached = false, .on_submitted = [] {}});
   if (!status.ok()) cancel_incomplete_job(client_);
   uploading_job_ = 0;
   return status;
@@ -69,10 +70,9 @@ absl::Status JobSession::run_uploads(SchedulerClient& client, JobId id, const st
       return absl::OkStatus();
     }
   }
-  const absl::Status status = serve_uploads(client, id, upload_sources_, stop, [this] {
-    finish_submit();
-    return true;
-  });
+  UploadOptions options;
+  if (uploading_job_ != 0) options.on_submitted = [this] { finish_submit(); };
+  const absl::Status status = serve_uploads(client, id, upload_sources_, stop, std::move(options));
   if (status.ok()) return status;
   if (uploading_job_ != 0) {
     cancel_incomplete_job(client);
@@ -125,10 +125,24 @@ absl::StatusOr<pb::JobStatus> JobSession::wait_for_end(JobId id) {
   return absl::Status(status.status().code(), fmt::format("{}\n{}", get_message(status.status()), detach_message_));
 }
 
+absl::Status JobSession::report_failures(JobId id) {
+  constexpr uint32_t kMaxSavedReportCount = 100;
+  HANDOFF_ASSIGN_OR_RETURN(const std::string first, describe_failures(client_, id, 1, /*includes_full_logs=*/false));
+  display_.show_notice("the first task that failed:\n" + first);
+  if (!binding_) return absl::OkStatus();
+  HANDOFF_ASSIGN_OR_RETURN(const std::string reports,
+                           describe_failures(client_, id, kMaxSavedReportCount, /*includes_full_logs=*/true));
+  const std::filesystem::path path = binding_->claim->get_directory() / kMetadataDirectoryName / "failures.log";
+  HANDOFF_RETURN_IF_ERROR(write_file(path, reports));
+  display_.show_notice(fmt::format("{} has the reports and logs of the failed tasks", path.string()));
+  return absl::OkStatus();
+}
+
 int JobSession::report_end(const pb::JobStatus& status) {
   // `handoff logs` cannot be used once a temporary cluster is gone.
   if (cluster_ != nullptr && status.task_counts().failed() > 0) {
-    if (const auto report = describe_first_failure(client_, status.id()); report.ok()) display_.show_notice(*report);
+    const absl::Status error = report_failures(status.id());
+    if (!error.ok() && !absl::IsNotFound(error)) display_.show_notice(get_message(error));
   }
   display_.show_summary(status);
   if (cluster_ == nullptr && status.task_counts().failed() > 0) {

@@ -42,6 +42,7 @@ class JobSession {
   void finish_submit();
   void set_detach_message(JobId id);
   absl::StatusOr<pb::JobStatus> wait_for_end(JobId id);
+  absl::Status report_failures(JobId id);
   // These return the exit code.
   int report_end(const pb::JobStatus& status);
   int handle_interrupt(int signal_number);

@@ -99,18 +99,22 @@ struct CellVisitor {
   std::string operator()(uint64_t value) const {
     return field_name.find("bytes") != std::string_view::npos ? format_size(value) : fmt::to_string(value);
   }
-  std::string operator()(double seconds) const { return format_duration(std::llround(seconds * kSecond)); }
+  std::string operator()(double value) const {
+    return field_name.ends_with("seconds") ? format_duration(std::llround(value * kSecond))
+                                           : fmt::format("{:.2f}", value);
+  }
   std::string operator()(bool value) const { return value ? "yes" : "no"; }
   std::string operator()(const std::string& value) const { return value; }
   std::string operator()(const Message* message) const { return message->ShortDebugString(); }
 };
 
-std::string format_cell(const Message& message, std::string_view path) {
+std::string format_cell(const Message& message, std::string_view path, bool hides_zero) {
   const std::string name(path.substr(0, path.find('.')));
   const FieldDescriptor* field = message.GetDescriptor()->FindFieldByName(name);
   HANDOFF_CHECK(field != nullptr, "unknown field={}", name);
   if (name != path)
-    return format_cell(message.GetReflection()->GetMessage(message, field), path.substr(name.size() + 1));
+    return format_cell(message.GetReflection()->GetMessage(message, field), path.substr(name.size() + 1), hides_zero);
+  if (hides_zero && !message.GetReflection()->HasField(message, field)) return "-";
   const std::string cell = absl::StrJoin(get_values(message, field), ",", [&](std::string* text, const Value& value) {
     *text += std::visit(CellVisitor{name}, value);
   });
@@ -140,8 +144,9 @@ std::string format_table(const MessageList& messages, const std::vector<Column>&
   std::vector<std::string> cells(lines.size());
   for (const Column& column : columns) {
     cells[0] = column.title;
-    std::ranges::transform(messages, cells.begin() + 1,
-                           [&](const Message* message) { return format_cell(*message, column.field); });
+    std::ranges::transform(messages, cells.begin() + 1, [&](const Message* message) {
+      return format_cell(*message, column.field, column.hides_zero);
+    });
     const size_t width = std::ranges::max_element(cells, {}, &std::string::size)->size() + 2;
     for (size_t row = 0; row < lines.size(); ++row) {
       lines[row] += &column == &columns.back() ? cells[row] + "\n" : fmt::format("{:{}}", cells[row], width);
@@ -155,7 +160,8 @@ std::string format_fields(const Message& message, const std::vector<Column>& col
   for (const Column& column : columns) width = std::max(width, column.title.size() + 2);
   std::string text;
   for (const Column& column : columns) {
-    text += fmt::format("{:{}}{}\n", fmt::format("{}:", column.title), width, format_cell(message, column.field));
+    text += fmt::format("{:{}}{}\n", fmt::format("{}:", column.title), width,
+                        format_cell(message, column.field, column.hides_zero));
   }
   return text;
 }

@@ -18,7 +18,8 @@ std::string format_json(const MessageList& messages);
 
 struct Column {
   std::string_view title;
-  std::string_view field;  // A field name, or a path such as "task_counts.failed".
+  std::string_view field;   // A field name, or a path such as "task_counts.failed".
+  bool hides_zero = false;  // 0 means that the field is not set.
 };
 
 // Aligned columns below a title row. A field's name selects its format: sizes, durations and times are human-readable.

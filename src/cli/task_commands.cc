@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/printer.h"
 #include "client/scheduler_client.h"
+#include "protocol/attempt_exit.h"
 #include "transfer/data_client.h"
 
 namespace handoff {
@@ -15,10 +16,11 @@ namespace {
 
 constexpr size_t kMaxJsonLogBytes = 1 << 20;
 
-pb::ClientRequest make_task_request(uint32_t job, const std::string& task) {
+pb::ClientRequest make_task_request(uint32_t job, const std::string& task, bool includes_full_logs = false) {
   pb::ClientRequest request;
   request.mutable_task()->set_job(job);
   request.mutable_task()->set_name(task);
+  request.mutable_task()->set_includes_full_logs(includes_full_logs);
   return request;
 }
 
@@ -31,9 +33,8 @@ std::string format_section(std::string_view title, std::string_view text) {
   return fmt::format("--- {}\n{}{}", title, text, text.ends_with('\n') ? "" : "\n");
 }
 
-std::string format_command(const pb::TaskSpec& spec) {
-  return absl::StrJoin(spec.arguments(), " ",
-                       [](std::string* text, const std::string& argument) { *text += quote_for_shell(argument); });
+std::string format_log(std::string_view stream, std::string_view log) {
+  return format_section(fmt::format("{}end of {}", log.size() > kLogTailBytes ? "start to " : "", stream), log);
 }
 
 std::string format_report(const pb::AttemptReport& report) {
@@ -42,12 +43,17 @@ std::string format_report(const pb::AttemptReport& report) {
       {"Task", "task_name"}, {"Attempt", "attempt"}, {"Worker", "worker"}, {"Outcome", "exit.outcome"}};
   columns.push_back(exit.signal() != 0 ? Column{"Signal", "exit.signal"} : Column{"Exit code", "exit.exit_code"});
   if (!exit.message().empty()) columns.push_back({"Cause", "exit.message"});
+  if (report.run_seconds() > 0) {
+    columns.insert(columns.end(), {{"Run time", "run_seconds"},
+                                   {"CPU time", "cpu_seconds"},
+                                   {"Memory", "peak_memory_bytes", /*hides_zero=*/true}});
+  }
   const pb::TaskSpec& spec = report.spec();
   return format_fields(report, columns) +
          format_section("axis values and environment", fmt::to_string(fmt::join(spec.environment(), "\n"))) +
          format_section("command", format_command(spec)) +
          format_section("inputs", fmt::to_string(fmt::join(spec.input_paths(), "\n"))) +
-         format_section("end of stdout", exit.stdout_tail()) + format_section("end of stderr", exit.stderr_tail());
+         format_log("stdout", exit.stdout_tail()) + format_log("stderr", exit.stderr_tail());
 }
 
 std::string format_explanation(const pb::TaskDetails& details) {
@@ -88,17 +94,32 @@ void copy_log_bytes(LogStream stream, std::string_view bytes) {
 
 }  // namespace
 
-absl::StatusOr<std::string> describe_first_failure(SchedulerClient& client, uint32_t job) {
+std::string format_command(const pb::TaskSpec& spec) {
+  return absl::StrJoin(spec.arguments(), " ",
+                       [](std::string* text, const std::string& argument) { *text += quote_for_shell(argument); });
+}
+
+absl::StatusOr<pb::AttemptReport> fetch_failure_report(SchedulerClient& client, uint32_t job, const std::string& task) {
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call(make_task_request(job, task)));
+  if (has_failed(reply.task().last_report())) return reply.task().last_report();
+  return absl::NotFoundError(fmt::format("job {} has no report of a failure of task {}", job, task));
+}
+
+absl::StatusOr<std::string> describe_failures(SchedulerClient& client, uint32_t job, uint32_t max_count,
+                                              bool includes_full_logs) {
   pb::ClientRequest request;
   request.mutable_events()->set_job(job);
   request.mutable_events()->set_state("task_failed");
-  request.mutable_events()->set_limit(1);
-  HANDOFF_ASSIGN_OR_RETURN(pb::ClientReply reply, client.call(request));
-  if (!reply.events().empty()) {
-    HANDOFF_ASSIGN_OR_RETURN(reply, client.call(make_task_request(job, reply.events(0).task())));
+  request.mutable_events()->set_limit(max_count);
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply events, client.call(request));
+  std::vector<std::string> reports;
+  for (const pb::JobEvent& event : events.events()) {
+    HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply,
+                             client.call(make_task_request(job, event.task(), includes_full_logs)));
+    if (has_failed(reply.task().last_report())) reports.push_back(format_report(reply.task().last_report()));
   }
-  if (!has_failed(reply.task().last_report())) return absl::NotFoundError("no report of a failed attempt");
-  return "the first task that failed:\n" + format_report(reply.task().last_report());
+  if (reports.empty()) return absl::NotFoundError("no report of a failed attempt");
+  return absl::StrJoin(reports, "\n");
 }
 
 CommandResult run_explain_command(const CommonArguments& common, uint32_t job, const std::string& task) {
@@ -114,11 +135,13 @@ CommandResult run_explain_command(const CommonArguments& common, uint32_t job, c
   return kExitSuccess;
 }
 
-CommandResult run_logs_command(const CommonArguments& common, uint32_t job, const std::string& task, bool follow) {
+CommandResult run_logs_command(const CommonArguments& common, uint32_t job, const std::string& task, uint32_t attempt,
+                               bool follow) {
   HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
   SchedulerClient client(access);
   DataClient data_client(client.get_tls());
-  const pb::ClientRequest request = make_task_request(job, task);
+  pb::ClientRequest request = make_task_request(job, task, /*includes_full_logs=*/true);
+  request.mutable_task()->set_attempt(attempt);
   HANDOFF_ASSIGN_OR_RETURN(pb::ClientReply reply, client.call(request));
   if (common.print_json) {
     HANDOFF_RETURN_IF_ERROR(print_logs_as_json(data_client, reply.task()));
@@ -138,11 +161,12 @@ CommandResult run_logs_command(const CommonArguments& common, uint32_t job, cons
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
     HANDOFF_ASSIGN_OR_RETURN(reply, client.call_until_answered(request));
   }
-  const pb::AttemptReport& report = reply.task().last_report();
+  pb::AttemptReport& report = *reply.mutable_task()->mutable_last_report();
   if (copied_attempt > report.attempt() ||
       (copied_attempt == report.attempt() && copied_attempt != 0 && !has_failed(report))) {
     return kExitSuccess;
   }
+  if (copied_attempt == report.attempt()) truncate_logs(report.mutable_exit());
   print_output(report.attempt() != 0 ? format_report(report) : format_explanation(reply.task()));
   return kExitSuccess;
 }

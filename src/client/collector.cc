@@ -220,14 +220,14 @@ absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const J
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, Collector(client, binding, **directory).run());
   HANDOFF_RETURN_IF_ERROR((*directory)->invalidate_digests(status.unreproduced_fingerprints()));
   HANDOFF_RETURN_IF_ERROR(check_recorder.finish_recording());
-  verified->paths = (*directory)->take_installed_paths();
+  verified->installed_at_ns = (*directory)->take_install_times();
   return status;
 }
 
 }  // namespace
 
 absl::StatusOr<pb::JobStatus> collect_results(SchedulerClient& client, const JobBinding& binding) {
-  VerifiedResults verified{.includes_kept_results = binding.has_verified_kept_results};
+  VerifiedResults verified{.kept_results_verified_at_ns = binding.kept_results_verified_at_ns};
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, collect_until_end(client, binding, &verified));
   absl::Status check_status;
   if (status.state() == "finished") {

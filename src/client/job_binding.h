@@ -14,7 +14,7 @@ struct JobBinding {
   JobKey job;
   pb::ResultsDirectory directory;
   std::shared_ptr<ResultClaim> claim;
-  bool has_verified_kept_results = false;  // This process has planned the resume.
+  int64_t kept_results_verified_at_ns = 0;  // As in VerifiedResults.
 
   // Returns a request that confirms nothing, does not wait, and lists at most one result.
   pb::ClientRequest make_collect_request() const;

@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <vector>
@@ -101,6 +102,17 @@ bool Manifest::is_kept(uint64_t token, const ResultRecord& record) const {
   if (ranges == kept_ranges.end()) return false;
   const auto next = ranges->second.upper_bound(record.index);
   return next != ranges->second.begin() && record.index <= std::prev(next)->second;
+}
+
+int64_t get_change_time_ns(const fs::path& path) {
+  struct stat status;
+  if (::lstat(path.c_str(), &status) != 0) return 0;
+  int64_t time_ns = status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec;
+  if (!S_ISDIR(status.st_mode)) return time_ns;
+  const absl::StatusOr<std::vector<std::string>> names = list_directory(path);
+  if (!names.ok()) return 0;
+  for (const std::string& name : *names) time_ns = std::max(time_ns, get_change_time_ns(path / name));
+  return time_ns;
 }
 
 bool has_entry(const fs::path& path) {

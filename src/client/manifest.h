@@ -74,6 +74,8 @@ struct Manifest {
 
 // Returns whether `path` names anything, including a dangling symbolic link.
 bool has_entry(const std::filesystem::path& path);
+// Returns the latest ctime of `path` and of everything below it, or 0 after an error.
+int64_t get_change_time_ns(const std::filesystem::path& path);
 
 // Creates the metadata directory and waits for its lock, which clients hold while they change the directory.
 absl::StatusOr<FileDescriptor> lock_metadata(const std::filesystem::path& results_directory);

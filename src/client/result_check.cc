@@ -1,7 +1,6 @@
 #include "client/result_check.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -16,24 +15,20 @@ constexpr size_t kStatThreadCount = 8;
 struct Result {
   std::string path;
   ObjectContent content;
-  bool needs_hash = false;
+  int64_t verified_at_ns = 0;
   bool is_intact = false;
 };
 
-bool has_type_and_size(const Result& result) {
-  struct stat status;
-  if (::stat(result.path.c_str(), &status) != 0) return false;
-  if (result.content.is_directory) return S_ISDIR(status.st_mode);
-  return S_ISREG(status.st_mode) && static_cast<uint64_t>(status.st_size) == result.content.size_bytes;
-}
-
 void check_files(std::vector<Result>& results) {
-  run_in_parallel(results.size(), kStatThreadCount,
-                  [&](size_t index) { results[index].is_intact = has_type_and_size(results[index]); });
+  run_in_parallel(results.size(), kStatThreadCount, [&](size_t index) {
+    const int64_t changed_at_ns = get_change_time_ns(results[index].path);
+    results[index].is_intact = changed_at_ns != 0 && changed_at_ns <= results[index].verified_at_ns;
+  });
   std::vector<Result*> hashed_results;
   std::vector<std::string> paths;
   for (Result& result : results) {
-    if (result.is_intact && result.needs_hash) paths.push_back(hashed_results.emplace_back(&result)->path);
+    if (!result.is_intact && check_upload(result.path).ok())
+      paths.push_back(hashed_results.emplace_back(&result)->path);
   }
   const std::vector<absl::StatusOr<ObjectContent>> contents = hash_uploads(paths);
   for (size_t index = 0; index < paths.size(); ++index) {
@@ -50,8 +45,10 @@ absl::Status check_results_complete(const std::filesystem::path& directory, JobK
   for (const auto& [path, record] : manifest.results) {
     const bool is_kept = manifest.is_kept(job.token, record);
     if (!is_kept && !record.job.matches(job)) continue;
-    const bool is_verified = is_kept ? verified.includes_kept_results : verified.paths.contains(path);
-    results.push_back({directory / path, record.content, !is_verified});
+    const auto installed = verified.installed_at_ns.find(path);
+    const int64_t installed_at_ns = installed == verified.installed_at_ns.end() ? 0 : installed->second;
+    results.push_back(
+        {directory / path, record.content, is_kept ? verified.kept_results_verified_at_ns : installed_at_ns});
   }
   // Release 0.2.0 did not record which results a job kept.
   const bool has_unknown_kept_results = manifest.is_superseded.contains(job.without_token());

@@ -182,7 +182,9 @@ absl::Status ResultDirectory::install_results(std::span<const StagedResult> resu
     for (const fs::path& path : target_directories) HANDOFF_RETURN_IF_ERROR(make_directories(path));
     for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(rename_result(result));
   }
-  for (const StagedResult& result : results) installed_paths_.insert(result.path);
+  // The last rename has set the latest ctime.
+  const int64_t time_ns = results.empty() ? 0 : get_change_time_ns(directory_ / results.back().path);
+  for (const StagedResult& result : results) installed_at_ns_[result.path] = time_ns;
   return sync_paths({target_directories.begin(), target_directories.end()});
 }
 

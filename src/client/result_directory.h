@@ -1,7 +1,7 @@
 // Installs downloaded results in the user's directory, atomically and durably.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/types/span.h>
 
 #include <filesystem>
@@ -57,7 +57,8 @@ class ResultDirectory {
   // Durably outdates the results that descend from the tasks with `fingerprints`.
   absl::Status invalidate_digests(absl::Span<const uint64_t> fingerprints);
 
-  absl::flat_hash_set<std::string> take_installed_paths() { return std::move(installed_paths_); }
+  // Returns the file system's time at which each result was installed, by its path.
+  absl::flat_hash_map<std::string, int64_t> take_install_times() { return std::move(installed_at_ns_); }
 
  private:
   explicit ResultDirectory(const ResultClaim& claim) : claim_(claim) {}
@@ -75,7 +76,7 @@ class ResultDirectory {
   JobKey job_;
   Manifest manifest_;
   DigestTracker digest_tracker_;
-  absl::flat_hash_set<std::string> installed_paths_;
+  absl::flat_hash_map<std::string, int64_t> installed_at_ns_;
 };
 
 absl::Status describe_lost_claim(const std::filesystem::path& directory, JobId job);

@@ -59,14 +59,13 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
     if (!is_skipped && explains_tasks) resumed.explanations.emplace_back(task, plan.explain_task(task));
     for (const ObjectIndex object : graph.get_outputs(task)) {
       if (!plan.is_kept(object)) continue;
-      const ObjectContent& content = supplied_contents[object] = plan.get_content(object);
-      if (plan.find_remaining_consumer(object)) resumed.supplied_bytes += content.size_bytes;
-      resumed.job.upload_paths[object] =
-          results_directory / resumed.kept_results.emplace_back(graph.get_object_name(object));
+      supplied_contents[object] = plan.get_content(object);
+      resumed.kept_results.push_back(graph.get_object_name(object));
     }
   }
   HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph, make_resumed_graph(graph, plan.get_skipped_tasks(), supplied_contents,
                                                                  plan.list_expected_digests()));
+  add_kept_result_paths(*resumed.job.graph, results_directory, &resumed.job.upload_paths);
   return resumed;
 }
 

@@ -19,7 +19,6 @@ struct ResumedJob {
   std::vector<std::pair<TaskIndex, std::string>> explanations;  // Why each remaining task runs.
   uint64_t skipped_task_count = 0;                              // Without [files] entries.
   uint64_t remaining_task_count = 0;
-  uint64_t supplied_bytes = 0;  // Of the kept results that remaining tasks read.
   uint64_t manifest_bytes = 0;  // The part of the manifest that the plan is based on.
 };
 

@@ -8,6 +8,7 @@
 #include "base/archive.h"
 #include "base/file.h"
 #include "base/random.h"
+#include "base/utf8.h"
 #include "client/work_queue.h"
 #include "transfer/data_client.h"
 
@@ -48,30 +49,32 @@ absl::Status push_path(DataClient& client, const pb::ObjectLocation& location, c
 // The calling thread asks the scheduler for targets, and a pool pushes the files.
 class Uploader {
  public:
-  Uploader(SchedulerClient& client, JobId job_id, const UploadSources& sources)
-      : client_(client), job_id_(job_id), sources_(sources) {}
+  Uploader(SchedulerClient& client, JobId job_id, const UploadSources& sources, UploadOptions options)
+      : client_(client), job_id_(job_id), sources_(sources), options_(std::move(options)) {}
 
-  absl::Status run(const std::stop_token& stop, const std::function<bool()>& on_saved) {
+  absl::Status run(const std::stop_token& stop) {
     std::vector<std::jthread> threads;
     while (threads.size() < kPushThreadCount) {
       threads.emplace_back([this](const std::stop_token& thread_stop) { run_pushes(thread_stop); });
     }
     pb::ClientRequest request;
     request.mutable_upload()->set_job(job_id_);
+    request.mutable_upload()->set_stays_attached(options_.stays_attached);
     while (!stop.stop_requested()) {
       HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client_.call_until_answered(request, stop));
       client_.get_observer().on_status(reply.job_status());
-      const bool is_idle = reply.remaining_upload_count() == 0;
-      if (has_job_ended(reply.job_status()) || (is_idle && !on_saved())) return absl::OkStatus();
+      if (has_job_ended(reply.job_status())) return absl::OkStatus();
+      const bool are_files_saved = reply.remaining_upload_count() == 0;
+      if (are_files_saved && options_.on_submitted) std::exchange(options_.on_submitted, nullptr)();
+      if (are_files_saved && !options_.stays_attached) return absl::OkStatus();
+      const bool is_idle = are_files_saved && reply.remaining_kept_result_count() == 0;
       std::unique_lock lock(mutex_);
       queue_pushes(reply);
       // The reply changes soon after a push ends, so the interval grows with the time since then.
       const TimeUs interval_us = std::clamp((get_time_us() - last_push_end_us_) / 4, kMillisecond, kMaxPollIntervalUs);
       push_ended_.wait_for(lock, stop, std::chrono::microseconds(is_idle ? kIdlePollIntervalUs : interval_us),
                            [&, previous_us = last_push_end_us_] { return last_push_end_us_ != previous_us; });
-      HANDOFF_RETURN_IF_ERROR(error_);
-      request.mutable_upload()->clear_failed();
-      for (const ObjectId& id : std::exchange(failed_ids_, {})) to_proto(id, request.mutable_upload()->add_failed());
+      HANDOFF_RETURN_IF_ERROR(take_failures(request.mutable_upload()));
     }
     return absl::CancelledError("the upload was stopped");
   }
@@ -101,6 +104,20 @@ class Uploader {
     pushes_.push_items(std::move(pushes));
   }
 
+  // Requires `mutex_`.
+  absl::Status take_failures(pb::UploadRequest* request) {
+    request->clear_failed();
+    request->clear_unavailable();
+    for (const ObjectId& id : std::exchange(failed_ids_, {})) to_proto(id, request->add_failed());
+    for (const auto& [object, error] : std::exchange(local_errors_, {})) {
+      if (options_.on_submitted) return error;
+      pb::UnavailableUpload& upload = *request->add_unavailable();
+      upload.set_object(object);
+      upload.set_cause(replace_invalid_utf8(get_message(error)));
+    }
+    return absl::OkStatus();
+  }
+
   std::string find_path(const pb::ObjectLocation& location) const {
     const auto entry = sources_.paths.find(location.id().object());
     return entry != sources_.paths.end() ? entry->second : (sources_.kept_results_directory / location.path()).string();
@@ -128,7 +145,8 @@ class Uploader {
     if (!is_superseded) target.is_pushing = false;
     if (status.ok()) return;
     const std::string context = fmt::format("cannot upload {} to {}", path, location.addresses(0));
-    if (absl::IsFailedPrecondition(status)) return error_.Update(add_context(status, context));
+    if (absl::IsFailedPrecondition(status))
+      return local_errors_[location.id().object()].Update(add_context(status, context));
     // A report of a superseded push would make the scheduler abandon the current one.
     if (is_superseded) return;
     failed_ids_.push_back(from_proto(location.id()));
@@ -140,6 +158,7 @@ class Uploader {
   SchedulerClient& client_;
   const JobId job_id_;
   const UploadSources& sources_;
+  UploadOptions options_;
   WorkQueue<Push> pushes_;
 
   std::mutex mutex_;  // Guards the members below.
@@ -148,7 +167,7 @@ class Uploader {
   std::vector<ObjectId> failed_ids_;
   TimeUs last_push_end_us_ = get_time_us();
   TimeUs next_failure_report_us_ = 0;
-  absl::Status error_;
+  std::map<ObjectIndex, absl::Status> local_errors_;
 };
 
 }  // namespace
@@ -174,9 +193,9 @@ absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGra
 }
 
 absl::Status serve_uploads(SchedulerClient& client, JobId job, const UploadSources& sources,
-                           const std::stop_token& stop, const std::function<bool()>& on_saved) {
-  if (!sources.is_empty()) return Uploader(client, job, sources).run(stop, on_saved);
-  on_saved();
+                           const std::stop_token& stop, UploadOptions options) {
+  if (!sources.is_empty()) return Uploader(client, job, sources, std::move(options)).run(stop);
+  if (options.on_submitted) options.on_submitted();
   return absl::OkStatus();
 }
 

@@ -25,10 +25,16 @@ struct UploadSources {
   bool is_empty() const { return paths.empty() && kept_results_directory.empty(); }
 };
 
-// Pushes the files that the scheduler asks for, also when their copies are lost later. Calls `on_saved` whenever all of
-// them are saved, and returns if that returns false or the job has ended. Fails if a file cannot be read or has changed
-// since it was hashed, or with kCancelled after `stop`.
+struct UploadOptions {
+  bool stays_attached = true;  // Until the job ends, instead of until every [files] entry is saved.
+  // Set only by the job's submitter. Called once, when every [files] entry is saved.
+  std::function<void()> on_submitted;
+};
+
+// Pushes the files that the scheduler asks for, also when their copies are lost later. A file that cannot be read or
+// has changed since it was hashed is an error while `on_submitted` is outstanding, and otherwise fails its consumers.
+// Returns kCancelled after `stop`.
 absl::Status serve_uploads(SchedulerClient& client, JobId job, const UploadSources& sources,
-                           const std::stop_token& stop, const std::function<bool()>& on_saved);
+                           const std::stop_token& stop, UploadOptions options);
 
 }  // namespace handoff

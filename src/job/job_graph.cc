@@ -88,8 +88,8 @@ JobGraph::JobGraph(GraphData data) : data_(std::move(data)), name_(data_.get_str
 void JobGraph::index_settings() {
   const auto make_key = [](const TaskTemplate& source) {
     return std::tuple(source.cpus, source.memory_bytes, source.disk_hint_bytes, source.retries, source.rerun,
-                      source.kind == TemplateKind::kCommand, source.array, source.copy_inputs, source.retry_delay_ms,
-                      source.retry_memory, source.resources);
+                      source.kind, source.array, source.copy_inputs, source.retry_delay_ms, source.retry_memory,
+                      source.resources);
   };
   absl::flat_hash_map<decltype(make_key({})), uint32_t> indexes;
   std::vector<uint32_t> indexes_by_template;
@@ -105,6 +105,7 @@ void JobGraph::index_settings() {
                          .retries = source.retries,
                          .rerun = is_upload ? RerunMode::kNever : static_cast<RerunMode>(source.rerun),
                          .is_upload = is_upload,
+                         .is_skipped = source.kind == TemplateKind::kSkipped,
                          .array = source.array,
                          .copy_inputs = source.copy_inputs != 0,
                          .retry_delay_us = source.retry_delay_ms * kMillisecond,

@@ -32,7 +32,8 @@ struct TaskSettings {
   // The submitter pushes the outputs that have consumers: a [files] entry, or a task that --resume skips.
   // Such a task has no inputs and no results, and its `rerun` is kNever.
   bool is_upload = false;
-  uint32_t array = 0;  // Index for get_array.
+  bool is_skipped = false;  // By --resume. Its outputs are in the results directory, and can be uploaded at any time.
+  uint32_t array = 0;       // Index for get_array.
   bool copy_inputs = false;
   TimeUs retry_delay_us = 0;                 // Before the first retry. It doubles with each further one.
   std::vector<uint64_t> retry_memory_bytes;  // The values of `memory` after the first. Non-decreasing.
@@ -76,6 +77,8 @@ class JobGraph {
   const TaskArray& get_array(uint32_t array) const { return arrays_[array]; }
 
   const TaskSettings& get_settings(TaskIndex task) const { return settings_[settings_indexes_[task]]; }
+  // 0: no limit.
+  uint64_t get_timeout_ms(TaskIndex task) const { return data_.get_template(task).timeout_ms; }
   // Distinct objects, including the optional ones.
   std::span<const ObjectIndex> get_inputs(TaskIndex task) const {
     return distinct_input_offsets_.empty() ? get_row(data_.input_offsets, data_.input_objects, task)

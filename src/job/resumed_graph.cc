@@ -7,6 +7,48 @@
 #include "base/check.h"
 
 namespace handoff {
+namespace {
+
+// Returns the index of the output list that ends with the last element of `data.outputs`.
+uint32_t finish_output_list(GraphData& data) {
+  data.output_offsets.push_back(data.outputs.size());
+  return data.output_offsets.size() - 2;
+}
+
+std::span<const StringId> get_values(const GraphData& data, TaskIndex task) {
+  const size_t end = task + 1 < data.tasks.size() ? data.tasks[task + 1].first_value : data.values.size();
+  return std::span(data.values).first(end).subspan(data.tasks[task].first_value);
+}
+
+// Requires that `data` has the tasks and objects of `graph`, and that its uploads are sorted.
+void separate_supplied_outputs(const JobGraph& graph, GraphData& data) {
+  std::vector<bool> is_read(graph.get_object_count());
+  for (const ObjectIndex input : data.input_objects) is_read[input] = true;
+  absl::flat_hash_map<ObjectIndex, ObjectIndex> new_objects;
+  std::optional<TaskIndex> previous_task;
+  for (UploadRecord upload : std::vector(data.uploads)) {
+    const TaskIndex task = graph.get_producer(upload.object);
+    if (!is_read[upload.object] || std::exchange(previous_task, task) != task) continue;
+    OutputRecord output = data.get_outputs(task)[upload.object - graph.get_first_output(task)];
+    output.is_result = 0;  // The skipped task counts it as a kept result.
+    data.outputs.push_back(output);
+    TaskRecord& record = data.tasks.emplace_back(TaskRecord(data.tasks[task]));
+    record.output_list = finish_output_list(data);
+    record.first_value = data.values.size();
+    std::ranges::copy(get_values(graph.get_data(), task), std::back_inserter(data.values));
+    upload.object = new_objects.emplace(upload.object, graph.get_object_count() + new_objects.size()).first->second;
+    data.uploads.push_back(upload);
+  }
+  std::erase_if(data.uploads, [&](const UploadRecord& upload) { return new_objects.contains(upload.object); });
+  for (ObjectIndex& input : data.input_objects) {
+    if (const auto entry = new_objects.find(input); entry != new_objects.end()) input = entry->second;
+  }
+  data.input_offsets.resize(data.tasks.size() + 1, data.input_objects.size());
+  if (!data.expected_digests.empty()) data.expected_digests.resize(data.tasks.size());
+  if (!data.hides_index.empty()) data.hides_index.resize(data.tasks.size());
+}
+
+}  // namespace
 
 absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
     const JobGraph& graph, const std::vector<bool>& is_skipped,
@@ -26,7 +68,11 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
     if (is_replaced(task)) {
       uint32_t& template_index = data.tasks[task].template_index;
       const auto [entry, is_new] = skipped_templates.try_emplace(template_index, data.templates.size());
-      if (is_new) data.templates.emplace_back(original.templates[template_index]).kind = TemplateKind::kSkipped;
+      if (is_new) {
+        TaskTemplate& skipped = data.templates.emplace_back(original.templates[template_index]);
+        skipped.kind = TemplateKind::kSkipped;
+        skipped.keep_logs = 0;  // The logs are uploaded like any other output.
+      }
       template_index = entry->second;
     } else {
       const auto copy_row = [&](const auto& source, auto* target) {
@@ -46,6 +92,30 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
     }
   }
   std::ranges::sort(data.uploads, {}, &UploadRecord::object);
+  separate_supplied_outputs(graph, data);
+  return JobGraph::create(std::move(data));
+}
+
+void add_kept_result_paths(const JobGraph& graph, const std::filesystem::path& results_directory,
+                           std::map<ObjectIndex, std::string>* paths) {
+  for (const UploadRecord& upload : graph.get_uploads()) {
+    if (!graph.get_settings(graph.get_producer(upload.object)).is_skipped) continue;
+    paths->try_emplace(upload.object, results_directory / graph.get_object_name(upload.object));
+  }
+}
+
+absl::StatusOr<std::shared_ptr<const JobGraph>> replace_results(const JobGraph& graph,
+                                                                const std::vector<bool>& is_result) {
+  GraphData data = graph.get_data();
+  for (OutputRecord& output : data.outputs) output.is_result = 0;
+  for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
+    if (std::ranges::none_of(graph.get_outputs(task), [&](ObjectIndex object) { return is_result[object]; })) continue;
+    ObjectIndex object = graph.get_first_output(task);
+    for (const OutputRecord& output : graph.get_data().get_outputs(task)) {
+      data.outputs.emplace_back(output).is_result = is_result[object++];
+    }
+    data.tasks[task].output_list = finish_output_list(data);
+  }
   return JobGraph::create(std::move(data));
 }
 

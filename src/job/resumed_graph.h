@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <vector>
@@ -15,8 +16,19 @@ namespace handoff {
 // and object indexes, names, input paths and fingerprints are unchanged. `supplied_contents` must have every output of
 // a skipped task that a remaining task reads; other entries are ignored. [files] entries keep their content, whether
 // `is_skipped` marks them or not. `expected_digests` is empty or has JobGraph::get_expected_digest of each task.
+//
+// Where remaining tasks read several outputs of a skipped task, they get each but the first from an appended upload
+// with the same names, so that each output is uploaded when its own consumers need it.
 absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
     const JobGraph& graph, const std::vector<bool>& is_skipped,
     const std::map<ObjectIndex, ObjectContent>& supplied_contents, std::vector<uint64_t> expected_digests = {});
+
+// Adds the path in `results_directory` of each supplied output of a skipped task of `graph`.
+void add_kept_result_paths(const JobGraph& graph, const std::filesystem::path& results_directory,
+                           std::map<ObjectIndex, std::string>* paths);
+
+// Returns `graph` with exactly the objects in `is_result` as its results.
+absl::StatusOr<std::shared_ptr<const JobGraph>> replace_results(const JobGraph& graph,
+                                                                const std::vector<bool>& is_result);
 
 }  // namespace handoff

@@ -10,6 +10,7 @@
 #include "plan/serial_order.h"
 #include "plan/task_groups.h"
 #include "plan/task_order.h"
+#include "plan/upload_order.h"
 
 namespace handoff {
 namespace {
@@ -50,7 +51,8 @@ JobPlan build_job_plan(const JobGraph& graph) {
   DependencyGraph dependencies = build_dependency_graph(graph);
   TaskGroups groups = find_task_groups(graph, dependencies);
   JobPlan plan;
-  plan.task_order = choose_serial_order(graph, dependencies.depths, order_tasks(dependencies, groups));
+  plan.task_order =
+      order_kept_results(graph, choose_serial_order(graph, dependencies.depths, order_tasks(dependencies, groups)));
   plan.task_ranks.resize(plan.task_order.size());
   for (uint32_t rank = 0; rank < plan.task_order.size(); ++rank) plan.task_ranks[plan.task_order[rank]] = rank;
   assign_groups(groups, &plan);

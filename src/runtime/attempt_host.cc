@@ -232,7 +232,8 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
       exit.set_outcome(pb::OUTCOME_MISSING_OUTPUT);
       runner_.attribute_to_full_disk(*sandbox, exit);
     }
-    return loop_.post_event(OutputsFailed{id, exit.outcome(), exit.message()});
+    read_logs(*sandbox, &exit);
+    return loop_.post_event(OutputsFailed{id, exit.outcome(), exit.message(), exit});
   }
   if (sandbox->links.is_invalidated) {
     replicas_.discard_replicas(stored_ids);

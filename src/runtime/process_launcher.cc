@@ -13,6 +13,7 @@
 
 #include "base/check.h"
 #include "base/file.h"
+#include "protocol/attempt_exit.h"
 
 // The alias of clone(2) that sanitizers do not mistake for a fork.
 extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
@@ -83,11 +84,6 @@ void discard_inherited_peak(ProcessExit& exit) {
 }
 
 }  // namespace
-
-int get_fatal_signal(int exit_code, int signal_number) {
-  constexpr int kShellSignalOffset = 128;
-  return signal_number == 0 && exit_code > kShellSignalOffset ? exit_code - kShellSignalOffset : signal_number;
-}
 
 struct ProcessLauncher::ChildContext {
   const ProcessLauncher& launcher;

@@ -39,9 +39,6 @@ struct ProcessExit {
   uint64_t max_resident_bytes = 0;  // Of one process, with mapped files. 0: no more than the worker's own.
 };
 
-// Returns the signal that has ended a process, or that a shell reports with its exit code, or 0.
-int get_fatal_signal(int exit_code, int signal_number);
-
 // Lets other threads observe and kill one run of a command.
 class ProcessHandle {
  public:

@@ -13,8 +13,6 @@
 namespace handoff::worker {
 namespace {
 
-using Strings = google::protobuf::RepeatedPtrField<std::string>;
-
 // Creates the ancestors of `path` that are longer than `existing_size` characters and not yet in `created_paths`.
 absl::Status make_parents(const std::string& path, size_t existing_size,
                           absl::flat_hash_set<std::string>& created_paths) {
@@ -24,16 +22,6 @@ absl::Status make_parents(const std::string& path, size_t existing_size,
       return make_errno_status(errno, "cannot create " + *directory);
   }
   return absl::OkStatus();
-}
-
-std::string format_path_list(std::string_view prefix, const Strings& paths, int count, const Strings& labels) {
-  std::string text;
-  for (int index = 0; index < count; ++index) {
-    text.append(prefix).append(paths[index]);
-    if (index < labels.size() && !labels[index].empty()) text.append("\t").append(labels[index]);
-    text.push_back('\n');
-  }
-  return text;
 }
 
 // The file is new or empty. After O_TRUNC, ext4 would start writing it to the disk when it is closed.
@@ -145,9 +133,8 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
   const DiskClaim claim_disk = [&](uint64_t size_bytes) {
     return sandbox.reservation.ensure_bytes(total_bytes += size_bytes);
   };
-  const std::string input_list =
-      format_path_list("in/", spec.input_paths(), spec.input_paths_size(), spec.input_labels());
-  const std::string output_list = format_path_list("out/", spec.output_names(), output_count, spec.output_labels());
+  const std::string input_list = format_input_list(spec);
+  const std::string output_list = format_output_list(spec);
   HANDOFF_RETURN_IF_ERROR(claim_disk(input_list.size() + output_list.size()));
   if (spec.has_wrapper()) HANDOFF_RETURN_IF_ERROR(make_directories(sandbox.get_auxiliary_directory()));
   HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_input_list_path(), input_list));
@@ -191,13 +178,21 @@ absl::StatusOr<ObjectContent> store_put(Sandbox& sandbox, uint32_t output_index,
   return digest.status();
 }
 
-std::string read_tail(const std::string& path, size_t max_bytes) {
+std::string read_log(const std::string& path, size_t head_bytes, size_t tail_bytes) {
   struct stat status;
   if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || status.st_size == 0) return "";
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  std::string tail(std::min<uint64_t>(status.st_size, max_bytes), '\0');
-  tail.resize(read_all_at(file.get(), tail, status.st_size - tail.size()).value_or(0));
-  return tail;
+  const auto read_range = [&](uint64_t offset, size_t size_bytes) {
+    std::string bytes(size_bytes, '\0');
+    bytes.resize(read_all_at(file.get(), bytes, offset).value_or(0));
+    return bytes;
+  };
+  const uint64_t file_bytes = status.st_size;
+  if (file_bytes <= head_bytes + tail_bytes) return read_range(0, file_bytes);
+  std::string tail = read_range(file_bytes - tail_bytes, tail_bytes);
+  if (head_bytes == 0) return tail;
+  return fmt::format("{}\n[handoff: {} bytes are omitted]\n{}", read_range(0, head_bytes),
+                     file_bytes - head_bytes - tail_bytes, tail);
 }
 
 }  // namespace handoff::worker

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/task_spec.h"
 #include "runtime/disk_reservation.h"
 #include "runtime/input_stager.h"
 #include "runtime/process_launcher.h"
@@ -25,8 +26,7 @@ struct Sandbox {
 
   const pb::TaskSpec& get_spec() const { return assign->spec(); }
   ObjectId get_output_id(uint32_t index) const;
-  // The outputs that the command writes, which excludes kept logs.
-  int get_declared_output_count() const { return get_spec().output_names_size() - (get_spec().keep_logs() ? 2 : 0); }
+  int get_declared_output_count() const { return count_declared_outputs(get_spec()); }
 
   std::string get_work_parent() const { return staged.overlay ? staged.overlay->get_mount_path() : path; }
   std::string get_working_directory() const { return get_work_parent() + "/work"; }
@@ -80,7 +80,8 @@ absl::StatusOr<ObjectContent> store_put(Sandbox& sandbox, uint32_t output_index,
 // Returns the bytes that the attempt adds to the disk.
 SandboxUsage measure_sandbox(const Sandbox& sandbox);
 
-// Returns at most the last `max_bytes` of a file, or nothing after an error.
-std::string read_tail(const std::string& path, size_t max_bytes);
+// Returns at most the first `head_bytes` and the last `tail_bytes` of a file, with a line that counts the bytes between
+// them, or nothing after an error.
+std::string read_log(const std::string& path, size_t head_bytes, size_t tail_bytes);
 
 }  // namespace handoff::worker

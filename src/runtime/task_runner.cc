@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/file.h"
+#include "protocol/attempt_exit.h"
 #include "runtime/background_waiter.h"
 #include "runtime/put_socket.h"
 #include "worker/context.h"
@@ -15,7 +16,6 @@ namespace {
 
 // A longer task gains nothing from a reused sandbox.
 constexpr TimeUs kMaxRunTimeForReuseUs = kSecond;
-constexpr size_t kFailureTailBytes = 4 << 10;
 constexpr size_t kSuccessTailBytes = 1 << 10;
 // A command that reports ENOSPC may have removed its partial output, so it is believed below this much free space.
 constexpr uint64_t kNearlyFullFileSystemBytes = 1 << 30;
@@ -77,12 +77,7 @@ TaskRunner::Environment TaskRunner::make_environment(const Sandbox& sandbox, con
   for (const std::string& assignment : spec.environment()) add_variable(environment, assignment);
   environment["PATH"].insert(0, worker_directory_ + "/bin:");
   environment["PWD"] = sandbox.get_working_directory();
-  environment["HANDOFF_JOB_ID"] = std::to_string(sandbox.assign->id().job());
-  environment["HANDOFF_TASK_NAME"] = spec.name();
-  if (!spec.hides_index()) environment["HANDOFF_TASK_INDEX"] = std::to_string(spec.index());
-  environment["HANDOFF_ATTEMPT"] = std::to_string(sandbox.assign->id().attempt());
-  environment["HANDOFF_CPUS"] = std::to_string(std::max(spec.cpus(), 1U));
-  if (spec.memory_bytes() > 0) environment["HANDOFF_MEMORY"] = std::to_string(spec.memory_bytes());
+  for (auto& [name, value] : list_task_variables(spec, sandbox.assign->id())) environment[name] = std::move(value);
   environment["HANDOFF_INPUTS"] = sandbox.get_input_list_path();
   environment["HANDOFF_OUTPUTS"] = sandbox.get_output_list_path();
   environment[kPutDirectoryVariable] = sandbox.path;
@@ -135,9 +130,7 @@ pb::AttemptExit TaskRunner::classify_exit(const Sandbox& sandbox, const ProcessE
   exit.set_outcome(succeeded ? pb::OUTCOME_SUCCEEDED : pb::OUTCOME_FAILED);
   exit.set_exit_code(process_exit.exit_code);
   exit.set_signal(process_exit.signal_number);
-  const size_t tail_bytes = succeeded ? kSuccessTailBytes : kFailureTailBytes;
-  exit.set_stdout_tail(read_tail(sandbox.get_stdout_path(), tail_bytes));
-  exit.set_stderr_tail(read_tail(sandbox.get_stderr_path(), tail_bytes));
+  read_logs(sandbox, &exit);
   if (process_exit.exec_error != 0) {
     const std::string program = sandbox.get_spec().arguments().empty() ? "" : sandbox.get_spec().arguments(0);
     exit.set_message(std::string(get_message(make_errno_status(process_exit.exec_error, "cannot execute " + program))));
@@ -145,6 +138,7 @@ pb::AttemptExit TaskRunner::classify_exit(const Sandbox& sandbox, const ProcessE
     exit.set_outcome(pb::OUTCOME_MISSING_OUTPUT);
     exit.set_message(background_error);
   } else if (!succeeded) {
+    exit.set_message(describe_fatal_signal(exit));
     if (get_fatal_signal(exit.exit_code(), exit.signal()) == SIGKILL && read_oom_kill_count() > older_oom_kill_count_) {
       exit.set_outcome(pb::OUTCOME_OUT_OF_MEMORY);
       exit.set_message("the kernel killed the command for lack of memory");
@@ -166,7 +160,9 @@ void TaskRunner::attribute_to_worker_signal(Sandbox& sandbox, pb::AttemptExit& e
 
 void TaskRunner::attribute_to_full_disk(const Sandbox& sandbox, pb::AttemptExit& exit) {
   const uint64_t free_bytes = free_space_.measure_bytes();
-  const bool reports_no_space = exit.stderr_tail().find("No space left on device") != std::string::npos;
+  const bool reports_no_space =
+      exit.stderr_tail().find("No space left on device",
+                              subtract_saturating(exit.stderr_tail().size(), kLogTailBytes)) != std::string::npos;
   if (free_space_.was_full_since(std::min(sandbox.started_at_us, get_time_us() - kFullDiskMemoryUs)) ||
       (reports_no_space && free_bytes < kNearlyFullFileSystemBytes)) {
     exit.set_outcome(pb::OUTCOME_DISK_FULL);
@@ -187,6 +183,14 @@ absl::Status link_own_program(const std::filesystem::path& worker_directory) {
   ::unlink(link_path.c_str());
   return ::symlink(program.c_str(), link_path.c_str()) == 0 ? absl::OkStatus()
                                                             : make_errno_status(errno, link_path.string());
+}
+
+void read_logs(const Sandbox& sandbox, pb::AttemptExit* exit) {
+  const bool succeeded = exit->outcome() == pb::OUTCOME_SUCCEEDED;
+  const size_t head_bytes = succeeded ? 0 : kFullLogBytes / 4;
+  const size_t tail_bytes = succeeded ? kSuccessTailBytes : kFullLogBytes - head_bytes;
+  exit->set_stdout_tail(read_log(sandbox.get_stdout_path(), head_bytes, tail_bytes));
+  exit->set_stderr_tail(read_log(sandbox.get_stderr_path(), head_bytes, tail_bytes));
 }
 
 pb::AttemptExit make_error_exit(const absl::Status& status) {

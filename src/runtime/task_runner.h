@@ -56,4 +56,7 @@ absl::Status link_own_program(const std::filesystem::path& worker_directory);
 // Returns the exit for an error of the worker: DISK_FULL or WORKER_ERROR.
 pb::AttemptExit make_error_exit(const absl::Status& status);
 
+// Reads as much of the command's stdout and stderr as the outcome in `exit` calls for.
+void read_logs(const Sandbox& sandbox, pb::AttemptExit* exit);
+
 }  // namespace handoff::worker

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/attempt_exit.h"
 
 namespace handoff::worker {
 namespace {
@@ -61,6 +62,12 @@ void AttemptTable::handle_put_ack(const pb::PutAck& ack) {
   context_.effects.emplace_back(AcknowledgePut{attempt->sandbox, ack.output_index()});
 }
 
+void AttemptTable::handle_log_request(const pb::RequestLogs& request) {
+  const Attempt* attempt = find_attempt(request.id());
+  if (attempt == nullptr || attempt->phase != Phase::kFinished) return;
+  *context_.add_report()->mutable_attempt_finished() = attempt->report;
+}
+
 void AttemptTable::handle_attempt_ack(const pb::AttemptAck& ack) {
   Attempt* attempt = find_attempt(ack.id());
   if (attempt == nullptr) return;
@@ -82,7 +89,7 @@ void AttemptTable::keep_only(const std::set<AttemptId>& resumed_ids) {
     for (const auto& [index, put] : attempt.puts) {
       if (!put.is_acknowledged) report_put(attempt, index, put.content);
     }
-    if (attempt.phase == Phase::kFinished) *context_.add_report()->mutable_attempt_finished() = attempt.report;
+    if (attempt.phase == Phase::kFinished) report_end(attempt);
   }
 }
 
@@ -128,7 +135,7 @@ void AttemptTable::finish_attempt(Attempt& attempt, pb::Outcome outcome, std::st
   to_proto(attempt.id, attempt.report.mutable_id());
   attempt.report.mutable_exit()->set_outcome(outcome);
   if (!message.empty()) attempt.report.mutable_exit()->set_message(std::move(message));
-  *context_.add_report()->mutable_attempt_finished() = attempt.report;
+  report_end(attempt);
 }
 
 void AttemptTable::forget_attempt(Attempt& attempt, bool keeps_outputs) {
@@ -181,6 +188,12 @@ void AttemptTable::start_attempt(Attempt& attempt) {
 
 void AttemptTable::report_start(const Attempt& attempt) {
   to_proto(attempt.id, context_.add_report()->mutable_attempt_started()->mutable_id());
+}
+
+void AttemptTable::report_end(const Attempt& attempt) {
+  pb::AttemptFinished& report = *context_.add_report()->mutable_attempt_finished() = attempt.report;
+  report.set_full_log_bytes(count_long_log_bytes(report.exit()));
+  truncate_logs(report.mutable_exit());
 }
 
 void AttemptTable::handle_event(const AttemptPrepared& event) {
@@ -263,7 +276,9 @@ void AttemptTable::handle_event(const OutputsStored& event) {
 }
 
 void AttemptTable::handle_event(const OutputsFailed& event) {
-  finish_attempt(attempts_.at(event.sandbox), event.outcome, event.message);
+  Attempt& attempt = attempts_.at(event.sandbox);
+  attempt.report.mutable_exit()->MergeFrom(event.logs);
+  finish_attempt(attempt, event.outcome, event.message);
 }
 
 void AttemptTable::handle_event(const SharedInputWritten& event) {

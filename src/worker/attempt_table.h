@@ -24,6 +24,7 @@ class AttemptTable {
   void add_attempt(pb::Assign assign);
   void handle_kill(const pb::KillAttempt& kill);
   void handle_put_ack(const pb::PutAck& ack);
+  void handle_log_request(const pb::RequestLogs& request);
   void handle_attempt_ack(const pb::AttemptAck& ack);
   // Forgets every attempt that is not in `resumed_ids`, and repeats the unacknowledged reports of the others.
   void keep_only(const std::set<AttemptId>& resumed_ids);
@@ -121,6 +122,7 @@ class AttemptTable {
   void erase_if_complete(Attempt& attempt);
   void store_output(Attempt& attempt, uint32_t index, const ObjectContent& content);
   void report_start(const Attempt& attempt);
+  void report_end(const Attempt& attempt);
   void report_put(const Attempt& attempt, uint32_t index, const ObjectContent& content);
   void update_disk_usage(Attempt& attempt);
   // Returns the retained bytes above which an attempt that has grown by `growth_bytes` causes a kill or a discard.

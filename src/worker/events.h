@@ -58,6 +58,7 @@ struct OutputsFailed {
   SandboxId sandbox = 0;
   pb::Outcome outcome = pb::OUTCOME_MISSING_OUTPUT;  // Or DISK_FULL, or WORKER_ERROR.
   std::string message;
+  pb::AttemptExit logs;  // Merged into AttemptExited::exit, which has only the short tails of a success.
 };
 
 // Optional, from PrepareAttempt until the outputs are stored.

@@ -121,6 +121,8 @@ void Worker::handle_message(pb::SchedulerMessage& message) {
       return attempts_.handle_kill(message.kill_attempt());
     case pb::SchedulerMessage::kPutAck:
       return attempts_.handle_put_ack(message.put_ack());
+    case pb::SchedulerMessage::kRequestLogs:
+      return attempts_.handle_log_request(message.request_logs());
     case pb::SchedulerMessage::kAttemptAck:
       return attempts_.handle_attempt_ack(message.attempt_ack());
     case pb::SchedulerMessage::kFetch:

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import resource
 import socket
 import time
@@ -136,6 +137,29 @@ def test_attached_client_uploads_a_file_again_after_a_long_partition(cluster, wo
     record_outcome(cluster.history_directory, workload, status, results)
     assert client.wait(TIMEOUT_SECONDS) == 0
     cluster.check_promises()
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+@pytest.mark.scheduler_arguments("--missing-input-timeout=100ms")
+def test_lost_file_waits_for_an_attached_client_that_is_cut_off(cluster, tmp_path, is_changed):
+    cluster.add_worker("first")
+    path = tmp_path / "reads"
+    path.write_text("old")
+    task = {"name": "t", "command": "grep old in/files/reads", "inputs": ["files/reads"], **pin_task(1)}
+    job = cluster.write_job([{"files": {"reads": str(path)}}, task])
+    client = cluster.spawn("client", "run", job, "--access", cluster.create_control_link("client"))
+    wait_until(lambda: "submitted job" in cluster.read_log("client"), "the upload is complete")
+    cluster.control_links["client"].to_server.is_held = True
+    cluster.kill_worker("first")
+    if is_changed:
+        path.write_text("new")
+    cluster.add_worker("last", shape=1)
+    cluster.wait_for_workers(["first"], "lost")
+    time.sleep(1)  # Longer than --missing-input-timeout.
+    cluster.control_links["client"].release()
+    assert client.wait(TIMEOUT_SECONDS) == is_changed
+    pattern = "task t failed: input files/reads has replica_count=0, .* its content changed"
+    assert bool(re.search(pattern, cluster.read_log("client"))) == is_changed
 
 
 def test_peers_without_the_secret_get_nothing_and_block_nothing(cluster, workload, gate):

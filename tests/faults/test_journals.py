@@ -146,14 +146,17 @@ def test_reset_lets_a_worker_join_another_cluster(cluster, saved_directory):
     cluster.run("run", "--array", "1-2", "--", "true")
 
 
+def copy_worker_directory(cluster):
+    ignored = shutil.ignore_patterns("*.socket", "bin", ".*")
+    shutil.copytree(cluster.directory / "original", cluster.directory / "copy", ignore=ignored)
+
+
 def test_worker_on_a_copied_directory_waits_for_the_lease_of_the_original(cluster, workload, gate):
-    original = cluster.add_worker("original")
+    cluster.add_worker("original")
     workload.add_task("task", is_result=True, gate=gate)
     cluster.submit_workload(workload)
     cluster.wait_for_start("task")
-    shutil.copytree(
-        original.directory, cluster.directory / "copy", ignore=shutil.ignore_patterns("*.socket", "bin", ".*")
-    )
+    copy_worker_directory(cluster)
     with cluster.hang_process("original"):
         cluster.add_worker("copy", wait=False)
         cluster.wait_for_start("task", 2)
@@ -161,3 +164,30 @@ def test_worker_on_a_copied_directory_waits_for_the_lease_of_the_original(cluste
         gate.touch()
         cluster.finish_workload(workload)
     assert [item for item in check_history(cluster.load_history()) if "overlap" in item.kind] == []
+
+
+def test_copy_of_a_running_worker_takes_over_only_after_that_worker_exits(cluster, workload, gate):
+    cluster.add_worker("original")
+    outputs = workload.add_task("first", gate=gate)
+    workload.add_task("second", outputs, is_result=True)
+    cluster.submit_workload(workload)
+    cluster.wait_for_start("first")
+    copy_worker_directory(cluster)
+    cluster.add_worker("copy", wait=False)
+    time.sleep(1.5 * LEASE_SECONDS)
+    gate.touch()
+    cluster.finish_workload(workload)
+    assert cluster.count_attempts() == {"first": 1, "second": 1}
+    assert [worker["name"] for worker in cluster.get_json("workers")] == ["original"]
+    cluster.kill_worker("original")
+    cluster.run("run", "--array", "1", "--", "true")
+
+
+def test_submit_after_a_restart_waits_for_a_dead_worker_only_until_it_is_lost(cluster):
+    cluster.add_worker("worker")
+    cluster.kill_scheduler()
+    cluster.kill_worker("worker")
+    start_time = time.monotonic()
+    cluster.start_scheduler()
+    assert cluster.submit([{"name": "task", "command": "true"}]) == 1
+    assert time.monotonic() - start_time >= LEASE_SECONDS

@@ -31,7 +31,8 @@ def test_logs_of_failed_task_survive_cleanup_and_restart(cluster):
         "last .words",
     ]:
         assert re.search(pattern, text), pattern
-    assert len(text) < 10_000
+    assert "--- start to end of stderr\n" + "".join(f"{number}\n" for number in range(1, 100_001)) in text
+    assert len(cluster.run("explain", 1, "align/S7").stdout) < 10_000
     exit_report = cluster.get_json("logs", 1, "align/S7")["last_report"]["exit"]
     assert (exit_report["outcome"], exit_report["exit_code"]) == ("failed", 42)
     assert exit_report["stderr_tail"].endswith("100000\nlast \ufffdwords\n")

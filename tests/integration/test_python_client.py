@@ -66,6 +66,22 @@ def test_writes_sets_in_sorted_order_and_foreign_integers(tmp_path: Path) -> Non
     assert (task["outputs"], task["cpus"]) == (names, 4)
 
 
+def test_inspects_and_reproduces_a_failed_task(client: Client, results: Path, tmp_path: Path) -> None:
+    job = Job("failing")
+    producer = job.add_task("producer", "seq 2000 > out/x", outputs=["x"])
+    job.add_task("broken", "cat in/producer/x; exit 3", inputs=[producer.get_output("x")], cpus=2)
+    with pytest.raises(JobFailedError):
+        client.run_job(job, results)
+    assert [(task["output_bytes"], task["requested"]["cpus"]) for task in client.get_usage(1)["tasks"]] == [
+        (8893, 1),
+        (0, 2),
+    ]
+    report = client.get_report(1, "broken", attempt=2)
+    script = client.reproduce_task(job, "broken", tmp_path / "debug", failed_job_id=1)
+    process = subprocess.run([script], capture_output=True, text=True)
+    assert (report["attempt"], process.returncode, process.stdout) == (2, 3, report["exit"]["stdout_tail"])
+
+
 def test_failed_job_raises_with_its_status(client: Client, results: Path) -> None:
     job = Job("failing")
     job.add_task("broken", [Path("/bin/false")], retries=0)

@@ -177,6 +177,20 @@ def test_result_that_is_damaged_after_delivery_fails_the_collector(cluster, resu
     assert str(results / "early/x") in cluster.run("collect", 1, "--results", results, exit_code=1).stderr
 
 
+@pytest.mark.parametrize("is_kept", [False, True], ids=["delivered", "kept"])
+@pytest.mark.parametrize("path", ["x", "x/file"], ids=["file", "directory"])
+def test_result_that_is_modified_while_its_collector_runs_fails_the_collector(cluster, results, gate, is_kept, path):
+    early = {**make_task("early", "a"), "command": f"mkdir -p $(dirname out/{path}); echo a > out/{path}"}
+    if is_kept:
+        cluster.run("run", cluster.write_job([early]), "--results", results)
+    job = cluster.write_job([early, make_task("late", "a", gate)])
+    run = cluster.spawn("run", "run", job, "--results", results, "--resume")
+    wait_until(lambda: "submitted job" in cluster.read_log("run") and cluster.get_status(1)["delivered_result_count"])
+    (results / "early" / path).write_text("b\n")
+    gate.touch()
+    assert run.wait(TIMEOUT_SECONDS) == 1 and str(results / "early/x") in cluster.read_log("run")
+
+
 def test_clients_refuse_another_job_with_the_same_number(start_cluster, results, tmp_path):
     """No worker knows of the first job, so the scheduler cannot tell that its journal is outdated."""
     cluster = start_cluster(worker_count=0)

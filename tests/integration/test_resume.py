@@ -269,7 +269,7 @@ def test_dry_run_explains_each_task_and_changes_nothing(pipeline, tmp_path):
     assert sorted(reasons) == pipeline.resume(JOB + CHECK)
 
 
-def test_results_that_do_not_fit_are_refused_with_advice(start_cluster, results):
+def test_results_that_do_not_fit_together_are_uploaded_in_turn(start_cluster, results):
     cluster = start_cluster(worker_arguments=["--disk-limit=8MiB"])
     job = """
     axes.part = 10
@@ -278,6 +278,6 @@ def test_results_that_do_not_fit_are_refused_with_advice(start_cluster, results)
     """
     pipeline = Pipeline(cluster, results)
     pipeline.resume(job)
-    pipeline.resume(job.replace("echo 1", "echo 2"), exit_code=2)
-    assert "include 10.0 MiB of current results" in pipeline.stderr
-    assert len(cluster.get_json("jobs")) == 1
+    cluster.run("run", cluster.write_job(job.replace("echo 1", "wc -c < in/make/x")), "--results", results, "--resume")
+    assert [path.read_text() for path in results.glob("read/*/x")] == ["1048576\n"] * 10
+    assert cluster.get_status(2)["attempt_count"] == 10

@@ -115,15 +115,17 @@ bool JobClient::record_status(const pb::ClientReply& reply) {
 void JobClient::request_uploads() {
   pb::ClientRequest request;
   request.mutable_upload()->set_job(job_);
+  request.mutable_upload()->set_stays_attached(scenario_.has_kept_results);
   for (const ObjectId& id : std::exchange(state_->failed_pushes, {})) {
     to_proto(id, request.mutable_upload()->add_failed());
   }
   state_->submitter.send_request(request, [this](const pb::ClientReply& reply) {
-    if (!record_status(reply) || reply.remaining_upload_count() == 0) return;
+    const bool is_idle = reply.remaining_upload_count() + reply.remaining_kept_result_count() == 0;
+    if (!record_status(reply) || (is_idle && !scenario_.has_kept_results)) return;
     for (const pb::ObjectLocation& location : reply.locations()) {
       push_upload(location, world_.get_time() + kPushWaitUs);
     }
-    state_->process->schedule_action(10 * kPollIntervalUs, [this] { request_uploads(); });
+    state_->process->schedule_action(is_idle ? kSecond : 10 * kPollIntervalUs, [this] { request_uploads(); });
   });
 }
 

@@ -200,6 +200,7 @@ bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex obj
   const TaskIndex producer = job.graph.get_producer(object);
   const TaskRow& row = job.journaled.tasks[producer];
   if (row.state == TaskState::kFailed) return !row.has_committed() || row.is_stale || !find_healthy_holder(job, object);
+  if (job.graph.get_settings(producer).is_skipped) return false;
   if (job.get_rerun_mode(producer) != RerunMode::kNever || find_healthy_holder(job, object)) return false;
   // Such an object has two copies, so the faults of one worker cannot destroy it.
   const Scenario& scenario = world_.scenario;
@@ -247,9 +248,9 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
     const auto is_abandoned = [&](size_t object) {
       return job.journaled.objects[object].delivery == Delivery::kAbandoned;
     };
-    const bool has_lost_submitter = !status.errors().empty() &&
-                                    status.errors(0).find("were not uploaded") != std::string::npos &&
-                                    get_longest_client_outage(world_.scenario, turn_time_) >= kUploadTimeoutUs;
+    const bool has_lost_submitter =
+        !status.errors().empty() && status.errors(0).find("were not uploaded") != std::string::npos &&
+        !job.scenario.has_kept_results && get_longest_client_outage(world_.scenario, turn_time_) >= kUploadTimeoutUs;
     const std::string fit = has_failed_for_disk_space(status) ? describe_fit(job) : "";
     SIMULATION_EXPECT(fit.empty(), "admission: job={} fails for space, but {}", status.id(), fit);
     const bool has_cause =

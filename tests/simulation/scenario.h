@@ -64,6 +64,7 @@ struct JobScenario {
   std::optional<TimeUs> cancel_time;
   double repeat_probability = 0;  // That a client discards a reply and repeats the request.
   bool may_exceed_disks = false;  // A failure for lack of disk space is legitimate.
+  bool has_kept_results = false;  // In place of [files]. The client serves uploads until the job ends.
 };
 
 inline bool has_failed_for_disk_space(const pb::JobStatus& status) {

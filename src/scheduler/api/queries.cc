@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "scheduler/api/status.h"
+#include "scheduler/core/usage.h"
 
 namespace handoff {
 namespace {
@@ -123,11 +124,20 @@ void explain_task(const CoreView& core, const Policy& policy, const Job& job, Ta
   if (!reason.empty()) details->add_explanation(reason);
 }
 
-void describe_task(const CoreView& core, const Policy& policy, const Job& job, const std::string& name,
+void add_full_logs(const CoreView& core, const Job& job, pb::AttemptReport* report) {
+  const pb::LogRecord* logs = core.get_logs().find_record(job.get_id(), report->task_name(), report->attempt());
+  if (logs == nullptr) return;
+  report->mutable_exit()->set_stdout_tail(logs->stdout_log());
+  report->mutable_exit()->set_stderr_tail(logs->stderr_log());
+  report->set_has_truncated_logs(false);
+}
+
+void describe_task(const CoreView& core, const Policy& policy, const Job& job, const pb::TaskRequest& request,
                    pb::ClientReply* reply) {
+  const std::string& name = request.name();
   const std::optional<TaskIndex> task = job.graph ? job.graph->find_task(name) : std::nullopt;
-  const pb::AttemptReport* failure = job.journaled.failure_reports.find_report(name);
-  const pb::AttemptReport* success = job.journaled.success_reports.find_report(name);
+  const pb::AttemptReport* failure = job.journaled.failure_reports.find_report(name, request.attempt());
+  const pb::AttemptReport* success = job.journaled.success_reports.find_report(name, request.attempt());
   const pb::AttemptReport* report =
       success == nullptr || (failure != nullptr && failure->attempt() > success->attempt()) ? failure : success;
   if (!task && report == nullptr) {
@@ -137,25 +147,46 @@ void describe_task(const CoreView& core, const Policy& policy, const Job& job, c
   }
   pb::TaskDetails* details = reply->mutable_task();
   if (report != nullptr) *details->mutable_last_report() = *report;
+  if (report != nullptr && request.includes_full_logs()) add_full_logs(core, job, details->mutable_last_report());
   if (task) {
     explain_task(core, policy, job, *task, details);
   } else {
     details->mutable_summary()->set_name(name);
+  }
+  if (request.attempt() != 0 && request.attempt() != details->running_attempt().attempt()) {
+    details->clear_running_attempt();
+    if (report == nullptr)
+      reply->set_error(fmt::format("task {} has no report of attempt {}", name, request.attempt()));
   }
   for (const pb::JobEvent& event : job.journaled.events) {
     if (event.task() == name) details->add_explanation(fmt::format("{}: {}", event.kind(), event.message()));
   }
 }
 
-void list_tasks(const CoreView& core, const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+template <typename AddEntry>
+void list_task_page(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply, AddEntry add_entry) {
   if (job.graph == nullptr) {
     return reply->set_error(fmt::format("the task details of job {} are no longer kept", job.get_id()));
   }
   list_page(
       request, job.journaled.tasks.size(), reply,
       [&](TaskIndex task) { return job.is_upload(task) ? "" : get_task_state(job, task); },
-      [&](TaskIndex task) { return job.graph->get_task_name(task); },
-      [&](TaskIndex task) { summarize_task(core, job, task, reply->add_tasks()); });
+      [&](TaskIndex task) { return job.graph->get_task_name(task); }, add_entry);
+}
+
+void list_tasks(const CoreView& core, const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+  list_task_page(job, request, reply, [&](TaskIndex task) { summarize_task(core, job, task, reply->add_tasks()); });
+}
+
+void list_usage(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+  *reply->mutable_array_usage() = job.journaled.usage.arrays();
+  if (!reply->array_usage().empty()) return;
+  list_task_page(job, request, reply, [&](TaskIndex task) {
+    pb::TaskUsage* usage = reply->add_task_usage();
+    build_task_usage(job, task, usage);
+    usage->set_name(job.graph->get_task_name(task));
+    usage->set_state(get_task_state(job, task));
+  });
 }
 
 void list_objects(const CoreView& core, const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
@@ -218,6 +249,9 @@ void answer_query(const Core& core, const pb::ClientRequest& request, pb::Client
     case pb::ClientRequest::kTasks:
       if (const Job* job = find_job(request.tasks().job())) list_tasks(view, *job, request.tasks(), reply);
       break;
+    case pb::ClientRequest::kUsage:
+      if (const Job* job = find_job(request.usage().job())) list_usage(*job, request.usage(), reply);
+      break;
     case pb::ClientRequest::kObjects:
       if (const Job* job = find_job(request.objects().job())) list_objects(view, *job, request.objects(), reply);
       break;
@@ -232,7 +266,7 @@ void answer_query(const Core& core, const pb::ClientRequest& request, pb::Client
       break;
     case pb::ClientRequest::kTask:
       if (const Job* job = find_job(request.task().job()))
-        describe_task(view, core.get_policy(), *job, request.task().name(), reply);
+        describe_task(view, core.get_policy(), *job, request.task(), reply);
       break;
     default:
       reply->set_error(fmt::format("request kind {} is not supported", static_cast<int>(request.kind_case())));

@@ -24,8 +24,15 @@ void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::J
   if (job.delayed_task_count > 0) {
     status->add_notes(fmt::format("{} tasks wait for their retry_delay", job.delayed_task_count));
   }
-  if (job.counts.open_upload_count > 0) {
-    status->add_notes(fmt::format("waiting for the upload of {} input files", job.counts.open_upload_count));
+  const uint32_t kept_result_count = job.counts.open_kept_result_count;
+  if (job.counts.open_upload_count > kept_result_count) {
+    status->add_notes(
+        fmt::format("waiting for the upload of {} input files", job.counts.open_upload_count - kept_result_count));
+  }
+  if (kept_result_count > 0 && !job.has_collector(core.get_time())) {
+    status->add_notes(fmt::format(
+        "{} results that --resume kept are waiting for their upload: run `handoff collect {} --results DIR`",
+        kept_result_count, job.get_id()));
   }
   if (!job.collectable_results.empty() && !job.has_collector(core.get_time())) {
     status->add_notes(fmt::format("{} results are waiting for a collector: run `handoff collect {} --results DIR`",

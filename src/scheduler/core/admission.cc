@@ -86,7 +86,7 @@ bool is_admitted(State& state, Job& job, TaskIndex task, int64_t bytes) {
 }
 
 bool is_commit_admitted(const State& state, const Job& job, TaskIndex task, uint64_t output_bytes) {
-  const int64_t copy_count = job.can_rerun(task) ? 1 : job.booking.copy_count;
+  const int64_t copy_count = job.get_booked_copy_count(task);
   const int64_t excess_bytes = static_cast<int64_t>(output_bytes) * copy_count - get_booked_bytes(job, task);
   return excess_bytes <= 0 || job.get_rank(task) == job.booking.front_rank || state.is_in_grace_period() ||
          leaves_space_for_unknown_sizes(state, job, task, excess_bytes);

@@ -13,6 +13,7 @@
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/retry_delays.h"
 #include "scheduler/core/tasks.h"
+#include "scheduler/core/usage.h"
 
 namespace handoff {
 namespace {
@@ -96,11 +97,11 @@ void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   row.failure_count += uses_retry ? 1 : 0;
   row.out_of_memory_count += exit.outcome() == pb::OUTCOME_OUT_OF_MEMORY ? 1 : 0;
   // After a commit, the run time of that attempt stays, because estimates are derived from it.
-  if (!row.has_committed()) row.run_time_ms = report.run_time_us() / kMillisecond;
+  if (!row.has_committed()) record_usage(job, report, &row);
   const std::string cause =
       fmt::format("attempt {} on worker {}: {}", row.attempt_count, worker.get_name(), describe_exit(exit));
   ++state.metrics.failed_attempt_count;
-  add_attempt_report(state, job, task, worker, exit);
+  add_attempt_report(state, job, task, worker, report);
   add_job_event(state, job, "attempt_failed", task, cause);
   if (row.failure_count > job.graph->get_settings(task).retries) {
     ++job.exhausted_task_count;
@@ -256,6 +257,12 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
     worker.used_slots -= std::exchange(attempt->slot_count, 0);
     state.worklists.held_attempts.insert(job.get_key(task));
     return state.notify_load(worker);
+  }
+  // The failure takes effect with the next report, so that the logs are durable before the job can end.
+  if (verdict == Verdict::kFailure && report.full_log_bytes() > 0 && attempt->held_report == nullptr &&
+      state.log_rate_limiter.try_acquire_bytes(state.now, report.full_log_bytes())) {
+    *state.outbox.add_message(worker)->mutable_request_logs()->mutable_id() = report.id();
+    return;
   }
   pb::AttemptAck* ack = state.outbox.add_message(worker)->mutable_attempt_ack();
   *ack->mutable_id() = report.id();

@@ -13,8 +13,6 @@ const SizeSamples& get_samples(const Job& job, TaskIndex task) {
   return job.booking.classes[job.plan->task_classes[task]];
 }
 
-int64_t get_copy_count(const Job& job, TaskIndex task) { return job.can_rerun(task) ? 1 : job.booking.copy_count; }
-
 // A rerun is expected to write the same sizes.
 int64_t get_booked_size(const Job& job, TaskIndex task, ObjectIndex output) {
   if (job.get_row(task).committed_attempt != 0) return static_cast<int64_t>(job.get_size(output));
@@ -49,7 +47,7 @@ void add_task(Job& job, TaskIndex task, int sign) {
       last_rank = std::max(last_rank, job.objects[output].release_rank);
       continue;
     }
-    const int64_t size = std::min(bytes, get_booked_size(job, task, output) * get_copy_count(job, task));
+    const int64_t size = std::min(bytes, get_booked_size(job, task, output) * job.get_booked_copy_count(task));
     add_release(job, job.objects[output].release_rank, sign * size);
     bytes -= size;
   }
@@ -67,7 +65,7 @@ void add_object(Job& job, ObjectIndex object, int sign) {
   const Object& entry = job.objects[object];
   if (entry.booking == Booking::kNone) return;
   const TaskIndex producer = job.graph->get_producer(object);
-  const int64_t bytes = sign * static_cast<int64_t>(job.get_size(object)) * get_copy_count(job, producer);
+  const int64_t bytes = sign * static_cast<int64_t>(job.get_size(object)) * job.get_booked_copy_count(producer);
   add_release(job, entry.release_rank, bytes);
   if (entry.booking == Booking::kAwaitedUpload) return add_allocation(job, producer, bytes);
   job.booking.held_bytes += bytes;
@@ -115,7 +113,7 @@ void derive_release_ranks(Job& job) {
     for (const ObjectIndex output : job.get_outputs(task)) {
       uint32_t rank = job.get_rank(task);
       for (const TaskIndex consumer : job.graph->get_consumers(output)) {
-        const bool is_held = !job.can_rerun(task) && job.can_rerun(consumer);
+        const bool is_held = !job.can_remake_outputs(task) && job.can_rerun(consumer);
         rank = std::max(rank, is_held ? component_ends[job.tasks[consumer].component] : job.get_rank(consumer));
       }
       job.objects[output].release_rank = rank;
@@ -147,7 +145,7 @@ int64_t get_booked_bytes(const Job& job, TaskIndex task) {
     bytes = std::max(bytes, output_bytes);
   }
   bytes = std::min(std::max(bytes, job.tasks[task].min_disk_bytes), kMaxBookedBytes);
-  return static_cast<int64_t>(bytes) * get_copy_count(job, task);
+  return static_cast<int64_t>(bytes) * job.get_booked_copy_count(task);
 }
 
 std::optional<uint64_t> estimate_max_disk_bytes(const Job& job, TaskIndex task) {

@@ -6,6 +6,7 @@
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/tasks.h"
+#include "scheduler/core/usage.h"
 
 namespace handoff {
 namespace {
@@ -98,7 +99,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   // After a stale task's rerun, different bytes are a real change even with rerun=equivalent.
   const bool keeps_consumers = is_equivalent && !row.is_stale;
   if (!report.exit().stdout_tail().empty() || !report.exit().stderr_tail().empty() || row.failure_count > 0) {
-    add_attempt_report(state, job, task, worker, report.exit());
+    add_attempt_report(state, job, task, worker, report);
   }
   std::vector<ObjectIndex> changed_outputs;
   std::vector<ObjectRow> outputs = build_output_rows(state, job, task, report, &changed_outputs);
@@ -130,7 +131,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
 
   row.state = job.can_rerun(task) ? TaskState::kDone : TaskState::kSaving;
   row.committed_attempt = row.attempt_count;
-  row.run_time_ms = report.run_time_us() / kMillisecond;
+  record_usage(job, report, &row);
   row.rerun_count += is_rerun ? 1 : 0;
   row.loss_count = 0;
   row.is_stale = false;
@@ -154,6 +155,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
 void finish_saving(State& state, Job& job, TaskIndex task) {
   if (job.get_row(task).state != TaskState::kSaving) return;
   for (const ObjectIndex output : job.get_outputs(task)) {
+    if (job.uploads.unavailable.contains(output)) continue;
     if (job.objects[output].is_needed() && !has_required_copies(state, job, output)) return;
   }
   TaskRow row = job.get_row(task);

@@ -156,7 +156,8 @@ std::function<std::string()> Core::take_snapshot() { return copy_snapshot(state_
 absl::Status Core::check_invariants() const { return handoff::check_invariants(state_); }
 
 bool Core::can_submit_job(const std::string& token) const {
-  return !state_.is_in_grace_period() || state_.now >= state_.no_submit_before || state_.jobs_by_token.contains(token);
+  return state_.unreported_workers.empty() || state_.now >= state_.no_submit_before ||
+         state_.jobs_by_token.contains(token);
 }
 
 void Core::abandon_submit(const std::string& token) { state_.outbox.get_effects().released_graphs.push_back(token); }

@@ -82,6 +82,7 @@ void count_task(Job& job, TaskIndex task, int sign) {
   add(job.counts.open_task_count, is_open(row.state) ? 1 : 0);
   if (job.is_upload(task)) {
     add(job.counts.open_upload_count, is_open(row.state) ? 1 : 0);
+    add(job.counts.open_kept_result_count, is_open(row.state) && job.is_skipped(task) ? 1 : 0);
     return;
   }
   add(job.counts.tasks_by_state[static_cast<int>(row.state)], 1);

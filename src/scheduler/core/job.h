@@ -68,6 +68,7 @@ struct JobCounts {
   uint32_t tasks_by_state[5] = {};  // Without uploads.
   uint32_t open_task_count = 0;     // With uploads.
   uint32_t open_upload_count = 0;
+  uint32_t open_kept_result_count = 0;  // The part of `open_upload_count` that is not from [files].
   uint32_t result_count = 0;
   uint32_t pending_result_count = 0;
   uint32_t delivered_result_count = 0;
@@ -111,6 +112,8 @@ struct JobUploads {
   absl::btree_set<std::pair<uint32_t, ObjectIndex>> unplaced;  // With the rank of the upload's task.
   absl::btree_map<ObjectIndex, ConnectionId> in_flight;        // With the connection that was told the target.
   ConnectionId polling_connection = 0;  // Of the last request, unless its reply let the submitter leave.
+  absl::btree_map<ObjectIndex, std::string> unavailable;  // The client cannot push these, for that cause.
+  TimeUs attached_until = 0;  // Until then, a client that stays for the whole job is expected to ask again.
   TimeUs last_request_at = 0;
   TimeUs last_progress_at = 0;  // A target was listed, or received bytes.
 };
@@ -181,8 +184,12 @@ struct Job {
     return tasks[task].needs_input_copies || graph->get_settings(task).copy_inputs;
   }
   bool can_rerun(TaskIndex task) const { return graph->get_settings(task).rerun != RerunMode::kNever; }
-  bool can_remake(ObjectIndex object) const { return can_rerun(graph->get_producer(object)); }
   bool needs_two_copies(ObjectIndex object) const { return !can_remake(object) && !is_short_of_space; }
+  // The results that --resume kept are remade by another upload.
+  bool can_remake_outputs(TaskIndex task) const { return can_rerun(task) || is_skipped(task); }
+  bool can_remake(ObjectIndex object) const { return can_remake_outputs(graph->get_producer(object)); }
+  int64_t get_booked_copy_count(TaskIndex task) const { return can_remake_outputs(task) ? 1 : booking.copy_count; }
+  bool is_skipped(TaskIndex task) const { return graph->get_settings(task).is_skipped; }
   bool is_upload(TaskIndex task) const { return graph->get_settings(task).is_upload; }
   // Whether consumers that may rerun keep `object` stored after they commit.
   bool is_held_for_reruns(ObjectIndex object) const { return plan->is_hot_object[object] || !can_remake(object); }

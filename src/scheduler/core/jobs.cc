@@ -9,6 +9,7 @@
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retry_delays.h"
 #include "scheduler/core/tasks.h"
+#include "scheduler/core/usage.h"
 
 namespace handoff {
 namespace {
@@ -54,7 +55,9 @@ std::vector<ObjectIndex> list_unsaved_uploads(const Job& job) {
 
 absl::Status check_upload_size(const State& state, const Job& job) {
   uint64_t upload_bytes = 0;
-  for (const ObjectIndex object : list_unsaved_uploads(job)) upload_bytes += job.get_size(object);
+  for (const ObjectIndex object : list_unsaved_uploads(job)) {
+    if (!job.can_remake(object)) upload_bytes += job.get_size(object);
+  }
   uint64_t capacity_bytes = 0;
   uint64_t worker_count = 0;
   for (const WorkerIndex index : state.live_workers) {
@@ -108,7 +111,9 @@ void limit_retention(State& state) {
   const auto release_graph = [&](JobId id) {
     if (state.jobs.at(id)->graph == nullptr) return;
     state.outbox.get_effects().released_graphs.push_back(state.jobs.at(id)->journaled.token);
-    commit_record(state, [&](pb::JournalRecord& record) { record.set_graph_released(id); });
+    commit_record(state, [&](pb::JournalRecord& record) {
+      build_usage_record(*state.jobs.at(id), kMaxArrayCount, record.mutable_usage());
+    });
   };
   size_t& released_count = state.released_job_count;
   while (state.retained_task_count > kMaxRetainedTaskCount && released_count + 1 < state.ended_jobs.size()) {

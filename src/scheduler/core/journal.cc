@@ -4,6 +4,8 @@
 
 #include "base/status.h"
 #include "base/utf8.h"
+#include "protocol/attempt_exit.h"
+#include "protocol/task_spec.h"
 
 namespace handoff {
 namespace {
@@ -23,10 +25,14 @@ void truncate_list(google::protobuf::RepeatedPtrField<std::string>* list, size_t
   *list->Add() = fmt::format("... and {} more", count - kept_count);
 }
 
-void build_bounded_spec(const Job& job, TaskIndex task, pb::TaskSpec* spec) {
+void describe_failed_command(const Job& job, TaskIndex task, pb::AttemptReport* report) {
   constexpr size_t kListBytes = 4096;
+  pb::TaskSpec* spec = report->mutable_spec();
   google::protobuf::RepeatedField<uint32_t> input_objects;
   build_attempt_spec(job, task, spec, &input_objects);
+  InputDigest digest;
+  for (const ObjectIndex input : input_objects) digest.add_input(job.get_object_row(input).checksum);
+  report->set_input_digest(digest.get_value());
   spec->clear_input_labels();
   spec->clear_output_labels();
   for (auto* list : {spec->mutable_arguments(), spec->mutable_environment(), spec->mutable_input_paths(),
@@ -49,6 +55,8 @@ JobId get_record_job(const pb::JournalRecord& record) {
       return record.event().job();
     case pb::JournalRecord::kReport:
       return record.report().job();
+    case pb::JournalRecord::kUsage:
+      return record.usage().job();
     case pb::JournalRecord::kJobEnded:
       return record.job_ended().id();
     case pb::JournalRecord::kGraphReleased:
@@ -99,6 +107,10 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
       return true;
     case pb::JournalRecord::kReport:
       job.add_report(record.report().report());
+      return true;
+    case pb::JournalRecord::kUsage:
+      apply_graph_release(state, entry->second);
+      entry->second->journaled.usage = record.usage();
       return true;
     case pb::JournalRecord::kJobEnded:
       apply_job_end(state, entry->second, record.job_ended());
@@ -152,6 +164,9 @@ bool apply_record(State& state, const pb::JournalRecord& record, std::shared_ptr
     case pb::JournalRecord::kJob:
       apply_job_start(state, record.job(), std::move(prepared_job));
       return true;
+    case pb::JournalRecord::kLog:
+      state.logs.add_record(record.log());
+      return true;
     case pb::JournalRecord::kPut:   // It takes effect with the record that commits its attempt.
     case pb::JournalRecord::kPart:  // A placement hint of record version 1.
       return true;
@@ -200,6 +215,7 @@ void encode_job(const Job& job, std::string* snapshot) {
     }
   }
   if (journaled.final_status) *batch.add_records()->mutable_job_ended() = *journaled.final_status;
+  if (journaled.usage.job() != 0) *batch.add_records()->mutable_usage() = journaled.usage;
   batch.AppendToString(snapshot);
 }
 
@@ -244,7 +260,19 @@ void add_job_event(State& state, const Job& job, const char* kind, TaskIndex tas
 }
 
 void add_attempt_report(State& state, const Job& job, TaskIndex task, const WorkerEntry& worker,
-                        const pb::AttemptExit& exit) {
+                        const pb::AttemptFinished& finished) {
+  const pb::AttemptExit& exit = finished.exit();
+  const bool has_full_logs = count_long_log_bytes(exit) > 0;
+  if (has_full_logs) {
+    commit_record(state, [&](pb::JournalRecord& record) {
+      pb::LogRecord& log = *record.mutable_log();
+      log.set_job(job.get_id());
+      log.set_task_name(job.graph->get_task_name(task));
+      log.set_attempt(job.get_row(task).attempt_count);
+      log.set_stdout_log(exit.stdout_tail());
+      log.set_stderr_log(exit.stderr_tail());
+    });
+  }
   commit_record(state, [&](pb::JournalRecord& record) {
     record.mutable_report()->set_job(job.get_id());
     pb::AttemptReport* report = record.mutable_report()->mutable_report();
@@ -252,7 +280,12 @@ void add_attempt_report(State& state, const Job& job, TaskIndex task, const Work
     report->set_attempt(job.get_row(task).attempt_count);
     report->set_worker(worker.get_name());
     *report->mutable_exit() = exit;
-    if (exit.outcome() != pb::OUTCOME_SUCCEEDED) build_bounded_spec(job, task, report->mutable_spec());
+    truncate_logs(report->mutable_exit());
+    report->set_has_truncated_logs(has_full_logs || finished.full_log_bytes() > 0);
+    report->set_run_seconds(to_seconds(static_cast<TimeUs>(finished.run_time_us())));
+    report->set_cpu_seconds(to_seconds(static_cast<TimeUs>(finished.cpu_time_us())));
+    report->set_peak_memory_bytes(finished.peak_memory_bytes());
+    if (exit.outcome() != pb::OUTCOME_SUCCEEDED) describe_failed_command(job, task, report);
   });
 }
 
@@ -286,9 +319,14 @@ std::function<std::string()> copy_snapshot(State& state) {
   for (const Job* job : state.list_live_jobs()) {
     jobs->push_back(std::make_shared<Job>(Job{.journaled = job->journaled, .graph = job->graph}));
   }
-  return [header, jobs] {
+  return [header, jobs, logs = state.logs.get_records()] {
     std::string snapshot = header->SerializeAsString();
     for (const auto& job : *jobs) encode_job(*job, &snapshot);
+    for (const auto& log : logs) {
+      pb::JournalBatch batch;
+      *batch.add_records()->mutable_log() = *log;
+      batch.AppendToString(&snapshot);
+    }
     return snapshot;
   };
 }

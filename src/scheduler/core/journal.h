@@ -24,7 +24,7 @@ void record_changed_totals(State& state);
 void add_job_error(State& state, const Job& job, const std::string& message);
 void add_job_event(State& state, const Job& job, const char* kind, TaskIndex task, std::string message);
 void add_attempt_report(State& state, const Job& job, TaskIndex task, const WorkerEntry& worker,
-                        const pb::AttemptExit& exit);
+                        const pb::AttemptFinished& finished);
 
 // See Scheduler::take_snapshot.
 std::function<std::string()> copy_snapshot(State& state);

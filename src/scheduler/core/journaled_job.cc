@@ -27,9 +27,9 @@ void ReportLog::trim_to(size_t max_bytes) {
   for (; size_bytes_ > max_bytes; reports_.pop_front()) size_bytes_ -= get_report_bytes(reports_.front());
 }
 
-const pb::AttemptReport* ReportLog::find_report(std::string_view task_name) const {
+const pb::AttemptReport* ReportLog::find_report(std::string_view task_name, uint32_t attempt) const {
   for (auto report = reports_.rbegin(); report != reports_.rend(); ++report) {
-    if (report->task_name() == task_name) return &*report;
+    if (report->task_name() == task_name && (attempt == 0 || report->attempt() == attempt)) return &*report;
   }
   return nullptr;
 }
@@ -58,6 +58,10 @@ void encode_task_row(JobId job, TaskIndex task, const TaskRow& row, pb::TaskReco
   record->set_is_partial(row.is_partial);
   record->set_out_of_memory_count(row.out_of_memory_count);
   record->set_retry_at_unix_s(row.retry_at_unix_s);
+  record->set_memory_step(row.memory_step);
+  record->set_cpu_time_us(row.cpu_time_us);
+  record->set_peak_memory_bytes(row.peak_memory_bytes);
+  record->set_output_bytes(row.output_bytes);
 }
 
 void encode_object_row(const ObjectRow& row, pb::TaskRecord* record) {
@@ -89,7 +93,11 @@ bool JournaledJob::apply_task(const pb::TaskRecord& record) {
                           .state = static_cast<TaskState>(record.state()),
                           .is_partial = record.is_partial(),
                           .is_stale = record.is_stale(),
-                          .is_revoked = record.is_revoked()};
+                          .is_revoked = record.is_revoked(),
+                          .memory_step = static_cast<uint16_t>(record.memory_step()),
+                          .cpu_time_us = record.cpu_time_us(),
+                          .peak_memory_bytes = record.peak_memory_bytes(),
+                          .output_bytes = record.output_bytes()};
   for (int index = 0; index < output_count; ++index) {
     objects.get_mutable(record.first_output() + index) = {
         .size_bytes = record.output_sizes(index),

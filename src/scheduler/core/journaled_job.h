@@ -45,6 +45,11 @@ struct TaskRow {
   bool is_partial = false;  // Its attempts lack an omitted input, or read the output of such a task.
   bool is_stale = false;    // An input changed after the commit, so the outputs are invalid.
   bool is_revoked = false;  // The current attempt must not commit.
+  // These and `run_time_ms` are of the committed attempt, or else of the last failed one.
+  uint16_t memory_step = 0;  // Its `out_of_memory_count` at its start.
+  uint64_t cpu_time_us = 0;
+  uint64_t peak_memory_bytes = 0;
+  uint64_t output_bytes = 0;
 
   // Whether consumers may have seen the outputs.
   bool has_committed() const { return committed_attempt != 0 && state != TaskState::kSaving; }
@@ -70,7 +75,8 @@ class ReportLog {
  public:
   void add_report(const pb::AttemptReport& report);
   void trim_to(size_t max_bytes);
-  const pb::AttemptReport* find_report(std::string_view task_name) const;
+  // An `attempt` of 0 selects the task's last report.
+  const pb::AttemptReport* find_report(std::string_view task_name, uint32_t attempt) const;
   const std::deque<pb::AttemptReport>& get_reports() const { return reports_; }
 
  private:
@@ -90,6 +96,7 @@ struct JournaledJob {
   ReportLog failure_reports;
   ReportLog success_reports;
   std::optional<pb::JobStatus> final_status;
+  pb::UsageRecord usage;  // Empty until the graph is released.
 
   void encode_job(pb::JobRecord* record) const;
   // Returns false if `record` does not fit the job's tables.

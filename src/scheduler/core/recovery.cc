@@ -5,6 +5,7 @@
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/tasks.h"
+#include "scheduler/core/uploads.h"
 
 namespace handoff {
 namespace {
@@ -40,6 +41,10 @@ void recover_object(State& state, Job& job, ObjectIndex object) {
   const TaskIndex producer = job.graph->get_producer(object);
   const TaskRow& row = job.get_row(producer);
   if (entry.is_available) return;
+  if (const auto cause = job.uploads.unavailable.find(object); cause != job.uploads.unavailable.end()) {
+    if (entry.present_count > 0) return;
+    return abandon_object(state, job, object, "has replica_count=0, and the client " + cause->second);
+  }
   if (row.state == TaskState::kSaving && job.is_upload(producer)) {
     if (entry.present_count > 0 || job.uploads.in_flight.contains(object) || !entry.is_needed()) return;
     delete_incomplete_replicas(state, job, object);
@@ -48,6 +53,7 @@ void recover_object(State& state, Job& job, ObjectIndex object) {
     return;
   }
   if (entry.present_count == 0) delete_incomplete_replicas(state, job, object);
+  if (job.is_skipped(producer) && job.is_lost(object)) return reopen_lost_upload(state, job, object);
   // Only a silent worker's loss, not its silence, may fail a task or discard one that cannot rerun.
   const bool is_speculative = job.silent_replica_count > 0 && row.committed_attempt != 0 && !row.is_stale;
   if (is_speculative && (row.state == TaskState::kFailed || !job.can_rerun(producer))) {
@@ -136,11 +142,10 @@ void expire_missing_objects(State& state) {
     const ObjectIndex object = get_index(key);
     if (job == nullptr || !job->is_lost(object)) {
       state.missing_objects.erase(key);
-    } else {
-      abandon_object(state, *job, object,
-                     job->is_upload(job->graph->get_producer(object))
-                         ? "has replica_count=0 and was uploaded by the submitter"
-                         : "has replica_count=0 and its producer has rerun=never");
+    } else if (!job->is_upload(job->graph->get_producer(object))) {
+      abandon_object(state, *job, object, "has replica_count=0 and its producer has rerun=never");
+    } else if (state.now >= job->uploads.attached_until) {
+      abandon_object(state, *job, object, "has replica_count=0 and was uploaded by the submitter");
     }
   }
 }

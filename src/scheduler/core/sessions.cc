@@ -22,7 +22,12 @@ void set_session(State& state, WorkerEntry& worker, SessionState session) {
   const SessionState previous = std::exchange(worker.session, session);
   if (previous == SessionState::kLost && worker.is_live()) state.live_workers.push_back(worker.index);
   if (previous != SessionState::kLost && !worker.is_live()) std::erase(state.live_workers, worker.index);
-  if (session == SessionState::kAwaited) ++state.awaited_worker_count;
+  if (session == SessionState::kAwaited) {
+    ++state.awaited_worker_count;
+    state.unreported_workers.insert(worker.index);
+  } else if (worker.is_live()) {
+    state.unreported_workers.erase(worker.index);
+  }
   if (previous == SessionState::kAwaited && --state.awaited_worker_count == 0) review_all_objects(state);
   state.notify_change({Change::kWorkerChanged, 0, worker.index});
 }

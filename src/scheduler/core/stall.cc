@@ -229,10 +229,11 @@ void fail_for_space(State& state, Job& job) {
     used_bytes += state.get_worker(index).used_bytes;
   }
   const std::string need =
-      job.tasks[task].is_ready
-          ? fmt::format("task {} needs {} for its inputs and more than {} for its outputs",
-                        job.graph->get_task_name(task), format_size(count_input_bytes(job, task)),
-                        format_size(min_bytes))
+      job.tasks[task].is_ready ? fmt::format("task {} needs {} for its inputs and more than {} for its outputs",
+                                             job.graph->get_task_name(task), format_size(count_input_bytes(job, task)),
+                                             format_size(min_bytes))
+      : job.is_skipped(task)
+          ? fmt::format("the upload of {}, which --resume kept, finds no space", job.graph->get_task_name(task))
           : fmt::format("the outputs of {} cannot be remade and need two copies", job.graph->get_task_name(task));
   add_job_error(state, job,
                 fmt::format("the job does not fit on the workers' disks: {}; {} workers hold {} that is still needed, "

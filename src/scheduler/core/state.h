@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "scheduler/core/change.h"
 #include "scheduler/core/job.h"
+#include "scheduler/core/log_store.h"
 #include "scheduler/core/metrics.h"
 #include "scheduler/core/options.h"
 #include "scheduler/core/outbox.h"
@@ -64,6 +65,8 @@ struct State {
   TimeUs now = 0;
   int64_t unix_ms = 0;
   pb::ClusterRecord cluster;  // Journaled: only apply_record changes it.
+  LogStore logs;
+  LogRateLimiter log_rate_limiter;
   Outbox outbox;
   SchedulerMetrics metrics;
   Worklists worklists;
@@ -95,6 +98,8 @@ struct State {
   absl::flat_hash_map<ConnectionId, WorkerIndex> workers_by_connection;
   absl::btree_set<uint64_t> foreign_worker_ids;  // Refused for their cluster id, which is logged once.
   uint32_t awaited_worker_count = 0;
+  // Also has the awaited workers that exited without a Hello. Their directories may prove the journal outdated.
+  absl::btree_set<WorkerIndex> unreported_workers;
   uint64_t activity_count = 0;  // Attempts, downloads with a source, and promotions.
   uint64_t next_fetch_id = 1;
   uint64_t target_choice_count = 0;
@@ -104,7 +109,7 @@ struct State {
   TimeUs last_tick_at = 0;
   TimeUs last_slow_tick_at = 0;
   TimeUs no_loss_before = 0;    // No worker is declared lost before this.
-  TimeUs no_submit_before = 0;  // In the grace period, no job is created before this.
+  TimeUs no_submit_before = 0;  // With `unreported_workers`, no job is created before this.
 
   WorkerEntry& get_worker(WorkerIndex index) const { return *workers[index]; }
   // Returns null if the job is unknown or has ended.

@@ -17,6 +17,8 @@ constexpr TimeUs kUploadTimeoutUs = 60 * kSecond;
 
 bool needs_push(const Object& upload) { return upload.holders.size() == upload.silent_count && upload.is_needed(); }
 
+uint32_t count_open_files(const Job& job) { return job.counts.open_upload_count - job.counts.open_kept_result_count; }
+
 // Requires that the upload of `object` is in flight.
 WorkerEntry& find_upload_target(const State& state, const Job& job, ObjectIndex object) {
   return state.get_worker(*std::ranges::find_if(job.objects[object].holders, [&](WorkerIndex holder) {
@@ -28,7 +30,8 @@ WorkerEntry& find_upload_target(const State& state, const Job& job, ObjectIndex 
 
 // An upload takes its turn in the serial order, like the output of a task.
 WorkerEntry* choose_upload_target(State& state, Job& job, ObjectIndex object) {
-  const auto bytes = static_cast<int64_t>(job.get_size(object)) * job.booking.copy_count;
+  const auto bytes =
+      static_cast<int64_t>(job.get_size(object)) * job.get_booked_copy_count(job.graph->get_producer(object));
   const bool may_start = state.activity_count == 0 && state.stall.exhausted_at != 0;
   return may_start || is_admitted(state, job, job.graph->get_producer(object), bytes)
              ? choose_copy_target(state, job, object)
@@ -55,30 +58,16 @@ void place_uploads(State& state, Job& job) {
   }
 }
 
-// Makes the submitter push `object` again if it is a saved upload that is needed and has lost every replica.
-void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
-  const TaskIndex task = job.graph->get_producer(object);
-  if (state.is_in_grace_period() || !job.is_upload(task) || job.get_row(task).state != TaskState::kDone ||
-      !job.objects[object].is_needed() || job.objects[object].present_count > 0) {
-    return;
-  }
-  set_task_state(state, job, task, TaskState::kSaving);
-  for (const ObjectIndex output : job.get_outputs(task)) {
-    end_missing_wait(state, job, output);
-    state.worklists.lost_objects.push_back(job.get_key(output));
-  }
-}
-
-// Reopens lost uploads if `has_submitter`. Returns for how many uploads the submitter must stay: those that are not
+// Reopens lost uploads if `has_submitter`. Returns for how many [files] the submitter must stay: those that are not
 // saved, and those that are lost or whose holders are all disconnected.
-uint32_t review_uploads(State& state, Job& job, bool has_submitter) {
+uint32_t review_uploads(State& state, Job& job, bool has_submitter, bool stays_attached) {
   if (has_submitter) {
     std::vector<ObjectIndex> missing_objects;
     for (const auto& [key, deadline] : get_missing_objects(state, job)) missing_objects.push_back(get_index(key));
     for (const ObjectIndex object : missing_objects) reopen_lost_upload(state, job, object);
   }
   // The scan of all uploads runs only when the submitter would otherwise leave.
-  if (job.counts.open_upload_count > 0) return job.counts.open_upload_count;
+  if (count_open_files(job) > 0 || stays_attached) return count_open_files(job);
   uint32_t remaining_count = 0;
   for (const UploadRecord& upload : job.graph->get_uploads()) {
     const auto can_serve_upload = [&](WorkerIndex holder) {
@@ -86,6 +75,7 @@ uint32_t review_uploads(State& state, Job& job, bool has_submitter) {
       return worker.can_serve() && worker.has_present_replica(job.get_key(upload.object));
     };
     const Object& entry = job.objects[upload.object];
+    if (job.can_remake(upload.object) || job.uploads.unavailable.contains(upload.object)) continue;
     if (!entry.is_needed() || std::ranges::any_of(entry.holders, can_serve_upload)) continue;
     if (has_submitter) reopen_lost_upload(state, job, upload.object);
     ++remaining_count;
@@ -95,10 +85,31 @@ uint32_t review_uploads(State& state, Job& job, bool has_submitter) {
 
 }  // namespace
 
+void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
+  const TaskIndex task = job.graph->get_producer(object);
+  if (state.is_in_grace_period() || !job.is_upload(task) || job.get_row(task).state != TaskState::kDone ||
+      !job.objects[object].is_needed() || job.objects[object].present_count > 0 ||
+      job.uploads.unavailable.contains(object)) {
+    return;
+  }
+  set_task_state(state, job, task, TaskState::kSaving);
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    end_missing_wait(state, job, output);
+    state.worklists.lost_objects.push_back(job.get_key(output));
+  }
+}
+
 void handle_upload(State& state, Job& job, ConnectionId connection, const pb::UploadRequest& request,
                    pb::ClientReply* reply) {
   JobUploads& uploads = job.uploads;
   uploads.last_request_at = state.now;
+  if (request.stays_attached()) uploads.attached_until = state.now + kUploadTimeoutUs;
+  for (const pb::UnavailableUpload& upload : request.unavailable()) {
+    if (!uploads.in_flight.contains(upload.object())) continue;
+    uploads.unavailable[upload.object()] = upload.cause();
+    cancel_push(state, job, upload.object());
+    state.worklists.lost_objects.push_back(job.get_key(upload.object()));
+  }
   for (const pb::ObjectId& id : request.failed()) {
     const auto upload = uploads.in_flight.find(id.object());
     if (upload == uploads.in_flight.end() || upload->second == 0) continue;
@@ -116,8 +127,10 @@ void handle_upload(State& state, Job& job, ConnectionId connection, const pb::Up
   }
   // A request on an abandoned connection can arrive after the submitter has left. Each connection has at most one such
   // request, so only a second request in a row on one connection shows that the submitter is still there.
-  reply->set_remaining_upload_count(review_uploads(state, job, uploads.polling_connection == connection));
-  uploads.polling_connection = reply->remaining_upload_count() > 0 ? connection : 0;
+  reply->set_remaining_upload_count(
+      review_uploads(state, job, uploads.polling_connection == connection, request.stays_attached()));
+  reply->set_remaining_kept_result_count(job.counts.open_kept_result_count);
+  uploads.polling_connection = reply->remaining_upload_count() > 0 || request.stays_attached() ? connection : 0;
 }
 
 void cancel_push(State& state, Job& job, ObjectIndex object) {
@@ -125,11 +138,15 @@ void cancel_push(State& state, Job& job, ObjectIndex object) {
     delete_replica(state, job, object, find_upload_target(state, job, object));
 }
 
-std::optional<std::string> check_submitter(State& state, const Job& job) {
+std::optional<std::string> check_submitter(State& state, Job& job) {
   const JobUploads& uploads = job.uploads;
   if (job.counts.open_upload_count == 0) state.uploading_jobs.erase(job.get_id());
   const TimeUs last_contact_at = std::max({uploads.last_request_at, uploads.last_progress_at, state.no_loss_before});
   if (state.now < last_contact_at + kUploadTimeoutUs) return std::nullopt;
+  if (count_open_files(job) == 0) {
+    while (!uploads.in_flight.empty()) cancel_push(state, job, uploads.in_flight.begin()->first);
+    return std::nullopt;
+  }
   const std::optional<ObjectIndex> object =
       uploads.in_flight.empty() ? find_unplaced_upload(job) : uploads.in_flight.begin()->first;
   if (!object) return std::nullopt;

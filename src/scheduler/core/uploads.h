@@ -11,9 +11,11 @@ namespace handoff {
 // Lists where to push the next files.
 void handle_upload(State& state, Job& job, ConnectionId connection, const pb::UploadRequest& request,
                    pb::ClientReply* reply);
+// Makes the submitter push `object` again if it is a saved upload that is needed and has lost every replica.
+void reopen_lost_upload(State& state, Job& job, ObjectIndex object);
 // For an object that a connecting worker has reported.
 void cancel_push(State& state, Job& job, ObjectIndex object);
-// Returns the job's error if it needs a submitter that has been silent for too long.
-std::optional<std::string> check_submitter(State& state, const Job& job);
+// Returns the job's error if it needs a submitter that has been silent for too long. Kept results wait without a limit.
+std::optional<std::string> check_submitter(State& state, Job& job);
 
 }  // namespace handoff

@@ -20,6 +20,7 @@ class CoreView {
   const SchedulerOptions& get_options() const { return state_.options; }
   const SchedulerMetrics& get_metrics() const { return state_.metrics; }
   uint64_t get_cluster_id() const { return state_.cluster.cluster_id(); }
+  const LogStore& get_logs() const { return state_.logs; }
   // Positive during the grace period after a restart.
   uint32_t get_awaited_worker_count() const { return state_.awaited_worker_count; }
 

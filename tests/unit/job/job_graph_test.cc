@@ -137,5 +137,22 @@ TEST(JobGraphTest, ResumedGraphTurnsSkippedTasksIntoUploads) {
   EXPECT_TRUE(resumed->is_result(resumed->get_first_output(1)));
 }
 
+TEST(JobGraphTest, ResumedGraphUploadsEachReadOutputSeparately) {
+  const auto graph = get_value(compile_toml(R"(
+    axes.sample = ["S1"]
+    tasks.a = { for = "sample", command = "true", outputs = ["x", "y"], results = ["x", "y"], keep_logs = true }
+    tasks.b = { command = "true", inputs = ["a/x", "a/y"] })"))
+                         .graph;
+  const std::map<ObjectIndex, ObjectContent> contents = {{0, {5, {6, 7}}}, {1, {8, {9, 10}}}};
+  const auto resumed =
+      get_value(JobGraph::parse(get_value(make_resumed_graph(*graph, {true, false}, contents))->serialize()));
+  const std::span<const ObjectIndex> inputs = resumed->get_inputs(1);
+  EXPECT_NE(resumed->get_producer(inputs[0]), resumed->get_producer(inputs[1]));
+  EXPECT_EQ(resumed->get_upload_content(inputs[1]), contents.at(1));
+  EXPECT_EQ(resumed->get_object_name(inputs[1]), "a/S1/y");
+  EXPECT_EQ(resumed->get_kept_result_count(), 4U);
+  EXPECT_EQ(build_spec(*resumed, 1).SerializeAsString(), build_spec(*graph, 1).SerializeAsString());
+}
+
 }  // namespace
 }  // namespace handoff

@@ -162,9 +162,10 @@ TEST_F(JobKeysTest, InputIsOptionalUnlessItIsAlsoRequired) {
 {"name":"t","command":"x","optional_inputs":["p/*"],"inputs":["p/b"]})");
   const auto resumed = get_value(make_resumed_graph(*graph_, {true, false}, {{0, {}}, {1, {}}, {2, {}}}));
   for (const auto& graph : {graph_, resumed}) {
-    EXPECT_TRUE(graph->is_optional_input(1, 0));
-    EXPECT_FALSE(graph->is_optional_input(1, 1));
-    EXPECT_TRUE(graph->is_optional_input(1, 2));
+    EXPECT_EQ(graph->get_inputs(1).size(), 3U);
+    for (const ObjectIndex input : graph->get_inputs(1)) {
+      EXPECT_EQ(graph->is_optional_input(1, input), graph->get_object_name(input) != "p/b");
+    }
   }
   pb::TaskSpec spec;
   google::protobuf::RepeatedField<uint32_t> objects;

@@ -1,0 +1,212 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/file.h"
+#include "cli/cli.pb.h"
+#include "cli/commands.h"
+#include "cli/printer.h"
+#include "client/manifest.h"
+#include "client/reproduction.h"
+#include "client/scheduler_client.h"
+#include "job/local_files.h"
+#include "protocol/task_spec.h"
+
+namespace handoff {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kDownloadDirectoryName[] = ".recomputed";
+constexpr mode_t kScriptMode = 0777;
+constexpr std::string_view kPutScript = R"script(#!/bin/sh
+# Replaces `handoff put`, which needs a worker.
+[ "$1" = put ] && [ $# = 3 ] || { echo "only 'handoff put NAME FILE' works here" >&2; exit 2; }
+target=${0%/*}/../work/out/$2
+if [ "$3" = - ]; then cat > "$target"; elif ! [ "$3" -ef "$target" ]; then cp -RHT -- "$3" "$target"; fi
+)script";
+
+std::string format_run_script(const pb::TaskSpec& spec, const pb::AttemptId& id) {
+  std::set<std::string> output_directories;
+  for (int index = 0; index < count_declared_outputs(spec); ++index) {
+    output_directories.insert((fs::path("out") / spec.output_names(index)).parent_path());
+  }
+  std::string script =
+      "#!/bin/sh\n"
+      "# Runs the task's command in work/. With arguments, such as bash, runs those instead and keeps work/out.\n"
+      "set -e\n"
+      "cd \"$(dirname \"$0\")/work\"\n"
+      "[ $# -gt 0 ] || rm -rf out\n"
+      "mkdir -p out";
+  output_directories.erase("out");
+  for (const std::string& directory : output_directories) script += " " + quote_for_shell(directory);
+  script += "\n";
+  for (const std::string& assignment : spec.environment()) script += "export " + quote_for_shell(assignment) + "\n";
+  for (const auto& [name, value] : list_task_variables(spec, id)) {
+    script += fmt::format("export {}={}\n", name, quote_for_shell(value));
+  }
+  script +=
+      "export HANDOFF_INPUTS=\"$PWD/.handoff/inputs.tsv\" HANDOFF_OUTPUTS=\"$PWD/.handoff/outputs.tsv\"\n"
+      "export HANDOFF_WORKER=reproduce TMPDIR=\"${TMPDIR:-/tmp}\" PATH=\"${PWD%/*}/bin:$PATH\"\n"
+      "[ $# = 0 ] || exec \"$@\"\n";
+  return script + fmt::format("exec {}\n", format_command(spec));
+}
+
+// Keeps the modification time, which tools compare with that of an index file.
+absl::Status copy_input(const fs::path& source, const fs::path& target) {
+  std::error_code error;
+  fs::copy(source, target, fs::copy_options::recursive, error);
+  if (!error) fs::last_write_time(target, fs::last_write_time(source, error), error);
+  return error ? make_errno_status(error.value(), "cannot copy " + source.string()) : absl::OkStatus();
+}
+
+class Reproducer {
+ public:
+  Reproducer(const CommonArguments& common, const JobArguments& job_arguments, const ReproduceArguments& arguments,
+             const CompiledJob& job, TaskIndex task)
+      : common_(common), job_arguments_(job_arguments), arguments_(arguments), job_(job), task_(task) {}
+
+  CommandResult run() {
+    if (arguments_.failed_job != 0) HANDOFF_RETURN_IF_ERROR(fetch_report());
+    HANDOFF_ASSIGN_OR_RETURN(reproduction_, plan_reproduction(job_, task_, job_arguments_.results_directory));
+    if (reproduction_.task_count > 0) {
+      HANDOFF_ASSIGN_OR_RETURN(const int exit_code, recompute_inputs());
+      if (exit_code == kExitInvalid) return exit_code;
+    }
+    HANDOFF_RETURN_IF_ERROR(install_inputs());
+    HANDOFF_RETURN_IF_ERROR(remove_recursively(get_download_directory()));
+    HANDOFF_RETURN_IF_ERROR(write_scripts());
+    pb::ReproducedTask reproduced;
+    reproduced.set_script(fs::absolute(arguments_.directory / "run"));
+    reproduced.set_recomputed_task_count(reproduction_.task_count);
+    HANDOFF_ASSIGN_OR_RETURN(*reproduced.mutable_inputs(), compare_inputs());
+    print_output(common_.print_json ? format_json(reproduced) : reproduced.script() + "\n");
+    return kExitSuccess;
+  }
+
+ private:
+  fs::path get_download_directory() const { return arguments_.directory / kDownloadDirectoryName; }
+  fs::path get_input_path(int index) const { return arguments_.directory / "work/in" / spec_.input_paths(index); }
+
+  absl::Status fetch_report() {
+    HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common_));
+    SchedulerClient client(access);
+    HANDOFF_ASSIGN_OR_RETURN(report_, fetch_failure_report(client, arguments_.failed_job, arguments_.task));
+    return absl::OkStatus();
+  }
+
+  // With `resume`, the same command continues after an interruption.
+  CommandResult recompute_inputs() const {
+    print_notice(
+        fmt::format("running {} tasks to recompute the inputs of {}", reproduction_.task_count, arguments_.task));
+    return run_compiled_job({.access_path = common_.access_path},
+                            {.results_directory = get_download_directory(),
+                             .resume = has_entry(get_download_directory()),
+                             .local_worker_count = job_arguments_.local_worker_count},
+                            reproduction_.job);
+  }
+
+  absl::Status install_inputs() {
+    const JobGraph& graph = *job_.graph;
+    std::map<ObjectIndex, std::string> local_paths = reproduction_.job.upload_paths;
+    const auto get_download_path = [&](ObjectIndex input) {
+      return get_download_directory() / graph.get_object_name(input);
+    };
+    const auto is_absent = [&](ObjectIndex input) {
+      return !local_paths.contains(input) && !has_entry(get_download_path(input));
+    };
+    for (const ObjectIndex input : graph.get_inputs(task_)) {
+      if (!is_absent(input)) continue;
+      const std::string message = fmt::format("input {} could not be recomputed", graph.get_object_name(input));
+      if (!graph.is_optional_input(task_, input)) return absl::FailedPreconditionError(message);
+      print_notice(fmt::format("the optional {} and is left out", message));
+    }
+    google::protobuf::RepeatedField<uint32_t> inputs;
+    graph.build_task_spec(task_, &spec_, &inputs, is_absent);
+    if (report_.has_spec()) spec_.set_memory_bytes(report_.spec().memory_bytes());
+    HANDOFF_RETURN_IF_ERROR(make_directories(arguments_.directory / "work/in"));
+    for (int index = 0; index < inputs.size(); ++index) {
+      const fs::path target = get_input_path(index);
+      HANDOFF_RETURN_IF_ERROR(make_directories(target.parent_path()));
+      if (const auto [source, is_download] = local_paths.try_emplace(inputs[index], target); !is_download) {
+        HANDOFF_RETURN_IF_ERROR(copy_input(source->second, target));
+      } else if (::rename(get_download_path(inputs[index]).c_str(), target.c_str()) != 0) {
+        return make_errno_status(errno, "cannot create " + target.string());
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status write_scripts() const {
+    const fs::path& directory = arguments_.directory;
+    pb::AttemptId id;
+    id.set_job(arguments_.failed_job);
+    id.set_attempt(std::max(report_.attempt(), 1U));
+    HANDOFF_RETURN_IF_ERROR(make_directories(directory / "work/.handoff"));
+    HANDOFF_RETURN_IF_ERROR(
+        write_file(directory / "work/.handoff/inputs.tsv", format_input_list(spec_), kUserFileMode));
+    HANDOFF_RETURN_IF_ERROR(
+        write_file(directory / "work/.handoff/outputs.tsv", format_output_list(spec_), kUserFileMode));
+    HANDOFF_RETURN_IF_ERROR(make_directories(directory / "bin"));
+    HANDOFF_RETURN_IF_ERROR(write_file(directory / "bin/handoff", kPutScript, kScriptMode));
+    return write_file(directory / "run", format_run_script(spec_, id), kScriptMode);
+  }
+
+  // Returns ReproducedTask.inputs.
+  absl::StatusOr<std::string> compare_inputs() const {
+    if (arguments_.failed_job == 0) return "unknown";
+    const std::string attempt = fmt::format("attempt {} in job {}", report_.attempt(), arguments_.failed_job);
+    if (report_.input_digest() == 0) {
+      print_notice(fmt::format("the report of {} is from an earlier release and has no input checksums", attempt));
+      return "unknown";
+    }
+    std::vector<std::string> paths(spec_.input_paths_size());
+    for (int index = 0; index < spec_.input_paths_size(); ++index) paths[index] = get_input_path(index);
+    InputDigest digest;
+    for (const absl::StatusOr<ObjectContent>& content : hash_uploads(paths)) {
+      HANDOFF_RETURN_IF_ERROR(content.status());
+      digest.add_input(content->checksum);
+    }
+    if (digest.get_value() == report_.input_digest()) {
+      print_notice(fmt::format("the inputs are identical to those of {}", attempt));
+      return "identical";
+    }
+    print_notice(fmt::format(
+        "warning: the inputs differ from those of {}: the job has changed, or a task upstream is not deterministic",
+        attempt));
+    return "different";
+  }
+
+  const CommonArguments& common_;
+  const JobArguments& job_arguments_;
+  const ReproduceArguments& arguments_;
+  const CompiledJob& job_;
+  const TaskIndex task_;
+  pb::AttemptReport report_;
+  Reproduction reproduction_;
+  pb::TaskSpec spec_;
+};
+
+}  // namespace
+
+CommandResult run_reproduce_command(const CommonArguments& common, const JobArguments& job_arguments,
+                                    const ReproduceArguments& arguments) {
+  if (has_entry(arguments.directory)) {
+    HANDOFF_ASSIGN_OR_RETURN(std::vector<std::string> names, list_directory(arguments.directory));
+    std::erase(names, kDownloadDirectoryName);
+    if (!names.empty()) {
+      return report_invalid_job(
+          absl::AlreadyExistsError(fmt::format("--directory {} is not empty", arguments.directory.string())));
+    }
+  }
+  const absl::StatusOr<CompiledJob> job = compile_job(job_arguments, /*hash_files=*/true);
+  if (!job.ok()) return report_invalid_job(job.status());
+  const std::optional<TaskIndex> task = job->graph->find_task(arguments.task);
+  if (!task || job->graph->get_settings(*task).is_upload) {
+    return report_invalid_job(
+        absl::NotFoundError(fmt::format("{} has no task named {}", job_arguments.job[0], arguments.task)));
+  }
+  return Reproducer(common, job_arguments, arguments, *job, *task).run();
+}
+
+}  // namespace handoff

@@ -1,0 +1,22 @@
+// Finds out where the inputs of one task can come from once its job has deleted them.
+#pragma once
+
+#include <filesystem>
+
+#include "base/status.h"
+#include "job/job_file.h"
+
+namespace handoff {
+
+struct Reproduction {
+  // Its results are those inputs of the task that are not in its `upload_paths`.
+  CompiledJob job;
+  uint64_t task_count = 0;  // That `job` runs.
+};
+
+// Uses the [files] of `job` and the current results in `results_directory`, which may be an empty path, and recomputes
+// the rest. As with --resume, all outputs of one producer come from one attempt. Writes nothing.
+absl::StatusOr<Reproduction> plan_reproduction(const CompiledJob& job, TaskIndex task,
+                                               const std::filesystem::path& results_directory);
+
+}  // namespace handoff

@@ -1,0 +1,130 @@
+"""`handoff reproduce`."""
+
+import json
+import subprocess
+
+import pytest
+from harness import read_tree, run_handoff
+
+JOB = r"""
+axes.sample = ["S1", "S2"]
+files."ref.fa" = "ref.fa"
+env = { history = "HISTORY", note = "it's $HOME" }
+
+[tasks.align]
+for = ["sample"]
+inputs = ["files/ref.fa"]
+outputs = ["bam"]
+results = ["bam"]
+command = 'echo align $sample >> "$history"; echo $sample $(cat in/files/ref.fa) > out/bam'
+
+[tasks.index]
+for = ["sample"]
+inputs = ["align/bam"]
+outputs = ["db"]
+command = 'echo index $sample >> "$history"; mkdir out/db; rev in/align/bam > out/db/part'
+
+[tasks.call]
+for = ["sample"]
+inputs = ["files/ref.fa", "align/bam", "index/db"]
+outputs = ["nested/vcf"]
+results = ["nested/vcf"]
+cpus = 2
+retries = 0
+command = '''
+echo "$sample $note $HANDOFF_TASK_NAME $HANDOFF_CPUS"
+cat "$HANDOFF_INPUTS" "$HANDOFF_OUTPUTS" in/files/ref.fa in/align/bam in/index/db/part
+echo calls | handoff put nested/vcf -
+[ $sample = S1 ] || exit 7
+'''
+"""
+
+
+@pytest.fixture
+def job(tmp_path):
+    (tmp_path / "ref.fa").write_text("ACGT\n")
+    path = tmp_path / "job.toml"
+    path.write_text(JOB.replace("HISTORY", str(tmp_path / "history")))
+    return path
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return tmp_path / "debug it"
+
+
+def run_script(directory, *arguments):
+    return subprocess.run([directory / "run", *arguments], capture_output=True, text=True)
+
+
+def test_script_repeats_the_failed_attempt_after_the_workers_have_deleted_its_inputs(cluster, job, results, directory):
+    cluster.run("run", job, "--results", results, exit_code=1)
+    cluster.check_cleanup()
+    delivered = read_tree(results)
+    job.with_name("history").unlink()
+    output = cluster.get_json(
+        "reproduce", job, "call/S2", "--directory", directory, "--results", results, "--compare", 1
+    )
+    assert output == {"script": str(directory / "run"), "recomputed_task_count": 1, "inputs": "identical"}
+    assert job.with_name("history").read_text() == "index S2\n"
+    expected_stdout = cluster.get_json("logs", 1, "call/S2")["last_report"]["exit"]["stdout_tail"]
+    assert expected_stdout.endswith("ACGT\nS2 ACGT\nTGCA 2S\n")
+    for _ in range(2):
+        process = run_script(directory)
+        assert (process.returncode, process.stdout, process.stderr) == (7, expected_stdout, "")
+    command = "echo $sample; cat out/nested/vcf; echo edited | tee in/align/bam > in/files/ref.fa"
+    assert run_script(directory, "sh", "-c", command).stdout == "S2\ncalls\n"
+    assert read_tree(results) == delivered and job.with_name("ref.fa").read_text() == "ACGT\n"
+
+
+def test_only_ancestors_run_on_a_temporary_cluster(job, directory):
+    assert (
+        run_handoff("reproduce", job, "call/S1", "--directory", directory, "--local", 1).stdout == f"{directory}/run\n"
+    )
+    assert job.with_name("history").read_text() == "align S1\nindex S1\n"
+    assert run_script(directory).returncode == 0
+    assert sorted(path.name for path in directory.iterdir()) == ["bin", "run", "work"]
+
+
+def test_task_with_local_inputs_needs_no_cluster(job, directory):
+    run_handoff("reproduce", job, "align/S2", "--directory", directory)
+    assert run_script(directory).returncode == 0
+    assert read_tree(directory / "work") == {"in/files/ref.fa": "ACGT\n", "out/bam": "S2 ACGT\n"}
+    assert (directory / "work/in/files/ref.fa").stat().st_mtime_ns == job.with_name("ref.fa").stat().st_mtime_ns
+
+
+def test_inputs_that_differ_from_those_of_the_attempt_are_reported(cluster, directory):
+    producer = {"name": "random", "command": "head -c 16 /dev/urandom > out/x", "outputs": ["x"]}
+    job = cluster.write_job([producer, {"name": "t", "command": "false", "inputs": ["random/x"]}])
+    cluster.run("run", job, exit_code=1)
+    process = cluster.run("reproduce", job, "t", "--directory", directory, "--compare", 1, "--json")
+    assert json.loads(process.stdout)["inputs"] == "different" and "warning: the inputs differ" in process.stderr
+
+
+def test_failed_ancestor_leaves_no_script_and_the_command_can_be_repeated(cluster, directory, tmp_path):
+    producers = [{"name": name, "command": f"cp {tmp_path}/{name} out/x", "outputs": ["x"]} for name in "ab"]
+    job = cluster.write_job([*producers, {"name": "t", "command": "cat in/*/x", "inputs": ["a/x", "b/x"]}])
+    (tmp_path / "a").write_text("a")
+    stderr = cluster.run("reproduce", job, "t", "--directory", directory, exit_code=1).stderr
+    assert "input b/x could not be recomputed" in stderr and not (directory / "run").exists()
+    (tmp_path / "a").rename(tmp_path / "b")
+    cluster.run("reproduce", job, "t", "--directory", directory)
+    assert run_script(directory).stdout == "aa"
+
+
+def test_optional_input_of_a_failed_producer_is_left_out(cluster, directory):
+    task = {"name": "t", "command": 'ls in; cat "$HANDOFF_INPUTS"', "optional_inputs": ["a/x"]}
+    job = cluster.write_job([{"name": "a", "command": "false", "outputs": ["x"]}, task])
+    assert "is left out" in cluster.run("reproduce", job, "t", "--directory", directory).stderr
+    process = run_script(directory)
+    assert (process.returncode, process.stdout) == (0, "")
+
+
+@pytest.mark.parametrize("task", ["call/S3", "files/ref.fa"])
+def test_unknown_task_is_refused(job, directory, task):
+    assert f"no task named {task}" in run_handoff("reproduce", job, task, "--directory", directory, exit_code=2).stderr
+    assert not directory.exists()
+
+
+def test_directory_with_files_is_refused(job):
+    assert "is not empty" in run_handoff("reproduce", job, "align/S1", "--directory", job.parent, exit_code=2).stderr
