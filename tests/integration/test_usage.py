@@ -59,11 +59,12 @@ def test_usage_compares_measurements_with_requests_and_survives_restarts(cluster
         assert cluster.get_json("usage", 1) == usage
 
 
-@pytest.mark.parametrize(("retries", "expected_bytes"), [(0, 50 * MEBIBYTE), (1, 400 * MEBIBYTE)])
-def test_requested_memory_is_that_of_the_measured_attempt(cluster, retries, expected_bytes):
-    code = "import os, time; data = b'x' * (100 << 20); time.sleep(999 * (os.environ['HANDOFF_ATTEMPT'] == '1'))"
-    task = {"name": "t", "command": [sys.executable, "-c", code], "memory": ["50MiB", "400MiB"], "retries": retries}
-    cluster.run("run", cluster.write_job([task]), exit_code=1 - retries)
+@pytest.mark.parametrize(("large_attempt", "expected_bytes"), [(1, 400 * MEBIBYTE), (2, 50 * MEBIBYTE)])
+def test_requested_memory_is_that_of_the_measured_attempt(cluster, large_attempt, expected_bytes):
+    code = "import time; data = b'x' * (100 << 20); time.sleep(999)"
+    command = f'test $HANDOFF_ATTEMPT = {large_attempt}; {sys.executable} -c "{code}"'
+    task = {"name": "t", "command": command, "memory": ["50MiB", "400MiB"], "retries": 1}
+    cluster.run("run", cluster.write_job([task]), exit_code=1)
     assert cluster.get_json("usage", 1)["tasks"][0]["requested"]["memory_bytes"] == expected_bytes
 
 
