@@ -122,6 +122,12 @@ outputs = ["o"]
 results = ["o"]
 command = "env | grep -E '^(HANDOFF_TASK_|LEVEL|sample|reads|note|family)' | sort > out/o"
 
+[tasks.cohort]
+optional_inputs = ["family/o"]
+outputs = ["o"]
+results = ["o"]
+command = 'cut -f 1 "$HANDOFF_INPUTS" | xargs cat > out/o'
+
 [tasks.family]
 for = ["family"]
 inputs = ["align/o"]
