@@ -9,7 +9,7 @@ def test_cancel_amid_put_and_download_leaves_no_file(cluster, workload, gate):
     cluster.add_worker("source")
     cluster.add_worker("destination", shape=1)
     cluster.add_worker("writer", shape=2)
-    cluster.data_links["source"].to_client.hold_at_bytes = 4 * MEGABYTE
+    cluster.data_links["source"].to_client.hold_at_bytes = 12 * MEGABYTE  # More than a download buffers.
     outputs = workload.add_task("producer", outputs={"x": 20 * MEGABYTE}, **pin_task(0))
     workload.add_task("consumer", outputs, **pin_task(1))
     command = f"(head -c {4 * MEGABYTE} /dev/zero; touch {gate}.put; {make_wait_command(gate)}) | handoff put x -"

@@ -102,6 +102,8 @@ def test_spare_copies_of_a_file_stay_while_its_first_holders_are_disconnected(cl
         cluster.add_worker(f"survivor-{shape}", shape=shape)
         cluster.wait_for_start(f"reader-{shape}")
     for name in ("first", "second"):
+        cluster.control_links[name].is_refusing = True  # A report of its exit would make the worker lost at once.
+        cluster.control_links[name].cut_connections()
         cluster.kill_worker(name)
     cluster.wait_for_workers(["first", "second"], "disconnected")
     gate.touch()
