@@ -31,6 +31,7 @@ void CacheLimiter::unpin_replica(const ObjectId& id) {
 void CacheLimiter::forget_replica(const ObjectId& id) {
   remove_entry(id);
   pin_counts_.erase(id);
+  read_costs_.erase(id);
   if (cached_bytes_ > 0 || !pin_counts_.empty()) return;
   // The host takes the free pages back, so the next job starts as the first one did.
   limit_bytes_ = initial_limit_bytes_;
@@ -47,10 +48,13 @@ std::vector<ObjectId> CacheLimiter::take_evictions() {
       limit_bytes_ = cached_bytes_ + cached_bytes_ / 4;
       break;
     }
-    // As in ski rental, the limit grows by the memory that costs as much as the reads so far. A long job therefore
-    // ends up with the whole page cache.
     cost_ratio_ = cost_ratio;
-    limit_bytes_ += static_cast<uint64_t>(cost_ratio * static_cast<double>(size_bytes));
+    // As in ski rental, a replica gets memory once its reads have cost as much.
+    if ((read_costs_[id] += cost_ratio) > 1) {
+      limit_bytes_ += size_bytes;
+      record_use(id, size_bytes, true);
+      continue;
+    }
     remove_entry(id);
     ids.push_back(id);
   }

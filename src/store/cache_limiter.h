@@ -49,6 +49,7 @@ class CacheLimiter {
   EvictionOrder eviction_order_;  // Unpinned replicas with their sizes.
   absl::flat_hash_map<ObjectId, EvictionOrder::iterator> positions_;
   absl::flat_hash_map<ObjectId, uint32_t> pin_counts_;
+  absl::flat_hash_map<ObjectId, double> read_costs_;  // Of its evictions, in units of the cost of its memory.
   uint64_t cached_bytes_ = 0;
   uint64_t limit_bytes_ = initial_limit_bytes_;
   std::optional<double> cost_ratio_;  // Set once a probe has shown that evictions pay off.

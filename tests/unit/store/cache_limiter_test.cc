@@ -63,10 +63,13 @@ TEST_F(CacheLimiterTest, EvictsNothingAndRarelyProbesIfMemoryIsCheap) {
   EXPECT_LT(probe_count_, 40);
 }
 
-TEST_F(CacheLimiterTest, LimitGrowsWithEvictionsUntilEveryReplicaIsDeleted) {
+TEST_F(CacheLimiterTest, LimitGrowsWithRepeatedEvictionsUntilEveryReplicaIsDeleted) {
   cost_ratio_ = 0.25;
-  // Every four evictions make room for one more replica.
-  EXPECT_EQ(count_evictions(0, 103), 80);
+  // Each replica is evicted four times, and then gets memory.
+  EXPECT_EQ(count_evictions(0, 103), 100);
+  for (int round = 1; round < 4; ++round) EXPECT_EQ(count_evictions(0, 103), 103);
+  for (int round = 0; round < 4; ++round) count_evictions(0, 103);
+  EXPECT_EQ(count_evictions(0, 103), 0);
   for (ObjectIndex object = 0; object < 103; ++object) limiter_.forget_replica(make_id(object));
   EXPECT_EQ(count_evictions(200, 204), 1);
   EXPECT_EQ(probe_count_, 2);
