@@ -6,7 +6,6 @@
 #include <memory>
 #include <optional>
 
-#include "runtime/cpu_meter.h"
 #include "runtime/event_loop.h"
 #include "runtime/put_socket.h"
 #include "runtime/replica_host.h"
@@ -71,7 +70,6 @@ class AttemptHost {
   ResourceUnits resource_units_;
   TaskRunner runner_;
   PutServer put_server_;
-  CpuMeter cpu_meter_;
   UsageMonitor monitor_;
 };
 

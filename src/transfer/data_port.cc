@@ -3,6 +3,7 @@
 #include <signal.h>
 
 #include <asio/executor_work_guard.hpp>
+#include <sstream>
 #include <thread>
 
 #include "net/listener.h"
@@ -14,6 +15,16 @@ namespace {
 
 // A stream has at most one disk call in progress, so this many streams can wait for the disk without delaying others.
 constexpr size_t kSpareDiskThreadCount = 12;
+
+// Returns how long this thread has run or waited for a CPU since its previous call.
+uint64_t take_runnable_us() {
+  thread_local uint64_t total_us = 0;
+  uint64_t running_ns = 0;
+  uint64_t waiting_ns = 0;
+  std::istringstream(read_file("/proc/thread-self/schedstat").value_or("")) >> running_ns >> waiting_ns;
+  const uint64_t previous_us = std::exchange(total_us, std::max(total_us, (running_ns + waiting_ns) / 1000));
+  return total_us - previous_us;
+}
 
 class ThreadedDataPort final : public DataPort {
  public:
@@ -53,7 +64,8 @@ class ThreadedDataPort final : public DataPort {
       state_.connection_sets.push_back({io_context, std::make_unique<PeerPool>(io_context, tls, options)});
     }
     for (size_t index = 0; asio::io_context & io_context : state_.network_contexts) {
-      timers_.emplace_back(io_context, interval_us, [&sessions = sessions_[index++], interval_us] {
+      timers_.emplace_back(io_context, interval_us, [this, &sessions = sessions_[index++], interval_us] {
+        runnable_us_ += take_runnable_us();
         for (const auto& [key, session] : sessions) session->check_streams(interval_us);
       });
     }
@@ -66,11 +78,7 @@ class ThreadedDataPort final : public DataPort {
 
   const Address& get_address() const override { return listener_->get_address(); }
 
-  TransferCounters get_counters() const override {
-    TransferCounters counters{state_.bytes_sent, state_.bytes_received};
-    for (const clockid_t clock : cpu_clocks_) counters.cpu_us += read_clock_us(clock);
-    return counters;
-  }
+  TransferCounters get_counters() const override { return {state_.bytes_sent, state_.bytes_received, runnable_us_}; }
 
   void set_serving_deadline(TimeUs deadline_us) override {
     if (state_.serving_deadline_us.exchange(deadline_us) > get_time_us()) return;
@@ -129,7 +137,6 @@ class ThreadedDataPort final : public DataPort {
       const auto work_guard = asio::make_work_guard(io_context);
       io_context.run();
     });
-    pthread_getcpuclockid(threads_.back().native_handle(), &cpu_clocks_.emplace_back());
   }
 
   // Consecutive connections go to different threads, so those that one peer opens together run in parallel.
@@ -155,7 +162,7 @@ class ThreadedDataPort final : public DataPort {
   size_t accepted_count_ = 0;
   std::vector<std::map<PortSession*, std::shared_ptr<PortSession>>> sessions_;  // By network thread.
   std::vector<std::jthread> threads_;
-  std::vector<clockid_t> cpu_clocks_;
+  std::atomic<uint64_t> runnable_us_ = 0;
 };
 
 }  // namespace

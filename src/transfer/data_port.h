@@ -58,7 +58,9 @@ struct DataPortCallbacks {
 struct TransferCounters {
   uint64_t bytes_sent = 0;
   uint64_t bytes_received = 0;
-  TimeUs cpu_us = 0;  // Of the port's threads.
+  // Of the network threads, including their waits for a CPU. Those cover the work that the kernel or a tunnel does for
+  // the transfers, and make the figure comparable with the run times of tasks.
+  uint64_t cpu_us = 0;
 };
 
 // Runs on its own threads, which the destructor joins. Network threads own the connections and never wait for the disk;

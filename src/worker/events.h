@@ -145,7 +145,6 @@ struct StatisticsUpdated {
   uint64_t bytes_sent = 0;
   uint64_t bytes_received = 0;
   uint64_t file_system_free_bytes = UINT64_MAX;
-  bool are_cpus_saturated = false;
   uint64_t transfer_cpu_us = 0;
 };
 

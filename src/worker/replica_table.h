@@ -59,7 +59,7 @@ class ReplicaTable {
   void list_inventory(pb::Hello* hello) const;
   uint64_t compute_digest() const;
   bool is_empty() const { return replicas_.empty(); }
-  bool is_downloading() const { return !downloading_ids_.empty(); }
+
   bool has_pending_deletes() const { return !deletions_.empty(); }
   bool has_files(JobId job) const;
 

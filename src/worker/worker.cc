@@ -30,7 +30,6 @@ Worker::Worker(Config config, const DirectoryState& directory, TimeUs now_us)
 void Worker::advance_time(TimeUs now_us) {
   const TimeUs previous_us = std::exchange(context_.now_us, now_us);
   context_.leased_time_us += std::max<TimeUs>(0, std::min(now_us, applied_lease_.deadline_us) - previous_us);
-  if (replicas_.is_downloading()) receive_busy_us_ += now_us - previous_us;
   if (!attempts_.is_empty()) last_busy_us_ = now_us;
   if (session_state_ == SessionState::kDisconnected || now_us < session_deadline_us_) return;
   context_.effects.emplace_back(Disconnect{});
