@@ -48,6 +48,7 @@ class EmulatedWorker {
   void apply_effect(const worker::CollectOutputs& effect);
   void apply_effect(const worker::RemoveSandbox& effect);
   void apply_effect(const worker::StartDownload& effect);
+  void apply_effect(const worker::OfferSources&) {}
   void apply_effect(const worker::SyncReplica& effect);
   void apply_effect(const worker::DeleteReplicas& effect);
   void apply_effect(const worker::RemoveJobDirectory& effect);

@@ -42,6 +42,7 @@ class ReplicaHost {
   bool report_if_corrupt(const ObjectId& id, std::optional<uint64_t> token = std::nullopt);
 
   void apply_effect(const StartDownload& effect);
+  void apply_effect(const OfferSources& effect) { data_port_->offer_sources(effect.id, effect.addresses); }
   void apply_effect(const SyncReplica& effect);
   void apply_effect(const VerifyReplica& effect);
   void apply_effect(const DeleteReplicas& effect);

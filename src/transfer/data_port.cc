@@ -104,6 +104,11 @@ class ThreadedDataPort final : public DataPort {
     downloads_.start_download(std::move(download));
   }
 
+  void offer_sources(const ObjectId& id, const std::vector<std::string>& addresses) override {
+    const std::lock_guard lock(state_.mutex);
+    downloads_.offer_sources(id, addresses);
+  }
+
   void remove_replicas(std::vector<ObjectId> ids, std::function<void()> on_removed) override {
     // The thread that releases the last reference runs the callback.
     const std::shared_ptr<void> token(nullptr, [on_removed = std::move(on_removed)](void*) {

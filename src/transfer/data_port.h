@@ -89,6 +89,10 @@ class DataPort {
   // No effect if the replica is complete.
   virtual void start_download(Download download) = 0;
 
+  // Lets a download from a peer also take ranges from these addresses, for a few progress intervals. Their failures are
+  // not reported: the download's own source replaces what they did not deliver, or what failed the checksum.
+  virtual void offer_sources(const ObjectId& id, const std::vector<std::string>& addresses) = 0;
+
   // Stops the transfers of these replicas, complete or partial, without a callback, and forgets them. Unknown ids are
   // ignored. `on_removed` runs on any thread once the port has closed their files and will not create them:
   // unlink a partial replica only after it.

@@ -54,6 +54,15 @@ void DownloadManager::start_download(Download request) {
   if (!partial.request.source_address.empty()) request_bytes(partial);
 }
 
+void DownloadManager::offer_sources(const ObjectId& id, const std::vector<std::string>& addresses) {
+  const auto position = partials_.find(id);
+  if (position == partials_.end() || !position->second.fetcher || position->second.refuses_offers) return;
+  PartialReplica& partial = position->second;
+  partial.has_accepted_offer = true;
+  partial.fetcher->add_sources(addresses);
+  partial.fetcher->request_ranges(port_.replicas.find_replica(id)->readable_bytes);
+}
+
 void DownloadManager::attach_stream(PartialReplica& partial) {
   const ObjectId id = partial.request.id;
   const auto post_block = [this, id, disk = partial.disk, strand = disk_queues_.at(id).strand](DiskBlock block) {
@@ -194,7 +203,13 @@ void DownloadManager::report_outcome(PartialReplica& partial, const absl::Status
   replica.readable_bytes = partial.next_offset;
   replica.corruption_count += absl::IsDataLoss(status);
   log_info("download of {} failed: {}", describe_object(id), get_message(status));
-  port_.callbacks.on_download_failed(make_failure(request, status));
+  if (absl::IsDataLoss(status) && std::exchange(partial.has_accepted_offer, false)) {
+    // The report would blame the source for bytes that may have come from another peer.
+    partial.refuses_offers = true;
+    start_download(request);
+  } else {
+    port_.callbacks.on_download_failed(make_failure(request, status));
+  }
   if (partial.deferred_request) start_download(*std::exchange(partial.deferred_request, std::nullopt));
 }
 
@@ -206,6 +221,7 @@ void DownloadManager::report_progress() {
     // A partial block is unaligned, which is worth it only if no block has filled for a whole interval.
     const bool has_stalled = std::exchange(partial.reported_bytes, replica.readable_bytes) == replica.readable_bytes;
     if (has_stalled && partial.stream) partial.stream->assembler->flush_block();
+    if (has_stalled && partial.fetcher) partial.fetcher->abandon_stalled_source();
     if (port_.callbacks.on_download_progress) {
       port_.callbacks.on_download_progress(id, partial.request.fetch_id, replica.readable_bytes);
     }

@@ -24,6 +24,7 @@ class DownloadManager {
   explicit DownloadManager(PortState& port) : port_(port) {}
 
   void start_download(Download request);
+  void offer_sources(const ObjectId& id, const std::vector<std::string>& addresses);
   // Forgets a download, running or failed, without a callback. `token` is released once the file is closed.
   void remove_download(const ObjectId& id, std::shared_ptr<void> token = nullptr);
   // Call once per progress interval.
@@ -54,6 +55,8 @@ class DownloadManager {
     uint64_t next_offset = 0;               // Where the next stream starts.
     uint64_t reported_bytes = 0;
     TimeUs started_at_us = 0;
+    bool has_accepted_offer = false;
+    bool refuses_offers = false;
     bool is_ending = false;                    // `stream` has ended, and the disk thread has not reported yet.
     std::optional<Download> deferred_request;  // Arrived while is_ending.
   };

@@ -41,6 +41,7 @@ class ReplicaStream final : public PortStream {
         replica_id_{request.job(), request.object()},
         content_(from_proto(request.content())),
         end_offset_(request.has_end_offset() ? request.end_offset() : content_.size_bytes),
+        never_waits_(request.never_waits()),
         sender_(make_sender(request.offset())) {}
 
   StreamStep advance(size_t max_bytes) override {
@@ -77,7 +78,7 @@ class ReplicaStream final : public PortStream {
  private:
   // Returns nullopt if the replica is complete or has further bytes. Requires the port's mutex.
   std::optional<StreamStep> check_replica() {
-    const TimeUs wait_us = port_.options.replica_wait_us;
+    const TimeUs wait_us = never_waits_ ? 0 : port_.options.replica_wait_us;
     if (sender_.get_offset() > end_offset_ || end_offset_ > content_.size_bytes) {
       return StreamStep{.end = make_not_found_error()};
     }
@@ -93,6 +94,7 @@ class ReplicaStream final : public PortStream {
       return StreamStep{.end =
                             absl::DataLossError("the relay received corrupt bytes of " + describe_object(replica_id_))};
     }
+    if (never_waits_ && replica->readable_bytes < end_offset_) return StreamStep{.end = make_not_found_error()};
     const bool can_send = replica->is_complete || replica->readable_bytes > sender_.get_offset();
     if (!can_send && !replica->is_available()) return wait_or_fail(wait_us, make_not_found_error());
     blocked_since_us_.reset();
@@ -131,6 +133,7 @@ class ReplicaStream final : public PortStream {
   ObjectId replica_id_;
   const ObjectContent content_;
   const uint64_t end_offset_;
+  const bool never_waits_;
   FileSender sender_;
   std::optional<uint32_t> corruption_count_;  // The replica's, from when it was selected.
 };

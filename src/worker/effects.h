@@ -100,6 +100,12 @@ struct StartDownload {
   bool is_cache = false;  // Without a SyncReplica, the host does not list the replica after a restart.
 };
 
+// Lets a running download take bytes from further holders for a short time. The host may ignore it. No answer.
+struct OfferSources {
+  ObjectId id;
+  std::vector<std::string> addresses;
+};
+
 // Makes a verified download durable. One that was stored as a cache copy is also verified again, from the disk.
 // Answer: ReplicaSynced.
 struct SyncReplica {
@@ -138,8 +144,9 @@ struct Exit {
   std::string message;
 };
 
-using Effect = std::variant<Connect, Disconnect, SendFrame, SaveIdentity, SetLease, PrepareAttempt, StartAttempt,
-                            KillAttempt, GrantDisk, AcknowledgePut, CollectOutputs, RemoveSandbox, StartDownload,
-                            SyncReplica, VerifyReplica, DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit>;
+using Effect =
+    std::variant<Connect, Disconnect, SendFrame, SaveIdentity, SetLease, PrepareAttempt, StartAttempt, KillAttempt,
+                 GrantDisk, AcknowledgePut, CollectOutputs, RemoveSandbox, StartDownload, SyncReplica, VerifyReplica,
+                 DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit, OfferSources>;
 
 }  // namespace handoff::worker

@@ -142,6 +142,12 @@ void Worker::handle_message(pb::SchedulerMessage& message) {
       return drop_job(message.drop_job().job());
     case pb::SchedulerMessage::kVerifyReplica:
       return replicas_.verify_replica(from_proto(message.verify_replica().id()));
+    case pb::SchedulerMessage::kOfferSources: {
+      const pb::OfferSources& offer = message.offer_sources();
+      context_.effects.emplace_back(
+          OfferSources{from_proto(offer.id()), {offer.addresses().begin(), offer.addresses().end()}});
+      return;
+    }
     case pb::SchedulerMessage::kSyncReplica:
       return replicas_.handle_sync_request(from_proto(message.sync_replica().id()));
     case pb::SchedulerMessage::kCheckDigest:

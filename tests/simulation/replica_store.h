@@ -22,6 +22,7 @@ class ReplicaStore {
   explicit ReplicaStore(WorkerHost& host);
 
   void run_effect(const worker::StartDownload& effect);
+  void run_effect(const worker::OfferSources&) {}  // A simulated download has one source.
   void run_effect(const worker::SyncReplica& effect);
   void run_effect(const worker::VerifyReplica& effect);
   void run_effect(const worker::DeleteReplicas& effect);

@@ -45,6 +45,36 @@ void start_relay(State& state, Job& job, ObjectIndex object) {
   if (source != nullptr) start_download(state, job, object, *relay, source->index, !job.can_remake(object));
 }
 
+// A download that lags far behind its source is limited by the path between the two. Other holders can share the load.
+void offer_sources(State& state, WorkerEntry& worker, const pb::ObjectId& id, const Download& download) {
+  constexpr uint64_t kMinLeadBytes = 32 << 20;
+  constexpr size_t kMaxHolderCount = 8;
+  const Key key = get_key(id);
+  const Job& job = state.get_job(key);
+  const auto is_ahead = [&](const WorkerEntry& holder) {
+    const Download* other = holder.find_download(key);
+    return (other == nullptr ? job.get_size(id.object()) : other->received_bytes) >=
+           download.received_bytes + kMinLeadBytes;
+  };
+  if (!is_ahead(state.get_worker(download.source))) return;
+  const auto& holders = job.objects[id.object()].holders;
+  pb::OfferSources offer;
+  for (size_t step = 0; step < std::min(holders.size(), kMaxHolderCount); ++step) {
+    const WorkerEntry& holder =
+        state.get_worker(holders[(download.fetch_id * kMaxHolderCount + step) % holders.size()]);
+    // All that is relayed has to leave a complete replica first, so its link is left to those transfers.
+    const bool feeds_relays =
+        holder.has_present_replica(key) && holder.replicas.at(key).upload_count > 0 && download.depth > 0;
+    if (holder.index != download.source && !feeds_relays && is_ahead(holder) && state.is_source(holder) &&
+        !holder.is_silent && !worker.health.failed_sources.contains(holder.index)) {
+      offer.add_addresses(holder.data_address);
+    }
+  }
+  if (offer.addresses().empty()) return;
+  *offer.mutable_id() = id;
+  *state.outbox.add_message(worker)->mutable_offer_sources() = std::move(offer);
+}
+
 }  // namespace
 
 void handle_fetch_progress(State& state, WorkerEntry& worker, const pb::FetchProgress& message) {
@@ -53,8 +83,10 @@ void handle_fetch_progress(State& state, WorkerEntry& worker, const pb::FetchPro
   const Key key = get_key(message.id());
   const bool has_advanced =
       std::exchange(download->received_bytes, message.received_bytes()) < message.received_bytes();
-  if (download->source != kClientSource)
+  if (download->source != kClientSource) {
+    offer_sources(state, worker, message.id(), *download);
     return notify_transfer(state, Change::kDownloadAdvanced, key, worker, *download);
+  }
   if (has_advanced) state.get_job(key).uploads.last_progress_at = state.now;
 }
 

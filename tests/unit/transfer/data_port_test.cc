@@ -123,6 +123,34 @@ TEST(DataPortTest, ResumesAtOffsetWhenSourceChangesOrDies) {
   }
 }
 
+TEST(DataPortTest, OfferedSourceSharesTheLoadAndCannotFailTheDownload) {
+  enum class Offer { kIntact, kMissing, kCorrupt, kSilent };
+  const TestObject object(1, 13'000'000);
+  const FileDescriptor silent = get_value(open_listening_socket({asio::ip::address_v4::loopback(), 0}));
+  for (const Offer offer : {Offer::kIntact, Offer::kMissing, Offer::kCorrupt, Offer::kSilent}) {
+    SCOPED_TRACE(fmt::format("offer={}", static_cast<int>(offer)));
+    // The interval decides when an offer expires and when a source counts as stalled.
+    DataPortOptions options = TestPort::make_options();
+    options.progress_interval_us = offer == Offer::kSilent ? 200 * kMillisecond : 2 * kTestTimeoutUs;
+    options.silence_timeout_us = options.replica_wait_us = 2 * kTestTimeoutUs;
+    options.network_thread_count = 1;
+    TestPort source, other(options), target(options);
+    source.add_object(object);
+    if (offer != Offer::kMissing) other.add_object(object);
+    if (offer == Offer::kCorrupt) {
+      ASSERT_OK(write_file(other.get_path(object), std::string(object.bytes.size(), 'x')));
+    }
+    source->set_serving_deadline(0);
+    target.download_object(object, source.get_address());
+    target->offer_sources(
+        object.id, {offer == Offer::kSilent ? format_address(get_socket_address(silent.get())) : other.get_address()});
+    source->set_serving_deadline(INT64_MAX);
+    EXPECT_EQ(target.take_event(), "finished 1");
+    EXPECT_TRUE(target.has_file(object));
+    EXPECT_EQ(other->get_counters().bytes_sent > 0, offer == Offer::kIntact || offer == Offer::kCorrupt);
+  }
+}
+
 TEST(DataPortTest, CorruptionRestartsRelayAndChildAtOffsetZero) {
   const TestObject object(1, 200'000);
   TestPort holder, relay, child;
