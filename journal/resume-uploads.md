@@ -23,6 +23,19 @@ It is not:
 `[files]` keep their two copies, because `submit` promises that the user may leave, or delete them, once it has returned.
 A resume always has a collector, and that collector's directory is the source.
 
+## Cost
+
+One sample added to 1,000, each with 48 kept outputs of 2 KB, so 48,000 uploads. Each figure is one run on a 32-core
+machine at a load of about 40, so it shows only that an upload task per output costs no more than before.
+
+| Program | Workers | Job time | Copied between workers |
+|---|---|---|---|
+| 0.2.0 | `--local 4` | 19.5 s | 113 MiB |
+| This design | `--local 4` | 15.7 s | 4.6 MiB |
+| This design | Two with 2 CPUs and 20 MB, for 96 MB of uploads | 35.4 s | 1.1 MiB |
+
+The simulator's random scenarios also run with kept results instead of `[files]`; seeds 60 to 4,859 passed.
+
 ## Lost `[files]`
 
 An attached client asks once per second, and its request reopens the uploads that are lost. That alone was not enough when
