@@ -45,21 +45,42 @@ void assign_groups(const TaskGroups& groups, JobPlan* plan) {
   for (uint32_t rank : group_ranks.values) plan->grouped_tasks.push_back(plan->task_order[rank]);
 }
 
+void set_order(std::vector<TaskIndex> order, const TaskGroups& groups, JobPlan* plan) {
+  plan->task_ranks.resize(order.size());
+  for (uint32_t rank = 0; rank < order.size(); ++rank) plan->task_ranks[order[rank]] = rank;
+  plan->task_order = std::move(order);
+  plan->task_groups.clear();
+  plan->grouped_tasks.clear();
+  assign_groups(groups, plan);
+}
+
 }  // namespace
 
 JobPlan build_job_plan(const JobGraph& graph) {
   DependencyGraph dependencies = build_dependency_graph(graph);
   TaskGroups groups = find_task_groups(graph, dependencies);
   JobPlan plan;
-  plan.task_order =
-      order_kept_results(graph, choose_serial_order(graph, dependencies.depths, order_tasks(dependencies, groups)));
-  plan.task_ranks.resize(plan.task_order.size());
-  for (uint32_t rank = 0; rank < plan.task_order.size(); ++rank) plan.task_ranks[plan.task_order[rank]] = rank;
-  assign_groups(groups, &plan);
+  set_order(order_kept_results(graph, choose_serial_order(graph, dependencies, order_tasks(dependencies, groups))),
+            groups, &plan);
   assign_classes(graph, dependencies, &plan);
   plan.is_hot_object = std::move(groups.is_hot_object);
   plan.task_consumers = std::move(dependencies.consumers);
   plan.task_depths = std::move(dependencies.depths);
+  return plan;
+}
+
+std::optional<JobPlan> revise_job_plan(const JobGraph& graph, JobPlan plan, std::span<const double> class_bytes) {
+  const DependencyGraph dependencies = build_dependency_graph(graph);
+  const TaskGroups groups = find_task_groups(graph, dependencies);
+  std::vector<double> task_bytes(graph.get_task_count());
+  for (const TaskIndex task : plan.task_order) {
+    const double bytes = class_bytes[plan.task_classes[task]];
+    task_bytes[task] = bytes > 0 ? bytes : static_cast<double>(graph.get_settings(task).disk_hint_bytes);
+  }
+  std::vector<TaskIndex> order =
+      revise_serial_order(graph, dependencies, task_bytes, plan.task_order, order_tasks(dependencies, groups));
+  if (order == plan.task_order) return std::nullopt;
+  set_order(order_kept_results(graph, std::move(order)), groups, &plan);
   return plan;
 }
 

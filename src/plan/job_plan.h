@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -42,5 +43,8 @@ struct JobPlan {
 
 // Deterministic, and near linear in the size of `graph`.
 JobPlan build_job_plan(const JobGraph& graph);
+// Returns `plan` with another order and the same classes, if that needs clearly less disk space. `class_bytes` has the
+// mean sum of a task's outputs, or 0 if that is unknown.
+std::optional<JobPlan> revise_job_plan(const JobGraph& graph, JobPlan plan, std::span<const double> class_bytes);
 
 }  // namespace handoff

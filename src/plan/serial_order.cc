@@ -30,6 +30,26 @@ std::vector<TaskIndex> order_depth_first(const JobGraph& graph) {
   return order;
 }
 
+// Follows `base_order`, but runs each task as soon as its last producer has run. Where every sample is read once per
+// region, this goes sample by sample, and the other orders go region by region.
+std::vector<TaskIndex> order_consumers_first(const DependencyGraph& dependencies,
+                                             const std::vector<TaskIndex>& base_order) {
+  std::vector<TaskIndex> order;
+  std::vector<uint32_t> finished_counts(base_order.size());  // Of each task's producers.
+  std::vector<TaskIndex> stack;
+  for (const TaskIndex root : base_order) {
+    if (dependencies.producers[root].empty()) stack.push_back(root);
+    while (!stack.empty()) {
+      order.push_back(stack.back());
+      stack.pop_back();
+      for (const TaskIndex consumer : dependencies.consumers[order.back()] | std::views::reverse) {
+        if (++finished_counts[consumer] == dependencies.producers[consumer].size()) stack.push_back(consumer);
+      }
+    }
+  }
+  return order;
+}
+
 // Returns, by object, the rank of the last task that writes or reads it.
 std::vector<uint32_t> find_release_ranks(const JobGraph& graph, const std::vector<TaskIndex>& order) {
   std::vector<uint32_t> release_ranks(graph.get_object_count());
@@ -43,8 +63,8 @@ std::vector<uint32_t> find_release_ranks(const JobGraph& graph, const std::vecto
 // A hint does not say how a task's bytes are divided among its outputs.
 enum class Division : uint8_t { kAllInFirstReleased, kEven, kAllInLastReleased };
 
-// A task without a hint counts as one byte.
-double compute_peak_bytes(const JobGraph& graph, const std::vector<TaskIndex>& order, Division division) {
+double compute_peak_bytes(const JobGraph& graph, std::span<const double> task_bytes,
+                          const std::vector<TaskIndex>& order, Division division) {
   const std::vector<uint32_t> release_ranks = find_release_ranks(graph, order);
   std::vector<double> released_bytes(order.size());
   double stored_bytes = 0;
@@ -53,7 +73,7 @@ double compute_peak_bytes(const JobGraph& graph, const std::vector<TaskIndex>& o
     const TaskIndex task = order[rank];
     const auto ranks = std::span(release_ranks).subspan(graph.get_first_output(task), graph.get_output_count(task));
     if (ranks.empty()) continue;
-    const auto bytes = static_cast<double>(std::max<uint64_t>(graph.get_settings(task).disk_hint_bytes, 1));
+    const double bytes = std::max(task_bytes[task], 1.0);
     peak_bytes = std::max(peak_bytes, stored_bytes += bytes);
     if (division == Division::kEven) {
       for (const uint32_t release_rank : ranks)
@@ -66,11 +86,12 @@ double compute_peak_bytes(const JobGraph& graph, const std::vector<TaskIndex>& o
   return peak_bytes;
 }
 
-bool is_smaller_by_hints(const JobGraph& graph, const std::vector<TaskIndex>& order,
+bool is_smaller_by_hints(const JobGraph& graph, std::span<const double> task_bytes, const std::vector<TaskIndex>& order,
                          const std::vector<TaskIndex>& other_order) {
-  const double limit_bytes = std::max(compute_peak_bytes(graph, other_order, Division::kAllInFirstReleased),
-                                      compute_peak_bytes(graph, other_order, Division::kEven) / kMaxPeakRatio);
-  return compute_peak_bytes(graph, order, Division::kAllInLastReleased) <= limit_bytes;
+  const double limit_bytes =
+      std::max(compute_peak_bytes(graph, task_bytes, other_order, Division::kAllInFirstReleased),
+               compute_peak_bytes(graph, task_bytes, other_order, Division::kEven) / kMaxPeakRatio);
+  return compute_peak_bytes(graph, task_bytes, order, Division::kAllInLastReleased) <= limit_bytes;
 }
 
 // Returns, by depth, the most tasks of that depth whose outputs are stored at once.
@@ -101,17 +122,42 @@ bool is_smaller_by_depths(const JobGraph& graph, std::span<const uint32_t> depth
   return std::ranges::max(ratios) <= std::max(kMaxPeakRatio, 1 / std::ranges::min(ratios) / kMaxPeakRatio);
 }
 
+// Returns the first of `orders`, unless a later one is expected to need clearly less space.
+std::vector<TaskIndex> select_smallest_order(const JobGraph& graph, std::span<const double> task_bytes,
+                                             std::vector<std::vector<TaskIndex>> orders) {
+  std::vector<double> peaks;
+  for (const std::vector<TaskIndex>& order : orders) {
+    peaks.push_back(compute_peak_bytes(graph, task_bytes, order, Division::kEven) *
+                    (peaks.empty() ? 1 : kMaxPeakRatio));
+  }
+  return std::move(orders[std::ranges::min_element(peaks) - peaks.begin()]);
+}
+
 }  // namespace
 
-std::vector<TaskIndex> choose_serial_order(const JobGraph& graph, std::span<const uint32_t> depths,
+std::vector<TaskIndex> choose_serial_order(const JobGraph& graph, const DependencyGraph& dependencies,
                                            std::vector<TaskIndex> preferred_order) {
   std::vector<TaskIndex> depth_first_order = order_depth_first(graph);
-  if (depth_first_order == preferred_order) return preferred_order;
-  const auto has_hint = [&](TaskIndex task) { return graph.get_settings(task).disk_hint_bytes > 0; };
-  const bool is_preferred = std::ranges::any_of(preferred_order, has_hint)
-                                ? is_smaller_by_hints(graph, preferred_order, depth_first_order)
-                                : is_smaller_by_depths(graph, depths, preferred_order, depth_first_order);
-  return is_preferred ? std::move(preferred_order) : std::move(depth_first_order);
+  if (depth_first_order.empty()) return {};
+  std::vector<double> hints(graph.get_task_count());
+  for (const TaskIndex task : preferred_order)
+    hints[task] = static_cast<double>(graph.get_settings(task).disk_hint_bytes);
+  if (std::ranges::max(hints) == 0) {
+    return is_smaller_by_depths(graph, dependencies.depths, preferred_order, depth_first_order) ? preferred_order
+                                                                                                : depth_first_order;
+  }
+  preferred_order =
+      select_smallest_order(graph, hints, {preferred_order, order_consumers_first(dependencies, preferred_order)});
+  return is_smaller_by_hints(graph, hints, preferred_order, depth_first_order) ? preferred_order : depth_first_order;
+}
+
+std::vector<TaskIndex> revise_serial_order(const JobGraph& graph, const DependencyGraph& dependencies,
+                                           std::span<const double> task_bytes,
+                                           const std::vector<TaskIndex>& current_order,
+                                           const std::vector<TaskIndex>& preferred_order) {
+  return select_smallest_order(
+      graph, task_bytes,
+      {current_order, preferred_order, order_depth_first(graph), order_consumers_first(dependencies, preferred_order)});
 }
 
 }  // namespace handoff

@@ -1,16 +1,24 @@
 // Chooses the order in which a job runs when the disks leave room for only one task at a time.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "job/job_graph.h"
+#include "plan/dependency_graph.h"
 
 namespace handoff {
 
-// A job whose depth-first order fits must finish. Returns that order, unless the topological `preferred_order` is
-// expected to need no more disk space. The depth-first order has the tasks without consumers by index, each after the
-// producers of its inputs. `depths` has the longest path from a root to each task.
-std::vector<TaskIndex> choose_serial_order(const JobGraph& graph, std::span<const uint32_t> depths,
+// A job whose depth-first order fits must finish. Returns that order, unless another one, such as the topological
+// `preferred_order`, is expected to need no more disk space. The depth-first order has the tasks without consumers by
+// index, each after the producers of its inputs.
+std::vector<TaskIndex> choose_serial_order(const JobGraph& graph, const DependencyGraph& dependencies,
                                            std::vector<TaskIndex> preferred_order);
+
+// Returns `current_order`, or one that needs clearly less space if each task's outputs add up to `task_bytes`.
+std::vector<TaskIndex> revise_serial_order(const JobGraph& graph, const DependencyGraph& dependencies,
+                                           std::span<const double> task_bytes,
+                                           const std::vector<TaskIndex>& current_order,
+                                           const std::vector<TaskIndex>& preferred_order);
 
 }  // namespace handoff

@@ -57,6 +57,14 @@ const absl::btree_set<std::pair<int64_t, JobId>>& get_started_jobs(State& state)
   return admission.started_jobs;
 }
 
+void revise_large_orders(State& state) {
+  if (state.is_in_grace_period()) return;
+  for (const auto& [need_bytes, id] : get_started_jobs(state)) {
+    Job& job = *state.live_jobs.at(id);
+    if (job.booking.held_bytes + need_bytes > state.admission.capacity_bytes / 2) revise_order(state, job);
+  }
+}
+
 bool is_admitted(State& state, Job& job, TaskIndex task, int64_t bytes) {
   const AdmissionState& admission = state.admission;
   if (job.booking.max_output_bytes > admission.max_output_bytes) {

@@ -18,6 +18,9 @@ namespace handoff {
 // Recomputes the capacity of the pool. Linear in the workers.
 void measure_pool(State& state);
 
+// Looks for better serial orders for the jobs whose orders need over half of the pool.
+void revise_large_orders(State& state);
+
 // Whether the pending `task` may allocate `bytes` now.
 bool is_admitted(State& state, Job& job, TaskIndex task, int64_t bytes);
 // Whether the assigned `task`, which has written `output_bytes`, may keep them.

@@ -203,6 +203,7 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
   register_attempt(state, job, task, worker, reserved_bytes);
   ++state.metrics.attempt_count;
   state.stall = {};
+  job.has_failed_search = false;
 
   pb::Assign* assign = state.outbox.add_message(worker)->mutable_assign();
   to_proto(AttemptId{job.get_id(), task, row.attempt_count}, assign->mutable_id());

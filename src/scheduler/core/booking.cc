@@ -125,6 +125,7 @@ void derive_release_ranks(Job& job) {
 void add_sample(Job& job, TaskIndex task, std::span<const uint64_t> output_sizes, uint64_t peak_bytes) {
   SizeSamples& samples = job.booking.classes[job.plan->task_classes[task]];
   peak_bytes = std::max(peak_bytes, std::reduce(output_sizes.begin(), output_sizes.end()));
+  job.booking.has_new_class_size |= samples.sample_count == 0;
   if (samples.sample_count++ == 0) samples.output_bytes.resize(output_sizes.size());
   samples.peak_bytes += static_cast<double>(peak_bytes);
   samples.max_peak_bytes = std::max(samples.max_peak_bytes, peak_bytes);
@@ -132,6 +133,22 @@ void add_sample(Job& job, TaskIndex task, std::span<const uint64_t> output_sizes
     samples.output_bytes[index] += static_cast<double>(output_sizes[index % output_sizes.size()]);
   }
   for (const uint64_t size : output_sizes) job.booking.max_output_bytes = std::max(job.booking.max_output_bytes, size);
+}
+
+void replace_plan(State& state, Job& job, JobPlan plan) {
+  book_job(state, job, -1);
+  state.free_in_background(std::exchange(job.plan, std::make_shared<const JobPlan>(std::move(plan))));
+  job.booking.front_rank = 0;
+  derive_release_ranks(job);
+  build_profile(job);
+  move_front(job, kNone);
+  book_job(state, job, 1);
+  for (const auto& [rank, object] : std::exchange(job.uploads.unplaced, {})) {
+    job.uploads.unplaced.emplace(job.get_rank(job.graph->get_producer(object)), object);
+  }
+  state.stall = {};
+  state.notify_change({Change::kJobEnded, job.get_key(0)});
+  state.notify_change({Change::kJobStarted, job.get_key(0)});
 }
 
 }  // namespace
@@ -219,6 +236,29 @@ void learn_sizes(State& state, Job& job, TaskIndex task, std::span<const uint64_
       std::abs(samples.peak_bytes / samples.sample_count - booked_bytes) > kTolerance * booked_bytes) {
     state.admission.outdated_profiles.insert(job.get_id());
   }
+}
+
+void revise_order(State& state, Job& job) {
+  DiskBooking& booking = job.booking;
+  if (!booking.has_unhinted_task || booking.is_revising_order || !std::exchange(booking.has_new_class_size, false)) {
+    return;
+  }
+  booking.is_revising_order = true;
+  std::vector<double> class_bytes;
+  for (const SizeSamples& samples : booking.classes) {
+    class_bytes.push_back(std::reduce(samples.output_bytes.begin(), samples.output_bytes.end()) /
+                          std::max(samples.sample_count, 1U));
+  }
+  const auto result = std::make_shared<std::optional<JobPlan>>();
+  const auto apply_result = [&state, result, id = job.get_id()] {
+    Job* live_job = state.find_live_job(id);
+    if (live_job == nullptr) return;
+    live_job->booking.is_revising_order = false;
+    if (*result) replace_plan(state, *live_job, std::move(**result));
+  };
+  state.outbox.get_effects().background_work.push_back(
+      {[=, graph = job.graph, plan = job.plan] { *result = revise_job_plan(*graph, *plan, class_bytes); },
+       apply_result});
 }
 
 bool is_booking_consistent(const Job& job) {

@@ -19,6 +19,8 @@ void book_object(State& state, Job& job, ObjectIndex object);
 void learn_sizes(State& state, Job& job, TaskIndex task, std::span<const uint64_t> output_sizes, uint64_t peak_bytes);
 // Books the jobs again whose estimates have changed, as often as a small share of the CPU time allows.
 void rebuild_profiles(State& state);
+// Chooses the serial order again in the background, if the size of another class has become known.
+void revise_order(State& state, Job& job);
 // Whether booking everything again would give the same sums. Linear in the job; for tests.
 bool is_booking_consistent(const Job& job);
 

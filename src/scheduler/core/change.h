@@ -8,7 +8,7 @@ namespace handoff {
 struct Change {
   enum Kind : uint8_t {
     kJobStarted,
-    kJobEnded,
+    kJobEnded,             // With a kJobStarted after it, the job has a new serial order.
     kTaskChanged,          // Its state or its readiness.
     kTaskCommitted,        // On `worker`. Its command ran for `duration_us`, and `delay_us` passed beside that.
     kObjectAvailable,      // Its consumers may read it.

@@ -91,6 +91,7 @@ void Core::set_time(TimeUs now, int64_t unix_ms) {
 void Core::handle_tick() {
   check_sessions(state_);
   postpone_missing_deadlines(state_);
+  revise_large_orders(state_);
   expire_retry_delays(state_);
   state_.last_tick_at = state_.now;
   has_ticked_ = true;

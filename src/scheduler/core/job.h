@@ -104,6 +104,8 @@ struct DiskBooking {
   uint32_t front_rank = 0;         // Of the first open task.
   int64_t copy_count = 2;          // Booked for an object that cannot be remade.
   bool has_unhinted_task = false;
+  bool has_new_class_size = false;  // Since the serial order was chosen.
+  bool is_revising_order = false;
   bool is_dirty = false;  // It is listed in AdmissionState::dirty_jobs.
   TimeUs next_rebuild_at = 0;
 };
@@ -148,6 +150,7 @@ struct Job {
   TimeUs last_collect_at = 0;
   // It would otherwise have failed for space, so it keeps one copy of what is referenced, and nothing for reruns.
   bool is_short_of_space = false;
+  bool has_failed_search = false;  // Since its last attempt started, a stall found no space for one of its tasks.
   bool is_stopped = false;  // By max_failed_tasks. No task is ready, and the job ends once its results are collected.
 
   JobId get_id() const { return journaled.id; }

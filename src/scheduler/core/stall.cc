@@ -70,19 +70,19 @@ std::optional<TimeUs> get_stall_timeout(const State& state) {
 }
 
 // Returns the jobs that wait for disk space or for the policy: those that admission lets go on come first, and then
-// those that hold the most.
+// those that hold the most. A search that has failed is long, so its job comes last.
 std::vector<Job*> list_stalled_jobs(State& state) {
-  std::vector<std::tuple<bool, int64_t, JobId>> order;
+  std::vector<std::tuple<bool, bool, int64_t, JobId>> order;
   for (Job* job : state.list_live_jobs()) {
     if (job->counts.open_task_count == 0 || job->is_stopped) continue;
     const TaskIndex front = get_front_task(*job);
     const bool can_go_on = job->tasks[front].is_ready && fits_any_worker(state, *job, front) &&
                            is_admitted(state, *job, front, get_booked_bytes(*job, front));
-    order.emplace_back(!can_go_on, -job->booking.held_bytes, job->get_id());
+    order.emplace_back(job->has_failed_search, !can_go_on, -job->booking.held_bytes, job->get_id());
   }
   std::ranges::sort(order);
   std::vector<Job*> jobs;
-  for (const auto& [is_blocked, order_bytes, id] : order) jobs.push_back(state.live_jobs.at(id));
+  for (const auto& [has_failed, is_blocked, order_bytes, id] : order) jobs.push_back(state.live_jobs.at(id));
   return jobs;
 }
 
@@ -206,7 +206,7 @@ bool advance_candidates(State& state, bool may_overcommit) {
     if (advance_candidate(state, state.get_job(key), get_index(key), state.get_worker(index), may_overcommit)) {
       return true;
     }
-    state.stall.is_making_space = false;
+    state.get_job(key).has_failed_search |= std::exchange(state.stall.is_making_space, false) && may_overcommit;
   }
   return false;
 }
