@@ -8,11 +8,56 @@ namespace {
 // Returns the most further space that the job needs up to the task of `rank`.
 int64_t get_need_bytes(Job& job, size_t rank) { return job.booking.profile.get_peak(2 * rank); }
 
-bool leaves_space_for_unknown_sizes(const State& state, const Job& job, TaskIndex task, int64_t bytes) {
+// Whether every job can finish if `task` adds `bytes` to `held_bytes`.
+bool is_safe(State& state, Job& job, TaskIndex task, int64_t bytes, int64_t held_bytes) {
   const AdmissionState& admission = state.admission;
-  const int64_t ahead_bytes =
-      admission.held_bytes - job.booking.in_order_bytes + (job.get_rank(task) == job.booking.front_rank ? 0 : bytes);
-  return !job.booking.has_unhinted_task || ahead_bytes <= admission.capacity_bytes - admission.largest_disk_bytes / 2;
+  const bool is_front = job.get_rank(task) == job.booking.front_rank;
+  if (is_front && admission.held_bytes == job.booking.held_bytes) return true;
+  int64_t free_bytes = admission.capacity_bytes - held_bytes;
+  if (job.booking.has_unhinted_task) {
+    if (free_bytes + job.booking.in_order_bytes - (is_front ? 0 : bytes) < admission.largest_disk_bytes / 2)
+      return false;
+    // Estimates are means, and a loss takes a disk and reopens tasks. journal/scheduler-core.md has other shares.
+    free_bytes -= admission.capacity_bytes / 5;
+  }
+  if (admission.future_bytes + bytes <= free_bytes) return true;
+
+  const int64_t need_bytes = get_need_bytes(job, job.tasks.size());
+  bool is_first = true;
+  for (const auto& [other_need_bytes, id] : get_started_jobs(state)) {
+    if (id == job.get_id() || need_bytes + bytes <= free_bytes) break;
+    if (other_need_bytes + bytes > free_bytes) return false;
+    free_bytes += state.live_jobs.at(id)->booking.held_bytes;
+    is_first = false;
+  }
+  // Later tasks would have found these bytes allocated anyway.
+  return (is_front && is_first) || get_need_bytes(job, job.get_rank(task)) + bytes <= free_bytes;
+}
+
+// Whether the commit of `task` releases at least `bytes`, so that it leaves the other tasks no less space.
+bool releases_bytes(const Job& job, TaskIndex task, int64_t bytes) {
+  int64_t released_bytes = 0;
+  for (const ObjectIndex input : job.get_inputs(task)) {
+    if (job.objects[input].reference_count == 1 && job.can_remake(input)) {
+      released_bytes += static_cast<int64_t>(job.get_size(input));
+    }
+  }
+  return bytes <= released_bytes;
+}
+
+// Returns the bytes that are booked for `task`, and for the later attempts that will be checked when they commit.
+int64_t count_unchecked_bytes(const State& state, const Job& job, TaskIndex task) {
+  int64_t bytes = get_booked_bytes(job, task);
+  for (const WorkerIndex index : state.live_workers) {
+    if (state.get_worker(index).guessed_attempt_count == 0) continue;
+    for (const auto& [key, attempt] : state.get_worker(index).attempts) {
+      const Job& other = state.get_job(key);
+      if (attempt.is_guessed && other.get_key(other.get_rank(get_index(key))) > job.get_key(job.get_rank(task))) {
+        bytes += get_booked_bytes(other, get_index(key));
+      }
+    }
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -75,29 +120,18 @@ bool is_admitted(State& state, Job& job, TaskIndex task, int64_t bytes) {
     state.admission.capacity_bytes = static_cast<int64_t>(std::max(
         static_cast<double>(admission.capacity_bytes) - lost_bytes, static_cast<double>(admission.largest_disk_bytes)));
   }
-  const bool is_front = job.get_rank(task) == job.booking.front_rank;
-  if (is_front && admission.held_bytes == job.booking.held_bytes) return true;
-  if (!leaves_space_for_unknown_sizes(state, job, task, bytes)) return false;
-  int64_t free_bytes = admission.capacity_bytes - admission.held_bytes;
-  if (admission.future_bytes <= free_bytes) return true;
-
-  const int64_t need_bytes = get_need_bytes(job, job.tasks.size());
-  bool is_first = true;
-  for (const auto& [other_need_bytes, id] : get_started_jobs(state)) {
-    if (id == job.get_id() || need_bytes + bytes <= free_bytes) break;
-    if (other_need_bytes + bytes > free_bytes) return false;
-    free_bytes += state.live_jobs.at(id)->booking.held_bytes;
-    is_first = false;
-  }
-  // Later tasks would have found these bytes allocated anyway.
-  return (is_front && is_first) || get_need_bytes(job, job.get_rank(task)) + bytes <= free_bytes;
+  return is_safe(state, job, task, bytes, admission.held_bytes) || (bytes > 0 && releases_bytes(job, task, bytes));
 }
 
-bool is_commit_admitted(const State& state, const Job& job, TaskIndex task, uint64_t output_bytes) {
-  const int64_t copy_count = job.get_booked_copy_count(task);
-  const int64_t excess_bytes = static_cast<int64_t>(output_bytes) * copy_count - get_booked_bytes(job, task);
-  return excess_bytes <= 0 || job.get_rank(task) == job.booking.front_rank || state.is_in_grace_period() ||
-         leaves_space_for_unknown_sizes(state, job, task, excess_bytes);
+bool is_commit_admitted(State& state, Job& job, TaskIndex task, uint64_t output_bytes) {
+  const int64_t bytes = static_cast<int64_t>(output_bytes) * job.get_booked_copy_count(task);
+  const int64_t held_bytes = state.admission.held_bytes;
+  // No finished work is discarded on the strength of estimates alone.
+  const bool are_disks_half_empty =
+      2 * (held_bytes - get_booked_bytes(job, task) + bytes) <= state.admission.capacity_bytes;
+  return are_disks_half_empty || state.is_in_grace_period() || releases_bytes(job, task, bytes) ||
+         is_safe(state, job, task, bytes, held_bytes) ||
+         is_safe(state, job, task, bytes, held_bytes - count_unchecked_bytes(state, job, task));
 }
 
 uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task) {

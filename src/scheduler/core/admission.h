@@ -5,7 +5,7 @@
 //
 // With exact `disk` hints, the booked sizes are upper bounds, and that is the proof. Other sizes are estimates. For
 // them, what lies ahead of the order must also leave half of the largest disk, which suffices for a job whose serial
-// order fits in that half. An attempt that wrote more than expected is checked again before it commits.
+// order fits in that half. An attempt that had no estimate, or exceeded it, is checked again before it commits.
 //
 // The disks count as one pool, less the largest object per disk. Then the objects can always be moved so that one
 // worker has the space for the next task; stall.cc does that.
@@ -24,7 +24,7 @@ void revise_large_orders(State& state);
 // Whether the pending `task` may allocate `bytes` now.
 bool is_admitted(State& state, Job& job, TaskIndex task, int64_t bytes);
 // Whether the assigned `task`, which has written `output_bytes`, may keep them.
-bool is_commit_admitted(const State& state, const Job& job, TaskIndex task, uint64_t output_bytes);
+bool is_commit_admitted(State& state, Job& job, TaskIndex task, uint64_t output_bytes);
 // Returns the jobs that hold disk space, the one that needs the least further space first.
 const absl::btree_set<std::pair<int64_t, JobId>>& get_started_jobs(State& state);
 

@@ -122,8 +122,7 @@ bool has_partial_inputs(const Job& job, TaskIndex task) {
 
 enum class Verdict : uint8_t { kCommit, kHold, kNotStarted, kDiscard, kNoSpace, kUnreproduced, kFailure };
 
-Verdict judge_report(const State& state, const Job& job, TaskIndex task, const pb::AttemptFinished& report,
-                     uint64_t output_bytes, bool is_overrun) {
+Verdict judge_report(const State& state, const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
   const TaskRow& row = job.get_row(task);
   const pb::Outcome outcome = report.exit().outcome();
   if (outcome == pb::OUTCOME_NOT_STARTED) return Verdict::kNotStarted;
@@ -136,8 +135,7 @@ Verdict judge_report(const State& state, const Job& job, TaskIndex task, const p
     if (job.silent_replica_count > 0) return Verdict::kHold;
   }
   if (!is_complete) return Verdict::kFailure;
-  if (!matches_expected_digest(job, task, report)) return Verdict::kUnreproduced;
-  return !is_overrun || is_commit_admitted(state, job, task, output_bytes) ? Verdict::kCommit : Verdict::kNoSpace;
+  return matches_expected_digest(job, task, report) ? Verdict::kCommit : Verdict::kUnreproduced;
 }
 
 }  // namespace
@@ -252,7 +250,14 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
   for (const pb::ObjectContent& output : report.outputs()) sizes.push_back(output.size_bytes());
   const uint64_t output_bytes = std::reduce(sizes.begin(), sizes.end());
   const uint64_t reserved_bytes = attempt->reserved_bytes;
-  const Verdict verdict = judge_report(state, job, task, report, output_bytes, output_bytes > reserved_bytes);
+  Verdict verdict = judge_report(state, job, task, report);
+  if (verdict == Verdict::kCommit) {
+    learn_sizes(state, job, task, sizes, report.peak_disk_bytes());
+    if (attempt->is_guessed) rebuild_profiles(state);
+    const bool is_unexpected =
+        (attempt->is_guessed || output_bytes > reserved_bytes) && output_bytes > job.tasks[task].min_disk_bytes;
+    if (is_unexpected && !is_commit_admitted(state, job, task, output_bytes)) verdict = Verdict::kNoSpace;
+  }
   if (verdict == Verdict::kHold) {
     attempt->held_report = std::make_shared<const pb::AttemptFinished>(report);
     worker.used_slots -= std::exchange(attempt->slot_count, 0);
@@ -277,12 +282,10 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
 
   switch (verdict) {
     case Verdict::kCommit:
-      learn_sizes(state, job, task, sizes, report.peak_disk_bytes());
       record_attempt_success(state, job, task, worker);
       state.notify_change({Change::kTaskCommitted, job.get_key(task), worker.index, kNone, 0, run_time_us, delay_us});
       return commit_attempt(state, job, task, worker, report);
     case Verdict::kNoSpace:
-      learn_sizes(state, job, task, sizes, report.peak_disk_bytes());
       raise_min_disk_bytes(state, job, task, output_bytes);
       add_job_event(state, job, "attempt_failed", task,
                     fmt::format("attempt {} wrote {} and was discarded, because earlier tasks need the disk space",

@@ -141,7 +141,7 @@ bool make_space(State& state, WorkerEntry& worker, uint64_t bytes, std::span<con
     droppable_bytes += replica.size_bytes;
   }
   if (worker.used_bytes - droppable_bytes + bytes > worker.capacity_bytes) return false;
-  std::ranges::sort(keys);
+  worker.sort_largest_first(keys);
   for (const Key key : keys) {
     if (worker.used_bytes + bytes <= worker.capacity_bytes) break;
     delete_replica(state, state.get_job(key), get_index(key), worker);

@@ -162,7 +162,9 @@ bool fetch_inputs(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
 // task's inputs become durable, so that other workers can drop theirs.
 void move_replicas(State& state, WorkerEntry& worker, std::span<const Key> input_keys, uint64_t needed_bytes) {
   uint64_t moving_bytes = 0;
-  for (const Key key : worker.list_replicas()) {
+  std::vector<Key> keys = worker.list_replicas();
+  worker.sort_largest_first(keys);
+  for (const Key key : keys) {
     Job& job = state.get_job(key);
     if (std::ranges::binary_search(input_keys, key)) {
       if (worker.get_replica_state(key) == ReplicaState::kCache) promote_replica(state, job, get_index(key), worker);

@@ -225,6 +225,10 @@ struct WorkerEntry {
     return entry == downloads.end() ? nullptr : &entry->second;
   }
   std::vector<Key> list_replicas() const { return list_sorted_keys(replicas); }
+  // Evicting large replicas first spares the second copies of small outputs, which protect the most work per byte.
+  void sort_largest_first(std::vector<Key>& keys) const {
+    std::ranges::sort(keys, {}, [&](Key key) { return std::pair(~replicas.at(key).size_bytes, key); });
+  }
   std::vector<Key> list_downloads() const { return list_sorted_keys(downloads); }
   std::vector<Key> list_attempts() const { return list_sorted_keys(attempts); }
 };

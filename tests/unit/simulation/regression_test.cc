@@ -190,6 +190,17 @@ TEST(RegressionTest, LateVerificationSparesTheReplacementOfACorruptReplica) {
   }
 }
 
+TEST(RegressionTest, PartitionBetweenTwoWorkersIsBypassedWithoutARerun) {
+  const std::string job =
+      make_task("make", "", R"(,"memory":"6GiB")") + make_task("read", R"("make/a")", R"(,"cpus":2)" + kResultKey);
+  Scenario scenario = make_scenario(job, 3, {{0, FaultKind::kPeerPartition, 0, 500 * kSecond}});
+  scenario.workers[0].memory_bytes = 8ULL << 30;
+  scenario.workers[1].cpus = 2;
+  const pb::JobStatus status = run_job(scenario);
+  EXPECT_EQ(status.attempt_count(), 2);
+  EXPECT_LT(status.elapsed_seconds(), 20);
+}
+
 TEST(RegressionTest, SchedulerOutageOfManyLeasesRerunsNothing) {
   const std::string job = make_task("first", "") + make_task("second", R"("first/a")", kResultKey, 0, 30'000);
   for (const FaultKind kind : {FaultKind::kSchedulerPause, FaultKind::kSchedulerCrash, FaultKind::kSchedulerPowerLoss,

@@ -1,0 +1,86 @@
+// Jobs that fit must finish, whatever the policy proposes.
+#include <gmock/gmock.h>
+
+#include "job/job_file.h"
+#include "simulation/simulation.h"
+
+namespace handoff::simulation {
+namespace {
+
+constexpr uint64_t kMegabyte = 1'000'000;
+
+class AdmissionTest : public testing::TestWithParam<PolicyKind> {
+ protected:
+  // Returns the name of the task's output as a JSON string. `inputs` is a list of those.
+  std::string add_task(const std::vector<std::string>& inputs, uint64_t size_bytes, bool has_hint = false) {
+    const std::string name = fmt::format("t{}", task_count_++);
+    job_text_ += fmt::format(
+        R"({{"name":"{0}","inputs":[{1}],"outputs":["o"]{2},"command":["task","{0}","--sleep-ms","200","o:{3}"]}})"
+        "\n",
+        name, fmt::join(inputs, ","), has_hint ? fmt::format(R"(,"disk":{})", size_bytes) : "", size_bytes);
+    return fmt::format(R"("{}/o")", name);
+  }
+
+  void add_sample_region_grid(uint64_t sample_bytes, uint64_t call_bytes) {
+    std::vector<std::vector<std::string>> region_calls(16);
+    for (int sample = 0; sample < 12; ++sample) {
+      const std::string alignment = add_task({}, sample_bytes);
+      for (std::vector<std::string>& calls : region_calls) calls.push_back(add_task({alignment}, call_bytes));
+    }
+    for (const std::vector<std::string>& calls : region_calls) add_task(calls, 1);
+  }
+
+  pb::JobStatus run_job(size_t worker_count, uint64_t disk_limit_bytes) {
+    const SimulationResult result =
+        run_simulation({.policy = GetParam(),
+                        .workers = std::vector<WorkerSettings>(worker_count, {.disk_limit_bytes = disk_limit_bytes}),
+                        .jobs = {{.graph = compile_json_lines(job_text_).value().graph, .may_exceed_disks = true}},
+                        .invariant_check_period = 16,
+                        .deadline = 1000 * kSecond});
+    EXPECT_EQ(result.violation, "");
+    return result.job_statuses.empty() ? pb::JobStatus() : result.job_statuses[0];
+  }
+
+ private:
+  std::string job_text_;
+  int task_count_ = 0;
+};
+
+TEST_P(AdmissionTest, GrowingChainsWithHintsFinishOnTheSpaceOfOne) {
+  for (int chain = 0; chain < 60; ++chain) {
+    add_task({add_task({add_task({}, 4 * kMegabyte, true)}, 40 * kMegabyte, true)}, kMegabyte, true);
+  }
+  EXPECT_EQ(run_job(1, 44 * kMegabyte).state(), "finished");
+  EXPECT_EQ(run_job(1, 80 * kMegabyte).state(), "finished");
+}
+
+TEST_P(AdmissionTest, GrowingChainsWithoutHintsFinishOnTheSpaceOfTwo) {
+  for (int chain = 0; chain < 60; ++chain)
+    add_task({add_task({add_task({}, 4 * kMegabyte)}, 40 * kMegabyte)}, kMegabyte);
+  EXPECT_EQ(run_job(1, 88 * kMegabyte).state(), "finished");
+}
+
+TEST_P(AdmissionTest, GridWithLargeSamplesGoesBySample) {
+  add_sample_region_grid(4 * kMegabyte, 1000);
+  EXPECT_EQ(run_job(2, 16 * kMegabyte).state(), "finished");
+}
+
+TEST_P(AdmissionTest, GridWithLargeCallsGoesByRegion) {
+  add_sample_region_grid(1000, kMegabyte / 2);
+  EXPECT_EQ(run_job(2, 16 * kMegabyte).state(), "finished");
+}
+
+TEST_P(AdmissionTest, TaskThatExceedsEveryDiskFailsAlone) {
+  add_task({}, 100 * kMegabyte);
+  for (int chain = 0; chain < 5; ++chain) add_task({add_task({}, kMegabyte)}, kMegabyte);
+  const pb::JobStatus status = run_job(2, 20 * kMegabyte);
+  EXPECT_EQ(status.task_counts().finished(), 10);
+  EXPECT_THAT(status.errors(), testing::ElementsAre(testing::StartsWith("task t0 failed: it does not fit")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Policies, AdmissionTest,
+                         testing::Values(PolicyKind::kDefault, PolicyKind::kGreedy, PolicyKind::kClairvoyant,
+                                         PolicyKind::kHostile));
+
+}  // namespace
+}  // namespace handoff::simulation
