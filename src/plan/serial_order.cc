@@ -94,34 +94,6 @@ bool is_smaller_by_hints(const JobGraph& graph, std::span<const double> task_byt
   return compute_peak_bytes(graph, task_bytes, order, Division::kAllInLastReleased) <= limit_bytes;
 }
 
-// Returns, by depth, the most tasks of that depth whose outputs are stored at once.
-std::vector<double> count_peak_tasks(const JobGraph& graph, std::span<const uint32_t> depths,
-                                     const std::vector<TaskIndex>& order) {
-  const std::vector<uint32_t> release_ranks = find_release_ranks(graph, order);
-  std::vector<double> counts(std::ranges::max(depths) + 1);
-  std::vector<double> peak_counts(counts.size(), 1);
-  for (uint32_t rank = 0; rank < order.size(); ++rank) {
-    const auto release_object = [&](ObjectIndex object) {
-      const TaskIndex producer = graph.get_producer(object);
-      if (release_ranks[object] == rank) counts[depths[producer]] -= 1.0 / graph.get_output_count(producer);
-    };
-    const TaskIndex task = order[rank];
-    counts[depths[task]] += graph.get_output_count(task) > 0 ? 1 : 0;
-    peak_counts[depths[task]] = std::max(peak_counts[depths[task]], counts[depths[task]]);
-    std::ranges::for_each(graph.get_inputs(task), release_object);
-    std::ranges::for_each(graph.get_outputs(task), release_object);
-  }
-  return peak_counts;
-}
-
-// Without hints, the tasks of any one depth may write nearly all bytes. Compares the worst cases of the two orders.
-bool is_smaller_by_depths(const JobGraph& graph, std::span<const uint32_t> depths, const std::vector<TaskIndex>& order,
-                          const std::vector<TaskIndex>& other_order) {
-  std::vector<double> ratios = count_peak_tasks(graph, depths, order);
-  std::ranges::transform(ratios, count_peak_tasks(graph, depths, other_order), ratios.begin(), std::divides());
-  return std::ranges::max(ratios) <= std::max(kMaxPeakRatio, 1 / std::ranges::min(ratios) / kMaxPeakRatio);
-}
-
 // Returns the first of `orders`, unless a later one is expected to need clearly less space.
 std::vector<TaskIndex> select_smallest_order(const JobGraph& graph, std::span<const double> task_bytes,
                                              std::vector<std::vector<TaskIndex>> orders) {
@@ -137,15 +109,12 @@ std::vector<TaskIndex> select_smallest_order(const JobGraph& graph, std::span<co
 
 std::vector<TaskIndex> choose_serial_order(const JobGraph& graph, const DependencyGraph& dependencies,
                                            std::vector<TaskIndex> preferred_order) {
-  std::vector<TaskIndex> depth_first_order = order_depth_first(graph);
-  if (depth_first_order.empty()) return {};
   std::vector<double> hints(graph.get_task_count());
-  for (const TaskIndex task : preferred_order)
+  for (const TaskIndex task : preferred_order) {
     hints[task] = static_cast<double>(graph.get_settings(task).disk_hint_bytes);
-  if (std::ranges::max(hints) == 0) {
-    return is_smaller_by_depths(graph, dependencies.depths, preferred_order, depth_first_order) ? preferred_order
-                                                                                                : depth_first_order;
   }
+  if (std::ranges::all_of(hints, std::logical_not())) return preferred_order;
+  const std::vector<TaskIndex> depth_first_order = order_depth_first(graph);
   preferred_order =
       select_smallest_order(graph, hints, {preferred_order, order_consumers_first(dependencies, preferred_order)});
   return is_smaller_by_hints(graph, hints, preferred_order, depth_first_order) ? preferred_order : depth_first_order;

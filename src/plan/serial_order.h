@@ -9,9 +9,9 @@
 
 namespace handoff {
 
-// A job whose depth-first order fits must finish. Returns that order, unless another one, such as the topological
-// `preferred_order`, is expected to need no more disk space. The depth-first order has the tasks without consumers by
-// index, each after the producers of its inputs.
+// Without `disk` hints, returns the topological `preferred_order`. With them, a job whose depth-first order fits must
+// finish, so it returns that order unless another needs no more space. The depth-first order has the tasks without
+// consumers by index, each after the producers of its inputs.
 std::vector<TaskIndex> choose_serial_order(const JobGraph& graph, const DependencyGraph& dependencies,
                                            std::vector<TaskIndex> preferred_order);
 

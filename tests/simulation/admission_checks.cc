@@ -71,13 +71,13 @@ bool PromiseChecker::may_be_unadmitted(const JobHistory& job, TaskIndex task, co
   uint64_t allocated_bytes = 0;
   for (const auto& machine : world_.workers) allocated_bytes += machine->statistics.peak_allocated_bytes;
   for (const JobHistory& other : jobs_ | std::views::values | std::views::filter(&JobHistory::is_live)) {
-    for (TaskIndex index = 0; index < other.graph.get_task_count(); ++index) {
-      if (other.journaled.tasks[index].state == TaskState::kAssigned) {
-        allocated_bytes += other.graph.get_settings(index).disk_hint_bytes;
-      }
+    const DiskDemand demand(other.graph);
+    for (ObjectIndex object = 0; object < other.graph.get_object_count(); ++object) {
+      if (other.journaled.tasks[other.graph.get_producer(object)].state != TaskState::kAssigned) continue;
+      allocated_bytes += demand.get_object_bytes(object);
     }
   }
-  // Half of a disk must be taken. Second copies and running attempts may have booked as much as is stored.
+  // Half of a disk must be taken. Second copies and estimates may have booked as much again.
   return attempt.outputs && job.graph.get_settings(task).disk_hint_bytes == 0 &&
          2 * allocated_bytes > world_.scenario.workers[attempt.worker].disk_limit_bytes / 2;
 }
