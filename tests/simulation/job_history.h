@@ -44,6 +44,10 @@ struct JobHistory {
   void record_release_if_unneeded(ObjectIndex object, TimeUs time) {
     if (!is_needed(object)) release_times[object] = time;
   }
+  // No message shows the delete of a released object on a holder that has been disconnected since this time.
+  TimeUs get_release_time(ObjectIndex object) const {
+    return release_times.contains(object) ? release_times.at(object) : -1;
+  }
   // Whether a committed attempt of `producer` wrote all of those `inputs` that are its outputs.
   bool is_from_one_commit(TaskIndex producer, const ContentMap& inputs) const;
   bool has_superseded_input(const AttemptHistory& attempt) const;

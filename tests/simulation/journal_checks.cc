@@ -71,6 +71,7 @@ void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
   const uint64_t worker_id = record.worker_id();
   session_epochs_[worker_id] = record.session_epoch();
   if (record.is_live()) return;
+  replicas_.record_loss(worker_id);
   const uint32_t worker = world_.get_worker(record.name() + ":1").index;
   // Other faults can delay a drain beyond its timeout. Each drain requested of the current process ends one session.
   const WorkerHost* host = world_.workers[worker]->get_host();
@@ -91,6 +92,9 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   JobHistory& job = get_job(record.job());
   const TaskIndex task = record.task();
   const TaskRow previous = job.journaled.tasks[task];
+  check_speculation(job, record);
+  SIMULATION_EXPECT(record.loss_count() <= previous.loss_count || job.find_attempt(task, previous.attempt_count),
+                    "a lost worker counts against job={} task={}, which had not started", record.job(), task);
   const bool is_oversized = static_cast<TaskState>(record.state()) == TaskState::kFailed && may_be_oversized(job, task);
   SIMULATION_EXPECT(job.is_live() && job.journaled.apply_task(record), "invalid record: {}", record.ShortDebugString());
   const TaskRow row = job.journaled.tasks[task];
@@ -132,6 +136,25 @@ std::optional<uint32_t> PromiseChecker::find_healthy_holder(const JobHistory& jo
   return replicas_.find_healthy_holder(job.journaled.id, object, job.get_content(object), turn_time_);
 }
 
+std::optional<TimeUs> PromiseChecker::find_holder_silence(const JobHistory& job, ObjectIndex object) const {
+  return replicas_.find_holder_silence(job.journaled.id, object, job.get_content(object), turn_time_,
+                                       job.get_release_time(object));
+}
+
+void PromiseChecker::check_speculation(JobHistory& job, const pb::TaskRecord& record) {
+  const TaskIndex task = record.task();
+  const TaskRow& previous = job.journaled.tasks[task];
+  if (!previous.has_committed() || previous.is_stale) return;
+  const AttemptId id = {record.job(), task, previous.attempt_count};
+  const auto is_changed = [&](const auto& output) { return output.second != job.get_content(output.first); };
+  const AttemptHistory* commit = record.committed_attempt() > previous.committed_attempt ? &get_attempt(id) : nullptr;
+  const bool changes_outputs = commit && commit->outputs && std::ranges::any_of(*commit->outputs, is_changed);
+  if (!changes_outputs && record.failure_count() == previous.failure_count) return;
+  const auto has_holder = [&](ObjectIndex output) { return find_holder_silence(job, output).has_value(); };
+  SIMULATION_EXPECT(!std::ranges::all_of(job.list_outputs(task), has_holder),
+                    "promise 5: the speculative {} uses a retry or changes an output", id);
+}
+
 void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
   const TaskRow& row = job.journaled.tasks[task];
   const AttemptId id = {job.journaled.id, task, row.committed_attempt};
@@ -144,10 +167,10 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
     });
   }
   const auto is_lost = [&](ObjectIndex output) {
-    // No message shows the delete of a released object on a holder that has been disconnected since.
-    const TimeUs release_time = job.release_times.contains(output) ? job.release_times.at(output) : -1;
-    return job.is_needed(output) &&
-           !replicas_.find_healthy_holder(id.job, output, job.get_content(output), turn_time_, release_time);
+    const TimeUs min_silence_us = world_.scenario.scheduler_options.lease_us * 7 / 10;
+    return job.is_needed(output) && find_holder_silence(job, output).value_or(min_silence_us) >= min_silence_us &&
+           !replicas_.find_healthy_holder(id.job, output, job.get_content(output), turn_time_,
+                                          job.get_release_time(output));
   };
   SIMULATION_EXPECT(std::ranges::any_of(job.list_outputs(task), is_lost),
                     "promise 5: {} reruns although no needed output is lost", id);

@@ -39,9 +39,12 @@ def find_failure(copy: Path, seed_count: int, process_count: int) -> str | None:
     if build.returncode != 0:
         sys.exit(build.stdout)
     options = [f"--count={seed_count}", f"--processes={process_count}", "--max-failures=1"]
-    run = subprocess.run([copy / "build/handoff_simulator", "faults", *options], capture_output=True, text=True)
-    failures = re.findall(r"^seed (\d+) failed: (.*?)(?: \(at .*)?$", run.stdout, re.MULTILINE)
-    return "seed {}: {}".format(*min(failures, key=lambda failure: int(failure[0]))) if failures else None
+    for policy in ("hostile", "default"):
+        command = [copy / "build/handoff_simulator", "faults", f"--policy={policy}", *options]
+        output = subprocess.run(command, capture_output=True, text=True).stdout
+        if failures := re.findall(r"^seed (\d+) failed: (.*?)(?: \(at .*)?$", output, re.MULTILINE):
+            return "{} policy, seed {}: {}".format(policy, *min(failures, key=lambda failure: int(failure[0])))
+    return None
 
 
 def count_missed_bugs(bugs: dict[str, dict[str, str]], seed_count: int, process_count: int) -> int:

@@ -52,6 +52,9 @@ class PromiseChecker : public Observer {
   void apply_task_record(const pb::TaskRecord& record);
   void apply_delivery_record(const pb::DeliveryRecord& record);
   void check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous);
+  // Call before `record` is applied.
+  void check_speculation(JobHistory& job, const pb::TaskRecord& record);
+  std::optional<TimeUs> find_holder_silence(const JobHistory& job, ObjectIndex object) const;
   void check_rerun(JobHistory& job, TaskIndex task);
   void check_retry_delay(const JobHistory& job, TaskIndex task) const;
   void check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number);

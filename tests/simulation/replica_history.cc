@@ -25,6 +25,7 @@ void ReplicaHistory::apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& f
   listing.last_frame_time = time;
   for (const pb::WorkerMessage& message : frame.messages()) {
     if (message.has_hello()) {
+      listing.is_changing = true;
       listing.last_inventory.clear();
       listing.cache_ids.clear();
       for (const pb::InventoryEntry& entry : message.hello().replicas()) {
@@ -38,6 +39,8 @@ void ReplicaHistory::apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& f
       listing.cache_ids.erase(fetch->first);
       if (message.fetch_finished().is_cache()) listing.cache_ids.insert(fetch->first);
       listing.fetches.erase(fetch);
+    } else if (message.has_fetch_failed()) {
+      listings_[message.fetch_failed().source_worker_id()].is_suspected = true;
     } else if (message.has_replica_synced()) {
       listing.cache_ids.erase(from_proto(message.replica_synced().id()));
     } else if (message.has_replica_lost()) {
@@ -67,6 +70,7 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
       }
     } else if (message.has_welcome()) {
       listing.last_hello_time = world_.get_time();
+      listing.is_changing = false;
       listing.fetches.clear();
       std::set<ObjectId> kept_ids;
       for (const pb::ObjectId& id : message.welcome().kept_replicas()) kept_ids.insert(from_proto(id));
@@ -122,6 +126,19 @@ std::optional<uint32_t> ReplicaHistory::find_healthy_holder(JobId job, ObjectInd
     }
   }
   return std::nullopt;
+}
+
+std::optional<TimeUs> ReplicaHistory::find_holder_silence(JobId job, ObjectIndex object, const ObjectContent& content,
+                                                          TimeUs time, TimeUs heard_after) const {
+  std::optional<TimeUs> silence_us;
+  for (const Listing& listing : listings_ | std::views::values) {
+    const auto is_kept = [&](const ObjectId& id) { return !listing.reported_losses.contains(id); };
+    if (!listing.is_suspected && !listing.is_changing && listing.last_frame_time > heard_after &&
+        std::ranges::any_of(listing.find_ids(job, object, content), is_kept)) {
+      silence_us = std::min(silence_us.value_or(time), time - listing.last_frame_time);
+    }
+  }
+  return silence_us;
 }
 
 void ReplicaHistory::record_fault(const Fault& fault) {

@@ -32,10 +32,17 @@ class ReplicaHistory {
   // Calls `on_delete` after unlisting each replica that the frame deletes.
   void apply_orders(uint64_t worker_id, const pb::SchedulerFrame& frame, const DeleteHandler& on_delete);
   void unlist_worker(uint64_t worker_id);
+  // Its replicas stay listed until the turn ends.
+  void record_loss(uint64_t worker_id) { listings_[worker_id].is_changing = true; }
   bool is_listed(uint64_t worker_id, const ObjectId& id) const {
     return listings_.contains(worker_id) && listings_.at(worker_id).replicas.contains(id);
   }
   bool has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content, bool accepts_cache) const;
+
+  // Returns the shortest silence, at `time`, of a worker with a listed replica that the scheduler cannot have excluded
+  // for failed transfers.
+  std::optional<TimeUs> find_holder_silence(JobId job, ObjectIndex object, const ObjectContent& content, TimeUs time,
+                                            TimeUs heard_after) const;
 
   void record_fault(const Fault& fault);
   // Whether no fault could have made the worker look lost or unusable at `time`.
@@ -59,6 +66,8 @@ class ReplicaHistory {
     std::set<ObjectId> reported_losses;  // In the current turn. They stay listed until it ends.
     TimeUs last_hello_time = 0;
     TimeUs last_frame_time = 0;
+    bool is_changing = false;   // It is declared lost or has sent Hello, and no Welcome has followed.
+    bool is_suspected = false;  // A download from it has ever failed.
 
     std::vector<ObjectId> find_ids(JobId job, ObjectIndex object, const ObjectContent& content) const;
   };
