@@ -24,7 +24,7 @@ void start_retry_delay(State& state, Job& job, TaskIndex task, TaskRow* row) {
 void restore_retry_delay(State& state, Job& job, TaskIndex task) {
   const TaskRow& row = job.get_row(task);
   const TimeUs remaining_us = row.retry_at_unix_s * kSecond - state.unix_ms * kMillisecond;
-  if (row.retry_at_unix_s == 0 || remaining_us <= 0) return;
+  if (row.state != TaskState::kPending || row.retry_at_unix_s == 0 || remaining_us <= 0) return;
   delay_task(state, job, task,
              std::min(remaining_us, job.graph->get_settings(task).get_retry_delay_us(row.failure_count)));
 }
