@@ -118,8 +118,7 @@ absl::Status run_group_member(const ServerOptions& options, const Access& access
     // The end of the term fails the journal, and also a restore that reads the files while the next term changes them.
     if (term->has_ended()) continue;
     if (absl::IsFailedPrecondition(status)) {
-      log_warning(
-          "every running member has this journal; to continue from another copy, start it with two empty members");
+      log_warning("to continue from another state directory, stop all members, and start it with two empty ones");
     }
     return status;
   }
