@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -46,5 +47,12 @@ JobPlan build_job_plan(const JobGraph& graph);
 // Returns `plan` with another order and the same classes, if that needs clearly less disk space. `class_bytes` has the
 // mean sum of a task's outputs, or 0 if that is unknown.
 std::optional<JobPlan> revise_job_plan(const JobGraph& graph, JobPlan plan, std::span<const double> class_bytes);
+
+struct PlannedGraph {
+  PlannedGraph(std::shared_ptr<const JobGraph> unplanned_graph) : graph(std::move(unplanned_graph)) {}
+
+  std::shared_ptr<const JobGraph> graph;
+  std::shared_ptr<const JobPlan> plan;  // Null if build_job_plan has not run yet.
+};
 
 }  // namespace handoff

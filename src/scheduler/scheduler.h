@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-#include "job/job_graph.h"
+#include "plan/job_plan.h"
 #include "protocol/client.pb.h"
 #include "protocol/worker.pb.h"
 #include "scheduler/core/effects.h"
@@ -29,7 +29,7 @@ std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph);
 // take_effects.
 class Scheduler {
  public:
-  using GraphLoader = std::function<absl::StatusOr<std::shared_ptr<const JobGraph>>(const std::string& token)>;
+  using GraphLoader = std::function<absl::StatusOr<PlannedGraph>(const std::string& token)>;
   static constexpr TimeUs kTickIntervalUs = 50 * kMillisecond;
 
   explicit Scheduler(const SchedulerOptions& options);

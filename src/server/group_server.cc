@@ -83,9 +83,11 @@ class LeaderSampler {
   Dashboard::SampleRequester requester_;
 };
 
-absl::Status run_term(const ServerOptions& options, Term& term, LeaderSampler& sampler) {
+absl::Status run_term(const ServerOptions& options, Term& term, std::unique_ptr<GraphCache> graphs,
+                      LeaderSampler& sampler) {
   Scheduler scheduler(options.scheduler);
-  HANDOFF_ASSIGN_OR_RETURN(RestoredJournal restored, restore_leader(options.state_directory, scheduler));
+  HANDOFF_ASSIGN_OR_RETURN(RestoredJournal restored,
+                           restore_leader(options.state_directory, std::move(graphs), scheduler));
   const auto open_journal = [&](std::function<void()> notify) {
     return term.open_journal(restored.position, std::move(restored.graphs), std::move(notify));
   };
@@ -112,9 +114,10 @@ absl::Status run_group_member(const ServerOptions& options, const Access& access
   };
   HANDOFF_ASSIGN_OR_RETURN(const auto dashboard, start_dashboard(options, request_sample));
   while (true) {
+    auto graphs = std::make_unique<GraphCache>(options.state_directory / "graphs");
     HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<Term> term, service->wait_for_term());
     if (!term) return absl::OkStatus();
-    const absl::Status status = run_term(options, *term, sampler);
+    const absl::Status status = run_term(options, *term, std::move(graphs), sampler);
     // The end of the term fails the journal, and also a restore that reads the files while the next term changes them.
     if (term->has_ended()) continue;
     if (absl::IsFailedPrecondition(status)) {

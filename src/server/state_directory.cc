@@ -18,20 +18,17 @@ RecoveryHandlers make_recovery_handlers(Scheduler& scheduler) {
           .replay_record = std::bind_front(&Scheduler::replay_batch, &scheduler)};
 }
 
-// Starts `scheduler`, whose replay up to `position` began at `start_us`. Passes each graph that it needs to `on_graph`.
-absl::Status start_scheduler(Scheduler& scheduler, const GraphStore& graphs, uint64_t position, TimeUs start_us,
-                             const std::function<void(const std::string& token, std::string bytes)>& on_graph) {
+// Starts `scheduler`, whose replay up to `position` began at `start_us`.
+absl::Status start_scheduler(Scheduler& scheduler, uint64_t position, TimeUs start_us,
+                             const Scheduler::GraphLoader& load_graph) {
   const TimeUs replay_time_us = get_time_us() - start_us;
   size_t graph_count = 0;
-  const auto load_graph = [&](const std::string& token) -> absl::StatusOr<std::shared_ptr<const JobGraph>> {
-    HANDOFF_ASSIGN_OR_RETURN(std::string bytes, graphs.load_graph(token));
-    auto graph = JobGraph::parse(bytes);
-    on_graph(token, std::move(bytes));
+  const auto count_and_load_graph = [&](const std::string& token) {
     ++graph_count;
-    return graph;
+    return load_graph(token);
   };
   scheduler.set_time(get_time_us(), get_unix_time_ms());
-  HANDOFF_RETURN_IF_ERROR(scheduler.start(generate_random_id(), load_graph));
+  HANDOFF_RETURN_IF_ERROR(scheduler.start(generate_random_id(), count_and_load_graph));
   log_info("restored journal_position={} and graph_count={} in {} (replay {})", position, graph_count,
            format_duration(get_time_us() - start_us), format_duration(replay_time_us));
   return absl::OkStatus();
@@ -50,22 +47,28 @@ absl::StatusOr<Segment> restore_scheduler(const std::filesystem::path& journal_d
   const TimeUs start_us = get_time_us();
   HANDOFF_ASSIGN_OR_RETURN(Segment segment, recover_journal(journal_directory, make_recovery_handlers(scheduler)));
   std::set<std::string> live_tokens;
-  HANDOFF_RETURN_IF_ERROR(start_scheduler(scheduler, graphs, segment.get_next_position() - 1, start_us,
-                                          [&](const std::string& token, const auto&) { live_tokens.insert(token); }));
+  const auto load_graph = [&](const std::string& token) -> absl::StatusOr<PlannedGraph> {
+    live_tokens.insert(token);
+    HANDOFF_ASSIGN_OR_RETURN(const LoadedGraph loaded, load_and_parse_graph(graphs, token));
+    return loaded.parsed;
+  };
+  HANDOFF_RETURN_IF_ERROR(start_scheduler(scheduler, segment.get_next_position() - 1, start_us, load_graph));
   HANDOFF_RETURN_IF_ERROR(graphs.remove_garbage(live_tokens));
   return segment;
 }
 
-absl::StatusOr<RestoredJournal> restore_leader(const std::filesystem::path& state_directory, Scheduler& scheduler) {
+absl::StatusOr<RestoredJournal> restore_leader(const std::filesystem::path& state_directory,
+                                               std::unique_ptr<GraphCache> graphs, Scheduler& scheduler) {
   const TimeUs start_us = get_time_us();
   RestoredJournal restored;
   HANDOFF_ASSIGN_OR_RETURN(restored.position,
                            read_journal(state_directory / "journal", make_recovery_handlers(scheduler)));
-  const auto keep_graph = [&](const std::string& token, std::string bytes) {
-    restored.graphs[token] = std::make_shared<const std::string>(std::move(bytes));
+  const auto load_graph = [&](const std::string& token) -> absl::StatusOr<PlannedGraph> {
+    HANDOFF_ASSIGN_OR_RETURN(const LoadedGraph loaded, graphs->take_graph(token));
+    restored.graphs[token] = loaded.bytes;
+    return loaded.parsed;
   };
-  HANDOFF_RETURN_IF_ERROR(
-      start_scheduler(scheduler, GraphStore(state_directory / "graphs"), restored.position, start_us, keep_graph));
+  HANDOFF_RETURN_IF_ERROR(start_scheduler(scheduler, restored.position, start_us, load_graph));
   return restored;
 }
 

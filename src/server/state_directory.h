@@ -10,6 +10,7 @@
 #include "journal/journal_backend.h"
 #include "journal/segment.h"
 #include "scheduler/scheduler.h"
+#include "server/graph_cache.h"
 
 namespace handoff {
 
@@ -26,7 +27,8 @@ struct RestoredJournal {
 };
 
 // Likewise for the leader of a group, whose files belong to its JournalCopy and are only read.
-absl::StatusOr<RestoredJournal> restore_leader(const std::filesystem::path& state_directory, Scheduler& scheduler);
+absl::StatusOr<RestoredJournal> restore_leader(const std::filesystem::path& state_directory,
+                                               std::unique_ptr<GraphCache> graphs, Scheduler& scheduler);
 
 // Validates a submitted graph, stores it durably and plans it. Slow for a large graph; callable on any thread.
 absl::StatusOr<std::shared_ptr<Job>> store_and_prepare_job(JournalBackend& journal, const std::string& token,

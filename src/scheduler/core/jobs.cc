@@ -36,7 +36,7 @@ void derive_upload_rows(Job& job) {
 void derive_job(Job& job) {
   derive_upload_rows(job);
   job.totals = job.journaled.totals;
-  job.plan = std::make_shared<const JobPlan>(build_job_plan(*job.graph));
+  if (!job.plan) job.plan = std::make_shared<const JobPlan>(build_job_plan(*job.graph));
   derive_job_tables(job);
   derive_booking(job);
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
@@ -173,13 +173,15 @@ absl::Status restore_jobs(State& state, const GraphLoader& load_graph) {
   for (auto& [id, job] : state.jobs) {
     const JournaledJob& journaled = job->journaled;
     if (!job->is_live() && journaled.tasks.empty()) continue;
-    HANDOFF_ASSIGN_OR_RETURN(job->graph, load_graph(journaled.token));
+    HANDOFF_ASSIGN_OR_RETURN(const PlannedGraph loaded, load_graph(journaled.token));
+    job->graph = loaded.graph;
     if (job->graph->get_task_count() != journaled.tasks.size() ||
         (job->is_live() && job->graph->get_object_count() != journaled.objects.size())) {
       return absl::DataLossError(fmt::format("the stored graph of job {} has task_count={}, and the journal has {}", id,
                                              job->graph->get_task_count(), journaled.tasks.size()));
     }
     if (!job->is_live()) continue;
+    job->plan = loaded.plan;
     derive_job(*job);
     activate_job(state, *job);
   }

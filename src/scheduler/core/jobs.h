@@ -7,7 +7,7 @@
 
 namespace handoff {
 
-using GraphLoader = std::function<absl::StatusOr<std::shared_ptr<const JobGraph>>(const std::string& token)>;
+using GraphLoader = std::function<absl::StatusOr<PlannedGraph>(const std::string& token)>;
 
 // Plans `graph` and allocates the job's tables. Slow for a large graph; callable on any thread.
 std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph);
