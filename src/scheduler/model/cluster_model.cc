@@ -12,15 +12,17 @@ constexpr double kTransferLatencySeconds = 0.004;
 
 double ClusterModel::estimate_finish_seconds(const WorkerEntry& worker, const Load& load) const {
   const double slowdown = get_slowdown(worker.index);
+  const double rate = get_link_rate(worker.index);
   const double cpus = std::max(worker.cpus, 1U);
   const double cpu_seconds = load.slot_seconds + cpu_seconds_per_byte_ * (load.incoming_bytes + load.outgoing_bytes);
   const double link_seconds =
-      load.incoming_bytes > 0 ? load.incoming_bytes / get_link_rate(worker.index) + kTransferLatencySeconds : 0;
+      load.incoming_bytes > 0 ? load.incoming_bytes / rate + kTransferLatencySeconds : 0;
   // The last task runs alone for about half of its time.
   const double compute_seconds = std::max(cpu_seconds / cpus + load.run_seconds * (1 - 1 / cpus) / 2, load.run_seconds);
-  return std::max(
-      load.start_seconds + std::max(slowdown * compute_seconds, load.outgoing_bytes / get_link_rate(worker.index)),
-      std::max(link_seconds, load.arrival_seconds) + slowdown * load.run_seconds);
+  const double export_seconds = load.exported_bytes / rate;
+  const double first_end_seconds = load.start_seconds + slowdown * load.run_seconds;
+  return std::max({load.start_seconds + slowdown * compute_seconds, std::max(link_seconds, load.arrival_seconds) + slowdown * load.run_seconds,
+                   export_seconds > kTransferLatencySeconds ? std::max(first_end_seconds, load.outgoing_bytes / rate) + export_seconds : 0});
 }
 
 double ClusterModel::get_slowdown(WorkerIndex worker) const {

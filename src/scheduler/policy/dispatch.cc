@@ -162,6 +162,7 @@ class Dispatcher {
         if (!max_run_seconds) max_run_seconds = reserve_slots(candidate, slot_count, candidates.back().job != &job);
         continue;
       }
+      if (should_keep_slots(candidate, candidates, slot_count)) continue;
       if (candidate.queue == nullptr ? claim_task(job, task) : start_task(job, task, *candidate.queue)) return true;
       is_blocked_ |= candidate.queue != nullptr;
     }
@@ -195,6 +196,21 @@ class Dispatcher {
         return wait_seconds;
     }
     return std::nullopt;
+  }
+
+  // Whether the free slots should go to a later candidate that needs most of them. Collecting them again would idle
+  // CPUs, which pays only for a batch of narrower tasks.
+  bool should_keep_slots(const Candidate& candidate, std::span<const Candidate> candidates, uint32_t slot_count) const {
+    const double kMinBatchWaves = TUNE(3);
+    const JobState& job = *candidate.job;
+    const uint32_t free_slots = worker_.cpus - std::min(worker_.cpus, worker_.used_slots);
+    if (candidate.queue == nullptr || slot_count >= free_slots || is_critical(state_, job, candidate.task, job.model.get_bottom_level(candidate.task))) return false;
+    return std::ranges::any_of(candidates.subspan(&candidate - candidates.data() + 1), [&](const Candidate& other) {
+      if (other.job != &job || other.queue == nullptr) return false;
+      const uint32_t other_count = job.tasks[other.task].slot_count;
+      return other_count <= free_slots && other_count > std::max(slot_count, free_slots - slot_count) && 2 * job.model.estimate_output_bytes(other.task) < get_spare_bytes(state_, worker_) && job.job.get_demand(other.task).resources.empty() &&
+             static_cast<double>(candidate.queue->runnable.size() * slot_count) < kMinBatchWaves * (other_count - slot_count);
+    });
   }
 
   bool should_wait_for_other_worker(const JobState& job, TaskIndex task) {
@@ -295,7 +311,7 @@ void publish_load(PolicyState& state, const WorkerEntry& worker, bool is_blocked
   std::optional<IdleOrder> idle_order;
   const bool has_enough_tasks = worker.used_slots + entry.queued_slots >= worker.cpus;
   // A worker whose link is busy for its queued tasks is not idle.
-  if (entry.is_usable && worker.used_slots < worker.cpus && (!has_enough_tasks || entry.open_sources.empty())) {
+  if (entry.is_usable && worker.used_slots < worker.cpus && (!has_enough_tasks || entry.open_sources.empty() || TUNE(0))) {
     idle_order = {has_enough_tasks, static_cast<float>(state.cluster.get_slowdown(worker.index)), worker.index};
   }
   if (idle_order != entry.idle_order) {

@@ -1,41 +1,36 @@
 #include "scheduler/policy/loads.h"
 
-#include "scheduler/policy/fetch_requests.h"
-
 namespace handoff::policy {
 
 InputCost estimate_input_cost(PolicyState& state, const JobState& job, TaskIndex task, const WorkerEntry& worker,
                               WorkerIndex peer, absl::flat_hash_set<ObjectIndex>* counted_inputs) {
+  constexpr size_t kMaxHolderCount = 3;
   constexpr double kNoSourceSeconds = 1e6;
   const auto& requests = state.workers[worker.index].requests;
   InputCost cost;
-  state.commands.count_lookups(job.job.get_inputs(task).size());
+  state.commands.count_lookups(2 * job.job.get_inputs(task).size());
   for (const ObjectIndex input : job.job.get_inputs(task)) {
     const Key key = job.job.get_key(input);
-    if (worker.has_present_replica(key) || (counted_inputs != nullptr && !counted_inputs->insert(input).second))
-      continue;
-    const auto request = requests.find(key);
-    if (request != requests.end() && request->second.is_started) {
-      cost.bytes += static_cast<double>(request->second.remaining_bytes);
-      cost.arrival_seconds =
-          std::max(cost.arrival_seconds, to_seconds(request->second.expected_end - state.core.get_time()));
-      continue;
-    }
+    if (worker.has_present_replica(key) || (counted_inputs != nullptr && !counted_inputs->insert(input).second)) continue;
     const Object& object = job.job.objects[input];
-    const auto bytes = static_cast<double>(job.job.get_size(input));
-    const SourceChoice choice = choose_source(state, job.job, input, worker);
-    double seconds = choice.source == kNone ? kNoSourceSeconds : choice.seconds;
-    if (choice.source != kNone && object.holders.size() == 1) {
-      const double backlog_bytes = static_cast<double>(state.workers[choice.source].outgoing.urgent_bytes) +
-                                   (request == requests.end() ? bytes : 0);
-      seconds = std::max(seconds, backlog_bytes / state.cluster.get_link_rate(choice.source));
+    const auto request = requests.find(key);
+    const bool is_started = request != requests.end() && request->second.is_started;
+    const auto bytes = static_cast<double>(is_started ? request->second.remaining_bytes : job.job.get_size(input));
+    // The same rule holds for a download that has started. Its observed rate may be due to its source, and then it
+    // would make any other worker look better than it is.
+    double seconds = is_started ? to_seconds(request->second.expected_end - state.core.get_time()) : kNoSourceSeconds;
+    for (const WorkerIndex holder : object.holders | std::views::take(kMaxHolderCount)) {
+      if (object.holders.size() > 1 && !state.core.get_worker(holder).has_present_replica(key)) continue;
+      const double backlog_bytes = static_cast<double>(state.workers[holder].outgoing.urgent_bytes) + (request == requests.end() ? bytes : 0);
+      seconds = std::min(seconds, backlog_bytes / state.cluster.get_link_rate(holder));
     }
-    const double shared_bytes =
-        bytes * std::min(1.0, static_cast<double>(state.usable_worker_count) / std::max(object.reference_count, 1U));
+    if (object.present_count > kMaxHolderCount) seconds = 0;
     cost.bytes += bytes;
+    cost.arrival_seconds = std::max({cost.arrival_seconds, seconds, bytes / state.cluster.get_pair_rate()});
+    if (is_started) continue;
+    const double shared_bytes = bytes * std::min(1.0, static_cast<double>(state.usable_worker_count) / std::max(object.reference_count, 1U));
     cost.shared_bytes += shared_bytes;
-    cost.bytes_from_peer += choice.source == peer ? shared_bytes : 0;
-    cost.arrival_seconds = std::max(cost.arrival_seconds, seconds);
+    if (peer != kNone && state.core.get_worker(peer).has_present_replica(key)) cost.bytes_from_peer += shared_bytes / std::max(object.present_count, 1U);
   }
   cost.arrival_seconds = std::max(cost.arrival_seconds, cost.bytes / state.cluster.get_link_rate(worker.index));
   return cost;

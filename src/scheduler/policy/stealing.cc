@@ -126,12 +126,12 @@ Steal plan_batch(PolicyState& state, JobState& job, const WorkerQueue& queue, co
     load.run_seconds = job.model.get_run_seconds(last_task);
     load.arrival_seconds = last_cost.arrival_seconds;
     load.incoming_bytes += cut_bytes;
-    load.outgoing_bytes -= exported_bytes;
+    load.exported_bytes -= exported_bytes;
     return cluster.estimate_finish_seconds(victim, load);
   };
   CutCounter cut(state, job, victim.index);
   cut.add_task(tasks[0]);
-  victim_load.outgoing_bytes +=
+  victim_load.exported_bytes =
       cut.get_exported_bytes() * static_cast<double>(queue.runnable.size() + queue.fetching.size());
   InputCost victim_cost = estimate_input_cost(state, job, tasks[0], victim);
   const double initial_seconds = estimate_victim_seconds(tasks[0], victim_cost, 0, 0);
@@ -162,7 +162,7 @@ Steal plan_batch(PolicyState& state, JobState& job, const WorkerQueue& queue, co
           !thief.has_resources(demand, thief.used_resources))
         break;
       // A thief that waits for downloads takes only what it can run meanwhile.
-      if (cost.arrival_seconds + job.model.get_run_seconds(task) / 2 > idle_seconds / 2) break;
+      if (cost.arrival_seconds + job.model.get_run_seconds(task) / 2 > idle_seconds * TUNE(0.5)) break;
       thief_load.start_seconds += cost.arrival_seconds;
     }
     thief_load.run_seconds = job.model.get_run_seconds(task);
@@ -176,7 +176,7 @@ Steal plan_batch(PolicyState& state, JobState& job, const WorkerQueue& queue, co
     added_bytes += cost.shared_bytes - victim_cost.shared_bytes;
     if (count > 1) cut.add_task(task);
     Load load = thief_load;
-    load.outgoing_bytes += cut.get_bytes() + cut.get_exported_bytes();
+    load.exported_bytes = cut.get_bytes() + cut.get_exported_bytes();
     const double thief_seconds = cluster.estimate_finish_seconds(thief, load) +
                                  (kTransferPrice + job.tasks[tasks[0]].steal_count) * thief_load.arrival_seconds;
     if (cluster.estimate_finish_seconds(thief, thief_load) >= initial_seconds) break;
@@ -190,6 +190,7 @@ Steal plan_batch(PolicyState& state, JobState& job, const WorkerQueue& queue, co
     }
     gain_seconds = initial_seconds - std::max(victim_seconds, delivery_seconds) -
                    byte_price * std::max(0.0, added_bytes + cut.get_bytes());
+    DBG(16, "plan t={:.3f} w{}<-w{} {} n={} init={:.3g} victim={:.3g} thief={:.3g} deliv={:.3g} arr={:.3g} vstart={:.3g} added={:.3g} cut={:.3g} price={:.3g} gain={:.3g}\n", (state.core.get_time() - state.core.get_start_time()) / 1e6, thief.index, victim.index, job.job.graph->get_task_name(task), count, initial_seconds, victim_seconds, thief_seconds, delivery_seconds, thief_load.arrival_seconds, victim_load.start_seconds, added_bytes, cut.get_bytes(), byte_price, gain_seconds);
     if (gain_seconds <= best.gain_seconds + 1e-6) continue;
     best.gain_seconds = gain_seconds;
     best_count = count;
