@@ -15,14 +15,16 @@ double ClusterModel::estimate_finish_seconds(const WorkerEntry& worker, const Lo
   const double rate = get_link_rate(worker.index);
   const double cpus = std::max(worker.cpus, 1U);
   const double cpu_seconds = load.slot_seconds + cpu_seconds_per_byte_ * (load.incoming_bytes + load.outgoing_bytes);
-  const double link_seconds =
-      load.incoming_bytes > 0 ? load.incoming_bytes / rate + kTransferLatencySeconds : 0;
+  const double link_seconds = load.incoming_bytes > 0 ? load.incoming_bytes / rate + kTransferLatencySeconds : 0;
   // The last task runs alone for about half of its time.
   const double compute_seconds = std::max(cpu_seconds / cpus + load.run_seconds * (1 - 1 / cpus) / 2, load.run_seconds);
   const double export_seconds = load.exported_bytes / rate;
   const double first_end_seconds = load.start_seconds + slowdown * load.run_seconds;
-  return std::max({load.start_seconds + slowdown * compute_seconds, std::max(link_seconds, load.arrival_seconds) + slowdown * load.run_seconds,
-                   export_seconds > kTransferLatencySeconds ? std::max(first_end_seconds, load.outgoing_bytes / rate) + export_seconds : 0});
+  return std::max({load.start_seconds + slowdown * compute_seconds,
+                   std::max(link_seconds, load.arrival_seconds) + slowdown * load.run_seconds,
+                   export_seconds > kTransferLatencySeconds
+                       ? std::max(first_end_seconds, load.outgoing_bytes / rate) + export_seconds
+                       : 0});
 }
 
 double ClusterModel::get_slowdown(WorkerIndex worker) const {
@@ -31,8 +33,12 @@ double ClusterModel::get_slowdown(WorkerIndex worker) const {
 }
 
 double ClusterModel::get_link_rate(WorkerIndex worker) const {
-  return oracle_ != nullptr ? oracle_->get_link_rate(core_.get_worker(worker))
-                            : link_rate_ * workers_[worker].link_factor;
+  if (oracle_ != nullptr) return oracle_->get_link_rate(core_.get_worker(worker));
+  // Throughputs also vary with the peers' loads, by about this factor. Only a larger difference is the link's own.
+  const double kNoiseFactor = TUNE(2.5);
+  const double factor = workers_[worker].link_factor;
+  if (factor > 1) return link_rate_ * std::clamp(factor * factor / kNoiseFactor / kNoiseFactor, 1.0, factor);
+  return link_rate_ * std::clamp(factor * factor * kNoiseFactor * kNoiseFactor, factor, 1.0);
 }
 
 // The posterior mean under a normal prior. So the run times of a class that varies widely say little about a worker.
@@ -59,7 +65,8 @@ void ClusterModel::add_transfer_sample(const std::array<LinkSample, 2>& ends, do
   constexpr double kSignificantBytes = 4e6;
   const double net_seconds = std::max(seconds - kTransferLatencySeconds, seconds / 2 + 1e-6);
   const auto get_error = [&](const LinkSample& end) {
-    return std::clamp(std::log((end.bytes + 1) / net_seconds / get_link_rate(end.worker)), -2.5, 2.5);
+    return std::clamp(std::log((end.bytes + 1) / net_seconds / link_rate_ / workers_[end.worker].link_factor), -2.5,
+                      2.5);
   };
   const std::array errors = {get_error(ends[0]), get_error(ends[1])};
   // Most pairs share their links, so this follows the fastest ones.

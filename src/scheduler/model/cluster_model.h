@@ -12,7 +12,7 @@ struct Load {
   double run_seconds = 0;   // Of one of the tasks, at a slowdown of 1.
   double incoming_bytes = 0;
   double outgoing_bytes = 0;
-  double exported_bytes = 0;  // The tasks' outputs that other workers read. They follow `outgoing_bytes`.
+  double exported_bytes = 0;   // The tasks' outputs that other workers read. They follow `outgoing_bytes`.
   double start_seconds = 0;    // No task starts earlier.
   double arrival_seconds = 0;  // The sources' links deliver the last input no earlier.
 };

@@ -54,11 +54,11 @@ class DefaultPolicy : public Policy {
     review_deferred_tasks(is_tick);
     dispatch_tasks(state_);
     start_transfers(state_);
-    if (state_.dispatch_workers.empty()) steal_tasks(state_);
+    if (state_.dispatch_workers.empty()) steal_tasks(state_, is_tick);
     dispatch_tasks(state_);
     start_transfers(state_);
-    return {!state_.idle_workers.empty(),
-            !state_.dispatch_workers.empty() || !state_.transfer_workers.empty() || !state_.touched_workers.empty()};
+    return {!state_.idle_workers.empty(), !state_.dispatch_workers.empty() || !state_.transfer_workers.empty() ||
+                                              (!state_.touched_workers.empty() && state_.steal_credit > 0)};
   }
 
   WorkerIndex suggest_copy_target(Key object) const override {
@@ -104,7 +104,8 @@ class DefaultPolicy : public Policy {
     const Stage stage = job.tasks[task].stage;
     if (job.job.get_row(task).state == TaskState::kAssigned) return mark_assigned(state_, job, task);
     if (stage == Stage::kAssigned) {
-      state_.workers[job.tasks[task].home].no_lookahead_until = 0;
+      if (job.job.get_row(task).state != TaskState::kPending)
+        state_.workers[job.tasks[task].home].no_lookahead_until = 0;
       if (!job.deferred_tasks.empty()) changed_jobs_.insert(job.job.get_id());
       has_freed_space_ = true;
     }
@@ -153,7 +154,7 @@ class DefaultPolicy : public Policy {
       move_task(state_, job, job.model.get_task(*(queue.runnable.empty() ? queue.fetching : queue.runnable).begin()),
                 kNone);
     }
-    while (!entry.requests.empty()) erase_request(state_, index, entry.requests.begin()->first);
+    for (const Key key : list_sorted_keys(entry.requests)) erase_request(state_, index, key);
     entry.open_sources.clear();
   }
 

@@ -204,12 +204,17 @@ class Dispatcher {
     const double kMinBatchWaves = TUNE(3);
     const JobState& job = *candidate.job;
     const uint32_t free_slots = worker_.cpus - std::min(worker_.cpus, worker_.used_slots);
-    if (candidate.queue == nullptr || slot_count >= free_slots || is_critical(state_, job, candidate.task, job.model.get_bottom_level(candidate.task))) return false;
+    if (candidate.queue == nullptr || slot_count >= free_slots ||
+        is_critical(state_, job, candidate.task, job.model.get_bottom_level(candidate.task)))
+      return false;
     return std::ranges::any_of(candidates.subspan(&candidate - candidates.data() + 1), [&](const Candidate& other) {
       if (other.job != &job || other.queue == nullptr) return false;
       const uint32_t other_count = job.tasks[other.task].slot_count;
-      return other_count <= free_slots && other_count > std::max(slot_count, free_slots - slot_count) && 2 * job.model.estimate_output_bytes(other.task) < get_spare_bytes(state_, worker_) && job.job.get_demand(other.task).resources.empty() &&
-             static_cast<double>(candidate.queue->runnable.size() * slot_count) < kMinBatchWaves * (other_count - slot_count);
+      return other_count <= free_slots && other_count > std::max(slot_count, free_slots - slot_count) &&
+             2 * job.model.estimate_output_bytes(other.task) < get_spare_bytes(state_, worker_) &&
+             job.job.get_demand(other.task).resources.empty() &&
+             static_cast<double>(candidate.queue->runnable.size() * slot_count) <
+                 kMinBatchWaves * (other_count - slot_count);
     });
   }
 
@@ -242,6 +247,7 @@ class Dispatcher {
   bool move_to_emptiest_worker(JobState& job, TaskIndex task) {
     if (!worker_.attempts.empty() || worker_.incoming.transfer_count > 0) return false;
     job.tasks[task].has_left_part = true;
+    DBG(1, "steal t=0 empt n=1 gain=0 E{}\n", job.job.graph->get_task_name(task));
     move_task(state_, job, task, find_emptiest_worker(state_, worker_, job.job.get_demand(task)));
     return true;
   }
@@ -311,21 +317,26 @@ void publish_load(PolicyState& state, const WorkerEntry& worker, bool is_blocked
   std::optional<IdleOrder> idle_order;
   const bool has_enough_tasks = worker.used_slots + entry.queued_slots >= worker.cpus;
   // A worker whose link is busy for its queued tasks is not idle.
-  if (entry.is_usable && worker.used_slots < worker.cpus && (!has_enough_tasks || entry.open_sources.empty() || TUNE(0))) {
+  if (entry.is_usable && worker.used_slots < worker.cpus &&
+      (!has_enough_tasks || entry.open_sources.empty() || TUNE(0))) {
     idle_order = {has_enough_tasks, static_cast<float>(state.cluster.get_slowdown(worker.index)), worker.index};
   }
   if (idle_order != entry.idle_order) {
     if (entry.idle_order) state.idle_workers.erase(*entry.idle_order);
     if (idle_order) state.idle_workers.insert(*idle_order);
+    if (idle_order && !has_enough_tasks && (!entry.idle_order || std::get<0>(*entry.idle_order)))
+      entry.no_steal_until = 0;
     entry.idle_order = idle_order;
   }
   if (entry.listed_backlog_seconds > 0)
     state.backlogged_workers.erase({std::exchange(entry.listed_backlog_seconds, 0), worker.index});
+  entry.busy_seconds = state.cluster.estimate_finish_seconds(
+      worker, {.slot_seconds = entry.queued_slot_seconds + entry.assigned_slot_seconds / 2,
+               .incoming_bytes = static_cast<double>(entry.incoming.urgent_bytes),
+               .outgoing_bytes = static_cast<double>(entry.outgoing.urgent_bytes),
+               .start_seconds = entry.blocked_seconds + 1e-6});
   if (!entry.queues.empty()) {
-    const Load load = {.slot_seconds = entry.queued_slot_seconds + entry.assigned_slot_seconds / 2,
-                       .incoming_bytes = static_cast<double>(entry.incoming.urgent_bytes),
-                       .start_seconds = entry.blocked_seconds + 1e-6};
-    entry.listed_backlog_seconds = static_cast<float>(state.cluster.estimate_finish_seconds(worker, load));
+    entry.listed_backlog_seconds = static_cast<float>(entry.busy_seconds);
     state.backlogged_workers.emplace(entry.listed_backlog_seconds, worker.index);
   }
   if (!std::exchange(entry.is_touched, true)) state.touched_workers.push_back(worker.index);

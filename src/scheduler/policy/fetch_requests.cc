@@ -73,6 +73,7 @@ void request_fetch(PolicyState& state, const Job& job, ObjectIndex object, Worke
   const auto [entry, is_new] = state.workers[worker].requests.try_emplace(key);
   FetchRequest& request = entry->second;
   if (is_new) {
+    ++state.get_job(key).request_count;
     const auto& holders = job.objects[object].holders;
     if (holders.size() > 1) request.source = choose_source(state, job, object, state.core.get_worker(worker)).source;
     if (request.source == kNone) request.source = holders.front();
@@ -110,6 +111,7 @@ void edit_request(PolicyState& state, WorkerIndex worker, Key key, absl::Functio
 void erase_request(PolicyState& state, WorkerIndex worker, Key key) {
   const auto node = state.workers[worker].requests.extract(key);
   if (!node) return;
+  if (JobState* job = state.find_job(get_job_id(key))) --job->request_count;
   count_request(state, worker, key, node.mapped(), -1);
   open_source(state, worker, node.mapped().source);
 }

@@ -11,7 +11,8 @@ InputCost estimate_input_cost(PolicyState& state, const JobState& job, TaskIndex
   state.commands.count_lookups(2 * job.job.get_inputs(task).size());
   for (const ObjectIndex input : job.job.get_inputs(task)) {
     const Key key = job.job.get_key(input);
-    if (worker.has_present_replica(key) || (counted_inputs != nullptr && !counted_inputs->insert(input).second)) continue;
+    if (worker.has_present_replica(key) || (counted_inputs != nullptr && !counted_inputs->insert(input).second))
+      continue;
     const Object& object = job.job.objects[input];
     const auto request = requests.find(key);
     const bool is_started = request != requests.end() && request->second.is_started;
@@ -21,16 +22,19 @@ InputCost estimate_input_cost(PolicyState& state, const JobState& job, TaskIndex
     double seconds = is_started ? to_seconds(request->second.expected_end - state.core.get_time()) : kNoSourceSeconds;
     for (const WorkerIndex holder : object.holders | std::views::take(kMaxHolderCount)) {
       if (object.holders.size() > 1 && !state.core.get_worker(holder).has_present_replica(key)) continue;
-      const double backlog_bytes = static_cast<double>(state.workers[holder].outgoing.urgent_bytes) + (request == requests.end() ? bytes : 0);
+      const double backlog_bytes =
+          static_cast<double>(state.workers[holder].outgoing.urgent_bytes) + (request == requests.end() ? bytes : 0);
       seconds = std::min(seconds, backlog_bytes / state.cluster.get_link_rate(holder));
     }
     if (object.present_count > kMaxHolderCount) seconds = 0;
     cost.bytes += bytes;
     cost.arrival_seconds = std::max({cost.arrival_seconds, seconds, bytes / state.cluster.get_pair_rate()});
     if (is_started) continue;
-    const double shared_bytes = bytes * std::min(1.0, static_cast<double>(state.usable_worker_count) / std::max(object.reference_count, 1U));
+    const double shared_bytes =
+        bytes * std::min(1.0, static_cast<double>(state.usable_worker_count) / std::max(object.reference_count, 1U));
     cost.shared_bytes += shared_bytes;
-    if (peer != kNone && state.core.get_worker(peer).has_present_replica(key)) cost.bytes_from_peer += shared_bytes / std::max(object.present_count, 1U);
+    if (peer != kNone && state.core.get_worker(peer).has_present_replica(key))
+      cost.bytes_from_peer += shared_bytes / std::max(object.present_count, 1U);
   }
   cost.arrival_seconds = std::max(cost.arrival_seconds, cost.bytes / state.cluster.get_link_rate(worker.index));
   return cost;

@@ -174,10 +174,9 @@ void forget_job(PolicyState& state, JobId id) {
                         worker.queues.upper_bound({job->negated_priority, id, kNone}));
     worker.waiters.erase(worker.waiters.lower_bound({make_key(id, 0), 0}),
                          worker.waiters.upper_bound({make_key(id, kNone), 0}));
-    for (auto request = worker.requests.lower_bound(make_key(id, 0));
-         request != worker.requests.end() && get_job_id(request->first) == id;
-         request = worker.requests.lower_bound(make_key(id, 0))) {
-      erase_request(state, index, request->first);
+    if (job->request_count == 0) continue;
+    for (const Key key : list_sorted_keys(worker.requests)) {
+      if (get_job_id(key) == id) erase_request(state, index, key);
     }
   }
   if (job->listed_order) state.sharing_jobs.erase(*job->listed_order);

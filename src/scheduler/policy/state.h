@@ -75,6 +75,7 @@ struct JobState {
   absl::btree_map<std::pair<Stage, uint32_t>, absl::btree_set<uint32_t>> deferred_tasks;
   std::optional<JobOrder> listed_order;  // Its key in PolicyState::sharing_jobs.
   std::vector<float> recompute_seconds;  // By task, with the ancestors that would rerun too.
+  uint64_t request_count = 0;
   double open_cpu_seconds = 0;
   double part_count_remainder = 0;
 
@@ -131,8 +132,11 @@ struct WorkerState {
   TimeUs no_lookahead_until = 0;
   TimeUs changed_at = 0;  // Of its attempts, replicas or queues.
   TimeUs reviewed_at = 0;
+  TimeUs no_steal_until = 0;            // After a search that found no steal.
+  uint64_t searched_slots = 0;          // `queued_slots` at that search.
   std::optional<IdleOrder> idle_order;  // Its key in PolicyState::idle_workers.
   float listed_backlog_seconds = 0;     // Its key in PolicyState::backlogged_workers, if positive.
+  double busy_seconds = 0;              // Until its CPUs and its link have done what is known.
   bool is_usable = false;
   bool needs_dispatch = false;
   bool needs_transfers = false;
@@ -141,7 +145,7 @@ struct WorkerState {
   uint64_t capacity_bytes = 0;
   int64_t scan_delay = 0;  // Changes that must happen before its replicas are searched for evictions again.
 
-  absl::btree_map<Key, FetchRequest> requests;
+  absl::flat_hash_map<Key, FetchRequest> requests;
   absl::btree_set<std::pair<Key, TaskIndex>> waiters;  // The absent inputs of its tasks in stage kFetching.
   absl::btree_set<std::tuple<WorkerIndex, Priority, Key>> unstarted_requests;  // By source.
   // Sources from which it may be able to start a download, and destinations that wait for its upload window. Both may
@@ -179,6 +183,8 @@ struct PolicyState {
   absl::btree_set<IdleOrder> idle_workers;  // They have a free slot and nothing to start.
   absl::btree_set<std::pair<float, WorkerIndex>, std::greater<>> backlogged_workers;
   IdleOrder last_thief;
+  int64_t steal_credit = 0;  // The work that stealing may still do.
+  uint64_t credited_work_count = 0;
   std::deque<WorkerIndex> dispatch_workers;
   std::deque<WorkerIndex> transfer_workers;
   std::deque<WorkerIndex> touched_workers;                // Dispatched since stealing last looked at them.

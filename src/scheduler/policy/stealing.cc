@@ -143,7 +143,7 @@ Steal plan_batch(PolicyState& state, JobState& job, const WorkerQueue& queue, co
   // A further byte delays other tasks as far as the victim's link or CPUs are busy.
   const double link_share = std::min(1.0, std::max(victim_load.incoming_bytes, victim_load.outgoing_bytes) /
                                               cluster.get_typical_link_rate() / initial_seconds);
-  const double byte_price = TUNE(1) * std::max(link_share / cluster.get_typical_link_rate(),
+  const double byte_price = TUNE(2) * std::max(link_share / cluster.get_typical_link_rate(),
                                                cluster.get_cpu_seconds_per_byte() / victim.cpus);
   double added_bytes = 0;
   double peer_bytes = 0;
@@ -190,7 +190,12 @@ Steal plan_batch(PolicyState& state, JobState& job, const WorkerQueue& queue, co
     }
     gain_seconds = initial_seconds - std::max(victim_seconds, delivery_seconds) -
                    byte_price * std::max(0.0, added_bytes + cut.get_bytes());
-    DBG(16, "plan t={:.3f} w{}<-w{} {} n={} init={:.3g} victim={:.3g} thief={:.3g} deliv={:.3g} arr={:.3g} vstart={:.3g} added={:.3g} cut={:.3g} price={:.3g} gain={:.3g}\n", (state.core.get_time() - state.core.get_start_time()) / 1e6, thief.index, victim.index, job.job.graph->get_task_name(task), count, initial_seconds, victim_seconds, thief_seconds, delivery_seconds, thief_load.arrival_seconds, victim_load.start_seconds, added_bytes, cut.get_bytes(), byte_price, gain_seconds);
+    DBG(16,
+        "plan t={:.3f} w{}<-w{} {} n={} init={:.3g} victim={:.3g} thief={:.3g} deliv={:.3g} arr={:.3g} vstart={:.3g} "
+        "added={:.3g} cut={:.3g} price={:.3g} gain={:.3g}\n",
+        (state.core.get_time() - state.core.get_start_time()) / 1e6, thief.index, victim.index,
+        job.job.graph->get_task_name(task), count, initial_seconds, victim_seconds, thief_seconds, delivery_seconds,
+        thief_load.arrival_seconds, victim_load.start_seconds, added_bytes, cut.get_bytes(), byte_price, gain_seconds);
     if (gain_seconds <= best.gain_seconds + 1e-6) continue;
     best.gain_seconds = gain_seconds;
     best_count = count;
@@ -214,6 +219,10 @@ void plan_steal(PolicyState& state, WorkerIndex thief_index, WorkerIndex victim_
       load.start_seconds = std::max(entry.blocked_seconds, 2 * to_seconds(state.core.get_time() - entry.blocked_since));
     return load;
   };
+  if (state.workers[thief_index].busy_seconds - state.workers[thief_index].assigned_slot_seconds / thief.cpus >
+          state.workers[victim_index].busy_seconds * TUNE(0.4) &&
+      state.workers[victim_index].blocked_since == 0)
+    return;
   const Load victim_load = measure_blocked_load(victim);
   const Load thief_load = measure_blocked_load(thief);
   for (const auto& [key, queue] : state.workers[victim_index].queues | std::views::take(kMaxQueueCount)) {
@@ -268,12 +277,29 @@ bool find_thief(PolicyState& state, WorkerIndex victim) {
 
 }  // namespace
 
-void steal_tasks(PolicyState& state) {
-  const WorkBudget budget = state.make_budget(WorkBudget::kStealing);
-  for (auto& workers = state.touched_workers; !workers.empty() && !budget.is_spent();) {
-    WorkerState& entry = state.workers[workers.front()];
-    if (!entry.queues.empty() && find_thief(state, workers.front())) continue;
-    if (entry.idle_order && !state.backlogged_workers.empty()) find_victim(state, workers.front());
+void steal_tasks(PolicyState& state, bool is_tick) {
+  // A busy scheduler spends at most about a fifth of its time here.
+  const auto max_credit = static_cast<int64_t>(WorkBudget::kStealing * state.core.get_options().work_budget);
+  const auto count_work = [&] {
+    const uint64_t work_count = state.core.get_metrics().get_work_count();
+    return static_cast<int64_t>(work_count - std::exchange(state.credited_work_count, work_count));
+  };
+  state.steal_credit = std::min(max_credit, state.steal_credit + count_work() / 4 + (is_tick ? max_credit : 0));
+  const TimeUs now = state.core.get_time();
+  for (auto& workers = state.touched_workers; !workers.empty() && state.steal_credit > 0;
+       state.steal_credit -= count_work()) {
+    const WorkerIndex index = workers.front();
+    WorkerState& entry = state.workers[index];
+    if (now >= entry.no_steal_until || entry.queued_slots > 2 * entry.searched_slots) {
+      if (!entry.queues.empty() && find_thief(state, index)) continue;
+      if (entry.idle_order && !state.backlogged_workers.empty()) find_victim(state, index);
+      // The estimates change little in a small share of the worker's backlog.
+      entry.no_steal_until =
+          state.idle_workers.empty()
+              ? 0
+              : now + static_cast<TimeUs>(std::min(entry.listed_backlog_seconds / 32 + 0.002, 1.0) * kSecond);
+      entry.searched_slots = entry.queued_slots;
+    }
     entry.is_touched = false;
     workers.pop_front();
   }

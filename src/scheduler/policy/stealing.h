@@ -6,6 +6,6 @@
 namespace handoff::policy {
 
 // Finds work for the touched workers that are idle, and idle workers for those that have a queue.
-void steal_tasks(PolicyState& state);
+void steal_tasks(PolicyState& state, bool is_tick);
 
 }  // namespace handoff::policy

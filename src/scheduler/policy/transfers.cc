@@ -45,8 +45,12 @@ bool find_space(PolicyState& state, const JobState& job, Key key, const WorkerEn
   if (worker.replicas.contains(key)) return true;
   const uint64_t bytes = job.job.get_size(get_index(key));
   const double spare_bytes = get_spare_bytes(state, worker) - static_cast<double>(bytes);
-  if (is_prefetch(request.priority))
-    return spare_bytes >= kPrefetchHeadroomShare * static_cast<double>(worker.capacity_bytes);
+  if (is_prefetch(request.priority)) {
+    // The worker's own tasks may yet need the space of their part.
+    const uint32_t part = task == kNone || state.workers[worker.index].queues.empty() ? kNone : job.tasks[task].part;
+    return spare_bytes >= std::max(kPrefetchHeadroomShare * static_cast<double>(worker.capacity_bytes),
+                                   part == kNone ? 0 : job.parts[part].peak_bytes);
+  }
   if (spare_bytes >= 0 || task == kNone) return spare_bytes >= 0;
   const WorkerState& entry = state.workers[worker.index];
   std::optional<SpaceOrder> first;
@@ -121,6 +125,14 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
     entry.sources_without_space.insert(source);
     return false;
   }
+  DBG(32, "fetch {} {} {} {} w{} {} {:.2f} w{}\n",
+      job.job.graph->get_task_name(job.job.graph->get_producer(get_index(key))),
+      task == kNone ? "none" : job.job.graph->get_task_name(task),
+      request.task == kNone           ? "copy"
+      : is_prefetch(request.priority) ? "pre"
+                                      : "need",
+      request.remaining_bytes, worker.index, key, (state.core.get_time() - state.core.get_start_time()) / 1e6,
+      choice.source);
   mark_started(state, worker, key, choice);
   open_source(state, worker.index, source);
   return true;
@@ -173,6 +185,12 @@ void record_progress(PolicyState& state, const WorkerEntry& worker, const Change
   });
 }
 
+// Returns the time after which a download's rate says something about its source.
+double get_trial_seconds(const PolicyState& state, const WorkerEntry& worker) {
+  constexpr double kTrialBytes = 32e6;
+  return std::max(0.35, kTrialBytes * worker.incoming.transfer_count / state.cluster.get_link_rate(worker.index));
+}
+
 void redirect_slow_download(PolicyState& state, const WorkerEntry& worker, Key key) {
   constexpr double kMinGainFactor = 2;
   constexpr double kMinGainSeconds = 0.3;
@@ -222,7 +240,6 @@ void start_transfers(PolicyState& state) {
 }
 
 void handle_download_change(PolicyState& state, const Change& change) {
-  constexpr TimeUs kMinRedirectUs = 350 * kMillisecond;
   const WorkerEntry& worker = state.core.get_worker(change.worker);
   WorkerState& entry = state.workers[change.worker];
   const auto request = entry.requests.find(change.key);
@@ -249,7 +266,8 @@ void handle_download_change(PolicyState& state, const Change& change) {
         job.job.objects[get_index(change.key)].reference_count < state.usable_worker_count &&
         find_consumer(state, job, change.key, worker.index, request->second.task) == kNone) {
       state.commands.evict_replica(change.key, worker.index);
-    } else if (change.duration_us > kMinRedirectUs << request->second.redirect_count) {
+    } else if (to_seconds(change.duration_us) >
+               get_trial_seconds(state, worker) * (1 << request->second.redirect_count)) {
       redirect_slow_download(state, worker, change.key);
     }
   }
