@@ -22,7 +22,7 @@ class ConsensusModel::Participant final : public Consensus {
   State get_state() const override { return state_; }
 
   void append_entry(Revision revision, std::string entry, Callback on_done) override {
-    propose_change(std::move(on_done), [&model = model_, revision, entry = std::move(entry)] {
+    propose_change(on_done, [&model = model_, revision, entry = std::move(entry)] {
       if (revision != model.last_revision_ + 1) return absl::AbortedError("conflict");
       model.entries_[++model.last_revision_] = entry;
       if (pb::LogEntry parsed; parsed.ParseFromString(entry) && parsed.starts_term()) model.term_revision_ = revision;
