@@ -6,7 +6,6 @@
 #include "simulation/disk_demand.h"
 #include "simulation/promise_checker.h"
 #include "simulation/task_command.h"
-#include "simulation/worker_machine.h"
 
 namespace handoff::simulation {
 namespace {
@@ -21,6 +20,26 @@ std::vector<bool> find_saved_objects(const JobHistory& job) {
     is_saved[object] = exists && job.is_needed(object);
   }
   return is_saved;
+}
+
+// Counts the needed objects with their mandatory copies, and each assigned task like the job's largest one.
+uint64_t count_held_bytes(const JobHistory& job) {
+  const DiskDemand demand(job.graph);
+  const std::vector<bool> is_saved = find_saved_objects(job);
+  uint64_t saved_bytes = 0, max_task_bytes = 0, assigned_count = 0;
+  for (TaskIndex task = 0; task < job.graph.get_task_count(); ++task) {
+    const TaskRow& row = job.journaled.tasks[task];
+    const uint64_t copy_count = job.get_rerun_mode(task) == RerunMode::kNever ? 2 : 1;
+    const bool is_held = copy_count == 2 && (row.committed_attempt != 0 || job.graph.get_settings(task).is_upload);
+    uint64_t task_bytes = 0;
+    for (const ObjectIndex output : job.graph.get_outputs(task)) {
+      task_bytes += demand.get_object_bytes(output);
+      if (is_saved[output] || is_held) saved_bytes += copy_count * demand.get_object_bytes(output);
+    }
+    max_task_bytes = std::max(max_task_bytes, task_bytes);
+    if (row.state == TaskState::kAssigned) assigned_count += copy_count;
+  }
+  return saved_bytes + assigned_count * max_task_bytes;
 }
 
 }  // namespace
@@ -68,18 +87,15 @@ bool PromiseChecker::may_be_oversized(const JobHistory& job, TaskIndex task) con
 }
 
 bool PromiseChecker::may_be_unadmitted(const JobHistory& job, TaskIndex task, const AttemptHistory& attempt) const {
-  uint64_t allocated_bytes = 0;
-  for (const auto& machine : world_.workers) allocated_bytes += machine->statistics.peak_allocated_bytes;
-  for (const JobHistory& other : jobs_ | std::views::values | std::views::filter(&JobHistory::is_live)) {
-    const DiskDemand demand(other.graph);
-    for (ObjectIndex object = 0; object < other.graph.get_object_count(); ++object) {
-      if (other.journaled.tasks[other.graph.get_producer(object)].state != TaskState::kAssigned) continue;
-      allocated_bytes += demand.get_object_bytes(object);
-    }
+  if (!attempt.outputs || job.graph.get_settings(task).disk_hint_bytes > 0) return false;
+  uint64_t held_bytes = 0;
+  for (const auto& [object, content] : *attempt.outputs) {
+    held_bytes += content.size_bytes * (job.get_rerun_mode(task) == RerunMode::kNever ? 2 : 1);
   }
-  // Half of a disk must be taken. Second copies and estimates may have booked as much again.
-  return attempt.outputs && job.graph.get_settings(task).disk_hint_bytes == 0 &&
-         2 * allocated_bytes > world_.scenario.workers[attempt.worker].disk_limit_bytes / 2;
+  for (const JobHistory& other : jobs_ | std::views::values | std::views::filter(&JobHistory::is_live)) {
+    held_bytes += count_held_bytes(other);
+  }
+  return 2 * held_bytes > find_largest_disk(job, {});
 }
 
 std::string PromiseChecker::describe_fit(const JobHistory& job) const {

@@ -30,7 +30,7 @@ TimeUs get_longest_client_outage(const Scenario& scenario, TimeUs end_time) {
 
 void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   turn_time_ = turn.time;
-  for (const auto& [worker_id, frame] : turn.received_frames) replicas_.apply_arrivals(worker_id, frame, turn.time);
+  for (const auto& [worker_id, frame] : turn.received_frames) replicas_.apply_arrivals(worker_id, frame, turn);
   if (!turn.journal_batch.empty()) {
     const pb::JournalBatch batch = parse_batch(turn.journal_batch);
     for (const pb::JournalRecord& record : batch.records()) apply_record(record);

@@ -15,6 +15,7 @@ namespace handoff::simulation {
 // One pass of the scheduler's loop. Frames are paired with the worker_id of their connection.
 struct SchedulerTurn {
   TimeUs time = 0;
+  TimeUs first_frame_time = 0;
   std::vector<std::pair<uint64_t, pb::WorkerFrame>> received_frames;
   std::string journal_batch;
   std::vector<std::pair<uint64_t, pb::SchedulerFrame>> sent_frames;  // Whether or not they arrive.

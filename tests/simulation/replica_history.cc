@@ -20,9 +20,10 @@ void ReplicaHistory::list_replica(uint64_t worker_id, const ObjectId& id, const 
   listings_[worker_id].replicas[id] = content;
 }
 
-void ReplicaHistory::apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& frame, TimeUs time) {
+void ReplicaHistory::apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& frame, const SchedulerTurn& turn) {
   Listing& listing = listings_[worker_id];
-  listing.last_frame_time = time;
+  listing.last_frame_time = turn.time;
+  listing.silent_since = turn.first_frame_time;
   for (const pb::WorkerMessage& message : frame.messages()) {
     if (message.has_hello()) {
       listing.is_changing = true;
@@ -135,7 +136,7 @@ std::optional<TimeUs> ReplicaHistory::find_holder_silence(JobId job, ObjectIndex
     const auto is_kept = [&](const ObjectId& id) { return !listing.reported_losses.contains(id); };
     if (!listing.is_suspected && !listing.is_changing && listing.last_frame_time > heard_after &&
         std::ranges::any_of(listing.find_ids(job, object, content), is_kept)) {
-      silence_us = std::min(silence_us.value_or(time), time - listing.last_frame_time);
+      silence_us = std::min(silence_us.value_or(time), time - listing.silent_since);
     }
   }
   return silence_us;

@@ -26,7 +26,7 @@ class ReplicaHistory {
 
   // A reported replica is listed until the scheduler orders its deletion, or learns that it is gone.
   void list_replica(uint64_t worker_id, const ObjectId& id, const ObjectContent& content);
-  void apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& frame, TimeUs time);
+  void apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& frame, const SchedulerTurn& turn);
   // Ends the turn: unlists the replicas that the frames of apply_arrivals reported as lost.
   void apply_losses(uint64_t worker_id);
   // Calls `on_delete` after unlisting each replica that the frame deletes.
@@ -65,9 +65,10 @@ class ReplicaHistory {
     std::map<ObjectId, ObjectContent> last_inventory;
     std::set<ObjectId> reported_losses;  // In the current turn. They stay listed until it ends.
     TimeUs last_hello_time = 0;
-    TimeUs last_frame_time = 0;
-    bool is_changing = false;   // It is declared lost or has sent Hello, and no Welcome has followed.
-    bool is_suspected = false;  // A download from it has ever failed.
+    TimeUs last_frame_time = 0;  // The end of the turn that handled it.
+    TimeUs silent_since = 0;     // The start of that turn.
+    bool is_changing = false;    // It is declared lost or has sent Hello, and no Welcome has followed.
+    bool is_suspected = false;   // A download from it has ever failed.
 
     std::vector<ObjectId> find_ids(JobId job, ObjectIndex object, const ObjectContent& content) const;
   };

@@ -195,6 +195,7 @@ void SchedulerHost::receive_worker_frame(ConnectionId connection, uint32_t worke
 void SchedulerHost::handle_worker_frame(ConnectionId connection, uint32_t worker, const pb::WorkerFrame& frame) {
   if (ignored_connections_.contains(connection)) return;
   SIMULATION_TRACE(world_, kName, "<- w{} connection={} {}", worker, connection, frame.ShortDebugString());
+  if (turn_.received_frames.empty()) turn_.first_frame_time = world_.get_time();
   if (frame.messages(0).has_hello()) worker_ids_[connection] = frame.messages(0).hello().worker_id();
   if (scenario_.is_checked && !frame.messages(0).has_worker_exited())
     turn_.received_frames.emplace_back(worker_ids_.at(connection), frame);

@@ -190,6 +190,7 @@ void derive_booking(Job& job) {
     const uint64_t hint_bytes = job.graph->get_settings(task).disk_hint_bytes;
     ++booking.classes[job.plan->task_classes[task]].task_count;
     booking.max_output_bytes = std::max(booking.max_output_bytes, hint_bytes);
+    booking.has_irreplaceable_output |= !job.can_rerun(task);
     booking.has_unhinted_task |=
         hint_bytes == 0 && !job.is_upload(task) && job.graph->get_declared_output_count(task) > 0;
     if (job.get_row(task).committed_attempt == 0) continue;

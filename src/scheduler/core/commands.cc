@@ -57,6 +57,11 @@ bool Commands::start_fetch(Key object, WorkerIndex worker_index, WorkerIndex sou
   if (entry.present_count == 0 || !entry.is_needed() || !can_download(state_, object, *worker, *source)) return false;
   if (const Download* download = worker->find_download(object)) {
     if (download->source == kClientSource || download->source == source_index) return false;
+    if (download->source != kNone) {
+      // Each source gets twice the time of the previous one, so that some source gets to send.
+      if ((state_.now - download->changed_at) >> download->switch_count < kMillisecond) return false;
+      ++worker->downloads.at(object).switch_count;
+    }
   } else if (is_paused() || worker->replicas.contains(object) ||
              job->get_size(get_index(object)) > estimate_free_bytes(state_, *worker)) {
     return false;

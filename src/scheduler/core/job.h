@@ -104,6 +104,7 @@ struct DiskBooking {
   uint32_t front_rank = 0;         // Of the first open task.
   int64_t copy_count = 2;          // Booked for an object that cannot be remade.
   bool has_unhinted_task = false;
+  bool has_irreplaceable_output = false;
   bool has_new_class_size = false;  // Since the serial order was chosen.
   bool is_revising_order = false;
   bool is_dirty = false;  // It is listed in AdmissionState::dirty_jobs.

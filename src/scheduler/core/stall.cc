@@ -26,6 +26,8 @@ bool is_cluster_idle(const State& state) {
 
 TaskIndex get_front_task(const Job& job) { return job.plan->task_order[job.booking.front_rank]; }
 
+bool has_redundancy(const Job& job) { return job.booking.has_irreplaceable_output && !job.is_short_of_space; }
+
 bool can_run_on(const State& state, const Job& job, TaskIndex task, const WorkerEntry& worker) {
   return state.is_usable(worker) && worker.can_fit(job.get_demand(task));
 }
@@ -135,7 +137,10 @@ void list_candidates(State& state, bool ignores_admission) {
     for (uint32_t rank = job->booking.front_rank; rank < job->tasks.size(); ++rank) {
       const TaskIndex task = job->plan->task_order[rank];
       if (!job->tasks[task].is_ready) continue;
-      if (is_forced || is_admitted(state, *job, task, get_booked_bytes(*job, task))) add_candidates(state, *job, task);
+      // A later task could take the space that giving up the redundancy frees for the first.
+      const bool may_force = rank == job->booking.front_rank || !has_redundancy(*job);
+      if ((is_forced && may_force) || is_admitted(state, *job, task, get_booked_bytes(*job, task)))
+        add_candidates(state, *job, task);
       if (++count == std::min<size_t>(kMaxTaskCount, job->ready_task_count)) break;
     }
   }
@@ -247,10 +252,7 @@ void fail_for_space(State& state, Job& job) {
 
 // Returns whether the job had objects that cannot be remade, and has now stopped protecting them.
 bool give_up_redundancy(State& state, Job& job) {
-  const auto is_protected = [&](ObjectIndex object) {
-    return job.needs_two_copies(object) && !job.objects[object].holders.empty();
-  };
-  if (std::ranges::none_of(std::views::iota(ObjectIndex{0}, job.graph->get_object_count()), is_protected)) return false;
+  if (!has_redundancy(job)) return false;
   add_job_event(state, job, "disks_full", kNone,
                 "the disks are full, so input files and outputs with rerun=never keep only one copy from now on, "
                 "and only until their consumers have finished");

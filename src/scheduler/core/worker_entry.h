@@ -64,6 +64,7 @@ struct Download {
   TimeUs changed_at = 0;        // When `source` was set.
   uint64_t changed_offset = 0;  // received_bytes at that time.
   bool is_durable = false;
+  uint8_t switch_count = 0;    // Times that the policy has replaced a working source.
   bool is_redirected = false;  // It has had more than one source.
 };
 

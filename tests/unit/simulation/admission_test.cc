@@ -12,12 +12,14 @@ constexpr uint64_t kMegabyte = 1'000'000;
 class AdmissionTest : public testing::TestWithParam<PolicyKind> {
  protected:
   // Returns the name of the task's output as a JSON string. `inputs` is a list of those.
-  std::string add_task(const std::vector<std::string>& inputs, uint64_t size_bytes, bool has_hint = false) {
+  std::string add_task(const std::vector<std::string>& inputs, uint64_t size_bytes, bool has_hint = false,
+                       int failure_count = 0) {
     const std::string name = fmt::format("t{}", task_count_++);
-    job_text_ += fmt::format(
-        R"({{"name":"{0}","inputs":[{1}],"outputs":["o"]{2},"command":["task","{0}","--sleep-ms","200","o:{3}"]}})"
-        "\n",
-        name, fmt::join(inputs, ","), has_hint ? fmt::format(R"(,"disk":{})", size_bytes) : "", size_bytes);
+    job_text_ += fmt::format(R"({{"name":"{0}","inputs":[{1}],"outputs":["o"]{2},)"
+                             R"("command":["task","{0}","--sleep-ms","200","--fail-attempts","{4}","o:{3}"]}})"
+                             "\n",
+                             name, fmt::join(inputs, ","), has_hint ? fmt::format(R"(,"disk":{})", size_bytes) : "",
+                             size_bytes, failure_count);
     return fmt::format(R"("{}/o")", name);
   }
 
@@ -30,13 +32,17 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
     for (const std::vector<std::string>& calls : region_calls) add_task(calls, 1);
   }
 
-  pb::JobStatus run_job(size_t worker_count, uint64_t disk_limit_bytes) {
-    const SimulationResult result =
-        run_simulation({.policy = GetParam(),
-                        .workers = std::vector<WorkerSettings>(worker_count, {.disk_limit_bytes = disk_limit_bytes}),
-                        .jobs = {{.graph = compile_json_lines(job_text_).value().graph, .may_exceed_disks = true}},
-                        .invariant_check_period = 16,
-                        .deadline = 1000 * kSecond});
+  // Returns the status of the first copy of the job. The checker rejects a needless failure of any copy.
+  pb::JobStatus run_job(size_t worker_count, uint64_t disk_limit_bytes, size_t job_count = 1,
+                        std::vector<Fault> faults = {}) {
+    const SimulationResult result = run_simulation(
+        {.policy = GetParam(),
+         .workers = std::vector<WorkerSettings>(worker_count, {.disk_limit_bytes = disk_limit_bytes}),
+         .jobs = std::vector<JobScenario>(
+             job_count, {.graph = compile_json_lines(job_text_).value().graph, .may_exceed_disks = true}),
+         .faults = std::move(faults),
+         .invariant_check_period = 16,
+         .deadline = 1000 * kSecond});
     EXPECT_EQ(result.violation, "");
     return result.job_statuses.empty() ? pb::JobStatus() : result.job_statuses[0];
   }
@@ -58,6 +64,15 @@ TEST_P(AdmissionTest, GrowingChainsWithoutHintsFinishOnTheSpaceOfTwo) {
   for (int chain = 0; chain < 60; ++chain)
     add_task({add_task({add_task({}, 4 * kMegabyte)}, 40 * kMegabyte)}, kMegabyte);
   EXPECT_EQ(run_job(1, 88 * kMegabyte).state(), "finished");
+}
+
+TEST_P(AdmissionTest, StartedJobKeepsItsSpaceAcrossARetryAndASchedulerRestart) {
+  const std::string first_root = add_task({}, 10 * kMegabyte, true);
+  add_task({first_root, add_task({}, 10 * kMegabyte, true, 1)}, 5 * kMegabyte, true);
+  for (TimeUs time = 0; time < 2 * kSecond; time += 100 * kMillisecond) {
+    SCOPED_TRACE(time);
+    EXPECT_EQ(run_job(1, 30 * kMegabyte, 3, {{time, FaultKind::kSchedulerCrash, 0, kMillisecond}}).state(), "finished");
+  }
 }
 
 TEST_P(AdmissionTest, GridWithLargeSamplesGoesBySample) {
