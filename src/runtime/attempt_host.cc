@@ -92,7 +92,7 @@ void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
   absl::Status status = build_sandbox(sandbox, pool_, stager_, failed_input);
   if (status.ok()) status = temporary_directories_.create_directory(sandbox);
   if (status.ok() && sandbox.staged.overlay) status = sandbox.staged.overlay->mount_layers();
-  if (status.ok()) return loop_.post_event(AttemptPrepared{sandbox.id});
+  if (status.ok()) return loop_.post_event(AttemptPrepared{sandbox.id, sandbox.staged_bytes});
   pb::AttemptExit exit = make_error_exit(status);
   if (failed_input && (replicas_.report_if_corrupt(*failed_input) || absl::IsDataLoss(status))) {
     exit.set_outcome(pb::OUTCOME_NOT_STARTED);

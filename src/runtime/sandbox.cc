@@ -129,9 +129,8 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
     HANDOFF_RETURN_IF_ERROR(
         make_parents(output_directory + spec.output_names(index), output_directory.size(), created_paths));
   }
-  uint64_t total_bytes = 0;
   const DiskClaim claim_disk = [&](uint64_t size_bytes) {
-    return sandbox.reservation.ensure_bytes(total_bytes += size_bytes);
+    return sandbox.reservation.ensure_bytes(sandbox.staged_bytes += size_bytes);
   };
   const std::string input_list = format_input_list(spec);
   const std::string output_list = format_output_list(spec);

@@ -167,15 +167,29 @@ void AttemptTable::handle_event(const ReplicasDeleted& event) {
   }
 }
 
-void AttemptTable::handle_event(const DiskRequested& event) {
-  Attempt& attempt = attempts_.at(event.sandbox);
+void AttemptTable::extend_reservation(Attempt& attempt, uint64_t total_bytes) {
   const uint64_t charged_bytes = std::max(attempt.reserved_bytes, attempt.sandbox_bytes + attempt.output_bytes);
-  if (context_.has_disk_space(subtract_saturating(event.total_bytes, charged_bytes))) {
-    attempt.reserved_bytes = std::max(attempt.reserved_bytes, event.total_bytes);
+  if (context_.has_disk_space(subtract_saturating(total_bytes, charged_bytes))) {
+    attempt.reserved_bytes = std::max(attempt.reserved_bytes, total_bytes);
   }
-  attempt.report.set_peak_disk_bytes(std::max(attempt.report.peak_disk_bytes(), event.total_bytes));
   update_disk_usage(attempt);
   context_.effects.emplace_back(GrantDisk{attempt.sandbox, attempt.reserved_bytes});
+}
+
+void AttemptTable::reserve_staged_bytes(Attempt& attempt, uint64_t staged_bytes) {
+  const pb::Assign& assign = *attempt.assign;
+  uint64_t unreserved_bytes = staged_bytes;
+  for (const pb::ObjectContent& content : assign.input_contents()) {
+    const bool is_reserved = assign.copy_inputs() || content.is_directory();
+    if (is_reserved) unreserved_bytes = subtract_saturating(unreserved_bytes, content.size_bytes());
+  }
+  if (unreserved_bytes > 0) extend_reservation(attempt, assign.reserved_disk_bytes() + unreserved_bytes);
+}
+
+void AttemptTable::handle_event(const DiskRequested& event) {
+  Attempt& attempt = attempts_.at(event.sandbox);
+  attempt.report.set_peak_disk_bytes(std::max(attempt.report.peak_disk_bytes(), event.total_bytes));
+  extend_reservation(attempt, event.total_bytes);
 }
 
 uint64_t AttemptTable::get_disk_threshold(bool is_within_hint, uint64_t growth_bytes) const {

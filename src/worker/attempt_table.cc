@@ -200,7 +200,8 @@ void AttemptTable::handle_event(const AttemptPrepared& event) {
   Attempt& attempt = attempts_.at(event.sandbox);
   unpin_inputs(attempt);
   attempt.phase = Phase::kPrepared;
-  if (attempt.kill_outcome != pb::OUTCOME_UNSPECIFIED) finish_attempt(attempt, pb::OUTCOME_NOT_STARTED, "");
+  if (attempt.kill_outcome != pb::OUTCOME_UNSPECIFIED) return finish_attempt(attempt, pb::OUTCOME_NOT_STARTED, "");
+  reserve_staged_bytes(attempt, event.staged_bytes);
 }
 
 void AttemptTable::handle_event(AttemptExited event) {

@@ -125,6 +125,10 @@ class AttemptTable {
   void report_end(const Attempt& attempt);
   void report_put(const Attempt& attempt, uint32_t index, const ObjectContent& content);
   void update_disk_usage(Attempt& attempt);
+  // Leaves the reservation unchanged if the disk has no space for `total_bytes`. Emits GrantDisk in either case.
+  void extend_reservation(Attempt& attempt, uint64_t total_bytes);
+  // Adds the copies that the scheduler did not plan to the reservation, so that they take no space from the outputs.
+  void reserve_staged_bytes(Attempt& attempt, uint64_t staged_bytes);
   // Returns the retained bytes above which an attempt that has grown by `growth_bytes` causes a kill or a discard.
   uint64_t get_disk_threshold(bool is_within_hint, uint64_t growth_bytes) const;
   bool is_growing(const Attempt& attempt) const;

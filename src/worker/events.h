@@ -30,6 +30,7 @@ struct IdentitySaved {};
 
 struct AttemptPrepared {
   SandboxId sandbox = 0;
+  uint64_t staged_bytes = 0;  // Of the copied and unpacked inputs and the path lists.
 };
 
 // The attempt has no process: its preparation failed, it could not be spawned, or its processes are gone.

@@ -177,6 +177,13 @@ TEST_F(AttemptTest, ReservedOutputsDoNotYieldToPutOfKilledAttempt) {
   finish_task(2);
 }
 
+TEST_F(AttemptTest, UnplannedInputCopiesDoNotConsumeHint) {
+  assign_task(1, "", "reserved_disk_bytes: 100 has_disk_hint: true");
+  EXPECT_EQ(post_event(DiskRequested{1, 800}), Lines{"GrantDisk 1 800"});
+  EXPECT_THAT(post_event(AttemptPrepared{1, 800}), testing::Contains("GrantDisk 1 900"));
+  EXPECT_EQ(post_event(UsageMeasured{1, 900}), Lines{});
+}
+
 TEST_F(AttemptTest, GrantedDiskIsNotGivenToDownload) {
   assign_task(1, "", "reserved_disk_bytes: 10");
   EXPECT_EQ(post_event(DiskRequested{1, 700}), Lines{"GrantDisk 1 700"});
