@@ -77,10 +77,9 @@ void add_usage(const rusage& usage, ProcessExit& exit) {
 // The first process of a command starts on the worker's memory, and inherits its peak.
 void discard_inherited_peak(ProcessExit& exit) {
   constexpr uint64_t kCounterErrorBytes = 4 << 20;
-  rusage usage{};
-  ::getrusage(RUSAGE_SELF, &usage);
-  const uint64_t worker_peak_bytes = static_cast<uint64_t>(usage.ru_maxrss) << 10;
-  if (exit.max_resident_bytes <= worker_peak_bytes + kCounterErrorBytes) exit.max_resident_bytes = 0;
+  static std::atomic<uint64_t> threshold_bytes = 0;  // Cached, because the peak only rises.
+  if (exit.max_resident_bytes > threshold_bytes) threshold_bytes = read_own_peak_resident_bytes() + kCounterErrorBytes;
+  if (exit.max_resident_bytes <= threshold_bytes) exit.max_resident_bytes = 0;
 }
 
 }  // namespace

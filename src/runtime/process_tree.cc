@@ -161,6 +161,10 @@ uint64_t measure_distinct_memory(const ProcessSet& processes) {
   return total_bytes;
 }
 
+uint64_t read_own_peak_resident_bytes() {
+  return parse_labeled_number(read_text("/proc/self/status"), "\nVmHWM:") << 10;
+}
+
 uint64_t read_oom_kill_count() { return parse_labeled_number(read_text("/proc/vmstat"), "\noom_kill "); }
 
 }  // namespace handoff::worker

@@ -60,6 +60,9 @@ MemoryUsage measure_memory(const ProcessSet& processes);
 // Like MemoryUsage::total_bytes, but each page counts once. It takes time in proportion to the memory.
 uint64_t measure_distinct_memory(const ProcessSet& processes);
 
+// The peak of this process's address space. ru_maxrss also includes that of the program that spawned it.
+uint64_t read_own_peak_resident_bytes();
+
 // The number of processes that the kernel has killed for lack of memory since boot.
 uint64_t read_oom_kill_count();
 

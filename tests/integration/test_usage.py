@@ -59,6 +59,15 @@ def test_usage_compares_measurements_with_requests_and_survives_restarts(cluster
         assert cluster.get_json("usage", 1) == usage
 
 
+def test_peak_memory_does_not_depend_on_the_parent_of_the_worker(start_cluster):
+    cluster = start_cluster(worker_count=0)
+    launcher = "import os, sys; data = b'x' * (500 << 20); os.execv(sys.argv[1], sys.argv[1:])"
+    cluster.launchers["worker-0"] = [sys.executable, "-c", launcher]
+    cluster.start_worker()
+    cluster.run("run", "--array", "1", "--", sys.executable, "-c", "b'x' * (400 << 20)")
+    assert cluster.get_json("usage", 1)["tasks"][0]["peak_memory_bytes"] > 390 * MEBIBYTE
+
+
 @pytest.mark.parametrize(("large_attempt", "expected_bytes"), [(1, 400 * MEBIBYTE), (2, 50 * MEBIBYTE)])
 def test_requested_memory_is_that_of_the_measured_attempt(cluster, large_attempt, expected_bytes):
     code = "import time; data = b'x' * (100 << 20); time.sleep(999)"
