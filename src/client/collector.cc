@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <limits>
 #include <thread>
 
 #include "base/archive.h"
@@ -28,6 +29,10 @@ constexpr TimeUs kRetryDelayUs = 500 * kMillisecond;
 // Downloads also fail when a worker dies, which the scheduler repairs, so only lasting failures are reported.
 constexpr TimeUs kFailureReportDelayUs = 2 * kSecond;
 constexpr TimeUs kFailureReportIntervalUs = 30 * kSecond;
+// After the end of a job, its active collector still updates the manifest and removes its staging directory. A second
+// collector waits this long for that, because the first may be suspended.
+constexpr TimeUs kOtherCollectorTimeoutUs = 5 * kSecond;
+constexpr std::chrono::milliseconds kOtherCollectorPollInterval{10};
 
 // Replaces the downloaded archive of `result` by its directory.
 absl::Status unpack_result(const StagedResult& result) {
@@ -210,9 +215,14 @@ absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const J
   if (absl::IsAlreadyExists(directory.status())) {
     client.get_observer().on_notice(fmt::format("{}; waiting for it", get_message(directory.status())));
   }
+  TimeUs deadline_us = std::numeric_limits<TimeUs>::max();
   while (absl::IsAlreadyExists(directory.status())) {
     HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client.poll_status(binding.job.job, kLongPollMs));
-    if (has_job_ended(status)) return status;
+    if (has_job_ended(status)) {
+      deadline_us = std::min(deadline_us, get_time_us() + kOtherCollectorTimeoutUs);
+      if (get_time_us() >= deadline_us) return status;
+      std::this_thread::sleep_for(kOtherCollectorPollInterval);
+    }
     directory = ResultDirectory::open(*binding.claim, binding.job);
   }
   HANDOFF_RETURN_IF_ERROR(directory.status());

@@ -1,5 +1,6 @@
 """The collector, and clients across scheduler restarts."""
 
+import fcntl
 import re
 import shutil
 import signal
@@ -84,6 +85,23 @@ def test_submit_leaves_collector_and_second_one_waits(cluster, results, gated_jo
     gate.touch()
     assert second.wait(TIMEOUT_SECONDS) == 0
     assert read_tree(results) == GATED_RESULTS
+
+
+def test_second_collector_removes_staging_directory_that_outlives_the_job(cluster, results, gated_job, gate):
+    job_id = cluster.submit(gated_job)
+    first = cluster.spawn("first", "collect", job_id, "--results", results)
+    wait_for_first_delivery(cluster)
+    (staging_directory,) = results.glob(".handoff/partial-*")
+    gate.touch()
+    assert first.wait(TIMEOUT_SECONDS) == 0
+    staging_directory.mkdir()
+    with (staging_directory / "lock").open("w") as lock:  # As a collector that has not yet exited holds it.
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        second = cluster.spawn("second", "collect", job_id, "--results", results)
+        wait_until(lambda: "another collector" in cluster.read_log("second"))
+        cluster.get_status(job_id)
+    assert second.wait(TIMEOUT_SECONDS) == 0
+    assert not staging_directory.exists()
 
 
 def test_killed_collector_is_resumed_without_partial_files(cluster, results, gated_job, gate):
