@@ -39,7 +39,7 @@ def is_input_lost(history: History, job: Job, name: str) -> bool:
 
 
 def check_second_copies(history: History, job: Job) -> Iterator[Violation]:
-    """What cannot be remade is on two workers before its first consumer starts."""
+    """What cannot be remade is durable on two workers before its first consumer starts."""
     unscanned = {fault.target for fault in history.find_destructions(job.submit_time, math.inf)} - history.scans.keys()
     workers = [worker for worker, scans in history.scans.items() if scans[0]["time"] < job.submit_time - history.lease]
     for name in list(job.consumers):
@@ -49,10 +49,10 @@ def check_second_copies(history: History, job: Job) -> Iterator[Violation]:
         is_observable = any(attempt.end > end and attempt.read for attempt in job.list_attempts())
         if job.can_remake(name) or not is_observable or history.find_losses(job.submit_time, end):
             continue
-        holders = {replica.worker for replica in job.replicas.get(name, []) if replica.last_absent <= end}
+        holders = {replica.worker for replica in job.replicas.get(name, []) if replica.last_unsynced <= end}
         is_kept = any(replica.start <= end < replica.last_seen for replica in job.replicas.get(name, []))
-        if len(holders) == 1 and is_kept and sum(history.is_healthy(item, start, end) for item in workers) >= 2:
-            message = f"a consumer of {name} started at {start}, and only {holders} held it"
+        if len(holders) < 2 and is_kept and sum(history.is_healthy(item, start, end) for item in workers) >= 2:
+            message = f"a consumer of {name} started at {start}, with durable copies only on {sorted(holders)}"
             if unscanned:
                 yield Violation("incomplete_history", f"{message}; the scans of {unscanned} are missing")
             else:

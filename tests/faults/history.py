@@ -63,7 +63,7 @@ class Attempt:
 @dataclass
 class Replica:
     """A complete replica file. It appeared between the scans `last_absent` and `start`, and went between the scans
-    `last_seen` and `end`.
+    `last_seen` and `end`. It became durable after the scan `last_unsynced`; a cache copy needs a marker for that.
     """
 
     worker: str
@@ -74,6 +74,7 @@ class Replica:
     start: float
     last_seen: float = math.inf
     end: float = math.inf
+    last_unsynced: float = math.inf
 
 
 @dataclass
@@ -108,10 +109,12 @@ class Job:
         return [attempt for task in self.consumers[input_name] for attempt in self.attempts[task]]
 
     def can_remake(self, input_name: str) -> bool:
-        """False for [files], rerun=never, and the results that a resume has uploaded instead of running their task."""
+        """False for [files] and rerun=never. A result that a resume has kept is uploaded again after a loss."""
         task = get_producer(input_name)
-        is_uploaded = task not in self.tasks or self.resume is not None and not self.attempts[task]
-        return not is_uploaded and self.tasks[task]["rerun"] != "never"
+        if task not in self.tasks:
+            return False
+        is_kept = self.resume is not None and not self.attempts[task]
+        return is_kept or bool(self.tasks[task]["rerun"] != "never")
 
 
 def get_producer(input_name: str) -> str:
@@ -241,7 +244,8 @@ def _add_replicas(history: History) -> None:
             for path in present.keys() & removed:
                 replica = present.pop(path)
                 replica.last_seen, replica.end = previous_time, scan["time"]
-            for path in scan["added"].keys() - present.keys():
+            markers = {path for path in scan["added"] if path.endswith(".synced")}
+            for path in scan["added"].keys() - present.keys() - markers:
                 job_id, _, file_name = path.partition("/")
                 _, attempt_number, size_bytes, checksum = file_name.removesuffix(".cache").split(".")
                 present[path] = Replica(
@@ -249,6 +253,9 @@ def _add_replicas(history: History) -> None:
                 )
                 if job_id in jobs_by_id:
                     jobs_by_id[job_id].replicas[scan["added"][path]].append(present[path])
+            durable_paths = {path.removesuffix(".synced") for path in scan["added"] if not path.endswith(".cache")}
+            for path in present.keys() & durable_paths:
+                present[path].last_unsynced = min(present[path].last_unsynced, previous_time)
 
 
 def load_history(directory: Path, lease: float, clock_tolerance: float = 0) -> History:

@@ -66,12 +66,16 @@ class Script:
         defaults: Record = {"added": {}, "removed": [], "limit_bytes": 1000, "sent_bytes": 0, "exit_code": None}
         self.add_record("scan", time, worker=worker, jobs=jobs, **(defaults | fields))
 
-    def add_replica(self, name: str, worker: str, start: float, end: float, size: int = 10, job: int = 1) -> None:
-        path = f"{job}/{len(self.records)}.1.{size}.{name.encode().hex()}"
+    def add_replica(
+        self, name: str, worker: str, start: float, end: float, size: int = 10, job: int = 1, suffix: str = ""
+    ) -> str:
+        """Returns the replica's path below jobs/."""
+        path = f"{job}/{len(self.records)}.1.{size}.{name.encode().hex()}{suffix}"
         self.add_scan(worker, start - SCAN_SECONDS, {})
         self.add_scan(worker, start, {}, added={path: name})
         self.add_scan(worker, end - SCAN_SECONDS, {})
         self.add_scan(worker, end, {}, removed=[path])
+        return path
 
     def add_fault(self, line: str) -> None:
         with (self.directory / "test.faults").open("a") as log:

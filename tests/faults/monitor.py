@@ -11,8 +11,8 @@ from pathlib import Path
 
 from logged_task import Record, append_record, get_time
 
-# OBJECT.ATTEMPT.SIZE.CHECKSUM, as in docs/formats.md.
-REPLICA_FILE_NAME = re.compile(r"\d+\.\d+\.\d+\.[0-9a-f]{32}(\.cache)?")
+# OBJECT.ATTEMPT.SIZE.CHECKSUM, as in docs/formats.md, including cache copies and their markers.
+REPLICA_FILE_NAME = re.compile(r"\d+\.\d+\.\d+\.[0-9a-f]{32}(\.cache(\.synced)?)?")
 OBJECT_NAME = re.compile(rb'"name": "([^"]+)"')
 # Covers the start of an object's header, also inside the archive of a directory.
 NAME_SEARCH_BYTES = 4096
@@ -38,7 +38,7 @@ def scan_directory(root: Path) -> dict[str, int]:
 
 
 def list_replicas(jobs_directory: Path) -> set[str]:
-    """Returns the relative paths of the complete replicas."""
+    """Returns the relative paths of the complete replicas and of the markers of synced cache copies."""
     paths = glob.glob("*/*", root_dir=jobs_directory)
     return {path for path in paths if REPLICA_FILE_NAME.fullmatch(os.path.basename(path))}
 

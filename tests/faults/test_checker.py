@@ -183,6 +183,20 @@ def test_file_needs_two_copies_before_its_consumer_starts(script, second_copy_ti
     assert script.find_violations() == expected_kinds
 
 
+@pytest.mark.parametrize(
+    ("sync_times", "expected_kinds"),
+    [([6, 7], set()), ([6, 40], {"single_copy"}), ([6, None], {"single_copy"}), ([None, None], {"single_copy"})],
+)
+def test_cache_copy_is_second_copy_only_once_synced(script, sync_times, expected_kinds):
+    script.tasks["b"]["inputs"].append("files/f")
+    for worker, sync_time in zip(("w1", "w2"), sync_times, strict=True):
+        path = script.add_replica("files/f", worker, 5, 150, suffix=".cache")
+        if sync_time:
+            script.add_scan(worker, sync_time - 0.1, {})
+            script.add_scan(worker, sync_time, {}, added={f"{path}.synced": ""})
+    assert script.find_violations() == expected_kinds
+
+
 def test_replica_that_returns_after_the_job_is_no_survivor(script):
     script.outcome.update(state="failed", errors=["task c failed: input files/f has replica_count=0"])
     for worker in ("w1", "w2"):
@@ -401,6 +415,17 @@ def test_scanner_records_replica_lifetimes(script, tmp_path):
     scanners[1].record_scan()
     [replica] = script.load_history().jobs["job"].replicas["a/x"]
     assert replica.start <= replica.end < math.inf
+
+
+def test_scanner_records_marker_of_cache_copy(script, tmp_path):
+    path = tmp_path / "w1/jobs/1" / f"0.1.10.{'0' * 32}.cache"
+    write_object(str(path), make_header("job", "a/x", 10))
+    scanner = Scanner(tmp_path, "w1", tmp_path / "w1")
+    for is_synced in (False, True):
+        scanner.record_scan()
+        [replica] = script.load_history().jobs["job"].replicas["a/x"]
+        assert math.isfinite(replica.last_unsynced) == is_synced
+        path.with_suffix(".cache.synced").touch()
 
 
 @pytest.mark.parametrize("name", ["x", "x.d"])
