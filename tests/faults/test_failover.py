@@ -84,6 +84,7 @@ def test_submit_whose_reply_is_lost_with_the_leader_makes_one_job(group_cluster)
 
 def test_leader_with_failing_disk_exits_and_another_takes_over(group_cluster, inject_errors):
     cluster = group_cluster
+    cluster.environment["LSAN_OPTIONS"] = "detect_leaks=0"  # LeakSanitizer fails under ptrace.
     cluster.start_scheduler()
     cluster.add_worker("worker")
     leader, *_ = cluster.group.wait_for_all_members()
