@@ -6,14 +6,13 @@
 
 #include "plan/refinement.h"
 #include "protocol/ids.h"
-#include "scheduler/model/tune.h"
 
 namespace handoff {
 namespace {
 
 // journal/graph-partitioning.md has the measurements behind these values.
 // A part may exceed its share of a stage by this much, or by the rounding to whole tasks.
-const double kStageImbalance = TUNE(0.03);
+constexpr double kStageImbalance = 0.03;
 // Coarsening is skipped if refining a split of the task order cuts no more than this share of the bytes.
 constexpr double kNegligibleCutShare = 0.01;
 constexpr uint32_t kCoarsestVertexCount = 100;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kName = "scheduler";
 constexpr TimeUs kDeferredTurnDelayUs = kMillisecond;
+constexpr uint64_t kMaxIdleTurnCount = 5000;
 
 void expect_ok(const absl::Status& status, std::string_view operation) {
   SIMULATION_EXPECT(status.ok(), "Scheduler::{} failed: {}", operation, status.ToString());
@@ -263,6 +264,9 @@ void SchedulerHost::end_turn() {
     }
     if (frame.close) ignored_connections_.insert(frame.connection);
   }
+  idle_turn_count_ = effects.has_deferred_work && effects.journal_batch.empty() ? idle_turn_count_ + 1 : 0;
+  SIMULATION_EXPECT(idle_turn_count_ < kMaxIdleTurnCount,
+                    "the scheduler spins: {} turns defer work and journal nothing", idle_turn_count_);
   if (effects.has_deferred_work && !std::exchange(is_deferred_turn_scheduled_, true)) {
     process_->schedule_action(kDeferredTurnDelayUs, [this] {
       is_deferred_turn_scheduled_ = false;

@@ -105,6 +105,7 @@ class SchedulerHost {
   std::deque<PendingTurn> pending_turns_;
   uint64_t written_position_ = 0;
   uint64_t durable_position_ = 0;
+  uint64_t idle_turn_count_ = 0;
   bool is_turn_end_scheduled_ = false;
   bool is_deferred_turn_scheduled_ = false;
   bool is_syncing_ = false;

@@ -36,7 +36,7 @@ double ClusterModel::get_link_rate(WorkerIndex worker) const {
   if (oracle_ != nullptr) return oracle_->get_link_rate(core_.get_worker(worker));
   // Throughputs also vary with the peers' loads, by about this factor. Only a larger difference is the link's own.
   const double kNoiseFactor = TUNE(2.5);
-  const double factor = workers_[worker].link_factor;
+  const double factor = get_throughput(worker) / link_rate_;
   if (factor > 1) return link_rate_ * std::clamp(factor * factor / kNoiseFactor / kNoiseFactor, 1.0, factor);
   return link_rate_ * std::clamp(factor * factor * kNoiseFactor * kNoiseFactor, factor, 1.0);
 }
@@ -64,28 +64,38 @@ void ClusterModel::add_transfer_sample(const std::array<LinkSample, 2>& ends, do
   // Fewer bytes mostly measure latency.
   constexpr double kSignificantBytes = 4e6;
   const double net_seconds = std::max(seconds - kTransferLatencySeconds, seconds / 2 + 1e-6);
-  const auto get_error = [&](const LinkSample& end) {
-    return std::clamp(std::log((end.bytes + 1) / net_seconds / link_rate_ / workers_[end.worker].link_factor), -2.5,
-                      2.5);
+  const auto get_weight = [&](double bytes) { return 1 / (1 + std::pow(kSignificantBytes / (bytes + 1), 2)); };
+  const auto get_error = [&](double bytes, double rate) {
+    return std::clamp(std::log((bytes + 1) / net_seconds / rate), -3.0, 3.0);
   };
-  const std::array errors = {get_error(ends[0]), get_error(ends[1])};
-  // Most pairs share their links, so this follows the fastest ones.
-  const double pair_error = std::log((pair_bytes + 1) / net_seconds / pair_rate_);
-  const double pair_weight = 1 / (1 + std::pow(kSignificantBytes / (pair_bytes + 1), 2));
-  pair_rate_ *=
-      std::exp(pair_error * pair_weight * std::max(pair_error > 0 ? 0.1 : 0.01, 1 / (link_sample_weight_ + 1.5)));
+  if (get_weight(std::max(ends[0].bytes, ends[1].bytes)) < 0.01) return;
+  const std::array errors = {get_error(ends[0].bytes, get_throughput(ends[0].worker)),
+                             get_error(ends[1].bytes, get_throughput(ends[1].worker))};
+  // An end that has carried other bytes is less likely to have changed. If neither has, the receiver is assumed.
+  const auto get_confidence = [&](const LinkSample& end) {
+    return get_link_rate(end.worker) < link_rate_ ? 0.5 : 1 + workers_[end.worker].link_weight;
+  };
+  const std::array confidences = {get_confidence(ends[0]),
+                                  workers_[ends[1].worker].throughput == 0 ? 2 : get_confidence(ends[1])};
   for (const int index : {0, 1}) {
     const LinkSample& end = ends[index];
     const LinkSample& other = ends[1 - index];
-    const double weight = 1 / (1 + std::pow(kSignificantBytes / (end.bytes + 1), 2)) / end.transfer_count;
-    const double share =
-        1 / (1 + std::pow((end.bytes + 1) / end.transfer_count / (other.bytes + 1) * other.transfer_count, 3));
-    const double error = errors[index] > 0 ? errors[index] : share * std::min(0.0, std::max(errors[0], errors[1]));
-    link_sample_weight_ += weight;
-    const double common_error = error * weight / (link_sample_weight_ + 0.5);
-    link_rate_ *= std::exp(common_error);
-    workers_[end.worker].link_factor *= std::exp((error - common_error) * weight * TUNE(0.5));
+    const double odds = std::pow((other.bytes + 1) / other.transfer_count / (end.bytes + 1) * end.transfer_count *
+                                     confidences[1 - index] / confidences[index],
+                                 3);
+    const double share = errors[index] > 0 ? 1 : std::min(1.0, 3 * odds / (1 + odds) - 0.5);
+    if (share <= 0) continue;
+    const double weight = share * get_weight(end.bytes) / end.transfer_count;
+    WorkerSamples& samples = workers_[end.worker];
+    samples.link_weight = std::min(samples.link_weight + weight, TUNE(2));
+    const double error = errors[index] > 0 ? errors[index] : std::min(0.0, std::max(errors[0], errors[1]));
+    samples.throughput = get_throughput(end.worker) * std::exp(error * weight / (samples.link_weight + 0.1));
   }
+  if (std::min(get_link_rate(ends[0].worker), get_link_rate(ends[1].worker)) < link_rate_) return;
+  // Most pairs share their links, so this follows the fastest ones.
+  const double pair_error = get_error(pair_bytes, get_pair_rate());
+  pair_share_ =
+      std::min(1.0, pair_share_ * std::exp(pair_error * get_weight(pair_bytes) * (pair_error > 0 ? 0.1 : 0.01)));
 }
 
 void ClusterModel::advance_time(double seconds) {
@@ -103,7 +113,7 @@ void ClusterModel::advance_time(double seconds) {
   cumulative_hazard_ +=
       seconds * std::max(kMinHazardPerSecond, recent_loss_count_ / (recent_worker_seconds_ + kPriorWorkerSeconds));
 
-  std::vector<double> link_factors;
+  std::vector<double> throughputs;
   double speed = 0;
   double transfer_cpu_seconds = 0;
   double transfer_bytes = 20e6;  // Keeps the handshakes of a few small transfers from counting as a cost per byte.
@@ -112,17 +122,19 @@ void ClusterModel::advance_time(double seconds) {
     const WorkerEntry& worker = core_.get_worker(index);
     WorkerSamples& samples = workers_[index];
     if (worker.attempts.empty()) samples.slowdown += (mean_slowdown_ - samples.slowdown) * recovery;
-    link_factors.push_back(samples.link_factor += (1 - samples.link_factor) * recovery);
+    if (samples.throughput > 0)
+      throughputs.push_back(samples.throughput += (link_rate_ - samples.throughput) * recovery);
     speed += 1 / samples.slowdown;
     transfer_cpu_seconds += static_cast<double>(worker.last_heartbeat.transfer_cpu_us()) / 1e6;
     transfer_bytes += static_cast<double>(worker.last_heartbeat.bytes_sent() + worker.last_heartbeat.bytes_received());
   }
   mean_slowdown_ = static_cast<double>(live_workers.size()) / speed;
   cpu_seconds_per_byte_ = transfer_cpu_seconds / transfer_bytes;
-  const auto median = link_factors.begin() + std::ssize(link_factors) / 2;
-  std::ranges::nth_element(link_factors, median);
-  link_rate_ = oracle_ != nullptr ? get_link_rate(live_workers[0]) : link_rate_ * *median;
-  for (const WorkerIndex index : live_workers) workers_[index].link_factor /= *median;
+  const auto median = throughputs.begin() + std::ssize(throughputs) / 2;
+  std::ranges::nth_element(throughputs, median);
+  if (throughputs.size() >= std::min<size_t>(3, (live_workers.size() + 1) / 2)) link_rate_ = *median;
+  if (throughputs.size() == 1 || throughputs.size() == 2) link_rate_ = std::max(link_rate_, *median);
+  if (oracle_ != nullptr) link_rate_ = get_link_rate(live_workers[0]);
 }
 
 }  // namespace handoff

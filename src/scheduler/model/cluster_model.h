@@ -39,7 +39,7 @@ class ClusterModel {
   double get_link_rate(WorkerIndex worker) const;
   double get_typical_link_rate() const { return link_rate_; }
   // From one worker to another, which may be less than their links carry.
-  double get_pair_rate() const { return pair_rate_; }
+  double get_pair_rate() const { return pair_share_ * link_rate_; }
   // At each end of a transfer.
   double get_cpu_seconds_per_byte() const { return cpu_seconds_per_byte_; }
   // From the exit of a command until the scheduler hears of it.
@@ -61,16 +61,20 @@ class ClusterModel {
     double weighted_log_slowdown = 0;  // A sum, as is the next.
     double precision = 0;
     double slowdown = 1;
-    double link_factor = 1;
+    double throughput = 0;   // 0: unknown.
+    double link_weight = 0;  // Of the recent samples of that.
   };
+
+  double get_throughput(WorkerIndex worker) const {
+    return workers_[worker].throughput > 0 ? workers_[worker].throughput : link_rate_;
+  }
 
   CoreView core_;
   const Oracle* oracle_;
   std::vector<WorkerSamples> workers_;
   double mean_slowdown_ = 1;
   double link_rate_ = 100e6;
-  double pair_rate_ = 100e6;
-  double link_sample_weight_ = 0;
+  double pair_share_ = 1;
   double cpu_seconds_per_byte_ = 0;
   double report_seconds_ = 0.01;
   double recent_loss_count_ = 0;

@@ -8,6 +8,7 @@
 #include "scheduler/policy/parts.h"
 #include "scheduler/policy/queues.h"
 #include "scheduler/policy/replication.h"
+#include "scheduler/policy/slow_workers.h"
 #include "scheduler/policy/stealing.h"
 #include "scheduler/policy/transfers.h"
 
@@ -51,13 +52,15 @@ class DefaultPolicy : public Policy {
     if (awaits_workers || state_.commands.is_paused() || state_.usable_worker_count == 0) return {true, false};
     for (const auto& apply_result : std::exchange(state_.background_results, {})) apply_result();
     refresh_jobs();
+    place_tasks();
     review_deferred_tasks(is_tick);
     dispatch_tasks(state_);
     start_transfers(state_);
     if (state_.dispatch_workers.empty()) steal_tasks(state_, is_tick);
     dispatch_tasks(state_);
     start_transfers(state_);
-    return {!state_.idle_workers.empty(), !state_.dispatch_workers.empty() || !state_.transfer_workers.empty() ||
+    return {!state_.idle_workers.empty(), !unplaced_tasks_.empty() || !state_.dispatch_workers.empty() ||
+                                              !state_.transfer_workers.empty() ||
                                               (!state_.touched_workers.empty() && state_.steal_credit > 0)};
   }
 
@@ -105,12 +108,26 @@ class DefaultPolicy : public Policy {
     if (job.job.get_row(task).state == TaskState::kAssigned) return mark_assigned(state_, job, task);
     if (stage == Stage::kAssigned) {
       if (job.job.get_row(task).state != TaskState::kPending)
-        state_.workers[job.tasks[task].home].no_lookahead_until = 0;
+        state_.workers[job.tasks[task].home].has_overdue_attempt = false;
       if (!job.deferred_tasks.empty()) changed_jobs_.insert(job.job.get_id());
       has_freed_space_ = true;
     }
     if (!job.job.tasks[task].is_ready) return dequeue_task(state_, job, task);
-    if (stage == Stage::kNone || stage == Stage::kAssigned) place_task(state_, job, task);
+    if (stage != Stage::kNone && stage != Stage::kAssigned) return;
+    if (state_.get_home(job, task) == kNone) return place_task(state_, job, task);
+    dequeue_task(state_, job, task);
+    unplaced_tasks_.push_back(job.job.get_key(task));
+  }
+
+  // A task with a home takes time in proportion to its inputs.
+  void place_tasks() {
+    for (const WorkBudget budget = state_.make_budget(WorkBudget::kWorklist);
+         !unplaced_tasks_.empty() && !budget.is_spent(); unplaced_tasks_.pop_front()) {
+      JobState* job = state_.find_job(get_job_id(unplaced_tasks_.front()));
+      const TaskIndex task = get_index(unplaced_tasks_.front());
+      if (job != nullptr && job->job.tasks[task].is_ready && job->tasks[task].stage == Stage::kNone)
+        place_task(state_, *job, task);
+    }
   }
 
   void handle_job_change(JobState& job, const Change& change) {
@@ -246,6 +263,7 @@ class DefaultPolicy : public Policy {
       const WorkerEntry& worker = state_.core.get_worker(index);
       if (entry.is_usable != state_.core.is_usable(worker)) update_worker(index);
       if (state_.has_starving_worker()) retract_waiting_attempts(state_, worker);
+      if (entry.is_usable) release_slow_worker(state_, worker);
       // The longer nothing has happened on a worker, the less often it is looked at.
       if (!entry.is_usable || 8 * (now - entry.reviewed_at) < std::min(now - entry.changed_at, 8 * kSecond)) continue;
       entry.reviewed_at = now;
@@ -258,6 +276,7 @@ class DefaultPolicy : public Policy {
   PolicyState state_;
   Replicator replicator_;
   absl::btree_set<JobId> changed_jobs_;  // They have deferred tasks, and one of their attempts has ended.
+  std::deque<Key> unplaced_tasks_;
   JobId last_reviewed_job_ = 0;
   uint64_t planned_cpus_ = 0;
   TimeUs last_tick_at_ = 0;

@@ -4,6 +4,7 @@
 #include "scheduler/policy/locality.h"
 #include "scheduler/policy/parts.h"
 #include "scheduler/policy/queues.h"
+#include "scheduler/policy/slow_workers.h"
 #include "scheduler/policy/space.h"
 
 namespace handoff::policy {
@@ -59,7 +60,7 @@ uint32_t count_lookahead_slots(const PolicyState& state, const WorkerEntry& work
   const double kMinTasksPerSlot = TUNE(0.03);
   constexpr double kMaxTasksPerSlot = 12;
   const WorkerState& entry = state.workers[worker.index];
-  if (worker.used_slots == 0 || state.core.get_time() < entry.no_lookahead_until) return 0;
+  if (worker.used_slots == 0 || entry.has_overdue_attempt || state.core.get_time() < entry.no_lookahead_until) return 0;
   const double run_seconds = entry.assigned_slot_seconds / worker.used_slots * state.cluster.get_slowdown(worker.index);
   const double tasks_per_slot = std::min(get_lookahead_seconds(state) / (run_seconds + 1e-6), kMaxTasksPerSlot);
   if (tasks_per_slot < (state.has_starving_worker() ? 1 : kMinTasksPerSlot)) return 0;
@@ -82,22 +83,6 @@ double estimate_slot_wait(PolicyState& state, const WorkerEntry& worker, uint32_
     if ((used_slots -= count) + slot_count <= worker.cpus) return seconds;
   }
   return 0;
-}
-
-// Returns how long `task` should wait for another worker instead of starting on `worker`, or 0.
-double estimate_handicap_seconds(PolicyState& state, const JobState& job, TaskIndex task, const WorkerEntry& worker) {
-  // A typical worker would first finish its present task.
-  const double run_seconds = job.model.get_run_seconds(task);
-  const double delay_seconds = (state.cluster.get_slowdown(worker.index) - 2) * run_seconds;
-  if (delay_seconds > 0 && is_critical(state, job, task, delay_seconds)) return delay_seconds;
-  // More outputs would only wait for a link that is far behind the others.
-  const double link_seconds =
-      static_cast<double>(state.workers[worker.index].outgoing.all_bytes) / state.cluster.get_link_rate(worker.index);
-  const double typical_seconds = static_cast<double>(std::max(state.requested_bytes / state.usable_worker_count,
-                                                              state.workers[worker.index].outgoing.all_bytes)) /
-                                 state.cluster.get_typical_link_rate();
-  const bool is_behind = link_seconds > std::max(state.get_horizon_seconds(), TUNE(2.5) * typical_seconds);
-  return is_behind && estimate_growth_bytes(job, task) > 0 ? link_seconds : 0;
 }
 
 // Sends a critical task to an idle worker that would finish it sooner. Returns whether it did.
@@ -135,6 +120,7 @@ class Dispatcher {
 
   bool take_step() {
     if (!entry_.is_usable || !state_.core.is_usable(worker_)) return false;
+    retract_overtaken_attempts();
     const uint32_t max_slots = worker_.cpus + count_lookahead_slots(state_, worker_);
     if (worker_.used_slots >= max_slots) return false;
     const bool is_ahead = worker_.used_slots >= worker_.cpus;
@@ -170,6 +156,20 @@ class Dispatcher {
   }
 
  private:
+  // An attempt that waits on the worker for several slots would be overtaken for ever, and yet occupy them here.
+  void retract_overtaken_attempts() {
+    if (state_.jobs.size() == 1 || worker_.used_slots < worker_.cpus || worker_.used_slots == worker_.attempts.size())
+      return;
+    int64_t negated_priority = std::numeric_limits<int64_t>::max();
+    if (!entry_.queues.empty()) negated_priority = std::get<0>(entry_.queues.begin()->first);
+    if (!state_.sharing_jobs.empty())
+      negated_priority = std::min(negated_priority, std::get<0>(*state_.sharing_jobs.begin()));
+    for (const auto& [key, attempt] : worker_.attempts) {
+      if (attempt.started_at == 0 && attempt.slot_count > 1 && state_.get_job(key).negated_priority > negated_priority)
+        state_.commands.retract_task(key);
+    }
+  }
+
   bool handle_unfit_task(JobState& job, TaskIndex task, const Demand& demand) {
     if (job.tasks[task].stage != Stage::kShared) return enqueue_task(state_, job, task), true;
     const auto can_fit = [&](WorkerIndex index) {
@@ -218,20 +218,13 @@ class Dispatcher {
     });
   }
 
-  bool should_wait_for_other_worker(const JobState& job, TaskIndex task) {
-    const double handicap_seconds = estimate_handicap_seconds(state_, job, task, worker_);
-    if (handicap_seconds == 0) return false;
-    entry_.blocked_seconds = handicap_seconds;
-    return entry_.blocked_since == 0 || to_seconds(state_.core.get_time() - entry_.blocked_since) < handicap_seconds;
-  }
-
   bool claim_task(JobState& job, TaskIndex task) {
     const double kOvercommitFactor = TUNE(1.3);
     const bool has_enough_tasks = entry_.queued_slots > 0 && worker_.used_slots + entry_.queued_slots >= worker_.cpus;
     const auto is_local = [&](ObjectIndex input) { return worker_.has_present_replica(job.job.get_key(input)); };
     if (has_enough_tasks && !entry_.waiters.empty() && !std::ranges::all_of(job.job.get_inputs(task), is_local))
       return false;
-    if (lacks_space_ || estimate_handicap_seconds(state_, job, task, worker_) > 0) return false;
+    if (lacks_space_ || is_too_slow_for_part(state_, job, task, worker_)) return false;
     if (job.job.is_throttled(task)) return defer_task(state_, job, task, Stage::kThrottled), true;
     if (!should_admit(state_, job, task)) return defer_task(state_, job, task, Stage::kNotAdmitted), true;
     // Its earlier tasks free space while the new part fills it.
@@ -245,7 +238,9 @@ class Dispatcher {
   }
 
   bool move_to_emptiest_worker(JobState& job, TaskIndex task) {
-    if (!worker_.attempts.empty() || worker_.incoming.transfer_count > 0) return false;
+    if (!worker_.attempts.empty() || worker_.incoming.transfer_count > 0 || job.tasks[task].steal_count > 2)
+      return false;
+    ++job.tasks[task].steal_count;
     job.tasks[task].has_left_part = true;
     DBG(1, "steal t=0 empt n=1 gain=0 E{}\n", job.job.graph->get_task_name(task));
     move_task(state_, job, task, find_emptiest_worker(state_, worker_, job.job.get_demand(task)));
@@ -254,7 +249,6 @@ class Dispatcher {
 
   bool start_task(JobState& job, TaskIndex task, WorkerQueue& queue) {
     if (move_to_faster_worker(state_, job, task, worker_)) return true;
-    if (should_wait_for_other_worker(job, task)) return false;
     if (!should_admit(state_, job, task)) return defer_task(state_, job, task, Stage::kNotAdmitted), true;
     const Key key = job.job.get_key(task);
     if (job.model.estimate_output_bytes(task) > get_spare_bytes(state_, worker_) &&
@@ -311,7 +305,7 @@ class Dispatcher {
 // Lists the worker as a thief or a victim.
 void publish_load(PolicyState& state, const WorkerEntry& worker, bool is_blocked) {
   WorkerState& entry = state.workers[worker.index];
-  is_blocked |= !entry.waiters.empty() && !entry.sources_without_space.empty() && worker.incoming.transfer_count == 0;
+  is_blocked |= !entry.waiters.empty() && !entry.postponed_sources.empty() && worker.incoming.transfer_count == 0;
   if (!is_blocked) entry.blocked_seconds = 0;
   if (!is_blocked || entry.blocked_since == 0) entry.blocked_since = is_blocked ? state.core.get_time() : 0;
   std::optional<IdleOrder> idle_order;
@@ -418,7 +412,7 @@ void retract_waiting_attempts(PolicyState& state, const WorkerEntry& worker) {
         to_seconds(now - attempt.assigned_at) < 2 * get_lookahead_seconds(state))
       continue;
     state.commands.retract_task(key);
-    state.workers[worker.index].no_lookahead_until = std::numeric_limits<TimeUs>::max();
+    state.workers[worker.index].has_overdue_attempt = true;
   }
 }
 

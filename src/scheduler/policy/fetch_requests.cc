@@ -12,6 +12,7 @@ void count_request(PolicyState& state, WorkerIndex index, Key key, const FetchRe
     if (request.is_started || !is_prefetch(request.priority)) link->urgent_bytes += bytes;
   }
   if (request.is_started) {
+    worker.broadcast_count += request.is_broadcast ? sign : 0;
     LinkLoad& load = worker.source_loads[request.source];
     load.active_bytes += bytes;
     if ((load.transfer_count += sign) == 0) worker.source_loads.erase(request.source);
@@ -28,7 +29,7 @@ void count_request(PolicyState& state, WorkerIndex index, Key key, const FetchRe
 }  // namespace
 
 SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
-  constexpr size_t kSampleCount = 8;
+  constexpr size_t kSampleCount = 4;
   const double kRelayDelaySeconds = TUNE(0.01);
   constexpr double kFailedSourceSeconds = 60;
   const Key key = job.get_key(object);
@@ -36,11 +37,18 @@ SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex objec
   const Download* download = worker.find_download(key);
   const auto bytes = static_cast<double>(job.get_size(object) - (download == nullptr ? 0 : download->received_bytes));
   SourceChoice best;
-  // Among many holders it tries the latest ones, which have sent the least, and some random ones.
-  for (size_t step = 0; step < std::min(holders.size(), 2 * kSampleCount); ++step) {
-    const bool is_drawn = step >= kSampleCount && holders.size() > 2 * kSampleCount;
-    const WorkerEntry& holder =
-        state.core.get_worker(holders[is_drawn ? state.draw_index(holders.size()) : holders.size() - 1 - step]);
+  // Among many holders it tries the latest ones, which have sent the least, and some random ones. A download with a
+  // slow relay may also bypass it.
+  absl::InlinedVector<WorkerIndex, 2 * kSampleCount + 1> candidates(
+      holders.rbegin(), holders.rbegin() + std::min<ptrdiff_t>(std::ssize(holders), 2 * kSampleCount));
+  for (size_t index = kSampleCount; holders.size() > 2 * kSampleCount && index < candidates.size(); ++index)
+    candidates[index] = holders[state.draw_index(holders.size())];
+  if (download != nullptr && download->source < state.workers.size()) {
+    const Download* relay = state.core.get_worker(download->source).find_download(key);
+    if (relay != nullptr && relay->source < state.workers.size()) candidates.push_back(relay->source);
+  }
+  for (const WorkerIndex index : candidates) {
+    const WorkerEntry& holder = state.core.get_worker(index);
     if (&holder == &worker || (download != nullptr && download->source == holder.index)) continue;
     const double rate = state.cluster.get_link_rate(holder.index);
     // Sharing the link delays this transfer, and the others by as much.
@@ -63,7 +71,7 @@ SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex objec
     if ((best.source == kNone || seconds < best.seconds) && state.core.can_download(key, worker, holder))
       best = {holder.index, seconds};
   }
-  state.commands.count_lookups(std::min(holders.size(), 2 * kSampleCount));
+  state.commands.count_lookups(candidates.size());
   return best;
 }
 
@@ -78,6 +86,7 @@ void request_fetch(PolicyState& state, const Job& job, ObjectIndex object, Worke
     if (holders.size() > 1) request.source = choose_source(state, job, object, state.core.get_worker(worker)).source;
     if (request.source == kNone) request.source = holders.front();
     request.remaining_bytes = job.get_size(object);
+    request.is_broadcast = job.objects[object].reference_count > std::max(2 * state.usable_worker_count, 16U);
   } else if (priority < request.priority) {
     count_request(state, worker, key, request, -1);
   } else {

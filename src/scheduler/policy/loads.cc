@@ -40,6 +40,23 @@ InputCost estimate_input_cost(PolicyState& state, const JobState& job, TaskIndex
   return cost;
 }
 
+double estimate_exported_bytes(PolicyState& state, const JobState& job, TaskIndex task) {
+  constexpr uint32_t kMaxOutputCount = 16;
+  constexpr size_t kMaxConsumerCount = 4;
+  const uint32_t output_count = job.job.graph->get_output_count(task);
+  const auto is_remote = [&](TaskIndex consumer) {
+    const WorkerIndex home = job.tasks[consumer].home;
+    return home != kNone && home != job.tasks[task].home && !job.may_follow(consumer, task);
+  };
+  double bytes = 0;
+  for (const ObjectIndex output : job.job.get_outputs(task) | std::views::take(kMaxOutputCount)) {
+    state.commands.count_lookups(1);
+    if (std::ranges::any_of(job.job.graph->get_consumers(output) | std::views::take(kMaxConsumerCount), is_remote))
+      bytes += job.model.estimate_size(output);
+  }
+  return bytes * std::max(1.0, static_cast<double>(output_count) / kMaxOutputCount);
+}
+
 double estimate_remaining_seconds(PolicyState& state, const WorkerEntry& worker, Key task, const Attempt& attempt) {
   JobState& job = state.get_job(task);
   const double run_seconds = job.model.get_run_seconds(get_index(task));
@@ -57,8 +74,10 @@ Load measure_load(PolicyState& state, const WorkerEntry& worker) {
   Load load = {.slot_seconds = entry.queued_slot_seconds,
                .incoming_bytes = static_cast<double>(entry.incoming.all_bytes),
                .outgoing_bytes = static_cast<double>(entry.outgoing.all_bytes)};
-  for (const auto& [key, attempt] : worker.attempts)
+  for (const auto& [key, attempt] : worker.attempts) {
     load.slot_seconds += attempt.slot_count * estimate_remaining_seconds(state, worker, key, attempt);
+    load.outgoing_bytes += estimate_exported_bytes(state, state.get_job(key), get_index(key));
+  }
   state.commands.count_lookups(1 + worker.attempts.size());
   return load;
 }

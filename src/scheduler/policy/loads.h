@@ -18,9 +18,11 @@ struct InputCost {
 // Skips the inputs in `counted_inputs`, if that is set, and adds the others to it.
 InputCost estimate_input_cost(PolicyState& state, const JobState& job, TaskIndex task, const WorkerEntry& worker,
                               WorkerIndex peer = kNone, absl::flat_hash_set<ObjectIndex>* counted_inputs = nullptr);
+// Returns the bytes that the task will send to other workers than its home, wherever it runs.
+double estimate_exported_bytes(PolicyState& state, const JobState& job, TaskIndex task);
 // Returns the seconds, at a slowdown of 1, that an assigned attempt still needs.
 double estimate_remaining_seconds(PolicyState& state, const WorkerEntry& worker, Key task, const Attempt& attempt);
-// Returns the worker's attempts, queued tasks and urgent transfers.
+// Returns the worker's attempts, queued tasks and requested transfers.
 Load measure_load(PolicyState& state, const WorkerEntry& worker);
 // Returns the seconds until `task` would have finished on `worker`, if it had a free slot.
 double estimate_task_seconds(PolicyState& state, const JobState& job, TaskIndex task, const WorkerEntry& worker);

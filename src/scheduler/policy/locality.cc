@@ -3,6 +3,7 @@
 #include "scheduler/policy/fetch_requests.h"
 #include "scheduler/policy/parts.h"
 #include "scheduler/policy/queues.h"
+#include "scheduler/policy/slow_workers.h"
 
 namespace handoff::policy {
 namespace {
@@ -66,7 +67,8 @@ void claim_for_holder(PolicyState& state, JobState& job, ObjectIndex object) {
   const WorkerEntry& holder = state.core.get_worker(job.job.objects[object].holders.front());
   if (state.get_home(job, task) != kNone || job.job.get_row(task).state != TaskState::kPending ||
       groups[task] != groups[consumers.back()] || !state.workers[holder.index].is_usable ||
-      !holder.can_fit(job.job.get_demand(task)) || !is_small_group(state, job, task)) {
+      !holder.can_fit(job.job.get_demand(task)) || !is_small_group(state, job, task) ||
+      is_too_slow_for_part(state, job, task, holder)) {
     return;
   }
   const auto bytes = static_cast<double>(job.job.get_size(object) * job.job.get_inputs(task).size());

@@ -13,9 +13,7 @@ bool is_pending(const JobState& job, TaskIndex task) { return job.job.get_row(ta
 // Returns the pending tasks of the task's part that have no home, by rank.
 std::vector<TaskIndex> list_unclaimed_tasks(PolicyState& state, const JobState& job, TaskIndex task) {
   const uint32_t part = job.tasks[task].part;
-  const JobPlan& plan = *job.job.plan;
-  const std::span<const TaskIndex> members =
-      part == kNone ? plan.get_group_tasks(plan.task_groups[task]) : job.parts[part].tasks;
+  const std::span<const TaskIndex> members = job.get_part_tasks(task);
   state.commands.count_lookups(members.size());
   std::vector<TaskIndex> tasks;
   std::ranges::copy_if(members, std::back_inserter(tasks), [&](TaskIndex member) {

@@ -1,6 +1,7 @@
 #include "scheduler/policy/queues.h"
 
 #include "scheduler/policy/fetch_requests.h"
+#include "scheduler/policy/space.h"
 
 namespace handoff::policy {
 namespace {
@@ -90,7 +91,7 @@ void enqueue_task(PolicyState& state, JobState& job, TaskIndex task) {
   TaskPlacement& entry = job.tasks[task];
   const Demand demand = job.job.get_demand(task);
   entry.priority = job.model.get_priority(task);
-  entry.kind = get_demand_kind(demand);
+  entry.kind = 2 * get_demand_kind(demand) + (estimate_growth_bytes(job, task) > 0 ? 1 : 0);
   if (state.get_home(job, task) == kNone || !state.core.get_worker(entry.home).can_fit(demand)) {
     entry.home = kNone;
     entry.stage = Stage::kShared;

@@ -1,7 +1,6 @@
 #include "scheduler/policy/replication.h"
 
 #include "scheduler/policy/fetch_requests.h"
-#include "scheduler/policy/space.h"
 
 namespace handoff::policy {
 namespace {
@@ -81,6 +80,7 @@ bool Replicator::request_copy(Key key) {
   const JobState* job = state_.find_job(get_job_id(key));
   const ObjectIndex object = get_index(key);
   if (job == nullptr || job->job.objects[object].reference_count == 0) return true;
+  state_.protected_objects.insert(key);
   const auto& holders = job->job.objects[object].holders;
   if (!job->job.objects[object].is_available) return state_.core.get_awaited_worker_count() == 0;
   const WorkerEntry& holder = state_.core.get_worker(holders.front());
@@ -97,9 +97,9 @@ bool Replicator::request_copy(Key key) {
     const WorkerIndex index = step == 0 ? find_consumer_home(*job, object) : workers[(start + step) % workers.size()];
     state_.commands.count_lookups(1);
     if (index == kNone || index == holder.index || !state_.workers[index].is_usable) continue;
-    const double spare_bytes = get_spare_bytes(state_, state_.core.get_worker(index));
-    const std::tuple order(!is_elsewhere(index), step > 0, -spare_bytes * state_.cluster.get_link_rate(index), index);
-    if (spare_bytes >= static_cast<double>(job->job.get_size(object)) && (!best || order < *best)) best = order;
+    const auto free_bytes = static_cast<double>(state_.core.get_worker(index).get_free_bytes());
+    const std::tuple order(!is_elsewhere(index), step > 0, -free_bytes * state_.cluster.get_link_rate(index), index);
+    if (free_bytes >= static_cast<double>(job->job.get_size(object)) && (!best || order < *best)) best = order;
   }
   if (best && (holders.size() == 1 || !std::get<0>(*best))) {
     request_fetch(state_, job->job, object, std::get<3>(*best),
@@ -124,7 +124,11 @@ void Replicator::handle_tick() {
        !timed_copies_.empty() && timed_copies_.begin()->first <= now && !copy_budget.is_spent();) {
     const Key key = timed_copies_.extract(timed_copies_.begin()).value().second;
     state_.commands.count_lookups(2);
-    if (!request_copy(key)) timed_copies_.emplace(now + kRecheckUs, key);
+    if (request_copy(key)) {
+      state_.protected_objects.erase(key);
+    } else {
+      timed_copies_.emplace(now + kRecheckUs, key);
+    }
   }
   // Most objects are deleted long before their copy is due.
   if (hazard_heap_.size() < 2 * pruned_size_ + 4096) return;

@@ -13,7 +13,7 @@ Priority find_next_use(PolicyState& state, Key key, WorkerIndex worker) {
   const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(get_index(key));
   if (consumers.size() > kMaxConsumerCount) return kPrefetchOffset / 2;
   state.commands.count_lookups(consumers.size());
-  Priority next_use = kNoUse;
+  Priority next_use = state.protected_objects.contains(key) ? kNoUse - 1 : kNoUse;
   for (const TaskIndex consumer : consumers) {
     const TaskPlacement& entry = job.tasks[consumer];
     if (entry.home != worker || job.job.get_row(consumer).state != TaskState::kPending) continue;

@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -14,7 +15,8 @@
 namespace handoff::policy {
 
 using TaskQueue = absl::btree_set<Priority>;
-// Tasks of one kind need about the same CPUs, memory and resources, so the head of their queue stands for all.
+// Tasks of one kind need about the same CPUs, memory and resources, and either all take disk space or all free it. So
+// the head of their queue stands for all.
 using DemandKind = uint32_t;
 
 enum class Stage : uint8_t {
@@ -79,6 +81,11 @@ struct JobState {
   double open_cpu_seconds = 0;
   double part_count_remainder = 0;
 
+  // Returns the tasks that are claimed together with `task`. Some may have moved to other parts.
+  std::span<const TaskIndex> get_part_tasks(TaskIndex task) const {
+    return tasks[task].part == kNone ? job.plan->get_group_tasks(job.plan->task_groups[task])
+                                     : parts[tasks[task].part].tasks;
+  }
   // Whether `producer` has left the part that it shared with `task`.
   bool may_follow(TaskIndex task, TaskIndex producer) const {
     return tasks[producer].has_left_part && tasks[task].part != kNone && tasks[producer].part == tasks[task].part;
@@ -98,6 +105,7 @@ struct FetchRequest {
   WorkerIndex source = kNone;  // Until it starts, only the likely one.
   uint8_t redirect_count = 0;
   bool is_started = false;
+  bool is_broadcast = false;                // Most workers will need the object, and may get it through this one.
   bool follows_relay = false;               // Since `sampled_at`, it may have waited for its source's own download.
   std::array<LinkSample, 2> sampled_links;  // The counters of its two ends at `sampled_at`.
   uint64_t sampled_bytes = 0;               // `remaining_bytes` at that time.
@@ -127,10 +135,11 @@ struct WorkerState {
   uint64_t queued_slots = 0;
   double queued_slot_seconds = 0;
   double assigned_slot_seconds = 0;
-  TimeUs blocked_since = 0;    // Since then it has had a free slot and a task that must not start.
-  double blocked_seconds = 0;  // How much longer that will last, if it is known.
-  TimeUs no_lookahead_until = 0;
-  TimeUs changed_at = 0;  // Of its attempts, replicas or queues.
+  TimeUs blocked_since = 0;          // Since then it has had a free slot and a task that must not start.
+  double blocked_seconds = 0;        // How much longer that will last, if it is known.
+  TimeUs no_lookahead_until = 0;     // It runs a task whose successor is critical.
+  bool has_overdue_attempt = false;  // Attempts have waited too long behind it.
+  TimeUs changed_at = 0;             // Of its attempts, replicas or queues.
   TimeUs reviewed_at = 0;
   TimeUs no_steal_until = 0;            // After a search that found no steal.
   uint64_t searched_slots = 0;          // `queued_slots` at that search.
@@ -152,8 +161,9 @@ struct WorkerState {
   // have outdated entries.
   absl::btree_set<std::pair<Priority, WorkerIndex>> open_sources;
   absl::btree_set<std::pair<Priority, WorkerIndex>> waiting_destinations;
-  absl::btree_set<WorkerIndex> sources_without_space;       // Their first requests wait for its disk.
+  absl::btree_set<WorkerIndex> postponed_sources;  // Their first requests wait for disk space or for a broadcast.
   absl::flat_hash_map<WorkerIndex, LinkLoad> source_loads;  // Its started requests.
+  uint32_t broadcast_count = 0;                             // Of its started requests.
   LinkBacklog incoming;
   LinkBacklog outgoing;
   std::array<WorkerIndex, 4> recent_peers = {kNone, kNone, kNone, kNone};
@@ -174,6 +184,7 @@ struct PolicyState {
   absl::btree_set<JobId> outdated_jobs;
   double open_cpu_seconds = 0;
   bool has_new_shared_tasks = false;
+  absl::flat_hash_set<Key> protected_objects;  // They deserve a second copy.
 
   std::deque<WorkerState> workers;
   uint32_t usable_worker_count = 0;

@@ -23,8 +23,6 @@ class CutCounter {
   CutCounter(PolicyState& state, const JobState& job, WorkerIndex victim) : state_(state), job_(job), victim_(victim) {}
 
   double get_bytes() const { return cut_bytes_; }
-  // What the tasks will send to third workers, wherever they run.
-  double get_exported_bytes() const { return exported_bytes_; }
 
   void add_task(TaskIndex task) {
     constexpr size_t kMaxConsumerCount = 8;
@@ -33,10 +31,7 @@ class CutCounter {
       if (consumers.size() > kMaxConsumerCount) continue;
       state_.commands.count_lookups(consumers.size());
       for (const TaskIndex consumer : consumers) {
-        if (const WorkerIndex home = job_.tasks[consumer].home; home != victim_ && !job_.may_follow(consumer, task)) {
-          if (home != kNone) exported_bytes_ += job_.model.estimate_size(output);
-          continue;
-        }
+        if (job_.tasks[consumer].home != victim_ && !job_.may_follow(consumer, task)) continue;
         const double bytes = get_share(output);
         const auto [entry, is_new] = consumers_.try_emplace(consumer);
         auto& [moved_bytes, staying_bytes] = entry->second;
@@ -69,7 +64,6 @@ class CutCounter {
   const WorkerIndex victim_;
   absl::flat_hash_map<TaskIndex, std::pair<double, double>> consumers_;
   double cut_bytes_ = 0;
-  double exported_bytes_ = 0;
 };
 
 // Returns up to `max_count` tasks from the end of the queue, the last one first. They would wait the longest, have the
@@ -130,9 +124,11 @@ Steal plan_batch(PolicyState& state, JobState& job, const WorkerQueue& queue, co
     return cluster.estimate_finish_seconds(victim, load);
   };
   CutCounter cut(state, job, victim.index);
-  cut.add_task(tasks[0]);
-  victim_load.exported_bytes =
-      cut.get_exported_bytes() * static_cast<double>(queue.runnable.size() + queue.fetching.size());
+  const size_t sample_count = std::min<size_t>(tasks.size(), 8);
+  double mean_exported_bytes = 0;
+  for (const TaskIndex task : tasks | std::views::take(sample_count))
+    mean_exported_bytes += estimate_exported_bytes(state, job, task) / static_cast<double>(sample_count);
+  victim_load.exported_bytes = mean_exported_bytes * static_cast<double>(queue.runnable.size() + queue.fetching.size());
   InputCost victim_cost = estimate_input_cost(state, job, tasks[0], victim);
   const double initial_seconds = estimate_victim_seconds(tasks[0], victim_cost, 0, 0);
   double victim_seconds = initial_seconds;
@@ -174,11 +170,13 @@ Steal plan_batch(PolicyState& state, JobState& job, const WorkerQueue& queue, co
     peer_bytes += cost.bytes_from_peer;
     thief_load.arrival_seconds = std::max({thief_load.arrival_seconds, cost.arrival_seconds, peer_bytes / link_rate});
     added_bytes += cost.shared_bytes - victim_cost.shared_bytes;
-    if (count > 1) cut.add_task(task);
+    cut.add_task(task);
+    const double exported_bytes = mean_exported_bytes * static_cast<double>(count);
     Load load = thief_load;
-    load.exported_bytes = cut.get_bytes() + cut.get_exported_bytes();
+    load.exported_bytes = cut.get_bytes() + exported_bytes;
     const double thief_seconds = cluster.estimate_finish_seconds(thief, load) +
-                                 (kTransferPrice + job.tasks[tasks[0]].steal_count) * thief_load.arrival_seconds;
+                                 (kTransferPrice + job.tasks[tasks[0]].steal_count) * thief_load.arrival_seconds +
+                                 TUNE(0.3) * exported_bytes / cluster.get_link_rate(thief.index);
     if (cluster.estimate_finish_seconds(thief, thief_load) >= initial_seconds) break;
     const double cut_seconds = cut.get_bytes() / link_rate;
     const double delivery_seconds = std::max(thief_seconds + cut_seconds / static_cast<double>(count),
@@ -186,7 +184,7 @@ Steal plan_batch(PolicyState& state, JobState& job, const WorkerQueue& queue, co
     victim_seconds = 0;
     if (count < tasks.size()) {
       victim_cost = estimate_input_cost(state, job, tasks[count], victim);
-      victim_seconds = estimate_victim_seconds(task, victim_cost, cut.get_bytes(), cut.get_exported_bytes());
+      victim_seconds = estimate_victim_seconds(task, victim_cost, cut.get_bytes(), exported_bytes);
     }
     gain_seconds = initial_seconds - std::max(victim_seconds, delivery_seconds) -
                    byte_price * std::max(0.0, added_bytes + cut.get_bytes());

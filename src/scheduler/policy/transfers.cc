@@ -9,8 +9,7 @@ namespace {
 
 // A few streams fill a link, and more would only delay the urgent ones. They should have different sources, because
 // one pair of machines may not fill a link.
-const uint32_t kIncomingStreamCount = TUNE(8);
-const uint32_t kOutgoingStreamCount = TUNE(12);
+uint32_t count_streams(const WorkerEntry& worker) { return std::min<uint32_t>(TUNE(7) + worker.cpus, 24); }
 const uint32_t kPairStreamCount = TUNE(2);
 
 // Small objects count as a fraction of a stream, to cover the round trips.
@@ -42,6 +41,7 @@ TaskIndex find_consumer(const PolicyState& state, const JobState& job, Key key, 
 bool find_space(PolicyState& state, const JobState& job, Key key, const WorkerEntry& worker,
                 const FetchRequest& request, TaskIndex task) {
   const double kPrefetchHeadroomShare = TUNE(0.15);
+  constexpr uint64_t kMinCopiesInFreeSpace = 4;
   if (worker.replicas.contains(key)) return true;
   const uint64_t bytes = job.job.get_size(get_index(key));
   const double spare_bytes = get_spare_bytes(state, worker) - static_cast<double>(bytes);
@@ -51,7 +51,8 @@ bool find_space(PolicyState& state, const JobState& job, Key key, const WorkerEn
     return spare_bytes >= std::max(kPrefetchHeadroomShare * static_cast<double>(worker.capacity_bytes),
                                    part == kNone ? 0 : job.parts[part].peak_bytes);
   }
-  if (spare_bytes >= 0 || task == kNone) return spare_bytes >= 0;
+  if (spare_bytes >= 0) return true;
+  if (request.task == kNone) return kMinCopiesInFreeSpace * bytes < worker.get_free_bytes();
   const WorkerState& entry = state.workers[worker.index];
   std::optional<SpaceOrder> first;
   for (const auto& [queue_key, queue] : entry.queues) {
@@ -105,13 +106,19 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
     open_source(state, worker.index, source);
     return true;
   }
+  if ((is_prefetch(request.priority) && entry.broadcast_count > 0 && !entry.waiters.empty()) ||
+      !find_space(state, job, key, worker, request, task)) {
+    entry.postponed_sources.insert(source);
+    return false;
+  }
   const SourceChoice choice = choose_source(state, job.job, get_index(key), worker);
   if (choice.source == kNone) return false;
   const auto pair_load = entry.source_loads.find(choice.source);
-  const bool is_pair_full = pair_load != entry.source_loads.end() &&
-                            !is_window_open(pair_load->second, kPairStreamCount) &&
-                            (!entry.open_sources.empty() || !is_window_open(worker.incoming, kIncomingStreamCount / 2));
-  const bool is_source_full = !is_window_open(state.core.get_worker(choice.source).outgoing, kOutgoingStreamCount);
+  const bool is_pair_full =
+      pair_load != entry.source_loads.end() && !is_window_open(pair_load->second, kPairStreamCount) &&
+      (!entry.open_sources.empty() || !is_window_open(worker.incoming, count_streams(worker) / 2));
+  const bool is_source_full = !is_window_open(state.core.get_worker(choice.source).outgoing,
+                                              TUNE(1) + count_streams(state.core.get_worker(choice.source)));
   if (is_pair_full || is_source_full) {
     if (choice.source != source) {
       edit_request(state, worker.index, key, [&](FetchRequest& edited) { edited.source = choice.source; });
@@ -120,11 +127,7 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
     if (!is_pair_full) state.workers[choice.source].waiting_destinations.emplace(request.priority, worker.index);
     return false;
   }
-  if (!find_space(state, job, key, worker, request, task) ||
-      !state.commands.start_fetch(key, worker.index, choice.source, request.task == kNone)) {
-    entry.sources_without_space.insert(source);
-    return false;
-  }
+  if (!state.commands.start_fetch(key, worker.index, choice.source, request.task == kNone)) return false;
   DBG(32, "fetch {} {} {} {} w{} {} {:.2f} w{}\n",
       job.job.graph->get_task_name(job.job.graph->get_producer(get_index(key))),
       task == kNone ? "none" : job.job.graph->get_task_name(task),
@@ -139,7 +142,7 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
 }
 
 bool can_start_download(const PolicyState& state, const WorkerEntry& worker) {
-  return state.workers[worker.index].is_usable && is_window_open(worker.incoming, kIncomingStreamCount);
+  return state.workers[worker.index].is_usable && is_window_open(worker.incoming, count_streams(worker));
 }
 
 // Updates the request and the model after a report of progress or of the end.
@@ -159,12 +162,14 @@ void record_progress(PolicyState& state, const WorkerEntry& worker, const Change
     // A download that keeps up with its relay says nothing about the two links, and ends when the relay does.
     const auto& relays = state.workers[request.source].requests;
     const auto relay = relays.find(change.key);
-    if (relay != relays.end() && static_cast<double>(remaining_bytes) <=
-                                     static_cast<double>(relay->second.remaining_bytes) + bytes + burst_bytes) {
+    if (relay != relays.end() &&
+        static_cast<double>(remaining_bytes) <=
+            static_cast<double>(relay->second.remaining_bytes) + static_cast<double>(change.bytes) + 2 * burst_bytes) {
       request.expected_end = relay->second.expected_end;
       request.follows_relay = true;
       return;
     }
+    if (relay != relays.end()) request.follows_relay = false;
     request.expected_end = now + static_cast<TimeUs>((to_seconds(change.duration_us) + kBurstSeconds) * kSecond *
                                                      static_cast<double>(remaining_bytes) /
                                                      (static_cast<double>(change.bytes) + burst_bytes));
@@ -188,16 +193,23 @@ void record_progress(PolicyState& state, const WorkerEntry& worker, const Change
 // Returns the time after which a download's rate says something about its source.
 double get_trial_seconds(const PolicyState& state, const WorkerEntry& worker) {
   constexpr double kTrialBytes = 32e6;
-  return std::max(0.35, kTrialBytes * worker.incoming.transfer_count / state.cluster.get_link_rate(worker.index));
+  return std::max(1.0, kTrialBytes * worker.incoming.transfer_count / state.cluster.get_link_rate(worker.index));
 }
 
-void redirect_slow_download(PolicyState& state, const WorkerEntry& worker, Key key) {
+void redirect_slow_download(PolicyState& state, const WorkerEntry& worker, Key key, double elapsed_seconds) {
   constexpr double kMinGainFactor = 2;
   constexpr double kMinGainSeconds = 0.3;
   const Job& job = state.get_job(key).job;
   if (job.objects[get_index(key)].holders.size() <= 2) return;
   const FetchRequest& request = state.workers[worker.index].requests.at(key);
   if (to_seconds(request.expected_end - state.core.get_time()) < kMinGainSeconds) return;
+  // Only the first download after a slow relay moves, and takes the others with it.
+  const auto relay = state.workers[request.source].requests.find(key);
+  if (relay != state.workers[request.source].requests.end() && request.follows_relay) {
+    if (relay->second.follows_relay) return;
+  } else if (elapsed_seconds < get_trial_seconds(state, worker) * (1 << request.redirect_count)) {
+    return;
+  }
   const SourceChoice choice = choose_source(state, job, get_index(key), worker);
   const double own_seconds = static_cast<double>(request.remaining_bytes) * worker.incoming.transfer_count /
                              state.cluster.get_link_rate(worker.index);
@@ -205,6 +217,9 @@ void redirect_slow_download(PolicyState& state, const WorkerEntry& worker, Key k
       to_seconds(request.expected_end - state.core.get_time()) >
           kMinGainFactor * std::max(choice.seconds, own_seconds) + kMinGainSeconds &&
       state.commands.start_fetch(key, worker.index, choice.source, false)) {
+    DBG(64, "redirect t={:.2f} w{} from w{} to w{} rem={} exp={:.2f} alt={:.2f}\n",
+        (state.core.get_time() - state.core.get_start_time()) / 1e6, worker.index, request.source, choice.source,
+        request.remaining_bytes, to_seconds(request.expected_end - state.core.get_time()), choice.seconds);
     edit_request(state, worker.index, key, [](FetchRequest& edited) { ++edited.redirect_count; });
     mark_started(state, worker, key, choice);
   }
@@ -219,7 +234,7 @@ void start_transfers(PolicyState& state) {
     WorkerState& entry = state.workers[worker.index];
     // With a full window this goes on while the destinations find other sources, such as the one that has just started.
     for (bool has_started = false; !entry.waiting_destinations.empty() &&
-                                   (has_started || is_window_open(worker.outgoing, kOutgoingStreamCount));) {
+                                   (has_started || is_window_open(worker.outgoing, TUNE(1) + count_streams(worker)));) {
       const WorkerEntry& destination =
           state.core.get_worker(entry.waiting_destinations.extract(entry.waiting_destinations.begin()).value().second);
       if (can_start_download(state, destination)) {
@@ -228,12 +243,12 @@ void start_transfers(PolicyState& state) {
         open_source(state, destination.index, worker.index);
       }
     }
-    for (const WorkerIndex source : std::exchange(entry.sources_without_space, {}))
+    for (const WorkerIndex source : std::exchange(entry.postponed_sources, {}))
       open_source(state, worker.index, source);
     while (!entry.open_sources.empty() && can_start_download(state, worker)) {
       if (budget.is_spent()) return;
       start_request(state, worker, entry.open_sources.extract(entry.open_sources.begin()).value().second);
-      if (entry.sources_without_space.size() > 1) break;
+      if (entry.postponed_sources.size() > 1) break;
     }
     entry.needs_transfers = false;
   }
@@ -266,9 +281,8 @@ void handle_download_change(PolicyState& state, const Change& change) {
         job.job.objects[get_index(change.key)].reference_count < state.usable_worker_count &&
         find_consumer(state, job, change.key, worker.index, request->second.task) == kNone) {
       state.commands.evict_replica(change.key, worker.index);
-    } else if (to_seconds(change.duration_us) >
-               get_trial_seconds(state, worker) * (1 << request->second.redirect_count)) {
-      redirect_slow_download(state, worker, change.key);
+    } else {
+      redirect_slow_download(state, worker, change.key, to_seconds(change.duration_us));
     }
   }
 }

@@ -114,7 +114,7 @@ TEST_F(WorkBudgetTest, ReleasesHoldsOfLargeComponentOverSeveralTurns) {
   commit_attempts(kOutputCount);
   const auto count_finished_tasks = [&] { return query_status(1).job_status().task_counts().finished(); };
   for (int turn = 0; turn < 1000 && count_finished_tasks() <= kReaderCount; ++turn) {
-    take_messages();
+    advance_time(Scheduler::kTickIntervalUs);
     commit_attempts(0);
   }
   ASSERT_EQ(count_finished_tasks(), kReaderCount + 1);
