@@ -21,17 +21,19 @@ struct NamedObject {
 
 class JobGenerator {
  public:
-  JobGenerator(Random& random, uint32_t max_cpus, bool favors_rollback)
-      : random_(random), max_cpus_(max_cpus), favors_rollback_(favors_rollback) {}
+  JobGenerator(Random& random, uint32_t max_cpus, Focus focus) : random_(random), max_cpus_(max_cpus), focus_(focus) {}
 
   RandomJob generate_job() {
     std::vector<NamedObject> shared_objects = add_header();
     for (int count = random_.draw_choice({0, 0, 1, 2}); count > 0; --count) add_task({}, shared_objects, false);
     const uint64_t shared_bytes = job_.total_bytes;
 
-    const int component_count = favors_rollback_ ? 1 : random_.draw_choice({1, 1, 1, 2, 4, 12});
-    const int max_task_count =
-        favors_rollback_ ? 40 : std::max(3, random_.draw_choice({4, 10, 25, 60}) / component_count);
+    int component_count = focus_ == Focus::kRollback ? 1 : 12;
+    int max_task_count = focus_ == Focus::kRollback ? 40 : 5;
+    if (focus_ == Focus::kNone) {
+      component_count = random_.draw_choice({1, 1, 1, 2, 4, 12});
+      max_task_count = std::max(3, random_.draw_choice({4, 10, 25, 60}) / component_count);
+    }
     std::vector<NamedObject> last_objects;
     for (int component = 0; component < component_count; ++component) {
       const uint64_t previous_bytes = job_.total_bytes;
@@ -162,18 +164,18 @@ class JobGenerator {
 
   Random& random_;
   const uint32_t max_cpus_;
-  const bool favors_rollback_;
+  const Focus focus_;
   const int64_t max_bytes_ = random_.draw_choice({10'000, 2'000'000, 20'000'000});
   const int64_t max_sleep_ms_ = random_.draw_choice({20, 500, 3000, 10000});
   const double shared_input_probability_ = random_.draw_choice({0.2, 1.0});
-  const double hint_probability_ = random_.draw_choice({0.0, 0.0, 0.5, 1.0});
+  const double hint_probability_ = random_.draw_choice({0.0, focus_ == Focus::kAdmission ? 1.0 : 0.0, 0.5, 1.0});
   const double result_probability_ = draw_feature_probability(0.5);
   const double failure_probability_ = draw_feature_probability(0.3);
   const double nondeterminism_probability_ =
-      favors_rollback_ ? 0.1 + 0.5 * random_.draw_fraction() : draw_feature_probability(1);
+      focus_ == Focus::kRollback ? 0.1 + 0.5 * random_.draw_fraction() : draw_feature_probability(1);
   const double put_probability_ = draw_feature_probability(0.6);
   const double wide_probability_ = draw_feature_probability(0.5);
-  const double never_probability_ = draw_feature_probability(favors_rollback_ ? 0.05 : 0.3);
+  const double never_probability_ = draw_feature_probability(focus_ == Focus::kRollback ? 0.05 : 0.3);
   const double equivalent_probability_ = draw_feature_probability(0.6);
   // The keys that act after a failure have their own stream, so they do not affect the rest of a seed's scenario.
   Random retry_random_{Random(random_).draw_bits()};
@@ -187,8 +189,8 @@ class JobGenerator {
 
 }  // namespace
 
-RandomJob generate_random_job(Random& random, uint32_t max_cpus, bool favors_rollback) {
-  return JobGenerator(random, max_cpus, favors_rollback).generate_job();
+RandomJob generate_random_job(Random& random, uint32_t max_cpus, Focus focus) {
+  return JobGenerator(random, max_cpus, focus).generate_job();
 }
 
 }  // namespace handoff::simulation

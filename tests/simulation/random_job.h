@@ -17,8 +17,14 @@ struct RandomJob {
   uint64_t working_set_bytes = 0;
 };
 
+// Situations that are otherwise rare.
+enum class Focus : uint8_t {
+  kNone,
+  kRollback,   // One long component in which many tasks are nondeterministic.
+  kAdmission,  // Many components that compete for the smallest disks with which they must finish.
+};
+
 // The graph has a few shared tasks and files, components that may read them, and sometimes a final barrier.
-// With `favors_rollback`, it is one long component in which many tasks are nondeterministic.
-RandomJob generate_random_job(Random& random, uint32_t max_cpus, bool favors_rollback);
+RandomJob generate_random_job(Random& random, uint32_t max_cpus, Focus focus);
 
 }  // namespace handoff::simulation

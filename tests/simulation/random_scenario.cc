@@ -9,8 +9,10 @@
 namespace handoff::simulation {
 namespace {
 
-// Rollbacks need a loss in the middle of a long nondeterministic job, which is otherwise rare.
-bool favors_rollback(const Scenario& scenario) { return scenario.seed % 4 == 1; }
+Focus get_focus(const Scenario& scenario) {
+  if (scenario.seed % 4 == 1) return Focus::kRollback;
+  return scenario.seed % 9 == 0 ? Focus::kAdmission : Focus::kNone;
+}
 
 void draw_options(Random& random, Scenario& scenario) {
   SchedulerOptions& options = scenario.scheduler_options;
@@ -61,7 +63,7 @@ TimeUs draw_jobs(Random& random, Scenario& scenario) {
   uint64_t largest_task_bytes = 1;
   uint64_t promised_bytes = 1, upload_bytes = 0;
   for (int count = random.draw_choice({1, 1, 1, 2, 3}); count > 0; --count) {
-    RandomJob job = generate_random_job(random, max_cpus, favors_rollback(scenario));
+    RandomJob job = generate_random_job(random, max_cpus, get_focus(scenario));
     const TimeUs job_time_us = job.total_sleep_us + job.total_bytes / link_bytes_per_second * kSecond +
                                job.scenario.graph->get_task_count() * 30 * kMillisecond;
     job.scenario.submit_time = random.draw_integer(0, serial_time_us / 2 + 300 * kMillisecond);
@@ -79,7 +81,9 @@ TimeUs draw_jobs(Random& random, Scenario& scenario) {
   }
 
   enum DiskSize { kLarge, kSufficient, kMinimal, kTight };
-  const DiskSize size = random.draw_choice({kLarge, kLarge, kSufficient, kMinimal, kTight});
+  const DiskSize size = get_focus(scenario) == Focus::kAdmission
+                            ? kMinimal
+                            : random.draw_choice({kLarge, kLarge, kSufficient, kMinimal, kTight});
   // The smallest disk on which no job may fail for space without a loss.
   const uint64_t minimal_bytes = promised_bytes + (scenario.jobs.size() > 1 ? 2 * upload_bytes : 0);
   for (WorkerSettings& worker : scenario.workers) {
@@ -96,7 +100,7 @@ void draw_faults(Random& random, TimeUs horizon_us, Scenario& scenario) {
   for (int count = random.draw_choice({1, 2, 3, 6, 24}); count > 0; --count) {
     kinds.push_back(static_cast<FaultKind>(random.draw_integer(0, static_cast<int>(FaultKind::kCount) - 1)));
   }
-  if (favors_rollback(scenario)) kinds.insert(kinds.end(), kinds.size(), FaultKind::kEmptyDisk);
+  if (get_focus(scenario) == Focus::kRollback) kinds.insert(kinds.end(), kinds.size(), FaultKind::kEmptyDisk);
   const TimeUs lease_us = scenario.scheduler_options.lease_us;
   TimeUs time = 0;
   for (int count = random.draw_log_uniform(1, 24); count > 0; --count) {
@@ -125,6 +129,7 @@ Scenario generate_random_scenario(uint64_t seed) {
   Scenario scenario{.seed = seed};
   draw_options(random, scenario);
   draw_workers(random, scenario);
+  if (get_focus(scenario) == Focus::kAdmission && random.draw_bool(0.5)) scenario.workers.resize(1);
   const TimeUs serial_time_us = draw_jobs(random, scenario);
   const TimeUs horizon_us = 300 * kMillisecond + serial_time_us / std::sqrt(scenario.workers.size());
   if (seed % 8 != 0) draw_faults(random, horizon_us, scenario);
