@@ -186,7 +186,10 @@ void move_replicas(State& state, WorkerEntry& worker, std::span<const Key> input
 // Takes one step towards running `task` on `worker`. Returns false if there is none. Every step moves an input to the
 // worker or another object away from it, so the steps end.
 bool advance_candidate(State& state, Job& job, TaskIndex task, WorkerEntry& worker, bool may_overcommit) {
-  if (!job.tasks[task].is_ready || !can_run_on(state, job, task, worker)) return false;
+  if (!job.tasks[task].is_ready || !can_run_on(state, job, task, worker)) {
+    state.stall.has_waited = true;
+    return false;
+  }
   std::vector<Key> input_keys;
   for (const ObjectIndex input : job.get_inputs(task)) input_keys.push_back(job.get_key(input));
   std::ranges::sort(input_keys);
