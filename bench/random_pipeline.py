@@ -233,8 +233,10 @@ def get_simulator_arguments(pipeline: Pipeline, nodes: list[Node]) -> list[str]:
     disk_bytes = (
         pipeline.disk_factor * written_bytes / pipeline.worker_count + 2 * pipeline.cpu_count * largest_task_bytes
     )
-    # Larger chunks keep the number of simulated events proportional to the number of tasks.
-    chunk_bytes = max(2**20, sum(node.input_bytes for node in nodes) / len(nodes) / 16)
+    # Larger chunks keep the number of simulated events proportional to the number of tasks. But a download whose
+    # chunks arrive less often than its progress reports looks stalled to the scheduler.
+    mean_input_bytes = sum(node.input_bytes for node in nodes) / len(nodes)
+    chunk_bytes = max(2**20, min(mean_input_bytes / 16, 0.05 * pipeline.link_bytes_per_second))
     return (
         f"--workers {pipeline.worker_count} --cpus {pipeline.cpu_count} --max-speed-ratio {pipeline.speed_ratio:.2f} "
         f"--link-rate {pipeline.link_bytes_per_second / 1e6:.0f}MB --disk-limit {math.ceil(disk_bytes / 1e6)}MB "
