@@ -23,7 +23,8 @@ void drop_cached_pages(const std::string& path) {
 // Returns the CPU seconds per byte of writing a temporary file, which is deleted before it reaches the disk.
 absl::StatusOr<double> measure_write_cost(const std::filesystem::path& directory) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(directory, O_WRONLY | O_TMPFILE));
-  const std::string block(128 << 10, 'x');
+  // Large writes take large blocks of free memory, which are those that a virtual machine returns to its host.
+  const std::string block(2 << 20, 'x');
   const TimeUs start_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
   for (size_t offset = 0; offset < kProbeFileBytes; offset += block.size()) {
     HANDOFF_RETURN_IF_ERROR(write_all(file.get(), block));
@@ -40,7 +41,7 @@ double measure_fresh_page_cost(const std::filesystem::path& directory) {
 }
 
 // Returns the seconds per byte of reading the start of the file from the disk, or infinity after an error.
-double measure_read_cost(const std::string& path) {
+double measure_read_cost(int descriptor) {
   // Other threads and writes delay a read, so the fastest one counts.
   constexpr int kMaxReadCount = 12;
   constexpr TimeUs kMaxDurationUs = 200 * kMillisecond;
@@ -49,12 +50,10 @@ double measure_read_cost(const std::string& path) {
   };
   const auto buffer = std::make_unique<Buffer>();
   double min_cost = INFINITY;
-  const absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY | O_NONBLOCK | O_DIRECT);
-  if (!file.ok()) return min_cost;
   const TimeUs deadline_us = get_time_us() + kMaxDurationUs;
   for (int index = 0; index < kMaxReadCount && get_time_us() < deadline_us; ++index) {
     const TimeUs start_us = get_time_us();
-    const ssize_t size_bytes = ::pread(file->get(), buffer->bytes, sizeof(Buffer), 0);
+    const ssize_t size_bytes = ::pread(descriptor, buffer->bytes, sizeof(Buffer), 0);
     if (size_bytes > 0) min_cost = std::min(min_cost, to_seconds(get_time_us() - start_us) / size_bytes);
   }
   return min_cost;
@@ -132,12 +131,15 @@ double PageCache::measure_cost_ratio(const ObjectId& id) {
   // Cheaper memory needs no comparison with the disk.
   constexpr double kMinFreshPageCost = 0.5e-9;
   const std::optional<ReplicaFile> replica = find_large_replica(id);
-  if (replica && has_space_for_probe_) {
+  // The replica may be deleted during the first measurement.
+  const absl::StatusOr<FileDescriptor> file = open_file(replica ? replica->path : "", O_RDONLY | O_NONBLOCK | O_DIRECT);
+  if (!file.ok()) return INFINITY;
+  if (has_space_for_probe_) {
     const std::filesystem::path directory = std::filesystem::path(replica->path).parent_path();
     fresh_page_cost_ = std::max(fresh_page_cost_, measure_fresh_page_cost(directory));
   }
   if (fresh_page_cost_ < kMinFreshPageCost) return INFINITY;
-  if (replica) read_cost_ = std::min(read_cost_, measure_read_cost(replica->path));
+  read_cost_ = std::min(read_cost_, measure_read_cost(file->get()));
   log_debug("page cache: fresh memory costs {:.2f} s/GB more than reused memory, and disk reads cost {:.2f} s/GB",
             fresh_page_cost_ * 1e9, read_cost_ * 1e9);
   return read_cost_ / fresh_page_cost_;
