@@ -74,3 +74,24 @@ not built. It gains nothing where tasks outlast the kernel's 30 s until writebac
 A checkpoint syncs up to 1,024 replicas, each with a flush of the disk's cache. They now run on one thread per 8 files, at most
 16. Submitting 10,000 input files of 3 bytes to 3 workers took 5.6, 4.7 and 12.9 s before and 2.8, 2.3 and 9.8 s after
 (alternating, load average 47, with 10cd156's other changes, which do not affect files this small).
+
+## Cache copies, and what is left
+
+Since 0.3.0 a download is not synced unless a promise rests on it. On an idle 32-core machine, in seconds:
+
+| Workload | 0.2.0 | With cache copies | TaskVine | Dask |
+|---|---|---|---|---|
+| joint over loopback | 3.71, 4.75, 5.56 | 3.69, 4.15, 3.84 | 3.85, 4.67, 3.31 | 3.52, 3.68, 3.44 |
+| large-objects | 11.5, 10.9, 13.8 | 13.5, 11.2, 14.4 | 10.4, 8.8, 11.2 | |
+
+The second column also has the new scheduler and data port. To see whether another way of syncing would help, 8 processes
+wrote batches of 12 files of 1.5 MB on a busy machine. GB/s in two runs:
+
+| After `sync_file_range` on the batch | Files stay | The previous batch is deleted |
+|---|---|---|
+| `fdatasync` in turn (unchanged) | 2.24, 1.98 | 1.53, 1.13 |
+| `fdatasync` on 12 threads | 1.97, 1.66 | 1.35, 1.20 |
+| Only wait for the writes (not safe) | 1.92, 1.64 | |
+
+The flushes cost nothing measurable. The limit is the disk's bandwidth, less the discards that this file system issues for
+each delete, and joint's 5.25 GB in 3.8 s are at that limit. The peers write nothing to the disk in that time.
