@@ -27,6 +27,14 @@ now counts like an unfinished output. And it failed a slow but steady writer as 
 
 A command that leaves no process pays one read of the worker's `children` file, as before.
 
+A review found two more gaps. A crash in the first 250 ms was ignored, because no inspection had yet called an output
+unfinished. It now fails the attempt, except for a `SIGKILL` that is not the OOM killer's, since scripts end with `kill -9`.
+
+And under `bwrap --die-with-parent --unshare-pid` or `unshare --pid --fork`, the command at the top still delivered an empty file:
+the kernel kills a PID namespace with its first process, before the worker sees an exit. The worker could hold the container open
+and judge from outside, but it cannot see Docker's processes. So a short Bash script waits inside (`container_wait.cc`). The
+worker inserts it, which leaves fingerprints unchanged. It is tested with bubblewrap only.
+
 ## What remains
 
 A process that sleeps for more than 5 s with no output open and no pipe as its stdin, and would then append to an existing output, looks exactly like a

@@ -115,7 +115,11 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
 bool BackgroundWaiter::has_crashed_writer() {
   for (int signal_number : launcher_.take_orphan_signals(sandbox_.process)) {
     fatal_signals_.insert(signal_number);
-    if (!unfinished_output_ || !is_crash_signal(signal_number)) continue;
+    // Before the first inspection, any process may be a writer, but SIGKILL may be the command's own last `kill -9`.
+    const bool may_be_writer = outputs_ ? may_be_incomplete()
+                                        : sandbox_.get_declared_output_count() > 0 &&
+                                              (signal_number != SIGKILL || read_oom_kill_count() > oom_kill_count_);
+    if (!may_be_writer || !is_crash_signal(signal_number)) continue;
     error_ = describe_failure(fmt::format("or one beside it was then killed by signal {}", signal_number));
   }
   return !error_.empty();
@@ -133,6 +137,7 @@ std::string BackgroundWaiter::describe_failure(const std::string& state) const {
 void BackgroundWaiter::wait_for_processes() {
   const TimeUs timeout_us = kMinWorkTimeoutUs + kRunTimeFactor * (get_time_us() - sandbox_.started_at_us);
   has_waited_ = true;
+  oom_kill_count_ = read_oom_kill_count();
   launcher_.take_orphan_signals(sandbox_.process);
   TimeUs waited_us = 0;  // Without the time in which the tasks are frozen.
   TimeUs window_end_us = kFirstWindowUs;

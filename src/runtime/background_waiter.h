@@ -57,8 +57,9 @@ class BackgroundWaiter {
   bool have_outputs_changed_ = false;     // Between the last two scans.
   bool has_pending_reader_ = false;       // At the last inspection, a process had a pipe without a writer as its stdin.
   bool uses_task_data_ = false;           // A process has read a pipe as its stdin, or opened a file of the sandbox.
-  std::string suspect_;                   // The process to name in an error.
+  std::string suspect_ = "process";       // The process to name in an error.
   std::set<int> fatal_signals_;
+  uint64_t oom_kill_count_ = 0;  // At the start of the wait.
   bool has_waited_ = false;
   bool has_stopped_waiting_ = false;  // Processes remained.
   std::string error_;

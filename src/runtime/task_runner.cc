@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "protocol/attempt_exit.h"
 #include "runtime/background_waiter.h"
+#include "runtime/container_wait.h"
 #include "runtime/put_socket.h"
 #include "worker/context.h"
 
@@ -95,6 +96,7 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
                   .stderr_path = sandbox.get_stderr_path()};
   if (sandbox.staged.overlay) command.namespace_descriptors = sandbox.staged.overlay->list_namespace_descriptors();
   for (const std::string& argument : spec.arguments()) command.arguments.push_back(argument.c_str());
+  if (spec.has_wrapper()) insert_container_wait(&command.arguments);
   command.arguments.push_back(nullptr);
   for (auto& [name, value] : environment) command.environment.push_back(value.insert(0, name + "=").c_str());
   command.environment.push_back(nullptr);

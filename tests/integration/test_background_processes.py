@@ -100,6 +100,33 @@ def test_writer_that_does_not_finish_fails_the_attempt_by_name(start_cluster, tm
             assert re.search(rf"^out/x may be incomplete: .* process \d+ .*{pattern}", message), task
 
 
+def test_writer_that_crashes_right_after_the_command_fails_the_attempt(start_cluster, results):
+    command = "(echo a; while [ -e /proc/$$/cwd ]; do sleep 0.01; done; sleep 0.1; kill -SEGV $BASHPID) > out/x &"
+    # A worker that is delayed sees the crash before the command's exit, so one failure among several tasks suffices.
+    tasks = make_tasks({f"t{index}": command for index in range(6)})
+    cluster = start_cluster(worker_count=1, cpus=1)
+    process = cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
+    assert "killed by signal 11" in process.stderr
+
+
+def test_container_outlives_the_writers_of_its_command(start_cluster, results):
+    # As in Docker, or Apptainer with --containall, the end of the command kills the container's other processes.
+    wrapper = "bwrap --die-with-parent --unshare-pid --dev-bind / / --proc /proc"
+    commands = {
+        "substituted": "echo a b | tee >( (sleep 1; cat) > out/x) > /dev/null",
+        "open": "(echo a; sleep 7; echo b) > out/x &",
+        "piped": "echo a > out/x; echo b > >(read -r line; sleep 7; echo $line >> out/x)",
+        "daemon": "echo a b > out/x; sleep 600 | tail -f out/x &",
+    }
+    tasks = make_tasks({**commands, "failed": "sleep 600 > out/x & exit 3"}, wrapper=wrapper)
+    cluster = start_cluster(worker_count=1, cpus=len(tasks))
+    cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
+    assert {path: text.split() for path, text in read_tree(results).items()} == {
+        f"{name}/x": ["a", "b"] for name in commands
+    }
+    assert cluster.get_json("logs", 1, "failed")["last_report"]["exit"]["exit_code"] == 3
+
+
 def test_timeout_covers_background_writer(start_cluster, tmp_path, results):
     cluster = start_cluster(worker_count=1)
     tasks = make_tasks({"t": f"({make_wait_command(tmp_path / 'never')}) > out/x &"}, timeout="1s")

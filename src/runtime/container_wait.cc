@@ -1,0 +1,56 @@
+#include "runtime/container_wait.h"
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <string_view>
+
+namespace handoff::worker {
+namespace {
+
+constexpr auto kShellArguments = std::to_array<std::string_view>({"bash", "-euo", "pipefail", "-c"});
+
+// The container has Bash, but not this program. $0 is the worker's PID namespace. The command's
+// processes inherit a pipe as descriptor 199, which identifies them and reaches its end when all have exited. The
+// timeouts are those of BackgroundWaiter.
+constexpr char kScript[] = R"sh([[ $(readlink /proc/self/ns/pid) == "$0" ]] && exec "$@"
+is_writer() {
+  local line
+  read -r line < "$1/stat" && [[ ${line##*) } == [RD]* ]] && return
+  [[ -p $1/fd/0 ]] && read -t 0 < "$1/fd/0" && return
+  while read -r line; do [[ $line == l?w*" -> $directory/out/"* ]] && return; done <<< "$(ls -l "$1/fd")"
+  return 1
+}
+find_writer() {
+  [[ -e /proc/self ]] || return 0
+  for process in /proc/[0-9]*; do [[ $process/fd/199 -ef /proc/self/fd/0 ]] && is_writer "$process" && return; done
+}
+wait_for_writers() {
+  read -r exit_code
+  ((exit_code == 0)) || return "$exit_code"
+  local deadline=$((30 + 11 * SECONDS)) idle_count=0 directory=$(pwd -P)
+  while read -rt 1; (($? > 128)); do
+    if ! find_writer 2>&-; then
+      ((++idle_count < 5)) || return 0
+    elif idle_count=0; ((SECONDS > deadline)); then
+      echo "handoff: an output may be incomplete: the command exited with code 0, and its background process" \
+        "($(tr '\0' ' ' < "$process/cmdline")) is still running; let the command wait for that process or end it" >&2
+      return 1
+    fi
+  done
+}
+set -o pipefail
+{ { "$@" 199>&1 >&198 198>&-; echo $?; } | wait_for_writers; } 198>&1)sh";
+
+}  // namespace
+
+void insert_container_wait(std::vector<const char*>* arguments) {
+  if (arguments->size() <= kShellArguments.size()) return;
+  const auto shell = arguments->end() - 1 - kShellArguments.size();
+  if (!std::equal(kShellArguments.begin(), kShellArguments.end(), shell)) return;
+  std::error_code error;
+  static const std::filesystem::path kOwnNamespace = std::filesystem::read_symlink("/proc/self/ns/pid", error);
+  arguments->insert(shell, {"bash", "-c", kScript, kOwnNamespace.c_str()});
+}
+
+}  // namespace handoff::worker
