@@ -7,6 +7,7 @@ namespace handoff {
 
 inline constexpr uint64_t kMaxJsonLinesBytes = uint64_t{4} << 30;
 inline constexpr uint64_t kMaxJsonLineBytes = 256 << 20;
+inline constexpr uint64_t kMaxJsonLineValueCount = 6'000'000;  // More than a job line with kMaxTaskCount files has.
 inline constexpr uint64_t kMaxTomlBytes = 16 << 20;
 inline constexpr uint64_t kMaxTomlKeyDepth = 32;
 inline constexpr uint64_t kMaxSheetBytes = 64 << 20;

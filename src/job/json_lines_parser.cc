@@ -37,6 +37,24 @@ void check_surrogates(std::string_view json) {
   }
 }
 
+// The method names are RapidJSON's.
+// NOLINTBEGIN(readability-identifier-naming)
+struct ValueCounter : rapidjson::BaseReaderHandler<rapidjson::UTF8<>, ValueCounter> {
+  bool Default() { return ++value_count <= kMaxJsonLineValueCount; }
+  static bool Key(const char*, rapidjson::SizeType, bool) { return true; }
+  uint64_t value_count = 0;
+};
+// NOLINTEND(readability-identifier-naming)
+
+// A document takes up to 16 times the bytes of its text, so the values of a long line are counted before it is built.
+void check_value_count(const char* json) {
+  ValueCounter counter;
+  rapidjson::StringStream stream(json);
+  rapidjson::Reader().Parse<rapidjson::kParseIterativeFlag>(stream, counter);
+  if (counter.value_count > kMaxJsonLineValueCount)
+    reject_job("the line exceeds the limit of {} values; write one task per line", kMaxJsonLineValueCount);
+}
+
 // Returns false if the line is empty. Overwrites at most the byte after `line`.
 bool parse_line(std::span<char> line, rapidjson::Document* document) {
   check_line_length(line.size());
@@ -46,6 +64,7 @@ bool parse_line(std::span<char> line, rapidjson::Document* document) {
   check_surrogates(json);
   const size_t offset = json.data() - line.data();
   line.data()[offset + json.size()] = '\0';
+  if (json.size() > kMaxJsonLineValueCount) check_value_count(&line[offset]);
   document->GetAllocator().Clear();
   // The iterative parser uses no stack space for nesting.
   if (document->ParseInsitu<rapidjson::kParseIterativeFlag>(&line[offset]).HasParseError()) {

@@ -1,5 +1,6 @@
 #include "base/archive.h"
 #include "base/checksum.h"
+#include "job/job_limits.h"
 #include "job_test_support.h"
 
 namespace handoff {
@@ -142,6 +143,11 @@ TEST_F(JsonLinesJobTest, RefusesOversizedFileWithoutReadingIt) {
   write_text("job.jsonl", "");
   std::filesystem::resize_file(directory_ / "job.jsonl", uint64_t{5} << 30);
   EXPECT_THAT(get_message(load_job_file(directory_ / "job.jsonl").status()), HasSubstr("limit of 4.0 GiB"));
+}
+
+TEST_F(JsonLinesJobTest, RefusesLineWithTooManyValuesBeforeBuildingIt) {
+  EXPECT_THAT(get_error("job.jsonl", std::string(kMaxJsonLineValueCount + 1, '[')),
+              HasSubstr("job.jsonl:1: the line exceeds the limit of 6000000 values"));
 }
 
 TEST_F(JsonLinesJobTest, CompilesLongChainThatSpansManyChunks) {
