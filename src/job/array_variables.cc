@@ -20,6 +20,13 @@ bool is_reserved_variable(std::string_view name) {
          std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return name.starts_with(prefix); });
 }
 
+// Variables whose inherited value bash replaces.
+bool is_set_by_shell(std::string_view name) {
+  constexpr std::string_view kNames[] = {"EPOCHREALTIME", "EPOCHSECONDS", "HISTCMD", "LINENO",  "OLDPWD", "OPTERR",
+                                         "OPTIND",        "PPID",         "RANDOM",  "SECONDS", "SHLVL",  "SRANDOM"};
+  return std::ranges::count(kNames, name) > 0;
+}
+
 bool is_word_character(char character) { return absl::ascii_isalnum(character) || character == '_'; }
 
 // Whether `script` expands $NAME or ${NAME} and has no other use of the word, such as an assignment or a default.
@@ -64,8 +71,12 @@ ArrayVariables::ArrayVariables(const ExpandedArray& array, const TaskKeys& keys,
       groups_.emplace_back(space, space.select_related(axes, {axis}), array.filter);
     for (const std::string& name : {normalize_axis_name(space.get_name(axis)), space.get_name(axis)}) {
       if (!keys.columns || contains_axis(listed_axes, axis)) {
+        if (is_set_by_shell(name) && requires_variable(keys.script, name)) {
+          reject_key({"command"}, "bash sets ${} itself; write ${} for column {}", name, normalize_axis_name(name),
+                     quote_text(name));
+        }
         if (add_variable(name, axis) && requires_variable(keys.script, name)) require_column(axis, "command");
-      } else if (is_available_name(name) && requires_variable(keys.script, name)) {
+      } else if (is_available_name(name) && !is_set_by_shell(name) && requires_variable(keys.script, name)) {
         reject_key({"columns"}, "the command uses column {}, which is not in \"columns\"", quote_text(name));
       }
     }

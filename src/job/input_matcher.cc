@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
 
 #include "job/input_scope.h"
@@ -116,12 +117,29 @@ class InputMatcher {
       for (const Binding& binding : bindings_) {
         binding.value.render_text(*assignment, data, &text_);
         bound_assignment_[binding.axis] = context_.builder.intern_string(text_);
+        if (element_.is_optional) warn_of_unknown_reference(binding, *assignment);
       }
       match_producers(task, &bound_assignment_, function);
     });
   }
 
  private:
+  // A misspelled cell, such as a tumor's control, would otherwise look like a sample without a partner.
+  void warn_of_unknown_reference(const Binding& binding, const Assignment& assignment) {
+    const AxisList& columns = binding.value.get_axes();
+    const StringId value = bound_assignment_[binding.axis];
+    if (has_warned_ || columns.size() != 1 || assignment[columns[0]] != value) return;
+    const AxisSpace& space = context_.space;
+    const auto rows = rows_by_value_.try_emplace(binding.axis, space, AxisList{binding.axis}, RowFilter()).first;
+    if (rows->second.has_group(bound_assignment_)) return;
+    has_warned_ = true;
+    context_.warnings.push_back(
+        {fmt::format("{}={} in {} is no value of {}, so that row gets no optional input {}", space.get_name(columns[0]),
+                     quote_text(text_), space.locate_value(columns[0], value), quote_text(space.get_name(binding.axis)),
+                     quote_text(element_.text)),
+         "", element_.key_path});
+  }
+
   // Whether `axis` is a column such as a file's path, which the consumer's row determines and no array varies over.
   bool is_row_attribute(AxisId axis) const {
     const auto is_used = [&](const ExpandedArray& array) { return contains_axis(array.axes, axis); };
@@ -195,6 +213,8 @@ class InputMatcher {
   std::optional<Selection> producer_selection_;
   // One per table with a binding. A Selection does not look at a table in which all target axes are bound.
   std::vector<RowGroups> bound_rows_;
+  std::map<AxisId, RowGroups> rows_by_value_;
+  bool has_warned_ = false;
   AxisMask mask_ = 0;
   Assignment bound_assignment_;
   std::string text_;

@@ -207,11 +207,15 @@ RowCondition parse_condition(std::string_view text, const AxisSpace& space, Grap
   if (!comparison) reject_job("condition {} must have the form COLUMN=VALUE or COLUMN!=VALUE", quote_text(text));
   const RowCondition condition{space.find_axis(comparison->column), builder->intern_string(comparison->value),
                                comparison->is_negated};
+  const size_t warning_count = warnings->size();
   warn_of_other_spelling(condition.axis, comparison->value, {"where"}, space, builder->get_data(), warnings);
   if (condition.value == kEmptyString || space.has_value(condition.axis, condition.value)) return condition;
   const std::string message = fmt::format("no table row has {}={}, which \"where\" compares as literal text",
                                           space.get_name(condition.axis), quote_text(comparison->value));
-  if (!condition.is_negated || comparison->value.starts_with('{')) reject_job("{}", message);
+  if (warnings->size() > warning_count) reject_job("{}; {}", message, warnings->back().message);
+  // `status!=failed` may exclude no row of this sheet. A placeholder, quotes, a list or a pattern never excludes one.
+  const bool has_syntax = comparison->value.find_first_of("{\"',|*") != std::string_view::npos;
+  if (!condition.is_negated || has_syntax) reject_job("{}", message);
   warnings->push_back({message, "", {"where"}});
   return condition;
 }

@@ -72,7 +72,9 @@ TEST_F(BindingTest, RefusesWhatMatchesNothingOrHasNoMeaning) {
        make_case("inputs = 'map[control={control}]/o'", R"("control", which is empty)"),
        make_case("where = 'role==child'", "must have the form"), make_case("where = 'lane<=L1'", "must have the form"),
        make_case("where = 'role'", "must have the form"), make_case("where = 'rol=child'", R"(did you mean "role"?)"),
-       make_case("where = 'control!={sample}'", "literal text"),
+       make_case("where = 'control!={sample}'", "literal text"), make_case(R"(where = 'control!=""')", "literal text"),
+       make_case("where = 'role!=mother,child'", "literal text"),
+       make_case("where = 'role!=Mother'", R"(sheet.csv:2 does not match role="Mother")"),
        make_case("where = 'role=father'", R"(no table row has role="father")")});
   EXPECT_THAT(get_error("job.toml", make_job("where = 'role=child'")), HasSubstr("selects nothing"));
 }
@@ -82,6 +84,23 @@ TEST_F(BindingTest, WarnsOfValueInAnotherSpelling) {
   load_job("job.toml", make_job("inputs = 'map[role=child]/o'\nwhere = 'status=1'"));
   EXPECT_THAT(job_.warnings, testing::ElementsAre(HasSubstr(R"(sheet.csv:3 does not match status="1")"),
                                                   HasSubstr(R"(sheet.csv:3 does not match role="child")")));
+}
+
+TEST_F(BindingTest, WarnsOfCellThatNamesNoSampleInOptionalInput) {
+  const std::string job = make_job("for = 'sample'\noptional_inputs = 'map[sample={control}]/o'");
+  load_job("job.toml", job);
+  EXPECT_THAT(job_.warnings, testing::IsEmpty());
+  write_text("sheet.csv", "sample,lane,control\nN1,L1,\nT1,L1,N1\nT2,L1,N01\n");
+  load_job("job.toml", job);
+  EXPECT_THAT(job_.warnings, testing::ElementsAre(HasSubstr(R"(sheet.csv:4 is no value of "sample")")));
+}
+
+TEST_F(BindingTest, RefusesColumnVariableThatBashReplaces) {
+  write_text("sheet.csv", "SAMPLE,SECONDS\nA,30\n");
+  const std::string job = "tables = 'sheet.csv'\n[tasks.t]\nfor = 'sample'\n";
+  EXPECT_THAT(get_error("job.toml", job + "command = 'echo $SECONDS'"), HasSubstr("write $seconds"));
+  load_job("job.toml", job + "command = 'echo $seconds'");
+  load_job("job.toml", job + "command = 'echo $SECONDS'\ncolumns = []");
 }
 
 // The model has one table. A column is a letter, a value is a digit, and a row is a string with one digit per column.
