@@ -104,7 +104,8 @@ bool ResumePlan::mark_changed_ancestors() {
   for (const TaskIndex task : graph_.get_topological_order()) {
     uint64_t& revision = revisions[task];
     if (const std::optional<DigestRecord> digest = find_digest(task)) {
-      const bool is_deterministic = digest->digest != 0 && digest->revision == 0;
+      // Logs usually contain times.
+      const bool is_deterministic = digest->digest != 0 && digest->revision == 0 && !graph_.has_consumed_log(task);
       revision = is_skipped_[task] || is_deterministic ? digest->revision : UINT64_MAX;
     }
     for (const ObjectIndex input : graph_.get_inputs(task))

@@ -298,6 +298,11 @@ void JobGraph::compute_fingerprints(const std::vector<bool>& does_object_name_in
   }
 }
 
+bool JobGraph::has_consumed_log(TaskIndex task) const {
+  return std::ranges::any_of(get_outputs(task) | std::views::drop(get_declared_output_count(task)),
+                             [&](ObjectIndex log) { return !get_consumers(log).empty(); });
+}
+
 uint32_t JobGraph::get_output_record_index(ObjectIndex object) const {
   const TaskIndex producer = producers_[object];
   return data_.output_offsets[data_.tasks[producer].output_list] + (object - first_outputs_[producer]);

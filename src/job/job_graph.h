@@ -102,6 +102,8 @@ class JobGraph {
   uint32_t get_declared_output_count(TaskIndex task) const {
     return get_output_count(task) - (data_.get_template(task).keep_logs ? 2 : 0);
   }
+  // Whether another task reads the stdout.log or stderr.log of `task`.
+  bool has_consumed_log(TaskIndex task) const;
 
   TaskIndex get_producer(ObjectIndex object) const { return producers_[object]; }
   // Distinct tasks, in ascending order.

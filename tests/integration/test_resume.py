@@ -183,6 +183,27 @@ def test_reproducible_ancestor_keeps_descendants(cluster, results, job):
     assert pipeline.resume(job) == []
 
 
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_result_that_reads_a_log_is_remade_with_that_log(cluster, results, tmp_path, is_interrupted):
+    keys = {"outputs": ["x"], "results": ["x"], "retries": 0}
+    report_command = f"test ! -e {tmp_path}/fail; cp in/align/stdout.log out/x"
+    job = cluster.write_job(
+        [
+            {"name": "align", "command": "echo $HANDOFF_JOB_ID; touch out/x", "keep_logs": True, **keys},
+            {"name": "report", "command": report_command, "inputs": ["align/stdout.log"], **keys},
+        ]
+    )
+    cluster.run("run", job, "--results", results)
+    (results / "align/x").unlink()
+    if is_interrupted:
+        (tmp_path / "fail").touch()
+        cluster.run("run", job, "--results", results, "--resume", exit_code=1)
+        (tmp_path / "fail").unlink()
+    cluster.run("run", job, "--results", results, "--resume")
+    assert read_tree(results)["report/x"] == read_tree(results)["align/stdout.log"] == "2\n"
+    assert "0 remain" in cluster.run("run", job, "--results", results, "--resume").stderr
+
+
 def test_reordered_samples_outdate_only_commands_that_use_the_index(cluster, results):
     job = """
     tables = ["samples.csv"]

@@ -12,7 +12,9 @@ constexpr int kMaxDigestsPerReply = 32768;
 template <typename Function>
 uint64_t compute_digest(const Job& job, TaskIndex task, const Function& get_content) {
   uint64_t digest = 0;
-  for (uint32_t index = 0; index < job.graph->get_declared_output_count(task); ++index) {
+  const uint32_t count = job.graph->has_consumed_log(task) ? job.graph->get_outputs(task).size()
+                                                           : job.graph->get_declared_output_count(task);
+  for (uint32_t index = 0; index < count; ++index) {
     const ObjectContent content = get_content(index);
     digest = mix_bits(digest + content.checksum.low) + content.checksum.high;
   }
