@@ -33,6 +33,7 @@ struct PreparedJob {
   std::string token = generate_submit_token();
   std::shared_ptr<ResultClaim> claim;  // Null without --results.
   int64_t claimed_at_ns = 0;           // The file system's time, before any result was read.
+  std::shared_ptr<Manifest> manifest = std::make_shared<Manifest>();  // As in JobBinding.
 
   // Whether `claim` is that of the same job, which is still live.
   bool is_attached() const { return claim != nullptr && claim->get_record().token != shorten_token(token); }
@@ -80,10 +81,10 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
   prepared.claimed_at_ns = get_change_time_ns(prepared.claim->get_path());
   if (arguments.resume) {
     const std::jthread notice = schedule_notice("computing the checksums of the results");
-    HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, plan_resume(job, directory));
+    HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, plan_resume(job, directory, prepared.manifest.get()));
     print_resume_plan(prepared.resumed, directory);
-    HANDOFF_RETURN_IF_ERROR(
-        ResultDirectory::record_kept_results(directory, shorten_token(prepared.token), prepared.resumed.kept_results));
+    HANDOFF_RETURN_IF_ERROR(ResultDirectory::record_kept_results(directory, shorten_token(prepared.token),
+                                                                 prepared.resumed.kept_results, *prepared.manifest));
   } else {
     HANDOFF_RETURN_IF_ERROR(check_results_absent(*job.graph, directory));
   }
@@ -104,8 +105,9 @@ CommandResult report_preparation_error(const absl::Status& error) {
 CommandResult print_remaining_tasks(const CommonArguments& common, const JobArguments& arguments) {
   const absl::StatusOr<CompiledJob> job = compile_job(arguments, /*hash_files=*/true);
   if (!job.ok()) return report_invalid_job(job.status());
+  Manifest manifest;
   HANDOFF_ASSIGN_OR_RETURN(const ResumedJob resumed,
-                           plan_resume(*job, arguments.results_directory, /*explains_tasks=*/true));
+                           plan_resume(*job, arguments.results_directory, &manifest, /*explains_tasks=*/true));
   print_resume_plan(resumed, arguments.results_directory);
   pb::DryRun dry_run;
   dry_run.set_current_result_count(resumed.kept_results.size());
@@ -138,7 +140,8 @@ absl::StatusOr<std::unique_ptr<TemporaryCluster>> start_cluster_for(const JobGra
 // Records the submitted job of `status` in its results directory.
 absl::Status bind_submitted_job(JobSession& session, const PreparedJob& prepared, const pb::JobStatus& status) {
   HANDOFF_RETURN_IF_ERROR(prepared.claim->record_job(status.id()));
-  HANDOFF_ASSIGN_OR_RETURN(JobBinding binding, bind_claimed_job(session.get_client(), status, prepared.claim));
+  HANDOFF_ASSIGN_OR_RETURN(JobBinding binding,
+                           bind_claimed_job(session.get_client(), status, prepared.claim, prepared.manifest));
   if (prepared.claim->get_record().may_overwrite) {
     HANDOFF_RETURN_IF_ERROR(claim_results(prepared.resumed, binding.job, prepared.claim->get_directory()));
   }
@@ -146,20 +149,21 @@ absl::Status bind_submitted_job(JobSession& session, const PreparedJob& prepared
   return session.set_binding(std::move(binding));
 }
 
-absl::StatusOr<pb::JobStatus> attach_to_job(JobSession& session, const std::shared_ptr<ResultClaim>& claim) {
+absl::StatusOr<pb::JobStatus> attach_to_job(JobSession& session, const PreparedJob& prepared) {
+  const std::shared_ptr<ResultClaim>& claim = prepared.claim;
   SchedulerClient& client = session.get_client();
   const JobId id = claim->get_record().job;
   client.get_observer().on_notice(fmt::format("job {} is the same job and has not ended; attaching to it", id));
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client.poll_status(id, 0));
   HANDOFF_RETURN_IF_ERROR(claim->allow_overwrite());
-  HANDOFF_ASSIGN_OR_RETURN(JobBinding binding, bind_claimed_job(client, status, claim));
+  HANDOFF_ASSIGN_OR_RETURN(JobBinding binding, bind_claimed_job(client, status, claim, prepared.manifest));
   HANDOFF_RETURN_IF_ERROR(session.set_binding(std::move(binding)));
   return status;
 }
 
 // Returns kInvalidArgument if the scheduler refuses the job.
 absl::StatusOr<pb::JobStatus> submit_prepared_job(JobSession& session, const PreparedJob& prepared) {
-  if (prepared.is_attached()) return attach_to_job(session, prepared.claim);
+  if (prepared.is_attached()) return attach_to_job(session, prepared);
   absl::StatusOr<pb::JobStatus> status = session.submit_job(prepared.resumed.job, prepared.token, prepared.claim.get());
   if (!status.ok() || prepared.claim == nullptr) return status;
   const absl::Status binding_status = bind_submitted_job(session, prepared, *status);

@@ -211,7 +211,7 @@ class Collector {
 
 absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const JobBinding& binding,
                                                 VerifiedResults* verified) {
-  auto directory = ResultDirectory::open(*binding.claim, binding.job);
+  auto directory = ResultDirectory::open(*binding.claim, binding.job, binding.manifest);
   if (absl::IsAlreadyExists(directory.status())) {
     client.get_observer().on_notice(fmt::format("{}; waiting for it", get_message(directory.status())));
   }
@@ -223,7 +223,7 @@ absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const J
       if (get_time_us() >= deadline_us) return status;
       std::this_thread::sleep_for(kOtherCollectorPollInterval);
     }
-    directory = ResultDirectory::open(*binding.claim, binding.job);
+    directory = ResultDirectory::open(*binding.claim, binding.job, binding.manifest);
   }
   HANDOFF_RETURN_IF_ERROR(directory.status());
   CheckRecorder check_recorder(client, binding.job, binding.claim->get_directory());
@@ -241,7 +241,10 @@ absl::StatusOr<pb::JobStatus> collect_results(SchedulerClient& client, const Job
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, collect_until_end(client, binding, &verified));
   absl::Status check_status;
   if (status.state() == "finished") {
-    check_status = check_results_complete(binding.claim->get_directory(), binding.job, status, verified);
+    const std::filesystem::path& directory = binding.claim->get_directory();
+    check_status = update_manifest(directory, binding.manifest.get());
+    if (check_status.ok())
+      check_status = check_results_complete(directory, *binding.manifest, binding.job, status, verified);
   }
   check_status.Update(binding.claim->release());
   HANDOFF_RETURN_IF_ERROR(check_status);

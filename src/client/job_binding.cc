@@ -29,10 +29,11 @@ absl::Status describe_other_directory(const pb::JobStatus& status) {
 }
 
 JobBinding make_binding(const SchedulerClient& client, const pb::JobStatus& status, const fs::path& directory,
-                        const Manifest& manifest) {
-  JobBinding binding{.job = {client.get_cluster_id(), status.id(), shorten_token(status.token())}};
+                        const std::shared_ptr<Manifest>& manifest) {
+  JobBinding binding{.job = {client.get_cluster_id(), status.id(), shorten_token(status.token())},
+                     .manifest = manifest};
   std::error_code error;
-  binding.directory.set_id(manifest.directory_id);
+  binding.directory.set_id(manifest->directory_id);
   binding.directory.set_path(replace_invalid_utf8(fs::absolute(directory, error).string()));
   return binding;
 }
@@ -100,9 +101,10 @@ absl::Status JobBinding::check_status(const pb::JobStatus& status) const {
 }
 
 absl::StatusOr<JobBinding> bind_claimed_job(SchedulerClient& client, const pb::JobStatus& status,
-                                            std::shared_ptr<ResultClaim> claim) {
+                                            std::shared_ptr<ResultClaim> claim,
+                                            const std::shared_ptr<Manifest>& manifest) {
   const fs::path& directory = claim->get_directory();
-  HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, ResultDirectory::load_identified_manifest(directory));
+  HANDOFF_RETURN_IF_ERROR(ResultDirectory::update_identified_manifest(directory, manifest.get()));
   JobBinding binding = make_binding(client, status, directory, manifest);
   HANDOFF_RETURN_IF_ERROR(ResultDirectory::record_job(directory, binding.job));
   HANDOFF_RETURN_IF_ERROR(register_directory(client, binding, /*moves_directory=*/false));
@@ -113,18 +115,20 @@ absl::StatusOr<JobBinding> bind_claimed_job(SchedulerClient& client, const pb::J
 absl::StatusOr<JobBinding> bind_job(SchedulerClient& client, JobId job, const fs::path& directory, bool overwrite) {
   HANDOFF_ASSIGN_OR_RETURN(pb::JobStatus status, client.poll_status(job, 0));
   HANDOFF_RETURN_IF_ERROR(ResultDirectory::prepare(directory));
+  const auto manifest = std::make_shared<Manifest>();
   // A claim exists before the manifest names its job, and is released only after the job's end.
-  HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, ResultDirectory::load_identified_manifest(directory));
+  HANDOFF_RETURN_IF_ERROR(ResultDirectory::update_identified_manifest(directory, manifest.get()));
   JobBinding binding = make_binding(client, status, directory, manifest);
   absl::StatusOr<std::unique_ptr<ResultClaim>> claim = ResultClaim::open(directory, binding.job.token);
   const bool is_unclaimed = absl::IsNotFound(claim.status());
   if (is_unclaimed) {
     HANDOFF_ASSIGN_OR_RETURN(status, client.poll_status(job, 0));
-    if (!overwrite) HANDOFF_RETURN_IF_ERROR(check_unclaimed_job(status, binding.job, directory, manifest));
+    if (!overwrite) HANDOFF_RETURN_IF_ERROR(check_unclaimed_job(status, binding.job, directory, *manifest));
   }
   HANDOFF_RETURN_IF_ERROR(register_directory(client, binding, overwrite));
   if (is_unclaimed) {
-    claim = claim_result_paths(client, binding.job, directory, manifest.overwriting_job == binding.job.without_token());
+    claim =
+        claim_result_paths(client, binding.job, directory, manifest->overwriting_job == binding.job.without_token());
   }
   HANDOFF_ASSIGN_OR_RETURN(binding.claim, std::move(claim));
   if (has_job_ended(status)) return binding;

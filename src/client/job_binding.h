@@ -14,6 +14,8 @@ struct JobBinding {
   JobKey job;
   pb::ResultsDirectory directory;
   std::shared_ptr<ResultClaim> claim;
+  // The lines that this process has parsed. A large manifest is slow to parse, so each step continues from the last.
+  std::shared_ptr<Manifest> manifest;
   int64_t kept_results_verified_at_ns = 0;  // As in VerifiedResults.
 
   // Returns a request that confirms nothing, does not wait, and lists at most one result.
@@ -24,7 +26,8 @@ struct JobBinding {
 
 // Binds the job of `status`, which has `claim`.
 absl::StatusOr<JobBinding> bind_claimed_job(SchedulerClient& client, const pb::JobStatus& status,
-                                            std::shared_ptr<ResultClaim> claim);
+                                            std::shared_ptr<ResultClaim> claim,
+                                            const std::shared_ptr<Manifest>& manifest);
 
 // Binds `job` to `directory`, and claims its result paths if its submitter has not. Returns kAlreadyExists if a live
 // job has one of them. Without `overwrite`, fails if the job has results elsewhere or a later job has evicted it.

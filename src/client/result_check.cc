@@ -38,9 +38,8 @@ void check_files(std::vector<Result>& results) {
 
 }  // namespace
 
-absl::Status check_results_complete(const std::filesystem::path& directory, JobKey job, const pb::JobStatus& status,
-                                    const VerifiedResults& verified) {
-  HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(directory));
+absl::Status check_results_complete(const std::filesystem::path& directory, const Manifest& manifest, JobKey job,
+                                    const pb::JobStatus& status, const VerifiedResults& verified) {
   std::vector<Result> results;
   for (const auto& [path, record] : manifest.results) {
     const bool is_kept = manifest.is_kept(job.token, record);

@@ -19,8 +19,8 @@ struct VerifiedResults {
 };
 
 // Returns an error unless every result that the job of `status` has delivered or kept is in `directory` and matches
-// its manifest. `job` is that job's key.
-absl::Status check_results_complete(const std::filesystem::path& directory, JobKey job, const pb::JobStatus& status,
-                                    const VerifiedResults& verified);
+// `manifest`. `job` is that job's key.
+absl::Status check_results_complete(const std::filesystem::path& directory, const Manifest& manifest, JobKey job,
+                                    const pb::JobStatus& status, const VerifiedResults& verified);
 
 }  // namespace handoff

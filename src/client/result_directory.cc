@@ -56,10 +56,9 @@ absl::Status ResultDirectory::allow_overwrite(const fs::path& directory, JobKey 
 }
 
 absl::Status ResultDirectory::record_kept_results(const fs::path& directory, uint64_t token,
-                                                  const std::vector<std::string>& paths) {
+                                                  const std::vector<std::string>& paths, const Manifest& manifest) {
   if (paths.empty()) return absl::OkStatus();
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
-  HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(directory));
   std::vector<uint64_t> indexes;
   for (const std::string& path : paths) {
     if (const auto entry = manifest.results.find(path); entry != manifest.results.end()) {
@@ -69,13 +68,12 @@ absl::Status ResultDirectory::record_kept_results(const fs::path& directory, uin
   return append_to_manifest(directory, format_kept_line(token, std::move(indexes)));
 }
 
-absl::StatusOr<Manifest> ResultDirectory::load_identified_manifest(const fs::path& directory) {
+absl::Status ResultDirectory::update_identified_manifest(const fs::path& directory, Manifest* manifest) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
-  HANDOFF_ASSIGN_OR_RETURN(Manifest manifest, load_manifest(directory));
-  if (manifest.directory_id != 0) return manifest;
+  HANDOFF_RETURN_IF_ERROR(update_manifest(directory, manifest));
+  if (manifest->directory_id != 0) return absl::OkStatus();
   HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory, format_directory_line(generate_random_id())));
-  HANDOFF_RETURN_IF_ERROR(update_manifest(directory, &manifest));
-  return manifest;
+  return update_manifest(directory, manifest);
 }
 
 absl::Status ResultDirectory::record_job(const fs::path& directory, JobKey job) {
@@ -83,7 +81,8 @@ absl::Status ResultDirectory::record_job(const fs::path& directory, JobKey job) 
   return append_to_manifest(directory, format_job_line(job));
 }
 
-absl::StatusOr<std::unique_ptr<ResultDirectory>> ResultDirectory::open(const ResultClaim& claim, JobKey job) {
+absl::StatusOr<std::unique_ptr<ResultDirectory>> ResultDirectory::open(const ResultClaim& claim, JobKey job,
+                                                                       std::shared_ptr<Manifest> manifest) {
   const fs::path& directory = claim.get_directory();
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
   const fs::path metadata_directory = directory / kMetadataDirectoryName;
@@ -94,7 +93,7 @@ absl::StatusOr<std::unique_ptr<ResultDirectory>> ResultDirectory::open(const Res
     return absl::AlreadyExistsError(
         fmt::format("another collector of job {} is writing to {}", job.job, directory.string()));
   }
-  HANDOFF_ASSIGN_OR_RETURN(Manifest manifest, load_manifest(directory));
+  HANDOFF_RETURN_IF_ERROR(update_manifest(directory, manifest.get()));
   HANDOFF_RETURN_IF_ERROR(make_directories(staging));
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor staging_lock, lock_directory(staging));
 
@@ -116,7 +115,7 @@ ResultDirectory::~ResultDirectory() {
 }
 
 bool ResultDirectory::is_superseded() const {
-  return std::ranges::any_of(manifest_.is_superseded,
+  return std::ranges::any_of(manifest_->is_superseded,
                              [&](const auto& entry) { return entry.second && entry.first.matches(job_); });
 }
 
@@ -126,26 +125,26 @@ absl::Status ResultDirectory::check_target(const StagedResult& result) const {
   }
   const fs::path target = directory_ / result.path;
   if (claim_.get_record().may_overwrite || !has_entry(target)) return absl::OkStatus();
-  const auto record = manifest_.results.find(result.path);
-  if (record != manifest_.results.end() && record->second.job.matches(job_)) return absl::OkStatus();
+  const auto record = manifest_->results.find(result.path);
+  if (record != manifest_->results.end() && record->second.job.matches(job_)) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "{} exists and was not delivered by job {}; move it, or collect with --overwrite", target.string(), job_.job));
 }
 
 absl::Status ResultDirectory::append_records(std::span<const StagedResult> results) {
-  HANDOFF_RETURN_IF_ERROR(update_manifest(directory_, &manifest_));
+  HANDOFF_RETURN_IF_ERROR(update_manifest(directory_, manifest_.get()));
   if (!results.empty() && !claim_.is_held()) return describe_lost_claim(directory_, job_.job);
   for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(check_target(result));
-  std::string lines = format_job_line(job_) + digest_tracker_.apply_digests(&manifest_);
+  std::string lines = format_job_line(job_) + digest_tracker_.apply_digests(manifest_.get());
   for (const StagedResult& result : results) {
     ResultRecord record = result.record;
     // A later job may have remade the results that this one was given. Revision 0 outdates a result if any of its
     // ancestors has ever changed.
-    record.revision = is_superseded() ? 0 : digest_tracker_.get_revision(manifest_, result.digest_change_count);
+    record.revision = is_superseded() ? 0 : digest_tracker_.get_revision(*manifest_, result.digest_change_count);
     lines += format_result_line(result.path, record);
   }
   HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory_, lines));
-  return update_manifest(directory_, &manifest_);
+  return update_manifest(directory_, manifest_.get());
 }
 
 absl::Status ResultDirectory::rename_result(const StagedResult& result) const {

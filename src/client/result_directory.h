@@ -29,22 +29,24 @@ struct StagedResult {
 class ResultDirectory {
  public:
   // Removes the partial downloads of dead collectors. Returns kAlreadyExists while another collector of `job` uses the
-  // directory of `claim`, which must outlive the result.
-  static absl::StatusOr<std::unique_ptr<ResultDirectory>> open(const ResultClaim& claim, JobKey job);
+  // directory of `claim`, which must outlive the result. `manifest` has the lines that are parsed already, and gets the
+  // others.
+  static absl::StatusOr<std::unique_ptr<ResultDirectory>> open(
+      const ResultClaim& claim, JobKey job, std::shared_ptr<Manifest> manifest = std::make_shared<Manifest>());
   // Removes the staging directory.
   ~ResultDirectory();
 
   // Creates `directory` and checks that it is writable.
   static absl::Status prepare(const std::filesystem::path& directory);
-  // Like load_manifest, but first gives the directory an id if it has none.
-  static absl::StatusOr<Manifest> load_identified_manifest(const std::filesystem::path& directory);
+  // Like update_manifest, but first gives the directory an id if it has none.
+  static absl::Status update_identified_manifest(const std::filesystem::path& directory, Manifest* manifest);
   // Records that `job` has a claim.
   static absl::Status record_job(const std::filesystem::path& directory, JobKey job);
   // Records that `job` may remake results, which outdates the further results of earlier jobs.
   static absl::Status allow_overwrite(const std::filesystem::path& directory, JobKey job);
-  // Records that the present results at `paths` are also those of the job with `token`.
+  // Records that the results of `manifest` at `paths` are also those of the job with `token`.
   static absl::Status record_kept_results(const std::filesystem::path& directory, uint64_t token,
-                                          const std::vector<std::string>& paths);
+                                          const std::vector<std::string>& paths, const Manifest& manifest);
 
   const std::filesystem::path& get_staging_directory() const { return staging_directory_; }
   // Its digests are written before the next result.
@@ -74,7 +76,7 @@ class ResultDirectory {
   std::filesystem::path staging_directory_;
   FileDescriptor staging_lock_;
   JobKey job_;
-  Manifest manifest_;
+  std::shared_ptr<Manifest> manifest_;
   DigestTracker digest_tracker_;
   absl::flat_hash_map<std::string, int64_t> installed_at_ns_;
 };

@@ -44,13 +44,13 @@ absl::Status check_results_absent(const JobGraph& graph, const std::filesystem::
 }
 
 absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory,
-                                       bool explains_tasks) {
+                                       Manifest* manifest, bool explains_tasks) {
   const JobGraph& graph = *job.graph;
-  HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(results_directory));
-  const ResumePlan plan(graph, manifest, results_directory);
+  HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, manifest));
+  const ResumePlan plan(graph, *manifest, results_directory);
   ResumedJob resumed{.job = job,
-                     .unrelated_results = list_unrelated_results(graph, manifest, results_directory),
-                     .manifest_bytes = manifest.parsed_bytes};
+                     .unrelated_results = list_unrelated_results(graph, *manifest, results_directory),
+                     .manifest_bytes = manifest->parsed_bytes};
   std::map<ObjectIndex, ObjectContent> supplied_contents;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (graph.get_settings(task).is_upload) continue;

@@ -22,9 +22,10 @@ struct ResumedJob {
   uint64_t manifest_bytes = 0;  // The part of the manifest that the plan is based on.
 };
 
-// Reduces `job` to the tasks that its ResumePlan runs. Writes nothing. `explains_tasks` fills `explanations`.
+// Reduces `job` to the tasks that its ResumePlan runs. Writes no file, and updates `manifest`. `explains_tasks` fills
+// `explanations`.
 absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory,
-                                       bool explains_tasks = false);
+                                       Manifest* manifest, bool explains_tasks = false);
 
 // Records that `job`, the submitted form of `resumed`, may remake results in `results_directory`. Fails if
 // another job has replaced a kept result since plan_resume.

@@ -159,7 +159,8 @@ TEST_F(ResumeTest, SkipsProducerOnlyIfItsResultsAreFromOneAttempt) {
   for (const auto& [name, record, expected_skipped_count] : test_cases) {
     ASSERT_OK(open_claim(record.job).allow_overwrite());
     ASSERT_OK(deliver_file("p/b", "b", record));
-    const ResumedJob resumed = get_value(plan_resume(job, directory_.get_path()));
+    Manifest manifest;
+    const ResumedJob resumed = get_value(plan_resume(job, directory_.get_path(), &manifest));
     EXPECT_EQ(resumed.skipped_task_count, expected_skipped_count) << name;
     EXPECT_EQ(resumed.job.upload_paths.size(), 2 * expected_skipped_count) << name;
   }
@@ -177,7 +178,10 @@ class SplitResumeTest : public ResultDirectoryTest {
     ASSERT_OK(install_file(results, task + "/x", "x", make_record("x", job, fingerprint), change_count));
   }
 
-  ResumedJob plan_job() const { return get_value(plan_resume(job_, directory_.get_path())); }
+  ResumedJob plan_job() const {
+    Manifest manifest;
+    return get_value(plan_resume(job_, directory_.get_path(), &manifest));
+  }
 
   const CompiledJob job_ = get_value(compile_json_lines(
       R"({"name":"split","command":"true","outputs":["x"]}
