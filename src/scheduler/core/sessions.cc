@@ -29,6 +29,7 @@ void set_session(State& state, WorkerEntry& worker, SessionState session) {
     state.unreported_workers.erase(worker.index);
   }
   if (previous == SessionState::kAwaited && --state.awaited_worker_count == 0) review_all_objects(state);
+  state.stall = {};  // Its search has seen other workers.
   state.notify_change({Change::kWorkerChanged, 0, worker.index});
 }
 

@@ -198,7 +198,7 @@ bool advance_candidate(State& state, Job& job, TaskIndex task, WorkerEntry& work
   if (!make_space(state, worker, absent_bytes + reserved_bytes, input_keys)) {
     state.stall.is_making_space = true;
     move_replicas(state, worker, input_keys, absent_bytes + reserved_bytes);
-    if (state.activity_count > 0 || fetch_inputs(state, job, task, worker)) return true;
+    if (!is_cluster_idle(state) || fetch_inputs(state, job, task, worker)) return true;
     // A reservation is an estimate with a margin, so the task gets what there is.
     const uint64_t min_bytes = job.tasks[task].min_disk_bytes + get_sandbox_input_bytes(job, task);
     reserved_bytes = worker.get_free_bytes();

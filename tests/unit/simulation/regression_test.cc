@@ -201,6 +201,23 @@ TEST(RegressionTest, PartitionBetweenTwoWorkersIsBypassedWithoutARerun) {
   EXPECT_LT(status.elapsed_seconds(), 20);
 }
 
+// The inputs of finished steps are kept for reruns, and the last step needs the space of all of them.
+TEST(RegressionTest, JobDropsWhatOnlyRerunsNeedBeforeItFailsForSpace) {
+  std::string job = make_task("step0", "");
+  for (int step = 1; step <= 4; ++step) {
+    job += make_task(fmt::format("source{}", step), "", R"(,"rerun":"never")");
+    job += make_task(fmt::format("step{}", step), fmt::format(R"("source{}/*","step{}/a")", step, step - 1));
+  }
+  job +=
+      R"({"name":"last","inputs":["step4/a"],"outputs":["a"],"disk":20000000,"command":["task","last","a:15000000"]})";
+  Scenario scenario = make_scenario(job, 1, {});
+  scenario.workers[0].disk_limit_bytes = 16'000'000;
+  scenario.policy = PolicyKind::kHostile;  // With some seeds it evicts nothing.
+  for (scenario.seed = 0; scenario.seed < 10; ++scenario.seed) {
+    EXPECT_EQ(run_job(scenario).state(), "finished") << "seed=" << scenario.seed;
+  }
+}
+
 TEST(RegressionTest, SchedulerOutageOfManyLeasesRerunsNothing) {
   const std::string job = make_task("first", "") + make_task("second", R"("first/a")", kResultKey, 0, 30'000);
   for (const FaultKind kind : {FaultKind::kSchedulerPause, FaultKind::kSchedulerCrash, FaultKind::kSchedulerPowerLoss,
