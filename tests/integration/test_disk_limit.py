@@ -121,3 +121,13 @@ def test_limit_holds_while_the_worker_is_stopped(start_cluster, tmp_path):
     finally:
         worker.process.send_signal(signal.SIGCONT)
     assert wait_for_outcome(cluster, 1) == "disk_full"
+
+
+def test_private_copy_of_an_input_counts_against_the_limit(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit=50MB"])
+    tasks = [
+        {"name": "p", "command": "head -c 30MB /dev/urandom > out/x", "outputs": ["x"], "disk": "30MB"},
+        {"name": "t", "command": f"touch {tmp_path}/started", "inputs": ["p/x"], "copy_inputs": True},
+    ]
+    assert "disk limit" in cluster.run("run", cluster.write_job(tasks), exit_code=1).stderr
+    assert not (tmp_path / "started").exists()
