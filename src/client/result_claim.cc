@@ -182,6 +182,50 @@ absl::Status describe_conflict(const fs::path& directory, const Review& review) 
                   review.is_same_job ? "--resume attaches to it" : "it differs from this job"));
 }
 
+// Returns the directories above `directory`, and those between it and the tasks of `record`. A task's own directory
+// counts only at the top level, which saves a system call per task.
+std::vector<fs::path> list_nested_directories(const fs::path& directory, const ClaimRecord& record) {
+  std::vector<fs::path> directories;
+  for (fs::path path = directory; path.has_relative_path();) directories.push_back(path = path.parent_path());
+  absl::flat_hash_set<std::string_view> prefixes;
+  for (const std::string_view path : record.result_paths) {
+    size_t slash = path.find('/');
+    do {
+      if (prefixes.insert(path.substr(0, slash)).second) directories.push_back(directory / path.substr(0, slash));
+      slash = path.find('/', slash + 1);
+    } while (slash < path.rfind('/'));
+  }
+  return directories;
+}
+
+ClaimRecord prefix_result_paths(const fs::path& directory, const ClaimRecord& record) {
+  ClaimRecord prefixed{.token = record.token, .job = record.job};
+  for (const std::string& path : record.result_paths) prefixed.result_paths.push_back(directory / path);
+  return prefixed;
+}
+
+// Fails if a live job reaches a path of `record` from another results directory, as out/qc does for out. The claim of
+// `record` must exist, so that one of two simultaneous jobs sees the other.
+absl::Status check_nested_claims(const fs::path& directory, const ClaimRecord& record, const ClaimOptions& options) {
+  std::error_code error;
+  const fs::path own_directory = fs::canonical(directory, error);
+  if (error) return make_errno_status(error.value(), directory.string());
+  for (const fs::path& other : list_nested_directories(own_directory, record)) {
+    if (::access((other / kMetadataDirectoryName / "lock").c_str(), W_OK) != 0) continue;
+    HANDOFF_ASSIGN_OR_RETURN(FileDescriptor lock, lock_metadata(other));
+    HANDOFF_ASSIGN_OR_RETURN(std::set<uint64_t> tokens, list_tokens(other));
+    tokens.erase(record.token);
+    if (tokens.empty()) continue;
+    HANDOFF_ASSIGN_OR_RETURN(std::vector<OtherClaim> claims, read_claims(other, tokens));
+    lock.reset();
+    for (OtherClaim& claim : claims) claim.record = prefix_result_paths(other, claim.record);
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::JobStatus> jobs, options.list_jobs());
+    const Review review = review_claims(prefix_result_paths(own_directory, record), /*attaches=*/false, claims, jobs);
+    if (review.owner != nullptr) return describe_conflict({}, review);
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 ResultClaim::ResultClaim(fs::path directory, ClaimRecord record)
@@ -197,6 +241,8 @@ absl::StatusOr<std::unique_ptr<ResultClaim>> ResultClaim::acquire(const fs::path
     HANDOFF_ASSIGN_OR_RETURN(std::set<uint64_t> tokens, list_tokens(directory));
     if (std::ranges::includes(cleared_tokens, tokens)) {
       HANDOFF_RETURN_IF_ERROR(claim->create_file());
+      lock.reset();
+      HANDOFF_RETURN_IF_ERROR(check_nested_claims(directory, claim->record_, options));
       return claim;
     }
     HANDOFF_ASSIGN_OR_RETURN(const std::vector<OtherClaim> claims, read_claims(directory, tokens));

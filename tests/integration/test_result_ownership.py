@@ -47,6 +47,19 @@ def test_job_with_result_path_of_live_job_is_refused(cluster, results, gate, opt
     assert read_tree(results) == {f"{name}/x": "new\n"}
 
 
+@pytest.mark.parametrize("is_outer_first", [False, True])
+def test_result_path_has_one_owner_across_nested_directories(cluster, results, gate, is_outer_first):
+    outer, inner = ("qc/t", results), ("t", results / "qc")
+    (old_name, old_directory), (name, directory) = (outer, inner) if is_outer_first else (inner, outer)
+    cluster.submit([make_task(old_name, "old", gate)], "--results", old_directory, "--resume")
+    job = cluster.write_job([make_task(name, "new")])
+    assert "belongs to job 1 " in cluster.run("run", job, "--results", directory, exit_code=2).stderr
+    cluster.run("run", cluster.write_job([make_task("other", "new")]), "--results", directory)
+    cluster.run("cancel", 1)
+    cluster.run("run", job, "--results", directory)
+    assert (results / "qc/t/x").read_text() == "new\n"
+
+
 def test_collect_is_refused_for_result_path_of_live_job(cluster, results, gate):
     cluster.submit([make_task("t", "old", gate)], "--results", results)
     cluster.submit([make_task("t", "new")])
