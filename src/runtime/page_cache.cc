@@ -21,10 +21,9 @@ void drop_cached_pages(const std::string& path) {
 }
 
 // Returns the CPU seconds per byte of writing a temporary file, which is deleted before it reaches the disk.
-absl::StatusOr<double> measure_write_cost(const std::filesystem::path& directory) {
+absl::StatusOr<double> measure_write_cost(const std::filesystem::path& directory, size_t write_bytes) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(directory, O_WRONLY | O_TMPFILE));
-  // Large writes take large blocks of free memory, which are those that a virtual machine returns to its host.
-  const std::string block(2 << 20, 'x');
+  const std::string block(write_bytes, 'x');
   const TimeUs start_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
   for (size_t offset = 0; offset < kProbeFileBytes; offset += block.size()) {
     HANDOFF_RETURN_IF_ERROR(write_all(file.get(), block));
@@ -35,9 +34,13 @@ absl::StatusOr<double> measure_write_cost(const std::filesystem::path& directory
 // Returns how many CPU seconds more a byte of fresh page cache costs than a byte that was just freed. The result is too
 // low if freed pages were available, and 0 after an error.
 double measure_fresh_page_cost(const std::filesystem::path& directory) {
-  const absl::StatusOr<double> first_cost = measure_write_cost(directory);
-  const absl::StatusOr<double> second_cost = measure_write_cost(directory);
-  return first_cost.ok() && second_cost.ok() ? *first_cost - *second_cost : 0;
+  // Large writes take large blocks of free memory, which a virtual machine returns to its host. Small writes take the
+  // pages that were freed last.
+  constexpr size_t kLargeBytes = 2 << 20;
+  constexpr size_t kSmallBytes = 128 << 10;
+  const double large_cost = measure_write_cost(directory, kLargeBytes).value_or(0);
+  const double first_cost = std::max(large_cost, measure_write_cost(directory, kSmallBytes).value_or(0));
+  return first_cost - measure_write_cost(directory, kSmallBytes).value_or(first_cost);
 }
 
 // Returns the seconds per byte of reading the start of the file from the disk, or infinity after an error.
