@@ -31,7 +31,10 @@ absl::Status IncomingFile::write_bytes(std::string_view bytes, bool bypasses_cac
     status = append_with_holes(file_.get(), bytes.substr(0, direct_bytes), size_bytes_);
     ::fcntl(file_.get(), F_SETFL, 0);
   }
-  if (status.ok()) status = append_with_holes(file_.get(), bytes.substr(direct_bytes), size_bytes_ + direct_bytes);
+  // Larger writes take large blocks of free memory instead of recently freed pages. See journal/page-cache.md.
+  for (size_t start = direct_bytes; start < bytes.size() && status.ok(); start += kMaxChunkBytes) {
+    status = append_with_holes(file_.get(), bytes.substr(start, kMaxChunkBytes), size_bytes_ + start);
+  }
   return add_context(status, path_.native());
 }
 
