@@ -71,16 +71,20 @@ std::optional<TimeUs> get_stall_timeout(const State& state) {
   return timeout_us;
 }
 
+bool is_front_admitted(State& state, Job& job) {
+  const TaskIndex front = get_front_task(job);
+  return job.tasks[front].is_ready && fits_any_worker(state, job, front) &&
+         is_admitted(state, job, front, get_booked_bytes(job, front));
+}
+
 // Returns the jobs that wait for disk space or for the policy: those that admission lets go on come first, and then
 // those that hold the most. A search that has failed is long, so its job comes last.
 std::vector<Job*> list_stalled_jobs(State& state) {
   std::vector<std::tuple<bool, bool, int64_t, JobId>> order;
   for (Job* job : state.list_live_jobs()) {
     if (job->counts.open_task_count == 0 || job->is_stopped) continue;
-    const TaskIndex front = get_front_task(*job);
-    const bool can_go_on = job->tasks[front].is_ready && fits_any_worker(state, *job, front) &&
-                           is_admitted(state, *job, front, get_booked_bytes(*job, front));
-    order.emplace_back(job->has_failed_search, !can_go_on, -job->booking.held_bytes, job->get_id());
+    order.emplace_back(job->has_failed_search, !is_front_admitted(state, *job), -job->booking.held_bytes,
+                       job->get_id());
   }
   std::ranges::sort(order);
   std::vector<Job*> jobs;
@@ -131,16 +135,17 @@ void add_candidates(State& state, const Job& job, TaskIndex task) {
 void list_candidates(State& state, bool ignores_admission) {
   std::vector<Job*> jobs = list_stalled_jobs(state);
   std::erase_if(jobs, [](const Job* job) { return job->ready_task_count == 0; });
+  // A forced task could take the space that such a job is about to gain by giving up its redundancy.
+  state.stall.is_forcing = ignores_admission && std::ranges::none_of(jobs, [&](Job* job) {
+                             return has_redundancy(*job) && is_front_admitted(state, *job);
+                           });
   for (Job* job : jobs | std::views::take(kMaxJobCount)) {
-    const bool is_forced = ignores_admission && waits_for_space(state, *job);
+    const bool is_forced = state.stall.is_forcing && waits_for_space(state, *job);
     size_t count = 0;
     for (uint32_t rank = job->booking.front_rank; rank < job->tasks.size(); ++rank) {
       const TaskIndex task = job->plan->task_order[rank];
       if (!job->tasks[task].is_ready) continue;
-      // A later task could take the space that giving up the redundancy frees for the first.
-      const bool may_force = rank == job->booking.front_rank || !has_redundancy(*job);
-      if ((is_forced && may_force) || is_admitted(state, *job, task, get_booked_bytes(*job, task)))
-        add_candidates(state, *job, task);
+      if (is_forced || is_admitted(state, *job, task, get_booked_bytes(*job, task))) add_candidates(state, *job, task);
       if (++count == std::min<size_t>(kMaxTaskCount, job->ready_task_count)) break;
     }
   }

@@ -53,6 +53,7 @@ struct StallState {
   TimeUs next_search_at = 0;
   TimeUs exhausted_at = 0;  // Non-zero: then the last candidate failed.
   std::deque<std::pair<Key, WorkerIndex>> candidates;
+  bool is_forcing = false;       // The search ignores admission.
   bool is_making_space = false;  // For the first candidate. Meanwhile the policy's commands are refused.
   bool has_waited = false;       // A candidate failed for a reason that may pass.
   // Since the last attempt started. The policy may not repeat these, so its transfers end and the search can begin.

@@ -32,7 +32,7 @@ WorkerEntry& find_upload_target(const State& state, const Job& job, ObjectIndex 
 WorkerEntry* choose_upload_target(State& state, Job& job, ObjectIndex object) {
   const auto bytes =
       static_cast<int64_t>(job.get_size(object)) * job.get_booked_copy_count(job.graph->get_producer(object));
-  const bool may_start = state.activity_count == 0 && state.stall.exhausted_at != 0;
+  const bool may_start = state.activity_count == 0 && state.stall.exhausted_at != 0 && state.stall.is_forcing;
   return may_start || is_admitted(state, job, job.graph->get_producer(object), bytes)
              ? choose_copy_target(state, job, object)
              : nullptr;
