@@ -1,0 +1,68 @@
+# Testing the safety core, and making admission hold
+
+## Problem
+
+The new core claims that no policy can break a promise or keep a job from finishing, and that a job that fits never fails
+for space. The fault simulator tests the first claim with a hostile policy, and the second with a depth-first order that the
+checker computes itself.
+
+## What the seeds found
+
+| Defect | Found by | Fix |
+|---|---|---|
+| The children of an interrupted relay waited forever, and counted as activity | Greedy policy | Interrupt the subtree |
+| Second copies that kept arriving corrupt failed the job as "does not fit" on empty disks | 2 of 2,000 seeds | The verdict checks that no worker has the space |
+| A rerun's durable output was deleted in favour of a cache copy on the same worker | 1 of 10,000 | Replace the cache copy |
+| A policy that always deferred work, or evicted and fetched in a cycle, disabled the core's stall search | Default policy, 6 of 3,000 | The search ignores the policy; one eviction and one move per replica between two attempts |
+| A policy that changed a source in every turn stopped a download | Hostile policy | Each change waits twice as long |
+| A speculative rerun changed outputs in the grace period, or while a loss was unprocessed | A new check, about 1 of 5,000 | Hold its report then too |
+| A failed search was never repeated during a long exclusion, so a new job waited | A unit test of 0.2.0 | Repeat it every half lease |
+| A search that predated a change of workers failed a job on empty disks | Hostile policy, 1 of 100,000 | Such a search gives no verdict |
+| Copies that only reruns need made a job fail although it fitted | The admission check | Give them up as the last resort |
+| That last resort dropped one object per search, or came after another task had taken the space | Hostile policy, 3 of 240,000 | Continue after each delete, and force nothing before it |
+
+Half of these are about liveness. Checking each command keeps the safety promises, but a policy can also do harm with an
+endless sequence of legal commands.
+
+## The serial order
+
+The proof of admission is relative to one order, and the promise names the depth-first one. The planner's own order failed
+9 of 150 random pipelines on their minimal disks. Using only the depth-first order is no option: with a quality-control
+task per sample listed first, it stores every sample at once.
+
+| Choice | Failures on minimal disks | Cost |
+|---|---|---|
+| The planner's order | 9 of 150 | |
+| The smaller of the two by hints, or by counting objects | 1 of 400 | |
+| Without hints, compare the worst case per depth | Not measured | Chose the depth-first order for the full campaign: 16,000 stored objects against at most 3,900 |
+| By hints at submit; otherwise choose again when a class shows its size | 0 of 996 | The policy plans the job anew |
+
+The wrong guess was that the graph alone could decide. A grid of samples and regions is smallest by sample if the
+alignments are large, and by region if the calls are. 0.2.0 finishes the first (18.6 s) and fails the second; the last
+choice finishes both (19.4 and 17.9 s; 20 samples, 48 regions, two disks of 20 MB).
+
+## Jobs that need several disks
+
+`bench/run_simulations.py disks --quick` has 126 cases. Up to five runs per row hit a limit on real time and are not counted.
+
+| Admission | Failures for space |
+|---|--:|
+| 0.2.0 | 6 |
+| The banker's algorithm on mean sizes | 23 |
+| With all four additions below, and a margin of a tenth of the pool | 3 |
+| ... without the margin | 8 |
+| ... without checking attempts that had no estimate at their commit | 10 |
+| ... without admitting tasks that release as much as they write | 6 |
+| ... without assuming that an unknown class writes as much as it reads | 2 |
+| ... with a margin of a fifth | 2 |
+| **Chosen:** a fifth, and no assumption about unknown classes | 1 |
+
+On 378 cases with new seeds, 3 fail for space against 30 with 0.2.0, at the same makespan (geometric mean 0.99). One more
+does not finish in either. Two of the three are six jobs on four disks of 40 MB. In a similar case, the first sample of a
+class was far below its mean, so two jobs each started a cohort.
+
+## A false cliff
+
+The first search for slow jobs found two that took 2.7 times as long as with the greedy policy. Their chunks took up to
+13 s of a link, so relays reported no progress and the policy moved their downloads to the origin. With small chunks they
+take 101 and 530 s in place of 282 and 1,363 s. The generator now limits a chunk to 50 ms.
