@@ -55,7 +55,7 @@ Hypergraph build_hypergraph(const Subgraph& subgraph) {
 
 std::vector<uint32_t> partition_tasks(const JobGraph& graph, const JobPlan& plan, const PartitionRequest& request) {
   return partition_hypergraph(build_hypergraph(build_subgraph(graph, plan, request.tasks, request.estimates)),
-                              request.part_count);
+                              request.part_count, request.imbalance);
 }
 
 }  // namespace handoff

@@ -18,6 +18,7 @@ struct PartitionRequest {
   std::vector<TaskIndex> tasks;          // By rank.
   std::vector<ClassEstimate> estimates;  // By class.
   uint32_t part_count = 1;               // At most the number of tasks.
+  double imbalance = 0.03;               // A part may have this much more than its share of each stage.
 };
 
 // Returns the part of each of the request's tasks; no part is empty. Minimizes the bytes that are copied (an object

@@ -11,8 +11,6 @@ namespace handoff {
 namespace {
 
 // journal/graph-partitioning.md has the measurements behind these values.
-// A part may exceed its share of a stage by this much, or by the rounding to whole tasks.
-constexpr double kStageImbalance = 0.03;
 // Coarsening is skipped if refining a split of the task order cuts no more than this share of the bytes.
 constexpr double kNegligibleCutShare = 0.01;
 constexpr uint32_t kCoarsestVertexCount = 100;
@@ -134,9 +132,9 @@ std::vector<uint32_t> bisect_recursively(const Hypergraph& hypergraph, uint32_t 
 
 }  // namespace
 
-std::vector<uint32_t> partition_hypergraph(const Hypergraph& hypergraph, uint32_t part_count) {
+std::vector<uint32_t> partition_hypergraph(const Hypergraph& hypergraph, uint32_t part_count, double imbalance) {
   const uint32_t recursion_depth = std::max<uint32_t>(1, std::bit_width(part_count - 1));
-  return bisect_recursively(hypergraph, part_count, kStageImbalance / recursion_depth);
+  return bisect_recursively(hypergraph, part_count, imbalance / recursion_depth);
 }
 
 std::vector<double> get_stage_quantiles(const Hypergraph& hypergraph, uint32_t begin, uint32_t end) {

@@ -9,7 +9,7 @@
 namespace handoff {
 
 // Returns each vertex's part. Requires one weight per vertex and 1 <= part_count <= the vertex count. No part is empty.
-std::vector<uint32_t> partition_hypergraph(const Hypergraph& hypergraph, uint32_t part_count);
+std::vector<uint32_t> partition_hypergraph(const Hypergraph& hypergraph, uint32_t part_count, double imbalance);
 
 // Returns, for each vertex in [begin, end), the share of its heaviest stage's weight in that range that precedes it.
 // Vertices are in task order, which keeps related tasks adjacent, so equal intervals of this value make a good

@@ -35,10 +35,12 @@ double ClusterModel::get_slowdown(WorkerIndex worker) const {
 double ClusterModel::get_link_rate(WorkerIndex worker) const {
   if (oracle_ != nullptr) return oracle_->get_link_rate(core_.get_worker(worker));
   // Throughputs also vary with the peers' loads, by about this factor. Only a larger difference is the link's own.
-  const double kNoiseFactor = TUNE(2.5);
+  const double kNoiseFactor = TUNE(4.5);
   const double factor = get_throughput(worker) / link_rate_;
   if (factor > 1) return link_rate_ * std::clamp(factor * factor / kNoiseFactor / kNoiseFactor, 1.0, factor);
-  return link_rate_ * std::clamp(factor * factor * kNoiseFactor * kNoiseFactor, factor, 1.0);
+  // At first the typical rate is only a guess, and being slower than that means nothing.
+  const double significance = kNoiseFactor * get_throughput(worker) / std::min(link_rate_, max_throughput_);
+  return link_rate_ * std::clamp(std::pow(significance, 6), factor, 1.0);
 }
 
 // The posterior mean under a normal prior. So the run times of a class that varies widely say little about a worker.
@@ -80,15 +82,19 @@ void ClusterModel::add_transfer_sample(const std::array<LinkSample, 2>& ends, do
   for (const int index : {0, 1}) {
     const LinkSample& end = ends[index];
     const LinkSample& other = ends[1 - index];
-    const double odds = std::pow((other.bytes + 1) / other.transfer_count / (end.bytes + 1) * end.transfer_count *
-                                     confidences[1 - index] / confidences[index],
-                                 3);
+    max_throughput_ = std::max(max_throughput_, end.bytes / net_seconds);
+    const double stream_ratio = (other.bytes + 1) / other.transfer_count / (end.bytes + 1) * end.transfer_count;
+    const double odds = std::pow(stream_ratio * confidences[1 - index] / confidences[index], 3);
     const double share = errors[index] > 0 ? 1 : std::min(1.0, 3 * odds / (1 + odds) - 0.5);
     if (share <= 0) continue;
     const double weight = share * get_weight(end.bytes) / end.transfer_count;
     WorkerSamples& samples = workers_[end.worker];
     samples.link_weight = std::min(samples.link_weight + weight, TUNE(2));
-    const double error = errors[index] > 0 ? errors[index] : std::min(0.0, std::max(errors[0], errors[1]));
+    const double error = errors[index] > 0
+                             ? errors[index]
+                             : std::min(0.0, std::max(errors[index], errors[1 - index] - std::log(stream_ratio)));
+    DBG(128, "sample w{} end={} rate={:.0f} n={} share={:.2f} weight={:.2f} err={:.2f} thr={:.0f}\n", end.worker, index,
+        end.bytes / net_seconds / 1e6, end.transfer_count, share, weight, error, get_throughput(end.worker) / 1e6);
     samples.throughput = get_throughput(end.worker) * std::exp(error * weight / (samples.link_weight + 0.1));
   }
   if (std::min(get_link_rate(ends[0].worker), get_link_rate(ends[1].worker)) < link_rate_) return;

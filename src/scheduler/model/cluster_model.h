@@ -74,6 +74,7 @@ class ClusterModel {
   std::vector<WorkerSamples> workers_;
   double mean_slowdown_ = 1;
   double link_rate_ = 100e6;
+  double max_throughput_ = 1;
   double pair_share_ = 1;
   double cpu_seconds_per_byte_ = 0;
   double report_seconds_ = 0.01;

@@ -137,7 +137,12 @@ class DefaultPolicy : public Policy {
         return update_task(job, index);
       case Change::kTaskCommitted: {
         const double seconds = to_seconds(change.duration_us) / state_.cluster.get_slowdown(change.worker);
-        state_.cluster.add_run_sample(change.worker, job.model.add_sample(index, seconds), to_seconds(change.delay_us));
+        RunTimeResidual residual = job.model.add_sample(index, seconds);
+        // A task that has shared its CPU with transfers says less about the worker.
+        const WorkerEntry& worker = state_.core.get_worker(change.worker);
+        residual.precision /= 1 + static_cast<double>(worker.incoming.transfer_count + worker.outgoing.transfer_count) /
+                                      std::max(worker.cpus, 1U);
+        state_.cluster.add_run_sample(change.worker, residual, to_seconds(change.delay_us));
         if (job.model.is_outdated()) state_.outdated_jobs.insert(job.job.get_id());
         return replicator_.handle_commit(job, index);
       }

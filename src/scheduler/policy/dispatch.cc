@@ -150,7 +150,9 @@ class Dispatcher {
       }
       if (should_keep_slots(candidate, candidates, slot_count)) continue;
       if (candidate.queue == nullptr ? claim_task(job, task) : start_task(job, task, *candidate.queue)) return true;
-      is_blocked_ |= candidate.queue != nullptr;
+      // Space that its own tasks and transfers will free is worth waiting for.
+      is_blocked_ |=
+          candidate.queue != nullptr && worker_.incoming.transfer_count + worker_.outgoing.transfer_count == 0;
     }
     return false;
   }
@@ -219,7 +221,7 @@ class Dispatcher {
   }
 
   bool claim_task(JobState& job, TaskIndex task) {
-    const double kOvercommitFactor = TUNE(1.3);
+    const double kOvercommitFactor = TUNE(1.4);
     const bool has_enough_tasks = entry_.queued_slots > 0 && worker_.used_slots + entry_.queued_slots >= worker_.cpus;
     const auto is_local = [&](ObjectIndex input) { return worker_.has_present_replica(job.job.get_key(input)); };
     if (has_enough_tasks && !entry_.waiters.empty() && !std::ranges::all_of(job.job.get_inputs(task), is_local))
@@ -228,7 +230,7 @@ class Dispatcher {
     if (job.job.is_throttled(task)) return defer_task(state_, job, task, Stage::kThrottled), true;
     if (!should_admit(state_, job, task)) return defer_task(state_, job, task, Stage::kNotAdmitted), true;
     // Its earlier tasks free space while the new part fills it.
-    double max_bytes = kOvercommitFactor * get_spare_bytes(state_, worker_);
+    double max_bytes = kOvercommitFactor * std::max(0.0, get_spare_bytes(state_, worker_));
     if (entry_.queues.empty() &&
         static_cast<double>(state_.core.estimate_free_bytes(worker_)) > job.model.estimate_output_bytes(task) &&
         (is_leading_task(state_, job, task) || worker_.replicas.empty())) {
@@ -311,8 +313,7 @@ void publish_load(PolicyState& state, const WorkerEntry& worker, bool is_blocked
   std::optional<IdleOrder> idle_order;
   const bool has_enough_tasks = worker.used_slots + entry.queued_slots >= worker.cpus;
   // A worker whose link is busy for its queued tasks is not idle.
-  if (entry.is_usable && worker.used_slots < worker.cpus &&
-      (!has_enough_tasks || entry.open_sources.empty() || TUNE(0))) {
+  if (entry.is_usable && worker.used_slots < worker.cpus && (!has_enough_tasks || entry.open_sources.empty())) {
     idle_order = {has_enough_tasks, static_cast<float>(state.cluster.get_slowdown(worker.index)), worker.index};
   }
   if (idle_order != entry.idle_order) {

@@ -76,7 +76,7 @@ PartCount count_parts(PolicyState& state, const JobState& job, std::span<const T
   double cpu_seconds = 0;
   for (const TaskIndex task : tasks) cpu_seconds += job.tasks[task].open_seconds;
   const double worker_share =
-      std::min(1.0, cpu_seconds / std::max(job.open_cpu_seconds, 1e-9)) * state.usable_worker_count;
+      std::min(1.0, TUNE(1) * cpu_seconds / std::max(job.open_cpu_seconds, 1e-9)) * state.usable_worker_count;
   const double max_disk_count = sum_output_bytes(job, tasks) / get_part_budget_bytes(state);
   const bool is_ample = tasks.size() == 1 || max_disk_count < std::max(worker_share, 1.0) / 4;
   return {worker_share, is_ample ? max_disk_count : count_disks(state, job, tasks)};
@@ -137,6 +137,7 @@ void split_tasks(PolicyState& state, JobState& job, std::vector<TaskIndex> tasks
       plan.task_groups[tasks[0]], tasks.size(), part_count, disk_count);
   job.parts.resize(first_part + part_count,
                    {.peak_bytes = std::min(1.0, disk_count / part_count) * get_part_budget_bytes(state)});
+  for (uint32_t part = first_part; part + 1 < job.parts.size(); ++part) job.parts[part].has_next_part = disk_count > 1;
   job.claimed_groups[plan.task_groups[tasks[0]]].part_count += part_count - 1;
   for (const TaskIndex task : tasks) {
     auto& [count, index] = depths[plan.task_depths[task]];
@@ -147,6 +148,9 @@ void split_tasks(PolicyState& state, JobState& job, std::vector<TaskIndex> tasks
   if (part_count == 1 || part_count > state.usable_worker_count || tasks.size() > kMaxPartitionedTaskCount) return;
   auto request = std::make_shared<PartitionRequest>(
       PartitionRequest{std::move(tasks), std::vector<ClassEstimate>(plan.class_count), part_count});
+  // Workers that will claim further parts make up for uneven ones.
+  if (2 * request->tasks.size() * state.usable_worker_count < size_t{part_count} * job.job.counts.open_task_count)
+    request->imbalance = TUNE(0.4);
   for (const TaskIndex task : request->tasks) {
     request->estimates[plan.task_classes[task]] = {
         job.model.get_cpu_seconds(task),
@@ -160,6 +164,17 @@ void split_tasks(PolicyState& state, JobState& job, std::vector<TaskIndex> tasks
            if (JobState* live_job = state.find_job(id)) apply_partition(state, *live_job, *request, *parts, first_part);
          });
        }});
+}
+
+// Whether a group of another job still needs workers. Taking turns would fill the disks with halves of groups.
+bool has_other_open_group(const PolicyState& state, const JobState& job) {
+  const JobState* other = state.find_job(get_job_id(state.last_claimed_part));
+  const uint32_t next = get_index(state.last_claimed_part) + 1;
+  if (other == nullptr || other == &job || other->negated_priority > job.negated_priority ||
+      next >= other->parts.size())
+    return false;
+  const Part& part = other->parts[next];
+  return part.worker == kNone && !part.tasks.empty() && other->tasks[part.tasks.front()].stage == Stage::kShared;
 }
 
 }  // namespace
@@ -187,6 +202,10 @@ bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerE
   }
   Part& part = job.parts[job.tasks[task].part];
   if (part.peak_bytes > max_bytes) return false;
+  if (part.has_next_part) {
+    if (std::isfinite(max_bytes) && has_other_open_group(state, job)) return false;
+    state.last_claimed_part = job.job.get_key(job.tasks[task].part);
+  }
   part.worker = worker.index;
   DBG(2, "claim t={:.3f} w{} g={} part={}\n", (state.core.get_time() - state.core.get_start_time()) / 1e6, worker.index,
       group, job.tasks[task].part);
@@ -211,7 +230,8 @@ void review_groups(PolicyState& state, JobState& job) {
     std::ranges::copy_if(members, std::back_inserter(tasks), [&](TaskIndex task) { return is_pending(job, task); });
     if (2 * tasks.size() <= members.size()) return true;
     if (state.usable_worker_count < kMinGrowth * plan.worker_count &&
-        sum_output_bytes(job, members) <= kMinGrowth * plan.output_bytes)
+        sum_output_bytes(job, members) <=
+            (8 * tasks.size() > 7 * members.size() ? 1.1 : kMinGrowth) * plan.output_bytes)
       return false;
     const auto [worker_share, disk_count] = count_parts(state, job, tasks);
     const bool needs_workers =

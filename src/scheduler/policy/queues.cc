@@ -160,6 +160,7 @@ void finish_fetch(PolicyState& state, WorkerIndex index, Key key) {
     queue.fetching.erase(entry.priority);
     queue.runnable.insert(entry.priority);
     entry.stage = Stage::kRunnable;
+    worker.retry_free_bytes = 0;  // Another task may use the headroom now.
     state.request_dispatch(index);
   }
 }

@@ -5,8 +5,8 @@
 namespace handoff::policy {
 namespace {
 
-// Another worker would first finish its own work, and then do this.
-constexpr double kMinTimeRatio = 2.5;
+// Another worker would first finish its own work, and then do this. The rest is a margin for wrong estimates.
+constexpr double kMinTimeRatio = 3;
 
 bool may_be_late(const PolicyState& state, const WorkerEntry& worker) {
   return state.cluster.get_slowdown(worker.index) > kMinTimeRatio ||
@@ -72,7 +72,7 @@ void release_slow_worker(PolicyState& state, const WorkerEntry& worker) {
       const bool is_here = object.holders.empty() ? job.tasks[job.job.graph->get_producer(input)].home == worker.index
                                                   : worker.has_present_replica(job.job.get_key(input));
       if (!is_here || object.present_count <= 1)
-        saved_seconds += (is_here ? -1 : 1) * seconds_per_byte * job.model.estimate_size(input);
+        saved_seconds += (is_here ? -2 : 1) * seconds_per_byte * job.model.estimate_size(input);
     }
     if (saved_seconds > 0) move_task(state, job, task, kNone);
   }

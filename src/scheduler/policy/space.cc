@@ -91,10 +91,14 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
   std::vector<Key> inputs;
   for (const ObjectIndex input : job.job.get_inputs(task)) inputs.push_back(job.job.get_key(input));
   std::ranges::sort(inputs);
+  // Few durable replicas may go, and it takes several lookups to find out.
+  const bool skips_durable = !is_stuck && entry.scan_count++ % 16 != 0;
   std::vector<std::pair<Priority, Key>> candidates;
   state.commands.count_lookups(worker.replicas.size() / 8 + inputs.size());
   for (const auto& [key, replica] : worker.replicas) {
-    if ((replica.is_only_copy && !may_move) || std::ranges::binary_search(inputs, key)) continue;
+    if ((replica.is_only_copy && !may_move) || (replica.state == ReplicaState::kDurable && skips_durable) ||
+        std::ranges::binary_search(inputs, key))
+      continue;
     if (!replica.is_present() && worker.downloads.at(key).source != kNone) continue;
     // What will be read here goes only if waiting would not help.
     const Priority next_use = find_next_use(state, key, worker.index);
@@ -106,7 +110,7 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
     return has_space(0) || state.commands.evict_replica(candidate.second, worker.index);
   });
   if (has_space(0)) return true;
-  entry.scan_delay = 1 + std::ssize(worker.replicas) / 128;
+  entry.scan_delay = 1 + std::ssize(worker.replicas) / 32;
   uint64_t moving_bytes = 0;
   for (const auto& [next_use, key] : candidates) {
     if (static_cast<double>(moving_bytes + worker.replicas.at(key).size_bytes) > movable_bytes ||

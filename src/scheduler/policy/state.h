@@ -50,6 +50,7 @@ struct Part {
   std::vector<TaskIndex> tasks;  // By rank.
   WorkerIndex worker = kNone;    // The one that has claimed it.
   double peak_bytes = 0;
+  bool has_next_part = false;  // Its group needs several disks, and frees them only when the next part has run too.
 };
 
 // What was known when a group was first claimed.
@@ -152,6 +153,7 @@ struct WorkerState {
   bool is_touched = false;
   uint32_t cpus = 0;  // Its share of the sums of the usable workers, as is the next.
   uint64_t capacity_bytes = 0;
+  uint32_t scan_count = 0;
   int64_t scan_delay = 0;  // Changes that must happen before its replicas are searched for evictions again.
 
   absl::flat_hash_map<Key, FetchRequest> requests;
@@ -162,6 +164,7 @@ struct WorkerState {
   absl::btree_set<std::pair<Priority, WorkerIndex>> open_sources;
   absl::btree_set<std::pair<Priority, WorkerIndex>> waiting_destinations;
   absl::btree_set<WorkerIndex> postponed_sources;  // Their first requests wait for disk space or for a broadcast.
+  uint64_t retry_free_bytes = 0;                   // They are looked at again once this much is free.
   absl::flat_hash_map<WorkerIndex, LinkLoad> source_loads;  // Its started requests.
   uint32_t broadcast_count = 0;                             // Of its started requests.
   LinkBacklog incoming;
@@ -184,6 +187,7 @@ struct PolicyState {
   absl::btree_set<JobId> outdated_jobs;
   double open_cpu_seconds = 0;
   bool has_new_shared_tasks = false;
+  Key last_claimed_part = 0;                   // With its job. Only parts of groups that need several disks count.
   absl::flat_hash_set<Key> protected_objects;  // They deserve a second copy.
 
   std::deque<WorkerState> workers;

@@ -139,7 +139,7 @@ Steal plan_batch(PolicyState& state, JobState& job, const WorkerQueue& queue, co
   // A further byte delays other tasks as far as the victim's link or CPUs are busy.
   const double link_share = std::min(1.0, std::max(victim_load.incoming_bytes, victim_load.outgoing_bytes) /
                                               cluster.get_typical_link_rate() / initial_seconds);
-  const double byte_price = TUNE(2) * std::max(link_share / cluster.get_typical_link_rate(),
+  const double byte_price = TUNE(6) * std::max(link_share / cluster.get_typical_link_rate(),
                                                cluster.get_cpu_seconds_per_byte() / victim.cpus);
   double added_bytes = 0;
   double peer_bytes = 0;
@@ -175,7 +175,8 @@ Steal plan_batch(PolicyState& state, JobState& job, const WorkerQueue& queue, co
     Load load = thief_load;
     load.exported_bytes = cut.get_bytes() + exported_bytes;
     const double thief_seconds = cluster.estimate_finish_seconds(thief, load) +
-                                 (kTransferPrice + job.tasks[tasks[0]].steal_count) * thief_load.arrival_seconds +
+                                 (kTransferPrice + job.tasks[tasks[0]].steal_count) *
+                                     (thief_load.arrival_seconds + cluster.get_report_seconds()) +
                                  TUNE(0.3) * exported_bytes / cluster.get_link_rate(thief.index);
     if (cluster.estimate_finish_seconds(thief, thief_load) >= initial_seconds) break;
     const double cut_seconds = cut.get_bytes() / link_rate;
@@ -214,7 +215,8 @@ void plan_steal(PolicyState& state, WorkerIndex thief_index, WorkerIndex victim_
     // As with run times, the wait so far predicts the rest.
     const WorkerState& entry = state.workers[worker.index];
     if (entry.blocked_since != 0)
-      load.start_seconds = std::max(entry.blocked_seconds, 2 * to_seconds(state.core.get_time() - entry.blocked_since));
+      load.start_seconds =
+          std::max(entry.blocked_seconds, TUNE(2.0) * to_seconds(state.core.get_time() - entry.blocked_since));
     return load;
   };
   if (state.workers[thief_index].busy_seconds - state.workers[thief_index].assigned_slot_seconds / thief.cpus >
@@ -237,7 +239,9 @@ bool apply_steal(PolicyState& state, const Steal& steal) {
   for (const TaskIndex task : std::views::reverse(steal.tasks)) {
     TaskPlacement& entry = steal.job->tasks[task];
     entry.has_left_part = true;
-    if (entry.stage == Stage::kFetching && entry.steal_count < UINT8_MAX) ++entry.steal_count;
+    if ((entry.stage == Stage::kFetching || state.workers[entry.home].blocked_since != 0) &&
+        entry.steal_count < UINT8_MAX)
+      ++entry.steal_count;
     move_task(state, *steal.job, task, steal.thief);
   }
   state.commands.count_stolen_tasks(steal.tasks.size());

@@ -10,7 +10,7 @@ namespace {
 // A few streams fill a link, and more would only delay the urgent ones. They should have different sources, because
 // one pair of machines may not fill a link.
 uint32_t count_streams(const WorkerEntry& worker) { return std::min<uint32_t>(TUNE(7) + worker.cpus, 24); }
-const uint32_t kPairStreamCount = TUNE(2);
+const uint32_t kPairStreamCount = TUNE(3);
 
 // Small objects count as a fraction of a stream, to cover the round trips.
 bool is_window_open(const LinkLoad& load, uint32_t stream_count) {
@@ -72,6 +72,12 @@ std::array<LinkSample, 2> read_link_counters(const PolicyState& state, const Wor
                      1.0 * state.core.get_worker(source).outgoing.transfer_count}};
 }
 
+void start_sample(const PolicyState& state, const WorkerEntry& worker, FetchRequest& request) {
+  request.sampled_at = state.core.get_time();
+  request.sampled_bytes = request.remaining_bytes;
+  request.sampled_links = read_link_counters(state, worker, request.source);
+}
+
 void mark_started(PolicyState& state, const WorkerEntry& worker, Key key, const SourceChoice& choice) {
   edit_request(state, worker.index, key, [&](FetchRequest& request) {
     const double own_seconds = static_cast<double>(request.remaining_bytes) / state.cluster.get_link_rate(worker.index);
@@ -79,9 +85,7 @@ void mark_started(PolicyState& state, const WorkerEntry& worker, Key key, const 
     request.is_started = true;
     request.follows_relay = !state.core.get_worker(choice.source).has_present_replica(key);
     request.expected_end = state.core.get_time() + static_cast<TimeUs>(std::max(choice.seconds, own_seconds) * kSecond);
-    request.sampled_at = state.core.get_time();
-    request.sampled_bytes = request.remaining_bytes;
-    request.sampled_links = read_link_counters(state, worker, choice.source);
+    start_sample(state, worker, request);
   });
 }
 
@@ -109,6 +113,7 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
   if ((is_prefetch(request.priority) && entry.broadcast_count > 0 && !entry.waiters.empty()) ||
       !find_space(state, job, key, worker, request, task)) {
     entry.postponed_sources.insert(source);
+    entry.retry_free_bytes = worker.get_free_bytes() + worker.capacity_bytes / 64;
     return false;
   }
   const SourceChoice choice = choose_source(state, job.job, get_index(key), worker);
@@ -167,26 +172,27 @@ void record_progress(PolicyState& state, const WorkerEntry& worker, const Change
             static_cast<double>(relay->second.remaining_bytes) + static_cast<double>(change.bytes) + 2 * burst_bytes) {
       request.expected_end = relay->second.expected_end;
       request.follows_relay = true;
-      return;
+      return start_sample(state, worker, request);
     }
-    if (relay != relays.end()) request.follows_relay = false;
+    if (std::exchange(request.follows_relay, false) && remaining_bytes == 0) return;
     request.expected_end = now + static_cast<TimeUs>((to_seconds(change.duration_us) + kBurstSeconds) * kSecond *
                                                      static_cast<double>(remaining_bytes) /
                                                      (static_cast<double>(change.bytes) + burst_bytes));
-    if (remaining_bytes > 0 && now < request.sampled_at + kMinSampleUs + change.duration_us / 4) return;
+    if (remaining_bytes > 0 && now < request.sampled_at + kMinSampleUs) return;
     std::array<LinkSample, 2> links = read_link_counters(state, worker, request.source);
-    const std::array<LinkSample, 2> previous_links = std::exchange(request.sampled_links, links);
-    const double seconds = to_seconds(now - std::exchange(request.sampled_at, now));
     for (const int end : {0, 1}) {
-      links[end].bytes -= previous_links[end].bytes;
-      links[end].transfer_count = std::max(1.0, (links[end].transfer_count + previous_links[end].transfer_count) / 2);
+      links[end].bytes -= request.sampled_links[end].bytes;
+      links[end].transfer_count =
+          std::max(1.0, (links[end].transfer_count + request.sampled_links[end].transfer_count) / 2);
     }
     const auto& loads = state.workers[worker.index].source_loads;
     const double pair_bytes =
-        static_cast<double>(std::exchange(request.sampled_bytes, remaining_bytes) - remaining_bytes) *
+        static_cast<double>(request.sampled_bytes - std::min(request.sampled_bytes, remaining_bytes)) *
         (1 + (loads.contains(request.source) ? loads.at(request.source).transfer_count : 0));
-    if (!std::exchange(request.follows_relay, false))
-      state.cluster.add_transfer_sample(links, std::min({pair_bytes, links[0].bytes, links[1].bytes}), seconds);
+    state.cluster.add_transfer_sample(links, std::min({pair_bytes, links[0].bytes, links[1].bytes}),
+                                      to_seconds(now - request.sampled_at));
+    if (std::min(now - request.sampled_at, request.expected_end - now) > 4 * kMinSampleUs)
+      start_sample(state, worker, request);
   });
 }
 
@@ -243,12 +249,13 @@ void start_transfers(PolicyState& state) {
         open_source(state, destination.index, worker.index);
       }
     }
-    for (const WorkerIndex source : std::exchange(entry.postponed_sources, {}))
-      open_source(state, worker.index, source);
+    if (worker.get_free_bytes() >= entry.retry_free_bytes || worker.incoming.transfer_count == 0) {
+      for (const WorkerIndex source : std::exchange(entry.postponed_sources, {}))
+        open_source(state, worker.index, source);
+    }
     while (!entry.open_sources.empty() && can_start_download(state, worker)) {
       if (budget.is_spent()) return;
       start_request(state, worker, entry.open_sources.extract(entry.open_sources.begin()).value().second);
-      if (entry.postponed_sources.size() > 1) break;
     }
     entry.needs_transfers = false;
   }
@@ -288,10 +295,11 @@ void handle_download_change(PolicyState& state, const Change& change) {
 }
 
 void retry_transfers(PolicyState& state, WorkerIndex worker) {
+  if (!can_start_download(state, state.core.get_worker(worker))) return;
+  state.workers[worker].postponed_sources.clear();
   const auto& requests = state.workers[worker].unstarted_requests;
   for (auto next = requests.begin(); next != requests.end();
        next = requests.lower_bound({std::get<0>(*next) + 1, std::numeric_limits<Priority>::min(), 0})) {
-    if (!can_start_download(state, state.core.get_worker(worker))) return;
     open_source(state, worker, std::get<0>(*next));
   }
 }
