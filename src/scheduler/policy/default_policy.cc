@@ -108,7 +108,7 @@ class DefaultPolicy : public Policy {
     if (job.job.get_row(task).state == TaskState::kAssigned) return mark_assigned(state_, job, task);
     if (stage == Stage::kAssigned) {
       if (job.job.get_row(task).state != TaskState::kPending)
-        state_.workers[job.tasks[task].home].has_overdue_attempt = false;
+        state_.workers[job.tasks[task].home].is_unpredictable = false;
       if (!job.deferred_tasks.empty()) changed_jobs_.insert(job.job.get_id());
       has_freed_space_ = true;
     }

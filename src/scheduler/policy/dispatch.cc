@@ -60,7 +60,7 @@ uint32_t count_lookahead_slots(const PolicyState& state, const WorkerEntry& work
   const double kMinTasksPerSlot = TUNE(0.03);
   constexpr double kMaxTasksPerSlot = 12;
   const WorkerState& entry = state.workers[worker.index];
-  if (worker.used_slots == 0 || entry.has_overdue_attempt || state.core.get_time() < entry.no_lookahead_until) return 0;
+  if (worker.used_slots == 0 || entry.is_unpredictable || state.core.get_time() < entry.no_lookahead_until) return 0;
   const double run_seconds = entry.assigned_slot_seconds / worker.used_slots * state.cluster.get_slowdown(worker.index);
   const double tasks_per_slot = std::min(get_lookahead_seconds(state) / (run_seconds + 1e-6), kMaxTasksPerSlot);
   if (tasks_per_slot < (state.has_starving_worker() ? 1 : kMinTasksPerSlot)) return 0;
@@ -413,7 +413,7 @@ void retract_waiting_attempts(PolicyState& state, const WorkerEntry& worker) {
         to_seconds(now - attempt.assigned_at) < 2 * get_lookahead_seconds(state))
       continue;
     state.commands.retract_task(key);
-    state.workers[worker.index].has_overdue_attempt = true;
+    state.workers[worker.index].is_unpredictable = true;
   }
 }
 

@@ -136,11 +136,11 @@ struct WorkerState {
   uint64_t queued_slots = 0;
   double queued_slot_seconds = 0;
   double assigned_slot_seconds = 0;
-  TimeUs blocked_since = 0;          // Since then it has had a free slot and a task that must not start.
-  double blocked_seconds = 0;        // How much longer that will last, if it is known.
-  TimeUs no_lookahead_until = 0;     // It runs a task whose successor is critical.
-  bool has_overdue_attempt = false;  // Attempts have waited too long behind it.
-  TimeUs changed_at = 0;             // Of its attempts, replicas or queues.
+  TimeUs blocked_since = 0;       // Since then it has had a free slot and a task that must not start.
+  double blocked_seconds = 0;     // How much longer that will last, if it is known.
+  TimeUs no_lookahead_until = 0;  // It runs a task whose successor is critical.
+  bool is_unpredictable = true;   // Its speed is unknown, or attempts have waited too long behind one.
+  TimeUs changed_at = 0;          // Of its attempts, replicas or queues.
   TimeUs reviewed_at = 0;
   TimeUs no_steal_until = 0;            // After a search that found no steal.
   uint64_t searched_slots = 0;          // `queued_slots` at that search.

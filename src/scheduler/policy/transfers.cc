@@ -175,9 +175,10 @@ void record_progress(PolicyState& state, const WorkerEntry& worker, const Change
       return start_sample(state, worker, request);
     }
     if (std::exchange(request.follows_relay, false) && remaining_bytes == 0) return;
-    request.expected_end = now + static_cast<TimeUs>((to_seconds(change.duration_us) + kBurstSeconds) * kSecond *
-                                                     static_cast<double>(remaining_bytes) /
-                                                     (static_cast<double>(change.bytes) + burst_bytes));
+    if (change.bytes == 0 && change.duration_us < 4 * kMinSampleUs) return;
+    request.expected_end =
+        now + static_cast<TimeUs>(static_cast<double>(change.duration_us) * static_cast<double>(remaining_bytes) /
+                                  (static_cast<double>(change.bytes) + burst_bytes / 16));
     if (remaining_bytes > 0 && now < request.sampled_at + kMinSampleUs) return;
     std::array<LinkSample, 2> links = read_link_counters(state, worker, request.source);
     for (const int end : {0, 1}) {
@@ -189,8 +190,9 @@ void record_progress(PolicyState& state, const WorkerEntry& worker, const Change
     const double pair_bytes =
         static_cast<double>(request.sampled_bytes - std::min(request.sampled_bytes, remaining_bytes)) *
         (1 + (loads.contains(request.source) ? loads.at(request.source).transfer_count : 0));
-    state.cluster.add_transfer_sample(links, std::min({pair_bytes, links[0].bytes, links[1].bytes}),
-                                      to_seconds(now - request.sampled_at));
+    // The other transfers may have yet to report.
+    for (LinkSample& link : links) link.bytes = std::max(link.bytes, pair_bytes);
+    state.cluster.add_transfer_sample(links, pair_bytes, to_seconds(now - request.sampled_at));
     if (std::min(now - request.sampled_at, request.expected_end - now) > 4 * kMinSampleUs)
       start_sample(state, worker, request);
   });
