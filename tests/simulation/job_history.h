@@ -64,6 +64,7 @@ struct JobHistory {
   std::vector<std::map<uint32_t, AttemptHistory>> attempts;  // By task and attempt number.
   ContentMap collected_results;
   std::map<ObjectIndex, TimeUs> release_times;  // When each object last stopped being needed.
+  std::map<ObjectIndex, TimeUs> reuse_times;    // When it was needed again. A deferred delete may have come until then.
   std::optional<TimeUs> end_time;
 
  private:

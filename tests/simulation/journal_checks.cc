@@ -93,6 +93,9 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   const TaskIndex task = record.task();
   const TaskRow previous = job.journaled.tasks[task];
   check_speculation(job, record);
+  for (const ObjectIndex input : job.graph.get_inputs(task)) {
+    if (!job.is_needed(input)) job.reuse_times[input] = turn_time_;
+  }
   SIMULATION_EXPECT(record.loss_count() <= previous.loss_count || job.find_attempt(task, previous.attempt_count),
                     "a lost worker counts against job={} task={}, which had not started", record.job(), task);
   const bool is_oversized = static_cast<TaskState>(record.state()) == TaskState::kFailed && may_be_oversized(job, task);
@@ -137,8 +140,9 @@ std::optional<uint32_t> PromiseChecker::find_healthy_holder(const JobHistory& jo
 }
 
 std::optional<TimeUs> PromiseChecker::find_holder_silence(const JobHistory& job, ObjectIndex object) const {
-  return replicas_.find_holder_silence(job.journaled.id, object, job.get_content(object), turn_time_,
-                                       job.get_release_time(object));
+  return replicas_.find_holder_silence(
+      job.journaled.id, object, job.get_content(object), turn_time_,
+      std::max(job.get_release_time(object), job.reuse_times.contains(object) ? job.reuse_times.at(object) : -1));
 }
 
 void PromiseChecker::check_speculation(JobHistory& job, const pb::TaskRecord& record) {
