@@ -16,13 +16,14 @@ checker computes itself.
 | A policy that always deferred work, or evicted and fetched in a cycle, disabled the core's stall search | Default policy, 6 of 3,000 | The search ignores the policy; one eviction and one move per replica between two attempts |
 | A policy that changed a source in every turn stopped a download | Hostile policy | Each change waits twice as long |
 | A speculative rerun changed outputs in the grace period, or while a loss was unprocessed | A new check, about 1 of 5,000 | Hold its report then too |
+| A rerun that was cancelled just before a restart started again before its holder had reported | Hostile policy, 1 of 100,000 | It stays cancelled until the grace period ends |
 | A failed search was never repeated during a long exclusion, so a new job waited | A unit test of 0.2.0 | Repeat it every half lease |
 | A search that predated a change of workers failed a job on empty disks | Hostile policy, 1 of 100,000 | Such a search gives no verdict |
 | Copies that only reruns need made a job fail although it fitted | The admission check | Give them up as the last resort |
 | That last resort dropped one object per search, or came after another task had taken the space | Hostile policy, 3 of 240,000 | Continue after each delete, and force nothing before it |
 | A job with hints took the space that a started job without hints turned out to need | Hostile policy, 1 of 100,000 | Leave such a job its half of a disk |
 
-Half of these are about liveness. Checking each command keeps the safety promises, but a policy can also do harm with an
+Many of these are about liveness. Checking each command keeps the safety promises, but a policy can also do harm with an
 endless sequence of legal commands.
 
 ## The serial order
