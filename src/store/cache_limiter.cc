@@ -50,7 +50,8 @@ std::vector<ObjectId> CacheLimiter::take_evictions() {
     }
     cost_ratio_ = cost_ratio;
     // As in ski rental, a replica gets memory once its reads have cost as much.
-    if ((read_costs_[id] += cost_ratio) > 1) {
+    const double read_cost = read_costs_[id] += cost_ratio;
+    if (read_cost > 1) {
       limit_bytes_ += size_bytes;
       record_use(id, size_bytes, true);
       continue;
