@@ -68,3 +68,35 @@ Two details made no measurable difference on joint (seeds 14 to 16; the chosen r
 | A replica that was just sent is evicted last instead of first | 25.2, 28.3, 24.5 | 19.0 |
 
 Not measured: physical machines, and the full campaign, whose workers fill their memory anyway.
+
+## Transfers, in 0.3.0
+
+Cache copies are not synced, and dirty pages cannot be dropped. On the test machines, per thread:
+
+| | GB/s | CPU seconds per GB |
+|---|---|---|
+| Buffered write into fresh pages | 0.23 to 0.55 | 1.8 to 4.5 |
+| Buffered write into pages that were just freed | 0.8 to 4.1 | 0.25 to 1.2 |
+| `O_DIRECT` write | 1.9 to 4.2 | 0.02 to 0.2 |
+| `O_DIRECT` read | 2.1 to 4.2 | 0.05 to 0.3 |
+
+Always using `O_DIRECT` would make an ordinary machine write and read every cache copy that it could have kept in memory.
+So transfers bypass the cache exactly when the limiter's measurement has made it evict. One run each, with 0.2.0's scheduler:
+
+| | Buffered: s, mean busy s | `O_DIRECT`: s, mean busy s |
+|---|---|---|
+| joint | 25.4, 20.7 | 23.4, 19.7 |
+| shuffle | 38.4, 23.4 | 25.4, 20.4 |
+| fleet (buffered: also without evictions) | 61.2, 125 | 63.3, 136 |
+
+Fleet waits for its links, so it gains nothing. Three further changes followed from joint with the new scheduler:
+
+| Change | Result |
+|---|---|
+| Buffered downloads are written in 64 KiB instead of 1 MiB | Large writes take large folios, which are fresh even if small free pages exist. They cost the slowest workers that did not bypass the cache 2.6 to 4.3 s. The mean for the disk threads fell from up to 1.7 s to at most 0.8 s |
+| Probe with two large writes | **Failed.** The second often got fresh pages too. In one run 9 of 16 workers never evicted, and were busy for 24 s against 22 s |
+| Probe with a large write against a small one (chosen) | 20.7 to 22.9 s busy, against 20.3 to 23.1 s with only small writes: no gain in the mean. Kept, because a worker that misses the cost becomes the slowest |
+| The limit grows only for a replica that is evicted repeatedly | No measurable gain. It keeps the cache from growing for data that is read once |
+
+On machines that had run many jobs, 0.2.0 hardly evicted and was busy for 17.4 to 22.7 s. The new worker, whose probe
+sees the large blocks, read 2 to 3 GB more from the disk there and was not cheaper.
