@@ -3,6 +3,7 @@
 namespace handoff {
 
 void BlockAssembler::add_chunk(uint64_t offset, std::string_view bytes) {
+  received_bytes_ += bytes.size();
   std::unique_lock lock(mutex_);
   while (!bytes.empty() && on_block_) {
     // The copy happens outside the lock, so that other threads can fill other blocks.

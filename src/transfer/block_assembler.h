@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -13,7 +14,7 @@ class BlockAssembler {
  public:
   // `on_block` must neither block nor call the assembler.
   BlockAssembler(uint64_t offset, uint64_t size_bytes, std::function<void(DiskBlock)> on_block)
-      : size_bytes_(size_bytes), on_block_(std::move(on_block)), emitted_offset_(offset) {}
+      : size_bytes_(size_bytes), on_block_(std::move(on_block)), emitted_offset_(offset), received_bytes_(offset) {}
 
   // Chunks must arrive once, and in order within each aligned range of kMaxBlockBytes. No effect after close().
   void add_chunk(uint64_t offset, std::string_view bytes);
@@ -24,6 +25,9 @@ class BlockAssembler {
   // Flushes, discards the bytes after the first gap, and returns the offset of that gap.
   uint64_t close();
 
+  // Includes the bytes before the initial offset.
+  uint64_t get_received_bytes() const { return received_bytes_; }
+
  private:
   void emit_blocks(size_t min_size_bytes);
 
@@ -31,6 +35,7 @@ class BlockAssembler {
   std::mutex mutex_;
   std::function<void(DiskBlock)> on_block_;  // Empty after close().
   uint64_t emitted_offset_;
+  std::atomic<uint64_t> received_bytes_;
   size_t flush_threshold_bytes_ = kMaxBlockBytes;
   std::map<uint64_t, DiskBlock> blocks_;  // By offset / kMaxBlockBytes.
 };

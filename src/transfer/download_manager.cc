@@ -223,7 +223,9 @@ void DownloadManager::report_progress() {
     if (has_stalled && partial.stream) partial.stream->assembler->flush_block();
     if (has_stalled && partial.fetcher) partial.fetcher->abandon_stalled_source();
     if (port_.callbacks.on_download_progress) {
-      port_.callbacks.on_download_progress(id, partial.request.fetch_id, replica.readable_bytes);
+      port_.callbacks.on_download_progress(
+          id, partial.request.fetch_id,
+          partial.stream ? partial.stream->assembler->get_received_bytes() : replica.readable_bytes);
     }
   }
 }
