@@ -76,7 +76,7 @@ PartCount count_parts(PolicyState& state, const JobState& job, std::span<const T
   double cpu_seconds = 0;
   for (const TaskIndex task : tasks) cpu_seconds += job.tasks[task].open_seconds;
   const double worker_share =
-      std::min(1.0, TUNE(1) * cpu_seconds / std::max(job.open_cpu_seconds, 1e-9)) * state.usable_worker_count;
+      std::min(1.0, cpu_seconds / std::max(job.open_cpu_seconds, 1e-9)) * state.usable_worker_count;
   const double max_disk_count = sum_output_bytes(job, tasks) / get_part_budget_bytes(state);
   const bool is_ample = tasks.size() == 1 || max_disk_count < std::max(worker_share, 1.0) / 4;
   return {worker_share, is_ample ? max_disk_count : count_disks(state, job, tasks)};

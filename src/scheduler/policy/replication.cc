@@ -33,11 +33,11 @@ double estimate_recompute_seconds(const PolicyState& state, const JobState& job,
 void Replicator::handle_commit(JobState& job, TaskIndex task) {
   constexpr double kCopyOverheadSeconds = 1e-3;
   constexpr double kMaxHazard = 0.25;
+  const double kMaxPreciousHazard = TUNE(0.002);
   // A result that no collector has taken by then may wait for hours.
   constexpr TimeUs kResultWaitUs = 3 * kSecond;
   const ReplicationPolicy policy = state_.core.get_options().replication;
   if (!job.job.can_rerun(task)) return;
-  job.recompute_seconds.resize(job.tasks.size());
   job.recompute_seconds[task] = static_cast<float>(estimate_recompute_seconds(state_, job, task));
   // A rerun that is longer than the job's slack also leaves the other workers idle.
   const double path_seconds = job.model.get_run_seconds(task) * (1 + job.job.plan->task_depths[task]);
@@ -59,7 +59,8 @@ void Replicator::handle_commit(JobState& job, TaskIndex task) {
     const double copy_seconds =
         static_cast<double>(job.job.get_size(output)) / state_.cluster.get_typical_link_rate() + kCopyOverheadSeconds;
     if (copy_seconds > kMaxHazard * loss_seconds) continue;
-    hazard_heap_.emplace_back(state_.cluster.get_cumulative_hazard() + TUNE(1) * copy_seconds / loss_seconds, key);
+    job.is_precious[output] = copy_seconds < kMaxPreciousHazard * loss_seconds;
+    hazard_heap_.emplace_back(state_.cluster.get_cumulative_hazard() + copy_seconds / loss_seconds, key);
     std::ranges::push_heap(hazard_heap_, std::greater());
   }
 }
@@ -80,7 +81,6 @@ bool Replicator::request_copy(Key key) {
   const JobState* job = state_.find_job(get_job_id(key));
   const ObjectIndex object = get_index(key);
   if (job == nullptr || job->job.objects[object].reference_count == 0) return true;
-  state_.protected_objects.insert(key);
   const auto& holders = job->job.objects[object].holders;
   if (!job->job.objects[object].is_available) return state_.core.get_awaited_worker_count() == 0;
   const WorkerEntry& holder = state_.core.get_worker(holders.front());
@@ -110,7 +110,7 @@ bool Replicator::request_copy(Key key) {
 
 void Replicator::handle_tick() {
   // An object that deserves two copies is checked again while it is needed, because it may lose one.
-  constexpr TimeUs kRecheckUs = 3 * kSecond;
+  const auto recheck_us = static_cast<TimeUs>(std::clamp(state_.get_horizon_seconds() / 64, 3.0, 60.0) * kSecond);
   const TimeUs now = state_.core.get_time();
   const WorkBudget budget = state_.make_budget(WorkBudget::kWorklist);
   for (; !hazard_heap_.empty() && hazard_heap_.front().first <= state_.cluster.get_cumulative_hazard() &&
@@ -124,11 +124,7 @@ void Replicator::handle_tick() {
        !timed_copies_.empty() && timed_copies_.begin()->first <= now && !copy_budget.is_spent();) {
     const Key key = timed_copies_.extract(timed_copies_.begin()).value().second;
     state_.commands.count_lookups(2);
-    if (request_copy(key)) {
-      state_.protected_objects.erase(key);
-    } else {
-      timed_copies_.emplace(now + kRecheckUs, key);
-    }
+    if (!request_copy(key)) timed_copies_.emplace(now + recheck_us, key);
   }
   // Most objects are deleted long before their copy is due.
   if (hazard_heap_.size() < 2 * pruned_size_ + 4096) return;

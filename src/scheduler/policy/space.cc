@@ -13,7 +13,7 @@ Priority find_next_use(PolicyState& state, Key key, WorkerIndex worker) {
   const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(get_index(key));
   if (consumers.size() > kMaxConsumerCount) return kPrefetchOffset / 2;
   state.commands.count_lookups(consumers.size());
-  Priority next_use = state.protected_objects.contains(key) ? kNoUse - 1 : kNoUse;
+  Priority next_use = job.is_precious[get_index(key)] ? kNoUse - 1 : kNoUse;
   for (const TaskIndex consumer : consumers) {
     const TaskPlacement& entry = job.tasks[consumer];
     if (entry.home != worker || job.job.get_row(consumer).state != TaskState::kPending) continue;
@@ -52,8 +52,9 @@ SpaceOrder get_space_order(PolicyState& state, JobId job, Priority priority) {
 
 bool should_admit(PolicyState& state, const JobState& job, TaskIndex task, int64_t extra_bytes) {
   const Key key = job.job.get_key(task);
+  if (job.tasks[task].home != kNone) return state.commands.is_admitted(key, extra_bytes);
   return state.commands.is_admitted(key,
-                                    extra_bytes + static_cast<int64_t>(TUNE(0.15) * state.usable_capacity_bytes)) ||
+                                    extra_bytes + static_cast<int64_t>(TUNE(0.25) * state.usable_capacity_bytes)) ||
          ((is_leading_task(state, job, task) || estimate_growth_bytes(job, task) <= 0) &&
           state.commands.is_admitted(key, extra_bytes));
 }

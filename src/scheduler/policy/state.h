@@ -4,7 +4,6 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -65,7 +64,12 @@ using JobOrder = std::tuple<int64_t, uint64_t, JobId>;
 
 struct JobState {
   JobState(const Job& job, const Oracle* oracle)
-      : job(job), negated_priority(-int64_t{job.graph->get_priority()}), model(job, oracle), tasks(job.tasks.size()) {}
+      : job(job),
+        negated_priority(-int64_t{job.graph->get_priority()}),
+        model(job, oracle),
+        tasks(job.tasks.size()),
+        recompute_seconds(job.tasks.size()),
+        is_precious(job.objects.size()) {}
 
   const Job& job;
   const int64_t negated_priority;
@@ -78,6 +82,7 @@ struct JobState {
   absl::btree_map<std::pair<Stage, uint32_t>, absl::btree_set<uint32_t>> deferred_tasks;
   std::optional<JobOrder> listed_order;  // Its key in PolicyState::sharing_jobs.
   std::vector<float> recompute_seconds;  // By task, with the ancestors that would rerun too.
+  std::vector<bool> is_precious;         // By object. Its second copy is worth scarce disk space.
   uint64_t request_count = 0;
   double open_cpu_seconds = 0;
   double part_count_remainder = 0;
@@ -187,8 +192,7 @@ struct PolicyState {
   absl::btree_set<JobId> outdated_jobs;
   double open_cpu_seconds = 0;
   bool has_new_shared_tasks = false;
-  Key last_claimed_part = 0;                   // With its job. Only parts of groups that need several disks count.
-  absl::flat_hash_set<Key> protected_objects;  // They deserve a second copy.
+  Key last_claimed_part = 0;  // With its job. Only parts of groups that need several disks count.
 
   std::deque<WorkerState> workers;
   uint32_t usable_worker_count = 0;
