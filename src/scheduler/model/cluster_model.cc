@@ -35,7 +35,7 @@ double ClusterModel::get_slowdown(WorkerIndex worker) const {
 double ClusterModel::get_link_rate(WorkerIndex worker) const {
   if (oracle_ != nullptr) return oracle_->get_link_rate(core_.get_worker(worker));
   // Throughputs also vary with the peers' loads, by about this factor. Only a larger difference is the link's own.
-  const double kNoiseFactor = TUNE(4.5);
+  constexpr double kNoiseFactor = 4.5;
   const double factor = get_throughput(worker) / link_rate_;
   if (factor > 1) return link_rate_ * std::clamp(factor * factor / kNoiseFactor / kNoiseFactor, 1.0, factor);
   // At first the typical rate is only a guess, and being slower than that means nothing.
@@ -65,6 +65,7 @@ void ClusterModel::add_run_sample(WorkerIndex worker, RunTimeResidual residual, 
 void ClusterModel::add_transfer_sample(const std::array<LinkSample, 2>& ends, double pair_bytes, double seconds) {
   // Fewer bytes mostly measure latency.
   constexpr double kSignificantBytes = 4e6;
+  constexpr double kMaxLinkWeight = 2;
   const double net_seconds = std::max(seconds - kTransferLatencySeconds, seconds / 2 + 1e-6);
   const auto get_weight = [&](double bytes) { return 1 / (1 + std::pow(kSignificantBytes / (bytes + 1), 2)); };
   const auto get_error = [&](double bytes, double rate) {
@@ -89,12 +90,10 @@ void ClusterModel::add_transfer_sample(const std::array<LinkSample, 2>& ends, do
     if (share <= 0) continue;
     const double weight = share * get_weight(end.bytes) / end.transfer_count;
     WorkerSamples& samples = workers_[end.worker];
-    samples.link_weight = std::min(samples.link_weight + weight, TUNE(2));
+    samples.link_weight = std::min(samples.link_weight + weight, kMaxLinkWeight);
     const double error = errors[index] > 0
                              ? errors[index]
                              : std::min(0.0, std::max(errors[index], errors[1 - index] - std::log(stream_ratio)));
-    DBG(128, "sample w{} end={} rate={:.0f} n={} share={:.2f} weight={:.2f} err={:.2f} thr={:.0f}\n", end.worker, index,
-        end.bytes / net_seconds / 1e6, end.transfer_count, share, weight, error, get_throughput(end.worker) / 1e6);
     samples.throughput = get_throughput(end.worker) * std::exp(error * weight / (samples.link_weight + 0.1));
   }
   if (std::min(get_link_rate(ends[0].worker), get_link_rate(ends[1].worker)) < link_rate_) return;

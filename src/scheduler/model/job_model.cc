@@ -91,7 +91,7 @@ void JobModel::refresh(TimeUs now, double cluster_cpus) {
 
 Priority JobModel::get_priority(TaskIndex task) const {
   // A path takes longer than the sum of its mean run times, because it waits and because its longest branch counts.
-  const double kPathMargin = TUNE(4);
+  constexpr double kPathMargin = 4;
   constexpr double kMinPosition = -(1 << 28);
   const uint32_t rank = job_.get_rank(task);
   const double latest_position =

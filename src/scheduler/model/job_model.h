@@ -3,7 +3,6 @@
 
 #include "scheduler/core/view.h"
 #include "scheduler/model/oracle.h"
-#include "scheduler/model/tune.h"
 
 namespace handoff {
 

@@ -229,40 +229,6 @@ class DefaultPolicy : public Policy {
     last_tick_at_ = now;
     if (state_.jobs.empty()) return;
     replicator_.handle_tick();
-    // DBG-BEGIN
-    static TimeUs next_dump = 0;
-    static const char* dump = getenv("DUMP");
-    if (dump && now >= next_dump) {
-      next_dump = now + atof(dump) * 1e6;
-      fmt::print("--- t={:.2f} horizon={:.2f} link={:.0f} cpb={:.1f} idle={}",
-                 (now - state_.core.get_start_time()) / 1e6, state_.get_horizon_seconds(),
-                 state_.cluster.get_typical_link_rate() / 1e6, state_.cluster.get_cpu_seconds_per_byte() * 1e9,
-                 state_.idle_workers.size());
-      for (auto& [id, job] : state_.jobs) {
-        int n[8] = {};
-        for (auto& t : job->tasks) ++n[int(t.stage)];
-        fmt::print(" [open={} shared={} fetch={} runnable={} assigned={} unadmitted={} front={} held={:.0f}MB]",
-                   job->job.counts.open_task_count, n[1], n[2], n[3], n[4], n[5], job->job.booking.front_rank,
-                   job->job.booking.held_bytes / 1e6);
-      }
-      fmt::print("\n");
-      for (const WorkerIndex i :
-           state_.core.get_live_workers() | std::views::take(getenv("NW") ? atoi(getenv("NW")) : 16)) {
-        auto& e = state_.workers[i];
-        auto& w = state_.core.get_worker(i);
-        size_t r = 0, f = 0;
-        for (auto& [k, q] : e.queues) r += q.runnable.size(), f += q.fetching.size();
-        fmt::print(
-            "  w{:<2} run={} q={}+{} slow={:.2f} link={:.0f} in={}:{:.0f}/{:.0f} out={}:{:.0f}/{:.0f} disk={:.0f}% "
-            "rx={:.0f} tx={:.0f}{}\n",
-            i, w.used_slots, r, f, state_.cluster.get_slowdown(i), state_.cluster.get_link_rate(i) / 1e6,
-            w.incoming.transfer_count, e.incoming.urgent_bytes / 1e6, e.incoming.all_bytes / 1e6,
-            w.outgoing.transfer_count, e.outgoing.urgent_bytes / 1e6, e.outgoing.all_bytes / 1e6,
-            100.0 * w.used_bytes / w.capacity_bytes, w.incoming.finished_bytes / 1e6, w.outgoing.finished_bytes / 1e6,
-            e.blocked_since ? " B" : "");
-      }
-    }
-    // DBG-END
     for (const WorkerIndex index : state_.core.get_live_workers()) {
       WorkerState& entry = state_.workers[index];
       const WorkerEntry& worker = state_.core.get_worker(index);

@@ -57,7 +57,7 @@ Candidates list_candidates(PolicyState& state, WorkerState& worker, bool include
 double get_lookahead_seconds(const PolicyState& state) { return 2 * state.cluster.get_report_seconds() + 0.02; }
 
 uint32_t count_lookahead_slots(const PolicyState& state, const WorkerEntry& worker) {
-  const double kMinTasksPerSlot = TUNE(0.03);
+  constexpr double kMinTasksPerSlot = 0.03;
   constexpr double kMaxTasksPerSlot = 12;
   const WorkerState& entry = state.workers[worker.index];
   if (worker.used_slots == 0 || entry.is_unpredictable || state.core.get_time() < entry.no_lookahead_until) return 0;
@@ -87,7 +87,7 @@ double estimate_slot_wait(PolicyState& state, const WorkerEntry& worker, uint32_
 
 // Sends a critical task to an idle worker that would finish it sooner. Returns whether it did.
 bool move_to_faster_worker(PolicyState& state, JobState& job, TaskIndex task, const WorkerEntry& worker) {
-  const double kMinSpeedup = TUNE(1.15);
+  constexpr double kMinSpeedup = 1.15;
   if (!state.has_starving_worker() || !job.model.has_sample(task)) return false;
   const WorkerEntry& other = state.core.get_worker(std::get<2>(*state.idle_workers.begin()));
   const double slowdown = state.cluster.get_slowdown(worker.index);
@@ -185,7 +185,7 @@ class Dispatcher {
   // Slots idle while they are collected for a task. So other tasks overtake it for a few times as long as that takes,
   // unless it is critical or another job would overtake it.
   std::optional<double> reserve_slots(const Candidate& candidate, uint32_t slot_count, bool has_other_job) {
-    const double kOvertakingFactor = TUNE(4);
+    constexpr double kOvertakingFactor = 4;
     const double wait_seconds = estimate_slot_wait(state_, worker_, slot_count);
     if (has_other_job) return 0;
     if (candidate.queue != nullptr) {
@@ -203,7 +203,7 @@ class Dispatcher {
   // Whether the free slots should go to a later candidate that needs most of them. Collecting them again would idle
   // CPUs, which pays only for a batch of narrower tasks.
   bool should_keep_slots(const Candidate& candidate, std::span<const Candidate> candidates, uint32_t slot_count) const {
-    const double kMinBatchWaves = TUNE(3);
+    constexpr double kMinBatchWaves = 3;
     const JobState& job = *candidate.job;
     const uint32_t free_slots = worker_.cpus - std::min(worker_.cpus, worker_.used_slots);
     if (candidate.queue == nullptr || slot_count >= free_slots ||
@@ -221,7 +221,7 @@ class Dispatcher {
   }
 
   bool claim_task(JobState& job, TaskIndex task) {
-    const double kOvercommitFactor = TUNE(1.4);
+    constexpr double kOvercommitFactor = 1.4;
     const bool has_enough_tasks = entry_.queued_slots > 0 && worker_.used_slots + entry_.queued_slots >= worker_.cpus;
     const auto is_local = [&](ObjectIndex input) { return worker_.has_present_replica(job.job.get_key(input)); };
     if (has_enough_tasks && !entry_.waiters.empty() && !std::ranges::all_of(job.job.get_inputs(task), is_local))
@@ -244,7 +244,6 @@ class Dispatcher {
       return false;
     ++job.tasks[task].steal_count;
     job.tasks[task].has_left_part = true;
-    DBG(1, "steal t=0 empt n=1 gain=0 E{}\n", job.job.graph->get_task_name(task));
     move_task(state_, job, task, find_emptiest_worker(state_, worker_, job.job.get_demand(task)));
     return true;
   }
@@ -270,10 +269,6 @@ class Dispatcher {
     switch (refusal) {
       case Refusal::kNone:
         queue.overtaken_since = 0;
-        DBG(8, "start t={:.3f} w{} {} est={:.3f} bl={:.2f} cpus={}\n",
-            (state_.core.get_time() - state_.core.get_start_time()) / 1e6, worker_.index,
-            job.job.graph->get_task_name(task), job.model.get_run_seconds(task), job.model.get_bottom_level(task),
-            job.job.get_demand(task).cpus);
         mark_assigned(state_, job, task);
         // A queued attempt would start before the successor of this one.
         if (const double run_seconds = job.model.get_run_seconds(task);

@@ -30,7 +30,7 @@ void count_request(PolicyState& state, WorkerIndex index, Key key, const FetchRe
 
 SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
   constexpr size_t kSampleCount = 4;
-  const double kRelayDelaySeconds = TUNE(0.01);
+  constexpr double kRelayDelaySeconds = 0.01;
   constexpr double kFailedSourceSeconds = 60;
   const Key key = job.get_key(object);
   const auto& holders = job.objects[object].holders;

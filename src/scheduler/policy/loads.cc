@@ -66,7 +66,7 @@ double estimate_remaining_seconds(PolicyState& state, const WorkerEntry& worker,
   job.model.add_lower_bound(get_index(task), elapsed_seconds - state.cluster.get_report_seconds());
   if (job.model.is_outdated()) state.outdated_jobs.insert(get_job_id(task));
   // Run times have long tails: the longer an attempt has run, the longer it is likely to go on.
-  return std::max(run_seconds - elapsed_seconds, state.oracle != nullptr ? 0 : elapsed_seconds * TUNE(0.4));
+  return std::max(run_seconds - elapsed_seconds, state.oracle != nullptr ? 0 : elapsed_seconds * 0.4);
 }
 
 Load measure_load(PolicyState& state, const WorkerEntry& worker) {

@@ -12,7 +12,7 @@ namespace {
 // task's share of it. One that other tasks read too draws the task away only if its producer has left their part;
 // otherwise the part's worker downloads it anyway.
 WorkerIndex find_better_home(PolicyState& state, const JobState& job, TaskIndex task) {
-  const double kMaxRemainingShare = TUNE(0.7);
+  constexpr double kMaxRemainingShare = 0.7;
   constexpr size_t kMaxHolderCount = 3;
   const WorkerIndex home = state.get_home(job, task);
   absl::flat_hash_map<WorkerIndex, double> local_bytes;
@@ -52,8 +52,6 @@ WorkerIndex find_better_home(PolicyState& state, const JobState& job, TaskIndex 
 void revise_home(PolicyState& state, JobState& job, TaskIndex task) {
   const WorkerIndex worker = find_better_home(state, job, task);
   if (worker == kNone) return;
-  DBG(4, "follow t={:.3f} w{}<-w{} {}\n", (state.core.get_time() - state.core.get_start_time()) / 1e6, worker,
-      job.tasks[task].home, job.job.graph->get_task_name(task));
   job.tasks[task].has_left_part = true;
   move_task(state, job, task, worker);
 }

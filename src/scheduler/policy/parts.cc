@@ -29,7 +29,7 @@ double sum_output_bytes(const JobState& job, std::span<const TaskIndex> tasks) {
 }
 
 double get_part_budget_bytes(const PolicyState& state) {
-  const double kPartDiskShare = TUNE(0.7);
+  constexpr double kPartDiskShare = 0.7;
   return kPartDiskShare * state.usable_capacity_bytes / std::max(state.usable_worker_count, 1U);
 }
 
@@ -127,14 +127,13 @@ void split_tasks(PolicyState& state, JobState& job, std::vector<TaskIndex> tasks
                  double disk_count) {
   // Applying a larger partition would stall the event loop, and the parts of so large a group have short boundaries.
   constexpr size_t kMaxPartitionedTaskCount = 50000;
+  constexpr double kLooseImbalance = 0.4;
   const JobPlan& plan = *job.job.plan;
   absl::flat_hash_map<uint32_t, std::pair<uint32_t, uint32_t>> depths;  // The task count, and the next index.
   uint32_t width = 0;
   for (const TaskIndex task : tasks) width = std::max(width, ++depths[plan.task_depths[task]].first);
   part_count = std::min(part_count, width);
   const uint32_t first_part = job.parts.size();
-  DBG(2, "split t={:.3f} g={} n={} k={} disks={:.2f}\n", (state.core.get_time() - state.core.get_start_time()) / 1e6,
-      plan.task_groups[tasks[0]], tasks.size(), part_count, disk_count);
   job.parts.resize(first_part + part_count,
                    {.peak_bytes = std::min(1.0, disk_count / part_count) * get_part_budget_bytes(state)});
   for (uint32_t part = first_part; part + 1 < job.parts.size(); ++part) job.parts[part].has_next_part = disk_count > 1;
@@ -150,7 +149,7 @@ void split_tasks(PolicyState& state, JobState& job, std::vector<TaskIndex> tasks
       PartitionRequest{std::move(tasks), std::vector<ClassEstimate>(plan.class_count), part_count});
   // Workers that will claim further parts make up for uneven ones.
   if (2 * request->tasks.size() * state.usable_worker_count < size_t{part_count} * job.job.counts.open_task_count)
-    request->imbalance = TUNE(0.4);
+    request->imbalance = kLooseImbalance;
   for (const TaskIndex task : request->tasks) {
     request->estimates[plan.task_classes[task]] = {
         job.model.get_cpu_seconds(task),
@@ -207,8 +206,6 @@ bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerE
     state.last_claimed_part = job.job.get_key(job.tasks[task].part);
   }
   part.worker = worker.index;
-  DBG(2, "claim t={:.3f} w{} g={} part={}\n", (state.core.get_time() - state.core.get_start_time()) / 1e6, worker.index,
-      group, job.tasks[task].part);
   for (const TaskIndex member : list_unclaimed_tasks(state, job, task)) {
     if (worker.can_fit(job.job.get_demand(member))) move_task(state, job, member, worker.index);
   }

@@ -33,7 +33,7 @@ double estimate_recompute_seconds(const PolicyState& state, const JobState& job,
 void Replicator::handle_commit(JobState& job, TaskIndex task) {
   constexpr double kCopyOverheadSeconds = 1e-3;
   constexpr double kMaxHazard = 0.25;
-  const double kMaxPreciousHazard = TUNE(0.002);
+  constexpr double kMaxPreciousHazard = 0.002;
   // A result that no collector has taken by then may wait for hours.
   constexpr TimeUs kResultWaitUs = 3 * kSecond;
   const ReplicationPolicy policy = state_.core.get_options().replication;

@@ -26,7 +26,7 @@ Priority find_next_use(PolicyState& state, Key key, WorkerIndex worker) {
 }  // namespace
 
 double get_spare_bytes(const PolicyState& state, const WorkerEntry& worker) {
-  const double kHeadroomShare = TUNE(0.12);
+  constexpr double kHeadroomShare = 0.12;
   return static_cast<double>(state.core.estimate_free_bytes(worker)) -
          kHeadroomShare * static_cast<double>(worker.capacity_bytes);
 }
@@ -51,10 +51,11 @@ SpaceOrder get_space_order(PolicyState& state, JobId job, Priority priority) {
 }
 
 bool should_admit(PolicyState& state, const JobState& job, TaskIndex task, int64_t extra_bytes) {
+  constexpr double kCopyShare = 0.25;
   const Key key = job.job.get_key(task);
   if (job.tasks[task].home != kNone) return state.commands.is_admitted(key, extra_bytes);
   return state.commands.is_admitted(key,
-                                    extra_bytes + static_cast<int64_t>(TUNE(0.25) * state.usable_capacity_bytes)) ||
+                                    extra_bytes + static_cast<int64_t>(kCopyShare * state.usable_capacity_bytes)) ||
          ((is_leading_task(state, job, task) || estimate_growth_bytes(job, task) <= 0) &&
           state.commands.is_admitted(key, extra_bytes));
 }

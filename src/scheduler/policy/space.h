@@ -12,7 +12,8 @@ double estimate_growth_bytes(const JobState& job, TaskIndex task);
 // Whether `task` is among those that must finish before any other space is freed.
 bool is_leading_task(PolicyState& state, const JobState& job, TaskIndex task);
 
-// Like Commands::is_admitted, but a task that can wait also leaves space for the copies that consumers download.
+// Like Commands::is_admitted, but an unclaimed task that can wait also leaves space for the copies that consumers
+// download.
 bool should_admit(PolicyState& state, const JobState& job, TaskIndex task, int64_t extra_bytes = 0);
 // Returns `worker`, unless another one that fits `demand` has more free space.
 WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, const Demand& demand);

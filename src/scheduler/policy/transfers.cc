@@ -9,8 +9,8 @@ namespace {
 
 // A few streams fill a link, and more would only delay the urgent ones. They should have different sources, because
 // one pair of machines may not fill a link.
-uint32_t count_streams(const WorkerEntry& worker) { return std::min<uint32_t>(TUNE(7) + worker.cpus, 24); }
-const uint32_t kPairStreamCount = TUNE(3);
+uint32_t count_streams(const WorkerEntry& worker) { return std::min<uint32_t>(7 + worker.cpus, 24); }
+constexpr uint32_t kPairStreamCount = 3;
 
 // Small objects count as a fraction of a stream, to cover the round trips.
 bool is_window_open(const LinkLoad& load, uint32_t stream_count) {
@@ -40,7 +40,7 @@ TaskIndex find_consumer(const PolicyState& state, const JobState& job, Key key, 
 // complete.
 bool find_space(PolicyState& state, const JobState& job, Key key, const WorkerEntry& worker,
                 const FetchRequest& request, TaskIndex task) {
-  const double kPrefetchHeadroomShare = TUNE(0.15);
+  constexpr double kPrefetchHeadroomShare = 0.15;
   constexpr uint64_t kMinCopiesInFreeSpace = 4;
   if (worker.replicas.contains(key)) return true;
   const uint64_t bytes = job.job.get_size(get_index(key));
@@ -124,7 +124,7 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
       pair_load != entry.source_loads.end() && !is_window_open(pair_load->second, kPairStreamCount) &&
       (!entry.open_sources.empty() || !is_window_open(worker.incoming, count_streams(worker) / 2));
   const bool is_source_full = !is_window_open(state.core.get_worker(choice.source).outgoing,
-                                              TUNE(1) + count_streams(state.core.get_worker(choice.source)));
+                                              1 + count_streams(state.core.get_worker(choice.source)));
   if (is_pair_full || is_source_full) {
     if (choice.source != source) {
       edit_request(state, worker.index, key, [&](FetchRequest& edited) { edited.source = choice.source; });
@@ -134,14 +134,6 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
     return false;
   }
   if (!state.commands.start_fetch(key, worker.index, choice.source, request.task == kNone)) return false;
-  DBG(32, "fetch {} {} {} {} w{} {} {:.2f} w{}\n",
-      job.job.graph->get_task_name(job.job.graph->get_producer(get_index(key))),
-      task == kNone ? "none" : job.job.graph->get_task_name(task),
-      request.task == kNone           ? "copy"
-      : is_prefetch(request.priority) ? "pre"
-                                      : "need",
-      request.remaining_bytes, worker.index, key, (state.core.get_time() - state.core.get_start_time()) / 1e6,
-      choice.source);
   mark_started(state, worker, key, choice);
   open_source(state, worker.index, source);
   return true;
@@ -154,7 +146,7 @@ bool can_start_download(const PolicyState& state, const WorkerEntry& worker) {
 // Updates the request and the model after a report of progress or of the end.
 void record_progress(PolicyState& state, const WorkerEntry& worker, const Change& change, uint64_t remaining_bytes) {
   // Progress comes in bursts, and is reported at different times.
-  const double kBurstSeconds = TUNE(0.2);
+  constexpr double kBurstSeconds = 0.2;
   const double burst_bytes =
       kBurstSeconds * state.cluster.get_link_rate(worker.index) / std::max(worker.incoming.transfer_count, 1U);
   constexpr TimeUs kMinSampleUs = 350 * kMillisecond;
@@ -226,9 +218,6 @@ void redirect_slow_download(PolicyState& state, const WorkerEntry& worker, Key k
       to_seconds(request.expected_end - state.core.get_time()) >
           kMinGainFactor * std::max(choice.seconds, own_seconds) + kMinGainSeconds &&
       state.commands.start_fetch(key, worker.index, choice.source, false)) {
-    DBG(64, "redirect t={:.2f} w{} from w{} to w{} rem={} exp={:.2f} alt={:.2f}\n",
-        (state.core.get_time() - state.core.get_start_time()) / 1e6, worker.index, request.source, choice.source,
-        request.remaining_bytes, to_seconds(request.expected_end - state.core.get_time()), choice.seconds);
     edit_request(state, worker.index, key, [](FetchRequest& edited) { ++edited.redirect_count; });
     mark_started(state, worker, key, choice);
   }
@@ -243,7 +232,7 @@ void start_transfers(PolicyState& state) {
     WorkerState& entry = state.workers[worker.index];
     // With a full window this goes on while the destinations find other sources, such as the one that has just started.
     for (bool has_started = false; !entry.waiting_destinations.empty() &&
-                                   (has_started || is_window_open(worker.outgoing, TUNE(1) + count_streams(worker)));) {
+                                   (has_started || is_window_open(worker.outgoing, 1 + count_streams(worker)));) {
       const WorkerEntry& destination =
           state.core.get_worker(entry.waiting_destinations.extract(entry.waiting_destinations.begin()).value().second);
       if (can_start_download(state, destination)) {
