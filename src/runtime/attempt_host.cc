@@ -44,7 +44,7 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
               {.on_invalidated = [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); },
                .on_replica_damaged = [this](const ObjectId& id) { replicas_.apply_effect(VerifyReplica{id}); },
                .claim_unreserved = std::bind_front(&AttemptHost::claim_unreserved_disk, this)}),
-      pool_(store, kIdleSandboxesPerCpu * config.cpus),
+      pool_(store, kIdleSandboxesPerCpu * config.cpus, allows_unreserved_copies_),
       temporary_directories_(worker_directory, config.incarnation),
       resource_units_(std::move(resource_units)),
       runner_(launcher, store.get_free_space(), worker_directory, config),

@@ -24,9 +24,13 @@ absl::Status make_parents(const std::string& path, size_t existing_size,
   return absl::OkStatus();
 }
 
-// The file is new or empty. After O_TRUNC, ext4 would start writing it to the disk when it is closed.
+// Overwrites in place. After O_TRUNC, ext4 would start writing the file to the disk when it is closed.
 absl::Status write_path_list(const std::string& path, std::string_view text) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT));
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t old_size_bytes, get_file_size(file.get()));
+  if (old_size_bytes > text.size() && ::ftruncate(file.get(), std::ssize(text)) != 0) {
+    return make_errno_status(errno, "cannot truncate " + path);
+  }
   return add_context(write_all(file.get(), text), path);
 }
 

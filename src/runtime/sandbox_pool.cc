@@ -14,16 +14,19 @@ namespace {
 constexpr mode_t kDirectoryMode = 0755;
 // An idle sandbox is not adapted if that takes more directory removals than a new sandbox takes creations.
 constexpr size_t kMaxSurplusCount = 4;
+constexpr off_t kPageBytes = 4096;
 
 absl::Status make_directory(const std::string& path) {
   return ::mkdir(path.c_str(), kDirectoryMode) == 0 ? absl::OkStatus()
                                                     : make_errno_status(errno, "cannot create " + path);
 }
 
-// Empties a log or a list for the next attempt, which costs less than a new inode. Fails for any other file, for
-// one that the task has linked or made inaccessible, and for one that is open, as for `handoff logs`.
-bool empty_reusable_file(int root, const std::string& name) {
-  if (name != "stdout" && name != "stderr" && name != "inputs.tsv" && name != "outputs.tsv") return false;
+// Keeps a log or a list for the next attempt, which costs less than a new inode, and truncates it unless it is a list
+// of at most `max_list_bytes`. Fails for any other file, for one that the task has linked or made inaccessible, and for
+// one that is open, as for `handoff logs`.
+bool recycle_file(int root, const std::string& name, off_t max_list_bytes) {
+  const bool is_list = name == "inputs.tsv" || name == "outputs.tsv";
+  if (!is_list && name != "stdout" && name != "stderr") return false;
   const FileDescriptor file(::openat(root, name.c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
   struct stat status;
   if (::fstat(file.get(), &status) != 0 || status.st_nlink != 1 ||
@@ -31,12 +34,15 @@ bool empty_reusable_file(int root, const std::string& name) {
     return false;
   }
   // The kernel grants this lease only to the sole open descriptor.
-  return ::fcntl(file.get(), F_SETLEASE, F_WRLCK) == 0 && (status.st_size == 0 || ::ftruncate(file.get(), 0) == 0);
+  return ::fcntl(file.get(), F_SETLEASE, F_WRLCK) == 0 &&
+         (status.st_size <= (is_list ? max_list_bytes : 0) || ::ftruncate(file.get(), 0) == 0);
 }
 
 // Empties a sandbox down to its reusable directories and files. A method fails if a task has changed a directory.
 class SandboxCleaner {
  public:
+  explicit SandboxCleaner(off_t max_list_bytes) : max_list_bytes_(max_list_bytes) {}
+
   bool clean_sandbox(const std::string& path) {
     return clean_directory(AT_FDCWD, path, path, Level::kRoot) && fixed_directory_count_ == 3;
   }
@@ -80,13 +86,14 @@ class SandboxCleaner {
   bool clean_entry(int parent, const dirent64& entry, const std::string& parent_path, Level parent_level) {
     const std::string name = entry.d_name;
     if (name == "." || name == "..") return true;
-    if (parent_level == Level::kRoot && empty_reusable_file(parent, name)) return true;
+    if (parent_level == Level::kRoot && recycle_file(parent, name, max_list_bytes_)) return true;
     if (entry.d_type != DT_DIR) return ::unlinkat(parent, entry.d_name, 0) == 0;
     const std::string path = parent_path + "/" + name;
     const std::optional<Level> level = keep_directory(parent_level, name);
     return level ? clean_directory(parent, name, path, *level) : remove_recursively(path).ok();
   }
 
+  const off_t max_list_bytes_;
   mode_t root_mode_ = 0;
   int fixed_directory_count_ = 0;
   std::set<std::string> input_names_;
@@ -151,8 +158,8 @@ absl::Status SandboxPool::acquire_sandbox(JobId job, const std::set<std::string>
 }
 
 absl::Status SandboxPool::release_sandbox(JobId job, const std::string& path, bool may_reuse) {
-  store_.get_free_space().measure_bytes();
-  SandboxCleaner cleaner;
+  store_.get_free_space().measure_before_delete();
+  SandboxCleaner cleaner(keeps_list_pages_ ? kPageBytes : 0);
   if (may_reuse && cleaner.clean_sandbox(path)) {
     const std::lock_guard lock(mutex_);
     if (static_cast<size_t>(std::ranges::count(idle_sandboxes_, job, &IdleSandbox::job)) < max_idle_count_) {

@@ -14,9 +14,12 @@ namespace handoff::worker {
 // next attempts of their job. Thread-safe; the calls block on the disk unless they say otherwise.
 class SandboxPool {
  public:
-  SandboxPool(ReplicaStore& store, size_t max_idle_count) : store_(store), max_idle_count_(max_idle_count) {}
+  // With `keeps_list_pages`, an idle sandbox keeps up to one page of each path list, which no reservation covers.
+  // Overwriting a page costs less than freeing and allocating it.
+  SandboxPool(ReplicaStore& store, size_t max_idle_count, bool keeps_list_pages = false)
+      : store_(store), max_idle_count_(max_idle_count), keeps_list_pages_(keeps_list_pages) {}
 
-  // Provides a sandbox that has no files but empty logs and lists, and no directories but tmp, work/out and
+  // Provides a sandbox that has no files but empty logs and stale lists, and no directories but tmp, work/out and
   // work/in/NAME for each of `input_names`. Unless `path` stays empty, the caller must release it, also after an error.
   absl::Status acquire_sandbox(JobId job, const std::set<std::string>& input_names, std::string& path);
 
@@ -40,6 +43,7 @@ class SandboxPool {
 
   ReplicaStore& store_;
   const size_t max_idle_count_;  // Per job.
+  const bool keeps_list_pages_;
   mutable std::mutex mutex_;
   std::vector<IdleSandbox> idle_sandboxes_;
   std::set<std::string> paths_;  // Idle or acquired.

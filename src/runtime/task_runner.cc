@@ -58,21 +58,24 @@ TaskRunner::TaskRunner(ProcessLauncher& launcher, FreeSpace& free_space, const s
       incarnation_(config.incarnation),
       older_oom_kill_count_(read_oom_kill_count()),
       recent_oom_kill_count_(older_oom_kill_count_.load()) {
-  base_environment_["PATH"] = "/usr/local/bin:/usr/bin:/bin";
-  for (char** variable = environ; *variable != nullptr; ++variable) add_variable(base_environment_, *variable);
+  Environment inherited;
+  inherited["PATH"] = "/usr/local/bin:/usr/bin:/bin";
+  for (char** variable = environ; *variable != nullptr; ++variable) add_variable(inherited, *variable);
   // The worker may itself run in a task.
-  std::erase_if(base_environment_, [](const auto& variable) {
+  std::erase_if(inherited, [](const auto& variable) {
     const std::string& name = variable.first;
     return name == "HANDOFF_ACCESS" || name == "HANDOFF_MEMORY" || name == "HANDOFF_TASK_INDEX" ||
            name.starts_with("HANDOFF_RESOURCE_");
   });
-  base_environment_["HANDOFF_WORKER"] = config.name;
-  base_environment_[kPutSocketVariable] = (worker_directory / kPutSocketName).string();
+  inherited["HANDOFF_WORKER"] = config.name;
+  inherited[kPutSocketVariable] = (worker_directory / kPutSocketName).string();
+  inherited_search_path_ = inherited["PATH"];
+  for (const auto& [name, value] : inherited) inherited_assignments_.emplace_back(name, name + "=" + value);
 }
 
 TaskRunner::Environment TaskRunner::make_environment(const Sandbox& sandbox, const Environment& unit_variables) const {
   const pb::TaskSpec& spec = sandbox.get_spec();
-  Environment environment = base_environment_;
+  Environment environment = {{"PATH", inherited_search_path_}};
   environment["TMPDIR"] = sandbox.temporary_directory;
   for (const auto& [name, value] : unit_variables) environment[name] = value;
   for (const std::string& assignment : spec.environment()) add_variable(environment, assignment);
@@ -98,6 +101,9 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   for (const std::string& argument : spec.arguments()) command.arguments.push_back(argument.c_str());
   if (spec.has_wrapper()) insert_container_wait(&command.arguments);
   command.arguments.push_back(nullptr);
+  for (const auto& [name, assignment] : inherited_assignments_) {
+    if (!environment.contains(name)) command.environment.push_back(assignment.c_str());
+  }
   for (auto& [name, value] : environment) command.environment.push_back(value.insert(0, name + "=").c_str());
   command.environment.push_back(nullptr);
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "runtime/process_launcher.h"
 #include "runtime/sandbox.h"
@@ -35,6 +36,7 @@ class TaskRunner {
   void attribute_to_full_disk(const Sandbox& sandbox, pb::AttemptExit& exit);
 
  private:
+  // Returns the variables that are added to the inherited ones, or replace them.
   Environment make_environment(const Sandbox& sandbox, const Environment& unit_variables) const;
   pb::AttemptExit classify_exit(const Sandbox& sandbox, const ProcessExit& process_exit,
                                 const std::string& background_error);
@@ -44,7 +46,8 @@ class TaskRunner {
   FreeSpace& free_space_;
   const std::string worker_directory_;
   const uint64_t incarnation_;
-  Environment base_environment_;
+  std::string inherited_search_path_;
+  std::vector<std::pair<std::string, std::string>> inherited_assignments_;  // NAME and NAME=VALUE.
   std::atomic<bool> was_worker_signaled_ = false;
   std::atomic<uint64_t> older_oom_kill_count_;
   std::atomic<uint64_t> recent_oom_kill_count_;

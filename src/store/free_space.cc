@@ -6,12 +6,22 @@ namespace handoff::worker {
 
 uint64_t FreeSpace::measure_bytes() {
   constexpr uint64_t kFullFileSystemBytes = 256 << 10;
+  constexpr uint64_t kAmpleBytes = 1 << 30;
+  constexpr uint64_t kAmpleInodeCount = 100'000;
+  constexpr TimeUs kAmpleSpaceValidityUs = 10 * kMillisecond;
   struct statvfs status;
   if (::statvfs(path_.c_str(), &status) != 0 || status.f_blocks == 0) return UINT64_MAX;
   const bool has_free_inodes = status.f_files == 0 || status.f_favail > 0;
   const uint64_t free_bytes = has_free_inodes ? uint64_t{status.f_bavail} * status.f_frsize : 0;
-  if (free_bytes < kFullFileSystemBytes) full_at_us_ = get_time_us();
+  const TimeUs now_us = get_time_us();
+  if (free_bytes < kFullFileSystemBytes) full_at_us_ = now_us;
+  const bool is_ample = free_bytes >= kAmpleBytes && (status.f_files == 0 || status.f_favail >= kAmpleInodeCount);
+  has_space_until_us_ = is_ample ? now_us + kAmpleSpaceValidityUs : INT64_MIN;
   return free_bytes;
+}
+
+void FreeSpace::measure_before_delete() {
+  if (get_time_us() >= has_space_until_us_) measure_bytes();
 }
 
 }  // namespace handoff::worker

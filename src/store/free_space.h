@@ -17,12 +17,16 @@ class FreeSpace {
   // periodically, and before every delete, which would otherwise hide that the file system was full.
   uint64_t measure_bytes();
 
+  // For frequent deletes: skips the measurement while writes cannot yet have used up the last measured free space.
+  void measure_before_delete();
+
   // Whether a measurement at or after `time_us` has found the file system full.
   bool was_full_since(TimeUs time_us) const { return full_at_us_ >= time_us; }
 
  private:
   const std::string path_;
   std::atomic<TimeUs> full_at_us_ = INT64_MIN;
+  std::atomic<TimeUs> has_space_until_us_ = INT64_MIN;
 };
 
 }  // namespace handoff::worker

@@ -36,12 +36,14 @@ absl::Status rename_file(const std::string& source, const std::string& target) {
 }
 
 // Asks ext4 to spread the subdirectories over its block groups. Otherwise all sandboxes allocate their inodes under the
-// lock of one group. See journal/task-overhead.md.
-void spread_subdirectories(const std::string& path) {
+// lock of one group. Also disables access times below `path`, whose updates dirty an inode at the first read of each
+// file and directory. See journal/task-overhead.md.
+void set_directory_flags(const std::string& path) {
+  constexpr int kFlags = FS_TOPDIR_FL | FS_NOATIME_FL;
   const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   int flags = 0;
-  if (::ioctl(directory.get(), FS_IOC_GETFLAGS, &flags) != 0 || (flags & FS_TOPDIR_FL) != 0) return;
-  flags |= FS_TOPDIR_FL;
+  if (::ioctl(directory.get(), FS_IOC_GETFLAGS, &flags) != 0 || (flags & kFlags) == kFlags) return;
+  flags |= kFlags;
   ::ioctl(directory.get(), FS_IOC_SETFLAGS, &flags);
 }
 
@@ -115,7 +117,7 @@ void ReplicaStore::register_replica(const ObjectId& id, const FileDigest& digest
 }
 
 absl::StatusOr<DirectoryState> ReplicaStore::reclaim_replicas() {
-  spread_subdirectories(jobs_directory_);
+  set_directory_flags(jobs_directory_);
   DirectoryState state;
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(jobs_directory_));
   for (const std::string& name : names) {
@@ -185,7 +187,7 @@ absl::StatusOr<std::string> ReplicaStore::make_job_directory(JobId job) {
   }
   const bool is_new = ::mkdir(path.c_str(), kPrivateDirectoryMode) == 0;
   if (!is_new) HANDOFF_RETURN_IF_ERROR(make_directories(path));
-  spread_subdirectories(path);
+  set_directory_flags(path);
   const std::lock_guard lock(mutex_);
   if (is_new) is_job_durable_[job] = false;
   return path;
@@ -367,7 +369,7 @@ absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
   }
   if (handler) handler(id);
   const std::string path = get_path(name);
-  free_space_.measure_bytes();
+  free_space_.measure_before_delete();
   // A marker that a power loss restores must not vouch for a later, unsynced copy with the same name.
   if (may_have_marker && ::unlink((path + std::string(kMarkerSuffix)).c_str()) == 0) {
     sync_directory(get_job_path(id.job)).IgnoreError();
