@@ -61,7 +61,10 @@ for index in itertools.count():
 @pytest.mark.parametrize("path_pattern", ["./large", "./part-{}", "./{}/a/part"])
 def test_limit_holds_in_a_sandbox_with_many_files(start_cluster, tmp_path, path_pattern):
     limit_bytes = 300_000_000
-    cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit", limit_bytes])
+    cluster = start_cluster(worker_count=0)
+    # With autogroups, a worker in pytest's session would share one task's CPU weight with all other tests and builds.
+    cluster.launchers["worker-0"] = ["setsid"]
+    cluster.start_worker("--disk-limit", limit_bytes)
     cluster.submit([{"name": "t", "command": [sys.executable, "-c", FAST_WRITER, f"{tmp_path}/record", path_pattern]}])
     assert wait_for_outcome(cluster, 1) == "disk_full"
     assert limit_bytes / 2 < (tmp_path / "record").stat().st_size <= limit_bytes
