@@ -260,8 +260,9 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
     sandbox->staged.overlay.reset();
     if (sandbox->may_reuse_directory) TemporaryDirectories::recycle_directory(*sandbox);
     if (!sandbox->path.empty()) {
-      HANDOFF_RETURN_IF_ERROR(
-          pool_.release_sandbox(sandbox->assign->id().job(), sandbox->path, sandbox->may_reuse_directory));
+      HANDOFF_RETURN_IF_ERROR(pool_.release_sandbox(sandbox->assign->id().job(), sandbox->path,
+                                                    sandbox->may_reuse_directory,
+                                                    sandbox->staged.method == StagingMethod::kCopies));
     }
     stager_.get_linker().release_links(sandbox->links);
     asio::post(loop_.io_context, [this, sandbox] {

@@ -34,6 +34,22 @@ absl::Status write_path_list(const std::string& path, std::string_view text) {
   return add_context(write_all(file.get(), text), path);
 }
 
+InputLayout make_input_layout(const pb::Assign& assign, StagingMethod method) {
+  InputLayout layout;
+  if (method == StagingMethod::kOverlay) return layout;
+  for (int index = 0; index < assign.input_contents_size(); ++index) {
+    const std::string& path = assign.spec().input_paths(index);
+    const size_t separator = path.find('/');
+    if (separator == std::string::npos) continue;
+    std::string& file_name = layout[path.substr(0, separator)];
+    if (method == StagingMethod::kCopies && !assign.input_contents(index).is_directory() &&
+        separator == path.rfind('/')) {
+      file_name = path.substr(separator + 1);
+    }
+  }
+  return layout;
+}
+
 struct PendingOutput {
   int index = 0;
   std::string path;
@@ -120,12 +136,8 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
                            std::optional<ObjectId>& failed_input) {
   const pb::TaskSpec& spec = sandbox.get_spec();
   sandbox.staged.method = stager.choose_method(*sandbox.assign);
-  std::set<std::string> producer_names;
-  for (const std::string& path : spec.input_paths()) {
-    if (sandbox.staged.method == StagingMethod::kOverlay) break;
-    if (const size_t end = path.find('/'); end != std::string::npos) producer_names.insert(path.substr(0, end));
-  }
-  HANDOFF_RETURN_IF_ERROR(pool.acquire_sandbox(sandbox.assign->id().job(), producer_names, sandbox.path));
+  const InputLayout layout = make_input_layout(*sandbox.assign, sandbox.staged.method);
+  HANDOFF_RETURN_IF_ERROR(pool.acquire_sandbox(sandbox.assign->id().job(), layout, sandbox.path));
   const std::string output_directory = sandbox.get_working_directory() + "/out/";
   absl::flat_hash_set<std::string> created_paths;
   const int output_count = sandbox.get_declared_output_count();

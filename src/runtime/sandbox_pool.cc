@@ -21,13 +21,11 @@ absl::Status make_directory(const std::string& path) {
                                                     : make_errno_status(errno, "cannot create " + path);
 }
 
-// Keeps a log or a list for the next attempt, which costs less than a new inode, and truncates it unless it is a list
-// of at most `max_list_bytes`. Fails for any other file, for one that the task has linked or made inaccessible, and for
-// one that is open, as for `handoff logs`.
-bool recycle_file(int root, const std::string& name, off_t max_list_bytes) {
-  const bool is_list = name == "inputs.tsv" || name == "outputs.tsv";
-  if (!is_list && name != "stdout" && name != "stderr") return false;
-  const FileDescriptor file(::openat(root, name.c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+// Keeps a file for the next attempt, which costs less than a new inode, and truncates it if it exceeds
+// `max_size_bytes`. Fails if the task has linked it or changed its mode, or if it is open, as a log is for `handoff
+// logs`.
+bool recycle_file(int parent, const std::string& name, off_t max_size_bytes = 0) {
+  const FileDescriptor file(::openat(parent, name.c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
   struct stat status;
   if (::fstat(file.get(), &status) != 0 || status.st_nlink != 1 ||
       (status.st_mode & (S_IFMT | S_IRWXU)) != (S_IFREG | S_IRUSR | S_IWUSR)) {
@@ -35,27 +33,35 @@ bool recycle_file(int root, const std::string& name, off_t max_list_bytes) {
   }
   // The kernel grants this lease only to the sole open descriptor.
   return ::fcntl(file.get(), F_SETLEASE, F_WRLCK) == 0 &&
-         (status.st_size <= (is_list ? max_list_bytes : 0) || ::ftruncate(file.get(), 0) == 0);
+         (status.st_size <= max_size_bytes || ::ftruncate(file.get(), 0) == 0);
+}
+
+bool recycle_input_copy(int parent, const std::string& name) {
+  struct stat status;
+  return ::fstatat(parent, name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 && S_ISREG(status.st_mode) &&
+         status.st_nlink == 1 && ::fchmodat(parent, name.c_str(), S_IRUSR | S_IWUSR, 0) == 0 &&
+         recycle_file(parent, name);
 }
 
 // Empties a sandbox down to its reusable directories and files. A method fails if a task has changed a directory.
 class SandboxCleaner {
  public:
-  explicit SandboxCleaner(off_t max_list_bytes) : max_list_bytes_(max_list_bytes) {}
+  SandboxCleaner(off_t max_list_bytes, bool has_private_inputs)
+      : max_list_bytes_(max_list_bytes), has_private_inputs_(has_private_inputs) {}
 
   bool clean_sandbox(const std::string& path) {
     return clean_directory(AT_FDCWD, path, path, Level::kRoot) && fixed_directory_count_ == 3;
   }
-  std::set<std::string> take_input_names() { return std::move(input_names_); }
+  InputLayout take_input_layout() { return std::move(input_layout_); }
 
  private:
-  enum class Level { kRoot, kWork, kInputs, kTemporary, kLeaf };
+  enum class Level { kRoot, kWork, kInputs, kProducer, kTemporary, kLeaf };
 
   // Returns the level of a subdirectory that stays.
   std::optional<Level> keep_directory(Level parent_level, const std::string& name) {
     if (parent_level == Level::kInputs) {
-      input_names_.insert(name);
-      return Level::kLeaf;
+      input_layout_.try_emplace(name);
+      return Level::kProducer;
     }
     if (parent_level == Level::kRoot && name == "tmp") return Level::kTemporary;
     const bool is_fixed =
@@ -63,6 +69,18 @@ class SandboxCleaner {
     if (!is_fixed) return std::nullopt;
     ++fixed_directory_count_;
     return name == "work" ? Level::kWork : name == "in" ? Level::kInputs : Level::kLeaf;
+  }
+
+  bool keep_file(int parent, const std::string& parent_path, Level parent_level, const std::string& name) {
+    if (parent_level == Level::kRoot) {
+      if (name == "inputs.tsv" || name == "outputs.tsv") return recycle_file(parent, name, max_list_bytes_);
+      return (name == "stdout" || name == "stderr") && recycle_file(parent, name);
+    }
+    if (parent_level != Level::kProducer || !has_private_inputs_) return false;
+    std::string& file_name = input_layout_.at(parent_path.substr(parent_path.rfind('/') + 1));
+    if (!file_name.empty() || !recycle_input_copy(parent, name)) return false;
+    file_name = name;
+    return true;
   }
 
   bool clean_directory(int parent, const std::string& name, const std::string& path, Level level) {
@@ -86,7 +104,7 @@ class SandboxCleaner {
   bool clean_entry(int parent, const dirent64& entry, const std::string& parent_path, Level parent_level) {
     const std::string name = entry.d_name;
     if (name == "." || name == "..") return true;
-    if (parent_level == Level::kRoot && recycle_file(parent, name, max_list_bytes_)) return true;
+    if (entry.d_type == DT_REG && keep_file(parent, parent_path, parent_level, name)) return true;
     if (entry.d_type != DT_DIR) return ::unlinkat(parent, entry.d_name, 0) == 0;
     const std::string path = parent_path + "/" + name;
     const std::optional<Level> level = keep_directory(parent_level, name);
@@ -94,28 +112,40 @@ class SandboxCleaner {
   }
 
   const off_t max_list_bytes_;
+  const bool has_private_inputs_;
   mode_t root_mode_ = 0;
   int fixed_directory_count_ = 0;
-  std::set<std::string> input_names_;
+  InputLayout input_layout_;
 };
 
-// Turns the empty directories `old_names` of `directory` into `new_names`.
-absl::Status rename_directories(const std::string& directory, const std::set<std::string>& old_names,
-                                const std::set<std::string>& new_names) {
-  std::vector<std::string> surplus_paths;
-  for (const std::string& name : old_names) {
-    if (!new_names.contains(name)) surplus_paths.push_back(directory + name);
+// Renames the recycled file `old_name` of `directory`, if there is one, or removes it if `new_name` is empty.
+absl::Status rename_recycled_file(const std::string& directory, const std::string& old_name,
+                                  const std::string& new_name) {
+  if (old_name.empty() || old_name == new_name) return absl::OkStatus();
+  const std::string old_path = directory + "/" + old_name;
+  const bool is_renamed = !new_name.empty() && ::rename(old_path.c_str(), (directory + "/" + new_name).c_str()) == 0;
+  return is_renamed ? absl::OkStatus() : remove_recursively(old_path);
+}
+
+// Turns the subdirectories of `directory` from `old_layout` into `new_layout`.
+absl::Status rename_directories(const std::string& directory, const InputLayout& old_layout,
+                                const InputLayout& new_layout) {
+  std::vector<std::pair<std::string, std::string>> surplus;  // The path of a directory and the name of its file.
+  for (const auto& [name, file_name] : old_layout) {
+    if (!new_layout.contains(name)) surplus.emplace_back(directory + name, file_name);
   }
-  for (const std::string& name : new_names) {
-    if (old_names.contains(name)) continue;
+  for (const auto& [name, file_name] : new_layout) {
     const std::string path = directory + name;
-    if (!surplus_paths.empty() && ::rename(surplus_paths.back().c_str(), path.c_str()) == 0) {
-      surplus_paths.pop_back();
+    if (const auto entry = old_layout.find(name); entry != old_layout.end()) {
+      HANDOFF_RETURN_IF_ERROR(rename_recycled_file(path, entry->second, file_name));
+    } else if (!surplus.empty() && ::rename(surplus.back().first.c_str(), path.c_str()) == 0) {
+      HANDOFF_RETURN_IF_ERROR(rename_recycled_file(path, surplus.back().second, file_name));
+      surplus.pop_back();
     } else {
       HANDOFF_RETURN_IF_ERROR(make_directory(path));
     }
   }
-  for (const std::string& path : surplus_paths) HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
+  for (const auto& [path, file_name] : surplus) HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
   return absl::OkStatus();
 }
 
@@ -123,7 +153,7 @@ absl::Status rename_directories(const std::string& directory, const std::set<std
 
 std::optional<SandboxPool::IdleSandbox> SandboxPool::take_idle_sandbox(JobId job, size_t input_name_count) {
   const auto get_distance = [&](const IdleSandbox& sandbox) {
-    const size_t count = sandbox.input_names.size();
+    const size_t count = sandbox.input_layout.size();
     if (sandbox.job != job || count > input_name_count + kMaxSurplusCount) return SIZE_MAX;
     return std::max(count, input_name_count) - std::min(count, input_name_count);
   };
@@ -135,11 +165,11 @@ std::optional<SandboxPool::IdleSandbox> SandboxPool::take_idle_sandbox(JobId job
   return sandbox;
 }
 
-absl::Status SandboxPool::acquire_sandbox(JobId job, const std::set<std::string>& input_names, std::string& path) {
-  if (const std::optional<IdleSandbox> idle = take_idle_sandbox(job, input_names.size())) {
+absl::Status SandboxPool::acquire_sandbox(JobId job, const InputLayout& input_layout, std::string& path) {
+  if (const std::optional<IdleSandbox> idle = take_idle_sandbox(job, input_layout.size())) {
     if (::access(idle->path.c_str(), F_OK) == 0) {
       path = idle->path;
-      return rename_directories(path + "/work/in/", idle->input_names, input_names);
+      return rename_directories(path + "/work/in/", idle->input_layout, input_layout);
     }
     const std::lock_guard lock(mutex_);
     paths_.erase(idle->path);
@@ -154,16 +184,16 @@ absl::Status SandboxPool::acquire_sandbox(JobId job, const std::set<std::string>
   HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
   for (const char* suffix : {"", "/work", "/work/in", "/work/out"})
     HANDOFF_RETURN_IF_ERROR(make_directory(path + suffix));
-  return rename_directories(path + "/work/in/", {}, input_names);
+  return rename_directories(path + "/work/in/", {}, input_layout);
 }
 
-absl::Status SandboxPool::release_sandbox(JobId job, const std::string& path, bool may_reuse) {
+absl::Status SandboxPool::release_sandbox(JobId job, const std::string& path, bool may_reuse, bool has_private_inputs) {
   store_.get_free_space().measure_before_delete();
-  SandboxCleaner cleaner(keeps_list_pages_ ? kPageBytes : 0);
+  SandboxCleaner cleaner(keeps_list_pages_ ? kPageBytes : 0, has_private_inputs);
   if (may_reuse && cleaner.clean_sandbox(path)) {
     const std::lock_guard lock(mutex_);
     if (static_cast<size_t>(std::ranges::count(idle_sandboxes_, job, &IdleSandbox::job)) < max_idle_count_) {
-      idle_sandboxes_.push_back({job, path, cleaner.take_input_names()});
+      idle_sandboxes_.push_back({job, path, cleaner.take_input_layout()});
       return absl::OkStatus();
     }
   }

@@ -1,6 +1,7 @@
 // Creates, reuses and removes the directories of sandboxes. See journal/task-overhead.md.
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <set>
 #include <string>
@@ -9,6 +10,9 @@
 #include "store/replica_store.h"
 
 namespace handoff::worker {
+
+// The directories of work/in, each with the name of one private input copy in it, or "".
+using InputLayout = std::map<std::string, std::string>;
 
 // A directory costs more to create and remove than a short task costs to run, so emptied sandboxes are kept for the
 // next attempts of their job. Thread-safe; the calls block on the disk unless they say otherwise.
@@ -20,11 +24,13 @@ class SandboxPool {
       : store_(store), max_idle_count_(max_idle_count), keeps_list_pages_(keeps_list_pages) {}
 
   // Provides a sandbox that has no files but empty logs and stale lists, and no directories but tmp, work/out and
-  // work/in/NAME for each of `input_names`. Unless `path` stays empty, the caller must release it, also after an error.
-  absl::Status acquire_sandbox(JobId job, const std::set<std::string>& input_names, std::string& path);
+  // work/in/NAME for each key of `input_layout`. The files that `input_layout` names may exist, empty and writable.
+  // Unless `path` stays empty, the caller must release it, also after an error.
+  absl::Status acquire_sandbox(JobId job, const InputLayout& input_layout, std::string& path);
 
-  // Empties or removes the sandbox. `may_reuse` requires that no process can still use it.
-  absl::Status release_sandbox(JobId job, const std::string& path, bool may_reuse);
+  // Empties or removes the sandbox. `may_reuse` requires that no process can still use it, and `has_private_inputs`
+  // that no input is a link to a shared file.
+  absl::Status release_sandbox(JobId job, const std::string& path, bool may_reuse, bool has_private_inputs = false);
 
   // To be called before the job's directory is removed. No I/O.
   void forget_job(JobId job);
@@ -36,7 +42,7 @@ class SandboxPool {
   struct IdleSandbox {
     JobId job = 0;
     std::string path;
-    std::set<std::string> input_names;
+    InputLayout input_layout;
   };
 
   std::optional<IdleSandbox> take_idle_sandbox(JobId job, size_t input_name_count);

@@ -28,7 +28,9 @@ std::shared_ptr<SharedFile> make_shared_file(const ObjectId& id, uint64_t replic
 
 absl::Status copy_shared_file(SharedFile& file, const std::string& path, int64_t modified_at_ns, bool tries_reflink) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor source, open_replica(file.path));
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor target, open_file(path, O_RDWR | O_CREAT | O_EXCL, file.mode));
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor target, open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW));
+  // `path` may be an empty file that a reused sandbox has kept.
+  if (::fchmod(target.get(), file.mode) != 0) return make_errno_status(errno, "chmod " + path);
   // A reflink shares blocks but no cached pages, so that a verification of the source does not cover it.
   const bool is_reflink = tries_reflink && ::ioctl(target.get(), FICLONE, source.get()) == 0;
   HANDOFF_RETURN_IF_ERROR(

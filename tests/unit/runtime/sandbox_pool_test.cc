@@ -29,5 +29,32 @@ TEST(SandboxPoolTest, OpenLogKeepsItsBytesWhenItsSandboxIsReused) {
   EXPECT_EQ(get_value(read_file(path + "/stdout")), "second");
 }
 
+TEST(SandboxPoolTest, RecyclesOnlyInputCopiesThatNothingElseReferences) {
+  namespace fs = std::filesystem;
+  const TemporaryDirectory directory;
+  fs::create_directory(directory / "jobs");
+  ReplicaStore store(directory / "jobs");
+  SandboxPool pool(store, 1);
+  const InputLayout layout = {{"linked", "x"}, {"open", "x"}, {"renamed", "x"}, {"unneeded", "x"}};
+  std::string path;
+  ASSERT_TRUE(pool.acquire_sandbox(1, layout, path).ok());
+  const fs::path inputs = path + "/work/in";
+  for (const auto& [name, file_name] : layout)
+    ASSERT_TRUE(write_file(inputs / name / file_name, name, kReplicaMode).ok());
+  fs::create_hard_link(inputs / "linked/x", directory / "link");
+  std::ifstream reader(inputs / "open/x");
+  ASSERT_TRUE(pool.release_sandbox(1, path, /*may_reuse=*/true, /*has_private_inputs=*/true).ok());
+  ASSERT_TRUE(pool.acquire_sandbox(1, {{"linked", "x"}, {"open", "x"}, {"new", "y"}, {"unneeded", ""}}, path).ok());
+
+  std::vector<std::string> entries;
+  for (const auto& entry : fs::recursive_directory_iterator(inputs)) entries.push_back(fs::relative(entry, inputs));
+  EXPECT_THAT(entries, testing::UnorderedElementsAre("linked", "open", "new", "new/y", "unneeded"));
+  EXPECT_EQ(get_value(read_file(inputs / "new/y")), "");
+  EXPECT_EQ(get_value(read_file(directory / "link")), "linked");
+  std::string text;
+  reader >> text;
+  EXPECT_EQ(text, "open");
+}
+
 }  // namespace
 }  // namespace handoff::worker
