@@ -183,7 +183,9 @@ def test_refresh_keeps_selection_scroll_positions_and_collapsed_cards(cluster, b
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
-def test_page_marks_data_of_an_absent_scheduler_as_stale(cluster, browser, signal_number) -> None:
+def test_page_marks_data_of_an_absent_scheduler_as_stale(start_cluster, closed_address, browser, signal_number) -> None:
+    # Another test's scheduler could take the default port during the restart.
+    cluster = start_cluster(scheduler_arguments=["--http", closed_address])
     open_page_with_failed_job(cluster, browser)
     content = browser.find_element(By.TAG_NAME, "main")
     cluster.scheduler.send_signal(signal_number)
