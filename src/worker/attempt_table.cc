@@ -183,6 +183,8 @@ void AttemptTable::start_attempt(Attempt& attempt) {
   for (const auto& resource : attempt.assign->spec().resources())
     used_resource_counts_[resource.name()] += resource.count();
   context_.effects.emplace_back(StartAttempt{attempt.sandbox});
+  // A command may kill its worker at once, and that loss counts against the task only if its start was reported.
+  context_.has_urgent_report |= attempt.id.attempt > 1 || last_run_time_us_ >= kReportIntervalUs;
   report_start(attempt);
 }
 
@@ -194,6 +196,8 @@ void AttemptTable::report_end(const Attempt& attempt) {
   pb::AttemptFinished& report = *context_.add_report()->mutable_attempt_finished() = attempt.report;
   report.set_full_log_bytes(count_long_log_bytes(report.exit()));
   truncate_logs(report.mutable_exit());
+  // Until this report arrives, a loss of the worker counts against the task.
+  context_.has_urgent_report |= attempt.id.attempt > 1;
 }
 
 void AttemptTable::handle_event(const AttemptPrepared& event) {
@@ -216,6 +220,7 @@ void AttemptTable::handle_event(AttemptExited event) {
     attempt.report.set_run_time_us(run_time_us);
     attempt.report.set_cpu_time_us(event.cpu_time_us);
     attempt.report.set_peak_memory_bytes(event.peak_memory_bytes);
+    last_run_time_us_ = run_time_us;
     was_last_attempt_short_ = run_time_us < kShortAttemptUs;
   }
   const pb::Outcome outcome = event.exit.outcome();

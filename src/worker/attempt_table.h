@@ -153,6 +153,7 @@ class AttemptTable {
   uint64_t used_memory_bytes_ = 0;
   ResourceCounts used_resource_counts_;
   bool was_last_attempt_short_ = false;
+  TimeUs last_run_time_us_ = 0;
   SandboxId last_sandbox_ = 0;
 };
 

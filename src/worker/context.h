@@ -11,6 +11,9 @@
 
 namespace handoff::worker {
 
+// A frame costs the scheduler more than the report in it.
+inline constexpr TimeUs kReportIntervalUs = 12 * kMillisecond;
+
 inline constexpr TimeUs kNever = std::numeric_limits<TimeUs>::max();
 
 inline uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left > right ? left - right : 0; }
@@ -51,6 +54,7 @@ struct Context {
   std::map<JobId, JobDirectoryState> jobs;
   std::vector<Effect> effects;
   pb::WorkerFrame reports;
+  bool has_urgent_report = false;  // `reports` must not wait for kReportIntervalUs.
 };
 
 }  // namespace handoff::worker

@@ -9,8 +9,6 @@
 namespace handoff::worker {
 namespace {
 
-// A frame costs the scheduler more than the report in it.
-constexpr TimeUs kReportIntervalUs = 12 * kMillisecond;
 constexpr TimeUs kMinBackoffUs = 20 * kMillisecond;
 constexpr TimeUs kMaxBackoffUs = kSecond;
 constexpr TimeUs kConnectTimeoutUs = 5 * kSecond;
@@ -171,15 +169,16 @@ void Worker::send_frame() {
     session_state_ = SessionState::kReady;
     frame.add_messages()->mutable_ready();
   }
-  const bool has_reports =
-      session_state_ == SessionState::kReady && context_.reports.messages_size() > 0 &&
-      (frame.messages_size() > 0 || context_.now_us >= next_report_us_ || !attempts_.has_backlog());
+  const bool has_reports = session_state_ == SessionState::kReady && context_.reports.messages_size() > 0 &&
+                           (frame.messages_size() > 0 || context_.has_urgent_report ||
+                            context_.now_us >= next_report_us_ || !attempts_.has_backlog());
   if (frame.messages_size() == 0 && !has_reports) return;
   std::string payload = frame.SerializeAsString();
   if (has_reports) {
     // The concatenation of two serialized frames parses as one frame with the messages of both.
     context_.reports.AppendToString(&payload);
     next_report_us_ = context_.now_us + kReportIntervalUs;
+    context_.has_urgent_report = false;
     context_.reports.Clear();
   }
   context_.effects.emplace_back(SendFrame{std::move(payload)});

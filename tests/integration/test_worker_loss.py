@@ -45,6 +45,9 @@ def test_losses_do_not_count_against_queued_tasks(start_cluster, tmp_path):
     job_id = int(cluster.run("submit", "--array", "1-60", "--", "bash", "-c", command).stdout)
     for kill_count in range(8):
         wait_until(lambda count=kill_count: len(read_lines(blocked_path)) > count)
+        starts = read_lines(tmp_path / "starts")
+        for index in {index for index in read_lines(blocked_path)[:-1] if starts.count(index) > 1}:
+            cluster.wait_for_task(job_id, f"array/{index}", "finished")  # Until its commit, it counts as running.
         cluster.workers["worker-0"].kill()
         cluster.start_worker(name="worker-0", cpus=1, wait=False)
     cluster.run("wait", job_id)

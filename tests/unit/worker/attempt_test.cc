@@ -38,6 +38,14 @@ TEST_F(AttemptTest, WideAttemptIsNotOvertaken) {
   EXPECT_THAT(post_exit(1, pb::OUTCOME_FAILED), testing::Contains("StartAttempt 2"));
 }
 
+TEST_F(AttemptTest, BacklogDoesNotDelayStartReport) {
+  for (TaskIndex task : {1, 2}) start_task(task);
+  for (TaskIndex task = 3; task < 12; ++task) assign_task(task);
+  advance_time(50 * kMillisecond);
+  EXPECT_THAT(post_exit(1, pb::OUTCOME_FAILED), testing::Contains("attempt_finished OUTCOME_FAILED"));
+  EXPECT_EQ(post_event(AttemptPrepared{3}), (Lines{"StartAttempt 3", "attempt_started"}));
+}
+
 TEST_F(AttemptTest, AttemptInPreparationHoldsSlotAgainstLowerPriority) {
   start_task(1);
   start_task(2);
