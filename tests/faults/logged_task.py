@@ -110,7 +110,9 @@ def merge_headers(headers: list[Record]) -> tuple[dict[str, int], dict[str, int]
 
 
 def put_output(name: str, path: str) -> int:
-    return os.spawnlp(os.P_WAIT, "handoff", "handoff", "put", name, path)
+    # LeakSanitizer hangs at exit if the SIGCONT that thaws the task discards the SIGSTOP of its ptrace attach.
+    environment = {**os.environ, "LSAN_OPTIONS": "detect_leaks=0"}
+    return os.spawnvpe(os.P_WAIT, "handoff", ["handoff", "put", name, path], environment)
 
 
 def list_job_entries(job_id: int) -> list[str]:

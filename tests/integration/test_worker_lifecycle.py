@@ -310,3 +310,18 @@ def test_signal_hands_over_replicas(start_cluster, results, signal_number):
     cluster.start_worker(cpus=3)
     cluster.run("collect", 1, "--results", results)
     assert cluster.get_status(1)["rerun_count"] == 0
+
+
+def test_puts_during_a_scheduler_outage_return_after_it(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1, cpus=16, scheduler_arguments=["--lease", "3s"])
+    # LeakSanitizer hangs at exit if the SIGCONT that thaws the task discards the SIGSTOP of its ptrace attach.
+    put = "echo | LSAN_OPTIONS=detect_leaks=0 handoff put x -"
+    command = f"touch {tmp_path}/started-$$; {make_wait_command(tmp_path / 'stopped')}; {put}"
+    job_id = cluster.submit([{"name": f"t{index}", "command": command, "outputs": ["x"]} for index in range(16)])
+    wait_until(lambda: len(list(tmp_path.glob("started-*"))) == 16)
+    cluster.scheduler.send_signal(signal.SIGSTOP)
+    (tmp_path / "stopped").touch()
+    wait_until(lambda: "the lease has lapsed" in cluster.read_log("worker-0"))
+    cluster.scheduler.send_signal(signal.SIGCONT)
+    cluster.run("wait", job_id)
+    assert cluster.get_status(job_id)["attempt_count"] == 16
