@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.24)
-project(handoff VERSION 0.2.0 LANGUAGES C CXX)
+project(handoff VERSION 0.3.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -14,7 +14,6 @@ set(HANDOFF_SANITIZER "" CACHE STRING "Value for -fsanitize=, such as address,un
 include(cmake/dependencies.cmake)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
-add_compile_definitions(HANDOFF_VERSION="${PROJECT_VERSION}")
 include_directories(src)
 include_directories(SYSTEM ${CMAKE_BINARY_DIR}/generated)
 

@@ -7,6 +7,7 @@ file(READ ${CMAKE_BINARY_DIR}/NOTICES notices)
 file(CONFIGURE OUTPUT ${CMAKE_BINARY_DIR}/generated/cli/notices.inc CONTENT "R\"notices(@notices@)notices\"" @ONLY)
 
 add_handoff_library(cli handoff_client handoff_server handoff_runtime)
+target_compile_definitions(handoff_cli PRIVATE HANDOFF_VERSION="${PROJECT_VERSION}")
 
 add_executable(handoff main.cc)
 target_link_libraries(handoff PRIVATE handoff_cli)

@@ -2,19 +2,23 @@
 """Writes releases/VERSION.tar.gz with the files that the program $HANDOFF_BINARY stores. Run it once per release.
 
 The archive holds a cluster whose processes were killed: the access file, the state directory, the worker directories,
-the job files and the results directories. Its expected.json describes each job for test_stored_formats.py.
+the job files and the results directories. Its expected.json describes each job for test_stored_formats.py. group/ has
+the access file and the state directories of a separate group of schedulers.
 """
 
 import io
 import json
 import os
+import shutil
 import sys
 import tarfile
 import tempfile
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "integration"))
+from group_harness import Group
 from harness import BINARY, Cluster, run_handoff, wait_until
 
 # Commands take paths from the worker's environment, so that no stored file has a path of the generating machine.
@@ -65,9 +69,11 @@ def make_task(name: str, command: str, inputs: list[str], **keys: Any) -> dict[s
 
 
 FAILED_JOB = [
-    make_task("broken", "echo invalid read >&2; exit 3", [], retries=1),
+    make_task("broken", "seq 5000; echo invalid read >&2; exit 3", [], retries=1, retry_delay="1s"),
     make_task("descendant", "touch out/x", ["broken/x"], results=["x"]),
-    make_task("independent", "echo kept > out/x", [], results=["x"]),
+    make_task("independent", "echo kept > out/x", [], results=["x"], memory=["256MiB", "512MiB"]),
+    make_task("check", "touch out/x", ["independent/x"], copy_inputs=True),
+    make_task("partial", "echo partial > out/x", [], optional_inputs=["broken/x"], results=["x"]),
 ]
 JSON_LINES_JOB = [
     {"name": "lines", "priority": 1, "files": {"reads": "007.txt"}},
@@ -121,7 +127,9 @@ def add_missing_input_job(cluster: FixtureCluster) -> None:
 def add_ended_jobs(cluster: FixtureCluster) -> None:
     job_id = cluster.add_job("ended", TOML_JOB.replace("BARRIER", ""), "finished", TOML_RESULTS)
     cluster.run(*cluster.get_collect_arguments(job_id))
-    job_id = cluster.add_job("ended", FAILED_JOB, "failed", {"independent/x": "kept\n"})
+    job_file, results = cluster.directory / cluster.jobs[-1]["job_file"], cluster.directory / f"results-{job_id}"
+    cluster.run("run", job_file, "--results", results, "--resume", "--local", 1)  # Adds a `kept` line.
+    job_id = cluster.add_job("ended", FAILED_JOB, "failed", {"independent/x": "kept\n", "partial/x": "partial\n"})
     cluster.run(*cluster.get_collect_arguments(job_id), exit_code=1)
     cluster.run("cancel", cluster.add_job("ended", [make_task("blocked", WAIT, [])], "cancelled", {}))
 
@@ -152,23 +160,39 @@ def populate_cluster(cluster: FixtureCluster) -> None:
     add_ended_jobs(cluster)
     add_running_jobs(cluster)
 
+    commands = ("status", "tasks", "events", "usage")
     for job in cluster.jobs:
-        job["output"] = {command: cluster.get_json(command, job["id"]) for command in ("status", "tasks", "events")}
+        job["output"] = {command: cluster.get_json(command, job["id"]) for command in commands}
         failed_tasks = [task["name"] for task in job["output"]["tasks"] if task["state"] == "failed"]
         job["logs"] = {name: cluster.get_json("logs", job["id"], name)["last_report"] for name in failed_tasks}
     expected = {"workers": worker_names, "worker_cpus": WORKER_CPUS, "jobs": cluster.jobs}
     (cluster.directory / "expected.json").write_text(json.dumps(expected, indent=1))
 
 
+def populate_group(cluster: Cluster) -> None:
+    """The group has no worker, and one queued job."""
+    group = Group(cluster)
+    group.start_members()
+    group.wait_for_all_members()
+    cluster.submit([{"name": "queued", "command": "echo queued > out/x", "outputs": ["x"], "results": ["x"]}])
+    group.kill_members()
+    for directory in group.directories:
+        shutil.rmtree(directory / "group-etcd", ignore_errors=True)
+        (directory / "group-etcd.log").unlink()
+
+
 def write_archive(directory: Path, archive_path: Path) -> None:
     """Leaves out the process logs and each worker's link to the program, which have local paths."""
     with tarfile.open(archive_path, "x:gz", format=tarfile.GNU_FORMAT) as archive:
         for path in sorted(directory.rglob("*")):
-            if path.is_socket() or path.match("bin/handoff") or (path.parent == directory and path.suffix == ".log"):
+            is_process_log = path.parent in (directory, directory / "group") and path.suffix == ".log"
+            if path.is_socket() or path.match("bin/handoff") or is_process_log:
                 continue
             content = path.read_bytes() if path.is_file() else b""
+            # A job stores the path of its results directory, only for messages.
+            checked_content = content.replace(bytes(directory / "results-"), b"")
             for local_path in (directory, BINARY.parent):
-                assert bytes(local_path) not in content, f"{path} contains the local path {local_path}"
+                assert bytes(local_path) not in checked_content, f"{path} contains the local path {local_path}"
             member = archive.gettarinfo(path, str(path.relative_to(directory)))
             member.uid, member.gid, member.uname, member.gname, member.mtime = 0, 0, "", "", 0
             archive.addfile(member, io.BytesIO(content))
@@ -177,11 +201,10 @@ def write_archive(directory: Path, archive_path: Path) -> None:
 def main() -> None:
     version = run_handoff("--version").stdout.split()[-1]
     with tempfile.TemporaryDirectory() as directory:
-        cluster = FixtureCluster(Path(directory))
-        try:
+        with closing(FixtureCluster(Path(directory))) as cluster:
             populate_cluster(cluster)
-        finally:
-            cluster.close()
+        with closing(Cluster(cluster.directory / "group")) as group_cluster:
+            populate_group(group_cluster)
         write_archive(cluster.directory, Path(__file__).parent / "releases" / f"{version}.tar.gz")
 
 

@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import tarfile
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -136,6 +137,21 @@ def test_job_fails_with_name_of_missing_input_if_holder_stays_lost(cluster):
     [job] = cluster.list_jobs("missing-input")
     result = cluster.run("collect", job["id"], "--results", cluster.get_results_directory(job), exit_code=1)
     assert "producer/x" in result.stderr
+
+
+@pytest.mark.parametrize("archive_path", ARCHIVES[2:], ids=lambda path: path.name)  # Groups exist since 0.3.0.
+def test_stored_group_continues_its_job(archive_path, tmp_path):
+    with closing(Cluster(tmp_path / "group")) as cluster, tarfile.open(archive_path) as archive:
+        group = Group(cluster)
+        archive.extractall(tmp_path)
+        addresses = iter(group.addresses)
+        access_text = re.sub(r"127\.0\.0\.1:\d+", lambda _: next(addresses), cluster.access_file.read_text())
+        cluster.access_file.write_text(access_text)
+        group.start_members()
+        group.wait_for_all_members()
+        cluster.start_worker()
+        cluster.run("collect", 1, "--results", tmp_path / "results")
+        assert read_tree(tmp_path / "results") == {"queued/x": "queued\n"}
 
 
 def test_resume_accepts_stored_results(cluster):
