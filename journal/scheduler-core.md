@@ -20,7 +20,7 @@ checker computes itself.
 | A failed search was never repeated during a long exclusion, so a new job waited | A unit test of 0.2.0 | Repeat it every half lease |
 | A search that predated a change of workers failed a job on empty disks | Hostile policy, 1 of 100,000 | Such a search gives no verdict |
 | Copies that only reruns need made a job fail although it fitted | The admission check | Give them up as the last resort |
-| That last resort dropped one object per search, or came after another task had taken the space | Hostile policy, 3 of 240,000 | Continue after each delete, and force nothing before it |
+| That last resort dropped one object per search, or came after another task had taken the space | Hostile policy, about 1 of 100,000 | Continue after each delete, and force no task before it or during a retry delay |
 | A job with hints took the space that a started job without hints turned out to need | Hostile policy, 1 of 100,000 | Leave such a job its half of a disk |
 
 Many of these are about liveness. Checking each command keeps the safety promises, but a policy can also do harm with an

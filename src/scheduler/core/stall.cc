@@ -134,6 +134,9 @@ void add_candidates(State& state, const Job& job, TaskIndex task) {
 // With `ignores_admission`, the estimates have said that no job can finish, and they may be wrong.
 void list_candidates(State& state, bool ignores_admission) {
   std::vector<Job*> jobs = list_stalled_jobs(state);
+  // A job that waits for a retry delay keeps the space that admission has booked for it.
+  ignores_admission &= std::ranges::none_of(
+      jobs, [](const Job* job) { return job->delayed_task_count > 0 && job->booking.held_bytes > 0; });
   std::erase_if(jobs, [](const Job* job) { return job->ready_task_count == 0; });
   // A forced task could take the space that such a job is about to gain by giving up its redundancy.
   state.stall.is_forcing = ignores_admission && std::ranges::none_of(jobs, [&](Job* job) {
@@ -264,6 +267,7 @@ bool give_up_redundancy(State& state, Job& job) {
   add_job_event(state, job, "disks_full", kNone,
                 "the disks are full, so input files and outputs with rerun=never keep only one copy from now on, "
                 "and only until their consumers have finished");
+  job.has_failed_search = false;
   return job.is_short_of_space = true;
 }
 
