@@ -11,10 +11,10 @@ namespace {
 // one pair of machines may not fill a link.
 uint32_t count_streams(const WorkerEntry& worker) { return std::min<uint32_t>(7 + worker.cpus, 24); }
 constexpr uint32_t kPairStreamCount = 3;
+constexpr uint64_t kStreamBytes = 4 << 20;  // About what one stream has in flight.
 
 // Small objects count as a fraction of a stream, to cover the round trips.
 bool is_window_open(const LinkLoad& load, uint32_t stream_count) {
-  constexpr uint64_t kStreamBytes = 4 << 20;
   constexpr uint32_t kMaxObjectsPerStream = 32;
   return load.transfer_count < stream_count ||
          (load.transfer_count < stream_count * kMaxObjectsPerStream && load.active_bytes < stream_count * kStreamBytes);
@@ -204,6 +204,8 @@ void redirect_slow_download(PolicyState& state, const WorkerEntry& worker, Key k
   if (job.objects[get_index(key)].holders.size() <= 2) return;
   const FetchRequest& request = state.workers[worker.index].requests.at(key);
   if (to_seconds(request.expected_end - state.core.get_time()) < kMinGainSeconds) return;
+  // The buffers of the old stream may hold the rest already, which would then be sent twice.
+  if (request.remaining_bytes < kStreamBytes && request.expected_end < state.core.get_time() + 5 * kSecond) return;
   // Only the first download after a slow relay moves, and takes the others with it.
   const auto relay = state.workers[request.source].requests.find(key);
   if (relay != state.workers[request.source].requests.end() && request.follows_relay) {
@@ -214,7 +216,8 @@ void redirect_slow_download(PolicyState& state, const WorkerEntry& worker, Key k
   const SourceChoice choice = choose_source(state, job, get_index(key), worker);
   const double own_seconds = static_cast<double>(request.remaining_bytes) * worker.incoming.transfer_count /
                              state.cluster.get_link_rate(worker.index);
-  if (choice.source != kNone &&
+  // The rates may still be guesses, and then every download would move to the first holder.
+  if (choice.source != kNone && state.core.get_worker(choice.source).replicas.at(key).upload_count < 2 &&
       to_seconds(request.expected_end - state.core.get_time()) >
           kMinGainFactor * std::max(choice.seconds, own_seconds) + kMinGainSeconds &&
       state.commands.start_fetch(key, worker.index, choice.source, false)) {

@@ -1,0 +1,64 @@
+# One cost model for placement
+
+## Problem
+
+0.2.0 had a rule for each slow case, and a job just past a rule's threshold ran many times slower. The clearest case:
+`generate_two_references.py --genotype-reads-fasta` took 231 s at 40 MB/s for 15 s of work, because stealing charged a whole
+reference to each single task. Groups also waited for their partition, which left 400 workers idle for a minute.
+
+All figures below are simulated unless machines are named. Ratios are makespans over those of 0.2.0's scheduler in the
+same simulator. The standard workloads use the machine presets.
+
+## Design
+
+A ready task without a home waits in one shared queue, and the worker that takes it claims its part. That replaced the
+queues of unopened groups and unclaimed parts, the journaled parts, and the handling of absent workers: a lost worker's
+tasks simply have no home. Stealing evaluates batches, so a shared input counts once, with no threshold.
+
+| Removed | Replaced by | What the removal cost |
+|---|---|---|
+| Journaled parts | Claiming again after a restart | Not measured alone. `full` on 25 workers with losses and a restart: 0.97 |
+| Windows and the storage simulation in the partitioner | One pass over the serial order that counts disks | disk-limited 1.22, tight-disks 0.89 |
+| Three lanes per worker | Queues by demand, and by whether a task takes or frees space | Without the second distinction, merges waited 40 s behind an aligner that lacked space (fleet without costs 2.25, then 1.20, together with better export estimates) |
+| The straggler state | Slowdown and link rate in the cost function, and `slow_workers.cc` | The `slow` suite is 1.07, and one case 2.9 |
+| Fixed broadcast shapes | The source that delivers soonest | None: both broadcast shapes 1.00 |
+| Prefetching only with idle CPUs | Always, unless space is scarce or a broadcast is passing | None. Without any prefetch, joint and fleet take 13% longer |
+| The rule for consumers with up to four inputs | `find_better_home`, for any number | large-objects 1.23. Without it, fleet takes 20% longer |
+
+The goal of a smaller scheduler was missed: 10,900 lines against 8,100. The policy and the model are 3,400 of them.
+
+## What went wrong
+
+The first version was within 3% of 0.2.0 on the tuned shapes that are bound by compute, and 12 times faster on the two
+references. Wherever links are the limit it was far worse, and each cause was a wrong estimate that stealing amplified.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| joint did not end in 100 s | A progress report with no new bytes predicted an hour, and a rate was a stream's rate times the stream count. Estimates ranged from 22 to 300 MB/s on equal links | Rates are each end's own throughput |
+| A random pipeline at 15.8, with 7,620 steals of 118 tasks | The victim was judged by its observed downloads and the thief by nominal ones. A congested source made every other worker look better | The same formula for both: 1.17 |
+| `full` at 2.7, moving 2.0 bytes per byte | Three causes. Thieves that were busy sending counted as idle. The depth-first order ran all aligners before any merge, which doubled the parts. Downloads were redirected before their first chunk arrived | 1.59 after the first two, 0.99 after the third |
+| joint at 1.31, and 45 s against 25 s on real machines | Healthy workers lost their parts in the first second: the prior of 100 MB/s was taken as evidence, and run times vary tenfold beside transfers on one core | A link counts as slow only at 4.5 times below a measured rate; run times beside transfers count less: 1.00 |
+| Mixed `cpus` at 1.61 times the bound | Each narrow successor broke up the slots that the next wide task needed | Narrow tasks start in batches: 1.08 |
+| 44,000 second copies on tight disks | Copies took the headroom, were evicted and were made again | Only copies with a high value per byte use the headroom |
+
+The lesson: a pairwise comparison of finish times has no potential function once a move adds work. The price of an added
+byte went from 0.3 to 6 times its link time, and no workload lost by that. On real machines, each steal that added bytes
+to joint, shuffle or fleet made it slower.
+
+## Tried without gain
+
+- Splitting a lost worker's part further: 4% slower with twice the parts, 18% with eight times.
+- A cap on the bytes of one batch, a price for the thief's own backlog, a larger weight for inputs that are still to be
+  made, and leaving urgent shared tasks to fast workers: each within 2% on average.
+- Uneven parts everywhere (45% instead of 3%): joint and fleet 10 to 13% slower. Only where workers claim further parts,
+  `full` gains 1 to 5%, and that is kept.
+- More parts towards the end of `full`: 0.93 to 1.11 over three seeds.
+- A random search over 13 constants, with 5,700 runs: only the imbalance and a part's share of a disk moved any
+  workload by over 7%. The remaining losses are structural.
+
+## What is left
+
+Placement does not make the main job faster than 0.2.0 did: joint 1.02, shuffle 0.97, fleet 0.81, `full` 0.93 to 0.97. joint
+moves 0.39 bytes per byte written, which four parts per batch force, and it ends with its slowest worker. A cohort is half of that
+worker's share, and giving away a call saves it only half of the bytes that the thief gains. `full` moves 0.56 because a batch
+needs seven disks. Parts are still not weighted by speed.
