@@ -23,6 +23,24 @@ Priority find_next_use(PolicyState& state, Key key, WorkerIndex worker) {
   return next_use;
 }
 
+// Jobs that each write over half of the disks take turns. Otherwise each would open a group and leave it half done.
+bool waits_for_earlier_job(const PolicyState& state, const JobState& job) {
+  constexpr size_t kMaxJobCount = 8;
+  const auto is_large = [&](const JobState& entry) {
+    return static_cast<double>(entry.job.booking.future_bytes) > state.usable_capacity_bytes / 2;
+  };
+  const auto is_earlier = [&](JobId id) {
+    const JobState& other = *state.find_job(id);
+    return is_large(other) &&
+           std::pair(other.negated_priority, id) < std::pair(job.negated_priority, job.job.get_id()) &&
+           (!other.shared_queues.empty() || other.deferred_tasks.contains({Stage::kNotAdmitted, 0}));
+  };
+  return is_large(job) &&
+         (std::ranges::any_of(state.deferring_jobs | std::views::take(kMaxJobCount), is_earlier) ||
+          std::ranges::any_of(state.sharing_jobs | std::views::take(kMaxJobCount) | std::views::elements<2>,
+                              is_earlier));
+}
+
 }  // namespace
 
 double get_spare_bytes(const PolicyState& state, const WorkerEntry& worker) {
@@ -54,6 +72,8 @@ bool should_admit(PolicyState& state, const JobState& job, TaskIndex task, int64
   constexpr double kCopyShare = 0.25;
   const Key key = job.job.get_key(task);
   if (job.tasks[task].home != kNone) return state.commands.is_admitted(key, extra_bytes);
+  if (job.tasks[task].part == kNone && waits_for_earlier_job(state, job) && estimate_growth_bytes(job, task) > 0)
+    return false;
   return state.commands.is_admitted(key,
                                     extra_bytes + static_cast<int64_t>(kCopyShare * state.usable_capacity_bytes)) ||
          ((is_leading_task(state, job, task) || estimate_growth_bytes(job, task) <= 0) &&
