@@ -36,13 +36,13 @@ references. Wherever links are the limit it was far worse, and each cause was a 
 |---|---|---|
 | joint did not end in 100 s | A progress report with no new bytes predicted an hour, and a rate was a stream's rate times the stream count. Estimates ranged from 22 to 300 MB/s on equal links | Rates are each end's own throughput |
 | A random pipeline at 15.8, with 7,620 steals of 118 tasks | The victim was judged by its observed downloads and the thief by nominal ones. A congested source made every other worker look better | The same formula for both: 1.17 |
-| `full` at 2.7, moving 2.0 bytes per byte | Three causes. Thieves that were busy sending counted as idle. The depth-first order ran all aligners before any merge, which doubled the parts. Downloads were redirected before their first chunk arrived | 1.59 after the first two, 0.99 after the third |
+| `full` at 2.7, moving 2.0 bytes per byte | Three causes. Noise in the link rates looked like a gain. The depth-first order ran all aligners before any merge, which doubled the parts. Downloads were redirected before their first chunk arrived, and thieves that were busy sending counted as idle | 1.59 after the first two, 0.99 after the third |
 | joint at 1.31, and 45 s against 25 s on real machines | Healthy workers lost their parts in the first second: the prior of 100 MB/s was taken as evidence, and run times vary tenfold beside transfers on one core | A link counts as slow only at 4.5 times below a measured rate; run times beside transfers count less: 1.00 |
 | Mixed `cpus` at 1.61 times the bound | Each narrow successor broke up the slots that the next wide task needed | Narrow tasks start in batches: 1.08 |
 | 44,000 second copies on tight disks | Copies took the headroom, were evicted and were made again | Only copies with a high value per byte use the headroom |
 
 The lesson: a pairwise comparison of finish times has no potential function once a move adds work. The price of an added
-byte went from 0.3 to 6 times its link time, and no workload lost by that. On real machines, each steal that added bytes
+byte went from 0.3 to 6 times its link time, and no workload lost more than the noise. On real machines, each steal that added bytes
 to joint, shuffle or fleet made it slower.
 
 ## Tried without gain
@@ -53,8 +53,8 @@ to joint, shuffle or fleet made it slower.
 - Uneven parts everywhere (45% instead of 3%): joint and fleet 10 to 13% slower. Only where workers claim further parts,
   `full` gains 1 to 5%, and that is kept.
 - More parts towards the end of `full`: 0.93 to 1.11 over three seeds.
-- A random search over 13 constants, with 5,700 runs: only the imbalance and a part's share of a disk moved any
-  workload by over 7%. The remaining losses are structural.
+- A random search over 13 constants, with 5,700 runs: most moved no workload by over 5%. The imbalance and a part's
+  share of a disk mattered most. The remaining losses are structural.
 
 ## What is left
 
