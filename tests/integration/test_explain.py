@@ -92,6 +92,20 @@ def test_explain_and_objects_name_what_is_awaited(cluster, tmp_path):
     assert "no task named other" in cluster.run("explain", job_id, "other", exit_code=1).stderr
 
 
+def test_explain_gives_the_costs_of_a_queued_task(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1, cpus=1)
+    readers = [{"name": name, "command": make_wait_command(tmp_path / "never"), "inputs": ["make/x"]} for name in "ab"]
+    job_id = cluster.submit([{"name": "make", "command": "echo > out/x", "outputs": ["x"]}, *readers])
+    (queued,) = wait_until(
+        lambda: [t for t in cluster.get_json("tasks", job_id, "--state", "ready") if t["name"] != "make"]
+    )
+    text = cluster.run("explain", job_id, queued["name"]).stdout
+    assert "it is placed on worker worker-0" in text
+    assert re.search(
+        r"It waits for a slot: worker worker-0 lacks 0 B .* would finish it .* No other worker is idle", text
+    )
+
+
 def test_explain_says_why_task_was_rerun(start_cluster):
     cluster = start_cluster(worker_count=1, cpus=1, scheduler_arguments=["--lease", "2s"])
     job_id = cluster.submit(

@@ -103,6 +103,35 @@ TEST(PlacementTest, UsesWorkersThatJoinLate) {
   for (const WorkerResult& worker : result.workers) EXPECT_GT(worker.statistics.busy_cpu_seconds, 7);
 }
 
+TEST(PlacementTest, ReadersOfLargeInputSpreadAlthoughNoneIsWorthItsDownload) {
+  // Each download takes as long as 10 tasks. With 8 such inputs, none counts as a reference of the whole job.
+  TaskLines tasks;
+  for (int input = 0; input < 8; ++input) {
+    tasks.push_back({fmt::format("input-{}", input), {}, {100 * kMegabyte}});
+    for (int index = 0; index < 200; ++index) {
+      tasks.push_back({.name = fmt::format("read-{}-{}", input, index),
+                       .inputs = {fmt::format("input-{}/o0", input)},
+                       .sleep_ms = input == 0 ? 100 : 1});
+    }
+  }
+  // On one worker, the readers of the first input take 25 s.
+  EXPECT_LT(measure_seconds(make_scenario(8, tasks)), 12);
+}
+
+TEST(PlacementTest, WorkersThatSpendTheirCpusOnTransfersKeepTheirParts) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    Scenario scenario = make_scenario(8, make_cohorts(2, 4 * kMegabyte, 20 * kMegabyte, 0, 32, 8));
+    scenario.seed = seed;
+    scenario.hardware.transfer_cpu_seconds_per_gb = 8;
+    for (size_t index = 0; index < scenario.workers.size(); index += 2) scenario.workers[index].slowdown = 2;
+    // An even share is 192 MB.
+    for (const WorkerResult& worker : run_to_success(scenario).workers) {
+      EXPECT_GT(worker.sent_bytes, 96 * kMegabyte) << "seed=" << seed;
+      EXPECT_LT(worker.sent_bytes, 320 * kMegabyte) << "seed=" << seed;
+    }
+  }
+}
+
 TEST(FairnessTest, SmallJobDoesNotWaitBehindLargeJob) {
   Scenario scenario = make_scenario(4, make_cohorts(64, kMegabyte, kMegabyte, 100));
   scenario.jobs.push_back(compile_job(make_independent_tasks(4, 100), 2 * kSecond));
