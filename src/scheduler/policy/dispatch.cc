@@ -244,7 +244,7 @@ class Dispatcher {
       return false;
     ++job.tasks[task].steal_count;
     job.tasks[task].has_left_part = true;
-    move_task(state_, job, task, find_emptiest_worker(state_, worker_, job.job.get_demand(task)));
+    move_task(state_, job, task, find_emptiest_worker(state_, worker_, job, task));
     return true;
   }
 
@@ -254,8 +254,7 @@ class Dispatcher {
     const Key key = job.job.get_key(task);
     if (job.model.estimate_output_bytes(task) > get_spare_bytes(state_, worker_) &&
         estimate_growth_bytes(job, task) > 0 && worker_.guessed_attempt_count == 0 &&
-        !(is_leading_task(state_, job, task) &&
-          find_emptiest_worker(state_, worker_, job.job.get_demand(task)) == worker_.index)) {
+        !(is_leading_task(state_, job, task) && find_emptiest_worker(state_, worker_, job, task) == worker_.index)) {
       const double missing_bytes = job.model.estimate_output_bytes(task) - get_spare_bytes(state_, worker_);
       lacks_space_ = !make_space(
           state_, worker_, state_.core.estimate_free_bytes(worker_) + static_cast<uint64_t>(missing_bytes), job, task);

@@ -1,5 +1,7 @@
 #include "scheduler/policy/space.h"
 
+#include "scheduler/policy/loads.h"
+
 namespace handoff::policy {
 namespace {
 
@@ -80,7 +82,8 @@ bool should_admit(PolicyState& state, const JobState& job, TaskIndex task, int64
           state.commands.is_admitted(key, extra_bytes));
 }
 
-WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, const Demand& demand) {
+WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, const JobState& job, TaskIndex task) {
+  const Demand demand = job.job.get_demand(task);
   const WorkerEntry* best = &worker;
   for (const WorkerIndex index : state.core.get_live_workers()) {
     const WorkerEntry& other = state.core.get_worker(index);
@@ -88,7 +91,8 @@ WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, 
       best = &other;
   }
   state.commands.count_lookups(state.core.get_live_workers().size());
-  return best->index;
+  const double gained_bytes = static_cast<double>(best->get_free_bytes() - worker.get_free_bytes());
+  return gained_bytes > estimate_input_cost(state, job, task, *best).bytes ? best->index : worker.index;
 }
 
 bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, const JobState& job, TaskIndex task) {

@@ -15,8 +15,9 @@ bool is_leading_task(PolicyState& state, const JobState& job, TaskIndex task);
 // Like Commands::is_admitted, but an unclaimed task that can wait also leaves space for the copies that consumers
 // download.
 bool should_admit(PolicyState& state, const JobState& job, TaskIndex task, int64_t extra_bytes = 0);
-// Returns `worker`, unless another one that fits `demand` has more free space.
-WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, const Demand& demand);
+// Returns `worker`, unless the free space of another worker that fits the task exceeds that of
+// `worker` by more than the input bytes that it would have to download.
+WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, const JobState& job, TaskIndex task);
 
 // Lower gets scarce space first.
 using SpaceOrder = std::tuple<bool, JobId, Priority>;
