@@ -158,9 +158,11 @@ void split_tasks(PolicyState& state, JobState& job, std::vector<TaskIndex> tasks
   auto parts = std::make_shared<std::vector<uint32_t>>();
   state.commands.run_in_background(
       {[=, graph = job.job.graph, plan = job.job.plan] { *parts = partition_tasks(*graph, *plan, *request); },
-       [=, &state, id = job.job.get_id()] {
+       [=, &state, id = job.job.get_id(), plan = job.job.plan] {
          state.background_results.emplace_back([=, &state] {
-           if (JobState* live_job = state.find_job(id)) apply_partition(state, *live_job, *request, *parts, first_part);
+           // A new plan has replaced the job's parts, so `first_part` no longer indexes them.
+           if (JobState* live_job = state.find_job(id); live_job != nullptr && live_job->job.plan == plan)
+             apply_partition(state, *live_job, *request, *parts, first_part);
          });
        }});
 }
