@@ -48,10 +48,18 @@ bool is_late(const PolicyState& state, const WorkerEntry& worker, const Load& lo
          std::max(horizon_seconds, kMinTimeRatio * typical_seconds);
 }
 
+bool fits_faster_worker(const PolicyState& state, const Demand& demand) {
+  return std::ranges::any_of(state.core.get_live_workers(), [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.core.get_worker(index);
+    return state.workers[index].is_usable && worker.can_fit(demand) && !may_be_late(state, worker);
+  });
+}
+
 }  // namespace
 
 bool is_too_slow_for_part(PolicyState& state, const JobState& job, TaskIndex task, const WorkerEntry& worker) {
-  return may_be_late(state, worker) && is_late(state, worker, measure_part(state, job, task, worker));
+  return may_be_late(state, worker) && is_late(state, worker, measure_part(state, job, task, worker)) &&
+         fits_faster_worker(state, job.job.get_demand(task));
 }
 
 void release_slow_worker(PolicyState& state, const WorkerEntry& worker) {
@@ -74,7 +82,7 @@ void release_slow_worker(PolicyState& state, const WorkerEntry& worker) {
       if (!is_here || object.present_count <= 1)
         saved_seconds += (is_here ? -2 : 1) * seconds_per_byte * job.model.estimate_size(input);
     }
-    if (saved_seconds > 0) move_task(state, job, task, kNone);
+    if (saved_seconds > 0 && fits_faster_worker(state, job.job.get_demand(task))) move_task(state, job, task, kNone);
   }
 }
 

@@ -154,6 +154,17 @@ TEST(StragglerTest, SlowWorkerDoesNotSetTail) {
   EXPECT_LT(measure_seconds(scenario), 1.4 * normal_seconds);
 }
 
+TEST(StragglerTest, SlowWorkerRunsTasksThatFitNoOtherWorker) {
+  TaskLines tasks = make_independent_tasks(200, 100);
+  tasks.push_back({.name = "long", .inputs = {"task-199/o0"}, .sleep_ms = 50'000});
+  Scenario scenario = make_scenario(8, tasks);
+  scenario.workers[0].cpus = 4;
+  scenario.workers[0].slowdown = 10;
+  // The slowdown is known by then, and the long task keeps the core from starting a task by itself.
+  scenario.jobs.push_back(compile_job({{.name = "wide", .sleep_ms = 100, .cpus = 2}}, 10 * kSecond));
+  EXPECT_LT(run_to_success(scenario).job_statuses.at(1).elapsed_seconds(), 2);
+}
+
 TEST(StragglerTest, SlowLinkDoesNotSetTail) {
   // Each cohort spans two workers, which exchange half of its bytes.
   TaskLines tasks = make_cohorts(8, 20 * kMegabyte, 20 * kMegabyte, 100);
