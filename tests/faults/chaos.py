@@ -44,7 +44,8 @@ def damage_directory(kind: str, directory: Path) -> None:
             old.rename(directory)
         current.rename(old)
     elif kind == "corrupt":
-        for path in sorted(list_replicas(directory / "jobs"))[::2]:
+        paths = (path for path in list_replicas(directory / "jobs") if not path.endswith(".synced"))
+        for path in sorted(paths)[::2]:
             flip_last_bit(directory / "jobs" / path)
 
 
