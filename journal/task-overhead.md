@@ -69,5 +69,25 @@ With everything, on a quiet 32-core machine and alternating with 0.2.0:
 | 14ee515, with the old scheduler, 9 runs | 1.23 | 1.07 to 2.36 | 1.44 | 1.18 to 1.96 |
 | 52d46a3, with the new one, 7 runs | 1.40 | 1.28 to 1.47 | 1.32 | 1.16 to 1.45 |
 
-The second series had less noise, and each of its pairs was slower, with 10% more CPU time. One profile points to the inodes of the input
-copies. Reusing those was not tried.
+The second series had less noise, and each of its pairs was slower, with 10% more CPU time.
+
+## Reusing the inodes of input copies
+
+A profile on ten busy cores gave the creation of the copies 4% of the samples, and I guessed that reuse would not pay. On 32 quiet
+cores the workers' `open` had 38%, against 22% in 0.2.0: the allocator skips recently deleted inodes, so its cost rises with the rate
+of tasks and from each run to the next.
+
+1. Four small changes, measured only together: no access times below `jobs/`, path lists overwritten in place, no copy of the
+   inherited environment, and at most one `statvfs` per 10 ms for deletes on a disk with ample space. The median of six runs went
+   from 1.38 to 1.30 s, with 0.2.0 at 1.23 s. Two later series were too noisy to show a difference.
+2. `link` and `unlink` instead of `rename` for outputs, to avoid the file system's rename mutex: 1.26 s and 3% more CPU time. Not kept.
+3. A reused sandbox keeps one input copy per producer directory as an empty file, unless the task has linked it or it is open. The
+   file is renamed within its directory, which does not take that mutex.
+
+Three successive series of six runs in rotating order, `control --workers 8`, with the CPU time of all processes:
+
+| Series | 0.2.0: median s (range), CPU s | With 1 | With 1 and 3 |
+|---|---|---|---|
+| First | 1.15 (1.10 to 1.37), 22.1 | 1.13 (1.06 to 1.47), 22.4 | 1.12 (1.02 to 1.28), 21.6 |
+| Second | 1.78 (1.54 to 2.02), 37.7 | 1.92 (1.62 to 2.77), 44.2 | 1.31 (1.20 to 1.45), 27.1 |
+| Third | 2.24 (1.01 to 2.92), 48.7 | 2.86 (2.36 to 3.82), 70.5 | 1.84 (1.63 to 2.20), 39.4 |
