@@ -117,7 +117,10 @@ def test_uploads_are_repeated_after_every_worker_is_replaced(cluster, job, resul
 
 def test_kept_result_that_is_modified_before_its_upload_fails_only_its_consumers(cluster, job, results, gate):
     client = start_resume(cluster, job, results)
-    path = results / f"call/c/{REGION_COUNT - 1}"
+    # The plan may start at either end of the regions, and fewer than half of them fit on the workers.
+    running_task = cluster.get_json("tasks", 1, "--state", "running", "--prefix", "joint")[0]
+    starts_at_front = int(running_task["name"].removeprefix("joint/")) < REGION_COUNT // 2
+    path = results / f"call/c/{REGION_COUNT - 1 if starts_at_front else 0}"
     path.write_bytes(bytes(PART_BYTES))
     gate.touch()
     assert client.wait(TIMEOUT_SECONDS) == 1
