@@ -19,6 +19,9 @@ CPU_COUNT := $(shell nproc)
 TEST_JOBS ?= $(shell echo $$(( $(CPU_COUNT) > 4 ? $(CPU_COUNT) / 3 + 1 : 2 )))
 # A fault test mostly waits for leases.
 FAULT_TEST_JOBS ?= $(shell echo $$(( $(TEST_JOBS) + 6 )))
+# Each suite ends with a few long tests, so a large machine runs the suites concurrently.
+SUITE_JOBS ?= $(shell echo $$(( $(CPU_COUNT) >= 16 ? 3 : 1 )))
+SUITES := unit-suite process-suite fault-suite
 
 export HANDOFF_BINARY := $(abspath $(BUILD_DIRECTORY))/handoff
 export PYTHONDONTWRITEBYTECODE := 1
@@ -28,8 +31,10 @@ PYTEST := $(PYTHON) -m pytest --quiet --numprocesses $(TEST_JOBS) --timeout 600
 INSTALL_DEPENDENCIES := packaging/install-dependencies
 LIST_FILES := git ls-files --cached --others --exclude-standard
 
+ifndef RUNS_SUITES
 .NOTPARALLEL:
-.PHONY: handoff all configure demo test lint install package test-package clean
+endif
+.PHONY: handoff all configure demo test $(SUITES) lint install package test-package clean
 
 handoff: configure
 	cmake --build $(BUILD_DIRECTORY) --target handoff
@@ -48,8 +53,15 @@ demo: handoff
 
 test: all
 	@$(INSTALL_DEPENDENCIES) demo test
+	$(MAKE) --jobs $(SUITE_JOBS) --keep-going --output-sync --no-print-directory RUNS_SUITES=1 $(SUITES)
+
+unit-suite:
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --output-on-failure --timeout 900
+
+process-suite:
 	$(PYTEST) --ignore tests/packaging --ignore tests/faults tests
+
+fault-suite:
 	$(PYTEST) --numprocesses $(FAULT_TEST_JOBS) tests/faults
 
 lint: all
