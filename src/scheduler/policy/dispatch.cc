@@ -173,7 +173,10 @@ class Dispatcher {
   }
 
   bool handle_unfit_task(JobState& job, TaskIndex task, const Demand& demand) {
-    if (job.tasks[task].stage != Stage::kShared) return enqueue_task(state_, job, task), true;
+    if (job.tasks[task].stage != Stage::kShared ||
+        (demand.memory_bytes > worker_.memory_bytes && !std::exchange(job.tasks[task].is_oversized, true))) {
+      return enqueue_task(state_, job, task), true;
+    }
     const auto can_fit = [&](WorkerIndex index) {
       return state_.workers[index].is_usable && state_.core.get_worker(index).can_fit(demand);
     };

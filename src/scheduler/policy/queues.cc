@@ -14,8 +14,10 @@ std::pair<Stage, uint32_t> get_deferral_key(const JobState& job, TaskIndex task,
   return {stage, stage == Stage::kThrottled ? job.job.graph->get_settings(task).array : 0};
 }
 
-DemandKind get_demand_kind(const Demand& demand) {
+DemandKind get_demand_kind(const Demand& demand, bool is_oversized) {
   uint64_t kind = uint64_t{demand.cpus} << 8 | std::bit_width(demand.memory_bytes);
+  // Oversized tasks get 16 kinds per doubling of the memory, so that they block few tasks that fit more workers.
+  if (is_oversized) kind = mix_bits(kind) + demand.memory_bytes / (std::bit_floor(demand.memory_bytes) / 16 + 1);
   for (const auto& [name, count] : demand.resources) kind = mix_bits(kind + std::hash<std::string>()(name) + count);
   return static_cast<DemandKind>(kind);
 }
@@ -91,7 +93,7 @@ void enqueue_task(PolicyState& state, JobState& job, TaskIndex task) {
   TaskPlacement& entry = job.tasks[task];
   const Demand demand = job.job.get_demand(task);
   entry.priority = job.model.get_priority(task);
-  entry.kind = 2 * get_demand_kind(demand) + (estimate_growth_bytes(job, task) > 0 ? 1 : 0);
+  entry.kind = 2 * get_demand_kind(demand, entry.is_oversized) + (estimate_growth_bytes(job, task) > 0 ? 1 : 0);
   if (state.get_home(job, task) == kNone || !state.core.get_worker(entry.home).can_fit(demand)) {
     entry.home = kNone;
     entry.stage = Stage::kShared;

@@ -42,6 +42,7 @@ struct TaskPlacement {
   uint8_t steal_count = 0;
   Stage stage = Stage::kNone;
   bool has_left_part = false;  // Its consumers in that part may follow it.
+  bool is_oversized = false;   // Some worker has too little memory for it.
 };
 
 // Tasks of a split group that one worker claims together.

@@ -19,6 +19,7 @@ struct TaskLine {
   std::vector<uint64_t> output_sizes = {100};  // The outputs are named o0, o1 and so on.
   int sleep_ms = 0;
   int cpus = 1;
+  uint64_t memory_bytes = 0;
   std::string rerun = "consistent";
 };
 using TaskLines = std::vector<TaskLine>;
@@ -32,9 +33,10 @@ JobScenario compile_job(const TaskLines& tasks, TimeUs submit_time = 50 * kMilli
       outputs.push_back(fmt::format("o{}", outputs.size()));
       command.push_back(fmt::format("{}:{}", outputs.back(), size_bytes));
     }
-    text += fmt::format(R"({{"name":"{}","command":{},"inputs":{},"outputs":{},"cpus":{},"rerun":"{}"}})"
+    const std::string memory = task.memory_bytes == 0 ? "" : fmt::format(R"("memory":{},)", task.memory_bytes);
+    text += fmt::format(R"({{"name":"{}","command":{},"inputs":{},"outputs":{},"cpus":{},{}"rerun":"{}"}})"
                         "\n",
-                        task.name, command, task.inputs, outputs, task.cpus, task.rerun);
+                        task.name, command, task.inputs, outputs, task.cpus, memory, task.rerun);
   }
   return {.graph = compile_json_lines(text).value().graph, .source = text, .submit_time = submit_time};
 }
@@ -130,6 +132,16 @@ TEST(PlacementTest, WorkersThatSpendTheirCpusOnTransfersKeepTheirParts) {
       EXPECT_LT(worker.sent_bytes, 320 * kMegabyte) << "seed=" << seed;
     }
   }
+}
+
+TEST(PlacementTest, TasksThatNeedTheLargestMemoryDoNotBlockSlightlySmallerOnes) {
+  TaskLines tasks = make_independent_tasks(80, 1000);
+  for (size_t index = 0; index < tasks.size(); ++index) tasks[index].memory_bytes = (index < 10 ? 30ULL : 20ULL) << 30;
+  Scenario scenario = make_scenario(8, tasks);
+  for (WorkerSettings& worker : scenario.workers) worker.memory_bytes = 24ULL << 30;
+  scenario.workers[0].memory_bytes = 32ULL << 30;
+  // Each worker can run 10 tasks.
+  EXPECT_LT(measure_seconds(scenario), 13);
 }
 
 TEST(FairnessTest, SmallJobDoesNotWaitBehindLargeJob) {
