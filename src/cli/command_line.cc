@@ -323,7 +323,7 @@ class CommandLine {
           return parse_duration(text).value_or(kSecond) < 100 * kMillisecond ? "must be at least 100ms" : "";
         });
     add_duration(command, "--missing-input-timeout", options.missing_input_timeout_us,
-                 "How long to wait for a lost holder of an object that cannot be remade");
+                 "How long to wait for a lost holder of an object that cannot be recomputed");
     command
         ->add_option("--max-worker-losses", options.max_worker_losses,
                      "Fail a task after it has lost this many workers")

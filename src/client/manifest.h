@@ -1,4 +1,4 @@
-// The record of which job delivered which bytes to a results directory. docs/commands.md describes the format.
+// The record of which job delivered which bytes to a results directory. docs/formats.md describes the format.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

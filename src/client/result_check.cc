@@ -66,7 +66,7 @@ absl::Status check_results_complete(const std::filesystem::path& directory, cons
   if (results.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("job {} finished, but {} of its results, such as {}, were deleted or modified after their delivery; "
-                  "`run --resume` remakes them",
+                  "`run --resume` recomputes them",
                   job.job, results.size(), std::ranges::min(results, {}, &Result::path).path));
 }
 

@@ -138,7 +138,7 @@ absl::Status ResultDirectory::append_records(std::span<const StagedResult> resul
   std::string lines = format_job_line(job_) + digest_tracker_.apply_digests(manifest_.get());
   for (const StagedResult& result : results) {
     ResultRecord record = result.record;
-    // A later job may have remade the results that this one was given. Revision 0 outdates a result if any of its
+    // A later job may have recomputed the results that this one was given. Revision 0 outdates a result if any of its
     // ancestors has ever changed.
     record.revision = is_superseded() ? 0 : digest_tracker_.get_revision(*manifest_, result.digest_change_count);
     lines += format_result_line(result.path, record);

@@ -42,7 +42,7 @@ class ResultDirectory {
   static absl::Status update_identified_manifest(const std::filesystem::path& directory, Manifest* manifest);
   // Records that `job` has a claim.
   static absl::Status record_job(const std::filesystem::path& directory, JobKey job);
-  // Records that `job` may remake results, which outdates the further results of earlier jobs.
+  // Records that `job` may recompute results, which outdates the further results of earlier jobs.
   static absl::Status allow_overwrite(const std::filesystem::path& directory, JobKey job);
   // Records that the results of `manifest` at `paths` are also those of the job with `token`.
   static absl::Status record_kept_results(const std::filesystem::path& directory, uint64_t token,

@@ -27,7 +27,7 @@ struct ResumedJob {
 absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory,
                                        Manifest* manifest, bool explains_tasks = false);
 
-// Records that `job`, the submitted form of `resumed`, may remake results in `results_directory`. Fails if
+// Records that `job`, the submitted form of `resumed`, may recompute results in `results_directory`. Fails if
 // another job has replaced a kept result since plan_resume.
 absl::Status claim_results(const ResumedJob& resumed, JobKey job, const std::filesystem::path& results_directory);
 

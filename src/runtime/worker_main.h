@@ -26,7 +26,7 @@ struct WorkerOptions {
   TimeUs drain_timeout_us = 60 * kSecond;
   bool reset = false;  // --reset: delete the directory's replicas and forget its cluster before starting.
   // --no-sync saves the disk writes of short-lived objects. It is off because a power loss then costs reruns and can
-  // lose what cannot be remade; use it for scratch clusters. See journal/output-syncing.md.
+  // lose what cannot be recomputed; use it for scratch clusters. See journal/output-syncing.md.
   bool skip_sync = false;
   // --plaintext-data sends objects with sendfile, which saves the CPU time of encryption. It is off because genomes are
   // personal data; use it on a trusted network whose links outrun AES-GCM. See journal/tls-against-sendfile.md.

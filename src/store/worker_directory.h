@@ -1,4 +1,4 @@
-// The lock and the identity file of a worker directory. docs/workers.md describes the layout.
+// The lock and the identity file of a worker directory. docs/formats.md describes the layout.
 #pragma once
 
 #include <filesystem>

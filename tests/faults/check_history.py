@@ -34,7 +34,7 @@ RESUME_SECONDS = 1
 def is_failure_justified(history: History, job: Job, errors: list[str]) -> bool:
     """A job may fail for an input whose holders were all lost, and a resume for a nondeterministic task."""
     missing_inputs = MISSING_INPUT_ERROR.findall("\n".join(errors))
-    lost_inputs = [name for name in missing_inputs if not job.can_remake(name)]
+    lost_inputs = [name for name in missing_inputs if not job.can_recompute(name)]
     unreproduced_tasks = list_unreproduced_tasks(job)
     # Either failure can leave further inputs without a producer.
     has_other_error = len(errors) > len(missing_inputs) + len(unreproduced_tasks)

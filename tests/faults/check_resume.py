@@ -1,4 +1,4 @@
-"""Checks `run --resume` against docs/commands.md, from the results that the client read before and after it."""
+"""Checks `run --resume` against docs/resume.md, from the results that the client read before and after it."""
 
 import re
 from collections.abc import Iterator

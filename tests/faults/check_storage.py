@@ -39,7 +39,7 @@ def is_input_lost(history: History, job: Job, name: str) -> bool:
 
 
 def check_second_copies(history: History, job: Job) -> Iterator[Violation]:
-    """What cannot be remade is durable on two workers before its first consumer starts."""
+    """What cannot be recomputed is durable on two workers before its first consumer starts."""
     unscanned = {fault.target for fault in history.find_destructions(job.submit_time, math.inf)} - history.scans.keys()
     workers = [worker for worker, scans in history.scans.items() if scans[0]["time"] < job.submit_time - history.lease]
     for name in list(job.consumers):
@@ -47,7 +47,7 @@ def check_second_copies(history: History, job: Job) -> Iterator[Violation]:
         end = start + history.lease / 2
         # A scan can miss a replica that a loss or the end of its use removes.
         is_observable = any(attempt.end > end and attempt.read for attempt in job.list_attempts())
-        if job.can_remake(name) or not is_observable or history.find_losses(job.submit_time, end):
+        if job.can_recompute(name) or not is_observable or history.find_losses(job.submit_time, end):
             continue
         holders = {replica.worker for replica in job.replicas.get(name, []) if replica.last_unsynced <= end}
         is_kept = any(replica.start <= end < replica.last_seen for replica in job.replicas.get(name, []))
@@ -109,7 +109,7 @@ def check_deletes(history: History, job: Job) -> Iterator[Violation]:
         replicas = [replica for replica in job.replicas[name] if replica.last_seen - replica.start > DELETE_SECONDS]
         if (
             not replicas
-            or not job.can_remake(name)
+            or not job.can_recompute(name)
             or not 0 < len(job.consumers[name]) <= MAX_INTERMEDIATE_CONSUMER_COUNT
         ):
             continue

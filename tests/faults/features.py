@@ -48,12 +48,12 @@ def list_copies(job: Job) -> Iterator[tuple[str, Replica]]:
     """Yields the replicas of remakable intermediates on workers that did not run their producer."""
     results = job.list_results()
     for name, replicas in job.replicas.items():
-        if job.can_remake(name) and job.consumers[name] and name not in results:
+        if job.can_recompute(name) and job.consumers[name] and name not in results:
             producers = {attempt.worker for attempt in job.attempts[get_producer(name)]}
             yield from ((name, replica) for replica in replicas if producers and replica.worker not in producers)
 
 
-def find_early_transfers(history: History, job: Job) -> Iterator[Interval]:
+def find_prefetches(history: History, job: Job) -> Iterator[Interval]:
     """An input reached the worker of its only consumer before another of that consumer's producers had ended."""
     for name, replica in list_copies(job):
         if len(job.consumers[name]) == 1 and replica.worker in {
@@ -76,10 +76,10 @@ def find_second_copies(history: History, job: Job) -> Iterator[Interval]:
 
 
 def find_restored_copies(history: History, job: Job) -> Iterator[Interval]:
-    """What cannot be remade reached a worker that ran no consumer of it, while an earlier holder was lost."""
+    """What cannot be recomputed reached a worker that ran no consumer of it, while an earlier holder was lost."""
     for name, replicas in job.replicas.items():
         consumers = {attempt.worker for attempt in job.list_consumer_attempts(name)}
-        for replica in (item for item in replicas if not job.can_remake(name) and item.worker not in consumers):
+        for replica in (item for item in replicas if not job.can_recompute(name) and item.worker not in consumers):
             holders = {item.worker for item in replicas if item.start < replica.start - history.lease}
             if any(loss.target in holders for loss in history.find_losses(replica.start, replica.start)):
                 yield replica.start, replica.start
@@ -150,7 +150,7 @@ def make_resume_finder(feature: str) -> Callable[[History, Job], Iterator[Interv
 
 FINDERS: dict[str, Callable[[History, Job], Iterator[Interval]]] = {
     "relayed_broadcast": find_relays,
-    "early_transfer": find_early_transfers,
+    "prefetch": find_prefetches,
     "second_copy": find_second_copies,
     "restored_copy": find_restored_copies,
     "eviction": find_evictions,

@@ -108,7 +108,7 @@ class Job:
     def list_consumer_attempts(self, input_name: str) -> list[Attempt]:
         return [attempt for task in self.consumers[input_name] for attempt in self.attempts[task]]
 
-    def can_remake(self, input_name: str) -> bool:
+    def can_recompute(self, input_name: str) -> bool:
         """False for [files] and rerun=never. A result that a resume has kept is uploaded again after a loss."""
         task = get_producer(input_name)
         if task not in self.tasks:

@@ -12,7 +12,7 @@ def plant_broadcast(script, producer_sent_bytes=2_000_000):
     script.add_scan("w1", 14, {}, sent_bytes=producer_sent_bytes)
 
 
-def plant_early_transfer(script, start=15):
+def plant_prefetch(script, start=15):
     script.tasks["b"]["inputs"] = []
     script.tasks["c"]["inputs"].append("a/x")
     script.add_replica("a/x", "w3", start, 102)
@@ -50,7 +50,7 @@ def plant_upload(script, tasks="c"):
 # For each feature: a function that plants it, and an argument that makes it plant a near miss.
 CASES = {
     "relayed_broadcast": (plant_broadcast, 4_500_000),
-    "early_transfer": (plant_early_transfer, 35),
+    "prefetch": (plant_prefetch, 35),
     "second_copy": (lambda script, start=102: script.add_replica("b/x", "w1", start, 103), 35),
     "restored_copy": (plant_restored_copy, "w3"),
     "eviction": (plant_eviction, 100),

@@ -59,7 +59,9 @@ def restart_scheduler(cluster):
 
 
 @pytest.mark.parametrize(("failed_samples", "other_samples"), [("b", "ac"), ("abc", "")])
-def test_resume_remakes_what_descends_from_an_omitted_input(cluster, results, tmp_path, failed_samples, other_samples):
+def test_resume_recomputes_what_descends_from_an_omitted_input(
+    cluster, results, tmp_path, failed_samples, other_samples
+):
     for name in ["gate", *(f"bad-{sample}" for sample in failed_samples)]:
         (tmp_path / name).touch()
     arguments = ["run", cluster.write_job(make_cohort_job(tmp_path)), "--results", results, "--resume"]

@@ -71,7 +71,7 @@ def test_nothing_runs_when_results_are_current(pipeline):
     assert read_tree(pipeline.results) == before
 
 
-def test_missing_result_is_remade_from_uploaded_results(pipeline):
+def test_missing_result_is_recomputed_from_uploaded_results(pipeline):
     (pipeline.results / "call/calls").unlink()
     assert pipeline.resume() == ["call"]
     assert pipeline.read_calls() == "ABB1\n2\n"
@@ -93,7 +93,7 @@ def test_changed_command_or_env_outdates_descendants(pipeline):
 
 
 @pytest.mark.parametrize("path", ["merge/a/bam", "merge/a/index/size"])
-def test_modified_result_is_remade(pipeline, path):
+def test_modified_result_is_recomputed(pipeline, path):
     before = read_tree(pipeline.results)
     (pipeline.results / path).write_text("?" * len(before[path]))
     assert pipeline.resume() == ["align/a", "merge/a"]
@@ -184,7 +184,7 @@ def test_reproducible_ancestor_keeps_descendants(cluster, results, job):
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])
-def test_result_that_reads_a_log_is_remade_with_that_log(cluster, results, tmp_path, is_interrupted):
+def test_result_that_reads_a_log_is_recomputed_with_that_log(cluster, results, tmp_path, is_interrupted):
     keys = {"outputs": ["x"], "results": ["x"], "retries": 0}
     report_command = f"test ! -e {tmp_path}/fail; cp in/align/stdout.log out/x"
     job = cluster.write_job(

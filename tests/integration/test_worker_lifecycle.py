@@ -229,7 +229,7 @@ def test_restarted_worker_keeps_replicas(start_cluster, results):
 
 
 @pytest.mark.parametrize("damage", ["changed_bytes", "removed_directory"])
-def test_damaged_replica_is_remade(start_cluster, results, damage):
+def test_damaged_replica_is_recomputed(start_cluster, results, damage):
     cluster = start_cluster(worker_count=1)
     job_directory = store_one_replica(cluster).directory / "jobs" / "1"
     wait_until(lambda: not any(job_directory.glob("*.log")), "the write-ahead log is checkpointed")

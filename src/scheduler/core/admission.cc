@@ -42,7 +42,7 @@ bool is_safe(State& state, Job& job, TaskIndex task, int64_t bytes, int64_t held
 bool releases_bytes(const Job& job, TaskIndex task, int64_t bytes) {
   int64_t released_bytes = 0;
   for (const ObjectIndex input : job.get_inputs(task)) {
-    if (job.objects[input].reference_count == 1 && job.can_remake(input)) {
+    if (job.objects[input].reference_count == 1 && job.can_recompute(input)) {
       released_bytes += static_cast<int64_t>(job.get_size(input));
     }
   }

@@ -211,7 +211,7 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
   to_proto(AttemptId{job.get_id(), task, row.attempt_count}, assign->mutable_id());
   build_attempt_spec(job, task, assign->mutable_spec(), assign->mutable_input_objects());
   for (const ObjectIndex input : assign->input_objects()) {
-    if (!job.can_remake(input)) assign->add_irreplaceable_inputs(assign->input_contents_size());
+    if (!job.can_recompute(input)) assign->add_irreplaceable_inputs(assign->input_contents_size());
     to_proto(job.get_object_row(input).get_content(), assign->add_input_contents());
   }
   assign->set_first_output_object(job.graph->get_first_output(task));

@@ -56,7 +56,7 @@ void add_task(Job& job, TaskIndex task, int sign) {
 
 Booking get_due_booking(const Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
-  if (entry.reference_count == 0 && (entry.hold_count == 0 || job.can_remake(object))) return Booking::kNone;
+  if (entry.reference_count == 0 && (entry.hold_count == 0 || job.can_recompute(object))) return Booking::kNone;
   if (!entry.holders.empty()) return Booking::kStored;
   return job.is_upload(job.graph->get_producer(object)) ? Booking::kAwaitedUpload : Booking::kNone;
 }
@@ -113,7 +113,7 @@ void derive_release_ranks(Job& job) {
     for (const ObjectIndex output : job.get_outputs(task)) {
       uint32_t rank = job.get_rank(task);
       for (const TaskIndex consumer : job.graph->get_consumers(output)) {
-        const bool is_held = !job.can_remake_outputs(task) && job.can_rerun(consumer);
+        const bool is_held = !job.can_recompute_outputs(task) && job.can_rerun(consumer);
         rank = std::max(rank, is_held ? component_ends[job.tasks[consumer].component] : job.get_rank(consumer));
       }
       job.objects[output].release_rank = rank;

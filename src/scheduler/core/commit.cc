@@ -85,7 +85,7 @@ void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry&
   } else {
     add_replica(state, job, output, worker, attempt, true);
   }
-  if (!job.can_remake(output) || !worker.keeps_replicas()) state.worklists.unsecured_objects.push_back(key);
+  if (!job.can_recompute(output) || !worker.keeps_replicas()) state.worklists.unsecured_objects.push_back(key);
   if (job.objects[output].reference_count == 0) state.worklists.released_objects.push_back(key);
 }
 

@@ -34,7 +34,7 @@ void fail_unreproduced_task(State& state, Job& job, TaskIndex task) {
   state.change_totals(job).add_unreproduced_fingerprints(job.graph->get_fingerprint(task));
   fail_task(state, job, task, job.journaled.tasks[task],
             "its outputs differ from those that the results kept by --resume were made from. Run with --resume again "
-            "to remake those results, or set rerun=equivalent if the difference does not matter");
+            "to recompute those results, or set rerun=equivalent if the difference does not matter");
 }
 
 void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* reply) {

@@ -26,7 +26,7 @@ void handle_new_copy(State& state, Job& job, ObjectIndex object, const WorkerEnt
   const Key key = job.get_key(object);
   // The usual cache copy has a durable source, and its object needs nothing more.
   const WorkerEntry& first_holder = state.get_worker(job.objects[object].holders.front());
-  const bool is_secured = job.can_remake(object) && state.is_safe_holder(first_holder) &&
+  const bool is_secured = job.can_recompute(object) && state.is_safe_holder(first_holder) &&
                           first_holder.get_replica_state(key) == ReplicaState::kDurable;
   if (!is_secured) state.worklists.unsecured_objects.push_back(key);
   if (worker.get_replica_state(key) != ReplicaState::kDurable) return;
@@ -42,7 +42,7 @@ void start_relay(State& state, Job& job, ObjectIndex object) {
   if (job.objects[object].holders.size() >= kMaxHolderCount) return;
   WorkerEntry* relay = choose_copy_target(state, job, object);
   const WorkerEntry* source = relay == nullptr ? nullptr : choose_source(state, job, object, *relay);
-  if (source != nullptr) start_download(state, job, object, *relay, source->index, !job.can_remake(object));
+  if (source != nullptr) start_download(state, job, object, *relay, source->index, !job.can_recompute(object));
 }
 
 // A download that lags far behind its source is limited by the path between the two. Other holders can share the load.

@@ -36,7 +36,7 @@ void exclude_source(State& state, WorkerEntry& worker) {
   const bool is_trial = ++health.unreachable_count <= kMaxTrialExclusions;
   for (const Key key : worker.list_replicas()) {
     Job& job = state.get_job(key);
-    if (is_trial && worker.has_present_replica(key) && !job.can_remake(get_index(key))) {
+    if (is_trial && worker.has_present_replica(key) && !job.can_recompute(get_index(key))) {
       health.unreachable_replicas.push_back(key);
     }
     forget_replica(state, job, get_index(key), worker);
@@ -61,7 +61,7 @@ bool has_irreplaceable_replica(const State& state, const WorkerEntry& worker) {
   return std::ranges::any_of(worker.replicas, [&](const auto& entry) {
     const Job& job = state.get_job(entry.first);
     const ObjectIndex object = get_index(entry.first);
-    return entry.second.is_present() && !job.can_remake(object) && job.objects[object].present_count == 1;
+    return entry.second.is_present() && !job.can_recompute(object) && job.objects[object].present_count == 1;
   });
 }
 

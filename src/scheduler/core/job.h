@@ -48,7 +48,7 @@ struct Object {
   bool is_needed() const { return reference_count + hold_count > 0; }
 };
 
-// Tasks that are connected through objects that can be remade. None of them reruns once `open_count` is zero.
+// Tasks that are connected through objects that can be recomputed. None of them reruns once `open_count` is zero.
 struct Component {
   uint32_t open_count = 0;  // Open tasks and undelivered results.
   bool has_holds = false;
@@ -102,7 +102,7 @@ struct DiskBooking {
   int64_t listed_need_bytes = -1;  // Its key in AdmissionState::started_jobs. -1: not listed.
   uint64_t max_output_bytes = 0;   // No object that is known or hinted is larger.
   uint32_t front_rank = 0;         // Of the first open task.
-  int64_t copy_count = 2;          // Booked for an object that cannot be remade.
+  int64_t copy_count = 2;          // Booked for an object that cannot be recomputed.
   bool has_unhinted_task = false;
   bool has_irreplaceable_output = false;
   bool has_new_class_size = false;  // Since the serial order was chosen.
@@ -188,15 +188,15 @@ struct Job {
     return tasks[task].needs_input_copies || graph->get_settings(task).copy_inputs;
   }
   bool can_rerun(TaskIndex task) const { return graph->get_settings(task).rerun != RerunMode::kNever; }
-  bool needs_two_copies(ObjectIndex object) const { return !can_remake(object) && !is_short_of_space; }
-  // The results that --resume kept are remade by another upload.
-  bool can_remake_outputs(TaskIndex task) const { return can_rerun(task) || is_skipped(task); }
-  bool can_remake(ObjectIndex object) const { return can_remake_outputs(graph->get_producer(object)); }
-  int64_t get_booked_copy_count(TaskIndex task) const { return can_remake_outputs(task) ? 1 : booking.copy_count; }
+  bool needs_two_copies(ObjectIndex object) const { return !can_recompute(object) && !is_short_of_space; }
+  // The results that --resume kept are restored by another upload.
+  bool can_recompute_outputs(TaskIndex task) const { return can_rerun(task) || is_skipped(task); }
+  bool can_recompute(ObjectIndex object) const { return can_recompute_outputs(graph->get_producer(object)); }
+  int64_t get_booked_copy_count(TaskIndex task) const { return can_recompute_outputs(task) ? 1 : booking.copy_count; }
   bool is_skipped(TaskIndex task) const { return graph->get_settings(task).is_skipped; }
   bool is_upload(TaskIndex task) const { return graph->get_settings(task).is_upload; }
   // Whether consumers that may rerun keep `object` stored after they commit.
-  bool is_held_for_reruns(ObjectIndex object) const { return plan->is_hot_object[object] || !can_remake(object); }
+  bool is_held_for_reruns(ObjectIndex object) const { return plan->is_hot_object[object] || !can_recompute(object); }
   bool is_pending_result(ObjectIndex object) const {
     return graph->is_result(object) && journaled.objects[object].delivery == Delivery::kPending;
   }

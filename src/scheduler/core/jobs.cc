@@ -56,7 +56,7 @@ std::vector<ObjectIndex> list_unsaved_uploads(const Job& job) {
 absl::Status check_upload_size(const State& state, const Job& job) {
   uint64_t upload_bytes = 0;
   for (const ObjectIndex object : list_unsaved_uploads(job)) {
-    if (!job.can_remake(object)) upload_bytes += job.get_size(object);
+    if (!job.can_recompute(object)) upload_bytes += job.get_size(object);
   }
   uint64_t capacity_bytes = 0;
   uint64_t worker_count = 0;

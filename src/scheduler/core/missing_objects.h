@@ -1,4 +1,4 @@
-// The wait for a holder of a lost object that cannot be remade. It counts only time in which a holder could return.
+// The wait for a holder of a lost object that cannot be recomputed. It counts only time in which a holder could return.
 #pragma once
 
 #include <ranges>

@@ -18,7 +18,7 @@ enum class ReplicationPolicy : uint8_t { kCostAware, kNone, kAll };
 struct SchedulerOptions {
   // Heartbeats are sent ten times per lease. A silent worker is declared lost after 1.2 leases.
   TimeUs lease_us = 10 * kSecond;
-  // How long a consumer waits for the holder of an input that cannot be remade to return.
+  // How long a consumer waits for the holder of an input that cannot be recomputed to return.
   TimeUs missing_input_timeout_us = 20 * kSecond;
   // A task fails after this many workers were lost while it ran on them.
   uint32_t max_worker_losses = 5;

@@ -32,12 +32,12 @@ bool lacks_second_holder(const State& state, const Job& job, ObjectIndex object)
   });
 }
 
-// Remaking an output of a nondeterministic task can restart the rollback that needs it, without end.
+// Recomputing an output of a nondeterministic task can restart the rollback that needs it, without end.
 bool is_pinned_for_rollback(const Job& job, ObjectIndex object) {
   return job.counts.open_stale_task_count > 0 && job.tasks[job.graph->get_producer(object)].rollback_count > 1;
 }
 
-// A later step of a rollback may need the output of a rerun. Remaking it could change its producer's other outputs
+// A later step of a rollback may need the output of a rerun. Recomputing it could change its producer's other outputs
 // again, and so restart the rollback without end.
 bool is_retained_for_rollback(State& state, const Job& job, ObjectIndex object) {
   if (job.counts.open_stale_task_count == 0 || job.get_row(job.graph->get_producer(object)).rerun_count == 0)
@@ -247,13 +247,13 @@ bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex ex
 
 void secure_object(State& state, Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
-  if (entry.present_count == 0 || (job.can_remake(object) ? entry.reference_count == 0 : !entry.is_needed())) return;
-  // An object that cannot be remade does not wait for a holder that has stopped responding.
+  if (entry.present_count == 0 || (job.can_recompute(object) ? entry.reference_count == 0 : !entry.is_needed())) return;
+  // An object that cannot be recomputed does not wait for a holder that has stopped responding.
   uint32_t copy_count = 0;
   for (const WorkerIndex index : entry.holders) {
     const WorkerEntry& holder = state.get_worker(index);
     const bool is_counted =
-        holder.keeps_replicas() && (job.can_remake(object) ? !holder.is_silent : state.is_responsive(holder));
+        holder.keeps_replicas() && (job.can_recompute(object) ? !holder.is_silent : state.is_responsive(holder));
     if (is_counted && holder.get_replica_state(job.get_key(object)) == ReplicaState::kDurable &&
         ++copy_count == get_required_copy_count(job, object)) {
       return;
@@ -261,7 +261,7 @@ void secure_object(State& state, Job& job, ObjectIndex object) {
   }
   // The holder of a durable copy may still report it.
   const bool must_wait = state.is_in_grace_period() &&
-                         (job.can_remake(object) || state.now < state.started_at + state.options.lease_us / 3);
+                         (job.can_recompute(object) || state.now < state.started_at + state.options.lease_us / 3);
   if (must_wait || !add_durable_copy(state, job, object)) state.worklists.copy_retries.insert(job.get_key(object));
 }
 

@@ -184,7 +184,7 @@ void extend_loss_deadline(State& state) {
   }
 }
 
-// A worker that stops responding gets no work after a third of a lease, and then what cannot be remade gets another
+// A worker that stops responding gets no work after a third of a lease, and then what cannot be recomputed gets another
 // copy. After 0.7 leases its outputs are recomputed, and after 1.2 leases its attempts are.
 void check_silence(State& state, WorkerEntry& worker) {
   const TimeUs silence_us = state.now - worker.last_heard_at;
@@ -192,7 +192,7 @@ void check_silence(State& state, WorkerEntry& worker) {
   if (std::exchange(worker.secured_for_silence_at, state.now) < worker.last_heard_at) {
     state.notify_change({Change::kWorkerChanged, 0, worker.index});
     for (const Key key : worker.list_replicas()) {
-      if (!state.get_job(key).can_remake(get_index(key))) state.worklists.unsecured_objects.push_back(key);
+      if (!state.get_job(key).can_recompute(get_index(key))) state.worklists.unsecured_objects.push_back(key);
     }
   }
   // A Welcome waits for the journal, and a slow journal is not the worker's fault.

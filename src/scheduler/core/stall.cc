@@ -252,7 +252,7 @@ void fail_for_space(State& state, Job& job) {
                                              format_size(min_bytes))
       : job.is_skipped(task)
           ? fmt::format("the upload of {}, which --resume kept, finds no space", job.graph->get_task_name(task))
-          : fmt::format("the outputs of {} cannot be remade and need two copies", job.graph->get_task_name(task));
+          : fmt::format("the outputs of {} cannot be recomputed and need two copies", job.graph->get_task_name(task));
   add_job_error(state, job,
                 fmt::format("the job does not fit on the workers' disks: {}; {} workers hold {} that is still needed, "
                             "with disk limits of {} in all and {} at most. Raise --disk-limit or add workers",
@@ -261,7 +261,7 @@ void fail_for_space(State& state, Job& job) {
   end_job(state, job, "failed");
 }
 
-// Returns whether the job had objects that cannot be remade, and has now stopped protecting them.
+// Returns whether the job had objects that cannot be recomputed, and has now stopped protecting them.
 bool give_up_redundancy(State& state, Job& job) {
   if (!has_redundancy(job)) return false;
   add_job_event(state, job, "disks_full", kNone,

@@ -28,7 +28,7 @@ struct Worklists {
   std::deque<Key> finished_components;    // May be able to release their holds.
   std::deque<Key> unsecured_objects;      // May lack a durable copy.
   absl::btree_set<Key> copy_retries;      // Unsecured, and found no source or no worker with disk space.
-  absl::btree_set<Key> unjudged_losses;   // Lost and impossible to remake, unless a silent worker returns.
+  absl::btree_set<Key> unjudged_losses;   // Lost and impossible to recompute, unless a silent worker returns.
   absl::btree_set<Key> retained_objects;  // Unreferenced, and kept for a rollback.
   absl::btree_set<Key> held_attempts;     // Those with a held_report.
   absl::btree_set<JobId> changed_jobs;    // May have ended.
@@ -90,7 +90,7 @@ struct State {
   absl::btree_set<Key> saving_tasks;  // Without the uploads that have no copy yet.
   absl::btree_set<JobId> uploading_jobs;
   absl::btree_set<std::pair<TimeUs, Key>> delayed_tasks;  // By the end of their retry_delay.
-  absl::btree_map<Key, TimeUs> missing_objects;           // Lost and impossible to remake, with the end of the wait.
+  absl::btree_map<Key, TimeUs> missing_objects;           // Lost and impossible to recompute, with the end of the wait.
   absl::btree_set<JobId> jobs_with_waits;                 // Their totals list such waits.
 
   std::vector<std::unique_ptr<WorkerEntry>> workers;

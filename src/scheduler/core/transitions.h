@@ -13,7 +13,7 @@ inline constexpr std::pair<TaskState, TaskState> kTaskTransitions[] = {
     {TaskState::kPending, TaskState::kDone},      // A rerun is no longer needed.
     {TaskState::kPending, TaskState::kFailed},    // An input cannot be made, or the task fits on no disk.
     {TaskState::kAssigned, TaskState::kPending},  // The attempt failed, was retracted or revoked, or was lost.
-    {TaskState::kAssigned, TaskState::kSaving},   // It committed outputs that cannot be remade.
+    {TaskState::kAssigned, TaskState::kSaving},   // It committed outputs that cannot be recomputed.
     {TaskState::kAssigned, TaskState::kDone},     // It committed.
     {TaskState::kAssigned, TaskState::kFailed},   // It was the last one allowed.
     {TaskState::kSaving, TaskState::kDone},       // Each needed output has its two copies.

@@ -75,7 +75,7 @@ uint32_t review_uploads(State& state, Job& job, bool has_submitter, bool stays_a
       return worker.can_serve() && worker.has_present_replica(job.get_key(upload.object));
     };
     const Object& entry = job.objects[upload.object];
-    if (job.can_remake(upload.object) || job.uploads.unavailable.contains(upload.object)) continue;
+    if (job.can_recompute(upload.object) || job.uploads.unavailable.contains(upload.object)) continue;
     if (!entry.is_needed() || std::ranges::any_of(entry.holders, can_serve_upload)) continue;
     if (has_submitter) reopen_lost_upload(state, job, upload.object);
     ++remaining_count;

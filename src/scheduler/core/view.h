@@ -46,7 +46,7 @@ class CoreView {
     return state_.jobs | std::views::transform([](const auto& entry) -> const Job& { return *entry.second; });
   }
   pb::JobStatus summarize_job(const Job& job) const { return handoff::summarize_job(state_, job); }
-  // Returns the keys of the job's objects that are lost and cannot be remade, each with the end of its wait.
+  // Returns the keys of the job's objects that are lost and cannot be recomputed, each with the end of its wait.
   auto get_missing_objects(const Job& job) const { return handoff::get_missing_objects(state_, job); }
 
   bool can_drop_replica(Key key, const WorkerEntry& worker) const {

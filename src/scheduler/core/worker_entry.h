@@ -123,7 +123,7 @@ struct WorkerHealth {
   TimeUs last_served_at = 0;
   TimeUs push_failed_until = 0;  // After a failed push from a client, uploads and copies go elsewhere until then.
   absl::btree_map<WorkerIndex, FailurePeriod> failed_sources;
-  std::vector<Key> unreachable_replicas;  // They cannot be remade, and their consumers wait for the next handshake.
+  std::vector<Key> unreachable_replicas;  // They cannot be recomputed, and their consumers wait for the next handshake.
 };
 
 // What an attempt needs of a worker, besides disk space.

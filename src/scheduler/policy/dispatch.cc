@@ -275,8 +275,7 @@ class Dispatcher {
         // A queued attempt would start before the successor of this one.
         if (const double run_seconds = job.model.get_run_seconds(task);
             2 * (job.model.get_bottom_level(task) - run_seconds) > state_.get_horizon_seconds()) {
-          entry_.no_lookahead_until =
-              state_.core.get_time() + static_cast<TimeUs>(2 * run_seconds / worker_.cpus * kSecond);
+          entry_.no_lookahead_until = state_.core.get_time() + to_microseconds(2 * run_seconds / worker_.cpus);
         }
         return true;
       case Refusal::kThrottled:

@@ -5,7 +5,7 @@
 namespace handoff::policy {
 namespace {
 
-std::string format_seconds(double seconds) { return format_duration(static_cast<TimeUs>(seconds * kSecond)); }
+std::string format_seconds(double seconds) { return format_duration(to_microseconds(seconds)); }
 
 uint64_t count_absent_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
   uint64_t bytes = 0;

@@ -110,7 +110,7 @@ bool Replicator::request_copy(Key key) {
 
 void Replicator::handle_tick() {
   // An object that deserves two copies is checked again while it is needed, because it may lose one.
-  const auto recheck_us = static_cast<TimeUs>(std::clamp(state_.get_horizon_seconds() / 64, 3.0, 60.0) * kSecond);
+  const auto recheck_us = to_microseconds(std::clamp(state_.get_horizon_seconds() / 64, 3.0, 60.0));
   const TimeUs now = state_.core.get_time();
   const WorkBudget budget = state_.make_budget(WorkBudget::kWorklist);
   for (; !hazard_heap_.empty() && hazard_heap_.front().first <= state_.cluster.get_cumulative_hazard() &&

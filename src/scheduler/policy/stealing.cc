@@ -68,10 +68,9 @@ void steal_tasks(PolicyState& state, bool is_tick) {
       if (!entry.queues.empty() && find_thief(state, index)) continue;
       if (entry.idle_order && !state.backlogged_workers.empty()) find_victim(state, index);
       // The estimates change little in a small share of the worker's backlog.
-      entry.no_steal_until =
-          state.idle_workers.empty()
-              ? 0
-              : now + static_cast<TimeUs>(std::min(entry.listed_backlog_seconds / 32 + 0.002, 1.0) * kSecond);
+      entry.no_steal_until = state.idle_workers.empty()
+                                 ? 0
+                                 : now + to_microseconds(std::min(entry.listed_backlog_seconds / 32 + 0.002, 1.0));
       entry.searched_slots = entry.queued_slots;
     }
     entry.is_touched = false;

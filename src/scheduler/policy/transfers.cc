@@ -85,7 +85,7 @@ void mark_started(PolicyState& state, const WorkerEntry& worker, Key key, const 
     request.source = choice.source;
     request.is_started = true;
     request.follows_relay = !state.core.get_worker(choice.source).has_present_replica(key);
-    request.expected_end = state.core.get_time() + static_cast<TimeUs>(std::max(choice.seconds, own_seconds) * kSecond);
+    request.expected_end = state.core.get_time() + to_microseconds(std::max(choice.seconds, own_seconds));
     start_sample(state, worker, request);
   });
 }

@@ -73,7 +73,7 @@ class MissingObjectsTest : public SchedulerTest {
 
 TEST_F(MissingObjectsTest, ConsumerFailsAfterTheTimeoutAndNamesTheInput) {
   start_job(1);
-  EXPECT_THAT(query_status(1).job_status().notes(), Contains(HasSubstr("make/o0 cannot be remade")));
+  EXPECT_THAT(query_status(1).job_status().notes(), Contains(HasSubstr("make/o0 cannot be recomputed")));
   expect_failure_after(kTimeoutUs);
   EXPECT_THAT(query_status(1).job_status().errors(), Contains(HasSubstr("input make/o0 has replica_count=0")));
 }
