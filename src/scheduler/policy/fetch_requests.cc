@@ -87,7 +87,9 @@ void request_fetch(PolicyState& state, const Job& job, ObjectIndex object, Worke
     if (request.source == kNone) request.source = holders.front();
     request.remaining_bytes = job.get_size(object);
     request.is_broadcast = job.objects[object].reference_count > std::max(2 * state.usable_worker_count, 16U);
-  } else if (priority < request.priority) {
+  } else if (task == kNone ? priority < request.priority && is_prefetch(request.priority)
+                           : priority < request.priority || (request.task == kNone && !is_prefetch(priority))) {
+    // A ready task's request replaces that of a second copy, which has less right to disk space, and never the reverse.
     count_request(state, worker, key, request, -1);
   } else {
     return;

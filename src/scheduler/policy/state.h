@@ -155,6 +155,7 @@ struct WorkerState {
   double busy_seconds = 0;              // Until its CPUs and its link have done what is known.
   bool is_usable = false;
   bool needs_dispatch = false;
+  bool was_interrupted = false;  // The work budget ended its last pass over `open_sources`.
   bool needs_transfers = false;
   bool is_touched = false;
   uint32_t cpus = 0;  // Its share of the sums of the usable workers, as is the next.

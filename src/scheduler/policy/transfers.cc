@@ -113,6 +113,8 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
   }
   if ((is_prefetch(request.priority) && entry.broadcast_count > 0 && !entry.waiters.empty()) ||
       !find_space(state, job, key, worker, request, task)) {
+    // A second copy must not block the inputs behind it. It will be requested again.
+    if (request.task == kNone && !is_prefetch(request.priority)) return erase_request(state, worker.index, key), true;
     entry.postponed_sources.insert(source);
     entry.retry_free_bytes = worker.get_free_bytes() + worker.capacity_bytes / 64;
     return false;
@@ -244,12 +246,15 @@ void start_transfers(PolicyState& state) {
         open_source(state, destination.index, worker.index);
       }
     }
-    if (worker.get_free_bytes() >= entry.retry_free_bytes || worker.incoming.transfer_count == 0) {
+    // An interrupted pass goes on where it was. Otherwise one that exceeds the budget would never end.
+    if (!std::exchange(entry.was_interrupted, false) &&
+        (worker.get_free_bytes() >= entry.retry_free_bytes || worker.incoming.transfer_count == 0)) {
       for (const WorkerIndex source : std::exchange(entry.postponed_sources, {}))
         open_source(state, worker.index, source);
     }
     while (!entry.open_sources.empty() && can_start_download(state, worker)) {
-      if (budget.is_spent()) return;
+      entry.was_interrupted = budget.is_spent();
+      if (entry.was_interrupted) return;
       start_request(state, worker, entry.open_sources.extract(entry.open_sources.begin()).value().second);
     }
     entry.needs_transfers = false;
