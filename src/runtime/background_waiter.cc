@@ -5,11 +5,13 @@
 #include <fts.h>
 #include <poll.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
 
 #include "base/units.h"
+#include "protocol/attempt_exit.h"
 
 namespace handoff::worker {
 namespace {
@@ -20,12 +22,8 @@ constexpr TimeUs kFirstWindowUs = 250 * kMillisecond;
 constexpr TimeUs kWindowUs = kSecond;
 // The wait ends this long after the last work, or change of an output.
 constexpr TimeUs kIdleTimeoutUs = 5 * kSecond;
-constexpr TimeUs kIdleWriterTimeoutUs = 15 * kSecond;  // While an output may be incomplete.
 // After this time, being busy counts as work only with an unfinished output or other data of the task.
 constexpr TimeUs kBusyDaemonTimeoutUs = 10 * kSecond;
-// The whole wait is at most kMinWorkTimeoutUs plus this multiple of the command's own run time.
-constexpr TimeUs kMinWorkTimeoutUs = 30 * kSecond;
-constexpr int kRunTimeFactor = 10;
 
 // Scripts send the other signals to the daemons that they no longer need.
 bool is_crash_signal(int signal_number) {
@@ -81,12 +79,11 @@ std::optional<int> BackgroundWaiter::inspect_files(pid_t process) {
     const bool is_input_pipe = file.descriptor == STDIN_FILENO && file.target.starts_with("pipe:");
     uses_task_data_ |= (is_in_sandbox && !is_log) || is_input_pipe;
     has_pending_reader_ |= is_input_pipe && !outputs_->digests.empty() && is_pipe_without_writer(file);
-    struct stat status;
-    if (::lstat(file.link_path.c_str(), &status) != 0 || (status.st_mode & S_IWUSR) == 0) continue;
-    if (::stat(file.link_path.c_str(), &status) != 0) continue;
+    const std::optional<struct stat> status = stat_if_writable(file);
+    if (!status) continue;
     // An overlay gives the files of the sandbox another device number.
-    const auto output = outputs_->files.find(status.st_ino);
-    if (output != outputs_->files.end() && (is_in_sandbox || output->second.device == status.st_dev)) {
+    const auto output = outputs_->files.find(status->st_ino);
+    if (output != outputs_->files.end() && (is_in_sandbox || output->second.device == status->st_dev)) {
       output_index = output->second.output_index;
     }
   }
@@ -112,15 +109,21 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
   }
 }
 
-bool BackgroundWaiter::has_crashed_writer() {
-  for (int signal_number : launcher_.take_orphan_signals(sandbox_.process)) {
-    fatal_signals_.insert(signal_number);
-    // Before the first inspection, any process may be a writer, but SIGKILL may be the command's own last `kill -9`.
-    const bool may_be_writer = outputs_ ? may_be_incomplete()
-                                        : sandbox_.get_declared_output_count() > 0 &&
-                                              (signal_number != SIGKILL || read_oom_kill_count() > oom_kill_count_);
-    if (!may_be_writer || !is_crash_signal(signal_number)) continue;
-    error_ = describe_failure(fmt::format("or one beside it was then killed by signal {}", signal_number));
+bool BackgroundWaiter::has_failed_writer() {
+  for (int status : launcher_.take_orphan_statuses(sandbox_.process)) {
+    const int exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 0;
+    const int signal_number = get_fatal_signal(exit_code, WIFSIGNALED(status) ? WTERMSIG(status) : 0);
+    const bool is_signal = signal_number > 0 && signal_number < NSIG;
+    if (is_signal) fatal_signals_.insert(signal_number);
+    // Before the first inspection, any process may be a writer. But SIGKILL may be the command's own last `kill -9`,
+    // and code 1 that of `>(grep ...)` without a match.
+    const bool may_be_intended =
+        exit_code == 1 || (signal_number == SIGKILL && read_oom_kill_count() == oom_kill_count_);
+    const bool may_be_writer =
+        outputs_ ? may_be_incomplete() : sandbox_.get_declared_output_count() > 0 && !may_be_intended;
+    if (!may_be_writer || (is_signal && !is_crash_signal(signal_number))) continue;
+    error_ = describe_failure(is_signal ? fmt::format("or one beside it was then killed by signal {}", signal_number)
+                                        : fmt::format("or one beside it then exited with code {}", exit_code));
   }
   return !error_.empty();
 }
@@ -135,10 +138,10 @@ std::string BackgroundWaiter::describe_failure(const std::string& state) const {
 }
 
 void BackgroundWaiter::wait_for_processes() {
-  const TimeUs timeout_us = kMinWorkTimeoutUs + kRunTimeFactor * (get_time_us() - sandbox_.started_at_us);
+  const TimeUs timeout_us = compute_background_timeout(get_time_us() - sandbox_.started_at_us);
   has_waited_ = true;
   oom_kill_count_ = read_oom_kill_count();
-  launcher_.take_orphan_signals(sandbox_.process);
+  launcher_.take_orphan_statuses(sandbox_.process);
   TimeUs waited_us = 0;  // Without the time in which the tasks are frozen.
   TimeUs window_end_us = kFirstWindowUs;
   TimeUs last_work_us = 0;
@@ -149,7 +152,7 @@ void BackgroundWaiter::wait_for_processes() {
       return;
     }
     const bool has_processes = launcher_.has_orphans(sandbox_.process);
-    if (has_crashed_writer() || !has_processes) return;
+    if (has_failed_writer() || !has_processes) return;
     if (launcher_.get_supervisor().are_tasks_frozen()) continue;
     const ProcessSet processes = launcher_.list_processes(sandbox_.process);
     busy_balance += std::ranges::any_of(processes, is_process_busy) ? 1 : -1;

@@ -12,6 +12,12 @@
 
 namespace handoff::worker {
 
+// The wait for a writer ends this long after its last work.
+inline constexpr TimeUs kIdleWriterTimeoutUs = 15 * kSecond;
+
+// Returns the longest wait for background processes, after the command has run for `run_time_us`.
+constexpr TimeUs compute_background_timeout(TimeUs run_time_us) { return 30 * kSecond + 10 * run_time_us; }
+
 // A writer such as `>(gzip > out/x)` must finish, and a daemon must not hang the task. The kernel cannot tell them
 // apart, so this class waits while the processes work, and reports an output that may be incomplete. Not thread-safe.
 class BackgroundWaiter {
@@ -47,7 +53,7 @@ class BackgroundWaiter {
   // Returns the index of an output that the process can write to through a descriptor or a mapping.
   std::optional<int> inspect_files(pid_t process);
   bool may_be_incomplete() const { return unfinished_output_ || has_pending_reader_; }
-  bool has_crashed_writer();
+  bool has_failed_writer();
   std::string describe_failure(const std::string& state) const;
 
   ProcessLauncher& launcher_;

@@ -13,7 +13,6 @@
 
 #include "base/check.h"
 #include "base/file.h"
-#include "protocol/attempt_exit.h"
 
 // The alias of clone(2) that sanitizers do not mistake for a fork.
 extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
@@ -214,9 +213,9 @@ ProcessSet ProcessLauncher::list_processes(const ProcessHandle& handle) {
   return list_process_trees(std::move(roots));
 }
 
-std::set<int> ProcessLauncher::take_orphan_signals(const ProcessHandle& handle) {
+std::set<int> ProcessLauncher::take_orphan_statuses(const ProcessHandle& handle) {
   const std::lock_guard lock(mutex_);
-  return std::exchange(std::ranges::find(runs_, &handle, &Run::handle)->orphan_signals, {});
+  return std::exchange(std::ranges::find(runs_, &handle, &Run::handle)->orphan_statuses, {});
 }
 
 ProcessLauncher::Run* ProcessLauncher::find_owner(pid_t orphan) {
@@ -238,8 +237,7 @@ bool ProcessLauncher::reap_orphan(pid_t orphan, Run* owner) {
   if (::wait4(orphan, &status, WNOHANG, &usage) == 0) return false;
   if (owner == nullptr) return true;
   add_usage(usage, owner->exit);
-  const int signal_number = WIFSIGNALED(status) ? WTERMSIG(status) : get_fatal_signal(WEXITSTATUS(status), 0);
-  if (signal_number != 0) owner->orphan_signals.insert(signal_number);
+  if (status != 0) owner->orphan_statuses.insert(status);
   return true;
 }
 

@@ -22,6 +22,12 @@ uint64_t read_tag(pid_t process) {
 
 }  // namespace
 
+bool is_in_own_attempt(pid_t process) {
+  static const uint64_t kOwnTag = read_tag(0);
+  const bool has_tag = kOwnTag / kTagBit == 1;
+  return ::getsid(process) == ::getsid(0) || (has_tag && read_tag(process) == kOwnTag);
+}
+
 ProcessTags::ProcessTags(int lock_descriptor) {
   struct stat status;
   HANDOFF_CHECK(::fstat(lock_descriptor, &status) == 0, "fstat failed with errno={}", errno);

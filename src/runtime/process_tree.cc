@@ -92,6 +92,10 @@ std::optional<TimeUs> read_start_time(pid_t process) {
   return (tick_count + 1) * (kSecond / ::sysconf(_SC_CLK_TCK));
 }
 
+pid_t read_parent(pid_t process) {
+  return static_cast<pid_t>(parse_labeled_number(read_text(fmt::format("/proc/{}/status", process)), "\nPPid:"));
+}
+
 bool has_exited(pid_t process) {
   return std::ranges::all_of(list_threads(process), [&](pid_t thread) {
     uint64_t flags = 0;
@@ -124,6 +128,12 @@ std::vector<OpenFile> list_open_files(pid_t process) {
   return files;
 }
 
+std::optional<struct stat> stat_if_writable(const OpenFile& file) {
+  struct stat status;
+  if (::lstat(file.link_path.c_str(), &status) != 0 || (status.st_mode & S_IWUSR) == 0) return std::nullopt;
+  return ::stat(file.link_path.c_str(), &status) == 0 ? std::optional(status) : std::nullopt;
+}
+
 std::vector<ino_t> list_writable_mappings(pid_t process, const std::string& directory) {
   std::vector<ino_t> inodes;
   for (absl::string_view line : absl::StrSplit(read_text(fmt::format("/proc/{}/maps", process)), '\n')) {
@@ -153,9 +163,7 @@ uint64_t measure_distinct_memory(const ProcessSet& processes) {
   uint64_t total_bytes = 0;
   for (pid_t process : processes) {
     // After vfork(2), a child reports the whole address space of its parent as its own.
-    const auto parent =
-        static_cast<pid_t>(parse_labeled_number(read_text(fmt::format("/proc/{}/status", process)), "\nPPid:"));
-    if (::syscall(SYS_kcmp, process, parent, KCMP_VM, 0, 0) == 0) continue;
+    if (::syscall(SYS_kcmp, process, read_parent(process), KCMP_VM, 0, 0) == 0) continue;
     total_bytes += parse_memory_bytes(read_text(fmt::format("/proc/{}/smaps_rollup", process)), "\nPss_");
   }
   return total_bytes;

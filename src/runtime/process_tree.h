@@ -1,6 +1,7 @@
 // Queries about processes, from /proc. A process may exit at any time, so the results are snapshots.
 #pragma once
 
+#include <sys/stat.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -27,6 +28,9 @@ ProcessSet list_process_trees(std::vector<pid_t> roots);
 // Returns the start time of the process on the clock of get_time_us, rounded up to a clock tick.
 std::optional<TimeUs> read_start_time(pid_t process);
 
+// Returns 0 if the process is gone or has no parent.
+pid_t read_parent(pid_t process);
+
 // Whether the process is gone or has begun to exit.
 bool has_exited(pid_t process);
 
@@ -46,6 +50,9 @@ struct OpenFile {
 };
 
 std::vector<OpenFile> list_open_files(pid_t process);
+
+// Returns the status of the file if it is open for writing.
+std::optional<struct stat> stat_if_writable(const OpenFile& file);
 
 // Returns the inodes of the files below `directory` that the process has mapped as shared and writable.
 std::vector<ino_t> list_writable_mappings(pid_t process, const std::string& directory);

@@ -12,6 +12,7 @@
 #include "base/file_time.h"
 #include "base/random.h"
 #include "runtime/put_socket.h"
+#include "runtime/put_wait.h"
 #include "runtime/worker_main.h"
 
 namespace handoff::worker {
@@ -47,6 +48,7 @@ absl::Status put_output(const std::string& name, const std::string& file) {
   request.set_is_directory(file != "-" && std::filesystem::is_directory(file, error));
   const std::filesystem::path staged_path = std::filesystem::path(directory) / request.staged_name();
   const absl::Cleanup remove_staged_file = [&] { ::unlink(staged_path.c_str()); };
+  if (file != "-") HANDOFF_RETURN_IF_ERROR(wait_for_writers(file));
   HANDOFF_RETURN_IF_ERROR(stage_bytes(file, request.is_directory(), staged_path));
   return send_put_request(socket_path, request);
 }

@@ -82,6 +82,7 @@ def test_writer_that_does_not_finish_fails_the_attempt_by_name(start_cluster, tm
         "endless": "sh -c 'while :; do date >> out/x; sleep 0.2; done' &",
         "mapped": f'echo a > out/x; {sys.executable} -c "{MAPPING_WRITER}" &',
         "crashed": "sh -c 'echo a; sleep 2; kill -KILL $$' > out/x &",
+        "failed": "echo a | tee >(exec > out/x; cat; sleep 4; exit 1) > /dev/null",
     }
     expected_patterns = {
         "open": r"\(sleep 601\) was still running",
@@ -90,6 +91,7 @@ def test_writer_that_does_not_finish_fails_the_attempt_by_name(start_cluster, tm
         "endless": r"\((sh -c while|sleep|date).*\) was still running",
         "mapped": r"import ctypes.* was still running",
         "crashed": r"killed by signal 9",
+        "failed": r"then exited with code 1",
     }
     cluster = start_cluster(worker_count=1, cpus=2 * len(commands))
     cluster.run("run", write_job_with_overlays(cluster, commands), "--results", results, exit_code=1)
@@ -107,6 +109,25 @@ def test_writer_that_crashes_right_after_the_command_fails_the_attempt(start_clu
     cluster = start_cluster(worker_count=1, cpus=1)
     process = cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
     assert "killed by signal 11" in process.stderr
+
+
+def test_put_waits_for_the_writers_of_its_file(start_cluster, results):
+    writer = "(echo a; touch started; sleep 1; echo b)"
+    commands = {
+        "file": f"{writer} > f & WAIT; handoff put x f",
+        "directory": f"mkdir -p d/e; {writer} > d/e/f & WAIT; handoff put x d",
+        "session": f"setsid --fork sh -c '{writer} > f'; WAIT; handoff put x f",
+        "fifo": f"mkfifo f; {writer} > f & handoff put x f",
+        "caller": "exec 3> f; echo a b >&3; sleep 600 & handoff put x f | cat; kill $!",
+        "stuck": "(touch started; exec sleep 601) > f & WAIT; handoff put x f",
+    }
+    commands = {name: text.replace("WAIT", make_wait_command(Path("started"))) for name, text in commands.items()}
+    cluster = start_cluster(worker_count=1, cpus=2 * len(commands))
+    cluster.run("run", write_job_with_overlays(cluster, commands), "--results", results, exit_code=1)
+    assert {path.partition("/")[0]: text.split() for path, text in read_tree(results).items()} == {
+        name + suffix: ["a", "b"] for name in commands.keys() - {"stuck"} for suffix in ("", "-overlay")
+    }
+    assert "(sleep 601) still has it open for writing" in str(cluster.get_json("logs", 1, "stuck"))
 
 
 def test_container_outlives_the_writers_of_its_command(start_cluster, results):

@@ -1,0 +1,73 @@
+#include "runtime/put_wait.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+#include "base/file_time.h"
+#include "base/units.h"
+#include "runtime/background_waiter.h"
+#include "runtime/process_tag.h"
+#include "runtime/process_tree.h"
+
+namespace handoff::worker {
+namespace {
+
+constexpr TimeUs kSampleIntervalUs = 50 * kMillisecond;
+
+struct WrittenFile {
+  pid_t writer = 0;
+  int64_t modified_at_ns = 0;
+
+  bool operator==(const WrittenFile&) const = default;
+};
+using WrittenFiles = std::map<std::string, WrittenFile>;  // By path.
+
+// `root` is a canonical path.
+WrittenFiles find_written_files(const std::vector<pid_t>& processes, const std::string& root) {
+  WrittenFiles files;
+  for (pid_t process : processes) {
+    for (const OpenFile& file : list_open_files(process)) {
+      if (file.target != root && !file.target.starts_with(root + "/")) continue;
+      const std::optional<struct stat> status = stat_if_writable(file);
+      if (status && S_ISREG(status->st_mode)) files[file.target] = {process, get_modification_time(*status)};
+    }
+  }
+  return files;
+}
+
+}  // namespace
+
+absl::Status wait_for_writers(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::string root = std::filesystem::canonical(path, error);
+  if (error) return absl::OkStatus();  // It is a pipe, or opening it reports the error.
+  std::vector<pid_t> callers = {::getpid()};
+  for (pid_t parent; (parent = read_parent(callers.back())) != 0 && is_in_own_attempt(parent);)
+    callers.push_back(parent);
+  const WrittenFiles exempt_files = find_written_files(callers, root);
+  const TimeUs now_us = get_time_us();
+  const TimeUs timeout_us = compute_background_timeout(now_us - read_start_time(callers.back()).value_or(now_us));
+
+  WrittenFiles previous_files;
+  // The sum of the intervals leaves out the time in which the task is frozen.
+  for (TimeUs waited_us = 0, last_work_us = 0;; waited_us += kSampleIntervalUs) {
+    std::vector<pid_t> processes = list_all_processes();
+    std::erase_if(processes, [&](pid_t process) { return process == callers.front() || !is_in_own_attempt(process); });
+    WrittenFiles files = find_written_files(processes, root);
+    std::erase_if(files, [&](const auto& entry) { return exempt_files.contains(entry.first); });
+    if (files.empty()) return absl::OkStatus();
+    if (files != previous_files || std::ranges::any_of(processes, is_process_busy)) last_work_us = waited_us;
+    if (waited_us >= std::min(timeout_us, last_work_us + kIdleWriterTimeoutUs)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "{} may be incomplete: {} still has it open for writing after {}; wait for that process or end it",
+          path.string(), describe_process(files.begin()->second.writer), format_duration(waited_us)));
+    }
+    previous_files = std::move(files);
+    std::this_thread::sleep_for(std::chrono::microseconds(kSampleIntervalUs));
+  }
+}
+
+}  // namespace handoff::worker
