@@ -76,8 +76,8 @@ absl::Status AttemptHost::claim_unreserved_disk(uint64_t size_bytes) const {
 void AttemptHost::apply_effect(PrepareAttempt effect) {
   const auto sandbox = std::make_shared<Sandbox>(
       effect.assign->reserved_disk_bytes() + (allows_unreserved_copies_ ? kUnreservedBytes : 0),
-      [this, id = effect.sandbox](uint64_t total_bytes) {
-        loop_.post_event(DiskRequested{id, total_bytes});
+      [this, id = effect.sandbox](uint64_t total_bytes, bool is_optional) {
+        loop_.post_event(DiskRequested{id, total_bytes, is_optional});
       });
   sandbox->id = sandbox->links.sandbox = effect.sandbox;
   sandbox->assign = std::move(effect.assign);

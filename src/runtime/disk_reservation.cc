@@ -11,11 +11,11 @@ uint64_t DiskReservation::get_size() const {
   return size_bytes_;
 }
 
-absl::Status DiskReservation::ensure_bytes(uint64_t total_bytes) {
+absl::Status DiskReservation::ensure_bytes(uint64_t total_bytes, bool is_optional) {
   std::unique_lock lock(mutex_);
   if (total_bytes > size_bytes_) {
     is_pending_ = true;
-    post_request_(total_bytes);
+    post_request_(total_bytes, is_optional);
     answered_.wait(lock, [this] { return !is_pending_ || is_cancelled_; });
   }
   if (total_bytes <= size_bytes_) return absl::OkStatus();

@@ -12,14 +12,16 @@ namespace handoff::worker {
 // Thread-safe, with at most one call of ensure_bytes at a time.
 class DiskReservation {
  public:
-  // `post_request` passes a DiskRequested event to the state machine.
-  DiskReservation(uint64_t size_bytes, std::function<void(uint64_t total_bytes)> post_request)
+  // Passes a DiskRequested event to the state machine.
+  using RequestPoster = std::function<void(uint64_t total_bytes, bool is_optional)>;
+
+  DiskReservation(uint64_t size_bytes, RequestPoster post_request)
       : post_request_(std::move(post_request)), size_bytes_(size_bytes) {}
 
   uint64_t get_size() const;
 
   // Extends the reservation to at least `total_bytes`, which blocks until the answer. A refusal is ENOSPC.
-  absl::Status ensure_bytes(uint64_t total_bytes);
+  absl::Status ensure_bytes(uint64_t total_bytes, bool is_optional = false);
 
   // Delivers the GrantDisk effect.
   void set_size(uint64_t size_bytes);
@@ -27,7 +29,7 @@ class DiskReservation {
   void cancel_requests();
 
  private:
-  const std::function<void(uint64_t)> post_request_;
+  const RequestPoster post_request_;
   mutable std::mutex mutex_;
   std::condition_variable answered_;
   uint64_t size_bytes_;

@@ -184,7 +184,7 @@ InputStager::InputStager(ReplicaStore& store, const Options& options, const Inpu
                                                                  : "as hard links");
 }
 
-StagingMethod InputStager::choose_method(const pb::Assign& assign) const {
+StagingMethod InputStager::choose_method(const pb::Assign& assign, DiskReservation& reservation) const {
   uint64_t total_bytes = 0;
   uint64_t file_bytes = 0;  // The scheduler reserves space for directories, and not for these.
   for (const pb::ObjectContent& content : assign.input_contents()) {
@@ -195,7 +195,8 @@ StagingMethod InputStager::choose_method(const pb::Assign& assign) const {
       total_bytes <= options_.unreserved_bytes && assign.input_contents_size() <= kMaxCopiedInputCount;
   // The earlier attempt may have failed because of a link count or a namespace.
   if (is_small || assign.copy_inputs() || assign.spec().copy_inputs() ||
-      (assign.follows_failure() && file_bytes <= free_disk_bytes_ / 2)) {
+      (assign.follows_failure() && file_bytes <= free_disk_bytes_ / 2 &&
+       reservation.ensure_bytes(assign.reserved_disk_bytes() + file_bytes, /*is_optional=*/true).ok())) {
     return StagingMethod::kCopies;
   }
   if (overlay_kind_ != nullptr && !needs_host_namespaces(assign.spec())) return StagingMethod::kOverlay;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/disk_reservation.h"
 #include "runtime/overlay.h"
 #include "store/input_cache.h"
 #include "store/input_linker.h"
@@ -51,8 +52,8 @@ class InputStager {
 
   InputStager(ReplicaStore& store, const Options& options, const InputLinker::Callbacks& callbacks);
 
-  // No I/O.
-  StagingMethod choose_method(const pb::Assign& assign) const;
+  // Extends `reservation` by the copies that it chooses for a retry. No I/O.
+  StagingMethod choose_method(const pb::Assign& assign, DiskReservation& reservation) const;
 
   // Creates the verified inputs below SANDBOX/work/in with `staged.method`. The directories of their producers exist,
   // unless that is kOverlay, whose overlay the caller then mounts. `claim_disk` precedes every copy. If an input is the

@@ -135,7 +135,7 @@ ObjectId Sandbox::get_output_id(uint32_t index) const {
 absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& stager,
                            std::optional<ObjectId>& failed_input) {
   const pb::TaskSpec& spec = sandbox.get_spec();
-  sandbox.staged.method = stager.choose_method(*sandbox.assign);
+  sandbox.staged.method = stager.choose_method(*sandbox.assign, sandbox.reservation);
   const InputLayout layout = make_input_layout(*sandbox.assign, sandbox.staged.method);
   HANDOFF_RETURN_IF_ERROR(pool.acquire_sandbox(sandbox.assign->id().job(), layout, sandbox.path));
   const std::string output_directory = sandbox.get_working_directory() + "/out/";

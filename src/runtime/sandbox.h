@@ -21,7 +21,7 @@ namespace handoff::worker {
 // The state machine orders the operations on one sandbox, so only the atomic members, `reservation`, `process` and
 // the puts are used by two threads at once.
 struct Sandbox {
-  Sandbox(uint64_t reserved_bytes, std::function<void(uint64_t)> post_disk_request)
+  Sandbox(uint64_t reserved_bytes, DiskReservation::RequestPoster post_disk_request)
       : reservation(reserved_bytes, std::move(post_disk_request)) {}
 
   const pb::TaskSpec& get_spec() const { return assign->spec(); }

@@ -18,6 +18,7 @@ struct LeasedFile {
   std::mutex mutex;  // Guards the rest.
   FileDescriptor descriptor;
   ino_t inode = 0;
+  int64_t modified_at_ns = 0;  // At the last link.
   bool is_broken = false;
   std::vector<InputLinks*> users;
 };
@@ -32,6 +33,13 @@ std::vector<InputLinks*> list_running_users(const LeasedFile& lease) {
   std::vector<InputLinks*> users = lease.users;
   std::erase_if(users, [](const InputLinks* user) { return user->phase != InputLinks::Phase::kRunning; });
   return users;
+}
+
+// Returns 0 without a descriptor.
+int64_t read_modification_time(const LeasedFile& lease) {
+  struct stat status;
+  return lease.descriptor.is_open() && ::fstat(lease.descriptor.get(), &status) == 0 ? get_modification_time(status)
+                                                                                     : 0;
 }
 
 // Links the file at `path`, undoes earlier changes of its attributes, and returns its inode.
@@ -76,13 +84,16 @@ bool InputLinker::link_file(const std::shared_ptr<SharedFile>& file, const std::
   if (lease != nullptr) {
     links.leased_files.push_back(lease);
     lock = std::unique_lock(lease->mutex);
-    check_attributes(*lease);
+    // A new link would undo the time that a running user has set.
+    if (read_modification_time(*lease) != lease->modified_at_ns && !list_running_users(*lease).empty()) return false;
+    check_attributes(*lease, &links);
     // A write through one of two links in a sandbox would change both.
     if (lease->is_broken || (!links.is_behind_overlay && std::ranges::count(lease->users, &links) > 0)) return false;
   }
   const std::optional<ino_t> inode = create_link(*file, path, modified_at_ns);
   if (inode && lease != nullptr && acquire_lease(*lease, path, *inode)) {
     lease->users.push_back(&links);
+    lease->modified_at_ns = read_modification_time(*lease);
   } else if (std::unique_ptr<ChangeWatcher::Watch> watch = inode ? watcher_.add_watch(path) : nullptr) {
     links.watched_links.push_back({file, path, std::move(watch)});
   } else {
@@ -118,7 +129,7 @@ void InputLinker::check_links(InputLinks& links) {
   for (const std::shared_ptr<LeasedFile>& lease : links.leased_files) {
     break_lease_if_pending(*lease);
     const std::lock_guard lock(lease->mutex);
-    check_attributes(*lease);
+    check_attributes(*lease, &links);
   }
   for (const auto& [file, path, watch] : links.watched_links) {
     // The task may have removed its link, and the store may have deleted the replica.
@@ -128,7 +139,7 @@ void InputLinker::check_links(InputLinks& links) {
   }
 }
 
-void InputLinker::check_attributes(LeasedFile& lease) {
+void InputLinker::check_attributes(LeasedFile& lease, const InputLinks* caller) {
   SharedFile& file = *lease.file;
   struct stat status;
   if (lease.is_broken || ::fstat(lease.descriptor.get(), &status) != 0) return;
@@ -140,11 +151,14 @@ void InputLinker::check_attributes(LeasedFile& lease) {
     for (InputLinks* user : lease.users) {
       if (user->phase != InputLinks::Phase::kFinished) invalidate_user(*user);
     }
-  } else if ((status.st_mode & ALLPERMS) != file.mode) {
+  } else if ((status.st_mode & ALLPERMS) != file.mode || get_modification_time(status) != lease.modified_at_ns) {
     ::fchmod(lease.descriptor.get(), file.mode);
-    // A sole running user has changed the mode itself.
+    // A sole running user has made the change itself, and keeps its time until it exits.
     const std::vector<InputLinks*> running_users = list_running_users(lease);
-    if ((status.st_mode & S_IRUSR) != 0 || running_users.size() < 2) return;
+    if (running_users.size() == 1 && running_users.front() != caller) return;
+    set_modification_time(lease.descriptor.get(), lease.modified_at_ns);
+    const bool is_harmless = (status.st_mode & S_IRUSR) != 0 && get_modification_time(status) == lease.modified_at_ns;
+    if (is_harmless || running_users.size() < 2) return;
     for (InputLinks* user : running_users) invalidate_user(*user);
   }
 }
@@ -161,7 +175,7 @@ void InputLinker::invalidate_user(InputLinks& user) const {
 void InputLinker::break_lease_if_pending(LeasedFile& lease) {
   const std::lock_guard lock(lease.mutex);
   if (!lease.descriptor.is_open() || lease.is_broken || has_lease(lease)) return;
-  check_attributes(lease);
+  check_attributes(lease, nullptr);
   if (std::exchange(lease.is_broken, true)) return;
   SharedFile& file = *lease.file;
   file.is_damaged = true;

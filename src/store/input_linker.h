@@ -66,14 +66,14 @@ class InputLinker {
   // that share the old inode with the writer, and lets the writer continue.
   void handle_lease_breaks();
 
-  // Brings the flags of `links` up to date, even if a SIGIO is still pending, and restores the modes of its files.
+  // Brings the flags of `links` up to date, even if a SIGIO is still pending, and restores its files' attributes.
   void check_links(InputLinks& links);
 
  private:
   std::shared_ptr<LeasedFile> find_or_add_lease(const std::shared_ptr<SharedFile>& file);
   void break_lease_if_pending(LeasedFile& lease);
   // Looks for the changes that break no lease. Requires the lease's mutex.
-  void check_attributes(LeasedFile& lease);
+  void check_attributes(LeasedFile& lease, const InputLinks* caller);
   void mark_damaged(SharedFile& file) const;
   void invalidate_user(InputLinks& user) const;
 

@@ -188,7 +188,9 @@ void AttemptTable::reserve_staged_bytes(Attempt& attempt, uint64_t staged_bytes)
 
 void AttemptTable::handle_event(const DiskRequested& event) {
   Attempt& attempt = attempts_.at(event.sandbox);
-  attempt.report.set_peak_disk_bytes(std::max(attempt.report.peak_disk_bytes(), event.total_bytes));
+  if (!event.is_optional) {
+    attempt.report.set_peak_disk_bytes(std::max(attempt.report.peak_disk_bytes(), event.total_bytes));
+  }
   extend_reservation(attempt, event.total_bytes);
 }
 

@@ -81,6 +81,7 @@ struct MemoryMeasured {
 struct DiskRequested {
   SandboxId sandbox = 0;
   uint64_t total_bytes = 0;
+  bool is_optional = false;  // The attempt can do without, so the request does not count towards its peak.
 };
 
 // Optional. A process opened an input for writing that this attempt shares with another one.

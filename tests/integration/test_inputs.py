@@ -185,6 +185,35 @@ def test_other_consumers_change_no_attribute(start_worker, run_tasks, tmp_path, 
     assert outputs["first"].split() == ["in", "out", "1"]
 
 
+@pytest.mark.parametrize("is_reader_first", [True, False])
+@pytest.mark.parametrize("mode", WITHOUT_OVERLAY)
+def test_changed_modification_time_is_private(start_worker, run_tasks, tmp_path, mode, is_reader_first):
+    commands = {"reader": "true", "changer": "touch -h -d @2000 in/p/x"}
+    first, second = ("reader", "changer") if is_reader_first else ("changer", "reader")
+    started, changed, show = tmp_path / "started", tmp_path / "changed", "stat -c %Y in/p/x > out/x"
+    tasks = [
+        {"name": "p", "command": "head -c 2MB /dev/urandom > out/x; touch -d @1000 out/x", "outputs": ["x"]},
+        make_task(first, f"{commands[first]}; touch {started}; {make_wait_command(changed)}; {show}", ["p/x"]),
+        make_task("gate", f"{make_wait_command(started)}; touch out/x", []),
+        make_task(second, f"{commands[second]}; touch {changed}; {show}", ["p/x", "gate/x"]),
+    ]
+    assert run_tasks(start_worker(mode), tasks) == {"reader": "1000\n", "changer": "2000\n", "gate": ""}
+
+
+def test_copies_for_a_retry_take_no_space_from_its_disk_hint(start_worker, run_tasks, tmp_path):
+    cluster = start_worker("root_without_mounts", "--disk-limit", 20 * MEGABYTE)
+    started, finished = tmp_path / "started", tmp_path / "finished"
+    retry = f"((HANDOFF_ATTEMPT > 1)); head -c 1900000 /dev/zero > out/x; sleep 1; touch {finished}"
+    tasks = [
+        {"name": "p", "command": "head -c 6MB /dev/urandom > out/x", "outputs": ["x"], "disk": "6100KB"},
+        make_task("reserver", f"touch out/x {started}; {make_wait_command(finished)}", ["p/x"], disk="8MB"),
+        make_task("gate", f"{make_wait_command(started)}; touch out/x", [], disk="10KB"),
+        make_task("retried", retry, ["p/x", "gate/x"], disk="2MB", retries=1),
+    ]
+    run_tasks(cluster, tasks)
+    assert cluster.get_status(1)["attempt_count"] == 5
+
+
 @pytest.mark.parametrize("mode", LAUNCHERS)
 def test_large_input_can_become_output(start_worker, run_tasks, tmp_path, mode):
     expected = write_random_file(tmp_path / "data" / "x", 2 * MEGABYTE)
