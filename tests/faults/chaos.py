@@ -156,10 +156,10 @@ class Chaos:
             record_usage(cluster.history_directory, "cluster", process_count=len(cluster.list_process_ids()))
             links = cluster.control_links.values()
             record_traffic(cluster.history_directory, sum(link.to_server.byte_count for link in links))
-            directories = {SCHEDULER: cluster.state_directory, STABLE_WORKER: cluster.workers[STABLE_WORKER].directory}
-            for name, process in ((SCHEDULER, cluster.scheduler), (STABLE_WORKER, cluster.get_process(STABLE_WORKER))):
-                if process is not None:
-                    record_usage(cluster.history_directory, name, **measure_process(process.pid, directories[name]))
+            worker = cluster.workers[STABLE_WORKER]
+            usage = measure_process(worker.process.pid, worker.directory)
+            record_usage(cluster.history_directory, STABLE_WORKER, **usage)
+            record_usage(cluster.history_directory, SCHEDULER, **cluster.measure_scheduler())
 
 
 def parse_arguments(arguments: list[str]) -> argparse.Namespace:

@@ -14,9 +14,11 @@ from pathlib import Path
 
 from check_resume import check_resume, list_unreproduced_tasks
 from check_storage import (
+    CLEANUP_SECONDS,
     MISSING_INPUT_ERROR,
     check_deletes,
     check_directories,
+    check_durable_copies,
     check_second_copies,
     is_input_lost,
     list_scans_over_limit,
@@ -113,6 +115,15 @@ def check_attempts(history: History, job: Job) -> Iterator[Violation]:
                 yield Violation("duplicate" if is_after_outage else "needless_rerun", f"{rerun} repeats {previous}")
 
 
+def check_processes(history: History, job: Job) -> Iterator[Violation]:
+    """No process of a job runs on a reachable worker once the cleanup is due."""
+    end = job.outcome["time"] if job.outcome else math.inf
+    for attempt in job.list_attempts():
+        time = attempt.activity_times[-1]
+        if time > end + CLEANUP_SECONDS and history.is_healthy(attempt.worker, time, time):
+            yield Violation("leak", f"{attempt} still ran at {time}, although its job had ended at {end}")
+
+
 def check_answers(history: History) -> Iterator[Violation]:
     """No member's answer lacks a job, or the end of a job, that a client had seen before it asked."""
     outcomes = [job.outcome for job in history.jobs.values() if job.outcome]
@@ -130,11 +141,23 @@ def check_answers(history: History) -> Iterator[Violation]:
             yield Violation("stale_answer", f"{answer['member']} at {answer['time']} has old states of jobs {job_ids}")
 
 
+JOB_CHECKS = (
+    check_outcome,
+    check_inputs,
+    check_attempts,
+    check_processes,
+    check_resume,
+    check_second_copies,
+    check_durable_copies,
+    check_deletes,
+)
+
+
 def check_history(history: History, requirements: Collection[str] = ()) -> list[Violation]:
     """`requirements` are values of --require."""
     violations = [] if history.jobs else [Violation("incomplete_history", "no job was submitted")]
     for job in history.jobs.values():
-        for check in (check_outcome, check_inputs, check_attempts, check_resume, check_second_copies, check_deletes):
+        for check in JOB_CHECKS:
             violations += [Violation(kind, f"{job.name}: {message}") for kind, message in check(history, job)]
     violations += [
         *check_answers(history),

@@ -59,6 +59,21 @@ def check_second_copies(history: History, job: Job) -> Iterator[Violation]:
                 yield Violation("single_copy", message)
 
 
+def check_durable_copies(history: History, job: Job) -> Iterator[Violation]:
+    """Without a fault of a holder, an object that a consumer has yet to read is never left with only cache copies."""
+    for name, replicas in job.replicas.items():
+        durable_end = max((item.end for item in replicas if item.last_unsynced < math.inf), default=math.inf)
+        starts = [item.start for item in job.list_consumer_attempts(name) if item.number == 1]
+        if (
+            durable_end + history.clock_tolerance < max(starts, default=0)
+            and len(job.attempts[get_producer(name)]) <= 1
+            and any(item.start < durable_end and max(starts) < item.last_seen for item in replicas)
+            and all(history.is_healthy(item.worker, item.start, durable_end) for item in replicas)
+            and not history.find_destructions(job.submit_time, math.inf)
+        ):
+            yield Violation("no_durable_copy", f"{name} had only cache copies from {durable_end} to {max(starts)}")
+
+
 def find_commit_time(job: Job, task: str) -> float:
     """Returns when a consumer showed, by starting, that the last attempt of `task` had committed."""
     end = job.attempts[task][-1].end if job.attempts[task] else math.inf

@@ -16,7 +16,7 @@ from harness import TIMEOUT_SECONDS, Argument, Cluster, Worker, reserve_port, wa
 from history import SCHEDULER, Attempt, History, load_history
 from load import record_outcome, record_submit
 from logged_task import Record, read_object
-from monitor import Scanner
+from monitor import Scanner, measure_process
 from proxy import Proxy
 from workload import Workload
 
@@ -104,6 +104,10 @@ class FaultCluster(Cluster):
     def start_scheduler(self, *arguments: Argument) -> None:
         super().start_scheduler(*arguments)
         self.end_fault(SCHEDULER)
+
+    def measure_scheduler(self) -> dict[str, int]:
+        process = self.scheduler
+        return measure_process(process.pid, self.state_directory) if process else {}
 
     def get_process(self, target: str) -> subprocess.Popen[bytes]:
         process = self.scheduler if target == SCHEDULER else self.workers[target].process

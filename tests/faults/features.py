@@ -3,12 +3,13 @@
 Each function yields one time interval per use.
 """
 
+import itertools
 import math
 from collections import Counter
 from collections.abc import Callable, Iterator
 
 from check_resume import is_current, list_previous_jobs
-from history import History, Job, Replica, get_producer
+from history import SCHEDULER, SILENCE_KINDS, History, Job, Replica, get_producer
 from logged_task import DIRECTORY_SUFFIX
 
 Interval = tuple[float, float]
@@ -99,6 +100,37 @@ def find_evictions(history: History, job: Job) -> Iterator[Interval]:
                 yield replica.end, replica.end
 
 
+def find_cache_copies(job: Job, is_promoted: bool) -> Iterator[Interval]:
+    """A download stayed unsynced, or was synced only after a scan had seen it unsynced."""
+    for replica in (item for items in job.replicas.values() for item in items if item.is_cache_copy):
+        if is_promoted and replica.start <= replica.last_unsynced < math.inf:
+            yield replica.last_unsynced, replica.last_unsynced
+        elif not is_promoted and replica.last_unsynced == math.inf:
+            yield replica.start, replica.start
+
+
+def find_early_recomputations(history: History, job: Job) -> Iterator[Interval]:
+    """A finished task started again, on the same inputs, while its worker was silent and not yet lost."""
+    for previous, rerun in (pair for attempts in job.attempts.values() for pair in itertools.pairwise(attempts)):
+        if (
+            previous.exit_code == 0
+            and previous.read
+            and rerun.read
+            and previous.read["versions"] == rerun.read["versions"]
+        ):
+            for fault in history.find_faults(rerun.start, rerun.start, previous.worker):
+                if fault.kind in SILENCE_KINDS and history.lease / 2 < rerun.start - fault.start < history.lease:
+                    yield rerun.start, rerun.start
+
+
+def count_failovers(history: History) -> int:
+    """Returns how often another member answered after a fault of the leader."""
+    return sum(
+        old["member"] != new["member"] and bool(history.find_faults(old["start"], new["time"], SCHEDULER))
+        for old, new in itertools.pairwise(history.answers)
+    )
+
+
 def find_drain_moves(history: History, job: Job) -> Iterator[Interval]:
     """The only copy of an object moved off a draining worker, during another fault."""
     for drain in history.find_faults(job.submit_time, job.outcome["time"] if job.outcome else math.inf):
@@ -154,6 +186,9 @@ FINDERS: dict[str, Callable[[History, Job], Iterator[Interval]]] = {
     "second_copy": find_second_copies,
     "restored_copy": find_restored_copies,
     "eviction": find_evictions,
+    "cache_copy": lambda _, job: find_cache_copies(job, is_promoted=False),
+    "promoted_copy": lambda _, job: find_cache_copies(job, is_promoted=True),
+    "early_recomputation": find_early_recomputations,
     "drain_move": find_drain_moves,
     "directory_file": lambda _, job: find_directory_reads(job, is_file=True),
     "directory_output": lambda _, job: find_directory_reads(job, is_file=False),
@@ -174,9 +209,11 @@ def has_active_fault(history: History, start: float, end: float) -> bool:
 
 
 def count_features(history: History) -> Counter[str]:
-    """Returns the number of uses under faults for every key of FINDERS."""
+    """Returns the number of uses under faults for every key of FINDERS, and for a group that of failovers."""
     counts: Counter[str] = Counter()
     for feature, find_uses in FINDERS.items():
         intervals = (interval for job in history.jobs.values() for interval in find_uses(history, job))
         counts[feature] = sum(has_active_fault(history, *interval) for interval in intervals)
+    if history.answers:
+        counts["failover"] = count_failovers(history)
     return counts

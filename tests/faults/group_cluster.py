@@ -12,6 +12,7 @@ from fault_cluster import FaultCluster
 from group_harness import MEMBERS, Group
 from harness import Argument, wait_until
 from history import SCHEDULER
+from monitor import measure_process
 from proxy import Proxy
 
 MEMBER_FAULT_KINDS = ("kill", "wipe", "revert", "hang", "both", "inbound", "outbound", "members", "kill-all")
@@ -58,6 +59,12 @@ class GroupCluster(FaultCluster):
         self.group.arguments = arguments
         self.group.start_members()
         self.group.wait_for_all_members()
+
+    def measure_scheduler(self) -> dict[str, int]:
+        """Returns the maximum over the members, so that successive samples do not mix leaders and followers."""
+        processes = dict(self.group.processes)
+        samples = [measure_process(process.pid, self.group.directories[index]) for index, process in processes.items()]
+        return {key: max(other.get(key, 0) for other in samples) for sample in samples for key in sample}
 
     @contextlib.contextmanager
     def partition_member(self, index: int, direction: str = "both") -> Iterator[None]:

@@ -75,6 +75,7 @@ class Replica:
     last_seen: float = math.inf
     end: float = math.inf
     last_unsynced: float = math.inf
+    is_cache_copy: bool = False  # It arrived as one.
 
 
 @dataclass
@@ -251,6 +252,7 @@ def _add_replicas(history: History) -> None:
                 present[path] = Replica(
                     worker, int(attempt_number), int(size_bytes), checksum, previous_time, scan["time"]
                 )
+                present[path].is_cache_copy = path.endswith(".cache")
                 if job_id in jobs_by_id:
                     jobs_by_id[job_id].replicas[scan["added"][path]].append(present[path])
             durable_paths = {path.removesuffix(".synced") for path in scan["added"] if not path.endswith(".cache")}

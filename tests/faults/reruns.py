@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from history import SCHEDULER, Attempt, Fault, History, Job, Replica, get_producer
+from history import LOSS_KINDS, SCHEDULER, Attempt, Fault, History, Job, Replica, get_producer
 
 
 class RerunJudge:
@@ -70,9 +70,12 @@ class RerunJudge:
         return False
 
     def _find_losses(self, start: float, end: float, worker: str) -> list[Fault]:
-        """Includes the drains that ended at their timeout."""
+        """Includes the drains that ended at their timeout, and no silence that is under half a lease old at `end`."""
         history = self._history
         losses = history.find_losses(start, end, worker)
+        silence_start = end - history.lease / 2
+        if history.is_healthy(worker, silence_start, silence_start):
+            losses = [loss for loss in losses if loss.kind in LOSS_KINDS or loss.start < silence_start]
         for drain in (fault for fault in history.find_faults(start, end, worker) if fault.kind == "drain"):
             first, last = (history.find_scan_index(worker, time) for time in (drain.start, drain.end))
             if any(scan["exit_code"] for scan in history.scans.get(worker, [])[first:last]):

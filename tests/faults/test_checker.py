@@ -39,6 +39,7 @@ def script(tmp_path):
         (lambda script: script.add_attempt("c", 1, "w3", start=110, version=1), "duplicate"),
         (lambda script: script.find_record("a", "start").update(job=2), "duplicate"),
         (lambda script: script.add_scan("w1", 231, {"1": 0}), "leak"),
+        (lambda script: script.add_activity("c", "tick", 231), "leak"),
         (lambda script: script.add_scan("w1", 301, {"7": 5}), "leak"),
         (lambda script: script.add_scan("w1", 50, {"1": 600, "2": 401}), "disk_limit"),
         (lambda script: script.find_record("c", "start").update(worker="w4"), "incomplete_history"),
@@ -63,6 +64,8 @@ def test_reports_planted_violation(script, plant_violation, expected_kind):
         ("kill w2 40 50", set()),
         ("partition w2 40 60", set()),
         ("partition w2 40 44", {"needless_rerun"}),  # Shorter than half a lease.
+        ("partition w2 63 90", set()),
+        ("partition w2 66 90", {"needless_rerun"}),  # The rerun starts after 0.4 leases of silence.
         ("kill w3 40 50", {"needless_rerun"}),  # Another worker.
         ("kill w2 90 95", {"needless_rerun"}),  # After the rerun.
         ("drain w2 40 50", {"needless_rerun"}),
@@ -194,6 +197,24 @@ def test_cache_copy_is_second_copy_only_once_synced(script, sync_times, expected
         if sync_time:
             script.add_scan(worker, sync_time - 0.1, {})
             script.add_scan(worker, sync_time, {}, added={f"{path}.synced": ""})
+    assert script.find_violations() == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("delete_time", "is_synced", "fault", "expected_kinds"),
+    [
+        (20, False, "", {"no_durable_copy"}),
+        (20, True, "", set()),
+        (20, False, "kill w1 19 21", set()),
+        (32, False, "", set()),
+    ],
+)
+def test_no_delete_relies_on_a_cache_copy(script, delete_time, is_synced, fault, expected_kinds):
+    script.add_fault(fault)
+    script.add_replica("a/x", "w1", 11, delete_time)
+    path = script.add_replica("a/x", "w2", 15, 32, suffix=".cache")
+    if is_synced:
+        script.add_scan("w2", 18, {}, added={f"{path}.synced": ""})
     assert script.find_violations() == expected_kinds
 
 
