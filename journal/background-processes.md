@@ -35,7 +35,14 @@ the kernel kills a PID namespace with its first process, before the worker sees 
 and judge from outside, but it cannot see Docker's processes. So a short Bash script waits inside (`container_wait.cc`). The
 worker inserts it, which leaves fingerprints unchanged. It is tested with bubblewrap only.
 
+An independent check found that a writer's exit code 1 still delivered its truncated output, and that `handoff put` copied a
+file beside its writer. The first now fails the attempt. `put` waits, in its own process, for the attempt's other processes
+that have the file open for writing. A file that its ancestors have open is exempt, because they wait for `put`.
+
 ## What remains
 
 A process that sleeps for more than 5 s with no output open and no pipe as its stdin, and would then append to an existing output, looks exactly like a
-daemon and is killed. A background process's exit code is ignored, as in Bash, since `>(grep x > out/hits)` may well exit with 1.
+daemon and is killed. The exit code of a process that ends before the command is ignored, as in Bash. So is code 1 in the first
+250 ms after the command: `>(grep x > out/hits)` ends with it at about the same time as the shell, and would fail at random.
+Inside a container with its own process ids, every background exit code is ignored. `handoff put` does not wait for a
+process that has yet to open the file.

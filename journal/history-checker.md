@@ -53,6 +53,21 @@ As a control, a run of 200 s with `--broadcast no-relay --no-early-transfers --r
 | Directories | One from `[files]` is read, one from a task is read on another worker, and one is delivered |
 | Resume | A finished resume repaired a missing, a corrupt and an outdated result, followed a killed one, and uploaded a result |
 
+## Third version: the mechanisms of 0.3.0
+
+A further model instance that wrote none of the product listed the promises again, and found these gaps.
+
+| Promise or mechanism | Gap | Now |
+|---|---|---|
+| No delete relies on a cache copy | No check | `no_durable_copy`: healthy holders kept only unsynced copies until a consumer's first attempt |
+| Nothing is recomputed early in a silence | A long silence excused a rerun from its first moment | Only after half a lease. The scheduler's 0.7 leases count from the last heartbeat |
+| No process of a job runs 30 s after its end | Checked only at the end of a local run | `leak`, from the task logs |
+| Cache copies, their promotion, early recomputation, failover | No evidence that a run used them | Required features: a `.cache` file without a marker; a marker in a later scan; a finished task that starts again after 0.5 to 1 leases of its worker's silence; another member that answers after a fault of the leader |
+| The scheduler's resource use stays level | In a group, the samples were of whichever member had started last, so a change of its role looked like growth (64 to 82 descriptors) | The maximum over the members |
+
+That an early recomputation replaces no bytes before its holder is lost is checked only in the simulator: a history does
+not show when the scheduler declares a loss.
+
 ## The exception to the disk limit
 
 At `df242f7`, every scan over `--disk-limit` was a violation. The product cannot meet that, because it samples what tasks

@@ -61,7 +61,7 @@ instead of renamed.
 | `truncate` | The lease, beforehand |
 | `open` with `O_RDONLY` and `O_TRUNC`, also through `/proc/self/fd` or another link | The size, before any user of the file commits. It cannot grow again without a lease break |
 | Any of these on a file beyond the descriptor limit | inotify and a brief lease, before any user commits |
-| `chmod`, `utimensat` | They change no bytes, and are undone at the next link |
+| `chmod`, `utimensat` | They change no bytes, and are undone. If several attempts run on the file, a changed time restarts them with copies |
 
 Behind an overlay, all of them change a private copy.
 
