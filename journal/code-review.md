@@ -1,6 +1,6 @@
 # Review of the worker, the journal and the job compiler
 
-Someone who wrote none of it read `src/base`, `net`, `transfer`, `store`, `runtime`, `worker`, `journal` and `job`. The
+A model that wrote none of it read `src/base`, `net`, `transfer`, `store`, `runtime`, `worker`, `journal` and `job`. The
 findings below came from reading. The new tests were run on the fixed code only.
 
 ## Bugs
