@@ -8,6 +8,7 @@ from harness import make_wait_command, wait_until
 
 MEBIBYTE = 1 << 20
 
+# A peak below the worker's own is only sampled, so `allocate` exceeds that of a worker with a sanitizer.
 JOB = f"""
 axes.size = ["1000", "3000"]
 
@@ -17,7 +18,7 @@ cpus = 2
 timeout = "10m"
 
 [tasks.allocate]
-command = ["{sys.executable}", "-c", "data = b'x' * (100 << 20); raise SystemExit(1)"]
+command = ["{sys.executable}", "-c", "data = b'x' * (400 << 20); raise SystemExit(1)"]
 memory = "500MiB"
 retries = 0
 outputs = ["x"]
@@ -41,7 +42,7 @@ def test_usage_compares_measurements_with_requests_and_survives_restarts(cluster
     tasks = {task["name"]: task for task in usage["tasks"]}
     assert 0.5 <= tasks["compute"]["cpu_seconds"] == arrays["compute"]["cpu_seconds"] < 1
     assert arrays["compute"]["requested"] == {"cpus": 2, "memory_bytes": 0, "disk_bytes": 0, "timeout_seconds": 600}
-    assert 90 * MEBIBYTE < arrays["allocate"]["peak_memory_bytes"] < arrays["allocate"]["requested"]["memory_bytes"]
+    assert 390 * MEBIBYTE < arrays["allocate"]["peak_memory_bytes"] < arrays["allocate"]["requested"]["memory_bytes"]
     report = cluster.get_json("logs", 1, "allocate")["last_report"]
     assert report["peak_memory_bytes"] == tasks["allocate"]["peak_memory_bytes"] and report["cpu_seconds"] > 0
     assert (arrays["blocked"]["task_count"], arrays["blocked"]["measured_task_count"]) == (1, 0)
