@@ -80,7 +80,8 @@ double estimate_slot_wait(PolicyState& state, const WorkerEntry& worker, uint32_
   std::ranges::sort(ends);
   uint32_t used_slots = worker.used_slots;
   for (const auto& [seconds, count] : ends) {
-    if ((used_slots -= count) + slot_count <= worker.cpus) return seconds;
+    used_slots -= count;
+    if (used_slots + slot_count <= worker.cpus) return seconds;
   }
   return 0;
 }

@@ -15,7 +15,8 @@ void count_request(PolicyState& state, WorkerIndex index, Key key, const FetchRe
     worker.broadcast_count += request.is_broadcast ? sign : 0;
     LinkLoad& load = worker.source_loads[request.source];
     load.active_bytes += bytes;
-    if ((load.transfer_count += sign) == 0) worker.source_loads.erase(request.source);
+    load.transfer_count += sign;
+    if (load.transfer_count == 0) worker.source_loads.erase(request.source);
   } else if (sign > 0) {
     const auto entry = worker.unstarted_requests.emplace(request.source, request.priority, key).first;
     if (entry != worker.unstarted_requests.begin() && std::get<0>(*std::prev(entry)) == request.source) return;

@@ -27,7 +27,7 @@ Priority find_next_use(PolicyState& state, Key key, WorkerIndex worker) {
 
 // Jobs that each write over half of the disks take turns. Otherwise each would open a group and leave it half done.
 bool waits_for_earlier_job(const PolicyState& state, const JobState& job) {
-  constexpr size_t kMaxJobCount = 8;
+  static constexpr size_t kMaxJobCount = 8;
   const auto is_large = [&](const JobState& entry) {
     return static_cast<double>(entry.job.booking.future_bytes) > state.usable_capacity_bytes / 2;
   };
