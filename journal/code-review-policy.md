@@ -16,3 +16,7 @@ is idle, so a task that the policy never starts still finishes there, only late.
 
 The first two have tests in `tests/unit/policy` that fail without the fix. One queue per exact `memory` value was
 rejected without a measurement: `memory` can come from a sheet column, and each dispatch looks at the head of every queue.
+
+Outside the scheduler, `reproduce` copied inputs with their local modes and times, and followed the links in a directory.
+A script from `[files]` that ran on the worker exited with 126, and `--compare` called equal inputs different. Directories
+now pass through the same archive as an upload.

@@ -2,7 +2,9 @@
 
 #include <set>
 
+#include "base/archive.h"
 #include "base/file.h"
+#include "base/file_time.h"
 #include "cli/cli.pb.h"
 #include "cli/commands.h"
 #include "cli/printer.h"
@@ -52,10 +54,22 @@ std::string format_run_script(const pb::TaskSpec& spec, const pb::AttemptId& id)
   return script + fmt::format("exec {}\n", format_command(spec));
 }
 
+// Goes through an archive, which gives the links, modes and times that a worker's copy has.
+absl::Status copy_directory(const fs::path& source, const fs::path& target, int64_t modified_at_ns) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor archive, open_file(target, O_RDWR | O_CREAT | O_EXCL));
+  HANDOFF_RETURN_IF_ERROR(remove_recursively(target));
+  HANDOFF_RETURN_IF_ERROR(pack_directory(source, archive.get()));
+  if (::lseek(archive.get(), 0, SEEK_SET) != 0) return make_errno_status(errno, "cannot copy " + source.string());
+  return unpack_directory(archive.get(), target, modified_at_ns).status();
+}
+
 // Keeps the modification time, which tools compare with that of an index file.
 absl::Status copy_input(const fs::path& source, const fs::path& target) {
+  if (struct stat status; ::stat(source.c_str(), &status) == 0 && S_ISDIR(status.st_mode)) {
+    return copy_directory(source, target, get_modification_time(status));
+  }
   std::error_code error;
-  fs::copy(source, target, fs::copy_options::recursive, error);
+  fs::copy_file(source, target, error);
   if (!error) fs::last_write_time(target, fs::last_write_time(source, error), error);
   return error ? make_errno_status(error.value(), "cannot copy " + source.string()) : absl::OkStatus();
 }
@@ -133,6 +147,10 @@ class Reproducer {
       } else if (::rename(get_download_path(inputs[index]).c_str(), target.c_str()) != 0) {
         return make_errno_status(errno, "cannot create " + target.string());
       }
+      // In a sandbox, every input file is executable.
+      std::error_code error;
+      fs::permissions(target, fs::perms::owner_exec, fs::perm_options::add, error);
+      if (error) return make_errno_status(error.value(), "chmod " + target.string());
     }
     return absl::OkStatus();
   }

@@ -1,6 +1,7 @@
 """`handoff reproduce`."""
 
 import json
+import os
 import subprocess
 
 import pytest
@@ -128,3 +129,21 @@ def test_unknown_task_is_refused(job, directory, task):
 
 def test_directory_with_files_is_refused(job):
     assert "is not empty" in run_handoff("reproduce", job, "align/S1", "--directory", job.parent, exit_code=2).stderr
+
+
+def test_inputs_have_the_modes_times_and_links_of_a_sandbox(cluster, tmp_path, directory):
+    (tmp_path / "db").mkdir()
+    (tmp_path / "db/reads").write_text("ACGT\n")
+    (tmp_path / "db/link").symlink_to("reads")
+    os.utime(tmp_path / "db", (10**9, 10**9))
+    (tmp_path / "script").write_text("#!/bin/sh\nstat -c %Y in/files/db/reads; readlink in/files/db/link; exit 7\n")
+    job = tmp_path / "job.toml"
+    job.write_text("""
+        files = { script = "script", db = "db" }
+        tasks.call = { inputs = ["files/*"], command = "in/files/script", retries = 0 }
+    """)
+    cluster.run("run", job, exit_code=1)
+    expected_stdout = cluster.get_json("logs", 1, "call")["last_report"]["exit"]["stdout_tail"]
+    output = cluster.get_json("reproduce", job, "call", "--directory", directory, "--compare", 1)
+    process = run_script(directory)
+    assert (process.returncode, process.stdout, output["inputs"]) == (7, expected_stdout, "identical")
