@@ -2,7 +2,7 @@
 
 ## Method
 
-A model that wrote none of the code read all of `src/scheduler/policy` and `src/scheduler/model`, and about a third of
+A model that wrote none of the code read all of `src/scheduler/policy` and `src/scheduler/model`, and most of
 `core` and `api`. It looked for what the fault simulator cannot report. The core starts a task by itself once the cluster
 is idle, so a task that the policy never starts still finishes there, only late.
 
