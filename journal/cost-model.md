@@ -56,9 +56,23 @@ to joint, shuffle or fleet made it slower.
 - A random search over 13 constants, with 5,700 runs: most moved no workload by over 5%. The imbalance and a part's
   share of a disk mattered most. The remaining losses are structural.
 
+## Balancing the planned transfers
+
+With claiming and stealing alone, placement was no faster than 0.2.0's on the main job: joint 1.02, shuffle 0.97, fleet 0.81,
+`full` 0.93 to 0.97. joint ended with its slowest worker, and stealing came too late, because that worker had already prefetched
+the inputs. `balancing.cc` moves pending tasks earlier. By itself, over six simulator seeds, it takes 8% off joint and shuffle,
+adds 2% to fleet, and leaves random pipelines and traces alone. It costs 7% in the geometric mean of the slow-worker suite, and
+up to 37% there. The guess that its moves used up the tasks' steal counts was wrong: a separate count gave only 1%. It stays,
+because the main job comes first. Commit a3f1f90 is the design without it.
+
+## A second copy blocked an input
+
+`full` with losses went from 527 to 5,024 s when cheap second copies lost their right to scarce disk space. A copy is requested at
+the consumer's home with the producer's priority, so the consumer's later request did not replace it, and the input waited as a
+copy until a stall. No small case showed it. Now a ready task's request always replaces a copy's, and a copy without space is
+withdrawn: 508 s.
+
 ## What is left
 
-Placement does not make the main job faster than 0.2.0 did: joint 1.02, shuffle 0.97, fleet 0.81, `full` 0.93 to 0.97. joint
-moves 0.39 bytes per byte written, which four parts per batch force, and it ends with its slowest worker. A cohort is half of that
-worker's share, and giving away a call saves it only half of the bytes that the thief gains. `full` moves 0.56 because a batch
-needs seven disks. Parts are still not weighted by speed.
+joint moves 0.39 bytes per byte written, which four parts per batch force. `full` moves 0.56 because a batch needs seven disks.
+Parts are not weighted by speed.

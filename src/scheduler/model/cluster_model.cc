@@ -14,7 +14,8 @@ double ClusterModel::estimate_finish_seconds(const WorkerEntry& worker, const Lo
   const double slowdown = get_slowdown(worker.index);
   const double rate = get_link_rate(worker.index);
   const double cpus = std::max(worker.cpus, 1U);
-  const double cpu_seconds = load.slot_seconds + cpu_seconds_per_byte_ * (load.incoming_bytes + load.outgoing_bytes);
+  const double cpu_seconds =
+      load.slot_seconds + get_cpu_seconds_per_byte(worker) / slowdown * (load.incoming_bytes + load.outgoing_bytes);
   const double link_seconds = load.incoming_bytes > 0 ? load.incoming_bytes / rate + kTransferLatencySeconds : 0;
   // The last task runs alone for about half of its time.
   const double compute_seconds = std::max(cpu_seconds / cpus + load.run_seconds * (1 - 1 / cpus) / 2, load.run_seconds);
@@ -25,6 +26,13 @@ double ClusterModel::estimate_finish_seconds(const WorkerEntry& worker, const Lo
                    export_seconds > kTransferLatencySeconds
                        ? std::max(first_end_seconds, load.outgoing_bytes / rate) + export_seconds
                        : 0});
+}
+
+double ClusterModel::get_cpu_seconds_per_byte(const WorkerEntry& worker) const {
+  constexpr double kPriorBytes = 50e6;
+  const pb::Heartbeat& heartbeat = worker.last_heartbeat;
+  return (static_cast<double>(heartbeat.transfer_cpu_us()) / 1e6 + kPriorBytes * cpu_seconds_per_byte_) /
+         (static_cast<double>(heartbeat.bytes_sent() + heartbeat.bytes_received()) + kPriorBytes);
 }
 
 double ClusterModel::get_slowdown(WorkerIndex worker) const {

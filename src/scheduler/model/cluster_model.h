@@ -42,6 +42,7 @@ class ClusterModel {
   double get_pair_rate() const { return pair_share_ * link_rate_; }
   // At each end of a transfer.
   double get_cpu_seconds_per_byte() const { return cpu_seconds_per_byte_; }
+  double get_cpu_seconds_per_byte(const WorkerEntry& worker) const;
   // From the exit of a command until the scheduler hears of it.
   double get_report_seconds() const { return report_seconds_; }
   // The integral of a worker's loss rate over time.

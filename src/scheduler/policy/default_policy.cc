@@ -1,6 +1,7 @@
 #include "scheduler/policy/default_policy.h"
 
 #include "base/units.h"
+#include "scheduler/policy/balancing.h"
 #include "scheduler/policy/dispatch.h"
 #include "scheduler/policy/explain.h"
 #include "scheduler/policy/fetch_requests.h"
@@ -54,6 +55,7 @@ class DefaultPolicy : public Policy {
     refresh_jobs();
     place_tasks();
     review_deferred_tasks(is_tick);
+    if (is_tick) balance_last_job();
     dispatch_tasks(state_);
     start_transfers(state_);
     if (state_.dispatch_workers.empty()) steal_tasks(state_, is_tick);
@@ -222,6 +224,18 @@ class DefaultPolicy : public Policy {
     }
   }
 
+  // While there is other work to claim, the workers even out their loads that way.
+  void balance_last_job() {
+    constexpr uint32_t kMaxOpenTaskCount = 8192;  // Bounds the turn.
+    const TimeUs now = state_.core.get_time();
+    if (state_.jobs.size() != 1 || !state_.sharing_jobs.empty() || state_.requested_bytes == 0 ||
+        now < next_balance_at_)
+      return;
+    JobState& job = *state_.jobs.begin()->second;
+    if (job.job.counts.open_task_count > kMaxOpenTaskCount) return;
+    next_balance_at_ = now + static_cast<TimeUs>(std::max(balance_homes(state_, job) / 64, 0.25) * kSecond);
+  }
+
   // Some decisions change with time alone.
   void handle_tick() {
     const TimeUs now = state_.core.get_time();
@@ -251,6 +265,7 @@ class DefaultPolicy : public Policy {
   JobId last_reviewed_job_ = 0;
   uint64_t planned_cpus_ = 0;
   TimeUs last_tick_at_ = 0;
+  TimeUs next_balance_at_ = 0;
   bool has_new_worker_ = false;
   bool has_freed_space_ = false;
 };

@@ -40,6 +40,7 @@ struct TaskPlacement {
   float slot_seconds = 0;
   float open_seconds = 0;  // Its share of PolicyState::open_cpu_seconds.
   uint8_t steal_count = 0;
+  uint8_t balance_count = 0;
   Stage stage = Stage::kNone;
   bool has_left_part = false;  // Its consumers in that part may follow it.
   bool is_oversized = false;   // Some worker has too little memory for it.
