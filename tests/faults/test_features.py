@@ -30,6 +30,19 @@ def plant_eviction(script, used_bytes=900):
     script.add_scan("w1", 59, {"1": used_bytes})
 
 
+def plant_cache_copy(script, suffix=".cache"):
+    return script.add_replica("a/x", "w2", 15, 32, suffix=suffix)
+
+
+def plant_promoted_copy(script, sync_time=18):
+    script.add_scan("w2", sync_time, {}, added={f"{plant_cache_copy(script)}.synced": ""})
+
+
+def plant_early_recomputation(script, start=48):
+    script.add_fault("partition w2 40 60")
+    script.add_attempt("b", 2, "w1", start, version=1)
+
+
 def plant_drain(script, copy_time=42):
     script.add_fault("drain w2 40 45")
     script.add_replica("b/x", "w2", 31, 44)
@@ -54,6 +67,9 @@ CASES = {
     "second_copy": (lambda script, start=102: script.add_replica("b/x", "w1", start, 103), 35),
     "restored_copy": (plant_restored_copy, "w3"),
     "eviction": (plant_eviction, 100),
+    "cache_copy": (plant_cache_copy, ""),
+    "promoted_copy": (plant_promoted_copy, 40),
+    "early_recomputation": (plant_early_recomputation, 53),
     "drain_move": (plant_drain, 35),
     "directory_file": (lambda script, name="files/f.d": script.tasks["b"]["inputs"].append(name), "files/f"),
     "directory_output": (lambda script, name="a/y.d": script.tasks["b"]["inputs"].append(name), "a/y"),
