@@ -13,10 +13,15 @@ const SizeSamples& get_samples(const Job& job, TaskIndex task) {
   return job.booking.classes[job.plan->task_classes[task]];
 }
 
+const BookedSizes& get_booked_means(const Job& job, TaskIndex task) {
+  const SizeSamples& samples = get_samples(job, task);
+  return task < job.booking.first_outdated_task ? samples.current_means : samples.outdated_means;
+}
+
 // A rerun is expected to write the same sizes.
 int64_t get_booked_size(const Job& job, TaskIndex task, ObjectIndex output) {
   if (job.get_row(task).committed_attempt != 0) return static_cast<int64_t>(job.get_size(output));
-  const std::vector<int64_t>& sizes = get_samples(job, task).booked_output_bytes;
+  const std::vector<int64_t>& sizes = get_booked_means(job, task).output_bytes;
   return sizes.empty() ? 0 : sizes[(output - job.graph->get_first_output(task)) % sizes.size()];
 }
 
@@ -85,10 +90,10 @@ void move_front(Job& job, uint32_t open_rank) {
 void update_booked_sizes(Job& job) {
   for (SizeSamples& samples : job.booking.classes) {
     if (samples.sample_count == 0) continue;
-    samples.booked_peak_bytes = std::llround(samples.peak_bytes / samples.sample_count);
-    samples.booked_output_bytes.clear();
+    samples.outdated_means = std::exchange(samples.current_means, {});
+    samples.current_means.peak_bytes = std::llround(samples.peak_bytes / samples.sample_count);
     for (const double bytes : samples.output_bytes) {
-      samples.booked_output_bytes.push_back(std::llround(bytes / samples.sample_count));
+      samples.current_means.output_bytes.push_back(std::llround(bytes / samples.sample_count));
     }
   }
 }
@@ -103,6 +108,19 @@ void build_profile(Job& job) {
     if (job.get_row(task).committed_attempt == 0) continue;
     for (const ObjectIndex output : job.get_outputs(task)) add_object(job, output, 1);
   }
+}
+
+// Books the next outdated tasks with the current means, up to about `row_count` tasks and outputs.
+void rebook_tasks(Job& job, int64_t row_count) {
+  TaskIndex& next_task = job.booking.first_outdated_task;
+  while (next_task < job.tasks.size() && row_count > 0) {
+    const TaskIndex task = next_task;
+    add_task(job, task, -1);
+    ++next_task;
+    add_task(job, task, 1);
+    row_count -= 1 + (is_open(job.get_row(task).state) ? job.graph->get_output_count(task) : 0);
+  }
+  if (next_task == job.tasks.size()) next_task = kNone;
 }
 
 // What cannot be remade stays until no consumer can rerun.
@@ -155,7 +173,7 @@ void replace_plan(State& state, Job& job, JobPlan plan) {
 
 int64_t get_booked_bytes(const Job& job, TaskIndex task) {
   uint64_t bytes = job.graph->get_settings(task).disk_hint_bytes;
-  if (bytes == 0) bytes = get_samples(job, task).booked_peak_bytes;
+  if (bytes == 0) bytes = get_booked_means(job, task).peak_bytes;
   if (job.get_row(task).committed_attempt != 0) {
     uint64_t output_bytes = 0;
     for (const ObjectIndex output : job.get_outputs(task)) output_bytes += job.get_size(output);
@@ -232,7 +250,7 @@ void learn_sizes(State& state, Job& job, TaskIndex task, std::span<const uint64_
   constexpr double kTolerance = 0.1;
   add_sample(job, task, output_sizes, peak_bytes);
   const SizeSamples& samples = get_samples(job, task);
-  const auto booked_bytes = static_cast<double>(samples.booked_peak_bytes);
+  const auto booked_bytes = static_cast<double>(samples.current_means.peak_bytes);
   if (samples.sample_count < samples.task_count &&
       std::abs(samples.peak_bytes / samples.sample_count - booked_bytes) > kTolerance * booked_bytes) {
     state.admission.outdated_profiles.insert(job.get_id());
@@ -290,15 +308,27 @@ void rebuild_profiles(State& state) {
   absl::erase_if(state.admission.outdated_profiles, [&](JobId id) {
     Job* job = state.find_live_job(id);
     if (job == nullptr) return true;
-    if (state.now < job->booking.next_rebuild_at) return false;
+    DiskBooking& booking = job->booking;
+    if (state.now < booking.next_rebuild_at || booking.first_outdated_task != kNone) return false;
     const auto row_count = static_cast<double>(job->tasks.size() + job->objects.size());
-    job->booking.next_rebuild_at = state.now + static_cast<TimeUs>(kPausePerRowUs * row_count);
-    book_job(state, *job, -1);
-    job->booking.copy_count = state.admission.copy_count;
+    booking.next_rebuild_at = state.now + static_cast<TimeUs>(kPausePerRowUs * row_count);
+    if (std::exchange(booking.copy_count, state.admission.copy_count) != state.admission.copy_count) {
+      book_job(state, *job, -1);
+      build_profile(*job);
+      book_job(state, *job, 1);
+    }
     update_booked_sizes(*job);
-    build_profile(*job);
-    book_job(state, *job, 1);
+    booking.first_outdated_task = 0;
+    state.admission.rebuilding_profiles.insert(id);
     return true;
+  });
+  absl::erase_if(state.admission.rebuilding_profiles, [&](JobId id) {
+    Job* job = state.find_live_job(id);
+    if (job == nullptr) return true;
+    book_job(state, *job, -1);
+    rebook_tasks(*job, get_scan_row_count(state.options));
+    book_job(state, *job, 1);
+    return job->booking.first_outdated_task == kNone;
   });
 }
 

@@ -17,7 +17,8 @@ void book_task(State& state, Job& job, TaskIndex task, int sign);
 void book_object(State& state, Job& job, ObjectIndex object);
 // Takes a sample from an attempt of `task` that wrote `output_sizes` and used `peak_bytes` with its scratch files.
 void learn_sizes(State& state, Job& job, TaskIndex task, std::span<const uint64_t> output_sizes, uint64_t peak_bytes);
-// Books the jobs again whose estimates have changed, as often as a small share of the CPU time allows.
+// Books the jobs again whose estimates have changed, as often as a small share of the CPU time allows. A large job
+// takes several calls.
 void rebuild_profiles(State& state);
 // Chooses the serial order again in the background, if the size of another class has become known.
 void revise_order(State& state, Job& job);

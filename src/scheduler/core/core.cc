@@ -228,6 +228,7 @@ Effects Core::take_effects() {
   Effects effects = state_.outbox.take_effects();
   effects.has_starving_workers = turn_result_.has_idle_workers;
   effects.has_deferred_work = turn_result_.has_deferred_work || !lists.unsecured_objects.empty() ||
+                              !state_.admission.rebuilding_profiles.empty() ||
                               (has_listed_work && !state_.is_in_grace_period());
   return effects;
 }

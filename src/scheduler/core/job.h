@@ -80,6 +80,11 @@ struct JobCounts {
   bool operator==(const JobCounts&) const = default;
 };
 
+struct BookedSizes {
+  int64_t peak_bytes = 0;
+  std::vector<int64_t> output_bytes;
+};
+
 // The sizes that the attempts of one class of tasks have written.
 struct SizeSamples {
   uint32_t task_count = 0;  // In the class.
@@ -87,9 +92,9 @@ struct SizeSamples {
   uint64_t max_peak_bytes = 0;  // Of outputs and scratch files.
   double peak_bytes = 0;        // A sum, as are the next.
   std::vector<double> output_bytes;
-  // The means that the profile was built with.
-  int64_t booked_peak_bytes = 0;
-  std::vector<int64_t> booked_output_bytes;
+  // The means in the profile, for the tasks before DiskBooking::first_outdated_task and for the others.
+  BookedSizes current_means;
+  BookedSizes outdated_means;
 };
 
 // The disk space that the job holds, and how that would change if its open tasks ran in the serial order.
@@ -107,7 +112,8 @@ struct DiskBooking {
   bool has_irreplaceable_output = false;
   bool has_new_class_size = false;  // Since the serial order was chosen.
   bool is_revising_order = false;
-  bool is_dirty = false;  // It is listed in AdmissionState::dirty_jobs.
+  bool is_dirty = false;                  // It is listed in AdmissionState::dirty_jobs.
+  TaskIndex first_outdated_task = kNone;  // kNone: no rebuild is in progress.
   TimeUs next_rebuild_at = 0;
 };
 

@@ -44,4 +44,9 @@ class WorkBudget {
   const uint64_t end_count_;
 };
 
+// Returns the rows that one turn may visit in a scan of a job's tables. Sequential reads seldom miss the cache.
+inline int64_t get_scan_row_count(const SchedulerOptions& options) {
+  return 16 * static_cast<int64_t>(options.work_budget);
+}
+
 }  // namespace handoff

@@ -39,6 +39,7 @@ struct AdmissionState {
   absl::btree_set<std::pair<int64_t, JobId>> started_jobs;  // They hold disk space. By the further space they need.
   std::vector<JobId> dirty_jobs;                            // Their keys in `started_jobs` are outdated.
   absl::btree_set<JobId> outdated_profiles;                 // Their size estimates have changed.
+  absl::btree_set<JobId> rebuilding_profiles;               // Some of their tasks are booked with earlier estimates.
   int64_t held_bytes = 0;                                   // The sums over the live jobs.
   int64_t future_bytes = 0;
   uint64_t max_output_bytes = 0;
