@@ -61,8 +61,8 @@ class DefaultPolicy : public Policy {
     if (state_.dispatch_workers.empty()) steal_tasks(state_, is_tick);
     dispatch_tasks(state_);
     start_transfers(state_);
-    return {!state_.idle_workers.empty(), !unplaced_tasks_.empty() || !state_.dispatch_workers.empty() ||
-                                              !state_.transfer_workers.empty() ||
+    return {!state_.idle_workers.empty(), !unplaced_tasks_.empty() || !refreshing_jobs_.empty() ||
+                                              !state_.dispatch_workers.empty() || !state_.transfer_workers.empty() ||
                                               (!state_.touched_workers.empty() && state_.steal_credit > 0)};
   }
 
@@ -192,15 +192,27 @@ class DefaultPolicy : public Policy {
     }
     absl::erase_if(state_.outdated_jobs, [&](JobId id) {
       JobState& job = *state_.find_job(id);
-      if (!job.model.is_refresh_due(state_.core.get_time())) return false;
+      if (!job.model.is_refresh_due(state_.core.get_time()) || !refreshing_jobs_.insert(id).second) return false;
       job.model.refresh(state_.core.get_time(), static_cast<double>(state_.usable_cpus));
-      for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
-        update_open_seconds(job, task);
-        refresh_task(state_, job, task);
-      }
-      review_groups(state_, job);
+      job.next_refreshed_task = job.next_reviewed_group = 0;
       return true;
     });
+    absl::erase_if(refreshing_jobs_, [&](JobId id) {
+      JobState* job = state_.find_job(id);
+      return job == nullptr || apply_estimates(*job);
+    });
+  }
+
+  // Applies the model's estimates to the next tasks, and then to the next groups. Returns whether none is left.
+  bool apply_estimates(JobState& job) {
+    constexpr int64_t kRowsPerInput = 8;
+    int64_t row_count = get_scan_row_count(state_.core.get_options());
+    for (TaskIndex& task = job.next_refreshed_task; task < job.tasks.size(); ++task) {
+      if (row_count <= 0) return false;
+      update_open_seconds(job, task);
+      row_count -= refresh_task(state_, job, task) ? kRowsPerInput * (1 + std::ssize(job.job.get_inputs(task))) : 1;
+    }
+    return review_groups(state_, job, row_count);
   }
 
   // The job that admission serves first is looked at whenever space was freed, and the others in turn.
@@ -260,7 +272,8 @@ class DefaultPolicy : public Policy {
 
   PolicyState state_;
   Replicator replicator_;
-  absl::btree_set<JobId> changed_jobs_;  // They have deferred tasks, and one of their attempts has ended.
+  absl::btree_set<JobId> changed_jobs_;     // They have deferred tasks, and one of their attempts has ended.
+  absl::btree_set<JobId> refreshing_jobs_;  // apply_estimates has not finished.
   std::deque<Key> unplaced_tasks_;
   JobId last_reviewed_job_ = 0;
   uint64_t planned_cpus_ = 0;

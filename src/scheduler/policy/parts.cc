@@ -178,6 +178,28 @@ bool has_other_open_group(const PolicyState& state, const JobState& job) {
   return part.worker == kNone && !part.tasks.empty() && other->tasks[part.tasks.front()].stage == Stage::kShared;
 }
 
+// Returns whether `plan` is obsolete, because the group has lost its homes or is half done.
+bool review_group(PolicyState& state, JobState& job, uint32_t group, const GroupPlan& plan) {
+  constexpr double kMinGrowth = 1.5;
+  const std::span<const TaskIndex> members = job.job.plan->get_group_tasks(group);
+  std::vector<TaskIndex> tasks;
+  std::ranges::copy_if(members, std::back_inserter(tasks), [&](TaskIndex task) { return is_pending(job, task); });
+  if (2 * tasks.size() <= members.size()) return true;
+  if (state.usable_worker_count < kMinGrowth * plan.worker_count &&
+      sum_output_bytes(job, members) <= (8 * tasks.size() > 7 * members.size() ? 1.1 : kMinGrowth) * plan.output_bytes)
+    return false;
+  const auto [worker_share, disk_count] = count_parts(state, job, tasks);
+  const bool needs_workers =
+      state.usable_worker_count >= kMinGrowth * plan.worker_count && worker_share >= kMinGrowth * plan.part_count;
+  if (!needs_workers && disk_count <= plan.part_count) return false;
+  for (const TaskIndex task : tasks) {
+    job.tasks[task].part = kNone;
+    job.tasks[task].has_left_part = false;
+    if (job.tasks[task].home != kNone) move_task(state, job, task, kNone);
+  }
+  return true;
+}
+
 }  // namespace
 
 bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerEntry& worker, double max_bytes) {
@@ -220,29 +242,16 @@ bool is_small_group(PolicyState& state, JobState& job, TaskIndex task) {
   return tasks.size() == 1 || tasks.size() * state.usable_worker_count <= job.job.counts.open_task_count;
 }
 
-void review_groups(PolicyState& state, JobState& job) {
-  constexpr double kMinGrowth = 1.5;
-  absl::erase_if(job.claimed_groups, [&](const auto& entry) {
-    const auto& [group, plan] = entry;
-    const std::span<const TaskIndex> members = job.job.plan->get_group_tasks(group);
-    std::vector<TaskIndex> tasks;
-    std::ranges::copy_if(members, std::back_inserter(tasks), [&](TaskIndex task) { return is_pending(job, task); });
-    if (2 * tasks.size() <= members.size()) return true;
-    if (state.usable_worker_count < kMinGrowth * plan.worker_count &&
-        sum_output_bytes(job, members) <=
-            (8 * tasks.size() > 7 * members.size() ? 1.1 : kMinGrowth) * plan.output_bytes)
-      return false;
-    const auto [worker_share, disk_count] = count_parts(state, job, tasks);
-    const bool needs_workers =
-        state.usable_worker_count >= kMinGrowth * plan.worker_count && worker_share >= kMinGrowth * plan.part_count;
-    if (!needs_workers && disk_count <= plan.part_count) return false;
-    for (const TaskIndex task : tasks) {
-      job.tasks[task].part = kNone;
-      job.tasks[task].has_left_part = false;
-      if (job.tasks[task].home != kNone) move_task(state, job, task, kNone);
-    }
-    return true;
-  });
+bool review_groups(PolicyState& state, JobState& job, int64_t row_count) {
+  constexpr int64_t kRowsPerTask = 4;
+  auto& groups = job.claimed_groups;
+  for (auto next = groups.lower_bound(job.next_reviewed_group); next != groups.end();) {
+    job.next_reviewed_group = next->first;
+    if (row_count <= 0) return false;
+    row_count -= kRowsPerTask * std::ssize(job.job.plan->get_group_tasks(next->first));
+    next = review_group(state, job, next->first, next->second) ? groups.erase(next) : std::next(next);
+  }
+  return true;
 }
 
 }  // namespace handoff::policy

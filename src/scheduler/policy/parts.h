@@ -11,6 +11,7 @@ bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerE
 // Whether the task's group is unclaimed and would stay whole.
 bool is_small_group(PolicyState& state, JobState& job, TaskIndex task);
 // Takes the homes from the groups that now need far more parts, because they write more or the cluster has grown.
-void review_groups(PolicyState& state, JobState& job);
+// Continues at job.next_reviewed_group, for about `row_count` rows. Returns whether no group is left.
+bool review_groups(PolicyState& state, JobState& job, int64_t row_count);
 
 }  // namespace handoff::policy

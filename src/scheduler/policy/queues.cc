@@ -131,14 +131,17 @@ void mark_assigned(PolicyState& state, JobState& job, TaskIndex task) {
   enter_stage(state, job, task, Stage::kAssigned);
 }
 
-void refresh_task(PolicyState& state, JobState& job, TaskIndex task) {
+bool refresh_task(PolicyState& state, JobState& job, TaskIndex task) {
   const TaskPlacement& entry = job.tasks[task];
-  if (entry.stage < Stage::kShared || entry.stage > Stage::kAssigned) return;
-  if (entry.stage != Stage::kAssigned && entry.priority != job.model.get_priority(task))
-    return enqueue_task(state, job, task);
-  if (entry.stage == Stage::kShared) return;
-  count_placement(state, entry, -1);
-  enter_stage(state, job, task, entry.stage);
+  if (entry.stage < Stage::kShared || entry.stage > Stage::kAssigned) return false;
+  const bool has_new_priority = entry.stage != Stage::kAssigned && entry.priority != job.model.get_priority(task);
+  if (has_new_priority) {
+    enqueue_task(state, job, task);
+  } else if (entry.stage != Stage::kShared) {
+    count_placement(state, entry, -1);
+    enter_stage(state, job, task, entry.stage);
+  }
+  return has_new_priority;
 }
 
 void move_task(PolicyState& state, JobState& job, TaskIndex task, WorkerIndex home) {

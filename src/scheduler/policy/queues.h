@@ -14,7 +14,8 @@ void defer_task(PolicyState& state, JobState& job, TaskIndex task, Stage stage);
 // For a task that the core lists as assigned.
 void mark_assigned(PolicyState& state, JobState& job, TaskIndex task);
 // Call after a refresh of the job's model.
-void refresh_task(PolicyState& state, JobState& job, TaskIndex task);
+// Returns whether the task was queued again.
+bool refresh_task(PolicyState& state, JobState& job, TaskIndex task);
 // Gives a pending task another home, which may be kNone.
 void move_task(PolicyState& state, JobState& job, TaskIndex task, WorkerIndex home);
 

@@ -85,6 +85,8 @@ struct JobState {
   std::optional<JobOrder> listed_order;  // Its key in PolicyState::sharing_jobs.
   std::vector<float> recompute_seconds;  // By task, with the ancestors that would rerun too.
   std::vector<bool> is_precious;         // By object. Its second copy is worth scarce disk space.
+  TaskIndex next_refreshed_task = 0;     // The progress since the model's last refresh, as is the next.
+  uint32_t next_reviewed_group = 0;
   uint64_t request_count = 0;
   double open_cpu_seconds = 0;
   double part_count_remainder = 0;
