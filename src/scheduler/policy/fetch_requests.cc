@@ -11,20 +11,20 @@ void count_request(PolicyState& state, WorkerIndex index, Key key, const FetchRe
     link->all_bytes += bytes;
     if (request.is_started || !is_prefetch(request.priority)) link->urgent_bytes += bytes;
   }
+  SourceQueue& queue = worker.sources[request.source];
   if (request.is_started) {
     worker.broadcast_count += request.is_broadcast ? sign : 0;
-    LinkLoad& load = worker.source_loads[request.source];
-    load.active_bytes += bytes;
-    load.transfer_count += sign;
-    if (load.transfer_count == 0) worker.source_loads.erase(request.source);
+    queue.load.active_bytes += bytes;
+    queue.load.transfer_count += sign;
   } else if (sign > 0) {
-    const auto entry = worker.unstarted_requests.emplace(request.source, request.priority, key).first;
-    if (entry != worker.unstarted_requests.begin() && std::get<0>(*std::prev(entry)) == request.source) return;
+    const auto entry = queue.unstarted_requests.emplace(request.priority, key).first;
+    if (entry != queue.unstarted_requests.begin()) return;
     worker.open_sources.emplace(request.priority, request.source);
     state.request_transfers(index);
   } else {
-    worker.unstarted_requests.erase({request.source, request.priority, key});
+    queue.unstarted_requests.erase({request.priority, key});
   }
+  if (queue.load.transfer_count == 0 && queue.unstarted_requests.empty()) worker.sources.erase(request.source);
 }
 
 }  // namespace
@@ -55,10 +55,7 @@ SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex objec
     // Sharing the link delays this transfer, and the others by as much.
     const double shared_bytes =
         std::min(static_cast<double>(holder.outgoing.active_bytes), bytes * holder.outgoing.transfer_count);
-    const auto pair_load = state.workers[worker.index].source_loads.find(holder.index);
-    const double pair_bytes = pair_load == state.workers[worker.index].source_loads.end()
-                                  ? 0
-                                  : static_cast<double>(pair_load->second.active_bytes);
+    const auto pair_bytes = static_cast<double>(state.workers[worker.index].get_source_load(index).active_bytes);
     double seconds = std::max((bytes + pair_bytes) / state.cluster.get_pair_rate() + shared_bytes / rate / 8,
                               (bytes + shared_bytes) / rate);
     if (holders.size() > 1 && !holder.has_present_replica(key)) {
@@ -129,10 +126,9 @@ void erase_request(PolicyState& state, WorkerIndex worker, Key key) {
 }
 
 void open_source(PolicyState& state, WorkerIndex worker, WorkerIndex source) {
-  const auto& requests = state.workers[worker].unstarted_requests;
-  const auto first = requests.lower_bound({source, std::numeric_limits<Priority>::min(), 0});
-  if (first == requests.end() || std::get<0>(*first) != source) return;
-  state.workers[worker].open_sources.emplace(std::get<1>(*first), source);
+  const auto first = state.workers[worker].find_first_unstarted_request(source);
+  if (!first) return;
+  state.workers[worker].open_sources.emplace(first->first, source);
   state.request_transfers(worker);
 }
 

@@ -139,6 +139,12 @@ struct WorkerQueue {
 // Lower is a better thief: whether queued tasks will take its free slots, its slowdown and its index.
 using IdleOrder = std::tuple<bool, float, WorkerIndex>;
 
+// A worker's requests from one source.
+struct SourceQueue {
+  absl::btree_set<std::pair<Priority, Key>> unstarted_requests;
+  LinkLoad load;  // Of the started ones.
+};
+
 struct WorkerState {
   // By the job's negated priority, its id and the kind. None is empty.
   absl::btree_map<std::tuple<int64_t, JobId, DemandKind>, WorkerQueue> queues;
@@ -167,19 +173,30 @@ struct WorkerState {
   int64_t scan_delay = 0;  // Changes that must happen before its replicas are searched for evictions again.
 
   absl::flat_hash_map<Key, FetchRequest> requests;
-  absl::btree_set<std::pair<Key, TaskIndex>> waiters;  // The absent inputs of its tasks in stage kFetching.
-  absl::btree_set<std::tuple<WorkerIndex, Priority, Key>> unstarted_requests;  // By source.
+  absl::btree_set<std::pair<Key, TaskIndex>> waiters;     // The absent inputs of its tasks in stage kFetching.
+  absl::flat_hash_map<WorkerIndex, SourceQueue> sources;  // None is empty.
   // Sources from which it may be able to start a download, and destinations that wait for its upload window. Both may
   // have outdated entries.
   absl::btree_set<std::pair<Priority, WorkerIndex>> open_sources;
   absl::btree_set<std::pair<Priority, WorkerIndex>> waiting_destinations;
-  absl::btree_set<WorkerIndex> postponed_sources;  // Their first requests wait for disk space or for a broadcast.
-  uint64_t retry_free_bytes = 0;                   // They are looked at again once this much is free.
-  absl::flat_hash_map<WorkerIndex, LinkLoad> source_loads;  // Its started requests.
-  uint32_t broadcast_count = 0;                             // Of its started requests.
+  // Their first requests wait for disk space or for a broadcast. It may have outdated entries.
+  absl::btree_set<std::pair<Priority, WorkerIndex>> postponed_sources;
+  uint64_t retry_free_bytes = 0;  // The first of them are looked at again once this much is free.
+  TimeUs next_retry_at = 0;       // For all sources.
+  uint32_t broadcast_count = 0;   // Of its started requests.
   LinkBacklog incoming;
   LinkBacklog outgoing;
   std::array<WorkerIndex, 4> recent_peers = {kNone, kNone, kNone, kNone};
+
+  LinkLoad get_source_load(WorkerIndex source) const {
+    const auto queue = sources.find(source);
+    return queue == sources.end() ? LinkLoad() : queue->second.load;
+  }
+  std::optional<std::pair<Priority, Key>> find_first_unstarted_request(WorkerIndex source) const {
+    const auto queue = sources.find(source);
+    if (queue == sources.end() || queue->second.unstarted_requests.empty()) return std::nullopt;
+    return *queue->second.unstarted_requests.begin();
+  }
 };
 
 struct PolicyState {

@@ -93,9 +93,9 @@ void mark_started(PolicyState& state, const WorkerEntry& worker, Key key, const 
 // Handles the worker's first unstarted request from `source`. Returns false if that must wait.
 bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex source) {
   WorkerState& entry = state.workers[worker.index];
-  const auto first = entry.unstarted_requests.lower_bound({source, std::numeric_limits<Priority>::min(), 0});
-  if (first == entry.unstarted_requests.end() || std::get<0>(*first) != source) return true;
-  const Key key = std::get<2>(*first);
+  const auto first = entry.find_first_unstarted_request(source);
+  if (!first) return true;
+  const Key key = first->second;
   const FetchRequest request = entry.requests.at(key);
   const JobState& job = state.get_job(key);
   const Object& object = job.job.objects[get_index(key)];
@@ -115,15 +115,17 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
       !find_space(state, job, key, worker, request, task)) {
     // A second copy must not block the inputs behind it. It will be requested again.
     if (request.task == kNone && !is_prefetch(request.priority)) return erase_request(state, worker.index, key), true;
-    entry.postponed_sources.insert(source);
+    entry.postponed_sources.emplace(request.priority, source);
     entry.retry_free_bytes = worker.get_free_bytes() + worker.capacity_bytes / 64;
     return false;
   }
   const SourceChoice choice = choose_source(state, job.job, get_index(key), worker);
-  if (choice.source == kNone) return false;
-  const auto pair_load = entry.source_loads.find(choice.source);
+  if (choice.source == kNone) {
+    entry.next_retry_at = 0;
+    return false;
+  }
   const bool is_pair_full =
-      pair_load != entry.source_loads.end() && !is_window_open(pair_load->second, kPairStreamCount) &&
+      !is_window_open(entry.get_source_load(choice.source), kPairStreamCount) &&
       (!entry.open_sources.empty() || !is_window_open(worker.incoming, count_streams(worker) / 2));
   const bool is_source_full = !is_window_open(state.core.get_worker(choice.source).outgoing,
                                               1 + count_streams(state.core.get_worker(choice.source)));
@@ -143,6 +145,29 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
 
 bool can_start_download(const PolicyState& state, const WorkerEntry& worker) {
   return state.workers[worker.index].is_usable && is_window_open(worker.incoming, count_streams(worker));
+}
+
+// Returns false if `budget` is spent before the end. If the most urgent postponed requests must still wait, the others
+// almost always must too, so they are left to retry_transfers.
+bool start_downloads(PolicyState& state, const WorkerEntry& worker, const WorkBudget& budget) {
+  constexpr size_t kRetryCount = 2;
+  WorkerState& entry = state.workers[worker.index];
+  auto& postponed_sources = entry.postponed_sources;
+  // An interrupted pass goes on where it was. Otherwise one that exceeds the budget would never end.
+  const bool should_retry = !std::exchange(entry.was_interrupted, false) &&
+                            (worker.get_free_bytes() >= entry.retry_free_bytes || worker.incoming.transfer_count == 0);
+  for (bool has_progressed = true; has_progressed;) {
+    const size_t postponed_count = postponed_sources.size();
+    for (size_t count = 0; should_retry && count < std::min(postponed_count, kRetryCount); ++count)
+      open_source(state, worker.index, postponed_sources.extract(postponed_sources.begin()).value().second);
+    while (!entry.open_sources.empty() && can_start_download(state, worker)) {
+      entry.was_interrupted = budget.is_spent();
+      if (entry.was_interrupted) return false;
+      start_request(state, worker, entry.open_sources.extract(entry.open_sources.begin()).value().second);
+    }
+    has_progressed = postponed_sources.size() < postponed_count && entry.open_sources.empty();
+  }
+  return true;
 }
 
 // Updates the request and the model after a report of progress or of the end.
@@ -181,10 +206,9 @@ void record_progress(PolicyState& state, const WorkerEntry& worker, const Change
       links[end].transfer_count =
           std::max(1.0, (links[end].transfer_count + request.sampled_links[end].transfer_count) / 2);
     }
-    const auto& loads = state.workers[worker.index].source_loads;
     const double pair_bytes =
         static_cast<double>(request.sampled_bytes - std::min(request.sampled_bytes, remaining_bytes)) *
-        (1 + (loads.contains(request.source) ? loads.at(request.source).transfer_count : 0));
+        (1 + state.workers[worker.index].get_source_load(request.source).transfer_count);
     // The other transfers may have yet to report.
     for (LinkSample& link : links) link.bytes = std::max(link.bytes, pair_bytes);
     state.cluster.add_transfer_sample(links, pair_bytes, to_seconds(now - request.sampled_at));
@@ -246,17 +270,7 @@ void start_transfers(PolicyState& state) {
         open_source(state, destination.index, worker.index);
       }
     }
-    // An interrupted pass goes on where it was. Otherwise one that exceeds the budget would never end.
-    if (!std::exchange(entry.was_interrupted, false) &&
-        (worker.get_free_bytes() >= entry.retry_free_bytes || worker.incoming.transfer_count == 0)) {
-      for (const WorkerIndex source : std::exchange(entry.postponed_sources, {}))
-        open_source(state, worker.index, source);
-    }
-    while (!entry.open_sources.empty() && can_start_download(state, worker)) {
-      entry.was_interrupted = budget.is_spent();
-      if (entry.was_interrupted) return;
-      start_request(state, worker, entry.open_sources.extract(entry.open_sources.begin()).value().second);
-    }
+    if (!start_downloads(state, worker, budget)) return;
     entry.needs_transfers = false;
   }
 }
@@ -295,13 +309,13 @@ void handle_download_change(PolicyState& state, const Change& change) {
 }
 
 void retry_transfers(PolicyState& state, WorkerIndex worker) {
-  if (!can_start_download(state, state.core.get_worker(worker))) return;
-  state.workers[worker].postponed_sources.clear();
-  const auto& requests = state.workers[worker].unstarted_requests;
-  for (auto next = requests.begin(); next != requests.end();
-       next = requests.lower_bound({std::get<0>(*next) + 1, std::numeric_limits<Priority>::min(), 0})) {
-    open_source(state, worker, std::get<0>(*next));
-  }
+  constexpr TimeUs kPausePerSourceUs = 20 * kMillisecond;
+  WorkerState& entry = state.workers[worker];
+  const TimeUs now = state.core.get_time();
+  if (now < entry.next_retry_at || !can_start_download(state, state.core.get_worker(worker))) return;
+  entry.next_retry_at = now + std::min(kSecond, kPausePerSourceUs * std::ssize(entry.sources));
+  entry.postponed_sources.clear();
+  for (const auto& [source, queue] : entry.sources) open_source(state, worker, source);
 }
 
 }  // namespace handoff::policy
