@@ -96,6 +96,7 @@ WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, 
 }
 
 bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, const JobState& job, TaskIndex task) {
+  constexpr TimeUs kPausePerReplicaUs = 500;
   const auto has_space = [&](uint64_t moving_bytes) {
     return state.core.estimate_free_bytes(worker) + moving_bytes >= bytes &&
            worker.used_bytes <= worker.capacity_bytes + moving_bytes;
@@ -113,6 +114,8 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
     }
   }
   const bool may_move = movable_bytes > 0;
+  TimeUs& next_scan_at = entry.next_scan_at[is_stuck ? 1 : 0];
+  if (state.core.get_time() < next_scan_at && !may_move) return false;
   const SpaceOrder order = get_space_order(state, job.job.get_id(), job.model.get_priority(task));
   std::vector<Key> inputs;
   for (const ObjectIndex input : job.job.get_inputs(task)) inputs.push_back(job.job.get_key(input));
@@ -137,6 +140,7 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
   });
   if (has_space(0)) return true;
   entry.scan_delay = 1 + std::ssize(worker.replicas) / 32;
+  next_scan_at = state.core.get_time() + std::min(2 * kSecond, kPausePerReplicaUs * std::ssize(worker.replicas));
   uint64_t moving_bytes = 0;
   for (const auto& [next_use, key] : candidates) {
     if (static_cast<double>(moving_bytes + worker.replicas.at(key).size_bytes) > movable_bytes ||

@@ -171,6 +171,7 @@ struct WorkerState {
   uint64_t capacity_bytes = 0;
   uint32_t scan_count = 0;
   int64_t scan_delay = 0;  // Changes that must happen before its replicas are searched for evictions again.
+  std::array<TimeUs, 2> next_scan_at = {};  // By whether it is stuck, because that search has more candidates.
 
   absl::flat_hash_map<Key, FetchRequest> requests;
   absl::btree_set<std::pair<Key, TaskIndex>> waiters;     // The absent inputs of its tasks in stage kFetching.
