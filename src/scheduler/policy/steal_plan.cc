@@ -133,6 +133,17 @@ class Batch {
     victim_.load.exported_bytes =
         task_exported_bytes_ * static_cast<double>(queue.runnable.size() + queue.fetching.size());
     victim_.load.run_seconds = job.model.get_run_seconds(tasks[0]);
+    // On a full disk, each task that takes space waits for as many bytes to leave. Their consumers may in turn wait
+    // for these tasks. The thief keeps half of its space for the consumers that follow.
+    if (victim.worker.used_slots < victim.worker.cpus &&
+        get_spare_bytes(state, victim.worker) < job.model.estimate_output_bytes(tasks[0]) &&
+        2 * get_spare_bytes(state, thief.worker) > static_cast<double>(thief.worker.capacity_bytes)) {
+      task_wait_seconds_ =
+          kBytePriceFactor * std::max(0.0, estimate_growth_bytes(job, tasks[0])) / cluster_.get_typical_link_rate();
+      victim_.load.start_seconds +=
+          task_wait_seconds_ * static_cast<double>(queue.runnable.size() + queue.fetching.size());
+      if (task_wait_seconds_ > 0) growth_factor_ = 2;
+    }
     initial_seconds_ = estimate_victim_seconds();
     // A further byte delays other tasks as far as the victim's link or CPUs are busy.
     const double rate = cluster_.get_typical_link_rate();
@@ -150,7 +161,7 @@ class Batch {
     if (!thief.can_fit(demand) || is_avoided(job_.job, task, thief)) return false;
     const InputCost cost = estimate_input_cost(state_, job_, task, thief, victim_.worker.index, &counted_inputs_);
     if (cost.bytes + job_.model.estimate_output_bytes(task) > free_bytes_) return false;
-    free_bytes_ -= std::max(0.0, estimate_growth_bytes(job_, task));
+    free_bytes_ -= growth_factor_ * std::max(0.0, estimate_growth_bytes(job_, task));
     Load& load = thief_.load;
     load.run_seconds = job_.model.get_run_seconds(task);
     if (count_ == 1) {
@@ -169,6 +180,7 @@ class Batch {
     load.incoming_bytes += cost.bytes;
     load.exported_bytes += task_exported_bytes_;
     load.arrival_seconds = std::max({load.arrival_seconds, cost.arrival_seconds, peer_bytes_ / pair_rate_});
+    victim_.load.start_seconds -= task_wait_seconds_;
     victim_.load.slot_seconds -= job_.tasks[task].slot_seconds;
     victim_.load.incoming_bytes -= victim_cost_.shared_bytes;
     victim_.load.outgoing_bytes += cost.bytes_from_peer;
@@ -219,6 +231,8 @@ class Batch {
   double free_bytes_;  // Of the thief.
   size_t count_ = 0;
   double task_exported_bytes_ = 0;
+  double task_wait_seconds_ = 0;  // For disk space on the victim.
+  double growth_factor_ = 1;
   double initial_seconds_ = 0;
   double byte_price_ = 0;
   double added_bytes_ = 0;
