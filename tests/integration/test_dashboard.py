@@ -16,7 +16,7 @@ from urllib.parse import SplitResult, urlsplit
 import pytest
 from emulated_cluster import EmulatedCluster
 from group_harness import Group
-from harness import Cluster, make_wait_command, wait_until
+from harness import Cluster, make_wait_command, reserve_port, wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
@@ -41,8 +41,11 @@ def browser(tmp_path: Path) -> Iterator[webdriver.Chrome]:
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    with webdriver.Chrome(options=options, service=Service(shutil.which("chromedriver"))) as driver:
-        yield driver
+    # Selenium releases the port that it chooses before the driver binds it, so another test could take it.
+    with reserve_port() as reservation:
+        service = Service(shutil.which("chromedriver"), port=reservation.getsockname()[1])
+        with webdriver.Chrome(options=options, service=service) as driver:
+            yield driver
 
 
 def get_url(cluster: Cluster) -> SplitResult:
