@@ -160,6 +160,8 @@ bool can_download(const State& state, Key key, const WorkerEntry& worker, const 
   }
   for (WorkerIndex relay = source.index; relay != kNone && relay != kClientSource && relay != worker.index;) {
     const WorkerEntry& holder = state.get_worker(relay);
+    // A replacement that has taken over the holder's address would wait for its own partial replica.
+    if (holder.data_address == worker.data_address) return false;
     const Download* download = holder.find_download(key);
     if (download == nullptr) return holder.replicas.contains(key);
     relay = download->source;

@@ -144,11 +144,16 @@ void list_candidates(State& state, bool ignores_admission) {
                            });
   for (Job* job : jobs | std::views::take(kMaxJobCount)) {
     const bool is_forced = state.stall.is_forcing && waits_for_space(state, *job);
+    // A job with hints keeps its order while another job holds space, because that job may fail and release it.
+    const bool keeps_order = !job->booking.has_unhinted_task && job->booking.held_bytes < state.admission.held_bytes;
     size_t count = 0;
     for (uint32_t rank = job->booking.front_rank; rank < job->tasks.size(); ++rank) {
       const TaskIndex task = job->plan->task_order[rank];
       if (!job->tasks[task].is_ready) continue;
-      if (is_forced || is_admitted(state, *job, task, get_booked_bytes(*job, task))) add_candidates(state, *job, task);
+      if ((is_forced && (rank == job->booking.front_rank || !keeps_order)) ||
+          is_admitted(state, *job, task, get_booked_bytes(*job, task))) {
+        add_candidates(state, *job, task);
+      }
       if (++count == std::min<size_t>(kMaxTaskCount, job->ready_task_count)) break;
     }
   }
@@ -271,14 +276,17 @@ bool give_up_redundancy(State& state, Job& job) {
   return job.is_short_of_space = true;
 }
 
-// The last resort. The job that holds the most frees the most for the others.
+// The last resort. An oversized task fails first, and then the job that frees the most for the others.
 void give_up_space(State& state) {
+  const auto get_order = [&](Job& job) {
+    return std::pair(is_oversized(state, job, get_front_task(job)), job.booking.held_bytes);
+  };
   Job* victim = nullptr;
   bool has_freed_space = false;
   for (Job* job : list_stalled_jobs(state)) {
     if (!waits_for_space(state, *job)) continue;
     has_freed_space |= !is_oversized(state, *job, get_front_task(*job)) && give_up_redundancy(state, *job);
-    if (victim == nullptr || job->booking.held_bytes > victim->booking.held_bytes) victim = job;
+    if (victim == nullptr || get_order(*job) > get_order(*victim)) victim = job;
   }
   state.stall = {};
   if (victim != nullptr && !has_freed_space) fail_for_space(state, *victim);

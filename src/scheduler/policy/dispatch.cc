@@ -161,6 +161,8 @@ class Dispatcher {
  private:
   // An attempt that waits on the worker for several slots would be overtaken for ever, and yet occupy them here.
   void retract_overtaken_attempts() {
+    // If the other job cannot start a task, the attempt is assigned again, and must have time to start.
+    constexpr TimeUs kMinWaitUs = kSecond;
     if (state_.jobs.size() == 1 || worker_.used_slots < worker_.cpus || worker_.used_slots == worker_.attempts.size())
       return;
     int64_t negated_priority = std::numeric_limits<int64_t>::max();
@@ -168,7 +170,9 @@ class Dispatcher {
     if (!state_.sharing_jobs.empty())
       negated_priority = std::min(negated_priority, std::get<0>(*state_.sharing_jobs.begin()));
     for (const auto& [key, attempt] : worker_.attempts) {
-      if (attempt.started_at == 0 && attempt.slot_count > 1 && state_.get_job(key).negated_priority > negated_priority)
+      if (attempt.started_at == 0 && attempt.slot_count > 1 && worker_.attempts.size() > 1 &&
+          state_.core.get_time() >= attempt.assigned_at + kMinWaitUs &&
+          state_.get_job(key).negated_priority > negated_priority)
         state_.commands.retract_task(key);
     }
   }
