@@ -28,10 +28,10 @@ void ReplicaHistory::apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& f
     if (message.has_hello()) {
       listing.is_changing = true;
       listing.last_inventory.clear();
-      listing.cache_ids.clear();
+      listing.last_inventory_cache_ids.clear();
       for (const pb::InventoryEntry& entry : message.hello().replicas()) {
         listing.last_inventory[from_proto(entry.id())] = from_proto(entry.content());
-        if (entry.is_cache()) listing.cache_ids.insert(from_proto(entry.id()));
+        if (entry.is_cache()) listing.last_inventory_cache_ids.insert(from_proto(entry.id()));
       }
     } else if (message.has_fetch_finished()) {
       const auto fetch = listing.fetches.find(from_proto(message.fetch_finished().id()));
@@ -73,6 +73,7 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
       listing.last_hello_time = world_.get_time();
       listing.is_changing = false;
       listing.fetches.clear();
+      listing.cache_ids = listing.last_inventory_cache_ids;  // A refused Hello changes nothing.
       std::set<ObjectId> kept_ids;
       for (const pb::ObjectId& id : message.welcome().kept_replicas()) kept_ids.insert(from_proto(id));
       std::erase_if(listing.replicas, [&](const auto& entry) { return !listing.last_inventory.contains(entry.first); });

@@ -63,6 +63,7 @@ class ReplicaHistory {
     std::set<ObjectId> cache_ids;  // Those that were last reported as not synced.
     std::map<ObjectId, pb::Fetch> fetches;
     std::map<ObjectId, ObjectContent> last_inventory;
+    std::set<ObjectId> last_inventory_cache_ids;
     std::set<ObjectId> reported_losses;  // In the current turn. They stay listed until it ends.
     TimeUs last_hello_time = 0;
     TimeUs last_frame_time = 0;  // The end of the turn that handled it.

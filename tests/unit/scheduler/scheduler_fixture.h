@@ -39,7 +39,7 @@ class SchedulerTest : public testing::Test {
     pb::Hello& hello = *message.mutable_hello();
     hello.set_protocol_version(kProtocolVersion);
     hello.set_worker_id(worker_id);
-    hello.set_data_address(fmt::format("w{}:1", worker_id));
+    hello.set_data_address("w" + std::to_string(worker_id) + ":1");
     hello.set_incarnation(1);
     hello.set_name(std::to_string(worker_id));
     hello.set_cpus(cpus);
