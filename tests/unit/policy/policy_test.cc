@@ -24,8 +24,8 @@ struct TaskLine {
 };
 using TaskLines = std::vector<TaskLine>;
 
-JobScenario compile_job(const TaskLines& tasks, TimeUs submit_time = 50 * kMillisecond) {
-  std::string text;
+JobScenario compile_job(const TaskLines& tasks, TimeUs submit_time = 50 * kMillisecond, int priority = 0) {
+  std::string text = priority == 0 ? "" : fmt::format("{{\"name\":\"job\",\"priority\":{}}}\n", priority);
   for (const TaskLine& task : tasks) {
     std::vector<std::string> command = {"task", task.name, "--sleep-ms", std::to_string(task.sleep_ms)};
     std::vector<std::string> outputs;
@@ -279,6 +279,25 @@ TEST(DiskTest, SixJobsTakeAboutAsLongAsOneJobWithTheirGroups) {
     return measure_seconds(scenario);
   };
   EXPECT_LT(measure_jobs(6), 1.6 * measure_jobs(1));
+}
+
+TEST(DiskTest, SecondCopiesDoNotBlockDownloadsOfInputs) {
+  Scenario scenario = make_scenario(8, make_cohorts(12, 200'000, kMegabyte, 50, 40, 12));
+  for (WorkerSettings& worker : scenario.workers) worker.disk_limit_bytes = 32 * kMegabyte;
+  const double normal_seconds = measure_seconds(scenario);
+  scenario.scheduler_options.replication = ReplicationPolicy::kAll;
+  EXPECT_LT(measure_seconds(scenario), 2 * normal_seconds);
+}
+
+TEST(FairnessTest, WideTaskRunsOnWorkerThatJobWithHigherPriorityCannotUse) {
+  TaskLines urgent_tasks = make_independent_tasks(40, 1000);
+  for (TaskLine& task : urgent_tasks) task.memory_bytes = 3000 * kMegabyte;
+  Scenario scenario = make_scenario(2, urgent_tasks);
+  scenario.jobs = {compile_job(urgent_tasks, 50 * kMillisecond, 1),
+                   compile_job({{.name = "wide", .sleep_ms = 100, .cpus = 2}}, kSecond)};
+  scenario.workers[0].cpus = 2;
+  scenario.workers[0].memory_bytes = 1000 * kMegabyte;
+  EXPECT_LT(run_to_success(scenario).job_statuses.at(1).elapsed_seconds(), 2);
 }
 
 TEST(FairnessTest, SmallJobDoesNotWaitForGroupsThatFillTheDisks) {
