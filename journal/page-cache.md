@@ -100,3 +100,12 @@ Fleet waits for its links, so it gains nothing. Three further changes followed f
 
 On machines that had run many jobs, 0.2.0 hardly evicted and was busy for 17.4 to 22.7 s. The new worker, whose probe
 sees the large blocks, read 2 to 3 GB more from the disk there and was not cheaper.
+
+A last comparison on 16 other machines did favour the chosen probe and limit. Joint, two runs each:
+
+| Variant | Seconds | Mean busy seconds |
+|---|---|---|
+| Chosen | 29.8, 28.8 | 21.4, 21.7 |
+| 0.2.0's probe and growth | 38.1, 29.9 | 24.3, 23.0 |
+| Chosen, and inputs as hard links instead of an overlay | 31.1, 28.1 | 21.6, 22.0 |
+| Chosen, and consumers always before roots (one run) | 34.5 | 22.4 |
