@@ -104,8 +104,10 @@ void handle_available_object(PolicyState& state, JobState& job, ObjectIndex obje
     };
     if (!needs_prefetch() || job.job.tasks[task].is_ready || job.job.get_row(task).state != TaskState::kPending)
       continue;
-    // Ever more rarely, so that the time stays near linear in the inputs.
-    if (std::has_single_bit(++entry.prefetch_count)) revise_home(state, job, task);
+    // At powers of four, so that the time stays near linear in the inputs.
+    ++entry.prefetch_count;
+    if (std::has_single_bit(entry.prefetch_count) && std::countr_zero(entry.prefetch_count) % 2 == 0)
+      revise_home(state, job, task);
     if (needs_prefetch())
       request_fetch(state, job.job, object, entry.home, job.model.get_priority(task) + kPrefetchOffset, task);
   }
