@@ -87,10 +87,19 @@ void move_front(Job& job, uint32_t open_rank) {
   }
 }
 
+bool has_mean_changed(const SizeSamples& samples, double tolerance) {
+  const auto booked_bytes = static_cast<double>(samples.current_means.peak_bytes);
+  return samples.sample_count > 0 &&
+         std::abs(samples.peak_bytes / samples.sample_count - booked_bytes) > tolerance * booked_bytes;
+}
+
 void update_booked_sizes(Job& job) {
+  constexpr double kTolerance = 0.03;
   for (SizeSamples& samples : job.booking.classes) {
-    if (samples.sample_count == 0) continue;
-    samples.outdated_means = std::exchange(samples.current_means, {});
+    samples.outdated_means = samples.current_means;
+    samples.has_new_means = has_mean_changed(samples, kTolerance);
+    if (!samples.has_new_means) continue;
+    samples.current_means.output_bytes.clear();
     samples.current_means.peak_bytes = std::llround(samples.peak_bytes / samples.sample_count);
     for (const double bytes : samples.output_bytes) {
       samples.current_means.output_bytes.push_back(std::llround(bytes / samples.sample_count));
@@ -115,10 +124,15 @@ void rebook_tasks(Job& job, int64_t row_count) {
   TaskIndex& next_task = job.booking.first_outdated_task;
   while (next_task < job.tasks.size() && row_count > 0) {
     const TaskIndex task = next_task;
+    --row_count;
+    if (!get_samples(job, task).has_new_means || !is_open(job.get_row(task).state)) {
+      ++next_task;
+      continue;
+    }
     add_task(job, task, -1);
     ++next_task;
     add_task(job, task, 1);
-    row_count -= 1 + (is_open(job.get_row(task).state) ? job.graph->get_output_count(task) : 0);
+    row_count -= 1 + job.graph->get_output_count(task);
   }
   if (next_task == job.tasks.size()) next_task = kNone;
 }
@@ -250,9 +264,7 @@ void learn_sizes(State& state, Job& job, TaskIndex task, std::span<const uint64_
   constexpr double kTolerance = 0.1;
   add_sample(job, task, output_sizes, peak_bytes);
   const SizeSamples& samples = get_samples(job, task);
-  const auto booked_bytes = static_cast<double>(samples.current_means.peak_bytes);
-  if (samples.sample_count < samples.task_count &&
-      std::abs(samples.peak_bytes / samples.sample_count - booked_bytes) > kTolerance * booked_bytes) {
+  if (samples.sample_count < samples.task_count && has_mean_changed(samples, kTolerance)) {
     state.admission.outdated_profiles.insert(job.get_id());
   }
 }

@@ -95,6 +95,7 @@ struct SizeSamples {
   // The means in the profile, for the tasks before DiskBooking::first_outdated_task and for the others.
   BookedSizes current_means;
   BookedSizes outdated_means;
+  bool has_new_means = false;  // The two differ.
 };
 
 // The disk space that the job holds, and how that would change if its open tasks ran in the serial order.
