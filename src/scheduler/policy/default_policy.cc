@@ -255,12 +255,15 @@ class DefaultPolicy : public Policy {
     last_tick_at_ = now;
     if (state_.jobs.empty()) return;
     replicator_.handle_tick();
+    constexpr uint32_t kSpeedChecksPerTick = 64;
+    const uint32_t speed_check_period = 1 + state_.usable_worker_count / kSpeedChecksPerTick;
+    ++tick_count_;
     for (const WorkerIndex index : state_.core.get_live_workers()) {
       WorkerState& entry = state_.workers[index];
       const WorkerEntry& worker = state_.core.get_worker(index);
       if (entry.is_usable != state_.core.is_usable(worker)) update_worker(index);
       if (state_.has_starving_worker()) retract_waiting_attempts(state_, worker);
-      if (entry.is_usable) release_slow_worker(state_, worker);
+      if (entry.is_usable && (index + tick_count_) % speed_check_period == 0) release_slow_worker(state_, worker);
       // The longer nothing has happened on a worker, the less often it is looked at.
       if (!entry.is_usable || 8 * (now - entry.reviewed_at) < std::min(now - entry.changed_at, 8 * kSecond)) continue;
       entry.reviewed_at = now;
@@ -277,6 +280,7 @@ class DefaultPolicy : public Policy {
   std::deque<Key> unplaced_tasks_;
   JobId last_reviewed_job_ = 0;
   uint64_t planned_cpus_ = 0;
+  uint64_t tick_count_ = 0;
   TimeUs last_tick_at_ = 0;
   TimeUs next_balance_at_ = 0;
   bool has_new_worker_ = false;

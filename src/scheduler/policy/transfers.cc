@@ -313,7 +313,9 @@ void retry_transfers(PolicyState& state, WorkerIndex worker) {
   WorkerState& entry = state.workers[worker];
   const TimeUs now = state.core.get_time();
   if (now < entry.next_retry_at || !can_start_download(state, state.core.get_worker(worker))) return;
-  entry.next_retry_at = now + std::min(kSecond, kPausePerSourceUs * std::ssize(entry.sources));
+  // It differs between workers, so that they do not all retry in one tick.
+  const TimeUs max_pause_us = kSecond + static_cast<TimeUs>(mix_bits(worker) % kSecond);
+  entry.next_retry_at = now + std::min(max_pause_us, kPausePerSourceUs * std::ssize(entry.sources));
   entry.postponed_sources.clear();
   for (const auto& [source, queue] : entry.sources) open_source(state, worker, source);
 }
