@@ -142,3 +142,27 @@ the miss probably came from the other users' load. Turns after a restart took up
 
 The profile that remains is flat: no function has more than 6% of the loop's samples, and the largest are lookups in the
 per-worker hash tables. The machine has no hardware counters to confirm that these are cache misses.
+
+## After the rewrite into core, model and policy
+
+The rewritten scheduler (aba301a) missed the goals for throughput, latency and the longest turn. The changes below
+shortened the turns, but throughput and latency still miss. Identical runs on the shared machine (load average 30 to 95)
+varied by more than any one gain, so most rows give a share of the loop's samples in one profile.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The disk profile is rebuilt in slices, and new estimates are applied in slices; not measured apart | Longest turn of `random-order`, CPU time | 221 ms | 87 ms |
+| One request queue per source, and only the most urgent postponed requests are retried | Share of `start_transfers` | 15.2% | 12.7% |
+| A pause after a failed eviction scan, in proportion to the replicas | Share of `make_space` | 10.7% | 3.7% |
+| A victim's full disk counts as a wait per task when stealing | Makespan of the simulator's quick `full-losses` | 5,506 s | 4,707 s |
+| A waiting task's home is revised at powers of four instead of two | Loop CPU, both runs at once | 44.4 s | 46.5 s; kept because the revisions come in bursts |
+| That, rebooking only the classes whose mean has changed, and spreading periodic checks over the ticks | `latency`, p99 | 86, 59 ms, shared machine | 42, 35, 32 ms, quiet machine; not comparable |
+| All of them, with unrelated commits of the same hour; quiet machine, seed 3 | Loop CPU; longest turn; updates/s | 37.6 s; 84 ms; 209,000 | 32.5 s; 39 ms; 212,000 |
+
+The guess was that CPU time alone limits throughput. It does not: with seeds 1 and 2, neither build finished within 62 s
+on the quiet machine. Before the change to stealing, two of five runs on the shared machine were stopped after six
+minutes, with thousands of ready tasks, none running, and over 300 empty workers. Full workers held tasks that needed
+space. Each transfer reset the time for which they counted as blocked, and a steal showed a gain only if it took the whole
+queue. After the change one run still took 123 s, with 153 of 400 disks nearly full. A thief then needed half of its disk
+spare, and now needs a quarter; the four runs since on that machine took 54 to 66 s. The cause of the two unfinished
+runs on the quiet machine was not examined.
