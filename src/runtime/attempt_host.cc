@@ -64,7 +64,18 @@ void AttemptHost::run_periodic_work() {
 void AttemptHost::set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes) {
   const uint64_t idle_bytes = std::min(free_bytes, stager_.get_cache().get_idle_bytes());
   monitor_.set_free_disk_bytes(free_bytes - idle_bytes, releasing_bytes + idle_bytes);
-  if (!stager_.set_free_disk_bytes(free_bytes)) return;
+  stager_.set_free_disk_bytes(free_bytes);
+}
+
+void AttemptHost::trim_input_cache(uint64_t free_bytes, uint64_t reserved_bytes) {
+  InputCache& cache = stager_.get_cache();
+  // A reservation includes the idle copies that its attempt is about to use. That matters only if space is short.
+  if (2 * cache.get_idle_bytes() > subtract_saturating(free_bytes, reserved_bytes)) {
+    for (const auto& [id, attempt] : attempts_) {
+      reserved_bytes = subtract_saturating(reserved_bytes, cache.get_idle_bytes(attempt.sandbox->inputs));
+    }
+  }
+  if (!cache.set_free_disk_bytes(subtract_saturating(free_bytes, reserved_bytes))) return;
   asio::post(loop_.file_pool, [this] { stager_.get_cache().remove_surplus_copies(); });
 }
 

@@ -37,6 +37,8 @@ class AttemptHost {
   void handle_lease_breaks();
   void record_worker_signal() { runner_.record_worker_signal(); }
   void set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes);
+  // Removes the idle copies of inputs that occupy reserved space. To be called after the effects.
+  void trim_input_cache(uint64_t free_bytes, uint64_t reserved_bytes);
   void kill_all_tasks();
 
  private:

@@ -245,9 +245,4 @@ void InputStager::release_copies(StagedInputs& staged) {
   for (StagedCopy* copy : std::exchange(staged.copies, {})) cache_.release_copy(*copy);
 }
 
-bool InputStager::set_free_disk_bytes(uint64_t free_bytes) {
-  free_disk_bytes_ = free_bytes;
-  return cache_.set_free_disk_bytes(free_bytes);
-}
-
 }  // namespace handoff::worker

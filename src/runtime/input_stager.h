@@ -67,8 +67,7 @@ class InputStager {
   // To be called once the attempt is no longer charged for its staged copies. No I/O.
   void release_copies(StagedInputs& staged);
 
-  // Returns whether InputCache::remove_surplus_copies has work to do. No I/O.
-  bool set_free_disk_bytes(uint64_t free_bytes);
+  void set_free_disk_bytes(uint64_t free_bytes) { free_disk_bytes_ = free_bytes; }
 
   InputLinker& get_linker() { return linker_; }
   InputCache& get_cache() { return cache_; }

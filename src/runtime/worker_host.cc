@@ -111,6 +111,7 @@ void WorkerHost::apply_effects() {
         },
         effect);
   }
+  attempts_->trim_input_cache(worker_.get_free_disk_bytes(), worker_.get_reserved_disk_bytes());
   const TimeUs deadline_us = worker_.get_next_deadline();
   if (deadline_us >= timer_deadline_us_) return;
   timer_deadline_us_ = std::min(deadline_us, now_us + kMaxTimerDelayUs);

@@ -190,6 +190,15 @@ uint64_t InputCache::get_idle_bytes() const {
   return sum_idle_bytes();
 }
 
+uint64_t InputCache::get_idle_bytes(const std::vector<ObjectId>& ids) const {
+  const std::lock_guard lock(mutex_);
+  uint64_t idle_bytes = 0;
+  for (const StagedCopy& copy : copies_) {
+    if (copy.user_count == 0 && std::ranges::count(ids, copy.id) > 0) idle_bytes += copy.size_bytes;
+  }
+  return idle_bytes;
+}
+
 bool InputCache::contains_path(const std::string& path) const {
   const std::lock_guard lock(mutex_);
   return std::ranges::find(copies_, path, &StagedCopy::path) != copies_.end();

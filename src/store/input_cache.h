@@ -57,6 +57,7 @@ class InputCache {
   void remove_surplus_copies();
   // No I/O.
   uint64_t get_idle_bytes() const;
+  uint64_t get_idle_bytes(const std::vector<ObjectId>& ids) const;
   bool contains_path(const std::string& path) const;
 
  private:

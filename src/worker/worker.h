@@ -32,7 +32,9 @@ class Worker {
 
   // The part of the disk limit that replicas, downloads and sandboxes do not occupy.
   uint64_t get_free_disk_bytes() const;
-  // What the deletes that are in progress will add to that.
+  // The part of that which attempts have reserved.
+  uint64_t get_reserved_disk_bytes() const { return context_.disk.reserved_bytes; }
+  // What the deletes that are in progress will add to the free bytes.
   uint64_t get_releasing_disk_bytes() const {
     return subtract_saturating(context_.config.disk_limit_bytes, context_.disk.get_retained_bytes()) -
            get_free_disk_bytes();

@@ -200,6 +200,20 @@ def test_changed_modification_time_is_private(start_worker, run_tasks, tmp_path,
     assert run_tasks(start_worker(mode), tasks) == {"reader": "1000\n", "changer": "2000\n", "gate": ""}
 
 
+def test_idle_unpacked_directory_yields_to_a_disk_hint(start_worker, run_tasks):
+    cluster = start_worker("root_without_mounts", "--disk-limit", 20 * MEGABYTE)
+    list_copies = f"ls -d {cluster.workers['worker'].directory}/jobs/1/staged-*"
+    wait_for_removal = f"while {list_copies}; do sleep 0.05; done; touch out/x"
+    tasks = [
+        {"name": "p", "command": "mkdir out/d; head -c 5MB /dev/urandom > out/d/f", "outputs": ["d"], "disk": "11MB"},
+        make_task("private", "touch out/x", ["p/d"], disk="10KB"),  # The first reader gets a private copy.
+        make_task("shared", f"{list_copies} > out/x", ["p/d", "private/x"], disk="10KB"),
+        make_task("large", wait_for_removal, ["shared/x"], disk="12MB", timeout="20s"),
+        make_task("last", "touch out/x", ["p/d", "large/x"], disk="10KB"),
+    ]
+    assert "staged-" in run_tasks(cluster, tasks)["shared"]
+
+
 def test_copies_for_a_retry_take_no_space_from_its_disk_hint(start_worker, run_tasks, tmp_path):
     cluster = start_worker("root_without_mounts", "--disk-limit", 20 * MEGABYTE)
     started, finished = tmp_path / "started", tmp_path / "finished"
