@@ -69,3 +69,6 @@ kill (20 runs, median 25), and its interrupted consumer after 95 to 133 ms. Rele
 `scancel` and a shutdown signal tasks and worker in no fixed order. A failure therefore waits for the worker's own signal before it is
 reported: 500 ms if a termination signal ended the command, and otherwise 20 ms, for a command that handles the signal and exits
 with 1. After the worker's signal it counts as a kill and uses no retry. A success does not wait.
+
+The wait after an ordinary exit code was 20 ms at first. On a busy machine the sender of the signals is descheduled for longer
+than that, and a task that traps SIGTERM used a retry. It is 250 ms now, which only failed attempts pay.

@@ -23,7 +23,7 @@ constexpr uint64_t kNearlyFullFileSystemBytes = 1 << 30;
 constexpr TimeUs kFullDiskMemoryUs = 5 * kSecond;
 // A signal for all processes of a worker may reach a task first. A failure waits this long for the worker's own signal,
 // and longer if such a signal has ended the command.
-constexpr TimeUs kFailureGraceUs = 20 * kMillisecond;
+constexpr TimeUs kFailureGraceUs = 250 * kMillisecond;
 constexpr TimeUs kSignalGraceUs = 500 * kMillisecond;
 
 bool is_termination_signal(int signal_number) {

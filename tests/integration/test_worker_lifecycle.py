@@ -174,7 +174,7 @@ def test_stopped_supervisor_freezes_tasks_of_stopped_worker(start_cluster, tmp_p
     ("command", "delay_seconds"),
     [
         ("BLOCK", 0.1),
-        ("trap 'exit 1' TERM; BLOCK & wait", 0),
+        ("trap 'exit 1' TERM; BLOCK & wait", 0.03),
         ("(echo partial; BLOCK) > out/x & exit", 0),
     ],
 )
