@@ -79,8 +79,7 @@ bool handle_failure_cause(State& state, Job& job, TaskIndex task, WorkerEntry& w
   } else if (outcome == pb::OUTCOME_DISK_FULL && report.peak_disk_bytes() >= reserved_bytes - reserved_bytes / 8) {
     // Both numbers include the inputs in the sandbox, which a reservation adds separately.
     const uint64_t input_bytes = get_sandbox_input_bytes(job, task);
-    raise_min_disk_bytes(state, job, task,
-                         std::max({report.peak_disk_bytes(), reserved_bytes, input_bytes}) - input_bytes);
+    raise_min_disk_bytes(state, job, task, std::max(report.peak_disk_bytes(), input_bytes) - input_bytes);
   } else if ((outcome == pb::OUTCOME_WORKER_ERROR || outcome == pb::OUTCOME_DISK_FULL) &&
              entry.worker_error_count < kMaxWorkerErrors) {
     ++entry.worker_error_count;

@@ -131,6 +131,7 @@ void handle_fetch_failed(State& state, WorkerEntry& worker, const pb::FetchFaile
   if (source.record.worker_id() != message.source_worker_id()) return;
   if (message.cause() != pb::FetchFailed::CAUSE_UNREACHABLE) {
     request_verification(state, source, key);
+    download->was_corrupt |= message.cause() == pb::FetchFailed::CAUSE_CORRUPT;
   } else if (download->received_bytes > download->changed_offset) {
     record_transfer_progress(state, worker, source);
   }

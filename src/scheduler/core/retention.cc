@@ -158,6 +158,11 @@ bool can_download(const State& state, Key key, const WorkerEntry& worker, const 
       state.now < failure->second.last_at + state.options.lease_us / 20) {
     return false;
   }
+  // A relay's bytes are not verified yet, so two relays could pass a corrupt block back and forth.
+  if (const Download* own = worker.find_download(key);
+      own != nullptr && own->was_corrupt && !source.has_present_replica(key)) {
+    return false;
+  }
   for (WorkerIndex relay = source.index; relay != kNone && relay != kClientSource && relay != worker.index;) {
     const WorkerEntry& holder = state.get_worker(relay);
     // A replacement that has taken over the holder's address would wait for its own partial replica.

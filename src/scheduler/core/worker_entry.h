@@ -66,6 +66,7 @@ struct Download {
   bool is_durable = false;
   uint8_t switch_count = 0;    // Times that the policy has replaced a working source.
   bool is_redirected = false;  // It has had more than one source.
+  bool was_corrupt = false;
 };
 
 struct Attempt {
