@@ -149,7 +149,10 @@ class Dispatcher {
         if (!max_run_seconds) max_run_seconds = reserve_slots(candidate, slot_count, candidates.back().job != &job);
         continue;
       }
-      if (should_keep_slots(candidate, candidates, slot_count)) continue;
+      if (const Candidate* wide = find_wider_candidate(candidate, candidates, slot_count)) {
+        if (wide->queue != nullptr) continue;
+        if (claim_task(job, wide->task)) return true;
+      }
       if (candidate.queue == nullptr ? claim_task(job, task) : start_task(job, task, *candidate.queue)) return true;
       // Space that its own tasks and transfers will free is worth waiting for.
       is_blocked_ |=
@@ -208,24 +211,28 @@ class Dispatcher {
     return std::nullopt;
   }
 
-  // Whether the free slots should go to a later candidate that needs most of them. Collecting them again would idle
+  // Returns a later candidate that needs most of the free slots, or null. Collecting them again would idle
   // CPUs, which pays only for a batch of narrower tasks.
-  bool should_keep_slots(const Candidate& candidate, std::span<const Candidate> candidates, uint32_t slot_count) const {
+  const Candidate* find_wider_candidate(const Candidate& candidate, std::span<const Candidate> candidates,
+                                        uint32_t slot_count) const {
     constexpr double kMinBatchWaves = 3;
     const JobState& job = *candidate.job;
     const uint32_t free_slots = worker_.cpus - std::min(worker_.cpus, worker_.used_slots);
     if (candidate.queue == nullptr || slot_count >= free_slots ||
         is_critical(state_, job, candidate.task, job.model.get_bottom_level(candidate.task)))
-      return false;
-    return std::ranges::any_of(candidates.subspan(&candidate - candidates.data() + 1), [&](const Candidate& other) {
-      if (other.job != &job || other.queue == nullptr) return false;
-      const uint32_t other_count = job.tasks[other.task].slot_count;
-      return other_count <= free_slots && other_count > std::max(slot_count, free_slots - slot_count) &&
-             2 * job.model.estimate_output_bytes(other.task) < get_spare_bytes(state_, worker_) &&
-             job.job.get_demand(other.task).resources.empty() &&
-             static_cast<double>(candidate.queue->runnable.size() * slot_count) <
-                 kMinBatchWaves * (other_count - slot_count);
-    });
+      return nullptr;
+    const auto wide =
+        std::ranges::find_if(candidates.subspan(&candidate - candidates.data() + 1), [&](const Candidate& other) {
+          if (other.job != &job) return false;
+          const Demand demand = job.job.get_demand(other.task);
+          const uint32_t other_count = worker_.count_slots(demand);
+          return other_count <= free_slots && other_count > std::max(slot_count, free_slots - slot_count) &&
+                 2 * job.model.estimate_output_bytes(other.task) < get_spare_bytes(state_, worker_) &&
+                 demand.resources.empty() && worker_.can_fit(demand) &&
+                 static_cast<double>(candidate.queue->runnable.size() * slot_count) <
+                     kMinBatchWaves * (other_count - slot_count);
+        });
+    return wide == candidates.end() ? nullptr : &*wide;
   }
 
   bool claim_task(JobState& job, TaskIndex task) {
