@@ -68,3 +68,29 @@ class was far below its mean, so two jobs each started a cohort.
 The first search for slow jobs found two that took 2.7 times as long as with the greedy policy. Their chunks took up to
 13 s of a link, so relays reported no progress and the policy moved their downloads to the origin. With small chunks they
 take 101 and 530 s in place of 282 and 1,363 s. The generator now limits a chunk to 50 ms.
+
+## The last long runs
+
+| Commit | Policy | Seeds | Failures |
+|---|---|--:|--:|
+| ff383af | Default | 100,000 | 22 |
+| ff383af | Hostile | 100,000 | 2 |
+| 7fa00be | Default | 300,000 | 2 |
+| 7fa00be | Hostile | 100,000 | 1 |
+
+The hostile policy does not replace runs with the default one, which had a livelock of its own: it retracted an attempt
+in the turn that assigned it. The other causes:
+
+- A replacement worker had its predecessor's address, and waited for a download from itself.
+- Two relays passed a corrupt block back and forth until their healthy source was quarantined.
+- After a scheduler restart, an estimated reservation counted as the least space that the task needs.
+- A job with hints failed in place of another job's oversized task.
+- The checker believed the inventory of a refused `Hello`.
+
+These are fixed. Seeds 5043348 and 5069799 made the scheduler spin and pass since other changes to the policy; the cause was
+not found. Seeds 5074409 and 6193020 are open: after losses, the remaining order fits exactly and the job fails for space.
+
+## Not kept
+
+Never evicting the second copy of an expensive object made three sets of `losses-*` cases 4%, 4% and 9% faster (geometric
+means), while single cases took 0.16 to 3.2 times as long. That is too little evidence for another rule.
