@@ -202,6 +202,38 @@ each of the release, ASan and TSan builds of `05ddcaa`, all on the same 8 cores.
 
 With those fixes (`1ba3abc`), 20 repeats in the release build had no failure.
 
+## Runs for 0.3.0
+
+A model instance that wrote none of the product ran these with the
+[third version](history-checker.md#third-version-the-mechanisms-of-030) of the checker. Every run had tight disks on a third
+of the workers, and showed cache copies, their promotion, early recomputation, evictions and each kind of resume during a
+fault. The local runs shared a busy 32-core machine.
+
+| Run | Code | Schedulers | Faults of workers, of the leader | Jobs | Attempts | Violations |
+|---|---|--:|--:|--:|--:|---|
+| Soak, 1,800 s, seed 1801 | `aba301a` | 3 | 446, 78 | 5,130 | 29,320 | 1 `needless_rerun` |
+| 16 one-core machines, 235 s | `daea614` with the first fix below | 3 | 25, 4 | 1,242 | 7,113 | 0 |
+| 480 s, seed 1803, `MALLOC_CONF=tcache:false` | `d74b12a` | 3 | 102, 28 | 1,614 | 7,712 | 0 |
+| 420 s, seed 1804 | `d609a77` | 1 | 145, 40 | 2,504 | 9,699 | 1 `disk_limit`, 1 `growth` |
+| The same, after the second fix | `dae566a` | 1 | 144, 40 | 2,100 | 9,295 | 1 `growth` |
+
+| Violation | Cause | Fix |
+|---|---|---|
+| `needless_rerun` | A retry copied its inputs into free space that others had reserved. Its reservation could not grow, so it was killed within its `disk` hint | It reserves the copies first, and does without them after a refusal |
+| `disk_limit`, by 2.8% in one scan | An idle unpacked directory stayed in space that was reserved for a task, which filled it before the next measurement | `dae566a`. Subtracting all reservations failed first: an attempt then evicted the copy that it was about to use, and 12 readers took 21 to 26 passes over a reference |
+| `growth`: the stable worker went from 62 to 74 MB, and from 59 to 71 MB | Probably jemalloc's per-thread caches, which take longer to fill than these runs last. In the soak, the worker reached about 72 MB and stayed there (71.5, then 74.5). Without those caches it went from 41.0 to 42.6 MB | **None.** The check is unchanged, and fails on such a run |
+
+On the machines, workers were killed, stopped, paused and partitioned, lost power with and without a partition, and returned
+with empty or corrupt disks. The leader was killed twice and lost power once, and all three members lost power together. No
+worker held a file afterwards. The 23 failed jobs had resumed a nondeterministic task, as they should. Tasks without a hint
+outgrew a 50 MB disk and started again 40 times. The run had no drain, and showed no relay and no second copy of an
+intermediate. With the workers' faults removed from its log, the checker reports 57 violations.
+
+In the soak, the fault injector raised an exception on the empty marker of a cache copy after 9 minutes (`390ed94` fixes
+that). One tight worker then stayed down, and two others got no further faults. That worker's kill was added to the fault
+log from its own log; without it, the checker also reports one rerun and two leaks there. The final check for leftover
+processes did not run.
+
 ## Known limits of the check
 
 - A feature counts during a fault on any machine, not only on one that takes part in it.
