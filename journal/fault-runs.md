@@ -234,6 +234,11 @@ that). One tight worker then stayed down, and two others got no further faults. 
 log from its own log; without it, the checker also reports one rerun and two leaks there. The final check for leftover
 processes did not run.
 
+A second soak, on `2e5553c`, was stopped after 14 minutes and about 12,000 attempts, with one `needless_rerun` and one
+`no_durable_copy`. Both came from a scan that took about 0.55 s and was dated at its start: one showed a replica 0.33 s
+before its attempt began. A scan now also records its end, which bounds the changes that it shows. That correction has not
+been reviewed independently.
+
 ## Known limits of the check
 
 - A feature counts during a fault on any machine, not only on one that takes part in it.

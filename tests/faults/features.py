@@ -21,8 +21,9 @@ MIN_BROADCAST_BYTES = 1_000_000
 def count_sent_bytes(history: History, replica: Replica, end: float) -> float:
     """Returns an upper bound of the bytes that the worker sent between the completion of `replica` and `end`."""
     scans = history.scans[replica.worker]
-    first, last = (history.find_scan_index(replica.worker, time) for time in (replica.start, end))
-    if first == 0 or last == len(scans):
+    first = history.find_scan_index(replica.worker, replica.last_absent) + 1
+    last = history.find_scan_index(replica.worker, end)
+    if replica.last_absent == -math.inf or last == len(scans):
         return math.inf
     if last < first:
         return 0

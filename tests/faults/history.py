@@ -240,18 +240,17 @@ def _add_replicas(history: History) -> None:
     for worker, scans in history.scans.items():
         present: dict[str, Replica] = {}
         for previous_time, scan in zip([-math.inf, *map(itemgetter("time"), scans)], scans, strict=False):
+            end_time = scan.get("end_time", scan["time"])  # A scan shows the changes up to its end.
             # A monitor's first scan adds every replica, and has no list of removed ones.
             removed = present.keys() - scan["added"].keys() if scan["removed"] is None else scan["removed"]
             for path in present.keys() & removed:
                 replica = present.pop(path)
-                replica.last_seen, replica.end = previous_time, scan["time"]
+                replica.last_seen, replica.end = previous_time, end_time
             markers = {path for path in scan["added"] if path.endswith(".synced")}
             for path in scan["added"].keys() - present.keys() - markers:
                 job_id, _, file_name = path.partition("/")
                 _, attempt_number, size_bytes, checksum = file_name.removesuffix(".cache").split(".")
-                present[path] = Replica(
-                    worker, int(attempt_number), int(size_bytes), checksum, previous_time, scan["time"]
-                )
+                present[path] = Replica(worker, int(attempt_number), int(size_bytes), checksum, previous_time, end_time)
                 present[path].is_cache_copy = path.endswith(".cache")
                 if job_id in jobs_by_id:
                     jobs_by_id[job_id].replicas[scan["added"][path]].append(present[path])

@@ -57,6 +57,7 @@ class Scanner:
         """`sent_bytes` is a counter that includes the worker's uploads. `exit_code` is that of a finished drain."""
         fields: Record = {"time": round(get_time(), 3), "jobs": scan_directory(self._jobs_directory)}
         paths = list_replicas(self._jobs_directory)
+        fields["end_time"] = round(get_time(), 3)
         new_paths = sorted(paths - (self._replica_paths or set()))
         fields["added"] = {path: self._read_object_name(path) for path in new_paths}
         fields["removed"] = None if self._replica_paths is None else sorted(self._replica_paths - paths)

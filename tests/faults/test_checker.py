@@ -218,6 +218,14 @@ def test_no_delete_relies_on_a_cache_copy(script, delete_time, is_synced, fault,
     assert script.find_violations() == expected_kinds
 
 
+@pytest.mark.parametrize(("end_time", "expected_kinds"), [(29.5, {"no_durable_copy"}), (31.5, set())])
+def test_slow_scan_dates_a_delete_at_its_end(script, end_time, expected_kinds):
+    script.add_replica("a/x", "w1", 11, 29)
+    script.records[-1]["end_time"] = end_time
+    script.add_replica("a/x", "w2", 15, 32, suffix=".cache")
+    assert script.find_violations() == expected_kinds
+
+
 def test_replica_that_returns_after_the_job_is_no_survivor(script):
     script.outcome.update(state="failed", errors=["task c failed: input files/f has replica_count=0"])
     for worker in ("w1", "w2"):
