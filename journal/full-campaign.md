@@ -58,3 +58,39 @@ Alternating on an idle 32-core machine, 8 workers with 2 CPUs each:
 
 On 16 machines the later code moves 10% fewer bytes than the baseline on joint and shuffle, and its times are within the
 noise of the baseline's.
+
+## Version 0.3.0
+
+| Workers | Code | Conditions | Seconds | Mean busy seconds | Read from disk per worker, GB |
+|--:|---|---|--:|--:|--:|
+| 100 | `55a5a1d` | | 401 | 371 | 48 |
+| 100 | 0.2.0 | The same machines, next | 418 | 347 | 11 |
+| 100 | `55a5a1d` | The same machines, last | 372 | 338 | 53 |
+| 400 | `2e5553c` | Three schedulers | 431 | | |
+| 400 | `2e5553c` | Three schedulers; 16% and the leader's machine lost | 527 | | |
+
+- **The goal of 1.5 times 0.2.0's speed is missed: 1.08.** The cores are the limit, and their busy time did not fall. The data
+  port saves 20 CPU seconds per worker, and the worker's other threads take 12 to 17 more. What gain there is comes from an even load.
+- The 431 s on 400 workers are more than the earlier 402 s. The machines differed, so this does not say whether the three
+  schedulers or the policy cost anything. Fewer than 200 tasks ran in the last 40 s.
+- After the failover at 4m14s, all workers were active within 1.4 s of the election. But for the next 90 s the job finished
+  about 180 tasks per second instead of 500. A likely cause is that homes are not journaled, so the new leader plans the open
+  groups anew. It was not traced.
+- In the simulator, 400 workers went from 440 s (`ff383af`) to 508 s (`7fa00be`), one run each, with a long tail. Fifty workers
+  did not show it. It was not bisected.
+
+`balancing.cc` by itself, on 16 machines, alternating:
+
+| Workload | With it | Without it | 0.2.0 |
+|---|---|---|---|
+| joint, seeds 91 to 94 | 36.7, 29.9, 26.0, 35.0 | 35.2, 32.8, 36.5, 30.3 | 30.5, 27.6, 28.9, 29.7 |
+| shuffle, seeds 91 to 93 | 28.1, 28.8, 29.5 | 30.8, 29.4, 33.3 | 30.8, 32.3, 33.0 |
+
+The disk reads suggested that the page cache evictions made joint slower than 0.2.0 there. That guess was wrong:
+
+| joint, seeds 95 to 99 | Seconds | Mean busy seconds |
+|---|---|--:|
+| Unchanged | 29.7, 25.0, 28.4, 25.2, 28.9 | 22.2 |
+| With 0.2.0's growth of the cache limit | 28.6, 27.6, 25.9, 28.1, 26.7 | 22.3 |
+| Without evictions | 34.0, 34.4, 32.7, 31.7, 31.1 | 25.4 |
+| 0.2.0 | 25.3, 27.5, 24.8, 33.1, 31.5 | 20.9 |
