@@ -236,8 +236,8 @@ processes did not run.
 
 A second soak, on `2e5553c`, was stopped after 14 minutes and about 12,000 attempts, with one `needless_rerun` and one
 `no_durable_copy`. Both came from a scan that took about 0.55 s and was dated at its start: one showed a replica 0.33 s
-before its attempt began. A scan now also records its end, which bounds the changes that it shows. That correction has not
-been reviewed independently.
+before its attempt began. A scan now also records its end, which bounds the changes that it shows. An independent
+review found that correction as strict, except that nothing bounds the duration of a scan.
 
 ## Known limits of the check
 
@@ -247,5 +247,6 @@ been reviewed independently.
   begun to write, however full the disk is. An excess between two scans is not seen.
 - Growth is judged only after 300 s beyond the warm-up, and the scheduler's only after 1,000 ended jobs. The runs on
   machines do not sample it.
+- A group's resource use is the maximum over its members, which hides a follower's leak while it is the smaller one.
 - `--max-priority` mixes job priorities, but nothing checks the order in which their tasks start.
 - The fault log is complete only at the end of a run, so checking a run in progress gives false alarms.

@@ -90,6 +90,10 @@ in the turn that assigned it. The other causes:
 These are fixed. Seeds 5043348 and 5069799 made the scheduler spin and pass since other changes to the policy; the cause was
 not found. Seeds 5074409 and 6193020 are open: after losses, the remaining order fits exactly and the job fails for space.
 
+A review found two of the checker's exceptions too wide: a task that fails alone for space, and a finished attempt that admission
+discards. Each now also needs the scheduler's event with that reason in the same turn; 20,000 seeds pass. Allowing discards only
+on tight disks failed two of those seeds (1190 and 14488), whose disks are nominally sufficient. Repeated discards are not bounded.
+
 ## Not kept
 
 Never evicting the second copy of an expensive object made three sets of `losses-*` cases 4%, 4% and 9% faster (geometric

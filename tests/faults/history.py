@@ -114,7 +114,8 @@ class Job:
         task = get_producer(input_name)
         if task not in self.tasks:
             return False
-        is_kept = self.resume is not None and not self.attempts[task]
+        earlier_results = self.resume["results"] if self.resume else []
+        is_kept = not self.attempts[task] and any(result["name"] == input_name for result in earlier_results)
         return is_kept or bool(self.tasks[task]["rerun"] != "never")
 
 

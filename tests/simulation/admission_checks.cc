@@ -80,14 +80,23 @@ uint64_t PromiseChecker::find_largest_disk(const JobHistory& job, std::span<cons
   return disk_limit_bytes;
 }
 
+bool PromiseChecker::has_event(const JobHistory& job, TaskIndex task, std::string_view text) const {
+  return std::ranges::any_of(turn_events_, [&](const pb::JournalRecord& record) {
+    const pb::JobEvent& event = record.event().event();
+    return record.event().job() == job.journaled.id && event.task() == job.graph.get_task_name(task) &&
+           event.message().find(text) != std::string::npos;
+  });
+}
+
 bool PromiseChecker::may_be_oversized(const JobHistory& job, TaskIndex task) const {
-  if (!job.scenario.may_exceed_disks) return false;
+  if (!job.scenario.may_exceed_disks || !has_event(job, task, "does not fit on a worker's disk")) return false;
   const std::vector<uint64_t> sizes = parse_task_command(job.graph, task).output_sizes;
   return 2 * std::reduce(sizes.begin(), sizes.end()) > find_largest_disk(job, {&task, 1}) && describe_fit(job).empty();
 }
 
 bool PromiseChecker::may_be_unadmitted(const JobHistory& job, TaskIndex task, const AttemptHistory& attempt) const {
   if (!attempt.outputs || job.graph.get_settings(task).disk_hint_bytes > 0) return false;
+  if (!has_event(job, task, "earlier tasks need the disk space")) return false;
   uint64_t held_bytes = 0;
   for (const auto& [object, content] : *attempt.outputs) {
     held_bytes += content.size_bytes * (job.get_rerun_mode(task) == RerunMode::kNever ? 2 : 1);

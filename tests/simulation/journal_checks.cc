@@ -33,7 +33,9 @@ void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   for (const auto& [worker_id, frame] : turn.received_frames) replicas_.apply_arrivals(worker_id, frame, turn);
   if (!turn.journal_batch.empty()) {
     const pb::JournalBatch batch = parse_batch(turn.journal_batch);
+    std::ranges::copy_if(batch.records(), std::back_inserter(turn_events_), &pb::JournalRecord::has_event);
     for (const pb::JournalRecord& record : batch.records()) apply_record(record);
+    turn_events_.clear();
   }
   for (const auto& [worker_id, frame] : turn.sent_frames) {
     replicas_.apply_orders(worker_id, frame, [&](const ObjectId& id, const ObjectContent& content, bool is_cache) {

@@ -72,6 +72,8 @@ class PromiseChecker : public Observer {
   std::string describe_fit(const JobHistory& job) const;
   // Returns the largest disk limit of a healthy worker that can run each of `tasks`.
   uint64_t find_largest_disk(const JobHistory& job, std::span<const TaskIndex> tasks) const;
+  // Whether this turn journals an event of `task` whose message contains `text`.
+  bool has_event(const JobHistory& job, TaskIndex task, std::string_view text) const;
   // Whether `task` may fail alone for space.
   bool may_be_oversized(const JobHistory& job, TaskIndex task) const;
   // Whether admission may discard the outputs of `attempt`.
@@ -88,6 +90,7 @@ class PromiseChecker : public Observer {
   std::map<uint64_t, uint64_t> session_epochs_;        // By worker_id.
   std::map<uint32_t, int64_t> finished_drain_counts_;  // By worker, for its current process.
   TimeUs turn_time_ = 0;
+  std::vector<pb::JournalRecord> turn_events_;
   std::vector<Action> batch_end_checks_;
   std::vector<Action> turn_end_updates_;  // Run after those checks.
 };
