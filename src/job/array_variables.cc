@@ -65,6 +65,9 @@ ArrayVariables::ArrayVariables(const ExpandedArray& array, const TaskKeys& keys,
     if (!add_variable(keys.axes[index], axes[index])) add_slot("", axes[index]);
   }
   const AxisList listed_axes = keys.columns ? concatenate_axes(axes, parse_columns(*keys.columns)) : AxisList();
+  for (const AxisId axis : listed_axes) {
+    if (!contains_axis(axes, axis)) require_column(axis, "columns");
+  }
   for (AxisId axis = 0; axis < space.get_axis_count(); ++axis) {
     if (space.select_related(axes, {axis}).empty()) continue;
     if (axis == space.get_relation(axis).axes[0])

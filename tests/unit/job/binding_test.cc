@@ -103,6 +103,13 @@ TEST_F(BindingTest, RefusesColumnVariableThatBashReplaces) {
   load_job("job.toml", job + "command = 'echo $SECONDS'\ncolumns = []");
 }
 
+TEST_F(BindingTest, RefusesListedColumnWithSeveralValuesForOneTask) {
+  write_text("sheet.csv", "sample,lane,adapter\nA,1,X\nA,2,Y\nB,1,X\n");
+  const std::string job = "tables = 'sheet.csv'\n[tasks.t]\ncommand = 'trim'\ncolumns = 'adapter'\n";
+  EXPECT_THAT(get_error("job.toml", job + "for = 'sample'"), HasSubstr("have 2 distinct values"));
+  load_job("job.toml", job + "for = ['sample', 'lane']");
+}
+
 // The model has one table. A column is a letter, a value is a digit, and a row is a string with one digit per column.
 constexpr std::string_view kColumns = "abcde";
 
