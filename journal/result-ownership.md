@@ -61,3 +61,8 @@ the new process has, at the moment when it could have joined. So a refused succe
 
 The cost: a worker of 0.2.0 has no lock id in the journal, so after an upgrade it waits 1.2 leases once if it had
 attempts. The stored-format tests that restart such workers take 13 s each.
+
+## Open
+
+Two results directories whose subdirectories are symbolic links to one directory do not see each other's claims, so an older
+job can overwrite a newer one's result there.

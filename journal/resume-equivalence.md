@@ -36,3 +36,10 @@ and the consumer fails.
 
 Seeded edits of a sheet, a script, `env` and a check's pattern, with failing samples and deleted results. After each edit
 the job runs both afresh and with `--resume`, and the exit codes and results are compared.
+
+## Open
+
+- Variables that a task inherits from the worker are not in the fingerprint. With `--local`, `REF=hg38 handoff run --resume`
+  keeps the results of `REF=hg19`.
+- If `a/o` is deleted and recomputed while its index `i/o` is kept, a consumer sees the index as older than `a/o`. In a fresh
+  run it is newer.

@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
+#include <linux/openat2.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 
@@ -90,14 +92,23 @@ std::vector<PendingOutput> list_pending_outputs(const Sandbox& sandbox) {
   return outputs;
 }
 
+// Returns `path`, unless it leads through a link such as /dev/stdout, which would name a file of the worker here.
+absl::StatusOr<std::string> reject_process_links(const std::string& path) {
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_MAGICLINKS};
+  const FileDescriptor file(static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how))));
+  if (!file.is_open() && errno == ELOOP)
+    return make_errno_status(ELOOP, "a link in a cycle, or to /dev/stdout or the like");
+  return path;
+}
+
 absl::StatusOr<ObjectContent> store_output(const Sandbox& sandbox, const PendingOutput& output, ReplicaStore& store,
                                            const DiskClaim& claim_disk) {
   const ObjectId id = sandbox.get_output_id(output.index);
   std::string path = output.path;
   // Inputs, which the output may be or link to, exist only in the attempt's view of the sandbox.
-  LinkResolver resolve_path;
-  if (sandbox.staged.overlay && !output.is_movable) {
-    resolve_path = std::bind_front(&Overlay::resolve_path, sandbox.staged.overlay.get());
+  LinkResolver resolve_path = reject_process_links;
+  if (!output.is_movable) {
+    if (sandbox.staged.overlay) resolve_path = std::bind_front(&Overlay::resolve_path, sandbox.staged.overlay.get());
     HANDOFF_ASSIGN_OR_RETURN(path, resolve_path(path));
   }
   struct stat status = output.status;

@@ -150,3 +150,10 @@ def test_failure_names_its_cause(cluster, command, expected_outcome, expected_te
     report = cluster.get_json("logs", 1, "p")["last_report"]["exit"]
     assert report["outcome"] == expected_outcome
     assert expected_text in report["message"]
+
+
+@pytest.mark.parametrize("command", ["ln -s /dev/stdout out/x", "mkdir out/x; ln -s /dev/stderr out/x/log"])
+def test_link_to_a_descriptor_does_not_deliver_the_log_of_the_worker(cluster, results, command):
+    job_id = cluster.submit([{"name": "t", "command": command, "outputs": ["x"], "results": ["x"], "retries": 0}])
+    assert "/dev/std" in cluster.run("collect", job_id, "--results", results, exit_code=1).stderr
+    assert not (results / "t/x").exists()
