@@ -91,16 +91,22 @@ def test_restarted_member_gives_no_majority_to_a_member_that_lags(group, disk):
     assert list_job_ids(cluster) == [job_id]
 
 
-def test_restart_of_all_members_needs_all_three_and_continues_the_newest_journal(group):
-    cluster = group.cluster
-    cluster.start_worker()
+def stop_group_during_job(group):
+    """Returns a copy of member 0 that predates the job, and the job, which only members 0 and 2 have journaled."""
     group.kill_members()
     old_copy = group.save_directory(0)
     group.start_members()
     group.wait_for_all_members()
     group.kill_members(1)
-    job = GatedJob(cluster)
+    job = GatedJob(group.cluster)
     group.kill_members(0, 2)
+    return old_copy, job
+
+
+def test_restart_of_all_members_needs_all_three_and_continues_the_newest_journal(group):
+    cluster = group.cluster
+    cluster.start_worker()
+    old_copy, job = stop_group_during_job(group)
     group.replace_directory(0, old_copy)
     group.start_members(0, 1)
     assert_no_leader(group)
@@ -187,13 +193,7 @@ def test_replaces_a_machine_and_then_recovers_from_that_one_member(group):
 def test_group_stops_on_an_outdated_journal_and_continues_from_the_current_one(group):
     cluster = group.cluster
     worker = cluster.start_worker()
-    group.kill_members()
-    old_copy = group.save_directory(0)
-    group.start_members()
-    group.wait_for_all_members()
-    group.kill_members(1)
-    job = GatedJob(cluster)
-    group.kill_members(0, 2)
+    old_copy, job = stop_group_during_job(group)
     current_copy = group.save_directory(2)
     for index in MEMBERS:
         group.replace_directory(index, old_copy if index == 0 else None)
