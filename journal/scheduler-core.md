@@ -94,6 +94,14 @@ A review found two of the checker's exceptions too wide: a task that fails alone
 discards. Each now also needs the scheduler's event with that reason in the same turn; 20,000 seeds pass. Allowing discards only
 on tight disks failed two of those seeds (1190 and 14488), whose disks are nominally sufficient. Repeated discards are not bounded.
 
+A second review found that minimal disks excused the loss of a `rerun=never` object through one worker's fault. They no longer
+do, and 12,000 seeds pass. These exceptions are still too wide:
+
+- Minimal disks excuse a refused submit.
+- `is_rerun_unneeded` counts a copy on a holder that is still silent.
+- `find_holder_silence` ignores a holder last heard before the object was needed again, even if no delete was deferred.
+- Silence counts from a turn's first frame, which allows a rerun one turn early.
+
 ## Not kept
 
 Never evicting the second copy of an expensive object made three sets of `losses-*` cases 4%, 4% and 9% faster (geometric
