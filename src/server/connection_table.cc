@@ -84,6 +84,7 @@ void ConnectionTable::queue_frame(OutgoingFrame frame) {
     peer.connection->close_after_flush();
     peers_.erase(entry);
   } else if (peer.connection->get_role() == PeerRole::kClient) {
+    peer.is_reply_pending = false;
     merge_unflushed_frames(peer);
     peer.connection->flush();
   } else if (peer.unflushed_frames.size() == 1) {
@@ -101,10 +102,13 @@ void ConnectionTable::merge_unflushed_frames(Peer& peer) {
 }
 
 void ConnectionTable::send_client_error(ConnectionId id, std::string_view message) {
+  const auto entry = peers_.find(id);
+  if (entry == peers_.end()) return;
   pb::ClientReply reply;
   reply.set_error(std::string(message));
   reply.set_cluster_id(cluster_id_);
-  if (const auto entry = peers_.find(id); entry != peers_.end()) entry->second.connection->send_message(reply);
+  entry->second.is_reply_pending = false;
+  entry->second.connection->send_message(reply);
 }
 
 void ConnectionTable::flush_connections(TimeUs queued_by_us, TimeUs deadline_us) {
@@ -144,6 +148,11 @@ void ConnectionTable::handle_frame(ConnectionId id, std::string_view frame) {
   if (entry == peers_.end() || !entry->second.is_receiving) return;
   Peer& peer = entry->second;
   received_bytes_ += frame.size();
+  if (peer.is_reply_pending) {
+    log_warning("closing the connection from {}: it sent a request before the reply to its previous one",
+                format_address(peer.connection->get_peer_address()));
+    return remove_connection(id);
+  }
   const std::shared_ptr<Connection> connection = peer.connection;
   const bool is_worker = connection->get_role() == PeerRole::kWorker;
   const absl::Status status = is_worker     ? receive_worker_frame(id, frame)
@@ -172,6 +181,7 @@ absl::Status ConnectionTable::receive_client_request(ConnectionId id, Peer& peer
     return absl::InvalidArgumentError(fmt::format("a frame of size={} is no ClientRequest", frame.size()));
   }
   if (!request.has_submit()) {
+    peer.is_reply_pending = true;
     handler_->handle_client_request(id, request);
     return absl::OkStatus();
   }
@@ -188,6 +198,7 @@ absl::Status ConnectionTable::receive_graph_bytes(ConnectionId id, Peer& peer, s
   }
   peer.graph_bytes.append(frame);
   if (peer.graph_bytes.size() == peer.submit->graph_bytes()) {
+    peer.is_reply_pending = true;
     handler_->handle_graph(id, std::exchange(peer.submit, std::nullopt)->token(), std::exchange(peer.graph_bytes, {}));
   }
   return absl::OkStatus();

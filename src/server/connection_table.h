@@ -31,7 +31,8 @@ class ConnectionHandler {
 };
 
 // Client requests and heartbeats reach the handler at once. Other input from workers waits in a backlog, in which Hello
-// frames come first. Not thread-safe: belongs to the thread that runs the connections' io_context.
+// frames come first. A client that sends a request before the reply to its previous one is disconnected, so a turn
+// handles at most one request per client. Not thread-safe: belongs to the thread that runs the connections' io_context.
 class ConnectionTable {
  public:
   static constexpr uint64_t kMaxGraphBytes = uint64_t{4} << 30;
@@ -69,6 +70,7 @@ class ConnectionTable {
   struct Peer {
     std::shared_ptr<Connection> connection;
     bool is_receiving = true;
+    bool is_reply_pending = false;  // The handler has a request of this client.
     std::vector<std::string> unflushed_frames;
     size_t unflushed_bytes = 0;
     std::optional<pb::SubmitRequest> submit;  // While its graph arrives.

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "fake_connection.h"
+#include "protocol/ids.h"
 #include "server/frame_prefix.h"
 
 namespace handoff {
@@ -16,11 +17,12 @@ using testing::ElementsAre;
 
 class ConnectionTableTest : public testing::Test, public ConnectionHandler {
  protected:
-  std::shared_ptr<FakeConnection> add_worker() {
-    const auto connection = std::make_shared<FakeConnection>();
+  std::shared_ptr<FakeConnection> add_peer(PeerRole role) {
+    const auto connection = std::make_shared<FakeConnection>(role);
     table_.add_connection(connection);
     return connection;
   }
+  std::shared_ptr<FakeConnection> add_worker() { return add_peer(PeerRole::kWorker); }
 
   void process_backlog() {
     table_.process_backlog(std::numeric_limits<TimeUs>::max());
@@ -31,8 +33,12 @@ class ConnectionTableTest : public testing::Test, public ConnectionHandler {
     events_.push_back(fmt::format("{}: {}", id, frame.ShortDebugString()));
   }
   void handle_disconnect(ConnectionId id) override { events_.push_back(fmt::format("{}: closed", id)); }
-  void handle_client_request(ConnectionId, const pb::ClientRequest&) override { FAIL(); }
-  void handle_graph(ConnectionId, std::string, std::string) override { FAIL(); }
+  void handle_client_request(ConnectionId id, const pb::ClientRequest&) override {
+    events_.push_back(fmt::format("{}: request", id));
+  }
+  void handle_graph(ConnectionId id, std::string, std::string graph_bytes) override {
+    events_.push_back(fmt::format("{}: graph {}", id, graph_bytes));
+  }
 
   ConnectionTable table_{this, 1};
   std::vector<std::string> events_;
@@ -80,6 +86,45 @@ TEST_F(ConnectionTableTest, FlushesOldestConnectionFirstAndMergesItsFrames) {
   EXPECT_EQ(first_worker->count_sent_frames(), 0);
   EXPECT_EQ(second_worker->count_sent_frames(), 1);
   EXPECT_THAT(second_worker->list_sent_kinds(), ElementsAre("assign", "drop_job"));
+}
+
+TEST_F(ConnectionTableTest, DisconnectsClientThatSendsRequestBeforeReply) {
+  const std::string request = pb::ClientRequest().SerializeAsString();
+  const auto client = add_peer(PeerRole::kClient);
+  client->deliver_bytes(request);
+  table_.queue_frame({1, "reply"});
+  for (int count = 0; count < 3; ++count) client->deliver_bytes(request);
+  EXPECT_THAT(events_, ElementsAre("1: request", "1: request", "1: closed"));
+}
+
+TEST_F(ConnectionTableTest, SubmitAndItsGraphAreOneRequest) {
+  pb::ClientRequest request;
+  request.set_protocol_version(kProtocolVersion);
+  request.mutable_submit()->set_graph_bytes(2);
+  const auto client = add_peer(PeerRole::kClient);
+  const auto submit_graph = [&](std::string_view graph_bytes) {
+    client->deliver_bytes(request.SerializeAsString());
+    client->deliver_bytes(graph_bytes.substr(0, 1));
+    client->deliver_bytes(graph_bytes.substr(1));
+  };
+  submit_graph("ab");
+  table_.send_client_error(1, "invalid graph");
+  submit_graph("cd");
+  submit_graph("ef");
+  EXPECT_THAT(events_, ElementsAre("1: graph ab", "1: graph cd", "1: closed"));
+}
+
+TEST_F(ConnectionTableTest, DisconnectsPeerAboveMaxQueuedBytes) {
+  ConnectionId id = 0;
+  for (const PeerRole role : {PeerRole::kClient, PeerRole::kWorker}) {
+    const auto peer = add_peer(role);
+    peer->set_queued_bytes(ConnectionTable::kMaxQueuedBytes);
+    table_.queue_frame({++id, "frame"});
+    EXPECT_TRUE(table_.has_connection(id));
+    peer->set_queued_bytes(ConnectionTable::kMaxQueuedBytes + 1);
+    table_.queue_frame({id, "frame"});
+  }
+  EXPECT_THAT(events_, ElementsAre("1: closed", "2: closed"));
 }
 
 TEST(FramePrefixTest, TruncatedMessageHasNoFieldNumber) {

@@ -18,12 +18,13 @@ inline pb::WorkerFrame parse_worker_frame(const std::string& text) {
   return frame;
 }
 
-// A worker's connection without a socket.
+// A connection without a socket.
 class FakeConnection final : public Connection {
  public:
-  void deliver_frame(const std::string& text) const {
-    callbacks_.on_frame(parse_worker_frame(text).SerializeAsString());
-  }
+  explicit FakeConnection(PeerRole role = PeerRole::kWorker) : role_(role) {}
+
+  void deliver_bytes(std::string_view frame) const { callbacks_.on_frame(frame); }
+  void deliver_frame(const std::string& text) const { deliver_bytes(parse_worker_frame(text).SerializeAsString()); }
   void deliver_close() {
     close();
     callbacks_.on_closed(absl::UnavailableError("connection closed by the peer"));
@@ -42,6 +43,7 @@ class FakeConnection final : public Connection {
   }
 
   size_t count_sent_frames() const { return sent_frames_.size(); }
+  void set_queued_bytes(size_t queued_bytes) { queued_bytes_ = queued_bytes; }
 
   void set_callbacks(ConnectionCallbacks callbacks) override { callbacks_ = std::move(callbacks); }
   std::span<char> allocate_frame(size_t size_bytes) override { return sent_frames_.emplace_back(size_bytes, '\0'); }
@@ -53,13 +55,15 @@ class FakeConnection final : public Connection {
   void close() override { is_open_ = false; }
   void close_after_flush() override { close(); }
   bool is_open() const override { return is_open_; }
-  size_t get_queued_bytes() const override { return 0; }
+  size_t get_queued_bytes() const override { return queued_bytes_; }
   uint64_t get_received_bytes() const override { return 0; }
-  PeerRole get_role() const override { return PeerRole::kWorker; }
+  PeerRole get_role() const override { return role_; }
   std::vector<std::string> list_local_hosts() const override { return {address_.host}; }
   const Address& get_peer_address() const override { return address_; }
 
  private:
+  const PeerRole role_;
+  size_t queued_bytes_ = 0;
   ConnectionCallbacks callbacks_;
   std::deque<std::string> sent_frames_;
   Address address_;
