@@ -117,27 +117,60 @@ class InputMatcher {
       for (const Binding& binding : bindings_) {
         binding.value.render_text(*assignment, data, &text_);
         bound_assignment_[binding.axis] = context_.builder.intern_string(text_);
-        if (element_.is_optional) warn_of_unknown_reference(binding, *assignment);
+        if (element_.is_optional) check_reference(binding, *assignment);
       }
       match_producers(task, &bound_assignment_, function);
     });
   }
 
+  // Rejects a binding value or an output name of an optional input that exists for no task. Call it after the last
+  // for_each_input.
+  void check_names_known() const {
+    for (const auto& [axis, is_known] : has_known_value_) {
+      if (is_known) continue;
+      reject_key(element_.key_path, "input {} matches nothing: no table row has that value of {}",
+                 quote_text(element_.text), quote_text(context_.space.get_name(axis)));
+    }
+    if (!has_found_output_ && !missing_output_.empty())
+      reject_key(element_.key_path, "unknown input: {}", missing_output_);
+  }
+
  private:
-  // A misspelled cell, such as a tumor's control, would otherwise look like a sample without a partner.
-  void warn_of_unknown_reference(const Binding& binding, const Assignment& assignment) {
+  // Whether a row has the value that `assignment` has for `axis`.
+  bool has_row(AxisId axis, const Assignment& assignment) {
+    return rows_by_value_.try_emplace(axis, context_.space, AxisList{axis}, RowFilter())
+        .first->second.has_group(assignment);
+  }
+
+  // Whether every filled cell of `column` is a value of `key`, as a control is a sample.
+  bool refers_to(AxisId column, AxisId key) {
+    const auto [entry, is_new] = is_reference_by_column_.try_emplace(column, true);
+    if (!is_new) return entry->second;
+    Assignment assignment(context_.space.get_axis_count());
+    Selection(context_.space, {}, {column}, {{column, kEmptyString, /*is_negated=*/true}})
+        .for_each_match(&assignment, [&] {
+          assignment[key] = assignment[column];
+          entry->second &= has_row(key, assignment);
+        });
+    return entry->second;
+  }
+
+  // A misspelled cell, such as a tumor's control, would otherwise look like a sample without a partner. The reverse
+  // lookup control={sample} finds nothing for most samples.
+  void check_reference(const Binding& binding, const Assignment& assignment) {
+    const bool is_known = has_row(binding.axis, bound_assignment_);
+    has_known_value_[binding.axis] |= is_known;
     const AxisList& columns = binding.value.get_axes();
     const StringId value = bound_assignment_[binding.axis];
-    if (has_warned_ || columns.size() != 1 || assignment[columns[0]] != value) return;
+    if (is_known || columns.size() != 1 || assignment[columns[0]] != value) return;
+    if (contains_axis(context_.consumer.axes, columns[0]) && refers_to(binding.axis, columns[0])) {
+      has_known_value_[binding.axis] = true;
+      return;
+    }
     const AxisSpace& space = context_.space;
-    const auto rows = rows_by_value_.try_emplace(binding.axis, space, AxisList{binding.axis}, RowFilter()).first;
-    if (rows->second.has_group(bound_assignment_)) return;
-    has_warned_ = true;
-    context_.warnings.push_back(
-        {fmt::format("{}={} in {} is no value of {}, so that row gets no optional input {}", space.get_name(columns[0]),
-                     quote_text(text_), space.locate_value(columns[0], value), quote_text(space.get_name(binding.axis)),
-                     quote_text(element_.text)),
-         "", element_.key_path});
+    reject_job("{}={} in {} is no value of {}; correct it, or leave the cell empty to run without input {}",
+               space.get_name(columns[0]), quote_text(text_), space.locate_value(columns[0], value),
+               quote_text(space.get_name(binding.axis)), quote_text(element_.text));
   }
 
   // Whether `axis` is a column such as a file's path, which the consumer's row determines and no array varies over.
@@ -186,10 +219,13 @@ class InputMatcher {
       return;
     }
     output_->render_text(assignment, builder.get_data(), &text_);
-    if (const std::optional<ObjectIndex> object = builder.find_output(producer, text_))
+    if (const std::optional<ObjectIndex> object = builder.find_output(producer, text_)) {
+      has_found_output_ = true;
       return function(producer, *object);
+    }
     if (!element_.is_optional || output_->get_axes().empty())
       reject_job("unknown input: {}", builder.describe_missing_output(producer, text_));
+    if (missing_output_.empty()) missing_output_ = builder.describe_missing_output(producer, text_);
   }
 
   [[noreturn]] void reject_empty_cell(TaskIndex task, const Assignment& assignment) const {
@@ -214,7 +250,10 @@ class InputMatcher {
   // One per table with a binding. A Selection does not look at a table in which all target axes are bound.
   std::vector<RowGroups> bound_rows_;
   std::map<AxisId, RowGroups> rows_by_value_;
-  bool has_warned_ = false;
+  std::map<AxisId, bool> is_reference_by_column_;
+  std::map<AxisId, bool> has_known_value_;  // By the axis of a binding.
+  bool has_found_output_ = false;
+  std::string missing_output_;  // Describes the first one.
   AxisMask mask_ = 0;
   Assignment bound_assignment_;
   std::string text_;
@@ -233,8 +272,7 @@ void add_matchers(const MatchContext& context, const InputElement& element, std:
   std::vector<Binding> bindings;
   for (const Comparison& binding : reference.bindings) {
     bindings.push_back({context.space.find_axis(binding.column), NamePattern(binding.value, context.space)});
-    warn_of_other_spelling(bindings.back().axis, binding.value, element.key_path, context.space,
-                           context.builder.get_data(), &context.warnings);
+    check_value_spelling(bindings.back().axis, binding.value, context.space, context.builder.get_data());
   }
   if (reference.producer != kFilesName) {
     const auto producer = arrays.tasks_by_name.find(reference.producer);
@@ -355,6 +393,7 @@ void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const Expan
     builder->finish_inputs();
   });
   for (size_t index = 0; index < matchers.size(); ++index) {
+    matchers[index].check_names_known();
     if (has_matched[index] || matchers[index].is_file() || consumer.task_count == 0) continue;
     const InputElement& element = matchers[index].get_element();
     keys->warnings.push_back(

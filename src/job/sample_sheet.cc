@@ -109,12 +109,35 @@ std::vector<size_t> find_named_columns(const SheetRow& header) {
   return positions;
 }
 
-void check_no_summary(const SheetRow& row, const SheetRow& header) {
-  if (const std::string first_cell = normalize_axis_name(row.cells[0]);
-      (first_cell == "total" || first_cell == "totals" || first_cell == "sum") &&
-      count_filled_cells(row) < count_filled_cells(header)) {
-    reject_job("the row starts with {} and has empty cells, so it may be a summary; delete it or fill its cells",
-               quote_text(row.cells[0]));
+bool is_summary_label(std::string_view cell) {
+  constexpr std::string_view kLabels[] = {"total", "totals", "subtotal", "grand_total", "sum", "average", "mean"};
+  return std::ranges::count(kLabels, normalize_axis_name(cell)) > 0;
+}
+
+// Rejects a row whose first filled cell is a label such as "Total", if it has fewer filled cells than another row, or
+// if it is the last row, has the only such label and has only numbers besides.
+void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
+  size_t max_filled_count = 0;
+  for (const SheetRow& row : rows) max_filled_count = std::max(max_filled_count, count_filled_cells(row));
+  const auto is_number = [](const std::string& cell) {
+    return cell.find_first_not_of("0123456789.,+-eE% ") == cell.npos;
+  };
+  size_t label_count = 0;
+  for (const SheetRow& row : rows) {
+    const auto label = std::ranges::find_if_not(row.cells, &std::string::empty);
+    if (label == row.cells.end() || !is_summary_label(*label)) continue;
+    if (count_filled_cells(row) < max_filled_count) {
+      reject_at(format_location(path, row.line),
+                "the row starts with {} and has empty cells, so it may be a summary; delete it or fill its cells",
+                quote_text(*label));
+    }
+    if (++label_count == 1 && &row == &rows.back() && rows.size() > 1 &&
+        std::all_of(label + 1, row.cells.end(), is_number)) {
+      reject_at(
+          format_location(path, row.line),
+          "the row starts with {} and is the last one, so it may be a summary; delete it, or move it up if it is data",
+          quote_text(*label));
+    }
   }
 }
 
@@ -126,7 +149,6 @@ bool check_data_row(const SheetRow& row, const SheetRow& header, size_t column_c
     reject_job("the row starts with {}, so it may be data or a comment; delete the row or the \"#\"",
                quote_text(row.cells[0]));
   }
-  check_no_summary(row, header);
   const auto is_filled = [](const std::string& cell) { return !cell.empty(); };
   const size_t header_width = header.cells.rend() - std::find_if(header.cells.rbegin(), header.cells.rend(), is_filled);
   if (row.cells.size() < column_count ||
@@ -209,6 +231,7 @@ SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
                              sheet.rows.push_back(select_cells(std::move(row), positions));
                          }
                          if (sheet.rows.empty()) reject_job("the sheet has no rows below its header");
+                         check_no_summary(sheet.rows, path);
                          return sheet;
                        });
 }
@@ -228,12 +251,11 @@ SampleSheet parse_headerless_table(std::string_view text, const std::string& pat
                 row.cells.size(), column_names.size());
     }
     row = select_cells(std::move(row), positions);
-    locate_errors([&](const KeyPath&) { return format_location(path, row.line); },
-                  [&] { check_no_summary(row, sheet.header); });
     if (!std::ranges::equal(row.cells, sheet.header.cells, {}, normalize_axis_name, normalize_axis_name))
       sheet.rows.push_back(std::move(row));
   }
   if (sheet.rows.empty()) reject_at(format_location(path, 1), "the sheet has no rows below its header");
+  check_no_summary(sheet.rows, path);
   return sheet;
 }
 

@@ -207,12 +207,10 @@ RowCondition parse_condition(std::string_view text, const AxisSpace& space, Grap
   if (!comparison) reject_job("condition {} must have the form COLUMN=VALUE or COLUMN!=VALUE", quote_text(text));
   const RowCondition condition{space.find_axis(comparison->column), builder->intern_string(comparison->value),
                                comparison->is_negated};
-  const size_t warning_count = warnings->size();
-  warn_of_other_spelling(condition.axis, comparison->value, {"where"}, space, builder->get_data(), warnings);
+  check_value_spelling(condition.axis, comparison->value, space, builder->get_data());
   if (condition.value == kEmptyString || space.has_value(condition.axis, condition.value)) return condition;
   const std::string message = fmt::format("no table row has {}={}, which \"where\" compares as literal text",
                                           space.get_name(condition.axis), quote_text(comparison->value));
-  if (warnings->size() > warning_count) reject_job("{}; {}", message, warnings->back().message);
   // `status!=failed` may exclude no row of this sheet. A placeholder, quotes, a list or a pattern never excludes one.
   const bool has_syntax = comparison->value.find_first_of("{\"',|*") != std::string_view::npos;
   if (!condition.is_negated || has_syntax) reject_job("{}", message);
@@ -292,8 +290,7 @@ ExpandedArray expand_file_array(std::string_view name, std::string_view path, ui
   return array;
 }
 
-void warn_of_other_spelling(AxisId axis, std::string_view value, const KeyPath& key_path, const AxisSpace& space,
-                            const GraphData& data, std::vector<JobError>* warnings) {
+void check_value_spelling(AxisId axis, std::string_view value, const AxisSpace& space, const GraphData& data) {
   const auto normalize_value = [](std::string_view text) {
     return absl::AsciiStrToLower(std::string(text.substr(0, text.size() - (text.ends_with(".0") ? 2 : 0))));
   };
@@ -303,10 +300,9 @@ void warn_of_other_spelling(AxisId axis, std::string_view value, const KeyPath& 
   for (const uint32_t row : relation.select_rows({{axis, kEmptyString, /*is_negated=*/true}})) {
     const StringId cell = relation.get_cells(row)[column];
     if (data.get_string(cell) == value || normalize_value(data.get_string(cell)) != normalized) continue;
-    return warnings->push_back({fmt::format("{} in {} does not match {}={}, because values are compared exactly",
-                                            quote_text(data.get_string(cell)), space.locate_value(axis, cell),
-                                            space.get_name(axis), quote_text(value)),
-                                "", key_path});
+    reject_job("{} in {} does not match {}={}, because values are compared exactly; use one spelling",
+               quote_text(data.get_string(cell)), space.locate_value(axis, cell), space.get_name(axis),
+               quote_text(value));
   }
 }
 

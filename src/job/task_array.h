@@ -29,10 +29,9 @@ ExpandedArray expand_task_array(std::string_view name, TaskKeys* keys, const Axi
 ExpandedArray expand_file_array(std::string_view name, std::string_view path, uint32_t output_list,
                                 const std::string& location, const AxisSpace& space, GraphBuilder* builder);
 
-// Warns if a row spells `value` of `axis` differently, as "Tumor" or "1.0" for "tumor" or "1", and so does not match
-// it.
-void warn_of_other_spelling(AxisId axis, std::string_view value, const KeyPath& key_path, const AxisSpace& space,
-                            const GraphData& data, std::vector<JobError>* warnings);
+// Rejects a row that spells `value` of `axis` differently, as "Tumor" or "1.0" for "tumor" or "1", and so would not
+// match it.
+void check_value_spelling(AxisId axis, std::string_view value, const AxisSpace& space, const GraphData& data);
 
 // Returns text such as `sample="S1", lane="L001"`.
 std::string format_assignment(const AxisList& axes, const Assignment& assignment, const AxisSpace& space,

@@ -51,6 +51,7 @@ TEST_F(BindingTest, SelectsWithinTheConsumersRowsUnlessPlaceholdersSayOtherwise)
       {"for = 'family'\nwhere = 'role=child'\ninputs = 'map[role=mother]/o'", "use/F2", {"map/C/o"}},
       {"for = 'sample'\nwhere = 'lane!=L1'\ninputs = 'align/o'", "use/B", {"align/L2/o"}},
       {"for = 'sample'\noptional_inputs = 'map[control={control}]/o'", "use/A", {}},
+      {"for = 'sample'\noptional_inputs = 'map[control={sample}]/o'", "use/A", {"map/B/o", "map/D/o"}},
   };
   for (const auto& [keys, task, expected_paths] : test_cases) {
     SCOPED_TRACE(keys);
@@ -66,6 +67,9 @@ TEST_F(BindingTest, RefusesWhatMatchesNothingOrHasNoMeaning) {
   expect_errors(
       "job.toml",
       {make_case("inputs = 'map[role=father]/o'", R"(no task with role="father")"),
+       make_case("optional_inputs = 'map[family={family},role=mohter]/o'", R"(no table row has that value of "role")"),
+       make_case("optional_inputs = 'map[sample={family}_N]/o'", R"(no table row has that value of "sample")"),
+       make_case("optional_inputs = 'map/{lane}.o'", "unknown input"),
        make_case("inputs = 'map[role=mother]/o'", R"(role="mother", sample="B")"),
        make_case("inputs = 'map[role!=mother]/o'", "must have the form"),
        make_case("inputs = 'map[lane>=L1]/o'", "must have the form"),
@@ -79,20 +83,19 @@ TEST_F(BindingTest, RefusesWhatMatchesNothingOrHasNoMeaning) {
   EXPECT_THAT(get_error("job.toml", make_job("where = 'role=child'")), HasSubstr("selects nothing"));
 }
 
-TEST_F(BindingTest, WarnsOfValueInAnotherSpelling) {
+TEST_F(BindingTest, RefusesValueInAnotherSpelling) {
   write_text("sheet.csv", "sample,lane,role,status\nA,L1,child,1\nB,L1,Child,1.0\n");
-  load_job("job.toml", make_job("inputs = 'map[role=child]/o'\nwhere = 'status=1'"));
-  EXPECT_THAT(job_.warnings, testing::ElementsAre(HasSubstr(R"(sheet.csv:3 does not match status="1")"),
-                                                  HasSubstr(R"(sheet.csv:3 does not match role="child")")));
+  expect_errors("job.toml",
+                {{make_job("inputs = 'map[role=child]/o'"), "job.toml:6", R"(sheet.csv:3 does not match role="child")"},
+                 {make_job("where = 'status=1'"), "job.toml:6", R"(sheet.csv:3 does not match status="1")"}});
 }
 
-TEST_F(BindingTest, WarnsOfCellThatNamesNoSampleInOptionalInput) {
+TEST_F(BindingTest, RefusesCellThatNamesNoSampleInOptionalInput) {
   const std::string job = make_job("for = 'sample'\noptional_inputs = 'map[sample={control}]/o'");
   load_job("job.toml", job);
   EXPECT_THAT(job_.warnings, testing::IsEmpty());
   write_text("sheet.csv", "sample,lane,control\nN1,L1,\nT1,L1,N1\nT2,L1,N01\n");
-  load_job("job.toml", job);
-  EXPECT_THAT(job_.warnings, testing::ElementsAre(HasSubstr(R"(sheet.csv:4 is no value of "sample")")));
+  EXPECT_THAT(get_error("job.toml", job), HasSubstr(R"(sheet.csv:4 is no value of "sample")"));
 }
 
 TEST_F(BindingTest, RefusesColumnVariableThatBashReplaces) {
@@ -185,6 +188,23 @@ struct Model {
     return inputs;
   }
 
+  std::set<char> list_values(char column) const {
+    std::set<char> values;
+    for (const std::string& row : rows) values.insert(row[column - 'a']);
+    return values;
+  }
+
+  // Whether a binding has a value that its column lacks, and is no reverse lookup.
+  bool has_unknown_value() const {
+    return std::ranges::any_of(bindings, [&](const ModelBinding& binding) {
+      const std::set<char> known_values = list_values(binding.column);
+      if (binding.is_literal()) return !known_values.contains(binding.value);
+      const std::set<char> values = list_values(binding.value);
+      return !std::ranges::includes(known_values, values) &&
+             !(has_column(consumer_axes, binding.value) && std::ranges::includes(values, known_values));
+    });
+  }
+
   std::string format_job(std::string_view key) const {
     Strings texts;
     for (const ModelBinding& binding : bindings)
@@ -231,6 +251,10 @@ TEST_F(JobTest, BindingsEqualBruteForceJoin) {
     complete_count += is_complete;
     if (!is_complete) {
       EXPECT_THAT(get_error("job.toml", model.format_job("inputs")), HasSubstr("matches nothing"));
+    }
+    if (model.has_unknown_value()) {
+      EXPECT_THAT(get_error("job.toml", model.format_job("optional_inputs")), HasSubstr("value of"));
+      continue;
     }
     load_job("job.toml", model.format_job(is_complete ? "inputs" : "optional_inputs"));
     for (const auto& [task, expected_names] : expected_inputs) {

@@ -50,8 +50,10 @@ tasks.t = {for = ["chrom", "start"], command = "x"})";
     EXPECT_THAT(get_task_names(), ElementsAre("t/chr1/0", "t/chr1/10")) << text;
     EXPECT_THAT(get_environment("t/chr1/10"), ElementsAre("chrom=chr1", "start=10", "end=020"));
   }
-  write_text("t.bed", "chr1\t0\t10\nTotal\t\t10\n");
-  expect_errors("job.toml", {{job, "t.bed:2", "may be a summary"}});
+  for (const char* row : {"Total\t\t10", "Total\t0\t10", "\tSUM\t10"}) {
+    write_text("t.bed", std::string("chr1\t0\t10\n") + row);
+    expect_errors("job.toml", {{job, "t.bed:2", "may be a summary"}});
+  }
   write_text("t.bed", "# comment\nchr1\t0\t10\nchr2\t5\n");
   expect_errors("job.toml",
                 {{job, "t.bed:3", "has 2 cells"},

@@ -45,6 +45,9 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
       {"sample,lane\na,1\nb,\"2\nc,3\n", "s.csv:3: unbalanced double quote"},
       {"sample,lane\n#a,1\n", "s.csv:2: the row starts with \"#a\""},
       {"sample,lane,reads\na,1,5\nTotal:,,5\n", "s.csv:3: the row starts with \"Total:\""},
+      {"sample,reads\na,5\nb,7\nTotal,12\n", "s.csv:4: the row starts with \"Total\""},
+      {"batch,sample,reads\n1,a,5\n,Subtotal,5\n2,b,7\n", "s.csv:3: the row starts with \"Subtotal\""},
+      {"sample,lane,reads\na,1,5\nGrand Total,,5\n", "s.csv:3: the row starts with \"Grand Total\""},
       {"sample\nZo\xeb\n", "s.csv:2: the sheet is not UTF-8"},
       {"\xff\xfes\0a\0"s, "s.csv:1: the sheet is not UTF-8"},
       {"sample" + std::string(5000, ',') + "\na\n", "s.csv:1: 1001 or more columns exceed the limit"},
@@ -52,6 +55,11 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
   for (const auto& [text, expected_message] : error_cases) {
     EXPECT_THAT(get_message(read_cells(text).status()), testing::StartsWith(expected_message));
   }
+}
+
+TEST(SampleSheetTest, AcceptsTotalAsValue) {
+  for (const char* rows : {"total,1\npolyA,1", "polyA,a.fq\ntotal,b.fq", "total,1\ntotal,2"})
+    EXPECT_EQ(get_value(read_cells(std::string("sample,value\n") + rows)).size(), 3) << rows;
 }
 
 TEST_F(JobTest, RejectsDuplicateSheetRow) {
