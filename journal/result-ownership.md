@@ -62,7 +62,17 @@ the new process has, at the moment when it could have joined. So a refused succe
 The cost: a worker of 0.2.0 has no lock id in the journal, so after an upgrade it waits 1.2 leases once if it had
 attempts. The stored-format tests that restart such workers take 13 s each.
 
-## Open
+## Symbolic links
 
-Two results directories whose subdirectories are symbolic links to one directory do not see each other's claims, so an older
-job can overwrite a newer one's result there.
+With `r1/align` and `r2/align` linked to one directory, neither job saw the other's claim, and the older job overwrote the
+newer one's result.
+
+| Option | Verdict |
+|---|---|
+| Refuse links below a results directory | Breaks directories that 0.2.0 delivered to |
+| A registry of results directories in the user's home | Machines that share the results need not share the home directory |
+| A second claim in the link's target | It must be released, evicted and reopened together with the first |
+| **A file in the target that names the results directory** | Chosen. It is never removed, because an outdated one only costs a lookup |
+
+Claims are compared by their resolved paths, which also finds two results of one job that a link merges. The work showed
+that a dead claim in an enclosing directory was passed over but not evicted, so its job could still overwrite later.

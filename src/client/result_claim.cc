@@ -12,6 +12,8 @@
 
 #include "base/file.h"
 #include "client/manifest.h"
+#include "client/result_locations.h"
+#include "job/names.h"
 
 namespace handoff {
 namespace {
@@ -182,51 +184,41 @@ absl::Status describe_conflict(const fs::path& directory, const Review& review) 
                   review.is_same_job ? "--resume attaches to it" : "it differs from this job"));
 }
 
-// Returns the directories above `directory`, and those between it and the tasks of `record`. A task's own directory
-// counts only at the top level, which saves a system call per task.
-std::vector<fs::path> list_nested_directories(const fs::path& directory, const ClaimRecord& record) {
-  std::vector<fs::path> directories;
-  for (fs::path path = directory; path.has_relative_path();) directories.push_back(path = path.parent_path());
-  absl::flat_hash_set<std::string_view> prefixes;
-  for (const std::string_view path : record.result_paths) {
-    size_t slash = path.find('/');
-    do {
-      if (prefixes.insert(path.substr(0, slash)).second) directories.push_back(directory / path.substr(0, slash));
-      slash = path.find('/', slash + 1);
-    } while (slash < path.rfind('/'));
-  }
-  return directories;
-}
-
-ClaimRecord prefix_result_paths(const fs::path& directory, const ClaimRecord& record) {
-  ClaimRecord prefixed{.token = record.token, .job = record.job};
-  for (const std::string& path : record.result_paths) prefixed.result_paths.push_back(directory / path);
-  return prefixed;
-}
-
-// Fails if a live job reaches a path of `record` from another results directory, as out/qc does for out. The claim of
-// `record` must exist, so that one of two simultaneous jobs sees the other.
-absl::Status check_nested_claims(const fs::path& directory, const ClaimRecord& record, const ClaimOptions& options) {
-  std::error_code error;
-  const fs::path own_directory = fs::canonical(directory, error);
-  if (error) return make_errno_status(error.value(), directory.string());
-  for (const fs::path& other : list_nested_directories(own_directory, record)) {
-    if (::access((other / kMetadataDirectoryName / "lock").c_str(), W_OK) != 0) continue;
-    HANDOFF_ASSIGN_OR_RETURN(FileDescriptor lock, lock_metadata(other));
-    HANDOFF_ASSIGN_OR_RETURN(std::set<uint64_t> tokens, list_tokens(other));
-    tokens.erase(record.token);
-    if (tokens.empty()) continue;
-    HANDOFF_ASSIGN_OR_RETURN(std::vector<OtherClaim> claims, read_claims(other, tokens));
-    lock.reset();
-    for (OtherClaim& claim : claims) claim.record = prefix_result_paths(other, claim.record);
-    HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::JobStatus> jobs, options.list_jobs());
-    const Review review = review_claims(prefix_result_paths(own_directory, record), /*attaches=*/false, claims, jobs);
-    if (review.owner != nullptr) return describe_conflict({}, review);
-  }
-  return absl::OkStatus();
+absl::Status check_distinct_paths(const ResultLocations& locations) {
+  if (locations.link_targets.empty()) return absl::OkStatus();
+  const auto collision = find_path_collision({locations.result_paths.begin(), locations.result_paths.end()});
+  if (!collision) return absl::OkStatus();
+  return absl::AlreadyExistsError(fmt::format("symbolic links in {} give two results of this job the path {}",
+                                              locations.directory.string(), collision->first));
 }
 
 }  // namespace
+
+// The claim must exist, so that one of two simultaneous jobs sees the other.
+absl::Status ResultClaim::check_other_directories(const ClaimOptions& options) {
+  HANDOFF_ASSIGN_OR_RETURN(ResultLocations locations, locate_results(directory_, record_.result_paths));
+  HANDOFF_RETURN_IF_ERROR(check_distinct_paths(locations));
+  HANDOFF_RETURN_IF_ERROR(record_links(locations));
+  HANDOFF_ASSIGN_OR_RETURN(const std::set<std::string> others, list_overlapping_directories(locations));
+  const ClaimRecord located{.token = record_.token, .result_paths = std::move(locations.result_paths)};
+  for (const std::string& other : others) {
+    HANDOFF_ASSIGN_OR_RETURN(FileDescriptor lock, lock_metadata(other));
+    HANDOFF_ASSIGN_OR_RETURN(std::set<uint64_t> tokens, list_tokens(other));
+    tokens.erase(record_.token);
+    if (tokens.empty()) continue;
+    HANDOFF_ASSIGN_OR_RETURN(std::vector<OtherClaim> claims, read_claims(other, tokens));
+    lock.reset();
+    for (OtherClaim& claim : claims) {
+      HANDOFF_ASSIGN_OR_RETURN(ResultLocations claimed, locate_results(other, claim.record.result_paths));
+      claim.record.result_paths = std::move(claimed.result_paths);
+    }
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::JobStatus> jobs, options.list_jobs());
+    const Review review = review_claims(located, /*attaches=*/false, claims, jobs);
+    if (review.owner != nullptr) return describe_conflict({}, review);
+    for (const uint64_t token : review.dead_tokens) previous_claims_.emplace_back(other, token);
+  }
+  return absl::OkStatus();
+}
 
 ResultClaim::ResultClaim(fs::path directory, ClaimRecord record)
     : directory_(std::move(directory)), record_(std::move(record)) {}
@@ -242,14 +234,15 @@ absl::StatusOr<std::unique_ptr<ResultClaim>> ResultClaim::acquire(const fs::path
     if (std::ranges::includes(cleared_tokens, tokens)) {
       HANDOFF_RETURN_IF_ERROR(claim->create_file());
       lock.reset();
-      HANDOFF_RETURN_IF_ERROR(check_nested_claims(directory, claim->record_, options));
+      HANDOFF_RETURN_IF_ERROR(claim->check_other_directories(options));
       return claim;
     }
     HANDOFF_ASSIGN_OR_RETURN(const std::vector<OtherClaim> claims, read_claims(directory, tokens));
     lock.reset();
     HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::JobStatus> jobs, options.list_jobs());
     const Review review = review_claims(claim->record_, options.attaches, claims, jobs);
-    claim->previous_tokens_ = review.dead_tokens;
+    claim->previous_claims_.clear();
+    for (const uint64_t token : review.dead_tokens) claim->previous_claims_.emplace_back(directory, token);
     cleared_tokens = review.owner == nullptr ? std::move(tokens) : std::set<uint64_t>();
     if (review.owner == nullptr) continue;
     if (review.owner_job != nullptr) {
@@ -305,9 +298,9 @@ absl::Status ResultClaim::append_line(std::string_view line) {
 }
 
 absl::Status ResultClaim::evict_previous_owners() {
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
-  for (const uint64_t token : std::exchange(previous_tokens_, {})) {
-    HANDOFF_RETURN_IF_ERROR(remove_claim(directory_, token));
+  for (const auto& [directory, token] : std::exchange(previous_claims_, {})) {
+    HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
+    HANDOFF_RETURN_IF_ERROR(remove_claim(directory, token));
   }
   return absl::OkStatus();
 }

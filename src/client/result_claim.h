@@ -62,13 +62,15 @@ class ResultClaim {
   absl::Status create_file();
   absl::Status open_file_shared();
 
+  // Fails if a live job reaches a result path from another results directory, as out/qc does for out.
+  absl::Status check_other_directories(const ClaimOptions& options);
   absl::Status append_line(std::string_view line);
 
   const std::filesystem::path directory_;
   ClaimRecord record_;
   FileDescriptor file_;  // With a shared flock.
   bool is_created_here_ = false;
-  std::vector<uint64_t> previous_tokens_;
+  std::vector<std::pair<std::filesystem::path, uint64_t>> previous_claims_;  // Results directories and tokens.
 };
 
 // Returns ClaimOptions::list_jobs for the scheduler of `client`, which must outlive it.

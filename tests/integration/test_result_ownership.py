@@ -60,6 +60,43 @@ def test_result_path_has_one_owner_across_nested_directories(cluster, results, g
     assert (results / "qc/t/x").read_text() == "new\n"
 
 
+def make_link(path, target):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    target.mkdir(parents=True, exist_ok=True)
+    path.symlink_to(target)
+
+
+@pytest.mark.parametrize(
+    "links",
+    [{"old/a": "shared", "new/a": "shared"}, {"old/a/t": "new/a/t"}, {"new/a/t": "old/a/t"}],
+    ids=["both", "old", "new"],
+)
+def test_result_path_has_one_owner_across_symbolic_links(cluster, results, gate, links):
+    for path, target in links.items():
+        make_link(results / path, results / target)
+    cluster.submit([make_task("a/t", "old", gate)], "--results", results / "old", "--resume")
+    job = cluster.write_job([make_task("a/t", "new")])
+    assert "belongs to job 1 " in cluster.run("run", job, "--results", results / "new", exit_code=2).stderr
+    cluster.run("run", cluster.write_job([make_task("a/t/other", "new")]), "--results", results / "new")
+    cluster.run("cancel", 1)
+    cluster.run("run", job, "--results", results / "new")
+    assert (results / "old/a/t/x").read_text() == "new\n"
+
+
+def test_symbolic_link_that_merges_two_results_is_refused(cluster, results):
+    make_link(results / "a", results / "b")
+    job = cluster.write_job([make_task("a", "a"), make_task("b", "b")])
+    assert "two results of this job" in cluster.run("run", job, "--results", results, exit_code=2).stderr
+
+
+def test_detached_job_cannot_replace_later_results_of_nested_directory(cluster, results, gate):
+    start_and_kill_client(cluster, results, [make_task("early", "old"), make_task("qc/t", "old", gate)], "--resume")
+    cluster.run("run", cluster.write_job([make_task("t", "new")]), "--results", results / "qc", "--local", 1)
+    gate.touch()
+    assert "a later job has taken over" in cluster.run("collect", 1, "--results", results, exit_code=1).stderr
+    assert (results / "qc/t/x").read_text() == "new\n"
+
+
 def test_collect_is_refused_for_result_path_of_live_job(cluster, results, gate):
     cluster.submit([make_task("t", "old", gate)], "--results", results)
     cluster.submit([make_task("t", "new")])
