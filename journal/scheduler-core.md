@@ -88,7 +88,12 @@ in the turn that assigned it. The other causes:
 - The checker believed the inventory of a refused `Hello`.
 
 These are fixed. Seeds 5043348 and 5069799 made the scheduler spin and pass since other changes to the policy; the cause was
-not found. Seeds 5074409 and 6193020 are open: after losses, the remaining order fits exactly and the job fails for space.
+not found.
+
+In seeds 5074409 and 6193020, a remaining order that fitted exactly failed for space. The guess was that a task had run out
+of order. The cause was the outputs that stay pinned after two rollbacks of their producer: admission does not book them,
+and the last resort did not release them. Now it does, up to 32 rollbacks. With the scenarios restricted to rollbacks, exact
+hints and minimal disks on one or two workers, 10 of 10,000 seeds had failed in this way, and they now pass.
 
 A review found two of the checker's exceptions too wide: a task that fails alone for space, and a finished attempt that admission
 discards. Each now also needs the scheduler's event with that reason in the same turn; 20,000 seeds pass. Allowing discards only

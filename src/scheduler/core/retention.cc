@@ -32,11 +32,6 @@ bool lacks_second_holder(const State& state, const Job& job, ObjectIndex object)
   });
 }
 
-// Recomputing an output of a nondeterministic task can restart the rollback that needs it, without end.
-bool is_pinned_for_rollback(const Job& job, ObjectIndex object) {
-  return job.counts.open_stale_task_count > 0 && job.tasks[job.graph->get_producer(object)].rollback_count > 1;
-}
-
 // A later step of a rollback may need the output of a rerun. Recomputing it could change its producer's other outputs
 // again, and so restart the rollback without end.
 bool is_retained_for_rollback(State& state, const Job& job, ObjectIndex object) {
@@ -76,6 +71,13 @@ bool shares_machine_needlessly(const State& state, const Job& job, ObjectIndex o
 }
 
 }  // namespace
+
+bool is_pinned_for_rollback(const Job& job, ObjectIndex object) {
+  // A job that would otherwise fail for space risks further rollbacks, but not endless ones.
+  const uint8_t max_rollback_count = job.is_short_of_space ? 32 : 1;
+  return job.counts.open_stale_task_count > 0 &&
+         job.tasks[job.graph->get_producer(object)].rollback_count > max_rollback_count;
+}
 
 bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
   const Key key = job.get_key(object);

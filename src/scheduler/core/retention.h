@@ -5,6 +5,9 @@
 
 namespace handoff {
 
+// Whether `object` stays even without a reference. Recomputing an output of a nondeterministic task can restart the
+// rollback that needs it, without end.
+bool is_pinned_for_rollback(const Job& job, ObjectIndex object);
 // The one rule for deleting a replica of an object that is not garbage. Drains and every eviction ask it.
 bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
 // Whether the object has its durable copies, or as many as the workers can give it.

@@ -26,7 +26,14 @@ bool is_cluster_idle(const State& state) {
 
 TaskIndex get_front_task(const Job& job) { return job.plan->task_order[job.booking.front_rank]; }
 
-bool has_redundancy(const Job& job) { return job.booking.has_irreplaceable_output && !job.is_short_of_space; }
+// Whether the job may store copies that only a later loss or rerun would need.
+bool has_redundancy(const State& state, const Job& job) {
+  const auto is_pinned = [&](Key key) {
+    return get_job_id(key) == job.get_id() && is_pinned_for_rollback(job, get_index(key));
+  };
+  return !job.is_short_of_space &&
+         (job.booking.has_irreplaceable_output || std::ranges::any_of(state.worklists.retained_objects, is_pinned));
+}
 
 bool can_run_on(const State& state, const Job& job, TaskIndex task, const WorkerEntry& worker) {
   return state.is_usable(worker) && worker.can_fit(job.get_demand(task));
@@ -140,7 +147,7 @@ void list_candidates(State& state, bool ignores_admission) {
   std::erase_if(jobs, [](const Job* job) { return job->ready_task_count == 0; });
   // A forced task could take the space that such a job is about to gain by giving up its redundancy.
   state.stall.is_forcing = ignores_admission && std::ranges::none_of(jobs, [&](Job* job) {
-                             return has_redundancy(*job) && is_front_admitted(state, *job);
+                             return has_redundancy(state, *job) && is_front_admitted(state, *job);
                            });
   for (Job* job : jobs | std::views::take(kMaxJobCount)) {
     const bool is_forced = state.stall.is_forcing && waits_for_space(state, *job);
@@ -266,12 +273,12 @@ void fail_for_space(State& state, Job& job) {
   end_job(state, job, "failed");
 }
 
-// Returns whether the job had objects that cannot be recomputed, and has now stopped protecting them.
+// Returns whether the job had redundant copies, and has now stopped protecting them.
 bool give_up_redundancy(State& state, Job& job) {
-  if (!has_redundancy(job)) return false;
+  if (!has_redundancy(state, job)) return false;
   add_job_event(state, job, "disks_full", kNone,
-                "the disks are full, so input files and outputs with rerun=never keep only one copy from now on, "
-                "and only until their consumers have finished");
+                "the disks are full, so from now on input files, outputs with rerun=never and outputs that change "
+                "in reruns keep only one copy, and only until their consumers have finished");
   job.has_failed_search = false;
   return job.is_short_of_space = true;
 }

@@ -16,10 +16,11 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
                        int failure_count = 0) {
     const std::string name = fmt::format("t{}", task_count_++);
     job_text_ += fmt::format(R"({{"name":"{0}","inputs":[{1}],"outputs":["o"]{2},)"
-                             R"("command":["task","{0}","--sleep-ms","200","--fail-attempts","{4}","o:{3}"]}})"
+                             R"("command":["task","{0}","--sleep-ms","200","--fail-attempts","{4}",)"
+                             R"("--random-outputs","{5}","o:{3}"]}})"
                              "\n",
                              name, fmt::join(inputs, ","), has_hint ? fmt::format(R"(,"disk":{})", size_bytes) : "",
-                             size_bytes, failure_count);
+                             size_bytes, failure_count, has_random_outputs_ ? 1 : 0);
     return fmt::format(R"("{}/o")", name);
   }
 
@@ -47,6 +48,8 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
     return result.job_statuses.empty() ? pb::JobStatus() : result.job_statuses[0];
   }
 
+  bool has_random_outputs_ = false;  // For the tasks that are added next.
+
  private:
   std::string job_text_;
   int task_count_ = 0;
@@ -73,6 +76,18 @@ TEST_P(AdmissionTest, StartedJobKeepsItsSpaceAcrossARetryAndASchedulerRestart) {
     SCOPED_TRACE(time);
     EXPECT_EQ(run_job(1, 30 * kMegabyte, 3, {{time, FaultKind::kSchedulerCrash, 0, kMillisecond}}).state(), "finished");
   }
+}
+
+TEST_P(AdmissionTest, OutputThatIsPinnedAfterTwoRollbacksYieldsItsSpace) {
+  has_random_outputs_ = true;
+  std::string output =
+      add_task({add_task({add_task({}, 10 * kMegabyte, true)}, kMegabyte, true)}, 30 * kMegabyte, true);
+  for (int step = 0; step < 150; ++step) output = add_task({output}, kMegabyte, true);
+  const pb::JobStatus status =
+      run_job(1, 31 * kMegabyte, 1,
+              {{5 * kSecond, FaultKind::kEmptyDisk, 0, kSecond}, {25 * kSecond, FaultKind::kEmptyDisk, 0, kSecond}});
+  EXPECT_EQ(status.state(), "finished");
+  EXPECT_GE(status.rerun_count(), 6);
 }
 
 TEST_P(AdmissionTest, GridWithLargeSamplesGoesBySample) {
