@@ -1,0 +1,26 @@
+"""Deletes the files of each test that did not fail. pytest 7.2 would keep those of all tests of the last three runs."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+HAS_FAILED = pytest.StashKey[bool]()
+
+
+def delete_test_files(directory):
+    """Keeps `directory` itself, because pytest would give its name to a later test."""
+    # A worker that was killed together with its supervisor leaves the link through which its tasks reach TMPDIR.
+    for link in Path("/tmp").glob("handoff-*"):
+        if link.resolve().is_relative_to(directory):
+            link.unlink(missing_ok=True)
+    subprocess.run(["chmod", "--recursive", "--quiet", "u+rwX", directory])
+    subprocess.run(["rm", "--recursive", "--force", "--one-file-system", *directory.iterdir()])
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    report = (yield).get_result()
+    item.stash[HAS_FAILED] = item.stash.get(HAS_FAILED, False) or report.failed
+    if call.when == "teardown" and not item.stash[HAS_FAILED] and "tmp_path" in item.funcargs:
+        delete_test_files(item.funcargs["tmp_path"])
