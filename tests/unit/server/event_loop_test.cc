@@ -86,7 +86,12 @@ TEST_F(EventLoopTest, DeclaresNoWorkerLostWhileInputIsUnread) {
   create_loop(kLeaseUs);
   const auto heard_worker = add_connection();
   heard_worker->deliver_frame(make_hello(1));
-  add_connection()->deliver_frame(make_hello(2));
+  const auto silent_worker = add_connection();
+  silent_worker->deliver_frame(make_hello(2));
+  // Until Ready, the timeout of the Welcome applies instead of the lease.
+  for (const auto& worker : {heard_worker, silent_worker}) {
+    worker->deliver_frame("session_epoch: 1 messages { ready {} }");
+  }
   const TimeUs saturated_until_us = get_time_us() + 3 * kLeaseUs;
   TimeUs interval_us = 0;
   const auto step = [&] {
