@@ -39,10 +39,37 @@ An independent check found that a writer's exit code 1 still delivered its trunc
 file beside its writer. The first now fails the attempt. `put` waits, in its own process, for the attempt's other processes
 that have the file open for writing. A file that its ancestors have open is exempt, because they wait for `put`.
 
+## Sleeping writers and discarded exit codes
+
+Five cases still saved a truncated output with exit code 0.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `(sleep 7; echo b >> out/x) &` | It looks like a daemon | A process whose program names an output is a writer |
+| `handoff put x f` beside a process that has yet to open `f` | The same | The same search, for `f` |
+| `fail > out/x & wait` | Bash reaps the process and drops its code | A trap in each background command |
+| Any background failure in a container | The container's first process reaps it | The same trap |
+| Code 1 in the first 250 ms | It could not be told from that of `grep` | The trap, or the zombie's name, identifies `grep` |
+
+| Option for a sleeping writer | Why not |
+|---|---|
+| Fail whenever a process has to be killed | It is the only exact rule, but it fails every task that leaves `gpg-agent` or a monitoring loop |
+| Treat a timed sleep as work | Monitors sleep too, and a writer may wait for a socket instead |
+| Search the whole command line | A subshell has that of the whole command, which nearly always names an output. So `shell_script.cc` finds the job's own text and the definitions that it uses |
+
+| Option for the exit codes | Result with Bash 5.2 |
+|---|---|
+| An inherited `ERR` trap | It does not run for `a &` or `(a) &`, which Bash executes without a subshell |
+| Collect each `$!`, and `wait` for it at the end | Once Bash has dropped a job, it returns the code of its last process: 0 for `fail \| gzip &` |
+| A `CHLD` trap that reads `jobs` | The job is gone by then |
+| **Rewrite `a &` as `{ trap ... EXIT; a; } &`** | Chosen. The worker does it, so fingerprints are unchanged. A script that the parser rejects runs as written |
+
+The extra subshell would receive the signal of `kill $!`, and would keep the pipe of `$(server > log &)` open. Such jobs are not rewritten.
+
+A process with another session, tag and working directory used to belong to no attempt, even with an output open. Its open files now identify it.
+
 ## What remains
 
-A process that sleeps for more than 5 s with no output open and no pipe as its stdin, and would then append to an existing output, looks exactly like a
-daemon and is killed. The exit code of a process that ends before the command is ignored, as in Bash. So is code 1 in the first
-250 ms after the command: `>(grep x > out/hits)` ends with it at about the same time as the shell, and would fail at random.
-Inside a container with its own process ids, every background exit code is ignored. `handoff put` does not wait for a
-process that has yet to open the file.
+Whether an idle process will write again cannot be decided. One that has no output open and names none, such as a compiled
+program with the path built in, is killed as a daemon. A script file or a program that reaps a failed child and exits with 0 is
+believed. A container that the command starts itself, or whose command is a list, kills its own writers unseen.

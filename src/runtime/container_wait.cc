@@ -12,14 +12,27 @@ constexpr auto kShellArguments = std::to_array<std::string_view>({"bash", "-euo"
 
 // The container has Bash, but not this program. $0 is the worker's PID namespace. The command's
 // processes inherit a pipe as descriptor 199, which identifies them and reaches its end when all have exited. The
-// timeouts are those of BackgroundWaiter.
+// timeouts are those of BackgroundWaiter, and descriptor 197 is from insert_job_watches.
 constexpr char kScript[] = R"sh([[ $(readlink /proc/self/ns/pid) == "$0" ]] && exec "$@"
+names_output() {
+  local argument arguments=()
+  while read -rd '' argument; do arguments+=("$argument"); done < "$1/cmdline"
+  [[ $1/cwd -ef $directory/out ]] && return
+  [[ ${arguments[*]} != *handoff_watch=* ]] || { [[ -e $1/fd/197 ]]; return; }
+  [[ $arguments == tail ]] && return 1
+  for argument in "${arguments[@]}"; do
+    [[ " $argument" =~ [^[:alnum:]_.-]out(/|$) ]] && return
+    [[ $argument == /* ]] || argument=$1/cwd/$argument
+    [[ -f $argument ]] && grep -qI '\<out/' "$argument" && return
+  done
+  return 1
+}
 is_writer() {
   local line
   read -r line < "$1/stat" && [[ ${line##*) } == [RD]* ]] && return
   [[ -p $1/fd/0 ]] && read -t 0 < "$1/fd/0" && return
   while read -r line; do [[ $line == l?w*" -> $directory/out/"* ]] && return; done <<< "$(ls -l "$1/fd")"
-  return 1
+  names_output "$1"
 }
 find_writer() {
   [[ -e /proc/self ]] || return 0
@@ -44,10 +57,13 @@ set -o pipefail
 
 }  // namespace
 
+bool ends_with_shell_command(const std::vector<const char*>& arguments) {
+  return arguments.size() > kShellArguments.size() &&
+         std::equal(kShellArguments.begin(), kShellArguments.end(), arguments.end() - 1 - kShellArguments.size());
+}
+
 void insert_container_wait(std::vector<const char*>* arguments) {
-  if (arguments->size() <= kShellArguments.size()) return;
   const auto shell = arguments->end() - 1 - kShellArguments.size();
-  if (!std::equal(kShellArguments.begin(), kShellArguments.end(), shell)) return;
   std::error_code error;
   static const std::filesystem::path kOwnNamespace = std::filesystem::read_symlink("/proc/self/ns/pid", error);
   arguments->insert(shell, {"bash", "-c", kScript, kOwnNamespace.c_str()});

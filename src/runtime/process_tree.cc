@@ -12,6 +12,7 @@
 #include <cstdlib>
 
 #include "base/file.h"
+#include "runtime/job_watch.h"
 
 namespace handoff::worker {
 namespace {
@@ -20,7 +21,8 @@ namespace {
 constexpr size_t kStateField = 3;
 constexpr size_t kFlagsField = 9;
 constexpr size_t kStartTimeField = 22;
-constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING.
+constexpr uint64_t kExitingFlag = 0x4;           // PF_EXITING.
+constexpr uint64_t kForkWithoutExecFlag = 0x40;  // PF_FORKNOEXEC.
 constexpr size_t kMaxCommandLineBytes = 200;
 
 std::string read_text(const std::string& path) { return read_file(path).value_or(""); }
@@ -110,8 +112,26 @@ bool is_process_busy(pid_t process) {
   });
 }
 
+bool is_fork_without_exec(pid_t process) {
+  uint64_t flags = 0;
+  return absl::SimpleAtoi(read_stat_field(process, process, kFlagsField), &flags) &&
+         (flags & kForkWithoutExecFlag) != 0;
+}
+
+std::vector<std::string> read_process_strings(pid_t process, std::string_view file_name) {
+  return absl::StrSplit(read_text(fmt::format("/proc/{}/{}", process, file_name)), '\0', absl::SkipEmpty());
+}
+
 std::string describe_process(pid_t process) {
-  std::string command_line = read_text(fmt::format("/proc/{}/cmdline", process)).substr(0, kMaxCommandLineBytes);
+  // A subshell has the command line of its whole script, so the program that it waits for is the better name.
+  const ProcessSet tree = is_fork_without_exec(process) ? list_process_trees({process}) : ProcessSet();
+  if (const auto program = std::ranges::find_if_not(tree, is_fork_without_exec); program != tree.end())
+    process = *program;
+  return describe_process(process, skip_prologue(read_text(fmt::format("/proc/{}/cmdline", process))));
+}
+
+std::string describe_process(pid_t process, std::string_view command) {
+  std::string command_line(command.substr(0, kMaxCommandLineBytes));
   std::ranges::replace_if(command_line, absl::ascii_iscntrl, ' ');
   absl::StripTrailingAsciiWhitespace(&command_line);
   return fmt::format("process {} ({})", process, command_line);

@@ -37,8 +37,15 @@ bool has_exited(pid_t process);
 // Whether one of its threads is runnable or waits for a disk.
 bool is_process_busy(pid_t process);
 
+// Whether the process still runs its parent's program, as a subshell does.
+bool is_fork_without_exec(pid_t process);
+
+// Returns the entries of /proc/PID/cmdline or environ.
+std::vector<std::string> read_process_strings(pid_t process, std::string_view file_name);
+
 // Returns text such as "process 123 (gzip -9)".
 std::string describe_process(pid_t process);
+std::string describe_process(pid_t process, std::string_view command);
 
 // Returns "" if the process is gone or belongs to another user.
 std::string read_working_directory(pid_t process);

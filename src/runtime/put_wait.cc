@@ -1,5 +1,6 @@
 #include "runtime/put_wait.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include "runtime/background_waiter.h"
 #include "runtime/process_tag.h"
 #include "runtime/process_tree.h"
+#include "runtime/shell_script.h"
 
 namespace handoff::worker {
 namespace {
@@ -25,12 +27,27 @@ struct WrittenFile {
 };
 using WrittenFiles = std::map<std::string, WrittenFile>;  // By path.
 
+bool is_within(const OpenFile& file, const std::string& root) {
+  return file.target == root || file.target.starts_with(root + "/");
+}
+
+// Whether `spelling` occurs in the text as a whole component of a path.
+bool names_path(std::string_view text, std::string_view spelling) {
+  for (size_t offset = 0; (offset = find_word(text, spelling, offset)) != text.npos; ++offset) {
+    const std::string_view before = text.substr(0, offset);
+    const std::string_view after = text.substr(offset + spelling.size());
+    const auto adjoins = [&](char character) { return before.ends_with(character) || after.starts_with(character); };
+    if (!adjoins('.') && !adjoins('-')) return true;
+  }
+  return false;
+}
+
 // `root` is a canonical path.
 WrittenFiles find_written_files(const std::vector<pid_t>& processes, const std::string& root) {
   WrittenFiles files;
   for (pid_t process : processes) {
     for (const OpenFile& file : list_open_files(process)) {
-      if (file.target != root && !file.target.starts_with(root + "/")) continue;
+      if (!is_within(file, root)) continue;
       const std::optional<struct stat> status = stat_if_writable(file);
       if (status && S_ISREG(status->st_mode)) files[file.target] = {process, get_modification_time(*status)};
     }
@@ -38,12 +55,49 @@ WrittenFiles find_written_files(const std::vector<pid_t>& processes, const std::
   return files;
 }
 
+// Returns the file's name, and the arguments with variables that may stand for it in the scripts of `callers`.
+std::set<std::string> list_file_spellings(const std::filesystem::path& path, const std::vector<pid_t>& callers) {
+  constexpr std::string_view kCommand = "handoff put";
+  std::set<std::string> spellings = {path.filename()};
+  for (pid_t caller : callers) {
+    for (const std::string& text : read_process_strings(caller, "cmdline")) {
+      for (size_t offset = 0; (offset = find_word(text, kCommand, offset)) != text.npos; ++offset) {
+        const std::vector<std::string> words =
+            absl::StrSplit(text.substr(offset, text.find_first_of(";&|)\n", offset) - offset), absl::ByAnyChar(" \""),
+                           absl::SkipEmpty());
+        if (words.back().find('$') != text.npos) spellings.insert(words.back());
+      }
+    }
+  }
+  return spellings;
+}
+
+// Returns a process that names the file at `root` and has yet to open it. One that reads the file or runs a put is
+// exempt, and so are its ancestors.
+std::optional<pid_t> find_future_writer(const std::vector<pid_t>& processes, const std::string& root,
+                                        const std::set<std::string>& spellings) {
+  const auto is_reader = [&](pid_t process) {
+    const std::vector<std::string> arguments = read_process_strings(process, "cmdline");
+    return (arguments.size() > 1 && arguments[1] == "put") ||
+           std::ranges::any_of(list_open_files(process),
+                               [&](const OpenFile& file) { return is_within(file, root) && !stat_if_writable(file); });
+  };
+  const auto names_file = [&](std::string_view text) {
+    return std::ranges::any_of(spellings, [&](const std::string& spelling) { return names_path(text, spelling); });
+  };
+  const auto writer = std::ranges::find_if(processes, [&](pid_t process) {
+    return std::ranges::none_of(list_process_trees({process}), is_reader) && search_program(process, names_file);
+  });
+  return writer == processes.end() ? std::nullopt : std::optional(*writer);
+}
+
 }  // namespace
 
 absl::Status wait_for_writers(const std::filesystem::path& path) {
   std::error_code error;
-  const std::string root = std::filesystem::canonical(path, error);
-  if (error) return absl::OkStatus();  // It is a pipe, or opening it reports the error.
+  const std::string root = std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
+  // Opening the file reports the error, and the writer of a pipe waits for its reader.
+  if (error || std::filesystem::is_other(path, error)) return absl::OkStatus();
   std::vector<pid_t> callers = {::getpid()};
   for (pid_t parent; (parent = read_parent(callers.back())) != 0 && is_in_own_attempt(parent);)
     callers.push_back(parent);
@@ -58,12 +112,18 @@ absl::Status wait_for_writers(const std::filesystem::path& path) {
     std::erase_if(processes, [&](pid_t process) { return process == callers.front() || !is_in_own_attempt(process); });
     WrittenFiles files = find_written_files(processes, root);
     std::erase_if(files, [&](const auto& entry) { return exempt_files.contains(entry.first); });
-    if (files.empty()) return absl::OkStatus();
+    std::erase_if(processes, [&](pid_t process) { return std::ranges::count(callers, process) > 0; });
+    if (processes.empty()) return absl::OkStatus();
+    const std::optional<pid_t> writer = files.empty()
+                                            ? find_future_writer(processes, root, list_file_spellings(root, callers))
+                                            : files.begin()->second.writer;
+    if (!writer) return absl::OkStatus();
     if (files != previous_files || std::ranges::any_of(processes, is_process_busy)) last_work_us = waited_us;
     if (waited_us >= std::min(timeout_us, last_work_us + kIdleWriterTimeoutUs)) {
-      return absl::FailedPreconditionError(fmt::format(
-          "{} may be incomplete: {} still has it open for writing after {}; wait for that process or end it",
-          path.string(), describe_process(files.begin()->second.writer), format_duration(waited_us)));
+      return absl::FailedPreconditionError(
+          fmt::format("{} may be incomplete: {} {} after {}; wait for that process or end it", path.string(),
+                      describe_process(*writer), files.empty() ? "may still open it" : "still has it open for writing",
+                      format_duration(waited_us)));
     }
     previous_files = std::move(files);
     std::this_thread::sleep_for(std::chrono::microseconds(kSampleIntervalUs));

@@ -7,6 +7,9 @@ from pathlib import Path
 
 from harness import make_wait_command, read_tree
 
+# As in Docker, or Apptainer with --containall, the end of the command kills the container's other processes.
+CONTAINER = "bwrap --die-with-parent --unshare-pid --dev-bind / / --proc /proc"
+SUFFIXES = ("", "-overlay", "-container")
 MAPPING_WRITER = (
     "import ctypes, os, time; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p; "
     "file = os.open('out/x', os.O_RDWR); libc.mmap(None, 1, 3, 1, file, 0); os.close(file); time.sleep(600)"
@@ -20,11 +23,15 @@ def make_tasks(commands, **keys):
     ]
 
 
-def write_job_with_overlays(cluster, commands):
+def make_container_tasks(commands):
+    return make_tasks({f"{name}-container": command for name, command in commands.items()}, wrapper=CONTAINER)
+
+
+def write_job_with_overlays(cluster, commands, *other_tasks):
     """Adds a twin NAME-overlay of each task. Its large input gives it an overlay, where the machine allows one."""
     twins = make_tasks({f"{name}-overlay": command for name, command in commands.items()}, inputs=["source/x"])
     source = {"name": "source", "command": "head -c 4MB /dev/urandom > out/x", "outputs": ["x"]}
-    return cluster.write_job([source, *make_tasks(commands), *twins])
+    return cluster.write_job([source, *make_tasks(commands), *twins, *other_tasks])
 
 
 def test_process_substitution_finishes_its_output(start_cluster, results):
@@ -43,6 +50,7 @@ def test_late_writers_finish(start_cluster, results):
         "replaced": "touch out/x; (echo a b > y; sleep 1; mv y out/x) &",
         "session": "echo a > out/x; setsid --fork sh -c 'sleep 1; echo b >> out/x'",
         "untagged": "echo a > out/x; ulimit -x unlimited; setsid --fork sh -c 'sleep 1; echo b >> out/x'; sleep 0.2",
+        "unmarked": "exec > out/x; echo a; ulimit -x unlimited; cd /; setsid --fork sh -c 'sleep 1; echo b'; sleep 0.2",
         "linked": "ln -s ../y out/x; (echo a; sleep 7; echo b) > y &",
         "put": "echo a b > >(sleep 1; handoff put x -)",
         "piped": "echo a > out/x; echo b > >(read -r line; sleep 7; echo $line >> out/x)",
@@ -56,11 +64,84 @@ def test_late_writers_finish(start_cluster, results):
     }
 
 
+def test_sleeping_process_that_names_an_output_is_no_daemon(start_cluster, results):
+    append = "import time; time.sleep(7); open('out/x', 'a').write('b')"
+    commands = {
+        "subshell": "(sleep 7; echo b >> out/x) &",
+        "loop": "(for _ in {1..7}; do sleep 1; done; echo b >> out/x) &",
+        "variable": 'path=out/x; append() { sleep 7; echo b >> "$path"; }; append &',
+        "identified": "(sleep 7; echo b >> out/x) & echo $! > id",
+        "session": "setsid --fork sh -c 'sleep 7; echo b >> out/x'",
+        "directory": "cd out; (sleep 7; echo b >> x) &",
+        "script": "echo 'sleep 7; echo b >> out/x' > late.sh; sh late.sh &",
+        "nested": "echo '(sleep 7; echo b >> out/x) &' > start.sh; bash start.sh",
+        "python": f'{sys.executable} -c "{append}" &',
+    }
+    commands = {name: f"echo a > out/x; {command}" for name, command in commands.items()}
+    cluster = start_cluster(worker_count=1, cpus=3 * len(commands))
+    cluster.run(
+        "run", write_job_with_overlays(cluster, commands, *make_container_tasks(commands)), "--results", results
+    )
+    assert {path: text.split() for path, text in read_tree(results).items()} == {
+        f"{name}{suffix}/x": ["a", "b"] for name in commands for suffix in SUFFIXES
+    }
+
+
+def test_failed_writer_fails_the_attempt_whenever_it_ends(start_cluster, results):
+    commands = {
+        "before": "FAIL > out/x & sleep 1",
+        "together": "echo a | tee >(cat > out/x; exit 1) > /dev/null",
+        "after": "sh -c 'echo a; sleep 0.1; exit 1' > out/x &",
+        "waited": "FAIL > part & wait; mv part out/x",
+        "pipeline": "FAIL | gzip > out/x & sleep 0.1 & sleep 0.5; wait",
+        "list": "FAIL > out/x && touch done & wait",
+        "loop": "for part in 1 2; do FAIL > $part & done; wait; cat 1 2 > out/x",
+        "first": "tee >(FAIL > out/x) >(cat > y) < /dev/null; sleep 0.5",
+        "filtered": "FAIL | grep a > out/x & wait",
+        "terminated": "sh -c 'echo a; exec timeout --preserve-status 0.1 sleep 9' > out/x &",
+        "trapped": "trap 'rm -f y' EXIT; FAIL > out/x & wait; exit 0",
+    }
+    commands = {name: text.replace("FAIL", "sh -c 'echo a; exit 1'") for name, text in commands.items()}
+    script = "echo a | tee >(cat > out/x; exit 1) > /dev/null"
+    script_tasks = make_tasks(
+        {"script": f"echo '{script}' > run.sh; bash run.sh; sleep 0.5", "arguments": ["bash", "-c", script]}
+    )
+    cluster = start_cluster(worker_count=1, cpus=3 * len(commands))
+    job = write_job_with_overlays(cluster, commands, *make_container_tasks(commands), *script_tasks)
+    cluster.run("run", job, "--results", results, exit_code=1)
+    assert read_tree(results) == {}
+    for task in ("before", "before-container"):
+        message = cluster.get_json("logs", 1, task)["last_report"]["exit"]["message"]
+        assert "(sh -c 'echo a; exit 1' > out/x) exited with code 1" in message
+
+
+def test_harmless_and_handled_background_failures_are_accepted(start_cluster, results):
+    commands = {
+        "grep": "echo a | tee >(grep b > out/x) > /dev/null",
+        "late-grep": "(sleep 1; echo a | grep b > out/x) &",
+        "ignored": "false > out/x || true & wait",
+        "handled": "false > out/x & if wait $!; then exit 9; fi",
+        "unchecked": "set +e; false > out/x & wait",
+        "unrelated": "false & touch out/x; sleep 0.5",
+        "killed": "sleep 600 > out/x & sleep 0.5; kill -9 $!",
+        "killed-job": "trap 'kill $(jobs -p)' EXIT; sleep 600 > out/x & sleep 0.5",
+        "captured": "id=$(sleep 600 > out/x & echo $!); sleep 0.5; kill $id",
+        "exported": "run() { : > out/x & wait; }; export -f run; bash -euc run",
+    }
+    cluster = start_cluster(worker_count=1, cpus=3 * len(commands))
+    cluster.run(
+        "run", write_job_with_overlays(cluster, commands, *make_container_tasks(commands)), "--results", results
+    )
+    assert read_tree(results) == {f"{name}{suffix}/x": "" for name in commands for suffix in SUFFIXES}
+
+
 def test_daemons_are_killed_and_their_tasks_succeed(start_cluster, tmp_path, results):
     daemons = {
         "idle": "sh -c 'RECORD; exec sleep 600' &",
         "detached": "setsid --fork sh -c 'RECORD; exec sleep 600'",
         "logging": "sh -c 'RECORD; while :; do date; date >&2; date >> out/log; sleep 0.2; done' &",
+        "subshell": "(sh -c 'RECORD'; while :; do sleep 0.2; done) & (sleep 1; touch out/x) &",
+        "redirected": "exec >> out/x; sh -c 'RECORD; exec sleep 600' > log &",
         "reading": "sh -c 'RECORD; exec tail -f out/x' &",
         "ended": "sh -c 'RECORD; exec sleep 600' >> out/x & sleep 0.5; kill $!",
     }
@@ -91,7 +172,7 @@ def test_writer_that_does_not_finish_fails_the_attempt_by_name(start_cluster, tm
         "endless": r"\((sh -c while|sleep|date).*\) was still running",
         "mapped": r"import ctypes.* was still running",
         "crashed": r"killed by signal 9",
-        "failed": r"then exited with code 1",
+        "failed": r"exited with code 1",
     }
     cluster = start_cluster(worker_count=1, cpus=2 * len(commands))
     cluster.run("run", write_job_with_overlays(cluster, commands), "--results", results, exit_code=1)
@@ -117,6 +198,12 @@ def test_put_waits_for_the_writers_of_its_file(start_cluster, results):
         "file": f"{writer} > f & WAIT; handoff put x f",
         "directory": f"mkdir -p d/e; {writer} > d/e/f & WAIT; handoff put x d",
         "session": f"setsid --fork sh -c '{writer} > f'; WAIT; handoff put x f",
+        "unopened": "echo a > f; (sleep 1; echo b >> f) & handoff put x f",
+        "variable": 'f=$RANDOM.txt; echo a > $f; (sleep 1; echo b >> "$f") & handoff put x "$f"',
+        "missing": "echo a b | tee >(sleep 1; sort -o f) > /dev/null; handoff put x f",
+        "pipeline": "{ echo a b > f; echo f; WAIT; } | { read -r name; handoff put x $name; touch started; }",
+        "reader": "echo a b > f; tail -f f & handoff put x f; kill $!",
+        "daemon": "echo a b > f; (while :; do sleep 0.2; done) & handoff put x f; kill $!",
         "fifo": f"mkfifo f; {writer} > f & handoff put x f",
         "caller": "exec 3> f; echo a b >&3; sleep 600 & handoff put x f | cat; kill $!",
         "stuck": "(touch started; exec sleep 601) > f & WAIT; handoff put x f",
@@ -131,15 +218,13 @@ def test_put_waits_for_the_writers_of_its_file(start_cluster, results):
 
 
 def test_container_outlives_the_writers_of_its_command(start_cluster, results):
-    # As in Docker, or Apptainer with --containall, the end of the command kills the container's other processes.
-    wrapper = "bwrap --die-with-parent --unshare-pid --dev-bind / / --proc /proc"
     commands = {
         "substituted": "echo a b | tee >( (sleep 1; cat) > out/x) > /dev/null",
         "open": "(echo a; sleep 7; echo b) > out/x &",
         "piped": "echo a > out/x; echo b > >(read -r line; sleep 7; echo $line >> out/x)",
         "daemon": "echo a b > out/x; sleep 600 | tail -f out/x &",
     }
-    tasks = make_tasks({**commands, "failed": "sleep 600 > out/x & exit 3"}, wrapper=wrapper)
+    tasks = make_tasks({**commands, "failed": "sleep 600 > out/x & exit 3"}, wrapper=CONTAINER)
     cluster = start_cluster(worker_count=1, cpus=len(tasks))
     cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
     assert {path: text.split() for path, text in read_tree(results).items()} == {

@@ -114,16 +114,14 @@ def test_link_target_beyond_disk_limit_is_not_copied(start_cluster, tmp_path, co
 
 
 def test_leftover_process_cannot_change_output(run_job, tmp_path):
-    # The writer has its own session, no tag and another directory, and the overlapping task keeps the worker from
-    # killing it.
+    # The writer belongs to another task, so the worker neither waits for it nor kills it.
     writer = (
-        f"touch {tmp_path}/detached; {make_wait_command(tmp_path / 'consuming')}; echo late; touch {tmp_path}/written"
+        f"touch out/x; {make_wait_command(tmp_path / 'link')}; exec >> {tmp_path}/link; touch {tmp_path}/opened; "
+        f"{make_wait_command(tmp_path / 'consuming')}; echo late; touch {tmp_path}/written"
     )
-    overlap = make_task("overlap", f"touch out/x {tmp_path}/started; {make_wait_command(tmp_path / 'written')}")
+    overlap = make_task("overlap", writer)
     producer = make_producer(
-        f"{make_wait_command(tmp_path / 'started')}; exec > out/x; echo early; "
-        + f'ulimit -x unlimited; cd /; setsid bash -c "{writer}" & '
-        + make_wait_command(tmp_path / "detached")
+        f"echo early > out/x; ln -s $PWD/out/x {tmp_path}/link; {make_wait_command(tmp_path / 'opened')}"
     )
     consume = f"touch {tmp_path}/consuming; {make_wait_command(tmp_path / 'written')}; cat in/p/x > out/x"
     assert run_job(overlap, producer, make_task("c", consume, inputs=["p/x"]))["c"] == "early\n"
