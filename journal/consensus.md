@@ -78,3 +78,19 @@ into three sides, slow disks with packet loss, and a worker's power loss during 
 | `chaos.py --schedulers 3`, 300 s, with 112 worker faults | 33 faults of the leader | 105 | 2,872 | 201 | 1,046 | 0 |
 
 On real machines, 10 and 11 jobs failed as they should, because they resumed a nondeterministic task.
+
+## A leader that reaches no worker
+
+At first only the links between the members decided who leads. A leader that lost its route to the workers stayed the leader,
+and every task froze although another member could have run the job.
+
+| Option | Problem |
+|---|---|
+| Resign when no worker is connected | An idle cluster would change its leader forever, and the successor may be no better |
+| Resign when the scheduler declares its workers lost | Too late: the loss is journaled, and outputs are recomputed |
+| **Compare the members' worker counts** | Chosen. Workers already watch all three members, so they only have to acknowledge each status |
+
+The leader asks etcd to transfer the leadership once a current follower has reached more than twice as many workers for 2 s.
+Safety does not depend on the rule, because it is an ordinary change of term. In `test_failover.py`, with either direction
+of the link blocked, the successor led 59 and 99 ms after the request. With the 2.5 s for which an acknowledgement counts,
+that is under 5 s, half of the default lease.

@@ -124,6 +124,7 @@ void MemberWatcher::handle_frame(size_t index, std::string_view frame) {
                                              status.member_index(), index)));
   }
   watches_[index] = {std::move(watches_[index].connection), std::move(status)};
+  if (options_.is_worker) watches_[index].connection->send_frame({});
   if (options_.on_change) options_.on_change(index);
 }
 

@@ -22,6 +22,7 @@ struct MemberWatcherOptions {
   std::optional<size_t> own_index;  // Set by a member. It also gets the others' progress.
   // Runs from the io_context, after a status has arrived or a connection has failed.
   std::function<void(size_t index)> on_change;
+  bool is_worker = false;  // Acknowledges each status, so that the members know which of them reach the workers.
 };
 
 // Keeps a connection to each member, and takes changed addresses from the access file. Not thread-safe.

@@ -28,7 +28,7 @@ void SchedulerLocator::locate_scheduler(std::function<void(const Address&)> on_l
   }
   if (!watcher_) {
     watcher_.emplace(io_context_, tls_, access_,
-                     MemberWatcherOptions{.on_change = [this](size_t) { handle_change(); }});
+                     MemberWatcherOptions{.on_change = [this](size_t) { handle_change(); }, .is_worker = true});
   }
   on_located_ = std::move(on_located);
   handle_change();

@@ -19,6 +19,8 @@ constexpr TimeUs kCompactionIntervalUs = kSecond;
 // Entries are kept for a member that has been silent for up to this long. It then needs a full checkpoint.
 constexpr TimeUs kRetentionUs = 10 * kSecond;
 constexpr TimeUs kDiskTimeoutUs = 60 * kSecond;
+// The members' worker counts differ for up to a second when workers start or stop.
+constexpr TimeUs kIsolationTimeoutUs = 2 * kSecond;
 
 }  // namespace
 
@@ -37,6 +39,7 @@ void Member::handle_tick() {
     follow_log();
     reconfigure_consensus();
     seek_term();
+    transfer_leadership_if_isolated();
     compact_log();
     advance_log();
   }
@@ -70,6 +73,7 @@ pb::MemberStatus Member::get_status() const {
   status.set_member_index(index_);
   *status.mutable_journal() = copy_.version;
   status.set_cluster_id(copy_.cluster_id);
+  status.set_worker_count(worker_count_);
   for (size_t index = 0; index < kGroupSize; ++index) {
     status.add_seen_incarnations(index == index_ ? status.incarnation() : peers_[index].status.incarnation());
   }
@@ -138,6 +142,30 @@ void Member::seek_term() {
   log_.emplace(membership_->received_revision + 1);
   ++log_count_;
   membership_->served_checkpoint_requests = {};
+}
+
+// The factor of two keeps the leadership from moving for a few workers, or back and forth. This member leads until its
+// successor has started a term, so a failed transfer changes nothing.
+void Member::transfer_leadership_if_isolated() {
+  std::optional<size_t> successor;
+  size_t worker_count_to_exceed = 2 * worker_count_;
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    const pb::MemberStatus* peer = find_peer(index);
+    if (!is_in_generation(peer) || !peer->is_current() || peer->worker_count() <= worker_count_to_exceed) continue;
+    successor = index;
+    worker_count_to_exceed = peer->worker_count();
+  }
+  TimeUs& isolation_us = membership_->isolation_us;
+  if (!successor || !membership_->consensus->get_state().is_leader) {
+    isolation_us = 0;
+    return;
+  }
+  isolation_us += kTickIntervalUs;
+  if (isolation_us < kIsolationTimeoutUs) return;
+  isolation_us = 0;
+  log_warning("transferring the leadership to member {}, which reaches worker_count={} while this one reaches {}",
+              *successor + 1, worker_count_to_exceed, worker_count_);
+  membership_->consensus->transfer_leadership(*successor);
 }
 
 void Member::end_term(std::string_view reason) {

@@ -42,6 +42,8 @@ class Member {
   Member(size_t index, CopyState copy, MemberHost& host);
 
   void handle_tick();
+  // The number of workers that this member reaches.
+  void set_worker_count(size_t worker_count) { worker_count_ = worker_count; }
   void handle_peer_status(size_t index, const pb::MemberStatus& status);
   // The copy has applied `command_count` further commands.
   void handle_copy_progress(const CopyState& copy, size_t command_count);
@@ -75,6 +77,7 @@ class Member {
     bool is_admitting = false;
     TimeUs next_reconfiguration_us = 0;
     TimeUs next_compaction_us = 0;
+    TimeUs isolation_us = 0;  // For how long a follower has reached far more workers than this leader.
   };
 
   // member_generations.cc
@@ -96,6 +99,7 @@ class Member {
   void handle_gap();
   void queue_copy_command(CopyCommand command);
   void seek_term();
+  void transfer_leadership_if_isolated();
   void end_term(std::string_view reason);
   Revision get_majority_revision() const;
   void compact_log();
@@ -106,6 +110,7 @@ class Member {
   size_t pending_command_count_ = 0;
   TimeUs copy_wait_us_ = 0;  // Since the last progress of the pending commands.
   uint64_t incarnation_;
+  size_t worker_count_ = 0;
   std::array<Peer, kGroupSize> peers_;
   TimeUs peer_missing_at_us_ = 0;  // The last time at which a peer was unreachable.
   TimeUs next_notice_us_ = 0;

@@ -70,6 +70,7 @@ std::vector<pb::SchedulerStatus> MemberService::list_members() const {
 }
 
 void MemberService::handle_tick() {
+  member_->set_worker_count(publisher_.count_workers());
   member_->handle_tick();
   const pb::MemberStatus own_status = member_->get_status();
   const std::lock_guard lock(mutex_);

@@ -1,19 +1,32 @@
 #include "group/status_publisher.h"
 
+#include <algorithm>
+
 namespace handoff {
 namespace {
 
 constexpr TimeUs kStateIntervalUs = kSecond;
 constexpr TimeUs kProgressIntervalUs = 200 * kMillisecond;
+constexpr TimeUs kAcknowledgementTimeoutUs = 5 * kStateIntervalUs / 2;
 // A watcher with this much unsent is not reading. It is dropped, and connects again.
 constexpr size_t kMaxQueuedBytes = 64 << 10;
 
 }  // namespace
 
 void StatusPublisher::add_watcher(std::shared_ptr<Connection> connection, bool watches_progress) {
-  connection->set_callbacks({});
-  connection->send_frame(frame_);
-  (watches_progress ? progress_watchers_ : state_watchers_).push_back({std::move(connection), get_time_us()});
+  Watcher& watcher =
+      (watches_progress ? progress_watchers_ : state_watchers_).emplace_back(std::move(connection), get_time_us());
+  const auto handle_acknowledgement = [&watcher](std::string_view) {
+    watcher.reachable_until_us = get_time_us() + kAcknowledgementTimeoutUs;
+  };
+  watcher.connection->set_callbacks({.on_frame = handle_acknowledgement});
+  watcher.connection->send_frame(frame_);
+}
+
+size_t StatusPublisher::count_workers() const {
+  return std::ranges::count_if(state_watchers_, [now_us = get_time_us()](const Watcher& watcher) {
+    return watcher.connection->is_open() && now_us < watcher.reachable_until_us;
+  });
 }
 
 void StatusPublisher::publish_status(const pb::MemberStatus& status) {

@@ -14,11 +14,14 @@ class StatusPublisher {
   void add_watcher(std::shared_ptr<Connection> connection, bool watches_progress);
   // Called at least every tick.
   void publish_status(const pb::MemberStatus& status);
+  // Counts the watchers that have recently acknowledged a status.
+  size_t count_workers() const;
 
  private:
   struct Watcher {
     std::shared_ptr<Connection> connection;
     TimeUs sent_at_us = 0;
+    TimeUs reachable_until_us = 0;
   };
 
   void send_status(std::list<Watcher>& watchers, TimeUs min_interval_us);

@@ -42,6 +42,20 @@ def test_worker_and_client_leave_a_silent_leader_before_the_lease_lapses(group_c
     assert set(ticks.read_text().split()) == {"1"}
 
 
+@pytest.mark.parametrize("direction", ["to_server", "to_client"])
+def test_leader_that_reaches_no_worker_transfers_the_leadership(group_cluster, gate, direction):
+    cluster = group_cluster
+    cluster.start_scheduler("--lease=10m")
+    cluster.add_worker("worker")
+    job_id, ticks = start_ticking_task(cluster, gate)
+    leader, *_ = cluster.group.wait_for_all_members()
+    getattr(cluster.public_links[leader], direction).is_held = True
+    gate.touch()
+    cluster.group.wait_for_leader(excluded=leader)
+    cluster.run("wait", job_id)
+    assert set(ticks.read_text().split()) == {"1"}
+
+
 def test_cut_off_leader_extends_no_lease_and_answers_no_client(group_cluster, gate):
     cluster = group_cluster
     cluster.start_scheduler("--lease=1s")
