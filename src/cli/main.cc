@@ -1,10 +1,26 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <string_view>
 
 #include "cli/command_line.h"
 #include "runtime/worker_main.h"
 
+namespace {
+
+// A closed standard descriptor would be reused for a socket, the journal or a result, which would then receive the
+// program's output. The opposite access mode keeps every use of the descriptor an error.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(descriptor, F_GETFD) < 0) ::open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
+}  // namespace
+
 int main(int argument_count, char** arguments) {
+  reserve_standard_descriptors();
   // A closed socket or pipe is reported by the write that fails.
   std::signal(SIGPIPE, SIG_IGN);
   // Tasks call `handoff put` once per output, so its plain form does not wait for the parser to be built.

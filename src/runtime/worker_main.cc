@@ -61,15 +61,6 @@ Config make_config(const WorkerOptions& options, const WorkerResources& resource
           .time_limit_us = options.time_limit_us};
 }
 
-// A closed standard descriptor would be reused for the lock or a socket, which would then receive the log.
-void open_standard_descriptors() {
-  FileDescriptor null_device;
-  do {
-    null_device.release();
-    null_device.reset(::open("/dev/null", O_RDWR));
-  } while (null_device.is_open() && null_device.get() <= STDERR_FILENO);
-}
-
 // Blocks signals instead of handling or ignoring them, so that a task only has to clear its mask. Returns a signalfd.
 absl::StatusOr<FileDescriptor> redirect_signals() {
   sigset_t signals;
@@ -107,7 +98,6 @@ void finish_exit(const WorkerResources& resources, bool are_tasks_gone) {
 }
 
 absl::StatusOr<int> host_worker(const WorkerOptions& options) {
-  open_standard_descriptors();
   WorkerResources resources{.skip_sync = options.skip_sync};
   HANDOFF_ASSIGN_OR_RETURN(resources.access, read_access_file(options.access_path));
   HANDOFF_RETURN_IF_ERROR(parse_addresses(options, resources));

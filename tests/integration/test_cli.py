@@ -154,3 +154,13 @@ def test_progress_bar_on_terminal(start_cluster):
                 output += screen.read(4096)
         assert process.wait(TIMEOUT_SECONDS) == 0
     assert b"\x1b[Jhandoff: job 1 finished" in output
+
+
+def test_scheduler_and_client_do_not_reuse_closed_standard_descriptors(stopped_cluster, results):
+    cluster = stopped_cluster
+    cluster.launchers["scheduler"] = cluster.launchers["run"] = ["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh"]
+    cluster.start_scheduler()
+    client = cluster.spawn("run", "run", "--results", results, "--array", "1", "--", "true")
+    wait_until(lambda: cluster.get_json("jobs"), "the job is submitted")
+    for process in (cluster.scheduler, client):
+        assert [os.readlink(f"/proc/{process.pid}/fd/{descriptor}") for descriptor in range(3)] == ["/dev/null"] * 3
