@@ -8,8 +8,8 @@
 
 #include "base/checksum.h"
 #include "base/file.h"
-#include "base/parallel.h"
 #include "cli/cluster_launcher.h"
+#include "runtime/machine_limits.h"
 
 namespace handoff {
 namespace {
@@ -35,11 +35,11 @@ fs::path get_cluster_access_path(const fs::path& cluster_directory) { return clu
 
 std::string get_scheduler_name(size_t index) { return index == 0 ? "scheduler" : fmt::format("scheduler-{}", index); }
 
-uint32_t get_cpu_share(uint32_t worker_count) { return std::max(1U, count_usable_cpus() / std::max(1U, worker_count)); }
-
-uint64_t get_memory_share(uint32_t worker_count) {
-  return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / worker_count;
+uint32_t get_cpu_share(uint32_t worker_count) {
+  return std::max(1U, worker::read_cpu_limit() / std::max(1U, worker_count));
 }
+
+uint64_t get_memory_share(uint32_t worker_count) { return worker::read_memory_limit() / worker_count; }
 
 absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, std::optional<Access> access) {
   if (!access) access = generate_loopback_access();

@@ -18,7 +18,7 @@ std::string get_scheduler_name(size_t index);
 
 // The CPUs of this process, divided among `worker_count` workers. At least 1.
 uint32_t get_cpu_share(uint32_t worker_count);
-// The bytes of this machine's memory, divided among `worker_count` workers. Requires worker_count > 0.
+// The bytes of memory that this process may use, divided among `worker_count` workers. Requires worker_count > 0.
 uint64_t get_memory_share(uint32_t worker_count);
 
 // Starts a cluster that outlives this process, and returns once its workers are active. Without `access`, it gets a

@@ -131,6 +131,16 @@ def test_bad_resource_option_is_refused(start_cluster, tmp_path, values):
     assert "--resource" in cluster.run("worker", "--directory", tmp_path / "w", *options, exit_code=1).stderr
 
 
+def make_cgroup_launcher(directory, membership, files):
+    """The command runs in a mount namespace in which the test's files replace those of the kernel."""
+    for name, value in files.items():
+        (directory / "cgroups" / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / "cgroups" / name).write_text(f"{value}\n")
+    (directory / "membership").write_text(membership + "\n")
+    script = f"mount --bind {directory}/cgroups /sys/fs/cgroup; mount --bind {directory}/membership /proc/$$/cgroup"
+    return ["unshare", "--map-root-user", "--mount", "sh", "-ec", f'{script}; exec "$@"', "sh"]
+
+
 @pytest.mark.parametrize(
     ("membership", "files"),
     [
@@ -147,17 +157,21 @@ def test_bad_resource_option_is_refused(start_cluster, tmp_path, values):
     ],
 )
 def test_defaults_respect_cgroup_limits(start_cluster, tmp_path, membership, files):
-    """The worker runs in a mount namespace in which the test's files replace those of the kernel."""
-    for name, value in files.items():
-        (tmp_path / "cgroups" / name).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / "cgroups" / name).write_text(f"{value}\n")
-    (tmp_path / "membership").write_text(membership + "\n")
-    script = f"mount --bind {tmp_path}/cgroups /sys/fs/cgroup; mount --bind {tmp_path}/membership /proc/$$/cgroup"
     cluster = start_cluster(worker_count=0)
-    cluster.launchers["worker-0"] = ["unshare", "--map-root-user", "--mount", "sh", "-ec", f'{script}; exec "$@"', "sh"]
+    cluster.launchers["worker-0"] = make_cgroup_launcher(tmp_path, membership, files)
     cluster.start_worker(cpus=0)
     [worker] = cluster.get_json("workers")
     assert (worker["cpus"], worker["memory_bytes"]) == (1, 300 * MEBIBYTE)
+
+
+def test_temporary_cluster_respects_cgroup_limits(stopped_cluster, tmp_path, results):
+    cluster = stopped_cluster
+    files = {"memory.max": 300 * MEBIBYTE, "cpu.max": "100000 100000"}
+    cluster.launchers["run"] = make_cgroup_launcher(tmp_path, "0::/", files)
+    job_file = cluster.write_job([make_task("t", "xargs -0 < /proc/$PPID/cmdline > out/x")])
+    assert cluster.spawn("run", "run", job_file, "--results", results, "--local", 1).wait() == 0
+    worker_command = read_tree(results)["t/x"]
+    assert " --cpus 1 " in worker_command and f" --memory={300 * MEBIBYTE} " in worker_command
 
 
 def test_reused_sandbox_has_no_logs_or_lists_of_the_previous_attempt(start_cluster, tmp_path, results):
