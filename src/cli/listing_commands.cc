@@ -185,6 +185,9 @@ CommandResult run_drain_command(const CommonArguments& common, const std::string
                   workers.end());
   }
   print_rows(common, Listing::kWorkers, reply);
+  if (wait && std::ranges::count(reply.workers(), "lost", &pb::WorkerStatus::state) > 0) {
+    return absl::AbortedError(fmt::format("worker {} was lost before its drain was complete", name));
+  }
   return kExitSuccess;
 }
 

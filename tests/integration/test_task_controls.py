@@ -82,6 +82,18 @@ def test_wrapper_precedes_command(cluster, results):
     assert read_tree(results) == {"t/x": "yes\n"}
 
 
+def test_waiting_drain_fails_if_the_worker_is_lost(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1)
+    cluster.submit([{"name": "t", "command": f"touch {tmp_path}/started; {make_wait_command(tmp_path / 'gate')}"}])
+    wait_until((tmp_path / "started").exists, "the task starts")
+    drain = cluster.spawn("drain", "worker", "drain", "worker-0", "--wait")
+    cluster.wait_for_workers(["worker-0"], "draining")
+    cluster.start_worker()
+    cluster.workers["worker-0"].kill()
+    assert drain.wait(TIMEOUT_SECONDS) == 1
+    assert "was lost before its drain was complete" in cluster.read_log("drain")
+
+
 def test_drain_hands_over_sole_copies(start_cluster):
     cluster = start_cluster(worker_count=1, cpus=1)
     job_id = cluster.submit(
