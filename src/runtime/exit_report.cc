@@ -6,7 +6,7 @@
 
 namespace handoff::worker {
 
-void report_worker_exit(const Access& access, uint64_t worker_id, uint64_t incarnation) {
+void report_worker_exit(const Access& initial_access, uint64_t worker_id, uint64_t incarnation) {
   constexpr TimeUs kTimeoutUs = kSecond;
   constexpr TimeUs kCloseTimeoutUs = 100 * kMillisecond;
   pb::WorkerFrame frame;
@@ -14,6 +14,7 @@ void report_worker_exit(const Access& access, uint64_t worker_id, uint64_t incar
   exited->set_worker_id(worker_id);
   exited->set_incarnation(incarnation);
   const std::string payload = frame.SerializeAsString();
+  const Access access = reload_access(initial_access);
   const TlsContext tls(access.secret);
   run_in_parallel(access.schedulers.size(), access.schedulers.size(), [&](size_t index) {
     const auto connection = BlockingConnection::connect(tls, access.schedulers[index], PeerRole::kWorker, kTimeoutUs);

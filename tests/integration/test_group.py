@@ -156,6 +156,21 @@ def test_single_scheduler_becomes_a_group_with_its_running_job(stopped_cluster):
     assert waiter.wait() == 0
 
 
+def test_killed_worker_is_reported_to_a_member_that_was_added_after_its_start(stopped_cluster):
+    cluster = stopped_cluster
+    cluster.start_scheduler()
+    worker = cluster.start_worker()
+    cluster.kill_scheduler()
+    group = Group(cluster, "--lease=10m")
+    group.start_members()
+    group.wait_for_all_members()
+    group.kill_members(0)
+    group.wait_for_leader()
+    cluster.wait_for_workers([worker.name])
+    worker.kill()
+    cluster.wait_for_workers([worker.name], "lost")
+
+
 def test_group_becomes_a_single_scheduler_whose_journal_then_outranks_the_former_members(group):
     cluster = group.cluster
     submit_job(cluster)
