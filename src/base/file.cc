@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 #include <fnmatch.h>
+#include <linux/openat2.h>
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 
@@ -64,6 +66,13 @@ absl::StatusOr<FileDescriptor> open_file(const fs::path& path, int flags, mode_t
   const int error_number = errno;
   return make_errno_status(error_number, "open " + path.string());
 }
+
+FileDescriptor open_restricted(int directory, const std::string& path, uint64_t flags, uint64_t resolve_flags) {
+  const open_how how{.flags = flags | O_CLOEXEC, .resolve = resolve_flags};
+  return FileDescriptor(static_cast<int>(::syscall(SYS_openat2, directory, path.c_str(), &how, sizeof(how))));
+}
+
+std::string get_descriptor_path(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
 
 absl::Status write_all(int descriptor, std::string_view bytes) {
   return write_with(bytes.size(),

@@ -29,6 +29,12 @@ using DiskClaim = std::function<absl::Status(uint64_t size_bytes)>;
 // open(2) with O_CLOEXEC added to `flags`.
 absl::StatusOr<FileDescriptor> open_file(const std::filesystem::path& path, int flags, mode_t mode = kPrivateFileMode);
 
+// openat2(2) with O_CLOEXEC added to `flags`. After an error, the result is not open and errno is set.
+FileDescriptor open_restricted(int directory, const std::string& path, uint64_t flags, uint64_t resolve_flags);
+
+// Returns a path with which this process reaches the open file, even after it is renamed or unlinked.
+std::string get_descriptor_path(int descriptor);
+
 // These retry short transfers and EINTR. The reads return less than buffer.size() only at the end of the file.
 absl::Status write_all(int descriptor, std::string_view bytes);
 absl::Status write_all_at(int descriptor, std::string_view bytes, uint64_t offset);

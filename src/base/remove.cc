@@ -16,7 +16,7 @@ struct Level {
 };
 
 bool detach_mount(int directory) {
-  const std::string path = "/proc/self/fd/" + std::to_string(directory);
+  const std::string path = get_descriptor_path(directory);
   // The unmount of a recursive bind mount would otherwise propagate to the submounts of its source.
   return ::mount(nullptr, path.c_str(), nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
          ::umount2(path.c_str(), MNT_DETACH) == 0;

@@ -37,7 +37,7 @@ absl::Status push_path(DataClient& client, const pb::ObjectLocation& location, c
   const ObjectContent content = from_proto(location.content());
   const absl::StatusOr<FileDescriptor> file = content.is_directory ? pack_temporarily(path) : open_file(path, O_RDONLY);
   if (!file.ok()) return absl::FailedPreconditionError(file.status().message());
-  const std::string file_path = fmt::format("/proc/self/fd/{}", file->get());
+  const std::string file_path = get_descriptor_path(file->get());
   absl::Status status = client.push_file(location.addresses(0), from_proto(location.id()), content, file_path);
   if (!absl::IsDataLoss(status) && !absl::IsInternal(status)) return status;
   const absl::StatusOr<FileDigest> digest = hash_file(file_path);

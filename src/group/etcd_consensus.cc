@@ -115,7 +115,7 @@ std::vector<std::string> EtcdConsensus::make_arguments() const {
 
 // The path of the state directory may exceed the 107 bytes of a socket address.
 std::string EtcdConsensus::get_socket_path(std::string_view name) const {
-  return fmt::format("/proc/self/fd/{}/{}", directory_descriptor_.get(), name);
+  return fmt::format("{}/{}", get_descriptor_path(directory_descriptor_.get()), name);
 }
 
 void EtcdConsensus::accept_tunnel(std::shared_ptr<Connection> connection) {

@@ -215,17 +215,16 @@ std::vector<int> Overlay::list_namespace_descriptors() const {
 }
 
 absl::StatusOr<std::string> Overlay::resolve_path(const std::string& path) const {
-  const std::string root_path = fmt::format("/proc/self/fd/{}", root_directory_.get());
+  const std::string root_path = get_descriptor_path(root_directory_.get());
   const std::string inner_path = path.starts_with(root_path + "/") ? path.substr(root_path.size()) : path;
-  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT};
   FileDescriptor file;
   // A rename or mount anywhere on the machine makes the resolution of ".." fail with EAGAIN.
   do {
-    file.reset(static_cast<int>(::syscall(SYS_openat2, root_directory_.get(), inner_path.c_str(), &how, sizeof(how))));
+    file = open_restricted(root_directory_.get(), inner_path, O_PATH, RESOLVE_IN_ROOT | RESOLVE_NO_MAGICLINKS);
   } while (!file.is_open() && errno == EAGAIN);
   if (!file.is_open()) return make_errno_status(errno, inner_path);
   std::error_code error;
-  const std::string target = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file.get()), error);
+  const std::string target = std::filesystem::read_symlink(get_descriptor_path(file.get()), error);
   if (error) return make_errno_status(error.value(), inner_path);
   return root_path + target;
 }

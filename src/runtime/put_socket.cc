@@ -18,7 +18,7 @@ absl::StatusOr<FileDescriptor> open_socket(const std::filesystem::path& path,
                                            int (*attach)(int, const sockaddr*, socklen_t)) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor directory, open_file(path.parent_path(), O_PATH | O_DIRECTORY));
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to_n(address.sun_path, sizeof(address.sun_path) - 1, "/proc/self/fd/{}/{}", directory.get(),
+  fmt::format_to_n(address.sun_path, sizeof(address.sun_path) - 1, "{}/{}", get_descriptor_path(directory.get()),
                    path.filename().string());
   FileDescriptor socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
   if (!socket.is_open() || attach(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {

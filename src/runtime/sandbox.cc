@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <linux/openat2.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 
@@ -94,10 +93,8 @@ std::vector<PendingOutput> list_pending_outputs(const Sandbox& sandbox) {
 
 // Returns `path`, unless it leads through a link such as /dev/stdout, which would name a file of the worker here.
 absl::StatusOr<std::string> reject_process_links(const std::string& path) {
-  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_MAGICLINKS};
-  const FileDescriptor file(static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how))));
-  if (!file.is_open() && errno == ELOOP)
-    return make_errno_status(ELOOP, "a link in a cycle, or to /dev/stdout or the like");
+  const FileDescriptor file = open_restricted(AT_FDCWD, path, O_PATH, RESOLVE_NO_MAGICLINKS);
+  if (!file.is_open() && errno == ELOOP) return make_errno_status(ELOOP, path);
   return path;
 }
 
@@ -132,8 +129,12 @@ absl::Status describe_output_error(const absl::Status& status, const std::string
   if (error_number == ENOENT || error_number == ENOTDIR) {
     return absl::InvalidArgumentError(fmt::format("the command exited with code 0 and did not write out/{}", name));
   }
+  if (error_number == ELOOP) {
+    return absl::InvalidArgumentError(
+        fmt::format("cannot store out/{}: it is a link in a cycle, or to a descriptor such as /dev/stdout", name));
+  }
   const absl::Status result = add_context(status, "cannot store out/" + name);
-  const bool is_task_error = error_number == EACCES || error_number == ELOOP || error_number == ENXIO;
+  const bool is_task_error = error_number == EACCES || error_number == ENXIO;
   return is_task_error ? absl::InvalidArgumentError(result.message()) : result;
 }
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <linux/openat2.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <mutex>
@@ -88,8 +87,7 @@ absl::Status DiskBlock::read_file(const std::string& path, bool bypasses_cache) 
 
 FileDescriptor open_if_cached(const std::string& path, uint64_t offset, size_t size_bytes) {
   // An update of the access time could wait for the file system's journal.
-  const open_how how{.flags = O_RDONLY | O_NONBLOCK | O_NOATIME | O_CLOEXEC, .resolve = RESOLVE_CACHED};
-  FileDescriptor file(static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how))));
+  FileDescriptor file = open_restricted(AT_FDCWD, path, O_RDONLY | O_NONBLOCK | O_NOATIME, RESOLVE_CACHED);
   // A read with RWF_NOWAIT would also tell, but it starts readahead.
   const auto page_bytes = static_cast<size_t>(::getpagesize());
   const size_t mapped_bytes = round_up(offset % page_bytes + size_bytes, page_bytes);

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "base/file.h"
+
 namespace handoff {
 
 std::shared_ptr<const FileLocation> make_open_location(FileDescriptor file) {
-  const std::string path = fmt::format("/proc/self/fd/{}", file.get());
+  const std::string path = get_descriptor_path(file.get());
   return std::make_shared<FileLocation>(path, std::move(file));
 }
 

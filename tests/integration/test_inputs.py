@@ -363,3 +363,12 @@ def test_modification_times_survive_transfer_and_scheduler_restart(start_worker,
     assert (results / "c" / "x").read_text().replace(".", "").split() == [str(time_ns) for time_ns in expected.values()]
     del expected["files/u"]
     assert {path: (results / path).stat().st_mtime_ns for path in expected} == expected
+
+
+@pytest.mark.parametrize("mode", sorted(WITH_OVERLAY))
+def test_link_to_a_descriptor_in_an_overlay_is_an_error_of_the_task(start_worker, results, mode):
+    cluster = start_worker(mode)
+    producer = {"name": "p", "command": f"head -c {2 * MEGABYTE} /dev/urandom > out/x", "outputs": ["x"]}
+    job_file = cluster.write_job([producer, make_task("t", "ln -s /dev/stdout out/x", ["p/x"])])
+    assert "/dev/stdout" in cluster.run("run", job_file, "--results", results, exit_code=1).stderr
+    assert cluster.get_tasks(1)["t"]["attempt_count"] == 1
