@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <condition_variable>
 #include <thread>
 
 #include "base/file.h"
+#include "base/sleep.h"
 #include "cli/printer.h"
 #include "client/collector.h"
 
@@ -14,14 +14,6 @@ namespace {
 
 // What shells report for a command that a signal has ended.
 constexpr int kExitSignalBase = 128;
-
-// Returns false if `stop` was requested.
-bool sleep_unless_stopped(const std::stop_token& stop, TimeUs duration_us) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_for(lock, stop, std::chrono::microseconds(duration_us), [] { return false; });
-  return !stop.stop_requested();
-}
 
 }  // namespace
 

@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <cctype>
 #include <cmath>
-#include <condition_variable>
 
 #include "base/file.h"
+#include "base/sleep.h"
 #include "base/units.h"
 #include "cli/printer.h"
 
@@ -139,10 +139,7 @@ void ProgressDisplay::log_status(const pb::JobStatus& status) {
 
 std::jthread schedule_notice(std::string message) {
   return std::jthread([message = std::move(message)](const std::stop_token& stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any().wait_for(lock, stop, std::chrono::seconds(2), [] { return false; });
-    if (!stop.stop_requested()) print_notice(message);
+    if (sleep_unless_stopped(stop, 2 * kSecond)) print_notice(message);
   });
 }
 

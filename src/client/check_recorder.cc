@@ -1,9 +1,9 @@
 #include "client/check_recorder.h"
 
 #include <algorithm>
-#include <condition_variable>
 
 #include "base/clock.h"
+#include "base/sleep.h"
 
 namespace handoff {
 namespace {
@@ -17,14 +17,12 @@ constexpr TimeUs kPollIntervalFactor = 50;
 CheckRecorder::CheckRecorder(const SchedulerClient& client, JobKey job, std::filesystem::path results_directory)
     : client_(client), job_(job), results_directory_(std::move(results_directory)) {
   thread_ = std::jthread([this](const std::stop_token& stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
     while (may_have_checks_ && !stop.stop_requested()) {
       const TimeUs started_at_us = get_time_us();
       record_checks(stop).IgnoreError();  // finish_recording reports an error that lasts.
       const TimeUs interval_us =
           std::clamp((get_time_us() - started_at_us) * kPollIntervalFactor, kMinPollIntervalUs, 60 * kSecond);
-      std::condition_variable_any().wait_for(lock, stop, std::chrono::microseconds(interval_us), [] { return false; });
+      sleep_unless_stopped(stop, interval_us);
     }
   });
 }

@@ -176,12 +176,9 @@ void DiskMeter::find_open_files(const ProcessSet& processes) {
   const std::string prefix = root_ + "/";
   for (pid_t process : processes) {
     for (OpenFile& file : list_open_files(process)) {
-      struct stat status;
-      if (!file.target.starts_with(prefix) || ::lstat(file.link_path.c_str(), &status) != 0) continue;
-      const bool is_writable = (status.st_mode & S_IWUSR) != 0;
-      if (is_writable && ::stat(file.link_path.c_str(), &status) == 0 && S_ISREG(status.st_mode)) {
-        open_files_[status.st_ino] = std::move(file.link_path);
-      }
+      if (!file.target.starts_with(prefix)) continue;
+      const std::optional<struct stat> status = stat_if_writable(file);
+      if (status && S_ISREG(status->st_mode)) open_files_[status->st_ino] = std::move(file.link_path);
     }
   }
 }

@@ -3,8 +3,8 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <condition_variable>
-#include <mutex>
+
+#include "base/sleep.h"
 
 namespace handoff::worker {
 namespace {
@@ -27,17 +27,13 @@ bool DiskWatchdog::should_freeze_tasks() const {
 
 void DiskWatchdog::watch_allowance(const std::stop_token& stop_token, const DiskAllowance& allowance,
                                    FreeSpace& free_space) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any stopped;
   while (!stop_token.stop_requested()) {
     const TimeUs remaining_us = allowance.renewal_due_us + kRenewalGraceUs - get_time_us();
     // Space that another program frees does not end a freeze.
     const bool is_exhausted =
         remaining_us <= 0 && (is_exhausted_ || free_space.measure_bytes() < allowance.min_free_bytes);
     if (is_exhausted_.exchange(is_exhausted) != is_exhausted) ::eventfd_write(change_event_.get(), 1);
-    const std::chrono::microseconds interval(std::clamp(remaining_us, kOverdueIntervalUs, kRenewalGraceUs));
-    stopped.wait_for(lock, stop_token, interval, [] { return false; });
+    sleep_unless_stopped(stop_token, std::clamp(remaining_us, kOverdueIntervalUs, kRenewalGraceUs));
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/sleep.h"
 #include "worker/context.h"
 
 namespace handoff::worker {
@@ -202,8 +203,7 @@ void UsageMonitor::run_memory_measurements(const std::stop_token& stop_token) {
       const bool has_limit = measurement->sandbox->get_spec().memory_bytes() > 0;
       measurement->memory_due_us = now_us + std::max(has_limit ? 0 : kTickIntervalUs, kPauseFactor * cpu_time_us);
     }
-    lock.lock();
-    memory_wakeup_.wait_for(lock, stop_token, std::chrono::microseconds(kMemoryIntervalUs), [] { return false; });
+    sleep_unless_stopped(stop_token, kMemoryIntervalUs);
   }
 }
 

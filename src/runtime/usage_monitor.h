@@ -67,7 +67,6 @@ class UsageMonitor {
   std::atomic<uint64_t> assumed_free_disk_bytes_ = 0;  // When the disk thread chose its wakeup.
   std::mutex mutex_;
   std::condition_variable_any disk_wakeup_;
-  std::condition_variable_any memory_wakeup_;
   std::map<SandboxId, Entry> entries_;
   TimeUs disk_wakeup_us_ = 0;
   std::jthread disk_thread_;

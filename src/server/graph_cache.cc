@@ -1,8 +1,7 @@
 #include "server/graph_cache.h"
 
-#include <condition_variable>
-
 #include "base/file.h"
+#include "base/sleep.h"
 
 namespace handoff {
 
@@ -22,14 +21,11 @@ absl::StatusOr<LoadedGraph> GraphCache::take_graph(const std::string& token) {
 }
 
 void GraphCache::run(const std::stop_token& stop) {
-  constexpr auto kScanInterval = std::chrono::milliseconds(250);
+  constexpr TimeUs kScanIntervalUs = 250 * kMillisecond;
   pthread_setname_np(pthread_self(), "graph-cache");
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any sleeper;
   do {
     update_entries();
-  } while (!sleeper.wait_for(lock, stop, kScanInterval, [&] { return stop.stop_requested(); }));
+  } while (sleep_unless_stopped(stop, kScanIntervalUs));
 }
 
 void GraphCache::update_entries() {

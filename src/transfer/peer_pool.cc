@@ -17,9 +17,7 @@ PeerPool::PeerPool(asio::io_context& io_context, const TlsContext& tls, const Da
       tls_(tls),
       options_(options),
       check_interval_us_(std::min(options.silence_timeout_us / kChecksPerSilenceTimeout, 250 * kMillisecond)),
-      timer_(io_context) {
-  schedule_check();
-}
+      timer_(io_context, check_interval_us_, [this] { check_peers(); }) {}
 
 absl::StatusOr<StreamId> PeerPool::open_stream(const std::string& address, pb::DataMessage request,
                                                StreamCallbacks callbacks) {
@@ -124,15 +122,6 @@ StreamCallbacks PeerPool::remove_stream(Peer& peer, StreamId id) {
   stream_peers_.erase(id);
   peer.idle_since_us = get_time_us();
   return std::move(peer.streams.extract(id).mapped().callbacks);
-}
-
-void PeerPool::schedule_check() {
-  timer_.expires_after(std::chrono::microseconds(check_interval_us_));
-  timer_.async_wait([this](const asio::error_code& error) {
-    if (error) return;
-    schedule_check();
-    check_peers();
-  });
 }
 
 void PeerPool::check_peers() {

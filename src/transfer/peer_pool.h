@@ -1,11 +1,11 @@
 #pragma once
 
-#include <asio/steady_timer.hpp>
 #include <functional>
 #include <map>
 #include <string>
 #include <unordered_map>
 
+#include "net/periodic_timer.h"
 #include "transfer/data_port.h"
 #include "transfer/wire.h"
 
@@ -54,14 +54,13 @@ class PeerPool {
   void handle_close(Peer& peer, const absl::Status& cause);
   void fail_peer(Peer& peer, const absl::Status& cause);
   StreamCallbacks remove_stream(Peer& peer, StreamId id);
-  void schedule_check();
   void check_peers();
 
   asio::io_context& io_context_;
   const TlsContext tls_;
   const DataPortOptions options_;
   const TimeUs check_interval_us_;
-  asio::steady_timer timer_;
+  PeriodicTimer timer_;
   std::map<std::string, Peer> peers_;
   std::unordered_map<StreamId, Peer*> stream_peers_;
   StreamId last_stream_id_ = 0;
