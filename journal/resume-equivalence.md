@@ -32,6 +32,28 @@ An input is omitted only if its producer failed without ever committing. That st
 consumer have the same inputs and no rollback rule had to change. A producer that fails to *re*run has lost its output,
 and the consumer fails.
 
+## Variables inherited from the worker
+
+`REF=hg38 handoff run --local 1 --resume` kept the results of `REF=hg19`. 0.2.0 promises tasks the worker's whole environment.
+
+| Option | Outcome |
+|---|---|
+| Export only a list of variables | Modules and conda set arbitrary names, such as `AUGUSTUS_CONFIG_PATH`, and `${REF:-hg19}` would silently take its default |
+| Fingerprint the variables that a command or a script names | Misses an installed script, `REF_PATH` in htslib and `LC_ALL` in `sort` |
+| Hash the environment into each fingerprint | The client does not know the workers' environment, every result of 0.2.0 is outdated, and nothing can name the variable |
+| Record a digest per variable and job, except for a documented list, and compare it with the connected workers | Chosen. Tasks see what they saw before, and a name that the list lacks costs a rerun, never a wrong result |
+
+That rerun is the price: a site's own per-session variable outdates everything until the user passes `--ignore-env`, so the
+resume names it before anything is replaced. The list was written from knowledge of Slurm, Lmod, conda and terminals, and
+not tried at a real site.
+
+The scheduler journals the merged digests of the workers that commit a job's attempts, because the collector may attach
+after they have left. Waiting for a worker before the plan would hang `submit --resume` followed by `sbatch`, so such a
+resume assumes the latest environment and its collector checks that at the end.
+
+An output that changes together with the environment is no evidence of a random step. Counting it as one would have made
+every added sample rerun the cohort after one change of `REF`.
+
 ## Test
 
 Seeded edits of a sheet, a script, `env` and a check's pattern, with failing samples and deleted results. After each edit
@@ -39,7 +61,5 @@ the job runs both afresh and with `--resume`, and the exit codes and results are
 
 ## Open
 
-- Variables that a task inherits from the worker are not in the fingerprint. With `--local`, `REF=hg38 handoff run --resume`
-  keeps the results of `REF=hg19`.
 - If `a/o` is deleted and recomputed while its index `i/o` is kept, a consumer sees the index as older than `a/o`. In a fresh
   run it is newer.

@@ -77,9 +77,11 @@ def _format_option(name: str, value: object) -> list[str]:
     return [] if value is None else [name, str(value)]
 
 
-def _format_results_options(results_directory: PathArgument | None, resume: bool = False) -> list[str]:
+def _format_results_options(
+    results_directory: PathArgument | None, resume: bool = False, ignore_env: str | None = None
+) -> list[str]:
     options = [] if results_directory is None else ["--results", str(Path(results_directory).absolute())]
-    return [*options, "--resume"] if resume else options
+    return options + (["--resume"] if resume else []) + _format_option("--ignore-env", ignore_env)
 
 
 class Client:
@@ -99,11 +101,17 @@ class Client:
             return self._run_json_command("validate", str(path))
 
     def submit_job(
-        self, job: Job | PathArgument, *, results_directory: PathArgument | None = None, resume: bool = False
+        self,
+        job: Job | PathArgument,
+        *,
+        results_directory: PathArgument | None = None,
+        resume: bool = False,
+        ignore_env: str | None = None,
     ) -> int:
         """Returns the job id. With `results_directory`, a detached process collects the results."""
+        options = _format_results_options(results_directory, resume, ignore_env)
         with _open_job_file(job) as path:
-            return int(self._run_command("submit", str(path), *_format_results_options(results_directory, resume)))
+            return int(self._run_command("submit", str(path), *options))
 
     def run_job(
         self,
@@ -111,17 +119,27 @@ class Client:
         results_directory: PathArgument,
         *,
         resume: bool = False,
+        ignore_env: str | None = None,
         local_worker_count: int | None = None,
     ) -> JobStatus:
         """Submits and collects, on a temporary cluster if `local_worker_count` is set. Raises JobFailedError."""
-        options = _format_results_options(results_directory, resume) + _format_option("--local", local_worker_count)
+        options = _format_results_options(results_directory, resume, ignore_env)
+        options += _format_option("--local", local_worker_count)
         with _open_job_file(job) as path:
             return self._finish_job("run", str(path), *options)
 
-    def plan_resume(self, job: Job | PathArgument, results_directory: PathArgument) -> dict[str, str]:
+    def plan_resume(
+        self,
+        job: Job | PathArgument,
+        results_directory: PathArgument,
+        *,
+        ignore_env: str | None = None,
+        local_worker_count: int | None = None,
+    ) -> dict[str, str]:
         """Returns the reason for each task that `resume=True` would run. Changes nothing and needs no scheduler."""
         with _open_job_file(job) as path:
-            options = _format_results_options(results_directory, resume=True)
+            options = _format_results_options(results_directory, resume=True, ignore_env=ignore_env)
+            options += _format_option("--local", local_worker_count)
             plan = json.loads(self._run_command("run", str(path), *options, "--dry-run", "--json"))
         return {task["name"]: task["reason"] for task in plan["tasks"]}
 

@@ -146,6 +146,13 @@ class CommandLine {
     command
         ->add_flag("--dry-run", job_.is_dry_run, "Print the tasks that --resume would run and why, and change nothing")
         ->needs(resume);
+    command
+        ->add_option("--ignore-env", job_.ignored_variables,
+                     "Keep results although these variables of the workers have changed, as in NODE,SITE_*")
+        ->type_name("NAMES")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->needs(resume);
     command->add_option("--priority", job_.priority, "Jobs with a higher priority run first (default: the job's, or 0)")
         ->check(CLI::Range(-kMaxPriority, kMaxPriority).description(""));
     command->add_option("--max-failed-tasks", job_.max_failed_tasks,

@@ -47,6 +47,7 @@ struct JobArguments {
   std::filesystem::path results_directory;
   bool resume = false;
   bool is_dry_run = false;
+  std::vector<std::string> ignored_variables;
   uint32_t local_worker_count = 0;
 };
 

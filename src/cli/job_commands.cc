@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <ranges>
 
@@ -21,6 +22,13 @@ namespace fs = std::filesystem;
 void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
   print_notice(fmt::format("resuming: {} results are current, {} tasks are skipped and {} remain",
                            resumed.kept_results.size(), resumed.skipped_task_count, resumed.remaining_task_count));
+  if (!resumed.changed_variables.empty()) {
+    const std::string names = fmt::to_string(fmt::join(resumed.changed_variables, ","));
+    print_notice(
+        fmt::format("results are outdated because the workers' environment has changed in {}; if no task depends on "
+                    "that, --ignore-env {} keeps them",
+                    names, quote_for_shell(names)));
+  }
   if (!resumed.unrelated_results.empty()) {
     print_notice(fmt::format("{} results of earlier jobs, such as {}, are not part of this job and are not removed",
                              resumed.unrelated_results.size(),
@@ -65,6 +73,43 @@ absl::StatusOr<std::vector<pb::JobStatus>> list_jobs(const CommonArguments& comm
   return jobs.ok() ? jobs : absl::UnavailableError(jobs.status().message());
 }
 
+// Returns the environment of the workers that would run the job, which is unknown if none is connected.
+absl::StatusOr<EnvironmentDigests> fetch_environment(const CommonArguments& common, const JobArguments& arguments) {
+  // Covers a worker that was started just before this command.
+  constexpr TimeUs kFirstWorkerTimeoutUs = 3 * kSecond;
+  if (arguments.local_worker_count > 0) return EnvironmentDigests::hash_own_environment();
+  HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
+  SchedulerClient client(access, {.on_notice = print_notice});
+  HANDOFF_RETURN_IF_ERROR(client.connect(arguments.is_dry_run ? 0 : kFirstConnectDurationUs));
+  pb::ClientRequest request;
+  request.mutable_environment();
+  const TimeUs deadline_us = get_time_us() + (arguments.is_dry_run ? 0 : kFirstWorkerTimeoutUs);
+  while (true) {
+    HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply,
+                             arguments.is_dry_run ? client.call(request) : client.call_until_answered(request));
+    if (!reply.environment().empty() || get_time_us() >= deadline_us)
+      return EnvironmentDigests::parse_text(reply.environment());
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+}
+
+// Plans the resume of `job` and prints a summary. Returns kUnavailable for any failure to ask the scheduler, which a
+// dry run does without.
+absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobArguments& arguments,
+                                      const CompiledJob& job, Manifest* manifest) {
+  ResumeOptions options{.ignored_patterns = arguments.ignored_variables, .explains_tasks = arguments.is_dry_run};
+  HANDOFF_RETURN_IF_ERROR(update_manifest(arguments.results_directory, manifest));
+  if (!manifest->environments.empty()) {
+    const absl::StatusOr<EnvironmentDigests> environment = fetch_environment(common, arguments);
+    if (!environment.ok() && !arguments.is_dry_run) return absl::UnavailableError(environment.status().message());
+    options.environment = environment.value_or(EnvironmentDigests());
+  }
+  const std::jthread notice = schedule_notice("computing the checksums of the results");
+  HANDOFF_ASSIGN_OR_RETURN(ResumedJob resumed, plan_resume(job, arguments.results_directory, manifest, options));
+  print_resume_plan(resumed, arguments.results_directory);
+  return resumed;
+}
+
 // Claims the job's result paths and checks it against the results directory.
 absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const JobArguments& arguments,
                                         CompiledJob compiled_job) {
@@ -80,9 +125,9 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
   if (prepared.is_attached()) return prepared;
   prepared.claimed_at_ns = get_change_time_ns(prepared.claim->get_path());
   if (arguments.resume) {
-    const std::jthread notice = schedule_notice("computing the checksums of the results");
-    HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, plan_resume(job, directory, prepared.manifest.get()));
-    print_resume_plan(prepared.resumed, directory);
+    HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, resume_job(common, arguments, job, prepared.manifest.get()));
+    if (const auto& assumed = prepared.resumed.assumed_environment)
+      HANDOFF_RETURN_IF_ERROR(ResultDirectory::record_assumption(directory, shorten_token(prepared.token), *assumed));
     HANDOFF_RETURN_IF_ERROR(ResultDirectory::record_kept_results(directory, shorten_token(prepared.token),
                                                                  prepared.resumed.kept_results, *prepared.manifest));
   } else {
@@ -106,9 +151,7 @@ CommandResult print_remaining_tasks(const CommonArguments& common, const JobArgu
   const absl::StatusOr<CompiledJob> job = compile_job(arguments, /*hash_files=*/true);
   if (!job.ok()) return report_invalid_job(job.status());
   Manifest manifest;
-  HANDOFF_ASSIGN_OR_RETURN(const ResumedJob resumed,
-                           plan_resume(*job, arguments.results_directory, &manifest, /*explains_tasks=*/true));
-  print_resume_plan(resumed, arguments.results_directory);
+  HANDOFF_ASSIGN_OR_RETURN(const ResumedJob resumed, resume_job(common, arguments, *job, &manifest));
   pb::DryRun dry_run;
   dry_run.set_current_result_count(resumed.kept_results.size());
   dry_run.set_skipped_task_count(resumed.skipped_task_count);

@@ -50,14 +50,16 @@ absl::Status CheckRecorder::record_checks(const std::stop_token& stop) {
     HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client_.call_until_answered(request, stop));
     std::string lines;
     for (const uint64_t fingerprint : reply.succeeded_checks()) {
-      const auto record = manifest_.check_revisions.find(fingerprint);
-      if (record == manifest_.check_revisions.end() || record->second < revision)
-        lines += format_check_line(fingerprint, revision);
+      const auto record = manifest_.checks.find(fingerprint);
+      if (record == manifest_.checks.end() || record->second.revision < revision || record->second.token != job_.token)
+        lines += format_check_line(fingerprint, CheckRecord{revision, job_.token});
     }
     for (const uint64_t fingerprint : reply.other_checks()) {
-      if (manifest_.check_revisions.contains(fingerprint)) lines += format_check_line(fingerprint, std::nullopt);
+      if (manifest_.checks.contains(fingerprint)) lines += format_check_line(fingerprint, std::nullopt);
     }
     if (!lines.empty()) {
+      if (manifest_.get_environment(job_.token).digests.format_text() != reply.environment())
+        lines.insert(0, format_environment_line(job_.token, reply.environment()));
       HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(results_directory_));
       HANDOFF_RETURN_IF_ERROR(append_to_manifest(results_directory_, lines));
     }

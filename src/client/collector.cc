@@ -58,6 +58,7 @@ class Collector {
       if (has_job_ended(reply.job_status())) return reply.job_status();
       HANDOFF_RETURN_IF_ERROR(binding_.check_status(reply.job_status()));
       if (threads.empty()) threads = start_threads();
+      directory_.get_digest_tracker().set_environment_line(format_environment_line(job_.token, reply.environment()));
       const uint64_t change_count =
           directory_.get_digest_tracker().add_digests(reply.task_fingerprints(), reply.task_digests());
       {

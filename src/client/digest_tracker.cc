@@ -15,13 +15,18 @@ uint64_t DigestTracker::add_digests(absl::Span<const uint64_t> fingerprints, abs
   return change_count_;
 }
 
+void DigestTracker::set_environment_line(const std::string& line) {
+  const std::lock_guard lock(mutex_);
+  if (!line.empty()) is_environment_queued_ |= std::exchange(environment_line_, line) != line;
+}
+
 std::string DigestTracker::apply_digests(Manifest* manifest) {
   const std::lock_guard lock(mutex_);
   std::vector<Entry> entries = std::exchange(queued_entries_, {});
   if (manifest->revision != applied_revision_) {
     for (const auto& [fingerprint, digest] : digests_) entries.push_back({fingerprint, digest});
   }
-  std::string lines;
+  std::string lines = std::exchange(is_environment_queued_, false) ? environment_line_ : "";
   for (const auto& [fingerprint, digest, is_change] : entries) {
     // A change outdates the results that were listed before it, even if another job has written the same digest.
     if (is_change) revisions_before_changes_.push_back(manifest->revision);

@@ -17,6 +17,8 @@ class DigestTracker {
  public:
   // Queues the parallel `fingerprints` and `digests`. Returns how often reruns have changed a digest so far.
   uint64_t add_digests(absl::Span<const uint64_t> fingerprints, absl::Span<const uint64_t> digests);
+  // Queues a format_environment_line, unless it equals the previous one.
+  void set_environment_line(const std::string& line);
 
   // Sets the digests of `manifest` to the job's, also where another job has changed them since the last call.
   // The caller appends the returned lines, and excludes other writers from its read of `manifest` until then.
@@ -35,6 +37,8 @@ class DigestTracker {
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, uint64_t> digests_;  // By fingerprint.
   std::vector<Entry> queued_entries_;
+  std::string environment_line_;
+  bool is_environment_queued_ = false;
   uint64_t change_count_ = 0;
   std::vector<uint64_t> revisions_before_changes_;  // One per applied change.
   uint64_t applied_revision_ = 0;

@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -54,9 +55,37 @@ bool parse_result(const Fields& fields, const Manifest& manifest, ResultRecord* 
          absl::SimpleAtoi(fields[8], &record->revision);
 }
 
+void parse_environment_line(const Fields& fields, Manifest* manifest) {
+  uint64_t token = 0;
+  if (fields.size() == 4 && fields[0] == "environment" && absl::SimpleHexAtoi(fields[1], &token)) {
+    auto& records = manifest->environments;
+    EnvironmentRecord& record = records.try_emplace(token, EnvironmentRecord{.index = records.size()}).first->second;
+    record.digests.add_workers(EnvironmentDigests::parse_text({fields[2].data(), fields[2].size()}));
+    record.hash = hash_bytes(record.digests.format_text()).low;
+  }
+  std::string patterns;
+  if (uint64_t earlier_token = 0;
+      fields.size() == 5 && fields[0] == "assumed" && absl::SimpleHexAtoi(fields[1], &token) &&
+      absl::SimpleHexAtoi(fields[2], &earlier_token) && absl::CUnescape(fields[3], &patterns)) {
+    manifest->assumed_environments[token] = {earlier_token, absl::StrSplit(patterns, ',')};
+  }
+}
+
+void apply_digest(uint64_t fingerprint, DigestRecord digest, Manifest* manifest) {
+  DigestRecord& previous = manifest->digests[fingerprint];
+  digest.token = manifest->last_token;
+  const bool has_same_environment =
+      manifest->get_environment(digest.token).hash == manifest->get_environment(previous.token).hash;
+  digest.is_nondeterministic =
+      previous.is_nondeterministic || digest.digest == 0 || (digest.revision != 0 && has_same_environment);
+  previous = digest;
+  manifest->revision = std::max(manifest->revision, digest.revision);
+}
+
 void parse_line(absl::string_view line, Manifest* manifest) {
   const Fields fields = absl::StrSplit(line, '\t');
   if (fields.back() != kEndField) return;
+  parse_environment_line(fields, manifest);
   if (JobKey job; fields.size() == 4 && fields[0] == "overwrite" && parse_job_key(fields, *manifest, &job)) {
     for (auto& [other_job, is_superseded] : manifest->is_superseded) is_superseded |= !other_job.matches(job);
     manifest->is_superseded.try_emplace(job, false);
@@ -65,6 +94,7 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   if (JobKey job; fields.size() == 5 && fields[0] == "job" && parse_job_key(fields, *manifest, &job) &&
                   absl::SimpleHexAtoi(fields[3], &job.token)) {
     manifest->current_tokens[job.without_token()] = job.token;
+    manifest->last_token = job.token;
     manifest->is_superseded.try_emplace(job, false);
     if (manifest->overwriting_job && !manifest->overwriting_job->matches(job)) manifest->overwriting_job.reset();
   }
@@ -78,12 +108,12 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   if (DigestRecord digest;
       fields.size() == 5 && fields[0] == "digest" && absl::SimpleHexAtoi(fields[1], &fingerprint) &&
       absl::SimpleHexAtoi(fields[2], &digest.digest) && absl::SimpleAtoi(fields[3], &digest.revision)) {
-    manifest->digests[fingerprint] = digest;
-    manifest->revision = std::max(manifest->revision, digest.revision);
+    apply_digest(fingerprint, digest, manifest);
   }
-  if (fields.size() == 4 && fields[0] == "check" && absl::SimpleHexAtoi(fields[1], &fingerprint) &&
-      !absl::SimpleAtoi(fields[2], &manifest->check_revisions[fingerprint])) {
-    manifest->check_revisions.erase(fingerprint);
+  if (fields.size() == 5 && fields[0] == "check" && absl::SimpleHexAtoi(fields[1], &fingerprint)) {
+    CheckRecord& check = manifest->checks[fingerprint];
+    if (!absl::SimpleAtoi(fields[2], &check.revision) || !absl::SimpleHexAtoi(fields[3], &check.token))
+      manifest->checks.erase(fingerprint);
   }
   ResultRecord record;
   if (std::string path; fields.size() == 10 && parse_result(fields, *manifest, &record, &path)) {
@@ -102,6 +132,12 @@ bool Manifest::is_kept(uint64_t token, const ResultRecord& record) const {
   if (ranges == kept_ranges.end()) return false;
   const auto next = ranges->second.upper_bound(record.index);
   return next != ranges->second.begin() && record.index <= std::prev(next)->second;
+}
+
+const EnvironmentRecord& Manifest::get_environment(uint64_t token) const {
+  static const EnvironmentRecord kUnknown;
+  const auto entry = environments.find(token);
+  return entry == environments.end() ? kUnknown : entry->second;
 }
 
 int64_t get_change_time_ns(const fs::path& path) {
@@ -167,8 +203,18 @@ std::string format_digest_line(uint64_t fingerprint, const DigestRecord& record)
   return fmt::format("digest\t{:016x}\t{:016x}\t{}\t{}\n", fingerprint, record.digest, record.revision, kEndField);
 }
 
-std::string format_check_line(uint64_t fingerprint, std::optional<uint64_t> revision) {
-  return fmt::format("check\t{:016x}\t{}\t{}\n", fingerprint, revision ? std::to_string(*revision) : "-", kEndField);
+std::string format_check_line(uint64_t fingerprint, std::optional<CheckRecord> record) {
+  return fmt::format("check\t{:016x}\t{}\t{}\n", fingerprint,
+                     record ? fmt::format("{}\t{:016x}", record->revision, record->token) : "-\t-", kEndField);
+}
+
+std::string format_environment_line(uint64_t token, std::string_view digests) {
+  return digests.empty() ? "" : fmt::format("environment\t{:016x}\t{}\t{}\n", token, digests, kEndField);
+}
+
+std::string format_assumption_line(uint64_t token, const AssumedEnvironment& assumed) {
+  return fmt::format("assumed\t{:016x}\t{:016x}\t{}\t{}\n", token, assumed.token,
+                     absl::CEscape(fmt::to_string(fmt::join(assumed.ignored_patterns, ","))), kEndField);
 }
 
 std::string format_overwrite_line(JobKey job) {

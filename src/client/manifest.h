@@ -12,6 +12,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/status.h"
+#include "protocol/environment.h"
 #include "protocol/ids.h"
 
 namespace handoff {
@@ -47,8 +48,28 @@ struct ResultRecord {
 
 // The outputs of a task that a delivered result descends from.
 struct DigestRecord {
-  uint64_t digest = 0;    // 0: unknown.
-  uint64_t revision = 0;  // Of the manifest at the last change of `digest`. 0: it has never changed.
+  uint64_t digest = 0;               // 0: unknown.
+  uint64_t revision = 0;             // Of the manifest at the last change of `digest`. 0: it has never changed.
+  uint64_t token = 0;                // Of the job that recorded `digest`.
+  bool is_nondeterministic = false;  // It has changed although the workers' environment had not.
+};
+
+struct CheckRecord {
+  uint64_t revision = 0;  // As in ResultRecord.
+  uint64_t token = 0;     // Of the job in which the check succeeded.
+};
+
+// The environment of the workers that ran the tasks of one job.
+struct EnvironmentRecord {
+  EnvironmentDigests digests;
+  uint64_t hash = 0;  // Of `digests`.
+  size_t index = 0;   // Among the jobs, in the order of their first environment lines.
+};
+
+// A resume that found no worker has kept results on this assumption.
+struct AssumedEnvironment {
+  uint64_t token = 0;  // Of the earlier job whose environment the workers must have.
+  std::vector<std::string> ignored_patterns;
 };
 
 // A record is appended before its file is renamed into the directory, so it does not imply that the file has those
@@ -60,16 +81,20 @@ struct Manifest {
   std::map<JobKey, bool> is_superseded;
   absl::flat_hash_map<uint64_t, DigestRecord> digests;  // By fingerprint.
   uint64_t revision = 0;                                // Increases with each change of a digest.
-  // By fingerprint, for the checks that have succeeded: the counterpart of ResultRecord::revision.
-  absl::flat_hash_map<uint64_t, uint64_t> check_revisions;
+  absl::flat_hash_map<uint64_t, CheckRecord> checks;    // By fingerprint. Only those that have succeeded.
+  std::map<uint64_t, EnvironmentRecord> environments;   // By token, as is the next.
+  std::map<uint64_t, AssumedEnvironment> assumed_environments;
   uint64_t parsed_bytes = 0;
   uint64_t directory_id = 0;  // Random. 0: none is assigned yet.
   uint64_t result_line_count = 0;
   std::map<JobKey, uint64_t> current_tokens;  // From the last job line of each key without a token.
+  uint64_t last_token = 0;                    // From the last job line.
   // By token, the ResultRecord::index of the results that a resumed job keeps, as the first and last of each range.
   std::map<uint64_t, std::map<uint64_t, uint64_t>> kept_ranges;
 
   bool is_kept(uint64_t token, const ResultRecord& record) const;
+  // The environment is unknown for a job of release 0.2.0, and for one that has recorded no result or check.
+  const EnvironmentRecord& get_environment(uint64_t token) const;
 };
 
 // Returns whether `path` names anything, including a dangling symbolic link.
@@ -87,8 +112,11 @@ absl::Status update_manifest(const std::filesystem::path& results_directory, Man
 
 std::string format_result_line(std::string_view path, const ResultRecord& record);
 std::string format_digest_line(uint64_t fingerprint, const DigestRecord& record);
-// Without a `revision`, the line revokes an earlier success.
-std::string format_check_line(uint64_t fingerprint, std::optional<uint64_t> revision);
+// Without a `record`, the line revokes an earlier success.
+std::string format_check_line(uint64_t fingerprint, std::optional<CheckRecord> record);
+// `digests` is from EnvironmentDigests::format_text. Returns nothing if it is empty.
+std::string format_environment_line(uint64_t token, std::string_view digests);
+std::string format_assumption_line(uint64_t token, const AssumedEnvironment& assumed);
 std::string format_overwrite_line(JobKey job);
 // Must precede the other lines of `job` in each append.
 std::string format_job_line(JobKey job);

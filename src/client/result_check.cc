@@ -1,6 +1,7 @@
 #include "client/result_check.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -36,6 +37,20 @@ void check_files(std::vector<Result>& results) {
   }
 }
 
+absl::Status check_assumed_environment(const Manifest& manifest, JobKey job) {
+  const auto entry = manifest.assumed_environments.find(job.token);
+  if (entry == manifest.assumed_environments.end()) return absl::OkStatus();
+  const auto& [earlier_token, ignored_patterns] = entry->second;
+  const EnvironmentDigests& assumed = manifest.get_environment(earlier_token).digests;
+  const std::set<std::string> names =
+      assumed.list_changes(manifest.get_environment(job.token).digests, ignored_patterns);
+  if (names.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("job {} finished, but its workers connected after --resume had kept results that were made with "
+                  "other values of {}; `run --resume` recomputes them",
+                  job.job, fmt::join(names, ", ")));
+}
+
 }  // namespace
 
 absl::Status check_results_complete(const std::filesystem::path& directory, const Manifest& manifest, JobKey job,
@@ -61,6 +76,7 @@ absl::Status check_results_complete(const std::filesystem::path& directory, cons
                     is_elsewhere ? "were delivered to " + other.path()
                                  : "are in another directory, or a later job has replaced them"));
   }
+  HANDOFF_RETURN_IF_ERROR(check_assumed_environment(manifest, job));
   check_files(results);
   std::erase_if(results, [](const Result& result) { return result.is_intact; });
   if (results.empty()) return absl::OkStatus();

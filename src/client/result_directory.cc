@@ -68,6 +68,12 @@ absl::Status ResultDirectory::record_kept_results(const fs::path& directory, uin
   return append_to_manifest(directory, format_kept_line(token, std::move(indexes)));
 }
 
+absl::Status ResultDirectory::record_assumption(const fs::path& directory, uint64_t token,
+                                                const AssumedEnvironment& assumed) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
+  return append_to_manifest(directory, format_assumption_line(token, assumed));
+}
+
 absl::Status ResultDirectory::update_identified_manifest(const fs::path& directory, Manifest* manifest) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
   HANDOFF_RETURN_IF_ERROR(update_manifest(directory, manifest));

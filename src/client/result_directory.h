@@ -47,6 +47,8 @@ class ResultDirectory {
   // Records that the results of `manifest` at `paths` are also those of the job with `token`.
   static absl::Status record_kept_results(const std::filesystem::path& directory, uint64_t token,
                                           const std::vector<std::string>& paths, const Manifest& manifest);
+  static absl::Status record_assumption(const std::filesystem::path& directory, uint64_t token,
+                                        const AssumedEnvironment& assumed);
 
   const std::filesystem::path& get_staging_directory() const { return staging_directory_; }
   // Its digests are written before the next result.

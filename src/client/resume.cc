@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "client/result_directory.h"
-#include "client/resume_plan.h"
 #include "job/resumed_graph.h"
 
 namespace handoff {
@@ -44,25 +43,28 @@ absl::Status check_results_absent(const JobGraph& graph, const std::filesystem::
 }
 
 absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory,
-                                       Manifest* manifest, bool explains_tasks) {
+                                       Manifest* manifest, const ResumeOptions& options) {
   const JobGraph& graph = *job.graph;
   HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, manifest));
-  const ResumePlan plan(graph, *manifest, results_directory);
+  const ResumePlan plan(graph, *manifest, results_directory, options);
   ResumedJob resumed{.job = job,
                      .unrelated_results = list_unrelated_results(graph, *manifest, results_directory),
-                     .manifest_bytes = manifest->parsed_bytes};
+                     .manifest_bytes = manifest->parsed_bytes,
+                     .changed_variables = plan.list_changed_variables()};
   std::map<ObjectIndex, ObjectContent> supplied_contents;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (graph.get_settings(task).is_upload) continue;
     const bool is_skipped = plan.get_skipped_tasks()[task];
     ++(is_skipped ? resumed.skipped_task_count : resumed.remaining_task_count);
-    if (!is_skipped && explains_tasks) resumed.explanations.emplace_back(task, plan.explain_task(task));
+    if (!is_skipped && options.explains_tasks) resumed.explanations.emplace_back(task, plan.explain_task(task));
     for (const ObjectIndex object : graph.get_outputs(task)) {
       if (!plan.is_kept(object)) continue;
       supplied_contents[object] = plan.get_content(object);
       resumed.kept_results.push_back(graph.get_object_name(object));
     }
   }
+  if (plan.get_assumed_token() != 0 && resumed.skipped_task_count > 0)
+    resumed.assumed_environment = {plan.get_assumed_token(), options.ignored_patterns};
   HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph, make_resumed_graph(graph, plan.get_skipped_tasks(), supplied_contents,
                                                                  plan.list_expected_digests()));
   add_kept_result_paths(*resumed.job.graph, results_directory, &resumed.job.upload_paths);

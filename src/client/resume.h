@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "base/status.h"
-#include "client/manifest.h"
+#include "client/resume_plan.h"
 #include "job/job_file.h"
 
 namespace handoff {
@@ -20,12 +20,14 @@ struct ResumedJob {
   uint64_t skipped_task_count = 0;                              // Without [files] entries.
   uint64_t remaining_task_count = 0;
   uint64_t manifest_bytes = 0;  // The part of the manifest that the plan is based on.
+  std::set<std::string> changed_variables;
+  std::optional<AssumedEnvironment> assumed_environment;
 };
 
-// Reduces `job` to the tasks that its ResumePlan runs. Writes no file, and updates `manifest`. `explains_tasks` fills
-// `explanations`.
+// Reduces `job` to the tasks that its ResumePlan runs. Writes no file, and updates `manifest`.
+// `options.explains_tasks` fills `explanations`.
 absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory,
-                                       Manifest* manifest, bool explains_tasks = false);
+                                       Manifest* manifest, const ResumeOptions& options = {});
 
 // Records that `job`, the submitted form of `resumed`, may recompute results in `results_directory`. Fails if
 // another job has replaced a kept result since plan_resume.

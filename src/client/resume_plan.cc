@@ -1,6 +1,7 @@
 #include "client/resume_plan.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <ranges>
@@ -9,17 +10,16 @@
 
 namespace handoff {
 
-ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const std::filesystem::path& results_directory)
+ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const std::filesystem::path& results_directory,
+                       const ResumeOptions& options)
     : graph_(graph),
       manifest_(manifest),
       results_(graph.get_object_count()),
       check_states_(graph.get_task_count()),
       is_skipped_(graph.get_task_count()) {
+  find_records(results_directory);
+  compare_environments(options);
   verify_results(results_directory);
-  for (const TaskIndex task : graph.get_checks()) {
-    check_states_[task] =
-        manifest.check_revisions.contains(graph.get_fingerprint(task)) ? State::kCurrent : State::kUnrecorded;
-  }
   // An outdated result makes more tasks run, which may outdate more results.
   do {
     for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
@@ -29,9 +29,10 @@ ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const st
   } while (mark_changed_ancestors());
 }
 
-void ResumePlan::verify_results(const std::filesystem::path& results_directory) {
-  std::vector<ObjectIndex> candidates;
-  std::vector<std::string> paths;
+void ResumePlan::find_records(const std::filesystem::path& results_directory) {
+  for (const TaskIndex task : graph_.get_checks())
+    check_states_[task] =
+        manifest_.checks.contains(graph_.get_fingerprint(task)) ? State::kCurrent : State::kUnrecorded;
   for (ObjectIndex object = 0; object < results_.size(); ++object) {
     if (!graph_.is_result(object)) continue;
     const std::string name = graph_.get_object_name(object);
@@ -48,9 +49,48 @@ void ResumePlan::verify_results(const std::filesystem::path& results_directory) 
       result.state = State::kOtherFingerprint;
     } else {
       result.record = &entry->second;
-      candidates.push_back(object);
-      paths.push_back(results_directory / name);
+      result.state = State::kCurrent;
     }
+  }
+}
+
+void ResumePlan::compare_environments(const ResumeOptions& options) {
+  std::map<uint64_t, std::vector<State*>> states_by_token;
+  for (Result& result : results_) {
+    if (result.state == State::kCurrent) states_by_token[result.record->job.token].push_back(&result.state);
+  }
+  for (const TaskIndex task : graph_.get_checks()) {
+    if (check_states_[task] == State::kCurrent)
+      states_by_token[manifest_.checks.at(graph_.get_fingerprint(task)).token].push_back(&check_states_[task]);
+  }
+  for (const auto& [token, record] : manifest_.environments) {
+    if (!options.environment.is_known() && states_by_token.contains(token) &&
+        record.index >= manifest_.get_environment(assumed_token_).index)
+      assumed_token_ = token;
+  }
+  const EnvironmentDigests& present =
+      assumed_token_ == 0 ? options.environment : manifest_.get_environment(assumed_token_).digests;
+  for (const auto& [token, states] : states_by_token) {
+    changed_variables_[token] =
+        manifest_.get_environment(token).digests.list_changes(present, options.ignored_patterns);
+    if (changed_variables_[token].empty()) continue;
+    for (State* state : states) *state = State::kOtherEnvironment;
+  }
+}
+
+std::set<std::string> ResumePlan::list_changed_variables() const {
+  std::set<std::string> all_names;
+  for (const auto& [token, names] : changed_variables_) all_names.insert(names.begin(), names.end());
+  return all_names;
+}
+
+void ResumePlan::verify_results(const std::filesystem::path& results_directory) {
+  std::vector<ObjectIndex> candidates;
+  std::vector<std::string> paths;
+  for (ObjectIndex object = 0; object < results_.size(); ++object) {
+    if (results_[object].state != State::kCurrent) continue;
+    candidates.push_back(object);
+    paths.push_back(results_directory / graph_.get_object_name(object));
   }
   const std::vector<absl::StatusOr<ObjectContent>> contents = hash_uploads(paths);
   for (size_t index = 0; index < candidates.size(); ++index) {
@@ -105,8 +145,12 @@ bool ResumePlan::mark_changed_ancestors() {
     uint64_t& revision = revisions[task];
     if (const std::optional<DigestRecord> digest = find_digest(task)) {
       // Logs usually contain times.
-      const bool is_deterministic = digest->digest != 0 && digest->revision == 0 && !graph_.has_consumed_log(task);
+      const bool is_deterministic =
+          digest->digest != 0 && !digest->is_nondeterministic && !graph_.has_consumed_log(task);
       revision = is_skipped_[task] || is_deterministic ? digest->revision : UINT64_MAX;
+    }
+    for (const ObjectIndex object : graph_.get_outputs(task)) {
+      if (results_[object].state == State::kOtherEnvironment) revision = UINT64_MAX;
     }
     for (const ObjectIndex input : graph_.get_inputs(task))
       revision = std::max(revision, revisions[graph_.get_producer(input)]);
@@ -116,7 +160,7 @@ bool ResumePlan::mark_changed_ancestors() {
       has_marked = true;
     };
     if (check_states_[task] == State::kCurrent)
-      mark_if_older(manifest_.check_revisions.at(graph_.get_fingerprint(task)), &check_states_[task]);
+      mark_if_older(manifest_.checks.at(graph_.get_fingerprint(task)).revision, &check_states_[task]);
     for (const ObjectIndex object : graph_.get_outputs(task)) {
       if (Result& result = results_[object]; result.state == State::kCurrent)
         mark_if_older(result.record->revision, &result.state);
@@ -152,12 +196,18 @@ std::string ResumePlan::describe_change(TaskIndex task) const {
   return "its command, variables, files or list of inputs changed";
 }
 
+std::string ResumePlan::describe_environment_change(uint64_t token) const {
+  return fmt::format("the workers' environment has changed in {}", fmt::join(changed_variables_.at(token), ", "));
+}
+
 std::string ResumePlan::explain_task(TaskIndex task) const {
   constexpr std::string_view kChangedAncestor =
       "depends on outputs that have changed, or may change when their task runs again";
   if (check_states_[task] == State::kUnrecorded)
     return "it has no results, and has not succeeded with this command and these inputs";
   if (check_states_[task] == State::kChangedAncestor) return fmt::format("its success {}", kChangedAncestor);
+  if (check_states_[task] == State::kOtherEnvironment)
+    return describe_environment_change(manifest_.checks.at(graph_.get_fingerprint(task)).token);
   const ObjectIndex object = find_required_output(task).value();
   const std::string name = graph_.get_object_name(object);
   switch (results_[object].state) {
@@ -171,6 +221,9 @@ std::string ResumePlan::explain_task(TaskIndex task) const {
       return fmt::format("result {} was made without the output of a failed task", name);
     case State::kOtherFingerprint:
       return fmt::format("result {} is outdated: {}", name, describe_change(task));
+    case State::kOtherEnvironment:
+      return fmt::format("result {} is outdated: {}", name,
+                         describe_environment_change(results_[object].record->job.token));
     case State::kModified:
       return fmt::format("result {} was modified after its delivery", name);
     case State::kChangedAncestor:

@@ -12,6 +12,7 @@
 #include "base/parallel.h"
 #include "base/random.h"
 #include "net/socket.h"
+#include "protocol/environment.h"
 #include "runtime/exit_report.h"
 #include "runtime/machine_limits.h"
 #include "runtime/worker_host.h"
@@ -58,7 +59,8 @@ Config make_config(const WorkerOptions& options, const WorkerResources& resource
           .disk_limit_bytes = options.disk_limit_bytes != 0 ? options.disk_limit_bytes : capacity_bytes / 10 * 9,
           .drain_timeout_us = options.drain_timeout_us,
           .idle_timeout_us = options.idle_timeout_us,
-          .time_limit_us = options.time_limit_us};
+          .time_limit_us = options.time_limit_us,
+          .environment = EnvironmentDigests::hash_own_environment().format_text()};
 }
 
 // Blocks signals instead of handling or ignoring them, so that a task only has to clear its mask. Returns a signalfd.

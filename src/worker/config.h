@@ -25,6 +25,7 @@ struct Config {
   TimeUs idle_timeout_us = 0;  // Drain after this long without an attempt. 0: never.
   TimeUs time_limit_us = 0;    // Drain in time to exit this long after the start. 0: never.
   ResourceCounts resource_counts;
+  std::string environment;  // Hello.environment.
 };
 
 struct StoredReplica {

@@ -91,7 +91,9 @@ MISSING_INPUT_JOB = [
 class FixtureCluster(Cluster):
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
-        self.environment |= {"EXECUTION_LOG": os.devnull, "GATE_PATH": str(directory / "gate")}
+        # The names of all other variables would be stored.
+        self.environment = {name: self.environment[name] for name in ("PATH", "HANDOFF_ACCESS")}
+        self.environment |= {"REF": "hg38", "EXECUTION_LOG": os.devnull, "GATE_PATH": str(directory / "gate")}
         self.jobs: list[dict[str, Any]] = []
         for name, text in INPUT_FILES.items():
             (directory / name).parent.mkdir(exist_ok=True)

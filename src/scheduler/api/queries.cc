@@ -1,6 +1,7 @@
 #include "scheduler/api/queries.h"
 
 #include "base/units.h"
+#include "protocol/environment.h"
 #include "scheduler/api/status.h"
 #include "scheduler/core/usage.h"
 
@@ -206,6 +207,7 @@ void list_result_paths(const Job& job, const pb::ListRequest& request, pb::Clien
 
 void list_checks(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
   if (job.graph == nullptr) return;
+  reply->set_environment(job.journaled.environment);
   const std::span<const TaskIndex> checks = job.graph->get_checks();
   list_page(
       request, checks.size(), reply, [&](size_t index) { return get_task_state(job, checks[index]); },
@@ -215,6 +217,17 @@ void list_checks(const Job& job, const pb::ListRequest& request, pb::ClientReply
         (has_succeeded ? reply->mutable_succeeded_checks() : reply->mutable_other_checks())
             ->Add(job.get_fingerprint(checks[index]));
       });
+}
+
+std::string merge_worker_environments(const CoreView& core) {
+  EnvironmentDigests environment;
+  std::set<uint64_t> hashes;
+  for (const WorkerIndex index : core.get_live_workers()) {
+    const WorkerEntry& worker = core.get_worker(index);
+    if (worker.can_serve() && !worker.record.is_draining() && hashes.insert(worker.environment_hash).second)
+      environment.add_workers(EnvironmentDigests::parse_text(worker.environment));
+  }
+  return environment.format_text();
 }
 
 void list_events(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
@@ -245,6 +258,9 @@ void answer_query(const Core& core, const pb::ClientRequest& request, pb::Client
       break;
     case pb::ClientRequest::kWorkers:
       list_workers(view, reply);
+      break;
+    case pb::ClientRequest::kEnvironment:
+      reply->set_environment(merge_worker_environments(view));
       break;
     case pb::ClientRequest::kTasks:
       if (const Job* job = find_job(request.tasks().job())) list_tasks(view, *job, request.tasks(), reply);

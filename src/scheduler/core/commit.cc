@@ -101,6 +101,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   if (!report.exit().stdout_tail().empty() || !report.exit().stderr_tail().empty() || row.failure_count > 0) {
     add_attempt_report(state, job, task, worker, report);
   }
+  record_environment(state, job, worker);
   std::vector<ObjectIndex> changed_outputs;
   std::vector<ObjectRow> outputs = build_output_rows(state, job, task, report, &changed_outputs);
   // Like any consumer, the collector gets all results from one attempt, so it keeps only a complete set.

@@ -1,5 +1,7 @@
 #include "scheduler/core/digests.h"
 
+#include "protocol/environment.h"
+#include "scheduler/core/journal.h"
 #include "scheduler/core/recovery.h"
 
 namespace handoff {
@@ -30,6 +32,18 @@ bool matches_expected_digest(const Job& job, TaskIndex task, const pb::AttemptFi
          expected_digest == compute_digest(job, task, get_content);
 }
 
+void record_environment(State& state, Job& job, const WorkerEntry& worker) {
+  if (!job.environment_hashes.insert(worker.environment_hash).second) return;
+  EnvironmentDigests environment = EnvironmentDigests::parse_text(job.journaled.environment);
+  environment.add_workers(EnvironmentDigests::parse_text(worker.environment));
+  const std::string text = environment.format_text();
+  if (text == job.journaled.environment) return;
+  commit_record(state, [&](pb::JournalRecord& record) {
+    record.mutable_environment()->set_job(job.get_id());
+    record.mutable_environment()->set_digests(text);
+  });
+}
+
 void fail_unreproduced_task(State& state, Job& job, TaskIndex task) {
   state.change_totals(job).add_unreproduced_fingerprints(job.graph->get_fingerprint(task));
   fail_task(state, job, task, job.journaled.tasks[task],
@@ -50,6 +64,7 @@ void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* re
     stack.push_back(task);
   };
   for (const pb::ObjectLocation& location : reply->locations()) push_producer(location.id().object());
+  if (!reply->locations().empty()) reply->set_environment(job.journaled.environment);
   while (!stack.empty()) {
     if (reply->task_digests_size() == kMaxDigestsPerReply) return reply->clear_locations();
     const TaskIndex task = stack.back();

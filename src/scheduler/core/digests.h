@@ -9,6 +9,9 @@ namespace handoff {
 // Requires that `report` has every output of `task`.
 bool matches_expected_digest(const Job& job, TaskIndex task, const pb::AttemptFinished& report);
 
+// Adds the environment of `worker` to that of the job, which the collector records with its results.
+void record_environment(State& state, Job& job, const WorkerEntry& worker);
+
 // Fails `task` without a retry, and lists its fingerprint in the job's status for the collector.
 void fail_unreproduced_task(State& state, Job& job, TaskIndex task);
 

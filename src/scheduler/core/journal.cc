@@ -57,6 +57,8 @@ JobId get_record_job(const pb::JournalRecord& record) {
       return record.report().job();
     case pb::JournalRecord::kUsage:
       return record.usage().job();
+    case pb::JournalRecord::kEnvironment:
+      return record.environment().job();
     case pb::JournalRecord::kJobEnded:
       return record.job_ended().id();
     case pb::JournalRecord::kGraphReleased:
@@ -98,6 +100,9 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
       return true;
     case pb::JournalRecord::kTotals:
       job.totals = record.totals();
+      return true;
+    case pb::JournalRecord::kEnvironment:
+      job.environment = record.environment().digests();
       return true;
     case pb::JournalRecord::kError:
       job.add_error(record.error().message());
@@ -197,6 +202,11 @@ void encode_job(const Job& job, std::string* snapshot) {
   pb::JobTotals* totals = batch.add_records()->mutable_totals();
   *totals = journaled.totals;
   totals->set_job(journaled.id);
+  if (!journaled.environment.empty()) {
+    pb::EnvironmentRecord* record = batch.add_records()->mutable_environment();
+    record->set_job(journaled.id);
+    record->set_digests(journaled.environment);
+  }
   for (const std::string& message : journaled.errors) {
     pb::ErrorRecord* record = batch.add_records()->mutable_error();
     record->set_job(journaled.id);

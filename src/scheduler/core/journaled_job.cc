@@ -128,6 +128,8 @@ void JournaledJob::add_report(const pb::AttemptReport& report) {
 void JournaledJob::release_graph() {
   tasks = std::vector<TaskRow>();
   success_reports = {};
+  environment.clear();
+  environment.shrink_to_fit();
   failure_reports.trim_to(kMaxReleasedReportBytes);
   while (events.size() > kMaxReleasedEventCount) events.pop_front();
   events.shrink_to_fit();

@@ -91,6 +91,7 @@ struct JournaledJob {
   std::vector<TaskRow> tasks;  // Empty once the graph is released.
   ObjectRows objects;          // Empty once the job has ended.
   pb::JobTotals totals;
+  std::string environment;  // EnvironmentRecord.digests.
   std::vector<std::string> errors;
   std::deque<pb::JobEvent> events;
   ReportLog failure_reports;

@@ -254,6 +254,8 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   worker.is_ready_pending = true;
   worker.data_address = hello.data_address();
   worker.machine_id = hello.machine_id();
+  worker.environment = hello.environment();
+  worker.environment_hash = hash_bytes(worker.environment).low;
   worker.cpus = hello.cpus();
   worker.memory_bytes = hello.memory_bytes();
   worker.resources.clear();

@@ -1,0 +1,44 @@
+// The variables that tasks inherit from their workers, as far as --resume compares them.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace handoff {
+
+// Digests of the values that each variable has on a set of workers. Without a worker, it is unknown.
+class EnvironmentDigests {
+ public:
+  // Takes the NAME=VALUE `assignments` of one worker, without the variables that docs/resume.md lists as differing
+  // between runs.
+  static EnvironmentDigests hash_assignments(const std::vector<std::string_view>& assignments);
+  static EnvironmentDigests hash_own_environment();
+  // The inverse of format_text. Skips malformed digests.
+  static EnvironmentDigests parse_text(std::string_view text);
+
+  // Returns printable ASCII, which is empty if the environment is unknown. docs/formats.md describes it.
+  std::string format_text() const;
+  bool is_known() const { return is_known_; }
+  void add_workers(const EnvironmentDigests& other);
+
+  // Returns the variables that have a value here that no worker of `present` has. Leaves out those that match one of
+  // the fnmatch(3) `ignored_patterns`, and those that differ from worker to worker on both sides. An unknown
+  // environment differs from none.
+  std::set<std::string> list_changes(const EnvironmentDigests& present,
+                                     const std::vector<std::string>& ignored_patterns) const;
+
+ private:
+  using Digests = std::set<uint32_t>;  // 0: the variable is unset.
+
+  Digests get_digests(const std::string& name) const;
+  std::set<std::string> merge_names(const EnvironmentDigests& other) const;
+
+  bool is_known_ = false;
+  std::map<std::string, Digests> variables_;
+};
+
+}  // namespace handoff

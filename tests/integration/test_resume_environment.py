@@ -1,0 +1,122 @@
+"""`--resume` after a change of the variables that tasks inherit from their workers."""
+
+import os
+
+import pytest
+from harness import TIMEOUT_SECONDS, read_tree, run_handoff, wait_until
+
+JOB = """
+axes.sample = SAMPLE_COUNT
+tasks.index = { outputs = "o", command = "echo ${REF:-none} > out/o" }
+tasks.map = { for = "sample", inputs = "index/o", outputs = "o", results = "o", command = "cp in/index/o out/o" }
+"""
+
+
+def make_job(sample_count=1):
+    return JOB.replace("SAMPLE_COUNT", str(sample_count))
+
+
+@pytest.fixture
+def resume_locally(tmp_path, results):
+    def run_job(job, *options, exit_code=0, **variables):
+        (tmp_path / "job.toml").write_text(job)
+        arguments = ["run", *options, tmp_path / "job.toml", "--results", results, "--resume", "--local", 1]
+        return run_handoff(*arguments, env=os.environ | variables, exit_code=exit_code)
+
+    return run_job
+
+
+def start_worker(cluster, **variables):
+    cluster.launchers[f"worker-{len(cluster.workers)}"] = [
+        "env",
+        *(f"{name}={value}" for name, value in variables.items()),
+    ]
+    return cluster.start_worker(cpus=1)
+
+
+def stop_worker(worker):
+    worker.process.terminate()
+    worker.process.wait(TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("command", ["echo ${REF:-none}", "in/files/script", "DIRECTORY/script"])
+def test_changed_variable_outdates_results(resume_locally, results, tmp_path, command):
+    (tmp_path / "script").write_text("#!/bin/sh\necho ${REF:-none}\n")
+    (tmp_path / "script").chmod(0o755)
+    job = f"""
+    files.script = "script"
+    tasks.t = {{ inputs = "files/script", outputs = "o", results = "o", command = "{command} > out/o" }}
+    """.replace("DIRECTORY", str(tmp_path))
+    for variables in ({}, {"REF": "hg19"}, {"REF": "hg38"}, {}):
+        resume_locally(job, **variables)
+        assert read_tree(results) == {"t/o": variables.get("REF", "none") + "\n"}
+    assert "hg19" not in (results / ".handoff/manifest").read_text()
+
+
+def test_changed_variable_outdates_check(resume_locally):
+    job = 'tasks.check.command = "test $REF = hg19"\ntasks.check.retries = 0'
+    resume_locally(job, REF="hg19")
+    assert " 0 remain" in resume_locally(job, REF="hg19").stderr
+    resume_locally(job, REF="hg38", exit_code=1)
+
+
+def test_new_session_allocation_and_module_keep_results(resume_locally):
+    def make_variables(number):
+        names = ["SSH_CONNECTION", "XDG_SESSION_ID", "SLURM_JOB_ID", "HOSTNAME", "LOADEDMODULES", "AWS_SESSION_TOKEN"]
+        module = {
+            f"TOOL{number}_HOME": f"/opt/tool{number[0]}",
+            "PATH": f"/opt/tool{number[0]}/bin:{os.environ['PATH']}",
+        }
+        return dict.fromkeys(names, number) | module | {"SCRATCH": f"/scratch/job.{number}"}
+
+    resume_locally(make_job(), **make_variables("1001"))
+    assert " 0 remain" in resume_locally(make_job(), **make_variables("2002")).stderr
+
+
+def test_changed_variable_is_named_and_can_be_ignored(resume_locally):
+    resume_locally(make_job(), SITE_NODE="a")
+    assert "environment has changed in SITE_NODE" in resume_locally(make_job(), "--dry-run", SITE_NODE="b").stdout
+    assert " 0 remain" in resume_locally(make_job(), "--ignore-env", "OTHER,SITE_*", SITE_NODE="b").stderr
+
+
+def test_added_sample_keeps_results_after_changed_variable(resume_locally, results):
+    resume_locally(make_job(), REF="hg19")
+    resume_locally(make_job(), REF="hg38")
+    assert "1 results are current" in resume_locally(make_job(2), REF="hg38").stderr
+    assert read_tree(results) == {"map/0/o": "hg38\n", "map/1/o": "hg38\n"}
+
+
+@pytest.mark.parametrize("snapshot_interval", ["1", "1GiB"])
+def test_variables_of_workers_count_and_survive_scheduler_restart(start_cluster, results, snapshot_interval):
+    cluster = start_cluster(worker_count=0)
+    cluster.kill_scheduler()
+    cluster.start_scheduler(f"--snapshot-interval={snapshot_interval}")
+    worker = start_worker(cluster, REF="hg19")
+    cluster.wait_for_task(cluster.submit(make_job()), "map/0", "finished")
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    cluster.run("collect", 1, "--results", results)
+    arguments = ["run", cluster.write_job(make_job()), "--results", results, "--resume"]
+    cluster.environment["REF"] = "only the client's"
+    assert " 0 remain" in cluster.run(*arguments).stderr
+    stop_worker(worker)
+    start_worker(cluster, REF="hg38")
+    cluster.run(*arguments)
+    assert read_tree(results) == {"map/0/o": "hg38\n"}
+
+
+@pytest.mark.parametrize("reference, expected_exit_code", [("hg19", 0), ("hg38", 1)])
+def test_worker_that_connects_after_the_plan_is_compared_at_the_end(
+    start_cluster, resume_locally, results, reference, expected_exit_code
+):
+    job = 'tasks.t = { for = "n", outputs = "o", results = "o", command = "echo $REF > out/o" }\naxes.n = '
+    resume_locally(job + "1", REF="hg19")
+    cluster = start_cluster(worker_count=0)
+    arguments = ["run", cluster.write_job(job + "2"), "--results", results, "--resume"]
+    run = cluster.spawn("run", *arguments)
+    wait_until(lambda: cluster.get_json("jobs"))
+    worker = start_worker(cluster, REF=reference)
+    assert run.wait(TIMEOUT_SECONDS) == expected_exit_code
+    stop_worker(worker)
+    remaining = [task["name"] for task in cluster.get_json(*arguments, "--dry-run")["tasks"]]
+    assert remaining == (["t/0"] if expected_exit_code else [])
