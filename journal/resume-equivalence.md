@@ -54,12 +54,22 @@ resume assumes the latest environment and its collector checks that at the end.
 An output that changes together with the environment is no evidence of a random step. Counting it as one would have made
 every added sample rerun the cohort after one change of `REF`.
 
+## Modification times
+
+If `a/o` was recomputed while its index `i/o` was kept, the index was the older file, both for consumers and in the results
+directory. The same happened after a `touch` or a new copy of a `[files]` input.
+
+| Option | Outcome |
+|---|---|
+| Rerun the descendants, as Make does | A reference index that is no result would rerun the cohort for each added sample |
+| Record each output's time in the manifest and restore it | A line per intermediate output, and none in the manifests of 0.2.0 |
+| Date a touched input before the kept results | A file and its index in `[files]` get different limits, which can reverse them |
+| Limit a rerun's times to those of its kept descendants, and raise kept results above a newer input | Chosen. It needs only the times on disk |
+
+A task may date its output in the past, as `tar` does. Such a result is raised only if the input is newer than its delivery,
+and it never pulls a rerun before that task's own inputs. A rerun with `rerun = "equivalent"` keeps its earlier times.
+
 ## Test
 
 Seeded edits of a sheet, a script, `env` and a check's pattern, with failing samples and deleted results. After each edit
 the job runs both afresh and with `--resume`, and the exit codes and results are compared.
-
-## Open
-
-- If `a/o` is deleted and recomputed while its index `i/o` is kept, a consumer sees the index as older than `a/o`. In a fresh
-  run it is newer.

@@ -11,6 +11,7 @@
 #include "cli/process.h"
 #include "cli/progress.h"
 #include "client/result_directory.h"
+#include "client/result_times.h"
 #include "client/resume.h"
 #include "job/job_description.h"
 
@@ -126,6 +127,7 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
   prepared.claimed_at_ns = get_change_time_ns(prepared.claim->get_path());
   if (arguments.resume) {
     HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, resume_job(common, arguments, job, prepared.manifest.get()));
+    set_result_times(prepared.resumed.raised_times_ns);
     if (const auto& assumed = prepared.resumed.assumed_environment)
       HANDOFF_RETURN_IF_ERROR(ResultDirectory::record_assumption(directory, shorten_token(prepared.token), *assumed));
     HANDOFF_RETURN_IF_ERROR(ResultDirectory::record_kept_results(directory, shorten_token(prepared.token),

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/result_directory.h"
+#include "client/result_times.h"
 #include "job/resumed_graph.h"
 
 namespace handoff {
@@ -65,8 +66,11 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
   }
   if (plan.get_assumed_token() != 0 && resumed.skipped_task_count > 0)
     resumed.assumed_environment = {plan.get_assumed_token(), options.ignored_patterns};
-  HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph, make_resumed_graph(graph, plan.get_skipped_tasks(), supplied_contents,
-                                                                 plan.list_expected_digests()));
+  ResultTimes times = plan_result_times(graph, plan, results_directory, &supplied_contents);
+  resumed.raised_times_ns = std::move(times.raised_times_ns);
+  HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph,
+                           make_resumed_graph(graph, plan.get_skipped_tasks(), supplied_contents,
+                                              plan.list_expected_digests(), std::move(times.limits_ns)));
   add_kept_result_paths(*resumed.job.graph, results_directory, &resumed.job.upload_paths);
   return resumed;
 }

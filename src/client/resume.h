@@ -22,6 +22,7 @@ struct ResumedJob {
   uint64_t manifest_bytes = 0;  // The part of the manifest that the plan is based on.
   std::set<std::string> changed_variables;
   std::optional<AssumedEnvironment> assumed_environment;
+  std::map<std::filesystem::path, int64_t> raised_times_ns;  // For set_result_times.
 };
 
 // Reduces `job` to the tasks that its ResumePlan runs. Writes no file, and updates `manifest`.

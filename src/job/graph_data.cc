@@ -43,6 +43,7 @@ void for_each_array(Data& data, uint32_t version, const Function& function) {
   if (version == 1) return;
   function(data.is_input_optional);
   function(data.hides_index);
+  function(data.output_time_limits_ns);
 }
 
 // The stored size of an element in version 1, which has a prefix of the fields.
@@ -104,6 +105,8 @@ class GraphValidator {
     require_valid(data_.expected_digests.empty() || data_.expected_digests.size() == data_.tasks.size(),
                   "digest count");
     require_valid(data_.hides_index.empty() || data_.hides_index.size() == data_.tasks.size(), "index flags");
+    require_valid(data_.output_time_limits_ns.empty() || data_.output_time_limits_ns.size() == data_.tasks.size(),
+                  "time limits");
     require_valid(data_.is_input_optional.empty() || data_.is_input_optional.size() == data_.input_objects.size(),
                   "input flags");
     require_valid(data_.input_objects.size() <= kMaxInputCount, "input count");

@@ -111,8 +111,9 @@ struct GraphData {
   std::vector<UploadRecord> uploads;       // Sorted by object.
   std::vector<uint64_t> expected_digests;  // Empty, or one per task.
   // Version 1 of the stored format ends here.
-  std::vector<uint8_t> is_input_optional;  // Empty, or one per input path.
-  std::vector<uint8_t> hides_index;        // Empty, or one per task: HANDOFF_TASK_INDEX is unset.
+  std::vector<uint8_t> is_input_optional;      // Empty, or one per input path.
+  std::vector<uint8_t> hides_index;            // Empty, or one per task: HANDOFF_TASK_INDEX is unset.
+  std::vector<int64_t> output_time_limits_ns;  // Empty, or one per task.
 
   std::string_view get_string(StringId id) const {
     return {string_bytes.data() + string_offsets[id], string_bytes.data() + string_offsets[id + 1]};

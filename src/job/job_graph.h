@@ -52,6 +52,9 @@ struct TaskSettings {
 // and its digest are recorded under this fingerprint, so that --resume never takes them for complete ones.
 inline uint64_t make_partial_fingerprint(uint64_t fingerprint) { return ~fingerprint; }
 
+// Separates the modification times that a resume assigns. A double of seconds since 1970 resolves it.
+inline constexpr int64_t kOutputTimeStepNs = 1000;
+
 struct TaskArray {
   std::string name;
   uint32_t max_concurrent = 0;  // 0: no limit.
@@ -97,6 +100,10 @@ class JobGraph {
   // The digest of outputs that `task` must reproduce, because --resume keeps results that descend from them. 0: any.
   uint64_t get_expected_digest(TaskIndex task) const {
     return data_.expected_digests.empty() ? 0 : data_.expected_digests[task];
+  }
+  // The latest modification time of the outputs of `task`, which keeps them older than the kept results made from them.
+  int64_t get_output_time_limit_ns(TaskIndex task) const {
+    return data_.output_time_limits_ns.empty() ? INT64_MAX : data_.output_time_limits_ns[task];
   }
   // The outputs that precede the kept stdout and stderr.
   uint32_t get_declared_output_count(TaskIndex task) const {

@@ -45,6 +45,7 @@ void separate_supplied_outputs(const JobGraph& graph, GraphData& data) {
   }
   data.input_offsets.resize(data.tasks.size() + 1, data.input_objects.size());
   if (!data.expected_digests.empty()) data.expected_digests.resize(data.tasks.size());
+  if (!data.output_time_limits_ns.empty()) data.output_time_limits_ns.resize(data.tasks.size(), INT64_MAX);
   if (!data.hides_index.empty()) data.hides_index.resize(data.tasks.size());
 }
 
@@ -52,13 +53,15 @@ void separate_supplied_outputs(const JobGraph& graph, GraphData& data) {
 
 absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
     const JobGraph& graph, const std::vector<bool>& is_skipped,
-    const std::map<ObjectIndex, ObjectContent>& supplied_contents, std::vector<uint64_t> expected_digests) {
+    const std::map<ObjectIndex, ObjectContent>& supplied_contents, std::vector<uint64_t> expected_digests,
+    std::vector<int64_t> output_time_limits_ns) {
   HANDOFF_CHECK(is_skipped.size() == graph.get_task_count(), "is_skipped has {} elements for {} tasks",
                 is_skipped.size(), graph.get_task_count());
   const GraphData& original = graph.get_data();
   const auto is_replaced = [&](TaskIndex task) { return is_skipped[task] && !graph.get_settings(task).is_upload; };
   GraphData data = original;
   data.expected_digests = std::move(expected_digests);
+  data.output_time_limits_ns = std::move(output_time_limits_ns);
   data.input_offsets = {0};
   data.input_objects.clear();
   data.input_masks.clear();

@@ -15,13 +15,15 @@ namespace handoff {
 // Returns `graph` with each task for which `is_skipped` is set turned into an upload without inputs and results. Task
 // and object indexes, names, input paths and fingerprints are unchanged. `supplied_contents` must have every output of
 // a skipped task that a remaining task reads; other entries are ignored. [files] entries keep their content, whether
-// `is_skipped` marks them or not. `expected_digests` is empty or has JobGraph::get_expected_digest of each task.
+// `is_skipped` marks them or not. `expected_digests` is empty or has JobGraph::get_expected_digest of each task, and
+// `output_time_limits_ns` likewise.
 //
 // Where remaining tasks read several outputs of a skipped task, they get each but the first from an appended upload
 // with the same names, so that each output is uploaded when its own consumers need it.
 absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
     const JobGraph& graph, const std::vector<bool>& is_skipped,
-    const std::map<ObjectIndex, ObjectContent>& supplied_contents, std::vector<uint64_t> expected_digests = {});
+    const std::map<ObjectIndex, ObjectContent>& supplied_contents, std::vector<uint64_t> expected_digests = {},
+    std::vector<int64_t> output_time_limits_ns = {});
 
 // Adds the path in `results_directory` of each supplied output of a skipped task of `graph`.
 void add_kept_result_paths(const JobGraph& graph, const std::filesystem::path& results_directory,

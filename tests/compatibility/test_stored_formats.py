@@ -26,7 +26,13 @@ class RestoredCluster(Cluster):
         self.expected = json.loads((directory / "expected.json").read_text())
         self.execution_log = directory / "executions"
         self.execution_log.touch()
-        self.environment |= {"EXECUTION_LOG": str(self.execution_log), "GATE_PATH": str(directory)}
+        # The stored results were made with REF as the only variable that --resume compares.
+        self.environment = {
+            name: value
+            for name, value in self.environment.items()
+            if re.fullmatch(r"PATH|HANDOFF_.*|.*SAN_OPTIONS", name)
+        }
+        self.environment |= {"REF": "hg38", "EXECUTION_LOG": str(self.execution_log), "GATE_PATH": str(directory)}
 
     def list_jobs(self, *kinds):
         return [job for job in self.expected["jobs"] if job["kind"] in kinds]
@@ -48,7 +54,8 @@ class RestoredCluster(Cluster):
     def resume_job(self, job):
         """Returns the names of the tasks that ran."""
         self.take_executions()
-        self.run("run", self.directory / job["job_file"], "--results", self.get_results_directory(job), "--resume")
+        options = ["--resume", "--ignore-env=EXECUTION_LOG,GATE_PATH,*SAN_OPTIONS"]
+        self.run("run", self.directory / job["job_file"], "--results", self.get_results_directory(job), *options)
         assert read_tree(self.get_results_directory(job)) == job["results"]
         return [execution.partition(":")[2] for execution in self.take_executions()]
 

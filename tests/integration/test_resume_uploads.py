@@ -164,3 +164,13 @@ def test_changed_step_reads_more_kept_alignments_than_the_workers_hold(cluster, 
     status = cluster.get_json("run", cluster.write_job(text), "--results", results, "--resume")
     assert (status["task_counts"]["finished"], status["rerun_count"]) == ((sample_count + 1) * region_count, 0)
     assert [path.read_text() for path in results.glob("joint/*/sizes")] == [f"{size}\n" * sample_count] * region_count
+
+
+def test_kept_result_is_pending_until_it_is_uploaded(start_cluster, results):
+    cluster = start_cluster(worker_count=0)
+    producer = {"name": "kept", "command": "touch out/x", "outputs": ["x"], "results": ["x"]}
+    cluster.run("run", cluster.write_job([producer]), "--results", results, "--local", 1)
+    job_id = cluster.submit(
+        [producer, {"name": "read", "command": "true", "inputs": ["kept/x"]}], "--results", results, "--resume"
+    )
+    assert [row["state"] for row in cluster.get_json("objects", job_id)] == ["pending"]

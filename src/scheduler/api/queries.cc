@@ -23,6 +23,7 @@ const char* get_task_state(const Job& job, TaskIndex task) {
 
 const char* get_object_state(const Job& job, ObjectIndex object) {
   if (job.objects[object].present_count > 0) return "stored";
+  if (job.is_skipped(job.graph->get_producer(object)) && job.objects[object].reference_count > 0) return "pending";
   if (job.get_object_row(object).attempt == 0) return "pending";
   return job.objects[object].reference_count > 0 ? "lost" : "deleted";
 }

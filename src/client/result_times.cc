@@ -1,0 +1,87 @@
+#include "client/result_times.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/file_time.h"
+
+namespace handoff {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A task that runs again must stay older than the kept results that descend from it, though newer than its own inputs.
+std::vector<int64_t> compute_time_limits(const JobGraph& graph, const ResumePlan& plan,
+                                         const std::map<ObjectIndex, ObjectContent>& kept_contents,
+                                         const std::vector<int64_t>& min_limits_ns) {
+  std::vector<int64_t> limits_ns(graph.get_task_count(), INT64_MAX);
+  bool has_limit = false;
+  for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
+    int64_t& limit_ns = limits_ns[task];
+    limit_ns = std::max(limit_ns, min_limits_ns[task]);
+    int64_t oldest_ns = INT64_MAX;
+    if (limit_ns != INT64_MAX) {
+      has_limit |= !plan.get_skipped_tasks()[task] && !graph.get_settings(task).is_upload;
+      oldest_ns = limit_ns - graph.get_output_count(task) * kOutputTimeStepNs;
+    }
+    for (const ObjectIndex object : graph.get_outputs(task)) {
+      if (plan.is_kept(object))
+        oldest_ns = std::min(oldest_ns, kept_contents.at(object).modified_at_ns - kOutputTimeStepNs);
+    }
+    for (const ObjectIndex input : graph.get_inputs(task)) {
+      int64_t& producer_limit_ns = limits_ns[graph.get_producer(input)];
+      producer_limit_ns = std::min(producer_limit_ns, oldest_ns);
+    }
+  }
+  if (!has_limit) limits_ns.clear();
+  return limits_ns;
+}
+
+}  // namespace
+
+ResultTimes plan_result_times(const JobGraph& graph, const ResumePlan& plan, const fs::path& results_directory,
+                              std::map<ObjectIndex, ObjectContent>* kept_contents) {
+  ResultTimes times;
+  // The time of an upload or a kept result, and the earliest possible one of any other object.
+  std::vector<int64_t> object_times_ns(graph.get_object_count());
+  for (const UploadRecord& upload : graph.get_uploads()) object_times_ns[upload.object] = upload.modified_at_ns;
+  std::vector<int64_t> min_limits_ns(graph.get_task_count());
+  std::vector<std::pair<int64_t, ObjectIndex>> kept_outputs;
+  for (const TaskIndex task : graph.get_topological_order()) {
+    if (graph.get_settings(task).is_upload) continue;
+    int64_t previous_ns = 0;
+    for (const ObjectIndex input : graph.get_inputs(task)) previous_ns = std::max(previous_ns, object_times_ns[input]);
+    previous_ns = std::min(previous_ns, INT64_MAX / 2);  // Prevents overflow.
+    min_limits_ns[task] = previous_ns + graph.get_output_count(task) * kOutputTimeStepNs;
+    kept_outputs.clear();
+    for (const ObjectIndex object : graph.get_outputs(task)) {
+      object_times_ns[object] = min_limits_ns[task];
+      if (plan.is_kept(object)) kept_outputs.emplace_back(kept_contents->at(object).modified_at_ns, object);
+    }
+    std::ranges::sort(kept_outputs);
+    for (auto [time_ns, object] : kept_outputs) {
+      if (time_ns < previous_ns) {
+        // A result that was older already at its delivery got its time from its task, as by tar.
+        const fs::path path = results_directory / graph.get_object_name(object);
+        if (get_change_time_ns(path) < previous_ns) {
+          time_ns = previous_ns += kOutputTimeStepNs;
+          times.raised_times_ns[path] = kept_contents->at(object).modified_at_ns = time_ns;
+        }
+      }
+      object_times_ns[object] = time_ns;
+    }
+  }
+  times.limits_ns = compute_time_limits(graph, plan, *kept_contents, min_limits_ns);
+  return times;
+}
+
+void set_result_times(const std::map<fs::path, int64_t>& times_ns) {
+  for (const auto& [path, time_ns] : times_ns) {
+    set_modification_time(path.c_str(), time_ns);
+    std::error_code error;
+    for (fs::recursive_directory_iterator entry(path, error); entry != end(entry); entry.increment(error))
+      set_modification_time(entry->path().c_str(), time_ns);
+  }
+}
+
+}  // namespace handoff
