@@ -43,15 +43,23 @@ std::string format_run_script(const pb::TaskSpec& spec, const pb::AttemptId& id)
   output_directories.erase("out");
   for (const std::string& directory : output_directories) script += " " + quote_for_shell(directory);
   script += "\n";
-  for (const std::string& assignment : spec.environment()) script += "export " + quote_for_shell(assignment) + "\n";
+  // The shell cannot export every name that a column may have, such as 16s_run or UID, so env(1) sets them.
+  std::string assignments;
+  for (const std::string& assignment : spec.environment()) {
+    if (assignment.starts_with("PATH=")) {
+      script += fmt::format("export {}\n", quote_for_shell(assignment));
+    } else {
+      assignments += fmt::format("  {} \\\n", quote_for_shell(assignment));
+    }
+  }
   for (const auto& [name, value] : list_task_variables(spec, id)) {
     script += fmt::format("export {}={}\n", name, quote_for_shell(value));
   }
   script +=
       "export HANDOFF_INPUTS=\"$PWD/.handoff/inputs.tsv\" HANDOFF_OUTPUTS=\"$PWD/.handoff/outputs.tsv\"\n"
-      "export HANDOFF_WORKER=reproduce TMPDIR=\"${TMPDIR:-/tmp}\" PATH=\"${PWD%/*}/bin:$PATH\"\n"
-      "[ $# = 0 ] || exec \"$@\"\n";
-  return script + fmt::format("exec {}\n", format_command(spec));
+      "export HANDOFF_WORKER=reproduce TMPDIR=\"${TMPDIR:-/tmp}\" PATH=\"${PWD%/*}/bin:$PATH\"\n";
+  script += fmt::format("[ $# -gt 0 ] || set -- {}\n", format_command(spec));
+  return script + fmt::format("exec env -- \\\n{}  \"$@\"\n", assignments);
 }
 
 // Goes through an archive, which gives the links, modes and times that a worker's copy has.

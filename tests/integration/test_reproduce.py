@@ -121,6 +121,15 @@ def test_optional_input_of_a_failed_producer_is_left_out(cluster, directory):
     assert (process.returncode, process.stdout) == (0, "")
 
 
+def test_script_sets_a_column_whose_name_is_no_shell_identifier(tmp_path, directory):
+    (tmp_path / "samples.csv").write_text("sample,16S run\nS1,it's R1\n")
+    job = tmp_path / "job.toml"
+    job.write_text('tables = "samples.csv"\ntasks.t = { for = "sample", command = "printenv 16s_run" }')
+    run_handoff("reproduce", job, "t/S1", "--directory", directory)
+    process = run_script(directory)
+    assert (process.returncode, process.stdout) == (0, "it's R1\n")
+
+
 @pytest.mark.parametrize("task", ["call/S3", "files/ref.fa"])
 def test_unknown_task_is_refused(job, directory, task):
     assert f"no task named {task}" in run_handoff("reproduce", job, task, "--directory", directory, exit_code=2).stderr
