@@ -96,3 +96,4 @@ describes the present.
 | [code-review-scheduler](code-review-scheduler.md) | A model's review of the scheduler, the server, the dashboard and the clients |
 | [code-review-second](code-review-second.md) | A model's review of the planner, the benchmarks and the simulator |
 | [code-review-policy](code-review-policy.md) | A model's review of the policy and the cost model |
+| [code-review-release](code-review-release.md) | A model's review of everything outside the scheduler and the planner, for 0.3.0 |
