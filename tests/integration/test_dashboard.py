@@ -8,7 +8,7 @@ import shutil
 import signal
 import socket
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Any
 from urllib.parse import SplitResult, urlsplit
@@ -97,11 +97,9 @@ def test_metrics_follow_job(cluster: Cluster, tmp_path: Path) -> None:
 
 
 def test_taken_port_stops_scheduler_only_if_requested(start_cluster: Callable[..., Cluster]) -> None:
-    with socket.socket() as default_port:
-        with suppress(OSError):  # A concurrent test has taken it.
-            default_port.bind(("127.0.0.1", 7071))
-            default_port.listen()
-        cluster = start_cluster(worker_count=0)
+    # A concurrent test may hold the default port for any period, and at most one of two schedulers gets it.
+    clusters = [start_cluster(worker_count=0) for _ in range(2)]
+    cluster = next(cluster for cluster in clusters if get_url(cluster).port != 7071)
     url = get_url(cluster)
     assert fetch_path(url, f"/?{url.query}")[0] == 200
     options = ("--state-directory", cluster.directory / "other", "--listen", "127.0.0.1:0", "--http", url.netloc)
