@@ -159,7 +159,8 @@ class Chaos:
             worker = cluster.workers[STABLE_WORKER]
             usage = measure_process(worker.process.pid, worker.directory)
             record_usage(cluster.history_directory, STABLE_WORKER, **usage)
-            record_usage(cluster.history_directory, SCHEDULER, **cluster.measure_scheduler())
+            for name, usage in cluster.measure_schedulers().items():
+                record_usage(cluster.history_directory, name, **usage)
 
 
 def parse_arguments(arguments: list[str]) -> argparse.Namespace:

@@ -105,9 +105,9 @@ class FaultCluster(Cluster):
         super().start_scheduler(*arguments)
         self.end_fault(SCHEDULER)
 
-    def measure_scheduler(self) -> dict[str, int]:
+    def measure_schedulers(self) -> dict[str, dict[str, int]]:
         process = self.scheduler
-        return measure_process(process.pid, self.state_directory) if process else {}
+        return {SCHEDULER: measure_process(process.pid, self.state_directory)} if process else {}
 
     def get_process(self, target: str) -> subprocess.Popen[bytes]:
         process = self.scheduler if target == SCHEDULER else self.workers[target].process

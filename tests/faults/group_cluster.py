@@ -11,7 +11,7 @@ from pathlib import Path
 from fault_cluster import FaultCluster
 from group_harness import MEMBERS, Group
 from harness import Argument, wait_until
-from history import SCHEDULER
+from history import MEMBER_PREFIX, SCHEDULER
 from monitor import measure_process
 from proxy import Proxy
 
@@ -51,7 +51,7 @@ class GroupCluster(FaultCluster):
 
     def pin_to_member(self, index: int) -> Path:
         """Returns an access file for a process that talks to this member, whether it leads or not."""
-        path = self.directory / f"member-{index}.pinned"
+        path = self.directory / f"{MEMBER_PREFIX}{index}.pinned"
         self.group.write_access_file(path, [self.group.addresses[index]])
         return path
 
@@ -60,11 +60,11 @@ class GroupCluster(FaultCluster):
         self.group.start_members()
         self.group.wait_for_all_members()
 
-    def measure_scheduler(self) -> dict[str, int]:
-        """Returns the maximum over the members, so that successive samples do not mix leaders and followers."""
-        processes = dict(self.group.processes)
-        samples = [measure_process(process.pid, self.group.directories[index]) for index, process in processes.items()]
-        return {key: max(other.get(key, 0) for other in samples) for sample in samples for key in sample}
+    def measure_schedulers(self) -> dict[str, dict[str, int]]:
+        return {
+            f"{MEMBER_PREFIX}{index}": measure_process(process.pid, self.group.directories[index])
+            for index, process in dict(self.group.processes).items()
+        }
 
     @contextlib.contextmanager
     def partition_member(self, index: int, direction: str = "both") -> Iterator[None]:

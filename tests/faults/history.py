@@ -14,11 +14,14 @@ from typing import NamedTuple
 from logged_task import JOB_STRIDE, Record
 
 SCHEDULER = "scheduler"
+MEMBER_PREFIX = "member-"  # With its index, the name of a group's member in answers and usage records.
 # Faults that may cost a worker its attempts and replicas however short they are, and those that take time to do so.
 LOSS_KINDS = ("kill", "destroy", "disk")
 SILENCE_KINDS = ("partition", "hang", "pause")
 # Faults that may cost only time: an orderly exit, and a slow or lossy link or a slow disk.
 DELAY_KINDS = ("drain", "slow")
+# A scan shows the changes up to its end. Any time beyond this excuses nothing, so a slow scan cannot hide a violation.
+MAX_SCAN_SECONDS = 1
 
 
 class Violation(NamedTuple):
@@ -241,7 +244,7 @@ def _add_replicas(history: History) -> None:
     for worker, scans in history.scans.items():
         present: dict[str, Replica] = {}
         for previous_time, scan in zip([-math.inf, *map(itemgetter("time"), scans)], scans, strict=False):
-            end_time = scan.get("end_time", scan["time"])  # A scan shows the changes up to its end.
+            end_time = min(scan.get("end_time", scan["time"]), scan["time"] + MAX_SCAN_SECONDS)
             # A monitor's first scan adds every replica, and has no list of removed ones.
             removed = present.keys() - scan["added"].keys() if scan["removed"] is None else scan["removed"]
             for path in present.keys() & removed:

@@ -21,7 +21,7 @@ def probe_member(binary: Path, history_directory: Path, access_file: Path, stop:
             jobs = json.loads(subprocess.check_output(command, stderr=subprocess.DEVNULL))
             last_job_id = max((job["id"] for job in jobs), default=0)
             live_job_ids = [job["id"] for job in jobs if job["state"] in ("running", "collecting")]
-            fields = {"member": access_file.name, "last_job_id": last_job_id, "live_job_ids": live_job_ids}
+            fields = {"member": access_file.stem, "last_job_id": last_job_id, "live_job_ids": live_job_ids}
             append_record(history_directory / "members.history", "answer", start=start, **fields)
 
 

@@ -218,9 +218,12 @@ def test_no_delete_relies_on_a_cache_copy(script, delete_time, is_synced, fault,
     assert script.find_violations() == expected_kinds
 
 
-@pytest.mark.parametrize(("end_time", "expected_kinds"), [(29.5, {"no_durable_copy"}), (31.5, set())])
-def test_slow_scan_dates_a_delete_at_its_end(script, end_time, expected_kinds):
-    script.add_replica("a/x", "w1", 11, 29)
+@pytest.mark.parametrize(
+    ("start_time", "end_time", "expected_kinds"),
+    [(29, 29.5, {"no_durable_copy"}), (29, 31.5, set()), (28.5, 31.5, {"no_durable_copy"})],
+)
+def test_slow_scan_postpones_a_delete_by_at_most_a_second(script, start_time, end_time, expected_kinds):
+    script.add_replica("a/x", "w1", 11, start_time)
     script.records[-1]["end_time"] = end_time
     script.add_replica("a/x", "w2", 15, 32, suffix=".cache")
     assert script.find_violations() == expected_kinds
@@ -392,6 +395,27 @@ def test_usage_must_stay_level(script, name, resource, first_value, last_value, 
         usage = {resource: first_value + (last_value - first_value) * time / 1000 + time % 7}
         script.add_record("usage", time, name=name, usage=usage)
         script.add_scan("w1", time, {})
+    assert script.find_violations(["levels"]) == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("leaking_member", "failover_time", "member_count", "expected_kinds"),
+    [
+        (None, math.inf, 3, set()),
+        (None, 600, 3, set()),
+        (0, math.inf, 3, {"growth"}),
+        (1, math.inf, 3, {"growth"}),
+        (2, 600, 3, {"growth"}),
+        (None, math.inf, 2, {"incomplete_history"}),
+    ],
+)
+def test_each_member_must_stay_level_in_its_role(script, leaking_member, failover_time, member_count, expected_kinds):
+    for time in range(1000):
+        leader = 0 if time < failover_time else 1
+        script.add_record("answer", time, start=time, member=f"member-{leader}", last_job_id=1, live_job_ids=[])
+        for member in range(member_count):
+            descriptor_count = (100 if member == leader else 20) + (time * 0.06 if member == leaking_member else 0)
+            script.add_record("usage", time, name=f"member-{member}", usage={"descriptor_count": descriptor_count})
     assert script.find_violations(["levels"]) == expected_kinds
 
 
