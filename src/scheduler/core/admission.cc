@@ -133,7 +133,9 @@ bool is_commit_admitted(State& state, Job& job, TaskIndex task, uint64_t output_
   // No finished work is discarded on the strength of estimates alone.
   const bool are_disks_half_empty =
       2 * (held_bytes - get_booked_bytes(job, task) + bytes) <= state.admission.capacity_bytes;
-  return are_disks_half_empty || state.is_in_grace_period() || releases_bytes(job, task, bytes) ||
+  // The pool's size is unknown until the workers have reported, and while none is going to stay.
+  const bool is_pool_unknown = state.is_in_grace_period() || state.admission.capacity_bytes == 0;
+  return are_disks_half_empty || is_pool_unknown || releases_bytes(job, task, bytes) ||
          is_safe(state, job, task, bytes, held_bytes) ||
          is_safe(state, job, task, bytes, held_bytes - count_unchecked_bytes(state, job, task));
 }

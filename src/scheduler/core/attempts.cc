@@ -134,8 +134,9 @@ Verdict judge_report(const State& state, const Job& job, TaskIndex task, const p
                            static_cast<uint32_t>(report.outputs_size()) == job.graph->get_output_count(task);
   // While a silent worker may return with the lost outputs, a rerun uses no retry and causes no rollback.
   if (row.has_committed() && !row.is_stale && (!is_complete || changes_outputs(job, task, report))) {
-    if (is_rerun_unneeded(job, task) && !state.may_have_unprocessed_loss()) return Verdict::kDiscard;
-    if (job.silent_replica_count > 0 || state.may_have_unprocessed_loss()) return Verdict::kHold;
+    if (can_discard_rerun(state, job, task)) return Verdict::kDiscard;
+    if (job.silent_replica_count > 0 || state.may_have_unprocessed_loss() || is_rerun_unneeded(job, task))
+      return Verdict::kHold;
   }
   if (!is_complete) return Verdict::kFailure;
   return matches_expected_digest(job, task, report) ? Verdict::kCommit : Verdict::kUnreproduced;

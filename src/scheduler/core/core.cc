@@ -108,6 +108,9 @@ void Core::handle_slow_tick() {
     finish_saving(state_, state_.get_job(key), get_index(key));
   }
   release_held_reports(state_);
+  for (const Key key : std::exchange(lists.unneeded_reruns, {})) {
+    if (Job* job = state_.find_live_job(get_job_id(key))) cancel_unneeded_rerun(state_, *job, get_index(key));
+  }
   review_retained_objects(state_);
   expire_missing_objects(state_);
   check_drains(state_);

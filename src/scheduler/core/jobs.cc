@@ -61,8 +61,11 @@ absl::Status check_upload_size(const State& state, const Job& job) {
   uint64_t capacity_bytes = 0;
   uint64_t worker_count = 0;
   for (const WorkerIndex index : state.live_workers) {
-    if (state.get_worker(index).session == SessionState::kAwaited) return absl::OkStatus();
-    capacity_bytes += state.get_worker(index).configured_capacity_bytes;
+    const WorkerEntry& worker = state.get_worker(index);
+    // A job that fits on one worker must finish, if necessary with one copy.
+    if (worker.session == SessionState::kAwaited || upload_bytes <= worker.configured_capacity_bytes)
+      return absl::OkStatus();
+    capacity_bytes += worker.configured_capacity_bytes;
     ++worker_count;
   }
   const uint64_t copy_count = std::min<uint64_t>(worker_count, 2);

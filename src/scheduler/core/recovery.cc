@@ -156,6 +156,19 @@ bool is_rerun_unneeded(const Job& job, TaskIndex task) {
          std::ranges::none_of(job.get_outputs(task), [&](ObjectIndex output) { return job.is_lost(output); });
 }
 
+bool can_discard_rerun(const State& state, const Job& job, TaskIndex task) {
+  const auto is_redundant = [&](ObjectIndex output) {
+    return job.objects[output].reference_count == 0 ||
+           std::ranges::any_of(job.objects[output].holders, [&](WorkerIndex index) {
+             const WorkerEntry& holder = state.get_worker(index);
+             return state.is_responsive(holder) && holder.has_present_replica(job.get_key(output));
+           });
+  };
+  // A consumer that an unprocessed loss reopens may still need it.
+  return !state.may_have_unprocessed_loss() && is_rerun_unneeded(job, task) &&
+         std::ranges::all_of(job.get_outputs(task), is_redundant);
+}
+
 void cancel_unneeded_rerun(State& state, Job& job, TaskIndex task) {
   if (job.get_row(task).state > TaskState::kAssigned) return;
   for (std::vector<TaskIndex> stack = {task}; !stack.empty();) {
@@ -164,8 +177,11 @@ void cancel_unneeded_rerun(State& state, Job& job, TaskIndex task) {
     const TaskState task_state = job.get_row(next).state;
     if (task_state > TaskState::kAssigned || !is_rerun_unneeded(job, next)) continue;
     if (task_state == TaskState::kAssigned) {
-      // A consumer that an unprocessed loss reopens may still need it.
-      if (!state.may_have_unprocessed_loss()) revoke_attempt(state, job, next);
+      if (can_discard_rerun(state, job, next)) {
+        revoke_attempt(state, job, next);
+      } else {
+        state.worklists.unneeded_reruns.insert(job.get_key(next));
+      }
       continue;
     }
     set_task_state(state, job, next, TaskState::kDone);

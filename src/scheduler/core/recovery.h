@@ -14,6 +14,8 @@ void expire_missing_objects(State& state);
 
 // Whether `task` has committed, and none of its outputs is stale, or both needed and lost.
 bool is_rerun_unneeded(const Job& job, TaskIndex task);
+// Whether that is certain enough to discard an attempt: each needed output has a holder that responds.
+bool can_discard_rerun(const State& state, const Job& job, TaskIndex task);
 // Cancels the rerun of `task` and of its ancestors, as far as they are not needed.
 void cancel_unneeded_rerun(State& state, Job& job, TaskIndex task);
 // Fails `task` for good, with `row` as the rest of its row. An empty `cause` adds no error to the job.

@@ -292,7 +292,7 @@ void give_up_space(State& state) {
   bool has_freed_space = false;
   for (Job* job : list_stalled_jobs(state)) {
     if (!waits_for_space(state, *job)) continue;
-    has_freed_space |= !is_oversized(state, *job, get_front_task(*job)) && give_up_redundancy(state, *job);
+    has_freed_space |= give_up_redundancy(state, *job);
     if (victim == nullptr || get_order(*job) > get_order(*victim)) victim = job;
   }
   state.stall = {};

@@ -30,6 +30,7 @@ struct Worklists {
   absl::btree_set<Key> copy_retries;      // Unsecured, and found no source or no worker with disk space.
   absl::btree_set<Key> unjudged_losses;   // Lost and impossible to recompute, unless a silent worker returns.
   absl::btree_set<Key> retained_objects;  // Unreferenced, and kept for a rollback.
+  absl::btree_set<Key> unneeded_reruns;   // Assigned, and not cancelled until can_discard_rerun.
   absl::btree_set<Key> held_attempts;     // Those with a held_report.
   absl::btree_set<JobId> changed_jobs;    // May have ended.
   absl::btree_set<JobId> changed_totals;

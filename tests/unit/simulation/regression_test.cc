@@ -46,6 +46,25 @@ TEST(RegressionTest, JobWaitsWhileItsOnlyWorkerDrains) {
   EXPECT_EQ(run_job(make_scenario(job, 1, {drain})).state(), "finished");
 }
 
+TEST(RegressionTest, AttemptCommitsWhileItsOnlyWorkerDrains) {
+  const Fault drain = {500 * kMillisecond, FaultKind::kDrainRequest, 0, kSecond};
+  const std::string job = make_task("first", "", kResultKey) + make_task("second", "", kResultKey, 0, 800);
+  Scenario scenario = make_scenario(job, 1, {drain});
+  scenario.workers[0].cpus = 2;
+  EXPECT_EQ(run_job(scenario).attempt_count(), 2);
+}
+
+TEST(RegressionTest, InputFileThatFitsOnlyOneWorkerIsAccepted) {
+  Scenario scenario = make_scenario(R"({"files":{"file":"file"}}
+{"name":"read","inputs":["files/file"],"outputs":["a"],"disk":1000,"command":["task","read","a:1000"]})",
+                                    2, {});
+  scenario.workers[0].disk_limit_bytes = 1'001'000;
+  scenario.workers[1].disk_limit_bytes = 500'000;
+  scenario.jobs[0].submit_time = kSecond;
+  scenario.jobs[0].may_exceed_disks = true;
+  EXPECT_EQ(run_job(scenario).state(), "finished");
+}
+
 TEST(RegressionTest, JobWaitsForASubmitterThatLeftBeforeAnyWorkerConnected) {
   Scenario scenario = make_scenario(kUploadJob, 2, {{100 * kMillisecond, FaultKind::kClientCrash, 0, 30 * kSecond}});
   for (WorkerSettings& worker : scenario.workers) worker.start_time = kSecond;
@@ -216,6 +235,16 @@ TEST(RegressionTest, JobDropsWhatOnlyRerunsNeedBeforeItFailsForSpace) {
   for (scenario.seed = 0; scenario.seed < 10; ++scenario.seed) {
     EXPECT_EQ(run_job(scenario).state(), "finished") << "seed=" << scenario.seed;
   }
+}
+
+TEST(RegressionTest, LargeTaskWithoutAHintGetsTheSpaceThatOnlyRerunsNeed) {
+  const std::string job =
+      make_task("source", "", R"(,"rerun":"never")") + make_task("step", R"("source/*")") +
+      R"({"name":"last","inputs":["step/a"],"outputs":["a"],"command":["task","last","a:14000000"]})";
+  Scenario scenario = make_scenario(job, 1, {});
+  scenario.workers[0].disk_limit_bytes = 16'000'000;
+  scenario.jobs[0].may_exceed_disks = true;
+  EXPECT_EQ(run_job(scenario).state(), "finished");
 }
 
 TEST(RegressionTest, SchedulerOutageOfManyLeasesRerunsNothing) {
