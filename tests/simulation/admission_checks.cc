@@ -6,6 +6,7 @@
 #include "simulation/disk_demand.h"
 #include "simulation/promise_checker.h"
 #include "simulation/task_command.h"
+#include "simulation/worker_machine.h"
 
 namespace handoff::simulation {
 namespace {
@@ -20,6 +21,27 @@ std::vector<bool> find_saved_objects(const JobHistory& job) {
     is_saved[object] = exists && job.is_needed(object);
   }
   return is_saved;
+}
+
+// Counts one copy of each of those objects, and of the other outputs of the tasks that satisfy `is_held`.
+uint64_t count_stored_bytes(const JobHistory& job, const std::function<bool(TaskIndex)>& is_held) {
+  const DiskDemand demand(job.graph);
+  const std::vector<bool> is_saved = find_saved_objects(job);
+  uint64_t bytes = 0;
+  for (ObjectIndex object = 0; object < is_saved.size(); ++object) {
+    if (is_saved[object] || is_held(job.graph.get_producer(object))) bytes += demand.get_object_bytes(object);
+  }
+  return bytes;
+}
+
+uint64_t count_saved_bytes(const JobHistory& job) {
+  return count_stored_bytes(job, [](TaskIndex) { return false; });
+}
+
+uint64_t count_output_bytes(const JobHistory& job, TaskIndex task) {
+  if (job.graph.get_settings(task).is_upload) return 0;
+  const std::vector<uint64_t> sizes = parse_task_command(job.graph, task).output_sizes;
+  return std::reduce(sizes.begin(), sizes.end());
 }
 
 // Counts the needed objects with their mandatory copies, and each assigned task like the job's largest one.
@@ -40,6 +62,25 @@ uint64_t count_held_bytes(const JobHistory& job) {
     if (row.state == TaskState::kAssigned) assigned_count += copy_count;
   }
   return saved_bytes + assigned_count * max_task_bytes;
+}
+
+// Returns the space in which one worker could run any open task while it holds every object that the job needs, cannot
+// recompute, or may retain for a rollback. The second copies take no more than that on another worker.
+uint64_t count_redundant_demand_bytes(const JobHistory& job) {
+  uint64_t max_task_bytes = 0;
+  for (TaskIndex task = 0; task < job.graph.get_task_count(); ++task) {
+    if (job.journaled.tasks[task].state < TaskState::kDone)
+      max_task_bytes = std::max(max_task_bytes, count_output_bytes(job, task));
+  }
+  const auto is_held = [&](TaskIndex task) {
+    const TaskRow& row = job.journaled.tasks[task];
+    return row.rerun_count > 0 || (job.get_rerun_mode(task) == RerunMode::kNever && row.committed_attempt != 0);
+  };
+  return count_stored_bytes(job, is_held) + max_task_bytes;
+}
+
+uint64_t get_smallest_disk(const Scenario& scenario) {
+  return std::ranges::min(scenario.workers, {}, &WorkerSettings::disk_limit_bytes).disk_limit_bytes;
 }
 
 }  // namespace
@@ -72,12 +113,18 @@ uint64_t PromiseChecker::find_largest_disk(const JobHistory& job, std::span<cons
       return job.graph.get_settings(task).cpus <= settings.cpus &&
              job.graph.get_settings(task).memory_bytes <= settings.memory_bytes;
     };
-    if (has_had_lease_[worker] && replicas_.is_healthy(worker, turn_time_) &&
+    if (first_lease_times_[worker] && replicas_.is_healthy(worker, turn_time_) &&
         std::ranges::all_of(tasks, can_run_task)) {
       disk_limit_bytes = std::max(disk_limit_bytes, settings.disk_limit_bytes);
     }
   }
   return disk_limit_bytes;
+}
+
+uint64_t PromiseChecker::sum_over_live_jobs(uint64_t (*count_bytes)(const JobHistory&)) const {
+  uint64_t bytes = 0;
+  for (const JobHistory& job : jobs_ | std::views::values) bytes += job.is_live() ? count_bytes(job) : 0;
+  return bytes;
 }
 
 bool PromiseChecker::has_event(const JobHistory& job, TaskIndex task, std::string_view text) const {
@@ -90,21 +137,49 @@ bool PromiseChecker::has_event(const JobHistory& job, TaskIndex task, std::strin
 
 bool PromiseChecker::may_be_oversized(const JobHistory& job, TaskIndex task) const {
   if (!job.scenario.may_exceed_disks || !has_event(job, task, "does not fit on a worker's disk")) return false;
-  const std::vector<uint64_t> sizes = parse_task_command(job.graph, task).output_sizes;
-  return 2 * std::reduce(sizes.begin(), sizes.end()) > find_largest_disk(job, {&task, 1}) && describe_fit(job).empty();
+  const uint64_t output_bytes = count_output_bytes(job, task);
+  const uint64_t disk_limit_bytes = find_largest_disk(job, {&task, 1});
+  const uint64_t saved_bytes = sum_over_live_jobs(count_saved_bytes);
+  return !job.attempts[task].empty() && 2 * output_bytes > disk_limit_bytes &&
+         saved_bytes + output_bytes > disk_limit_bytes && describe_fit(job).empty();
 }
 
-bool PromiseChecker::may_be_unadmitted(const JobHistory& job, TaskIndex task, const AttemptHistory& attempt) const {
-  if (!attempt.outputs || job.graph.get_settings(task).disk_hint_bytes > 0) return false;
-  if (!has_event(job, task, "earlier tasks need the disk space")) return false;
-  uint64_t held_bytes = 0;
+void PromiseChecker::check_unadmitted_attempt(JobHistory& job, TaskIndex task, const AttemptHistory& attempt) {
+  const std::string subject =
+      fmt::format("admission: the outputs of job={} task={} are discarded", job.journaled.id, task);
+  SIMULATION_EXPECT(job.graph.get_settings(task).disk_hint_bytes == 0, "{} despite its disk hint", subject);
+  // Every attempt of a simulated task writes the same sizes, so the first discard has shown them.
+  SIMULATION_EXPECT(job.unadmitted_tasks.insert(task).second, "{} twice by one scheduler process", subject);
+  uint64_t held_bytes = sum_over_live_jobs(count_held_bytes);
   for (const auto& [object, content] : *attempt.outputs) {
     held_bytes += content.size_bytes * (job.get_rerun_mode(task) == RerunMode::kNever ? 2 : 1);
   }
-  for (const JobHistory& other : jobs_ | std::views::values | std::views::filter(&JobHistory::is_live)) {
-    held_bytes += count_held_bytes(other);
+  const uint64_t disk_limit_bytes = std::max(find_largest_disk(job, {}), get_smallest_disk(world_.scenario));
+  SIMULATION_EXPECT(2 * held_bytes > disk_limit_bytes, "{} with held_bytes={} and disk_limit_bytes={}", subject,
+                    held_bytes, disk_limit_bytes);
+}
+
+void PromiseChecker::check_dropped_copies(JobHistory& job) {
+  job.has_dropped_copies = true;
+  const uint64_t demand_bytes = sum_over_live_jobs(count_redundant_demand_bytes);
+  const uint64_t disk_limit_bytes = get_smallest_disk(world_.scenario);
+  SIMULATION_EXPECT(demand_bytes > disk_limit_bytes,
+                    "promise 3: job={} gives up its redundant copies, but demand_bytes={} fit disk_limit_bytes={}",
+                    job.journaled.id, demand_bytes, disk_limit_bytes);
+}
+
+void PromiseChecker::observe_refused_submit(uint32_t job_index, TimeUs request_time) {
+  uint64_t disk_limit_bytes = get_smallest_disk(world_.scenario);
+  for (const auto& machine : world_.workers) {
+    if (first_lease_times_[machine->index].value_or(request_time) < request_time &&
+        replicas_.is_healthy(machine->index, request_time)) {
+      disk_limit_bytes = std::max(disk_limit_bytes, machine->settings.disk_limit_bytes);
+    }
   }
-  return 2 * held_bytes > find_largest_disk(job, {});
+  const uint64_t upload_bytes = DiskDemand(*world_.scenario.jobs[job_index].graph).get_upload_bytes();
+  SIMULATION_EXPECT(upload_bytes > disk_limit_bytes,
+                    "admission: a submit is refused, but its upload_bytes={} fit disk_limit_bytes={}", upload_bytes,
+                    disk_limit_bytes);
 }
 
 std::string PromiseChecker::describe_fit(const JobHistory& job) const {
@@ -114,12 +189,8 @@ std::string PromiseChecker::describe_fit(const JobHistory& job) const {
   const uint64_t peak_factor = demand.get_peak_factor();
   for (const JobHistory& other : jobs_ | std::views::values) {
     if (&other == &job || !other.is_live()) continue;
-    const DiskDemand other_demand(other.graph);
-    const std::vector<bool> is_saved = find_saved_objects(other);
-    for (ObjectIndex object = 0; object < is_saved.size(); ++object) {
-      if (is_saved[object]) other_saved_bytes += other_demand.get_object_bytes(object);
-    }
-    other_upload_bytes += other_demand.get_upload_bytes();
+    other_saved_bytes += count_saved_bytes(other);
+    other_upload_bytes += DiskDemand(other.graph).get_upload_bytes();
   }
 
   std::vector<bool> is_stored = find_saved_objects(job);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "simulation/disk_demand.h"
 #include "simulation/worker_host.h"
 
 namespace handoff::simulation {
@@ -83,12 +82,9 @@ void JobClient::submit_job() {
   if (final_status_ && job_ == 0) return;  // It was refused.
   pb::ClientRequest request;
   request.mutable_submit()->set_token(make_submit_token(job_index_));
-  state_->submitter.send_request(request, [this](const pb::ClientReply& reply) {
+  state_->submitter.send_request(request, [this, request_time = world_.get_time()](const pb::ClientReply& reply) {
     if (job_ == 0 && scenario_.may_exceed_disks && reply.error().starts_with("the job's input files are")) {
-      const uint64_t upload_bytes = DiskDemand(*scenario_.graph).get_upload_bytes();
-      const auto is_too_small = [&](const WorkerSettings& worker) { return worker.disk_limit_bytes < upload_bytes; };
-      SIMULATION_EXPECT(std::ranges::any_of(world_.scenario.workers, is_too_small),
-                        "admission: a job is refused, but its upload_bytes={} fit on every worker", upload_bytes);
+      world_.observer->observe_refused_submit(job_index_, request_time);
       final_status_.emplace().set_state("refused");
       return;
     }

@@ -39,6 +39,12 @@ bool JobHistory::is_needed(ObjectIndex object) const {
   });
 }
 
+void JobHistory::record_reuse_if_unneeded(ObjectIndex object, TimeUs time) {
+  if (is_needed(object)) return;
+  reuse_times[object] = time;
+  reopened_objects.insert(object);
+}
+
 bool JobHistory::is_from_one_commit(TaskIndex producer, const ContentMap& inputs) const {
   return std::ranges::any_of(attempts[producer] | std::views::values, [&](const AttemptHistory& attempt) {
     return attempt.is_committed && std::ranges::all_of(*attempt.outputs, [&](const auto& output) {

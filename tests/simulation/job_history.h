@@ -48,6 +48,12 @@ struct JobHistory {
   TimeUs get_release_time(ObjectIndex object) const {
     return release_times.contains(object) ? release_times.at(object) : -1;
   }
+  // Call before a record that may make `object` needed again.
+  void record_reuse_if_unneeded(ObjectIndex object, TimeUs time);
+  // Requires that `object` is needed. Returns -1 if it always was.
+  TimeUs get_last_unneeded_time(ObjectIndex object) const {
+    return reuse_times.contains(object) ? reuse_times.at(object) : -1;
+  }
   // Whether a committed attempt of `producer` wrote all of those `inputs` that are its outputs.
   bool is_from_one_commit(TaskIndex producer, const ContentMap& inputs) const;
   bool has_superseded_input(const AttemptHistory& attempt) const;
@@ -64,7 +70,10 @@ struct JobHistory {
   std::vector<std::map<uint32_t, AttemptHistory>> attempts;  // By task and attempt number.
   ContentMap collected_results;
   std::map<ObjectIndex, TimeUs> release_times;  // When each object last stopped being needed.
-  std::map<ObjectIndex, TimeUs> reuse_times;    // When it was needed again. A deferred delete may have come until then.
+  std::map<ObjectIndex, TimeUs> reuse_times;    // When it was needed again.
+  std::set<ObjectIndex> reopened_objects;       // Unneeded after the turn's last commit, or at its start.
+  std::set<TaskIndex> unadmitted_tasks;         // The current scheduler process has discarded their outputs for space.
+  bool has_dropped_copies = false;              // It has had the event disks_full.
   std::optional<TimeUs> end_time;
 
  private:

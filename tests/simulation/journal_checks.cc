@@ -30,7 +30,17 @@ TimeUs get_longest_client_outage(const Scenario& scenario, TimeUs end_time) {
 
 void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   turn_time_ = turn.time;
-  for (const auto& [worker_id, frame] : turn.received_frames) replicas_.apply_arrivals(worker_id, frame, turn);
+  first_event_time_ = turn.first_event_time;
+  last_event_time_ = turn.last_event_time;
+  for (JobHistory& job : jobs_ | std::views::values) {
+    job.reopened_objects.clear();
+    if (turn.is_first) job.unadmitted_tasks.clear();
+  }
+  const auto record_disconnects = [&] {
+    for (const ConnectionId connection : turn.closed_connections) replicas_.record_disconnect(connection, turn.time);
+  };
+  record_disconnects();
+  for (const ReceivedFrame& received : turn.received_frames) replicas_.apply_arrivals(received, turn.time);
   if (!turn.journal_batch.empty()) {
     const pb::JournalBatch batch = parse_batch(turn.journal_batch);
     std::ranges::copy_if(batch.records(), std::back_inserter(turn_events_), &pb::JournalRecord::has_event);
@@ -44,7 +54,8 @@ void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   }
   for (const Action& check : std::exchange(batch_end_checks_, {})) check();
   for (const Action& update : std::exchange(turn_end_updates_, {})) update();
-  for (const auto& [worker_id, frame] : turn.received_frames) replicas_.apply_losses(worker_id);
+  for (const ReceivedFrame& received : turn.received_frames) replicas_.apply_losses(received.worker_id);
+  record_disconnects();  // A session may have started and ended in this turn.
 }
 
 void PromiseChecker::apply_record(const pb::JournalRecord& record) {
@@ -64,6 +75,8 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
     const ObjectContent content = from_proto(record.put().content());
     SIMULATION_EXPECT(get_attempt(id).journaled_puts.try_emplace(object, content).first->second == content,
                       "promise 2: {} has two different puts of object={}", id, object);
+  } else if (record.has_event() && record.event().event().kind() == "disks_full") {
+    check_dropped_copies(get_job(record.event().job()));
   } else if (record.has_job_ended()) {
     check_job_end(get_job(record.job_ended().id()), record.job_ended());
   }
@@ -79,7 +92,7 @@ void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
   const WorkerHost* host = world_.workers[worker]->get_host();
   const bool is_drained =
       record.is_drained() && host && ++finished_drain_counts_[worker] <= host->requested_drain_count;
-  SIMULATION_EXPECT(replicas_.get_worker_id(worker) != worker_id || !has_had_lease_[worker] || is_drained ||
+  SIMULATION_EXPECT(replicas_.get_worker_id(worker) != worker_id || !first_lease_times_[worker] || is_drained ||
                         !replicas_.is_healthy(worker, turn_time_),
                     "promise 5: the healthy worker w{} is declared lost", worker);
   SIMULATION_EXPECT(
@@ -95,9 +108,7 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   const TaskIndex task = record.task();
   const TaskRow previous = job.journaled.tasks[task];
   check_speculation(job, record);
-  for (const ObjectIndex input : job.graph.get_inputs(task)) {
-    if (!job.is_needed(input)) job.reuse_times[input] = turn_time_;
-  }
+  for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_reuse_if_unneeded(input, turn_time_);
   SIMULATION_EXPECT(record.loss_count() <= previous.loss_count || job.find_attempt(task, previous.attempt_count),
                     "a lost worker counts against job={} task={}, which had not started", record.job(), task);
   const bool is_oversized = static_cast<TaskState>(record.state()) == TaskState::kFailed && may_be_oversized(job, task);
@@ -105,6 +116,7 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   const TaskRow row = job.journaled.tasks[task];
   if (row.committed_attempt != 0 && row.committed_attempt != previous.committed_attempt) {
     check_commit(job, task, previous);
+    job.reopened_objects.clear();
   } else if (previous.state == TaskState::kAssigned && !previous.is_revoked &&
              (row.state != TaskState::kAssigned || row.is_revoked)) {
     check_discarded_attempt(job, task, previous.attempt_count);
@@ -142,9 +154,9 @@ std::optional<uint32_t> PromiseChecker::find_healthy_holder(const JobHistory& jo
 }
 
 std::optional<TimeUs> PromiseChecker::find_holder_silence(const JobHistory& job, ObjectIndex object) const {
-  return replicas_.find_holder_silence(
-      job.journaled.id, object, job.get_content(object), turn_time_,
-      std::max(job.get_release_time(object), job.reuse_times.contains(object) ? job.reuse_times.at(object) : -1));
+  const std::optional<TimeUs> time = replicas_.find_last_certain_contact(
+      job.journaled.id, object, job.get_content(object), job.get_last_unneeded_time(object));
+  return time ? std::optional(last_event_time_ - *time) : std::nullopt;
 }
 
 void PromiseChecker::check_speculation(JobHistory& job, const pb::TaskRecord& record) {
@@ -156,8 +168,11 @@ void PromiseChecker::check_speculation(JobHistory& job, const pb::TaskRecord& re
   const AttemptHistory* commit = record.committed_attempt() > previous.committed_attempt ? &get_attempt(id) : nullptr;
   const bool changes_outputs = commit && commit->outputs && std::ranges::any_of(*commit->outputs, is_changed);
   if (!changes_outputs && record.failure_count() == previous.failure_count) return;
-  const auto has_holder = [&](ObjectIndex output) { return find_holder_silence(job, output).has_value(); };
-  SIMULATION_EXPECT(!std::ranges::all_of(job.list_outputs(task), has_holder),
+  // The records of the rollback that a commit causes precede its own, and cannot justify it.
+  const auto is_lost = [&](ObjectIndex output) {
+    return job.is_needed(output) && !job.reopened_objects.contains(output) && !find_holder_silence(job, output);
+  };
+  SIMULATION_EXPECT(std::ranges::any_of(job.list_outputs(task), is_lost),
                     "promise 5: the speculative {} uses a retry or changes an output", id);
 }
 
@@ -173,8 +188,7 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
     });
   }
   const auto is_lost = [&](ObjectIndex output) {
-    const TimeUs min_silence_us = world_.scenario.scheduler_options.lease_us * 7 / 10;
-    return job.is_needed(output) && find_holder_silence(job, output).value_or(min_silence_us) >= min_silence_us &&
+    return job.is_needed(output) && find_holder_silence(job, output).value_or(min_silence_us_) >= min_silence_us_ &&
            !replicas_.find_healthy_holder(id.job, output, job.get_content(output), turn_time_,
                                           job.get_release_time(output));
   };
@@ -194,13 +208,15 @@ void PromiseChecker::check_retry_delay(const JobHistory& job, TaskIndex task) co
 
 void PromiseChecker::check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number) {
   const AttemptHistory* attempt = job.find_attempt(task, attempt_number);
+  if (attempt && attempt->outputs && has_event(job, task, "earlier tasks need the disk space"))
+    return check_unadmitted_attempt(job, task, *attempt);
   if (!attempt || attempt->has_failed || attempt->has_worker_fault) return;
   const WorkerMachine& machine = *world_.workers[attempt->worker];
   // A worker kills an attempt for lack of space only if one has exceeded its reservation on a disk that is nearly full.
   const bool may_lack_disk = machine.statistics.overrun_count > 0 &&
                              machine.statistics.peak_allocated_bytes > machine.settings.disk_limit_bytes / 2;
-  if (may_lack_disk || may_be_unadmitted(job, task, *attempt) || !replicas_.is_healthy(attempt->worker, turn_time_) ||
-      job.has_superseded_input(*attempt) || is_rerun_unneeded(job, task)) {
+  if (may_lack_disk || !replicas_.is_healthy(attempt->worker, turn_time_) || job.has_superseded_input(*attempt) ||
+      is_rerun_unneeded(job, task)) {
     return;
   }
   // The record that changes an input, or the Welcome of a returned holder, may follow in the same turn.
@@ -215,7 +231,8 @@ bool PromiseChecker::is_rerun_unneeded(const JobHistory& job, TaskIndex task) co
   const TaskRow& row = job.journaled.tasks[task];
   return row.has_committed() && !row.is_stale && std::ranges::all_of(job.list_outputs(task), [&](ObjectIndex output) {
            return !job.is_needed(output) ||
-                  replicas_.has_listed_copy(job.journaled.id, output, job.get_content(output), /*accepts_cache=*/true);
+                  replicas_.find_last_contact(job.journaled.id, output, job.get_content(output)) >
+                      first_event_time_ - min_silence_us_;
          });
 }
 
@@ -234,8 +251,8 @@ bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex obj
   // Such an object has two copies, so the faults of one worker cannot destroy it.
   const Scenario& scenario = world_.scenario;
   const bool has_two_workers = std::ranges::count(scenario.workers, 0, &WorkerSettings::start_time) >= 2;
-  const bool has_tight_disks = job.scenario.may_exceed_disks && !job.scenario.has_minimal_disks;
-  return !has_two_workers || has_tight_disks || replicas_.count_affected_workers() >= 2;
+  return !has_two_workers || (job.scenario.may_exceed_disks && job.has_dropped_copies) ||
+         replicas_.count_affected_workers() >= 2;
 }
 
 void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {

@@ -8,17 +8,29 @@
 
 #include "protocol/client.pb.h"
 #include "protocol/worker.pb.h"
+#include "scheduler/core/effects.h"
 #include "simulation/scenario.h"
 
 namespace handoff::simulation {
 
-// One pass of the scheduler's loop. Frames are paired with the worker_id of their connection.
+struct ReceivedFrame {
+  uint64_t worker_id = 0;
+  ConnectionId connection = 0;
+  TimeUs time = 0;  // When the scheduler handled it.
+  pb::WorkerFrame frame;
+};
+
+// One pass of the scheduler's loop.
 struct SchedulerTurn {
-  TimeUs time = 0;
-  TimeUs first_frame_time = 0;
-  std::vector<std::pair<uint64_t, pb::WorkerFrame>> received_frames;
+  TimeUs time = 0;  // Of its end.
+  // The scheduler has made each decision of the turn between these two times.
+  TimeUs first_event_time = 0;
+  TimeUs last_event_time = 0;
+  bool is_first = false;                         // Of its scheduler process.
+  std::vector<ReceivedFrame> received_frames;    // Without refused Hellos.
+  std::vector<ConnectionId> closed_connections;  // By either end.
   std::string journal_batch;
-  std::vector<std::pair<uint64_t, pb::SchedulerFrame>> sent_frames;  // Whether or not they arrive.
+  std::vector<std::pair<uint64_t, pb::SchedulerFrame>> sent_frames;  // By worker_id, whether or not they arrive.
 };
 
 // `worker` is an index into Scenario::workers. The default implementation checks nothing.
@@ -45,6 +57,8 @@ class Observer {
 
   // `job_index` is an index into Scenario::jobs.
   virtual void observe_job_status(uint32_t /*job_index*/, const pb::JobStatus&) {}
+  // A submit that was first sent at `request_time` is refused for the size of its input files.
+  virtual void observe_refused_submit(uint32_t /*job_index*/, TimeUs /*request_time*/) {}
   // The collector has synced a result.
   virtual void observe_result(const ObjectId&, const ObjectContent&) {}
 };

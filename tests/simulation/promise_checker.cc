@@ -10,6 +10,7 @@ namespace handoff::simulation {
 
 PromiseChecker::PromiseChecker(World& world)
     : world_(world),
+      min_silence_us_(world.scenario.scheduler_options.lease_us * 7 / 10),
       replicas_(world,
                 [this](const ObjectId& id) {
                   JobHistory& job = get_job(id.job);
@@ -18,7 +19,7 @@ PromiseChecker::PromiseChecker(World& world)
                   return row.state != TaskState::kAssigned || row.attempt_count != id.attempt;
                 }),
       lease_deadlines_(world.workers.size()),
-      has_had_lease_(world.workers.size()),
+      first_lease_times_(world.workers.size()),
       running_attempts_(world.workers.size()) {
   check_cleanup();
 }
@@ -89,13 +90,13 @@ void PromiseChecker::check_single_execution(JobId job, TaskIndex task) {
 
 void PromiseChecker::observe_lease(uint32_t worker, TimeUs deadline) {
   lease_deadlines_[worker] = deadline;
-  if (deadline > world_.get_time()) has_had_lease_[worker] = true;
+  if (deadline > world_.get_time() && !first_lease_times_[worker]) first_lease_times_[worker] = world_.get_time();
   for (const AttemptId& id : running_attempts_[worker]) check_single_execution(id.job, id.task);
 }
 
 void PromiseChecker::observe_worker_exit(uint32_t worker) {
   lease_deadlines_[worker] = 0;
-  has_had_lease_[worker] = false;
+  first_lease_times_[worker].reset();
   finished_drain_counts_.erase(worker);
   for (JobHistory& job : jobs_ | std::views::values) {
     for (AttemptHistory& attempt : job.attempts | std::views::join | std::views::values) {

@@ -35,6 +35,7 @@ class PromiseChecker : public Observer {
   void observe_lease(uint32_t worker, TimeUs deadline) override;
   void observe_delete(uint32_t worker, const ObjectId& id) override;
   void observe_job_status(uint32_t job_index, const pb::JobStatus& status) override;
+  void observe_refused_submit(uint32_t job_index, TimeUs request_time) override;
   void observe_result(const ObjectId& id, const ObjectContent& content) override;
 
  private:
@@ -54,6 +55,7 @@ class PromiseChecker : public Observer {
   void check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous);
   // Call before `record` is applied.
   void check_speculation(JobHistory& job, const pb::TaskRecord& record);
+  // Returns the shortest silence of a worker whose replica of the needed `object` the scheduler must still list.
   std::optional<TimeUs> find_holder_silence(const JobHistory& job, ObjectIndex object) const;
   void check_rerun(JobHistory& job, TaskIndex task);
   void check_retry_delay(const JobHistory& job, TaskIndex task) const;
@@ -62,7 +64,7 @@ class PromiseChecker : public Observer {
   void check_job_end(JobHistory& job, const pb::JobStatus& status);
   void check_delete_order(const ObjectId& id, const ObjectContent& content, bool is_cache);
   std::optional<uint32_t> find_healthy_holder(const JobHistory& job, ObjectIndex object) const;
-  // Whether `task` has committed, and the scheduler knows a copy of each output that is needed.
+  // Whether `task` has committed, and each needed output has a listed copy on a worker that is not silent.
   bool is_rerun_unneeded(const JobHistory& job, TaskIndex task) const;
   bool may_be_unrecoverable(const JobHistory& job, ObjectIndex object) const;
   size_t count_faults(std::initializer_list<FaultKind> kinds) const;
@@ -72,24 +74,30 @@ class PromiseChecker : public Observer {
   std::string describe_fit(const JobHistory& job) const;
   // Returns the largest disk limit of a healthy worker that can run each of `tasks`.
   uint64_t find_largest_disk(const JobHistory& job, std::span<const TaskIndex> tasks) const;
+  uint64_t sum_over_live_jobs(uint64_t (*count_bytes)(const JobHistory&)) const;
   // Whether this turn journals an event of `task` whose message contains `text`.
   bool has_event(const JobHistory& job, TaskIndex task, std::string_view text) const;
   // Whether `task` may fail alone for space.
   bool may_be_oversized(const JobHistory& job, TaskIndex task) const;
-  // Whether admission may discard the outputs of `attempt`.
-  bool may_be_unadmitted(const JobHistory& job, TaskIndex task, const AttemptHistory& attempt) const;
+  // Call when the job gives up its second copies, and what it holds for reruns.
+  void check_dropped_copies(JobHistory& job);
+  // Call when admission discards the outputs of `attempt`.
+  void check_unadmitted_attempt(JobHistory& job, TaskIndex task, const AttemptHistory& attempt);
   // Returns, by task, whether it has yet to run or rerun. Adds the existing objects that those read to `is_stored`.
   std::vector<bool> find_remaining_tasks(const JobHistory& job, std::vector<bool>& is_stored) const;
 
   World& world_;
+  const TimeUs min_silence_us_;  // After this long, the outputs of a worker may be recomputed.
   ReplicaHistory replicas_;
   std::map<JobId, JobHistory> jobs_;
   std::vector<TimeUs> lease_deadlines_;
-  std::vector<bool> has_had_lease_;                    // By worker, for its current process.
-  std::vector<std::set<AttemptId>> running_attempts_;  // By worker; frozen ones too.
-  std::map<uint64_t, uint64_t> session_epochs_;        // By worker_id.
-  std::map<uint32_t, int64_t> finished_drain_counts_;  // By worker, for its current process.
+  std::vector<std::optional<TimeUs>> first_lease_times_;  // By worker, for its current process.
+  std::vector<std::set<AttemptId>> running_attempts_;     // By worker; frozen ones too.
+  std::map<uint64_t, uint64_t> session_epochs_;           // By worker_id.
+  std::map<uint32_t, int64_t> finished_drain_counts_;     // By worker, for its current process.
   TimeUs turn_time_ = 0;
+  TimeUs first_event_time_ = 0;
+  TimeUs last_event_time_ = 0;
   std::vector<pb::JournalRecord> turn_events_;
   std::vector<Action> batch_end_checks_;
   std::vector<Action> turn_end_updates_;  // Run after those checks.

@@ -20,13 +20,14 @@ void ReplicaHistory::list_replica(uint64_t worker_id, const ObjectId& id, const 
   listings_[worker_id].replicas[id] = content;
 }
 
-void ReplicaHistory::apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& frame, const SchedulerTurn& turn) {
-  Listing& listing = listings_[worker_id];
-  listing.last_frame_time = turn.time;
-  listing.silent_since = turn.first_frame_time;
-  for (const pb::WorkerMessage& message : frame.messages()) {
+void ReplicaHistory::apply_arrivals(const ReceivedFrame& received, TimeUs turn_time) {
+  Listing& listing = listings_[received.worker_id];
+  listing.last_frame_time = received.time;
+  listing.last_turn_time = turn_time;
+  for (const pb::WorkerMessage& message : received.frame.messages()) {
     if (message.has_hello()) {
-      listing.is_changing = true;
+      listing.has_sent_hello = true;
+      listing.connection = received.connection;
       listing.last_inventory.clear();
       listing.last_inventory_cache_ids.clear();
       for (const pb::InventoryEntry& entry : message.hello().replicas()) {
@@ -36,17 +37,26 @@ void ReplicaHistory::apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& f
     } else if (message.has_fetch_finished()) {
       const auto fetch = listing.fetches.find(from_proto(message.fetch_finished().id()));
       if (fetch == listing.fetches.end() || fetch->second.fetch_id() != message.fetch_finished().fetch_id()) continue;
-      list_replica(worker_id, fetch->first, from_proto(fetch->second.content()));
+      list_replica(received.worker_id, fetch->first, from_proto(fetch->second.content()));
       listing.cache_ids.erase(fetch->first);
       if (message.fetch_finished().is_cache()) listing.cache_ids.insert(fetch->first);
+      listings_[fetch->second.source_worker_id()].first_failure_times.erase(received.worker_id);
       listing.fetches.erase(fetch);
     } else if (message.has_fetch_failed()) {
-      listings_[message.fetch_failed().source_worker_id()].is_suspected = true;
+      Listing& source = listings_[message.fetch_failed().source_worker_id()];
+      const TimeUs first_time = source.first_failure_times.try_emplace(received.worker_id, received.time).first->second;
+      source.may_be_unreachable |= received.time - first_time >= world_.scenario.scheduler_options.lease_us * 3 / 2;
     } else if (message.has_replica_synced()) {
       listing.cache_ids.erase(from_proto(message.replica_synced().id()));
     } else if (message.has_replica_lost()) {
       listing.reported_losses.insert(from_proto(message.replica_lost().id()));
     }
+  }
+}
+
+void ReplicaHistory::record_disconnect(ConnectionId connection, TimeUs time) {
+  for (Listing& listing : listings_ | std::views::values) {
+    if (listing.connection == connection && !listing.disconnect_time) listing.disconnect_time = time;
   }
 }
 
@@ -71,7 +81,8 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
       }
     } else if (message.has_welcome()) {
       listing.last_hello_time = world_.get_time();
-      listing.is_changing = false;
+      listing.has_sent_hello = listing.is_lost = listing.may_be_unreachable = false;
+      listing.disconnect_time.reset();
       listing.fetches.clear();
       listing.cache_ids = listing.last_inventory_cache_ids;  // A refused Hello changes nothing.
       std::set<ObjectId> kept_ids;
@@ -119,7 +130,7 @@ std::optional<uint32_t> ReplicaHistory::find_healthy_holder(JobId job, ObjectInd
                                                             TimeUs time, TimeUs heard_after) const {
   for (uint32_t worker = 0; worker < workers_.size(); ++worker) {
     const auto listing = listings_.find(get_worker_id(worker));
-    if (listing == listings_.end() || !is_healthy(worker, time) || listing->second.last_frame_time <= heard_after)
+    if (listing == listings_.end() || !is_healthy(worker, time) || listing->second.last_turn_time <= heard_after)
       continue;
     const auto& files = world_.workers[worker]->disk.files;
     for (const ObjectId& id : listing->second.find_ids(job, object, content)) {
@@ -130,17 +141,29 @@ std::optional<uint32_t> ReplicaHistory::find_healthy_holder(JobId job, ObjectInd
   return std::nullopt;
 }
 
-std::optional<TimeUs> ReplicaHistory::find_holder_silence(JobId job, ObjectIndex object, const ObjectContent& content,
-                                                          TimeUs time, TimeUs heard_after) const {
-  std::optional<TimeUs> silence_us;
+std::optional<TimeUs> ReplicaHistory::find_last_contact(JobId job, ObjectIndex object,
+                                                        const ObjectContent& content) const {
+  std::optional<TimeUs> time;
   for (const Listing& listing : listings_ | std::views::values) {
-    const auto is_kept = [&](const ObjectId& id) { return !listing.reported_losses.contains(id); };
-    if (!listing.is_suspected && !listing.is_changing && listing.last_frame_time > heard_after &&
-        std::ranges::any_of(listing.find_ids(job, object, content), is_kept)) {
-      silence_us = std::min(silence_us.value_or(time), time - listing.silent_since);
-    }
+    if (!listing.find_ids(job, object, content).empty()) time = std::max(time, {listing.last_frame_time});
   }
-  return silence_us;
+  return time;
+}
+
+std::optional<TimeUs> ReplicaHistory::find_last_certain_contact(JobId job, ObjectIndex object,
+                                                                const ObjectContent& content,
+                                                                TimeUs last_unneeded_time) const {
+  std::optional<TimeUs> time;
+  for (const Listing& listing : listings_ | std::views::values) {
+    const bool may_have_missed_delete = listing.disconnect_time && *listing.disconnect_time <= last_unneeded_time;
+    if (listing.is_lost || listing.may_be_unreachable || may_have_missed_delete) continue;
+    const auto is_kept = [&](const ObjectId& id) {
+      return !listing.reported_losses.contains(id) && (!listing.has_sent_hello || listing.last_inventory.contains(id));
+    };
+    if (std::ranges::any_of(listing.find_ids(job, object, content), is_kept))
+      time = std::max(time, {listing.last_frame_time});
+  }
+  return time;
 }
 
 void ReplicaHistory::record_fault(const Fault& fault) {

@@ -26,23 +26,26 @@ class ReplicaHistory {
 
   // A reported replica is listed until the scheduler orders its deletion, or learns that it is gone.
   void list_replica(uint64_t worker_id, const ObjectId& id, const ObjectContent& content);
-  void apply_arrivals(uint64_t worker_id, const pb::WorkerFrame& frame, const SchedulerTurn& turn);
+  void apply_arrivals(const ReceivedFrame& received, TimeUs turn_time);
+  void record_disconnect(ConnectionId connection, TimeUs time);
   // Ends the turn: unlists the replicas that the frames of apply_arrivals reported as lost.
   void apply_losses(uint64_t worker_id);
   // Calls `on_delete` after unlisting each replica that the frame deletes.
   void apply_orders(uint64_t worker_id, const pb::SchedulerFrame& frame, const DeleteHandler& on_delete);
   void unlist_worker(uint64_t worker_id);
   // Its replicas stay listed until the turn ends.
-  void record_loss(uint64_t worker_id) { listings_[worker_id].is_changing = true; }
+  void record_loss(uint64_t worker_id) { listings_[worker_id].is_lost = true; }
   bool is_listed(uint64_t worker_id, const ObjectId& id) const {
     return listings_.contains(worker_id) && listings_.at(worker_id).replicas.contains(id);
   }
   bool has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content, bool accepts_cache) const;
 
-  // Returns the shortest silence, at `time`, of a worker with a listed replica that the scheduler cannot have excluded
-  // for failed transfers.
-  std::optional<TimeUs> find_holder_silence(JobId job, ObjectIndex object, const ObjectContent& content, TimeUs time,
-                                            TimeUs heard_after) const;
+  // Returns when the scheduler last heard a worker with a listed replica.
+  std::optional<TimeUs> find_last_contact(JobId job, ObjectIndex object, const ObjectContent& content) const;
+  // Likewise, without the replicas that the scheduler may have dropped without a message: those of a worker that no
+  // peer could reach, and of one that had no connection at `last_unneeded_time`.
+  std::optional<TimeUs> find_last_certain_contact(JobId job, ObjectIndex object, const ObjectContent& content,
+                                                  TimeUs last_unneeded_time) const;
 
   void record_fault(const Fault& fault);
   // Whether no fault could have made the worker look lost or unusable at `time`.
@@ -66,10 +69,16 @@ class ReplicaHistory {
     std::set<ObjectId> last_inventory_cache_ids;
     std::set<ObjectId> reported_losses;  // In the current turn. They stay listed until it ends.
     TimeUs last_hello_time = 0;
-    TimeUs last_frame_time = 0;  // The end of the turn that handled it.
-    TimeUs silent_since = 0;     // The start of that turn.
-    bool is_changing = false;    // It is declared lost or has sent Hello, and no Welcome has followed.
-    bool is_suspected = false;   // A download from it has ever failed.
+    TimeUs last_frame_time = 0;
+    TimeUs last_turn_time = 0;              // The end of the turn that handled that frame.
+    ConnectionId connection = 0;            // Of its last Hello.
+    std::optional<TimeUs> disconnect_time;  // Of that connection.
+    std::map<uint64_t, TimeUs>
+        first_failure_times;  // Of the downloads from it since a success, by the receiver's worker_id.
+    // The next Welcome resets these.
+    bool has_sent_hello = false;
+    bool is_lost = false;
+    bool may_be_unreachable = false;  // The downloads of one peer have failed for 1.5 leases.
 
     std::vector<ObjectId> find_ids(JobId job, ObjectIndex object, const ObjectContent& content) const;
   };

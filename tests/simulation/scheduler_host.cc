@@ -54,6 +54,7 @@ void SchedulerHost::start_process() {
   for (const std::string& record : records_) expect_ok(scheduler_->replay_batch(record), "replay_batch");
   written_position_ = durable_position_ = snapshot_position_ + records_.size();
   is_turn_end_scheduled_ = is_deferred_turn_scheduled_ = is_syncing_ = is_writing_snapshot_ = false;
+  turn_.is_first = true;
 
   auto stored_graphs = std::exchange(graphs_, {});
   graph_reference_counts_.clear();
@@ -164,6 +165,7 @@ void SchedulerHost::handle_close(ConnectionId connection) {
   if (ignored_connections_.contains(connection)) return;
   SIMULATION_TRACE(world_, kName, "connection={} is closed", connection);
   sockets_.erase(connection);
+  turn_.closed_connections.push_back(connection);
   handle_event([&] { scheduler_->handle_disconnect(connection); });
 }
 
@@ -196,10 +198,9 @@ void SchedulerHost::receive_worker_frame(ConnectionId connection, uint32_t worke
 void SchedulerHost::handle_worker_frame(ConnectionId connection, uint32_t worker, const pb::WorkerFrame& frame) {
   if (ignored_connections_.contains(connection)) return;
   SIMULATION_TRACE(world_, kName, "<- w{} connection={} {}", worker, connection, frame.ShortDebugString());
-  if (turn_.received_frames.empty()) turn_.first_frame_time = world_.get_time();
   if (frame.messages(0).has_hello()) worker_ids_[connection] = frame.messages(0).hello().worker_id();
   if (scenario_.is_checked && !frame.messages(0).has_worker_exited())
-    turn_.received_frames.emplace_back(worker_ids_.at(connection), frame);
+    turn_.received_frames.push_back({worker_ids_.at(connection), connection, world_.get_time(), frame});
   handle_event([&] { scheduler_->handle_worker_frame(connection, frame); });
 }
 
@@ -228,7 +229,9 @@ void SchedulerHost::store_graph(ConnectionId connection, const std::string& toke
 void SchedulerHost::handle_event(const std::function<void()>& handler) {
   update_time();
   turn_cpu_seconds_ += measure_cpu_time(handler);
+  turn_.last_event_time = world_.get_time();
   if (is_turn_end_scheduled_) return;
+  turn_.first_event_time = world_.get_time();
   if (!world_.random.draw_bool(scenario_.event_batching_probability)) return end_turn();
   is_turn_end_scheduled_ = true;
   process_->schedule_action(world_.random.draw_integer(0, scenario_.max_batching_delay_us), [this] {
@@ -260,9 +263,16 @@ void SchedulerHost::end_turn() {
   }
   for (const OutgoingFrame& frame : effects.frames) {
     if (scenario_.is_checked && worker_ids_.contains(frame.connection)) {
-      turn_.sent_frames.emplace_back(worker_ids_.at(frame.connection), parse_frame(frame));
+      const auto& [worker_id, sent] =
+          turn_.sent_frames.emplace_back(worker_ids_.at(frame.connection), parse_frame(frame));
+      if (std::ranges::any_of(sent.messages(), &pb::SchedulerMessage::has_refusal)) {
+        std::erase_if(turn_.received_frames,
+                      [&](const ReceivedFrame& hello) { return hello.connection == frame.connection; });
+      }
     }
-    if (frame.close) ignored_connections_.insert(frame.connection);
+    if (!frame.close) continue;
+    ignored_connections_.insert(frame.connection);
+    turn_.closed_connections.push_back(frame.connection);
   }
   idle_turn_count_ = effects.has_deferred_work && effects.journal_batch.empty() ? idle_turn_count_ + 1 : 0;
   SIMULATION_EXPECT(idle_turn_count_ < kMaxIdleTurnCount,
