@@ -259,7 +259,8 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
     learn_sizes(state, job, task, sizes, report.peak_disk_bytes());
     if (attempt->is_guessed) rebuild_profiles(state);
     const bool is_unexpected =
-        (attempt->is_guessed || output_bytes > reserved_bytes) && output_bytes > job.tasks[task].min_disk_bytes;
+        (attempt->is_guessed || output_bytes > reserved_bytes) &&
+        output_bytes > std::max(job.tasks[task].min_disk_bytes, job.graph->get_settings(task).disk_hint_bytes);
     if (is_unexpected && !is_commit_admitted(state, job, task, output_bytes)) verdict = Verdict::kNoSpace;
   }
   if (verdict == Verdict::kHold) {

@@ -48,5 +48,20 @@ TEST_F(StallTest, TaskThatLacksCpusWaitsWhileOnlyAStragglerAcceptsWork) {
   EXPECT_EQ(assigned_attempts_[5].size(), 1);
 }
 
+TEST_F(StallTest, AttemptWithinItsHintCommitsAlthoughItWasStartedWithLess) {
+  connect_worker(1);
+  const auto holding_job = compile_json_lines(R"({"name":"make","command":"true","outputs":["x"]}
+{"name":"read","command":"true","cpus":64,"inputs":["make/x"]})");
+  submit_job(holding_job.value().graph);
+  advance_time(kSecond);
+  send_attempt_succeeded(1, {1, 0, 1}, {100'000'000});
+  submit_job(
+      compile_json_lines(R"({"name":"large","command":"true","outputs":["x"],"disk":1000000000})").value().graph);
+  advance_time(kSecond);
+  send_attempt_succeeded(1, {2, 0, 1}, {1'000'000'000});
+  advance_time(kSecond);
+  EXPECT_EQ(query_status(2).job_status().state(), "finished");
+}
+
 }  // namespace
 }  // namespace handoff
