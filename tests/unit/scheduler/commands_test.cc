@@ -1,0 +1,146 @@
+// The core's answers to a policy's commands.
+#include "scheduler/core/policy.h"
+#include "scheduler_fixture.h"
+
+namespace handoff {
+namespace {
+
+// Issues no command, and claims that it is about to.
+class IdlePolicy : public Policy {
+ public:
+  void handle_changes(std::span<const Change>, std::span<const WorkerIndex>) override {}
+  TurnResult take_turn(bool) override { return {.has_deferred_work = true}; }
+};
+
+// The test issues the commands. The holder has the only copy of an object whose consumer fits no worker.
+class CommandsTest : public SchedulerTest {
+ protected:
+  // Worker indexes. Each worker's id is one higher.
+  static constexpr WorkerIndex kReceiver = 0, kRelay = 1, kHolder = 2;
+  static constexpr uint64_t kObjectBytes = 100 << 20;
+
+  void SetUp() override {
+    options_.make_policy = [this](const Commands& commands) {
+      commands_ = std::make_unique<Commands>(commands);
+      return std::make_unique<IdlePolicy>();
+    };
+    restart_scheduler();
+    responsive_worker_ids_ = {1, 2, 3};
+    for (const uint64_t worker_id : responsive_worker_ids_) connect_worker(worker_id);
+    const auto job = compile_json_lines(R"({"name":"make","command":"true","outputs":["x"]}
+{"name":"read","command":"true","inputs":["make/x"],"cpus":8})");
+    submit_job(job.value().graph);
+    take_messages();
+    ASSERT_EQ(commands_->assign_task(make_key(1, 0), kHolder), Refusal::kNone);
+    send_attempt_succeeded(kHolder + 1, {1, 0, 1}, {kObjectBytes});
+    take_messages();
+  }
+
+  const WorkerEntry& get_worker(WorkerIndex worker) const { return commands_->get_view().get_worker(worker); }
+  const Download& get_download(WorkerIndex worker) const { return get_worker(worker).downloads.at(object_); }
+
+  bool start_fetch(WorkerIndex worker, WorkerIndex source) {
+    return commands_->start_fetch(object_, worker, source, /*is_durable=*/false);
+  }
+
+  // Makes `report` refer to the download of `worker`, and returns it.
+  auto* identify_download(WorkerIndex worker, auto* report) const {
+    to_proto(ObjectId{1, 0, 1}, report->mutable_id());
+    report->set_fetch_id(get_download(worker).fetch_id);
+    return report;
+  }
+
+  void add_cache_copy(WorkerIndex worker) {
+    ASSERT_TRUE(start_fetch(worker, kHolder));
+    pb::WorkerMessage message;
+    identify_download(worker, message.mutable_fetch_finished())->set_is_cache(true);
+    send_message(worker + 1, message);
+  }
+
+  void fail_download(WorkerIndex worker, pb::FetchFailed::Cause cause) {
+    pb::WorkerMessage message;
+    identify_download(worker, message.mutable_fetch_failed())->set_cause(cause);
+    message.mutable_fetch_failed()->set_source_worker_id(get_download(worker).source + 1);
+    send_message(worker + 1, message);
+  }
+
+  // Returns the addresses that the receiver is offered in reply.
+  std::vector<std::string> report_progress(uint64_t received_bytes) {
+    pb::WorkerMessage message;
+    identify_download(kReceiver, message.mutable_fetch_progress())->set_received_bytes(received_bytes);
+    send_message(kReceiver + 1, message);
+    std::vector<std::string> addresses;
+    for (const pb::SchedulerMessage& order : take_messages())
+      std::ranges::copy(order.offer_sources().addresses(), std::back_inserter(addresses));
+    return addresses;
+  }
+
+  const Key object_ = make_key(1, 0);
+  std::unique_ptr<Commands> commands_;
+};
+
+TEST_F(CommandsTest, CoreStartsATaskThatThePolicyKeepsDeferring) {
+  submit_task();
+  advance_time(kSecond);
+  EXPECT_EQ(query_status(2).job_status().attempt_count(), 1);
+}
+
+TEST_F(CommandsTest, CacheCopyDoesNotPermitEvictingTheDurableOne) {
+  add_cache_copy(kReceiver);
+  EXPECT_FALSE(commands_->evict_replica(object_, kHolder));
+}
+
+TEST_F(CommandsTest, CacheCopyIsPromotedOnceTheDurableOneIsLost) {
+  add_cache_copy(kReceiver);
+  EXPECT_EQ(std::ranges::count_if(advance_time(kSecond), &pb::SchedulerMessage::has_sync_replica), 0);
+  send_replica_lost(kHolder + 1, {1, 0, 1});
+  EXPECT_EQ(std::ranges::count_if(take_messages(), &pb::SchedulerMessage::has_sync_replica), 1);
+}
+
+TEST_F(CommandsTest, ReplicaIsEvictedOnlyOnceBetweenTwoAttempts) {
+  add_cache_copy(kReceiver);
+  EXPECT_TRUE(commands_->evict_replica(object_, kReceiver));
+  add_cache_copy(kReceiver);
+  EXPECT_FALSE(commands_->evict_replica(object_, kReceiver));
+  submit_task();
+  advance_time(kSecond);
+  EXPECT_TRUE(commands_->evict_replica(object_, kReceiver));
+}
+
+TEST_F(CommandsTest, EachChangeOfSourceWaitsTwiceAsLong) {
+  add_cache_copy(kRelay);
+  ASSERT_TRUE(start_fetch(kReceiver, kHolder));
+  for (TimeUs delay_us = kMillisecond; delay_us < kSecond; delay_us *= 2) {
+    const WorkerIndex other_source = get_download(kReceiver).source == kHolder ? kRelay : kHolder;
+    scheduler_->set_time(now_ + delay_us - 1, 0);
+    ASSERT_FALSE(start_fetch(kReceiver, other_source)) << "delay_us=" << delay_us;
+    scheduler_->set_time(now_ += delay_us, 0);
+    ASSERT_TRUE(start_fetch(kReceiver, other_source)) << "delay_us=" << delay_us;
+  }
+}
+
+TEST_F(CommandsTest, FailureOfARelayInterruptsItsChildren) {
+  ASSERT_TRUE(start_fetch(kRelay, kHolder));
+  ASSERT_TRUE(start_fetch(kReceiver, kRelay));
+  fail_download(kRelay, pb::FetchFailed::CAUSE_UNREACHABLE);
+  EXPECT_EQ(get_download(kReceiver).source, kNone);
+}
+
+TEST_F(CommandsTest, CorruptDownloadIsRepeatedOnlyFromAVerifiedReplica) {
+  ASSERT_TRUE(start_fetch(kRelay, kHolder));
+  ASSERT_TRUE(start_fetch(kReceiver, kHolder));
+  fail_download(kReceiver, pb::FetchFailed::CAUSE_CORRUPT);
+  advance_time(kSecond);
+  EXPECT_FALSE(start_fetch(kReceiver, kRelay));
+  EXPECT_TRUE(start_fetch(kReceiver, kHolder));
+}
+
+TEST_F(CommandsTest, OnlyALaggingDownloadIsOfferedTheOtherHolders) {
+  add_cache_copy(kRelay);
+  ASSERT_TRUE(start_fetch(kReceiver, kHolder));
+  EXPECT_EQ(report_progress(1), std::vector{get_worker(kRelay).data_address});
+  EXPECT_TRUE(report_progress(kObjectBytes - 1).empty());
+}
+
+}  // namespace
+}  // namespace handoff
