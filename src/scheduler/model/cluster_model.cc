@@ -7,6 +7,8 @@ namespace {
 
 // The order to download, the request to the source and the report each cross the network.
 constexpr double kTransferLatencySeconds = 0.004;
+// Of a worker whose tasks and transfers are both ready to run.
+constexpr double kTaskTimeShare = 0.5;
 
 }  // namespace
 
@@ -33,6 +35,34 @@ double ClusterModel::get_cpu_seconds_per_byte(const WorkerEntry& worker) const {
   const pb::Heartbeat& heartbeat = worker.last_heartbeat;
   return (static_cast<double>(heartbeat.transfer_cpu_us()) / 1e6 + kPriorBytes * cpu_seconds_per_byte_) /
          (static_cast<double>(heartbeat.bytes_sent() + heartbeat.bytes_received()) + kPriorBytes);
+}
+
+double ClusterModel::estimate_busy_seconds(const WorkerEntry& worker, const Load& load) const {
+  // Sending and receiving share the CPUs and the disk, but not the link.
+  constexpr double kDuplexShare = 0.2;
+  constexpr double kPriorBytes = 50e6;
+  const Traffic& traffic = workers_[worker.index].traffic;
+  const double seconds_per_byte = (traffic.seconds + kPriorBytes * traffic_.seconds / (traffic_.bytes + kPriorBytes)) /
+                                  (traffic.bytes + kPriorBytes);
+  const double bytes =
+      load.incoming_bytes + load.outgoing_bytes + kDuplexShare * std::abs(load.incoming_bytes - load.outgoing_bytes);
+  const double compute_seconds = estimate_finish_seconds(worker, {load.slot_seconds});
+  return std::max(compute_seconds, kTaskTimeShare * compute_seconds + seconds_per_byte * bytes);
+}
+
+void ClusterModel::add_traffic_sample(const WorkerEntry& worker, double total_bytes, double seconds) {
+  // With fewer transfers, its peers are the likelier limit.
+  constexpr double kSaturatingCount = 12;
+  constexpr double kMemoryBytes = 1e9;
+  WorkerSamples& samples = workers_[worker.index];
+  const double saturation =
+      std::min(1.0, (worker.incoming.transfer_count + worker.outgoing.transfer_count) / kSaturatingCount);
+  const double weight = saturation * saturation;
+  const double bytes = weight * (total_bytes - std::exchange(samples.total_bytes, total_bytes));
+  seconds *= weight * (1 - kTaskTimeShare * std::min(1.0, 1.0 * worker.used_slots / std::max(worker.cpus, 1U)));
+  const double memory = kMemoryBytes / (kMemoryBytes + bytes);
+  for (Traffic* traffic : {&samples.traffic, &traffic_})
+    *traffic = {memory * (traffic->seconds + seconds), memory * (traffic->bytes + bytes)};
 }
 
 double ClusterModel::get_slowdown(WorkerIndex worker) const {

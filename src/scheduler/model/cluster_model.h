@@ -32,6 +32,9 @@ class ClusterModel {
   // The cost function: returns the seconds until `worker` has finished `load`. Its CPUs and its link work in parallel,
   // and transfers take CPU time too.
   double estimate_finish_seconds(const WorkerEntry& worker, const Load& load) const;
+  // The same for a long `load`, during which tasks and transfers compete. It uses the traffic that the worker has
+  // achieved under such a load, whatever limited it.
+  double estimate_busy_seconds(const WorkerEntry& worker, const Load& load) const;
 
   // The factor on run times, which is 1 for a typical worker.
   double get_slowdown(WorkerIndex worker) const;
@@ -53,17 +56,25 @@ class ClusterModel {
   void add_run_sample(WorkerIndex worker, RunTimeResidual residual, double report_seconds);
   // `pair_bytes` have gone from the one end to the other.
   void add_transfer_sample(const std::array<LinkSample, 2>& ends, double pair_bytes, double seconds);
+  // `total_bytes` is what the worker has ever sent and received, and `seconds` the time since the last call.
+  void add_traffic_sample(const WorkerEntry& worker, double total_bytes, double seconds);
   void add_loss() { ++recent_loss_count_; }
   // Linear in the workers.
   void advance_time(double seconds);
 
  private:
+  struct Traffic {
+    double seconds = 0;
+    double bytes = 0;
+  };
   struct WorkerSamples {
     double weighted_log_slowdown = 0;  // A sum, as is the next.
     double precision = 0;
     double slowdown = 1;
     double throughput = 0;   // 0: unknown.
     double link_weight = 0;  // Of the recent samples of that.
+    double total_bytes = 0;
+    Traffic traffic;
   };
 
   double get_throughput(WorkerIndex worker) const {
@@ -73,6 +84,7 @@ class ClusterModel {
   CoreView core_;
   const Oracle* oracle_;
   std::vector<WorkerSamples> workers_;
+  Traffic traffic_;
   double mean_slowdown_ = 1;
   double link_rate_ = 100e6;
   double max_throughput_ = 1;

@@ -39,7 +39,7 @@ class PlannedLoads {
   // the last workers, and yet rises with any added byte.
   bool try_move(TaskIndex task, WorkerIndex target) {
     constexpr double kPower = 4;
-    constexpr double kMinGainFactor = 2;
+    constexpr double kMinGainFactor = 1.3;
     previous_loads_.clear();
     count_task(task, -1);
     moved_task_ = {task, target};
@@ -62,8 +62,7 @@ class PlannedLoads {
   }
 
   double estimate_seconds(WorkerIndex worker, const Load& load) const {
-    return std::max(state_.cluster.estimate_finish_seconds(state_.core.get_worker(worker), load),
-                    load.outgoing_bytes / state_.cluster.get_link_rate(worker));
+    return state_.cluster.estimate_busy_seconds(state_.core.get_worker(worker), load);
   }
 
   Load& change_load(WorkerIndex worker) {
@@ -121,7 +120,7 @@ bool can_move(const PolicyState& state, const JobState& job, TaskIndex task, con
 double balance_homes(PolicyState& state, JobState& job) {
   constexpr size_t kTargetCount = 3;
   constexpr double kMinImbalance = 1.05;
-  constexpr double kMinTransferFactor = 1.5;  // Stealing relieves a worker that is limited by its CPUs.
+  constexpr double kMinTransferFactor = 1.1;  // Stealing relieves a worker that is limited by its CPUs.
   PlannedLoads loads(state, job);
   const WorkBudget budget = state.make_budget(WorkBudget::kBalancing);
   std::vector<WorkerIndex> workers;

@@ -251,7 +251,8 @@ class DefaultPolicy : public Policy {
   // Some decisions change with time alone.
   void handle_tick() {
     const TimeUs now = state_.core.get_time();
-    state_.cluster.advance_time(last_tick_at_ == 0 ? 0 : to_seconds(now - last_tick_at_));
+    const double seconds = last_tick_at_ == 0 ? 0 : to_seconds(now - last_tick_at_);
+    state_.cluster.advance_time(seconds);
     last_tick_at_ = now;
     if (state_.jobs.empty()) return;
     replicator_.handle_tick();
@@ -262,6 +263,7 @@ class DefaultPolicy : public Policy {
       WorkerState& entry = state_.workers[index];
       const WorkerEntry& worker = state_.core.get_worker(index);
       if (entry.is_usable != state_.core.is_usable(worker)) update_worker(index);
+      state_.cluster.add_traffic_sample(worker, entry.incoming.carried_bytes + entry.outgoing.carried_bytes, seconds);
       if (state_.has_starving_worker()) retract_waiting_attempts(state_, worker);
       if (entry.is_usable && (index + tick_count_) % speed_check_period == 0) release_slow_worker(state_, worker);
       // The longer nothing has happened on a worker, the less often it is looked at.

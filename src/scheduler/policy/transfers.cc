@@ -13,6 +13,8 @@ uint32_t count_streams(const WorkerEntry& worker) { return std::min<uint32_t>(7 
 constexpr uint32_t kPairStreamCount = 3;
 constexpr uint64_t kStreamBytes = 4 << 20;  // About what one stream has in flight.
 
+constexpr TimeUs kMinSampleUs = 350 * kMillisecond;  // A download of this age has reported its progress.
+
 // Small objects count as a fraction of a stream, to cover the round trips.
 bool is_window_open(const LinkLoad& load, uint32_t stream_count) {
   constexpr uint32_t kMaxObjectsPerStream = 32;
@@ -176,7 +178,6 @@ void record_progress(PolicyState& state, const WorkerEntry& worker, const Change
   constexpr double kBurstSeconds = 0.2;
   const double burst_bytes =
       kBurstSeconds * state.cluster.get_link_rate(worker.index) / std::max(worker.incoming.transfer_count, 1U);
-  constexpr TimeUs kMinSampleUs = 350 * kMillisecond;
   const TimeUs now = state.core.get_time();
   edit_request(state, worker.index, change.key, [&](FetchRequest& request) {
     const auto bytes =
@@ -252,6 +253,22 @@ void redirect_slow_download(PolicyState& state, const WorkerEntry& worker, Key k
   }
 }
 
+// Each relay adds a delay that choose_source can only guess. So a new holder, whose link is free again, takes over a
+// download that its relays have not reached yet. That bounds a broadcast by a logarithmic number of transfer times.
+void shorten_relay_chain(PolicyState& state, const WorkerEntry& holder, Key key) {
+  constexpr int kSampleCount = 4;
+  const Object& object = state.get_job(key).job.objects[get_index(key)];
+  for (int sample = 0; sample < kSampleCount && object.holders.size() > object.present_count + 1; ++sample) {
+    const WorkerEntry& worker = state.core.get_worker(object.holders[state.draw_index(object.holders.size())]);
+    const Download* download = worker.find_download(key);
+    if (download != nullptr && download->depth > 1 && download->received_bytes == 0 &&
+        state.core.get_time() > download->changed_at + kMinSampleUs &&
+        state.workers[worker.index].requests.contains(key) &&
+        state.commands.start_fetch(key, worker.index, holder.index, false))
+      return mark_started(state, worker, key, {holder.index, 0});
+  }
+}
+
 }  // namespace
 
 void start_transfers(PolicyState& state) {
@@ -289,6 +306,7 @@ void handle_download_change(PolicyState& state, const Change& change) {
       entry.recent_peers[state.draw_index(entry.recent_peers.size())] = change.source;
     }
     finish_fetch(state, change.worker, change.key);
+    shorten_relay_chain(state, worker, change.key);
   } else if (download == nullptr || download->source == kNone) {
     edit_request(state, change.worker, change.key, [&](FetchRequest& edited) {
       edited.is_started = false;

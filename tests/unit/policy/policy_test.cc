@@ -134,6 +134,14 @@ TEST(PlacementTest, WorkersThatSpendTheirCpusOnTransfersKeepTheirParts) {
   }
 }
 
+TEST(PlacementTest, WorkersWithHalfTheLinkRateReceiveLess) {
+  Scenario scenario = make_scenario(8, make_cohorts(1, 8 * kMegabyte, kMegabyte, 0, 16, 64));
+  for (const size_t index : {2, 5}) scenario.workers[index].link_bytes_per_second /= 2;
+  const SimulationResult result = run_to_success(scenario);
+  // An even share is 896 MB.
+  for (const size_t index : {2, 5}) EXPECT_LT(result.workers[index].received_bytes, 600 * kMegabyte);
+}
+
 TEST(PlacementTest, TasksThatNeedTheLargestMemoryDoNotBlockSlightlySmallerOnes) {
   TaskLines tasks = make_independent_tasks(80, 1000);
   for (size_t index = 0; index < tasks.size(); ++index) tasks[index].memory_bytes = (index < 10 ? 30ULL : 20ULL) << 30;
@@ -325,6 +333,15 @@ TEST(BroadcastTest, ReachesEachWorkerOnceThroughRelays) {
     // 2.5 transfers of 500 MB, and the run time of the tasks.
     EXPECT_LT(result.makespan_us, 14 * kSecond);
   }
+}
+
+TEST(BroadcastTest, RelaysWithLongDelaysDoNotFormLongChain) {
+  TaskLines tasks = make_independent_tasks(128, 20'000, {"source/o0"});
+  tasks.push_back({"source", {}, {20 * kMegabyte}});
+  Scenario scenario = make_scenario(128, tasks);
+  scenario.hardware.chunk_bytes = 10 * kMegabyte;
+  // Each relay adds 0.1 s, so one chain would take 13 s.
+  EXPECT_LT(measure_seconds(scenario), 20 + 3.5);
 }
 
 }  // namespace
