@@ -108,6 +108,34 @@ void request_prefetches(PolicyState& state, const JobState& job, TaskIndex task)
   }
 }
 
+TaskIndex find_consumer(const PolicyState& state, const JobState& job, Key key, WorkerIndex worker,
+                        TaskIndex likely_task) {
+  constexpr size_t kMaxConsumerCount = 64;
+  const auto is_consumer = [&](TaskIndex task) {
+    return job.tasks[task].home == worker && job.job.get_row(task).state == TaskState::kPending;
+  };
+  if (likely_task != kNone && is_consumer(likely_task)) return likely_task;
+  const auto& waiters = state.workers[worker].waiters;
+  if (const auto waiter = waiters.lower_bound({key, 0}); waiter != waiters.end() && waiter->first == key)
+    return waiter->second;
+  const auto consumers = job.job.graph->get_consumers(get_index(key)) | std::views::take(kMaxConsumerCount);
+  const auto consumer = std::ranges::find_if(consumers, is_consumer);
+  return consumer == consumers.end() ? kNone : *consumer;
+}
+
+void withdraw_requests(PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex worker) {
+  const auto& requests = state.workers[worker].requests;
+  if (requests.empty() || job.job.tasks[task].missing_input_count == job.job.get_inputs(task).size()) return;
+  state.commands.count_lookups(job.job.get_inputs(task).size());
+  for (const ObjectIndex input : job.job.get_inputs(task)) {
+    const Key key = job.job.get_key(input);
+    const auto request = requests.find(key);
+    if (request != requests.end() && !request->second.is_started && request->second.task != kNone &&
+        find_consumer(state, job, key, worker, request->second.task) == kNone)
+      erase_request(state, worker, key);
+  }
+}
+
 void edit_request(PolicyState& state, WorkerIndex worker, Key key, absl::FunctionRef<void(FetchRequest&)> edit) {
   FetchRequest& request = state.workers[worker].requests.at(key);
   const WorkerIndex source = request.source;

@@ -21,6 +21,11 @@ void request_fetch(PolicyState& state, const Job& job, ObjectIndex object, Worke
                    TaskIndex task);
 // Requests the available inputs of a task that is not ready, for its home.
 void request_prefetches(PolicyState& state, const JobState& job, TaskIndex task);
+// Returns a pending consumer of the object whose home is `worker`, or kNone.
+TaskIndex find_consumer(const PolicyState& state, const JobState& job, Key key, WorkerIndex worker,
+                        TaskIndex likely_task);
+// Erases the unstarted requests that `worker` had only for `task`, which has left it.
+void withdraw_requests(PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex worker);
 // The only way to change a request, because sums and ordered sets depend on its fields.
 void edit_request(PolicyState& state, WorkerIndex worker, Key key, absl::FunctionRef<void(FetchRequest&)> edit);
 void erase_request(PolicyState& state, WorkerIndex worker, Key key);

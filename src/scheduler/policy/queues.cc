@@ -148,7 +148,8 @@ void move_task(PolicyState& state, JobState& job, TaskIndex task, WorkerIndex ho
   const Stage stage = job.tasks[task].stage;
   const bool is_queued = stage >= Stage::kShared && stage <= Stage::kRunnable;
   if (stage <= Stage::kAssigned) dequeue_task(state, job, task);
-  job.tasks[task].home = home;
+  if (const WorkerIndex old_home = std::exchange(job.tasks[task].home, home); old_home != kNone && old_home != home)
+    withdraw_requests(state, job, task, old_home);
   if (is_queued && job.job.tasks[task].is_ready) enqueue_task(state, job, task);
   if (home != kNone && !job.job.tasks[task].is_ready) request_prefetches(state, job, task);
 }

@@ -22,22 +22,6 @@ bool is_window_open(const LinkLoad& load, uint32_t stream_count) {
          (load.transfer_count < stream_count * kMaxObjectsPerStream && load.active_bytes < stream_count * kStreamBytes);
 }
 
-// Returns a pending consumer of the object whose home is `worker`, or kNone.
-TaskIndex find_consumer(const PolicyState& state, const JobState& job, Key key, WorkerIndex worker,
-                        TaskIndex likely_task) {
-  constexpr size_t kMaxConsumerCount = 64;
-  const auto is_consumer = [&](TaskIndex task) {
-    return job.tasks[task].home == worker && job.job.get_row(task).state == TaskState::kPending;
-  };
-  if (likely_task != kNone && is_consumer(likely_task)) return likely_task;
-  const auto& waiters = state.workers[worker].waiters;
-  if (const auto waiter = waiters.lower_bound({key, 0}); waiter != waiters.end() && waiter->first == key)
-    return waiter->second;
-  const auto consumers = job.job.graph->get_consumers(get_index(key)) | std::views::take(kMaxConsumerCount);
-  const auto consumer = std::ranges::find_if(consumers, is_consumer);
-  return consumer == consumers.end() ? kNone : *consumer;
-}
-
 // Only the worker's first task may use the headroom. Otherwise the inputs of several could fill the disk, with none
 // complete.
 bool find_space(PolicyState& state, const JobState& job, Key key, const WorkerEntry& worker,
