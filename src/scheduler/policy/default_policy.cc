@@ -240,8 +240,8 @@ class DefaultPolicy : public Policy {
   void balance_last_job() {
     constexpr uint32_t kMaxOpenTaskCount = 8192;  // Bounds the turn.
     const TimeUs now = state_.core.get_time();
-    if (state_.jobs.size() != 1 || !state_.sharing_jobs.empty() || state_.requested_bytes == 0 ||
-        now < next_balance_at_)
+    if (state_.jobs.size() != 1 || !state_.sharing_jobs.empty() || !state_.deferring_jobs.empty() ||
+        state_.requested_bytes == 0 || now < next_balance_at_)
       return;
     JobState& job = *state_.jobs.begin()->second;
     if (job.job.counts.open_task_count > kMaxOpenTaskCount) return;
