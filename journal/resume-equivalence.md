@@ -45,7 +45,8 @@ and the consumer fails.
 
 That rerun is the price: a site's own per-session variable outdates everything until the user passes `--ignore-env`, so the
 resume names it before anything is replaced. The list was written from knowledge of Slurm, Lmod, conda and terminals, and
-not tried at a real site.
+not tried at a real site. The first trial with `bash -l` found `PYENV_SHELL` missing from it. It was also too wide: `*_PID`
+matched `MIN_PID`, and `BASH_FUNC_*` a function that the user exports.
 
 The scheduler journals the merged digests of the workers that commit a job's attempts, because the collector may attach
 after they have left. Waiting for a worker before the plan would hang `submit --resume` followed by `sbatch`, so such a

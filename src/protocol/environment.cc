@@ -27,16 +27,17 @@ constexpr const char* kVolatilePatterns[] = {
     "EDITOR", "GIT_ASKPASS", "GNOME_*", "GPG_TTY", "HISTFILE", "HOME", "HOSTNAME", "INVOCATION_ID", "ITERM_*",
     "JOURNAL_STREAM", "JPY_*", "KITTY_*", "KONSOLE_*", "LC_TERMINAL*", "LESS*", "LINES", "LOGNAME", "LS_COLORS", "MAIL",
     "MOTD_SHOWN", "OLDPWD", "PAGER", "PROMPT_COMMAND", "PS1", "PWD", "PYTEST_*", "SHELL", "SHLVL", "SSH_*", "STY",
-    "SUDO_*", "TEMP", "TERM", "TERMCAP", "TERM_*", "TMP", "TMPDIR", "TMUX*", "USER", "VSCODE_*", "WINDOW", "WINDOWID",
-    "WSL*", "XAUTHORITY", "XDG_*", "*_PID", "*_SOCK", "*_SOCKET",
+    "SUDO_*", "TERM", "TERMCAP", "TERM_*", "TMP", "TMPDIR", "TMUX*", "USER", "VSCODE_*", "WINDOWID", "WSL*",
+    "XAUTHORITY", "XDG_*", "SYSTEMD_EXEC_PID", "*_SOCK", "*_SOCKET",
     // The allocation.
-    "*_NUM_THREADS", "*_VISIBLE_DEVICES", "ENVIRONMENT", "GPU_DEVICE_ORDINAL", "HANDOFF_*", "HYDRA_*", "I_MPI_*",
-    "JOB_ID", "LSB_*", "LSF_*", "OMPI_*", "PBS_*", "PMI_*", "PMIX_*", "PRTE_*", "SBATCH_*", "SGE_*", "SLURM*", "SRUN_*",
+    "*_NUM_THREADS", "*_VISIBLE_DEVICES", "GPU_DEVICE_ORDINAL", "HANDOFF_*", "HYDRA_*", "I_MPI_*", "JOB_ID", "LSB_*",
+    "LSF_*", "OMPI_*", "PBS_*", "PMI_*", "PMIX_*", "PRTE_*", "SBATCH_*", "SGE_*", "SLURM*", "SRUN_*",
     "ZE_AFFINITY_MASK",
     // The installed programs.
-    "BASH_FUNC_*", "CLASSPATH", "CMAKE_*", "CONDA_*", "CPATH", "EBDEVEL*", "EBEXTSLIST*", "EBROOT*", "EBVERSION*",
-    "INFOPATH", "*LIBRARY_PATH", "LMOD_*", "LOADEDMODULES", "MAMBA_*", "MANPATH", "MODULEPATH*", "MODULES*", "PATH",
-    "PERL5LIB", "PKG_CONFIG_PATH", "PYTHONPATH", "R_LIBS*", "VIRTUAL_ENV*",
+    "BASH_FUNC_*module*", "BASH_FUNC_ml%%", "CLASSPATH", "CMAKE_*", "CONDA_*", "CPATH", "EBDEVEL*", "EBEXTSLIST*",
+    "EBROOT*", "EBVERSION*", "INFOPATH", "LD_LIBRARY_PATH", "LIBRARY_PATH", "LMOD_*", "LOADEDMODULES", "MAMBA_*",
+    "MANPATH", "MODULEPATH*", "MODULESHOME", "MODULES_*", "NVM_*", "PATH", "PERL5LIB", "PIXI_*", "PKG_CONFIG_PATH",
+    "PYENV_*", "PYTHONPATH", "R_LIBS*", "RBENV_*", "SPACK_*", "VIRTUAL_ENV*",
     // Credentials and proxies.
     "*ACCESS_KEY*", "*API_KEY", "*PASSWORD*", "*SECRET*", "*TOKEN", "*_PROXY", "*_proxy", "KRB5CCNAME"};
 
@@ -62,7 +63,10 @@ EnvironmentDigests EnvironmentDigests::hash_assignments(const std::vector<std::s
         value.starts_with('/') && search_path.find(fmt::format(":{}/bin:", value)) != search_path.npos;
     const bool is_scratch =
         value.starts_with('/') && job_id.size() >= kMinJobIdLength && value.find(job_id) != value.npos;
-    if (is_installation || is_scratch || matches_any_pattern(name, kVolatilePatterns)) continue;
+    // Users choose these names too.
+    const bool is_from_launcher =
+        (name == "WINDOW" && values.contains("STY")) || (name == "ENVIRONMENT" && value == "BATCH");
+    if (is_installation || is_scratch || is_from_launcher || matches_any_pattern(name, kVolatilePatterns)) continue;
     std::string printable_name = name;
     std::ranges::replace_if(
         printable_name, [](char character) { return !absl::ascii_isgraph(character); }, '?');

@@ -23,6 +23,8 @@ TEST(EnvironmentDigestsTest, ListsValuesThatNoPresentWorkerHas) {
       {{}, {"A=1"}, {}},
       {{"A=1"}, {}, {}},
       {{""}, {"A="}, {"A"}},
+      {{"WINDOW=4"}, {"MIN_PID=90"}, {"MIN_PID", "WINDOW"}},
+      {{"ENVIRONMENT=BATCH"}, {"BASH_FUNC_align%%=() { bwa; }"}, {"BASH_FUNC_align%%"}},
       {{"A=1"}, {"B=1"}, {"A", "B"}},
       {{"A=1"}, {"A=1", "A=2", "B=1"}, {}},
       {{"A=1", "A=2"}, {"A=2"}, {"A"}},
