@@ -61,3 +61,17 @@ def test_task_that_kills_its_workers_fails_alone(start_cluster, tmp_path):
     job_id = cluster.submit(tasks)
     cluster.run("wait", job_id, exit_code=1)
     assert [name for name, task in cluster.get_tasks(job_id).items() if task["state"] != "finished"] == ["killer"]
+
+
+def test_equivalent_rerun_keeps_the_modification_time_that_its_index_was_made_from(start_cluster, results, tmp_path):
+    cluster = start_cluster(worker_count=1, cpus=1)
+    command = f"echo $HANDOFF_ATTEMPT > out/x; stat -c %y out/x >> {tmp_path}/times"
+    consumer = {"name": "c", "command": "stat -c %y in/p/x > out/x", "inputs": ["p/x"], "cpus": 2}
+    producer = {"name": "p", "command": command, "outputs": ["x"], "rerun": "equivalent"}
+    job_id = cluster.submit([producer, consumer | {"outputs": ["x"], "results": ["x"]}])
+    cluster.wait_for_task(job_id, "p", "finished")
+    cluster.workers["worker-0"].kill()
+    cluster.start_worker()
+    cluster.run("collect", job_id, "--results", results)
+    first_time, second_time = read_lines(tmp_path / "times")
+    assert read_lines(results / "c/x") == [first_time] != [second_time]
