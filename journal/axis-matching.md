@@ -43,3 +43,15 @@ missed both, because the fault was in which axes were passed to it.
 | It leaves them only if it names the producer, and a placeholder on another column replaces the matching | Chosen. `find_input_scope` holds the rules, and a binding that matches nothing is an error |
 
 1,500 seeded sheets and bindings are compared with a join of all pairs of rows.
+
+## Mistakes that ended with exit code 0
+
+| Input | Outcome before | Now |
+|---|---|---|
+| `role=mohter`, or a `control` that is no sample, under `optional_inputs` | A warning, and the task ran without the input | An error. The reverse lookup `control={sample}` is exempt if every control is a sample |
+| `Child` beside `child`; `s1` and `S1` in two sheets | The row was left out | An error. Matching them would merge values that are distinct text |
+| A `Total` row without empty cells | A task | An error if it is last and has only numbers. `total` is also a kind of RNA library, so not every such row is refused |
+| `cat a.csv b.csv` with a byte order mark or another case in the second header | A sample named `sample` | The row is ignored, or is an error if its order differs |
+| `chr start stop` above a table without a header | A task | An error if one of the names is in `columns` |
+
+`status!=faild` still only warns, because it cannot be told from `status!=failed` on a sheet without failures.

@@ -120,6 +120,34 @@ void AxisSpace::add_table(AxisTable table) {
   relations_.push_back(std::move(relation));
 }
 
+void AxisSpace::check_key_spellings(const GraphData& data) const {
+  const auto list_values = [](const Relation& relation, AxisId axis) {
+    const uint32_t column = relation.find_columns({axis})[0];
+    std::set<StringId> values;
+    for (size_t row = 0; row < relation.get_row_count(); ++row) values.insert(relation.get_cells(row)[column]);
+    return values;
+  };
+  const Relation& added = tables_.back().second;
+  for (const auto& [table, relation] : std::span(tables_).first(tables_.size() - 1)) {
+    for (const AxisId axis : relation.axes) {
+      if (!contains_axis(added.axes, axis)) continue;
+      std::set<StringId> added_values = list_values(added, axis);
+      absl::flat_hash_map<std::string, StringId> unmatched_values;
+      for (const StringId value : list_values(relation, axis)) {
+        if (added_values.erase(value) == 0) unmatched_values.emplace(normalize_value(data.get_string(value)), value);
+      }
+      for (const StringId value : added_values) {
+        const auto other = unmatched_values.find(normalize_value(data.get_string(value)));
+        if (other == unmatched_values.end()) continue;
+        reject_at(locate_value(axis, value),
+                  "{}={} does not match {} in {}, because values are compared exactly; use one spelling",
+                  get_name(axis), quote_text(data.get_string(value)), quote_text(data.get_string(other->second)),
+                  locate_value(axis, other->second));
+      }
+    }
+  }
+}
+
 AxisId AxisSpace::find_axis(std::string_view name) const {
   const auto entry = axis_ids_.find(normalize_axis_name(name));
   if (entry != axis_ids_.end()) return entry->second;

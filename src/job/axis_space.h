@@ -73,6 +73,8 @@ struct AxisTable {
 class AxisSpace {
  public:
   void add_table(AxisTable table);
+  // Rejects a value of the last table that lacks its partner in an earlier table only because of its spelling.
+  void check_key_spellings(const GraphData& data) const;
 
   size_t get_axis_count() const { return axes_.size(); }
   AxisId find_axis(std::string_view name) const;

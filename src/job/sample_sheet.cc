@@ -141,9 +141,27 @@ void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
   }
 }
 
+// Leaves out the unnamed cells at the end.
+std::vector<std::string> normalize_cells(const SheetRow& row) {
+  std::vector<std::string> names;
+  for (const std::string& cell : row.cells) names.push_back(normalize_axis_name(cell));
+  while (!names.empty() && names.back().empty()) names.pop_back();
+  return names;
+}
+
+// The header of an appended sheet may have a byte order mark or another letter case. Rejects one with another order.
+bool is_repeated_header(const SheetRow& row, const std::vector<std::string>& column_names) {
+  if (std::ranges::count(column_names, normalize_axis_name(row.cells[0])) == 0) return false;
+  const std::vector<std::string> names = normalize_cells(row);
+  if (names != column_names && std::ranges::is_permutation(names, column_names))
+    reject_job("the row repeats the header in another order; give all rows the same order of columns");
+  return names == column_names;
+}
+
 // Returns false for a comment or a repeated header.
-bool check_data_row(const SheetRow& row, const SheetRow& header, size_t column_count) {
-  if (row.cells == header.cells) return false;
+bool check_data_row(const SheetRow& row, const SheetRow& header, const std::vector<std::string>& column_names) {
+  const size_t column_count = column_names.size();
+  if (is_repeated_header(row, column_names)) return false;
   if (row.cells[0].starts_with('#')) {
     if (column_count > 1 && count_filled_cells(row) == 1) return false;
     reject_job("the row starts with {}, so it may be data or a comment; delete the row or the \"#\"",
@@ -183,8 +201,9 @@ std::vector<SheetRow> parse_all_rows(std::string_view text, char separator, cons
 std::string remove_comment_lines(std::string_view text) {
   std::string data;
   while (!text.empty()) {
-    const std::string_view line = take_line(&text);
-    data += line.starts_with('#') || line.starts_with("track ") || line.starts_with("browser ") ? " \n" : line;
+    const std::string_view line = remove_byte_order_mark(take_line(&text));
+    const bool is_track = line.starts_with("track ") || (line.starts_with("track\t") && line.find('=') != line.npos);
+    data += line.starts_with('#') || is_track || line.starts_with("browser ") ? " \n" : line;
   }
   return data;
 }
@@ -212,6 +231,11 @@ std::string normalize_axis_name(std::string_view name) {
   return normalized;
 }
 
+std::string normalize_value(std::string_view value) {
+  if (value.ends_with(".0")) value.remove_suffix(2);
+  return absl::AsciiStrToLower({value.data(), value.size()});
+}
+
 SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
                                const std::set<std::string>& expected_columns) {
   text = remove_byte_order_mark(text);
@@ -224,10 +248,11 @@ SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
                          const SheetRow& header = rows[layout.header_index];
                          line = header.line;
                          const std::vector<size_t> positions = find_named_columns(header);
+                         const std::vector<std::string> column_names = normalize_cells(header);
                          SampleSheet sheet{select_cells(header, positions)};
                          for (SheetRow& row : std::span(rows).subspan(layout.header_index + 1)) {
                            line = row.line;
-                           if (check_data_row(row, header, positions.back() + 1))
+                           if (check_data_row(row, header, column_names))
                              sheet.rows.push_back(select_cells(std::move(row), positions));
                          }
                          if (sheet.rows.empty()) reject_job("the sheet has no rows below its header");
@@ -244,6 +269,7 @@ SampleSheet parse_headerless_table(std::string_view text, const std::string& pat
   check_encoding(text, path);
   const std::string data = remove_comment_lines(text);
   SampleSheet sheet{select_cells(header, positions)};
+  const std::vector<std::string> names = normalize_cells(sheet.header);
   for (SheetRow& row : parse_all_rows(data, detect_headerless_separator(data, column_names.size()), path)) {
     if (row.cells.size() < column_names.size()) {
       reject_at(format_location(path, row.line),
@@ -251,8 +277,16 @@ SampleSheet parse_headerless_table(std::string_view text, const std::string& pat
                 row.cells.size(), column_names.size());
     }
     row = select_cells(std::move(row), positions);
-    if (!std::ranges::equal(row.cells, sheet.header.cells, {}, normalize_axis_name, normalize_axis_name))
-      sheet.rows.push_back(std::move(row));
+    size_t name_count = 0;
+    for (size_t index = 0; index < row.cells.size(); ++index)
+      name_count += normalize_axis_name(row.cells[index]) == names[index];
+    if (name_count == names.size()) continue;
+    if (name_count > 0 && sheet.rows.empty()) {
+      reject_at(format_location(path, row.line),
+                "the row has some of the names in \"columns\", so it may be a header; delete it, or move it down if it "
+                "is data");
+    }
+    sheet.rows.push_back(std::move(row));
   }
   if (sheet.rows.empty()) reject_at(format_location(path, 1), "the sheet has no rows below its header");
   check_no_summary(sheet.rows, path);

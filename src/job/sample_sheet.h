@@ -33,4 +33,7 @@ SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
 SampleSheet parse_headerless_table(std::string_view text, const std::string& path,
                                    const std::vector<std::string_view>& column_names);
 
+// Gives spellings of one value, such as "Tumor" and "tumor" or "1.0" and "1", the same text. Only for diagnostics.
+std::string normalize_value(std::string_view value);
+
 }  // namespace handoff

@@ -1,7 +1,5 @@
 #include "job/task_array.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "base/checksum.h"
@@ -9,6 +7,7 @@
 #include "job/job_error.h"
 #include "job/job_limits.h"
 #include "job/names.h"
+#include "job/sample_sheet.h"
 
 namespace handoff {
 namespace {
@@ -291,9 +290,6 @@ ExpandedArray expand_file_array(std::string_view name, std::string_view path, ui
 }
 
 void check_value_spelling(AxisId axis, std::string_view value, const AxisSpace& space, const GraphData& data) {
-  const auto normalize_value = [](std::string_view text) {
-    return absl::AsciiStrToLower(std::string(text.substr(0, text.size() - (text.ends_with(".0") ? 2 : 0))));
-  };
   const std::string normalized = normalize_value(value);
   const Relation& relation = space.get_relation(axis);
   const uint32_t column = relation.find_columns({axis})[0];

@@ -192,6 +192,7 @@ class TomlCompiler {
           for (const std::string& cell : row.cells) table.cells.push_back(builder_.intern_string(cell));
         }
         space_.add_table(std::move(table));
+        space_.check_key_spellings(builder_.get_data());
       });
     }
   }

@@ -29,6 +29,7 @@ TEST(SampleSheetTest, ReadsEveryWayOfSavingTheSameSheet) {
       " sample , read_group \n 007\u00a0, \"a,b\" \nZoë , \n",
       "Samples, batch 3, May\nSample\n,,\n\nsample,read_group,,\n007,\"a,b\",,\n,,,\n\nZoë,,,\n\n",
       ",sample,read_group\n0,007,\"a,b\"\n1,Zoë,\n",
+      "sample,read_group\n007,\"a,b\"\n\ufeffSample,Read Group,\nZoë,\n",
       "#sample,read_group\n007,\"a,b\"\n# second batch\n#sample,read_group\nZoë,\n",
   };
   for (const std::string_view text : texts) EXPECT_EQ(get_value(read_cells(text)), expected_rows) << text;
@@ -48,6 +49,7 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
       {"sample,reads\na,5\nb,7\nTotal,12\n", "s.csv:4: the row starts with \"Total\""},
       {"batch,sample,reads\n1,a,5\n,Subtotal,5\n2,b,7\n", "s.csv:3: the row starts with \"Subtotal\""},
       {"sample,lane,reads\na,1,5\nGrand Total,,5\n", "s.csv:3: the row starts with \"Grand Total\""},
+      {"sample,lane\na,1\nlane,sample\n1,b\n", "s.csv:3: the row repeats the header in another order"},
       {"sample\nZo\xeb\n", "s.csv:2: the sheet is not UTF-8"},
       {"\xff\xfes\0a\0"s, "s.csv:1: the sheet is not UTF-8"},
       {"sample" + std::string(5000, ',') + "\na\n", "s.csv:1: 1001 or more columns exceed the limit"},
