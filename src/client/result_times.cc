@@ -63,7 +63,7 @@ ResultTimes plan_result_times(const JobGraph& graph, const ResumePlan& plan, con
       if (time_ns < previous_ns) {
         // A result that was older already at its delivery got its time from its task, as by tar.
         const fs::path path = results_directory / graph.get_object_name(object);
-        if (get_change_time_ns(path) < previous_ns) {
+        if (get_change_time_ns(path) <= previous_ns) {
           time_ns = previous_ns += kOutputTimeStepNs;
           times.raised_times_ns[path] = kept_contents->at(object).modified_at_ns = time_ns;
         }
