@@ -3,7 +3,8 @@
 
 The archive holds a cluster whose processes were killed: the access file, the state directory, the worker directories,
 the job files and the results directories. Its expected.json describes each job for test_stored_formats.py. group/ has
-the access file and the state directories of a separate group of schedulers.
+the access file and the state directories of a separate group of schedulers, and resources/ a cluster whose workers have
+counted resources and cache copies.
 """
 
 import io
@@ -85,6 +86,22 @@ JSON_LINES_JOB = [
 MISSING_INPUT_JOB = [
     make_task("producer", "echo sole copy > out/x", [], rerun="never"),
     make_task("consumer", "cp in/producer/x out/x", ["producer/x"], results=["x"], cpus=2),
+]
+
+# Each task fits on one worker only. The first attempt of `reader` exceeds its memory limit.
+WORKER_RESOURCES = {"lost": "first=1", "source": "second=1", "reader": "gpu=2"}
+RESOURCES_JOB = [
+    make_task("synced", "printf %70000s a > out/x", [], resources={"first": 1}),
+    make_task("unsynced", "printf %70000s b > out/x", [], resources={"second": 1}),
+    make_task(
+        "reader",
+        "((HANDOFF_MEMORY > 64 << 20)) || { head -c 200MB /dev/zero; sleep 600; } | tail; "
+        f"echo started; {WAIT}; echo $(cat in/*/x) $CUDA_VISIBLE_DEVICES $HANDOFF_MEMORY > out/x",
+        ["synced/x", "unsynced/x"],
+        results=["x"],
+        resources={"gpu": 2},
+        memory=["64MiB", "256MiB"],
+    ),
 ]
 
 
@@ -183,11 +200,31 @@ def populate_group(cluster: Cluster) -> None:
         (directory / "group-etcd.log").unlink()
 
 
+def populate_resources_cluster(cluster: FixtureCluster) -> None:
+    """Job 1 has only the totals of its usage left, and job 4 is RESOURCES_JOB."""
+    cluster.restart_scheduler("1")
+    for name, resource in WORKER_RESOURCES.items():
+        cluster.start_worker("--resource", resource, name=name)
+    cluster.run("run", "--array", "1-3", "--", "true")
+    cluster.run("cancel", int(cluster.run("submit", "--array", "1-260000", "--", "sleep", "600").stdout))
+    cluster.run("run", "--array", "1", "--", "true")
+    wait_until(lambda: len(os.listdir(cluster.state_directory / "graphs")) == 1, "two graphs are released")
+
+    job_id = cluster.submit(RESOURCES_JOB)
+    cluster.wait_for_start(job_id, "reader")
+    cluster.workers["lost"].kill()
+    job_directory = cluster.workers["reader"].directory / "jobs" / str(job_id)
+    wait_until(lambda: list(job_directory.glob("*.cache.synced")), "the sole remaining copy is synced")
+    assert len(list(job_directory.glob("*.cache"))) == 2
+    shutil.rmtree(cluster.workers["lost"].directory)
+    (cluster.directory / "usage.json").write_text(json.dumps(cluster.get_json("usage", 1)))
+
+
 def write_archive(directory: Path, archive_path: Path) -> None:
     """Leaves out the process logs and each worker's link to the program, which have local paths."""
     with tarfile.open(archive_path, "x:gz", format=tarfile.GNU_FORMAT) as archive:
         for path in sorted(directory.rglob("*")):
-            is_process_log = path.parent in (directory, directory / "group") and path.suffix == ".log"
+            is_process_log = (path.parent / "access").exists() and path.suffix == ".log"
             if path.is_socket() or path.match("bin/handoff") or is_process_log:
                 continue
             content = path.read_bytes() if path.is_file() else b""
@@ -207,6 +244,8 @@ def main() -> None:
             populate_cluster(cluster)
         with closing(Cluster(cluster.directory / "group")) as group_cluster:
             populate_group(group_cluster)
+        with closing(FixtureCluster(cluster.directory / "resources")) as resources_cluster:
+            populate_resources_cluster(resources_cluster)
         write_archive(cluster.directory, Path(__file__).parent / "releases" / f"{version}.tar.gz")
 
 

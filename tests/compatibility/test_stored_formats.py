@@ -14,15 +14,20 @@ from harness import REPOSITORY, Cluster, read_tree, wait_until
 ARCHIVES = sorted((Path(__file__).parent / "releases").glob("*.tar.gz"))
 
 
+def replace_addresses(access_file, addresses):
+    """A stored port may belong to another process now."""
+    remaining = iter(addresses)
+    text, replacement_count = re.subn(r"127\.0\.0\.1:\d+", lambda _: next(remaining), access_file.read_text())
+    assert replacement_count == len(addresses)
+    access_file.write_text(text)
+
+
 class RestoredCluster(Cluster):
     def __init__(self, directory, archive_path):
         super().__init__(directory)
         with tarfile.open(archive_path) as archive:
             archive.extractall(directory)
-        # The stored port may belong to another process now.
-        access_text, replacement_count = re.subn(r"127\.0\.0\.1:\d+", self.address, self.access_file.read_text())
-        assert replacement_count == 1
-        self.access_file.write_text(access_text)
+        replace_addresses(self.access_file, [self.address])
         self.expected = json.loads((directory / "expected.json").read_text())
         self.execution_log = directory / "executions"
         self.execution_log.touch()
@@ -151,14 +156,34 @@ def test_stored_group_continues_its_job(archive_path, tmp_path):
     with closing(Cluster(tmp_path / "group")) as cluster, tarfile.open(archive_path) as archive:
         group = Group(cluster)
         archive.extractall(tmp_path)
-        addresses = iter(group.addresses)
-        access_text = re.sub(r"127\.0\.0\.1:\d+", lambda _: next(addresses), cluster.access_file.read_text())
-        cluster.access_file.write_text(access_text)
+        replace_addresses(cluster.access_file, group.addresses)
         group.start_members()
         group.wait_for_all_members()
         cluster.start_worker()
         cluster.run("collect", 1, "--results", tmp_path / "results")
         assert read_tree(tmp_path / "results") == {"queued/x": "queued\n"}
+
+
+@pytest.mark.parametrize("archive_path", ARCHIVES[2:], ids=lambda path: path.name)
+def test_stored_resources_cache_copies_and_usage_totals(archive_path, tmp_path):
+    with closing(Cluster(tmp_path / "resources")) as cluster, tarfile.open(archive_path) as archive:
+        archive.extractall(tmp_path)
+        replace_addresses(cluster.access_file, [cluster.address])
+        cluster.environment |= {"EXECUTION_LOG": str(tmp_path / "executions"), "GATE_PATH": str(tmp_path)}
+        copies = cluster.directory.glob("reader/jobs/4/*.cache")
+        [unsynced_copy] = [path for path in copies if not Path(f"{path}.synced").exists()]
+        unsynced_copy.chmod(0o600)
+        unsynced_copy.write_bytes(bytes(unsynced_copy.stat().st_size))  # As after a power loss.
+        cluster.start_scheduler()
+        expected_usage = json.loads((cluster.directory / "usage.json").read_text())
+        assert expected_usage and select_keys(cluster.get_json("usage", 1), expected_usage) == expected_usage
+        # No worker has the resource of the task whose only output is the synced cache copy.
+        cluster.start_worker("--resource=second=1", name="source")
+        cluster.start_worker("--resource=gpu=2", name="reader")
+        cluster.run("collect", 4, "--results", tmp_path / "results")
+        assert read_tree(tmp_path / "results") == {"reader/x": f"a b 0,1 {256 << 20}\n"}
+        assert (tmp_path / "executions").read_text() == "4:reader\n"
+        cluster.check_cleanup()
 
 
 def test_resume_accepts_stored_results(cluster):
