@@ -19,6 +19,12 @@ void reserve_standard_descriptors() {
 
 }  // namespace
 
+// jemalloc's options. By default each thread caches freed blocks of up to 32 KiB, which over minutes adds tens of
+// megabytes to a worker. See journal/fault-runs.md.
+extern "C" {
+const char* malloc_conf = "tcache_max:1024";
+}
+
 int main(int argument_count, char** arguments) {
   reserve_standard_descriptors();
   // A closed socket or pipe is reported by the write that fails.
