@@ -78,7 +78,7 @@ the smallest limit, and to tasks without a `disk` hint; replicas alone never hav
 | | After those commits | Now |
 |---|---|---|
 | Which attempt explains an excess or its own restart | Any, even one that had written nothing | One that has logged the start of its writes |
-| Size of the excess | Any | At most what those attempts write |
+| Size of the excess | Any | At most what those attempts write, and 512 KiB in all. None from a limit of 32 MiB on, which has a margin |
 | Duration | As long as any such attempt ran | 1 s of successive scans, plus the time that the worker process is stopped |
 | `test_task_that_needs_nearly_a_whole_disk_runs_after_sole_copies_have_moved` | Five tasks could explain an excess, and `needless_rerun` was ignored | Only an attempt of `large` that is then repeated. Two new cases give `large` a hint, and allow no excess and no restart |
 

@@ -17,6 +17,11 @@ MAX_INTERMEDIATE_CONSUMER_COUNT = 8
 SANDBOX_SECONDS = 1
 # For the next sample, which is due within 250 ms, the kill, and the deletion of the sandbox.
 MAX_EXCESS_SECONDS = 1
+# What tasks write between two samples may pass a limit that is too small to have a margin; see docs/workers.md.
+MAX_EXCESS_BYTES = 512 << 10
+MIN_LIMIT_BYTES_WITH_MARGIN = 32 << 20
+# Linux extends a file by this much at once in a large write(2), and has begun the next chunk when one becomes visible.
+WRITE_CHUNK_BYTES = 2 << 20
 MISSING_INPUT_ERROR = re.compile(r"(\S+) (?:is needed and )?has replica_count=0")
 # Control messages: a share of the objects' bytes that is far below one copy, and an allowance per task.
 CONTROL_BYTES_SHARE = 0.1
@@ -196,13 +201,15 @@ def list_outgrowing_attempts(history: History, scan: Record) -> list[Attempt]:
 
 
 def check_excess_bytes(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
-    """Without the writes of the attempts that may outgrow a tight disk, every scan is within the limit."""
+    """Every scan is within the limit, except for a bounded part of the writes that may outgrow a small one."""
     jobs = history.jobs.values()
     for scan in list_scans_over_limit(scans):
         time, limit_bytes, used_bytes = scan["time"], scan["limit_bytes"], sum(scan["jobs"].values())
         replicas = (item for job in jobs for items in job.replicas.values() for item in items if item.worker == worker)
         replica_bytes = sum(replica.size_bytes for replica in replicas if replica.start < time < replica.last_seen)
-        sampled_bytes = sum(attempt.disk_bytes for attempt in list_outgrowing_attempts(history, scan))
+        sizes = [attempt.disk_bytes for attempt in list_outgrowing_attempts(history, scan)]
+        bound_bytes = 2 * WRITE_CHUNK_BYTES if max(sizes, default=0) >= WRITE_CHUNK_BYTES else MAX_EXCESS_BYTES
+        sampled_bytes = min(sum(sizes), bound_bytes) if limit_bytes < MIN_LIMIT_BYTES_WITH_MARGIN else 0
         if max(replica_bytes, used_bytes - sampled_bytes) > limit_bytes:
             yield Violation("disk_limit", f"{worker} had {used_bytes=} at {time}, with {limit_bytes=} {sampled_bytes=}")
 

@@ -250,6 +250,28 @@ def test_stopped_worker_keeps_the_excess_of_a_task_that_ran_meanwhile(script, fa
 
 
 @pytest.mark.parametrize(
+    ("limit_bytes", "written_bytes", "excess_bytes", "expected_kinds"),
+    [
+        (1 << 20, 1 << 20, 512 << 10, set()),
+        (1 << 20, 1 << 20, (512 << 10) + 1, {"disk_limit"}),
+        (1 << 20, 1 << 30, 4 << 20, set()),
+        (1 << 20, 1 << 30, (4 << 20) + 1, {"disk_limit"}),
+        (32 << 20, 1 << 30, 1, {"disk_limit"}),
+    ],
+)
+def test_excess_is_bounded_however_much_the_task_writes(
+    script, limit_bytes, written_bytes, excess_bytes, expected_kinds
+):
+    script.has_tight_disks = True
+    script.find_record("b", "write")["disk_bytes"] = written_bytes
+    script.add_scan("w2", 31, {"1": limit_bytes + excess_bytes})
+    for record in script.records:
+        if "limit_bytes" in record:
+            record["limit_bytes"] = limit_bytes
+    assert script.find_violations() == expected_kinds
+
+
+@pytest.mark.parametrize(
     ("used_bytes", "fault", "expected_kinds"),
     [
         ([1001, 1001, 1001, 1000, 1001, 1001], "", set()),
