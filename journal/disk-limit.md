@@ -23,7 +23,7 @@ that wrote more than its reservation; the margin of 2.5 MB would cover each.
 
 | Option | Result |
 |---|---|
-| `RLIMIT_FSIZE` | Not tried. It bounds one file, and also files outside the sandbox |
+| `RLIMIT_FSIZE` | It bounds the length of one file, also outside the sandbox. Under 20 MB it killed `truncate -s 1G` of a sparse file and failed `ftruncate` of a memfd, yet `fallocate --keep-size` allocated 100 MB |
 | inotify with `O_ASYNC` and `F_SETSIG(SIGSTOP)`, which stops the process group after each write | Not tried. The signal shortens the reads of other processes, so `dd if=/dev/urandom count=10 \| gzip` would lose bytes |
 | seccomp user notification, which suspends each write until its bytes are reserved | Built in commit 3210864, and removed |
 | The monitor kills one sample earlier | 41 of 60 runs over the limit against 52 of 60, on one busy CPU; the largest excess grew from 30 to 81 MiB |
@@ -83,6 +83,31 @@ A worker that is stopped takes no samples, and its tasks wrote on until the leas
 sample is due, and a floor for the file system's free space: the present value less half of what the limit leaves. Once a sample is 100 ms
 overdue, a thread of the supervisor polls the free space every 2 ms and freezes the tasks below the floor. Freezing on every overdue
 sample would be simpler, but each stall would then cost time and count towards the tasks' timeouts.
+
+## A late sample
+
+These runs used `bench/measure_disk_excess.py --limit 20` on 32 cores, at a load average of 80 to 155.
+
+| Worker | Runs over the limit | Largest excess |
+|---|--:|--:|
+| Before | 31 of 80 | 27 MB; 76 MB in 310 further runs |
+| The monitor applies the state machine's margin itself, and counts growth that is still queued | 48 of 90, and 14 of 40 | 188 MB |
+| **The same with `SCHED_FIFO`** | 1 of 90 | 10 MB |
+| Before, with `--delay 0.7` | 0 of 40 | None |
+| The second row with `--delay 0.7` | 1 of 40 | 4 MB |
+
+I expected the state machine's delay to matter, but the second row shows no gain. It stays because it holds the limit when only that thread is
+late, which a test shows. The sample itself is late. A probe that wakes every 250 µs in a session of its own was never later than
+8 ms, so the likely cause is that the worker's session has just used its CPU share for its start. A real-time thread is outside that
+accounting. It gives the priority up while it uses more than a quarter of a CPU, so that it cannot starve heartbeats.
+
+| Not built | Why |
+|---|---|
+| Freeze after 1 ms instead of 100 ms | `SIGSTOP` shortens reads, as above, and would become frequent |
+| A second sampler in the supervisor, which has its own session | It would help an unprivileged worker on an overloaded machine, but needs each sandbox's accounting in shared memory |
+
+No sampler can be exact. On Linux 7.3, a large `write` extends the file by 2 MiB at once. A process that polled the size
+without a pause, and killed the writer at the first byte, found 4 MiB or more afterwards in 27 of 30 runs.
 
 ## What remains
 

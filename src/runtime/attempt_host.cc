@@ -49,7 +49,7 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
       resource_units_(std::move(resource_units)),
       runner_(launcher, store.get_free_space(), worker_directory, config),
       put_server_(loop.io_context, std::move(put_listener), std::bind_front(&AttemptHost::handle_put, this)),
-      monitor_(loop, launcher, store.get_free_space(), [this] { run_periodic_work(); }) {}
+      monitor_(loop, launcher, store.get_free_space(), config.disk_limit_bytes, [this] { run_periodic_work(); }) {}
 
 void AttemptHost::run_periodic_work() {
   launcher_.collect_orphans();

@@ -1,11 +1,9 @@
 #include "runtime/usage_monitor.h"
 
-#include <sys/resource.h>
-#include <sys/syscall.h>
-
 #include <algorithm>
 
 #include "base/sleep.h"
+#include "runtime/thread_priority.h"
 #include "worker/context.h"
 
 namespace handoff::worker {
@@ -30,25 +28,14 @@ constexpr int kPeakPauseFactor = 100;  // For a measurement that can only raise 
 // An attempt that grows by less can wait for the state machine, which also considers the other attempts.
 constexpr uint64_t kMinKilledGrowthBytes = 256 << 10;
 
-// Lets the calling thread preempt a task when it wakes. It needs no privilege, and has no effect before Linux 6.12.
-void request_short_time_slice() {
-  struct {  // The first version of sched_attr, which glibc 2.36 does not declare.
-    uint32_t size = 48, policy = SCHED_OTHER;
-    uint64_t flags = 0;
-    int32_t nice = ::getpriority(PRIO_PROCESS, 0);
-    uint32_t priority = 0;
-    uint64_t runtime_ns = 100'000, deadline_ns = 0, period_ns = 0;
-  } attributes;
-  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
-
 }  // namespace
 
-UsageMonitor::UsageMonitor(EventLoop& loop, ProcessLauncher& launcher, FreeSpace& free_space,
+UsageMonitor::UsageMonitor(EventLoop& loop, ProcessLauncher& launcher, FreeSpace& free_space, uint64_t disk_limit_bytes,
                            std::function<void()> on_tick)
     : loop_(loop),
       launcher_(launcher),
       free_space_(free_space),
+      disk_limit_bytes_(disk_limit_bytes),
       on_tick_(std::move(on_tick)),
       disk_thread_([this](const std::stop_token& token) { run_disk_measurements(token); }),
       memory_thread_([this](const std::stop_token& token) { run_memory_measurements(token); }) {}
@@ -67,6 +54,7 @@ void UsageMonitor::add_sandbox(const std::shared_ptr<Sandbox>& sandbox) {
 }
 
 void UsageMonitor::set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes) {
+  free_bytes = subtract_saturating(free_bytes, std::max<int64_t>(queued_change_bytes_, 0));
   free_disk_bytes_ = free_bytes;
   releasing_disk_bytes_ = releasing_bytes;
   if (free_bytes >= assumed_free_disk_bytes_ / 2) return;
@@ -103,14 +91,23 @@ UsageMonitor::Schedule UsageMonitor::measure_disk(Measurement& measurement) {
   }
   const SandboxUsage usage = meter.measure_usage();
   const uint64_t disk_bytes = usage.get_total();
-  const uint64_t growth_bytes = subtract_saturating(disk_bytes, sandbox.reported_bytes.exchange(disk_bytes));
+  const auto change_bytes = static_cast<int64_t>(disk_bytes - sandbox.reported_bytes.exchange(disk_bytes));
+  const uint64_t growth_bytes = std::max<int64_t>(change_bytes, 0);
   const uint64_t free_bytes = free_disk_bytes_;
   // The next measurement is scheduled before the state machine has seen this one.
   free_disk_bytes_ = subtract_saturating(free_bytes, growth_bytes);
-  // The state machine kills ahead of the limit, but on a busy CPU its thread runs milliseconds later.
-  const bool kills = growth_bytes > free_bytes + releasing_disk_bytes_ && disk_bytes > sandbox.reservation.get_size() &&
-                     growth_bytes >= kMinKilledGrowthBytes;
-  loop_.post_event(UsageMeasured{sandbox.id, usage.file_bytes, usage.put_bytes, kills});
+  // The state machine would kill the same attempt, but on a busy CPU its thread runs milliseconds later.
+  const uint64_t available_bytes = free_bytes + releasing_disk_bytes_;
+  const bool is_near_limit = growth_bytes + compute_growth_margin(growth_bytes, disk_limit_bytes_) > available_bytes;
+  const bool kills = is_near_limit && growth_bytes >= kMinKilledGrowthBytes &&
+                     disk_bytes > sandbox.reservation.get_size() &&
+                     (growth_bytes > available_bytes || has_largest_overrun(sandbox));
+  queued_change_bytes_ += change_bytes;
+  asio::post(loop_.io_context,
+             [this, change_bytes, event = UsageMeasured{sandbox.id, usage.file_bytes, usage.put_bytes, kills}] {
+               queued_change_bytes_ -= change_bytes;
+               loop_.handle_event(event);
+             });
   if (kills) {
     sandbox.process.kill_processes();
     releasing_disk_bytes_ += disk_bytes;
@@ -126,6 +123,16 @@ UsageMonitor::Schedule UsageMonitor::measure_disk(Measurement& measurement) {
                                                 : kTickIntervalUs};
 }
 
+bool UsageMonitor::has_largest_overrun(const Sandbox& sandbox) {
+  const auto get_overrun = [](const Sandbox& other) {
+    return subtract_saturating(other.reported_bytes, other.reservation.get_size());
+  };
+  const uint64_t overrun_bytes = get_overrun(sandbox);
+  const std::lock_guard lock(mutex_);
+  return std::ranges::none_of(
+      entries_, [&](const auto& pair) { return get_overrun(*pair.second.measurement->sandbox) > overrun_bytes; });
+}
+
 TimeUs UsageMonitor::get_due_time(const Entry& entry) const {
   const auto fill_time_us = static_cast<TimeUs>(free_disk_bytes_ / kWriteBytesPerUs / entries_.size());
   const Schedule& schedule = entry.schedule;
@@ -133,9 +140,10 @@ TimeUs UsageMonitor::get_due_time(const Entry& entry) const {
 }
 
 void UsageMonitor::run_disk_measurements(const std::stop_token& stop_token) {
-  request_short_time_slice();
+  ThreadPriority priority;
   DiskAllowance& allowance = launcher_.get_supervisor().get_disk_allowance();
   while (!stop_token.stop_requested()) {
+    priority.update_priority();
     // The other half covers what the tasks have written since their last measurements.
     const uint64_t min_free_bytes = subtract_saturating(free_space_.measure_bytes(), free_disk_bytes_ / 2);
     std::unique_lock lock(mutex_);

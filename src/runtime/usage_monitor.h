@@ -15,12 +15,13 @@
 namespace handoff::worker {
 
 // Posts UsageMeasured events from one thread, more often the less disk space is left, and MemoryMeasured events from
-// another, because a large address space takes long to measure. Kills an attempt that grows past both its reservation
-// and the disk limit. Thread-safe.
+// another, because a large address space takes long to measure. Kills an attempt that grows past its reservation
+// and is about to reach the disk limit. Thread-safe.
 class UsageMonitor {
  public:
   // `on_tick` runs on the memory thread about four times a second.
-  UsageMonitor(EventLoop& loop, ProcessLauncher& launcher, FreeSpace& free_space, std::function<void()> on_tick);
+  UsageMonitor(EventLoop& loop, ProcessLauncher& launcher, FreeSpace& free_space, uint64_t disk_limit_bytes,
+               std::function<void()> on_tick);
 
   void add_sandbox(const std::shared_ptr<Sandbox>& sandbox);
   // To be called when the processes are gone. No UsageMeasured is posted afterwards.
@@ -55,13 +56,16 @@ class UsageMonitor {
   Schedule measure_disk(Measurement& measurement);
   void run_memory_measurements(const std::stop_token& stop_token);
   void measure_task_memory(Measurement& measurement);
+  bool has_largest_overrun(const Sandbox& sandbox);
   void wake_disk_thread();
   TimeUs get_due_time(const Entry& entry) const;
 
   EventLoop& loop_;
   ProcessLauncher& launcher_;
   FreeSpace& free_space_;
+  const uint64_t disk_limit_bytes_;
   const std::function<void()> on_tick_;
+  std::atomic<int64_t> queued_change_bytes_ = 0;  // In measurements that the state machine has yet to handle.
   std::atomic<uint64_t> free_disk_bytes_ = 0;
   std::atomic<uint64_t> releasing_disk_bytes_ = 0;
   std::atomic<uint64_t> assumed_free_disk_bytes_ = 0;  // When the disk thread chose its wakeup.

@@ -196,8 +196,7 @@ void AttemptTable::handle_event(const DiskRequested& event) {
 
 uint64_t AttemptTable::get_disk_threshold(bool is_within_hint, uint64_t growth_bytes) const {
   const uint64_t limit_bytes = context_.config.disk_limit_bytes;
-  // The margin covers the growth until the next measurement and the kill.
-  const uint64_t margin_bytes = std::min(4 * growth_bytes, limit_bytes / 4);
+  const uint64_t margin_bytes = compute_growth_margin(growth_bytes, limit_bytes);
   // A hint may be generous, so no work is discarded for it on a disk that is half empty.
   return limit_bytes - std::min(margin_bytes + (is_within_hint ? 0 : context_.disk.hinted_bytes), limit_bytes / 2);
 }

@@ -57,4 +57,9 @@ struct Context {
   bool has_urgent_report = false;  // `reports` must not wait for kReportIntervalUs.
 };
 
+// Returns the space that covers an attempt's growth until its next measurement and its kill.
+inline uint64_t compute_growth_margin(uint64_t growth_bytes, uint64_t limit_bytes) {
+  return std::min(4 * growth_bytes, limit_bytes / 4);
+}
+
 }  // namespace handoff::worker

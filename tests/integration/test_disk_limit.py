@@ -1,5 +1,7 @@
 """--disk-limit against tasks that write more than was reserved for them."""
 
+import ctypes
+import os
 import re
 import signal
 import sys
@@ -7,6 +9,8 @@ from pathlib import Path
 
 import pytest
 from harness import make_wait_command, wait_until
+
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 
 
 @pytest.mark.parametrize(
@@ -123,6 +127,28 @@ def test_limit_holds_while_the_worker_is_stopped(start_cluster, tmp_path):
         assert limit_megabytes / 4 < (tmp_path / "megabytes").stat().st_size <= limit_megabytes
     finally:
         worker.process.send_signal(signal.SIGCONT)
+    assert wait_for_outcome(cluster, 1) == "disk_full"
+
+
+def test_limit_holds_while_the_event_loop_gets_no_cpu_time(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=0, scheduler_arguments=["--lease", "600s"])
+    main_thread = cluster.start_worker("--disk-limit", "20MB").process.pid
+    command = (
+        f"echo $$ > {tmp_path}/new; mv {tmp_path}/{{new,leader}}; {make_wait_command(tmp_path / 'stopped')}; "
+        f"for size in {{3..30..3}}; do echo $size > {tmp_path}/megabytes; fallocate -l ${{size}}MB f; sleep 0.5; done"
+    )
+    cluster.submit([{"name": "t", "command": command, "disk": "1MB"}])
+    wait_until((tmp_path / "leader").exists)
+    leader_path = Path("/proc", (tmp_path / "leader").read_text().strip())
+    ptrace = ctypes.CDLL(None).ptrace
+    assert ptrace(PTRACE_SEIZE, main_thread, None, None) == ptrace(PTRACE_INTERRUPT, main_thread, None, None) == 0
+    os.waitpid(main_thread, 0)
+    try:
+        (tmp_path / "stopped").touch()
+        wait_until(lambda: not leader_path.exists())
+        assert 15 <= int((tmp_path / "megabytes").read_text()) <= 20
+    finally:
+        ptrace(PTRACE_DETACH, main_thread, None, None)
     assert wait_for_outcome(cluster, 1) == "disk_full"
 
 
