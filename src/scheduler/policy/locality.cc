@@ -25,15 +25,19 @@ WorkerIndex find_better_home(PolicyState& state, const JobState& job, TaskIndex 
     const TaskPlacement& origin = job.tasks[producer];
     const std::span<const WorkerIndex> holders =
         object.holders.empty() ? std::span(&origin.home, 1) : std::span(object.holders);
-    const bool is_at_home =
-        home != kNone && (holders.size() == 1 ? holders[0] == home
-                                              : state.core.get_worker(home).replicas.contains(job.job.get_key(input)));
+    const auto get_local_share = [&](WorkerIndex worker) -> double {
+      if (holders.size() == 1 || worker == kNone) return worker != kNone && holders[0] == worker;
+      const Key key = job.job.get_key(input);
+      const Download* download = state.core.get_worker(worker).find_download(key);
+      if (download == nullptr) return state.core.get_worker(worker).replicas.contains(key);
+      return static_cast<double>(download->received_bytes + 1) / static_cast<double>(job.job.get_size(input) + 1);
+    };
     const double bytes = job.model.estimate_size(input) / std::max(object.reference_count, 1U);
     total_bytes += bytes;
-    home_bytes += is_at_home ? bytes : 0;
+    home_bytes += bytes * get_local_share(home);
     if (object.reference_count > 1 && !job.may_follow(task, producer)) continue;
     for (const WorkerIndex holder : holders | std::views::take(kMaxHolderCount)) {
-      if (holder != home && holder != kNone) local_bytes[holder] += bytes;
+      if (holder != home && holder != kNone) local_bytes[holder] += bytes * get_local_share(holder);
     }
   }
   std::pair<double, WorkerIndex> best = {kMaxRemainingShare * (total_bytes - home_bytes), 0};

@@ -98,6 +98,17 @@ TEST(PlacementTest, RunsConsumerOnHolderOfLargeInput) {
   }
 }
 
+TEST(PlacementTest, ConsumerLeavesPrefetchThatHasHardlyBegun) {
+  // In one of the two orders, the consumer's first home is the producer of the small input.
+  for (const bool is_large_first : {false, true}) {
+    TaskLines tasks = {{"small", {}, {400 * kMegabyte}, 1000}, {"large", {}, {1000 * kMegabyte}}};
+    if (is_large_first) std::swap(tasks[0], tasks[1]);
+    tasks.push_back({"consumer", {tasks[0].name + "/o0", tasks[1].name + "/o0"}});
+    // The large input takes 10 s to send.
+    EXPECT_LT(measure_seconds(make_scenario(2, tasks)), 8) << "is_large_first=" << is_large_first;
+  }
+}
+
 TEST(PlacementTest, UsesWorkersThatJoinLate) {
   Scenario scenario = make_scenario(8, make_cohorts(64, kMegabyte, kMegabyte, 100));
   for (size_t index = 2; index < scenario.workers.size(); ++index) scenario.workers[index].start_time = 5 * kSecond;
