@@ -72,4 +72,4 @@ A process with another session, tag and working directory used to belong to no a
 
 Whether an idle process will write again cannot be decided. One that has no output open and names none, such as a compiled
 program with the path built in, is killed as a daemon. A script file or a program that reaps a failed child and exits with 0 is
-believed. A container that the command starts itself, or whose command is a list, kills its own writers unseen.
+believed, and so is a command whose `<(...)` fails. A container that the command starts itself, or whose command is a list, kills its own writers unseen.

@@ -170,15 +170,18 @@ void BackgroundWaiter::check_job_failures() {
       failures.empty() ? ShellScript() : parse_shell_script(watched_script_).value_or(ShellScript());
   for (const JobFailure& failure : failures) {
     reported_processes_.insert(failure.process);
-    if (is_intended_signal(failure.exit_code) || failure.is_negative_answer || !error_.empty()) continue;
+    if (is_intended_signal(failure.exit_code) || !error_.empty()) continue;
     if (failure.job_index >= script.jobs.size()) continue;
     const ShellJob& job = script.jobs[failure.job_index];
+    if (is_negative_answer(failure, job)) continue;
     std::optional<int> output_index;
     search_in_sandbox(expand_job_text(script, job),
                       [&](std::string_view text) { return (output_index = find_named_output(text)).has_value(); });
-    // The rest of the script may use the files of a job that it waits for.
+    // The rest of the script may use the files of a job that it waits for, or read its named pipe.
     const std::string_view rest(job.text.end(), watched_script_.end());
-    if (!output_index && !job.is_substitution && !has_word(rest, "wait") && !has_word(rest, "handoff put")) continue;
+    const bool may_be_used =
+        has_word(rest, "wait") || has_word(rest, "handoff put") || has_word(watched_script_, "mkfifo");
+    if (!output_index && !job.is_substitution && !may_be_used) continue;
     unfinished_output_ = output_index;
     suspect_ = describe_process(failure.process, job.text);
     error_ = describe_failure(describe_exit(failure.exit_code) + "; add `|| true` to it if that is harmless");

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <charconv>
 #include <map>
+#include <set>
 #include <sstream>
 
 #include "base/file.h"
@@ -43,18 +44,39 @@ bool has_argument(std::string_view text, std::string_view command, std::string_v
   return false;
 }
 
+// Whether the script tests the code of a `wait`. An untested failure would end the script anyway.
+bool has_tested_wait(std::string_view script) {
+  for (size_t offset = 0; (offset = find_word(script, "wait", offset)) != script.npos; ++offset) {
+    std::string_view before = script.substr(0, offset);
+    before.remove_prefix(before.find_last_of(";&|\n") + 1);
+    const std::string_view after = script.substr(offset, script.find_first_of(";\n", offset) - offset);
+    if (has_any_word(before, {"if", "elif", "while", "until"}) || before.find('!') != script.npos ||
+        after.find("||") != script.npos || after.find("&&") != script.npos) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<std::string> insert_job_watches(std::string_view script, const std::string& log_path,
                                               const TextMatcher& names_output) {
   const std::optional<ShellScript> parsed = parse_shell_script(script);
   if (!parsed || parsed->jobs.empty()) return std::nullopt;
-  const bool has_kill = has_kill_command(script);
+  // A trap finds no job to kill after a `wait` for all of them.
+  const bool waits_for_all = has_word(script, "wait") && !has_argument(script, "wait", "-%$\"");
+  const bool has_kill = std::ranges::any_of(parsed->statements, [&](std::string_view statement) {
+    const bool is_cleanup = statement.starts_with("trap ") && waits_for_all &&
+                            has_word({parsed->jobs.back().text.end(), script.end()}, "wait");
+    return has_kill_command(statement) && !is_cleanup;
+  });
+  const bool tests_codes = has_tested_wait(script) || has_argument(script, "set", "+");
   const bool signals_any_job = has_any_word(script, {"jobs", "pkill", "disown"}) && has_kill;
   const bool signals_job_by_number = has_argument(script, "kill", "%");
   const bool redirects_own_output = has_argument(script, "exec", ">12") || script.find("exec &>") != script.npos;
-  const bool reads_any_code = has_argument(script, "wait", "-%");
-  const bool reads_code_by_id = has_argument(script, "wait", "$\"");
+  const bool reads_any_code = tests_codes && has_argument(script, "wait", "-%");
+  const bool reads_code_by_id = tests_codes && has_argument(script, "wait", "$\"");
   const size_t last_wait_offset = [&] {
     size_t result = 0;
     for (size_t offset = 0; (offset = find_word(script, "wait", offset)) != script.npos; ++offset) result = offset;
@@ -82,9 +104,14 @@ std::optional<std::string> insert_job_watches(std::string_view script, const std
       continue;
     }
     const bool is_code_read = (reads_any_code && !job.is_substitution) || (takes_id && reads_code_by_id);
-    const bool is_subshell =
-        !job.is_substitution && !job.has_operator && job.text.starts_with('(') && !job.text.starts_with("((");
+    const bool has_exec = has_word(job.text, "exec");  // It would discard the trap.
+    const bool is_subshell = !has_exec && !job.is_substitution && !job.has_operator && job.text.starts_with('(') &&
+                             !job.text.starts_with("((");
     const bool needs_braces = !job.is_substitution && !is_subshell;
+    if (job.is_substitution && has_exec) {
+      insertions[begin].insert(0, "( ");
+      insertions[end].append(" )");
+    }
     insertions[begin + is_subshell].insert(
         0, fmt::format("{}{}{} {}{} && :; {}", needs_braces ? " { " : "", kWatchCall,
                        kFirstJobDescriptor + index % kJobDescriptorCount, index, is_writer ? " 197" : "",
@@ -124,20 +151,30 @@ std::vector<JobFailure> read_job_failures(const std::string& log_path) {
     std::istringstream stream(record);
     JobFailure failure;
     if (!(stream >> failure.process >> failure.job_index >> failure.exit_code)) continue;
-    // Bash names only the last command of a pipeline.
-    const std::vector<int> codes(std::istream_iterator<int>(stream), {});
-    const bool has_only_last_failed =
-        !codes.empty() && codes.back() != 0 && std::ranges::count(codes, 0) + 1 == std::ssize(codes);
-    failure.is_negative_answer =
-        failure.exit_code == 1 && has_only_last_failed && has_answer_code(record.substr(record.find(':') + 1));
+    failure.pipeline_codes.assign(std::istream_iterator<int>(stream), {});
+    failure.last_command = record.substr(record.find(':') + 1);
     failures.push_back(failure);
   }
   return failures;
 }
 
 bool has_answer_code(std::string_view command) {
-  return command.starts_with('[') || command.starts_with("test ") ||
-         has_any_word(command, {"grep", "egrep", "fgrep", "zgrep", "diff", "cmp"});
+  static const std::set<std::string> kPrograms = {"[", "[[", "test", "grep", "egrep", "fgrep", "zgrep", "diff", "cmp"};
+  const std::vector<std::string> words =
+      absl::StrSplit(std::string(command), absl::ByAnyChar(" (\n"), absl::SkipEmpty());
+  const auto program = std::ranges::find_if(words, [](const std::string& word) { return word.find('=') == word.npos; });
+  return program != words.end() && kPrograms.contains(std::filesystem::path(*program).filename());
+}
+
+bool is_negative_answer(const JobFailure& failure, const ShellJob& job) {
+  const std::vector<int>& codes = failure.pipeline_codes;
+  if (failure.exit_code != 1 || std::ranges::count(codes, 0) + 1 != std::ssize(codes) || codes.back() != 1)
+    return false;
+  if (!job.is_substitution) return has_answer_code(failure.last_command);
+  const bool is_one_pipeline = job.text.find_first_of(";\n") == job.text.npos && job.text.find("&&") == job.text.npos;
+  const size_t pipe_offset = job.text.rfind("| ");
+  if (!is_one_pipeline || (codes.size() > 1 && pipe_offset == job.text.npos)) return false;
+  return has_answer_code(job.text.substr(codes.size() > 1 ? pipe_offset + 1 : 0));
 }
 
 bool has_kill_command(std::string_view text) { return has_any_word(text, {"kill", "pkill", "killall", "terminate"}); }

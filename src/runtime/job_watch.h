@@ -30,13 +30,16 @@ struct JobFailure {
   pid_t process = 0;  // In the script's own PID namespace.
   size_t job_index = 0;
   int exit_code = 0;
-  bool is_negative_answer = false;  // See has_answer_code.
+  std::vector<int> pipeline_codes;  // PIPESTATUS.
+  std::string last_command;         // BASH_COMMAND. For `>(...)`, that is the enclosing command.
 };
 
 std::vector<JobFailure> read_job_failures(const std::string& log_path);
 
 // Whether exit code 1 of the command means "no" after a complete output, as for grep without a match.
 bool has_answer_code(std::string_view command);
+// Whether only such a command has failed, at the end of its pipeline.
+bool is_negative_answer(const JobFailure& failure, const ShellJob& job);
 
 // Whether the text has a command that ends other processes.
 bool has_kill_command(std::string_view text);

@@ -96,9 +96,14 @@ def test_failed_writer_fails_the_attempt_whenever_it_ends(start_cluster, results
         "pipeline": "FAIL | gzip > out/x & sleep 0.1 & sleep 0.5; wait",
         "list": "FAIL > out/x && touch done & wait",
         "loop": "for part in 1 2; do FAIL > $part & done; wait; cat 1 2 > out/x",
-        "first": "tee >(FAIL > out/x) >(cat > y) < /dev/null; sleep 0.5",
+        "first": "tee >(FAIL > out/x) >(grep a > y) < /dev/null; sleep 0.5",
         "filtered": "FAIL | grep a > out/x & wait",
         "terminated": "sh -c 'echo a; exec timeout --preserve-status 0.1 sleep 9' > out/x &",
+        "executed": "echo a | tee >(exec FAIL > out/x) > /dev/null || true; sleep 0.5",
+        "several": 'FAIL > out/x & ids=($!); true & ids+=($!); wait "${ids[@]}"',
+        "fifo": "mkfifo f; FAIL > f & cat f > out/x",
+        "cleanup": "trap 'kill $(jobs -p) || true' EXIT; FAIL > out/x & wait",
+        "named": "FAIL > diff & wait; mv diff out/x",
         "trapped": "trap 'rm -f y' EXIT; FAIL > out/x & wait; exit 0",
     }
     commands = {name: text.replace("FAIL", "sh -c 'echo a; exit 1'") for name, text in commands.items()}
