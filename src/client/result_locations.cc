@@ -36,7 +36,7 @@ class PathResolver {
   };
 
   void add_ancestors(fs::path path) {
-    while (locations_.existing_directories.insert(path).second) path = path.parent_path();
+    while (locations_.existing_directories.insert(path.string()).second) path = path.parent_path();
   }
 
   Entry resolve_parent(std::string_view path) {
@@ -54,10 +54,11 @@ class PathResolver {
     if (fs::is_symlink(status) && fs::is_directory(entry.path, error)) {
       entry.path = fs::canonical(entry.path, error);
       if (!error) locations_.link_targets.insert(entry.path);
+      add_ancestors(entry.path);
     } else {
       entry.may_exist = fs::is_directory(status);
+      if (entry.may_exist) locations_.existing_directories.insert(entry.path);
     }
-    if (entry.may_exist) add_ancestors(entry.path);
     return directories_[path] = entry;
   }
 

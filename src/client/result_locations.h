@@ -1,6 +1,8 @@
 // Finds the results directories that can reach the same files, through nesting or symbolic links.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <filesystem>
 #include <set>
 #include <string>
@@ -14,8 +16,8 @@ namespace handoff {
 struct ResultLocations {
   std::filesystem::path directory;
   std::vector<std::string> result_paths;
-  std::set<std::string> existing_directories;  // Those that contain a result path, at any depth.
-  std::set<std::string> link_targets;          // Of the symbolic links between `directory` and its results.
+  absl::flat_hash_set<std::string> existing_directories;  // Those that contain a result path, at any depth.
+  std::set<std::string> link_targets;                     // Of the symbolic links between `directory` and its results.
 };
 
 // `result_paths` are relative to `directory`, and need not exist.
