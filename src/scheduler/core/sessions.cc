@@ -274,6 +274,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   reconcile_replicas(state, worker, hello, &welcome);
   set_silent(state, worker, false);
   set_session(state, worker, SessionState::kConnecting);
+  measure_pool(state);
   worker.connection = connection;
   state.workers_by_connection[connection] = worker.index;
   *state.outbox.add_message(worker)->mutable_welcome() = std::move(welcome);
@@ -289,7 +290,6 @@ void handle_ready(State& state, WorkerEntry& worker) {
                              worker.get_name(), worker.data_address, worker.cpus, format_size(worker.capacity_bytes),
                              worker.replicas.size()));
   for (const Key key : worker.list_attempts()) resume_attempt(state, state.get_job(key), get_index(key), worker);
-  measure_pool(state);
 }
 
 void record_contact(State& state, WorkerEntry& worker) {

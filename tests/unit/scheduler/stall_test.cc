@@ -48,19 +48,46 @@ TEST_F(StallTest, TaskThatLacksCpusWaitsWhileOnlyAStragglerAcceptsWork) {
   EXPECT_EQ(assigned_attempts_[5].size(), 1);
 }
 
-TEST_F(StallTest, AttemptWithinItsHintCommitsAlthoughItWasStartedWithLess) {
-  connect_worker(1);
-  const auto holding_job = compile_json_lines(R"({"name":"make","command":"true","outputs":["x"]}
+// Job 1 holds 100 MB of the only worker's 1 GiB.
+class CommitAdmissionTest : public SchedulerTest {
+ protected:
+  void SetUp() override {
+    SchedulerTest::SetUp();
+    connect_worker(1);
+    const auto holding_job = compile_json_lines(R"({"name":"make","command":"true","outputs":["x"]}
 {"name":"read","command":"true","cpus":64,"inputs":["make/x"]})");
-  submit_job(holding_job.value().graph);
-  advance_time(kSecond);
-  send_attempt_succeeded(1, {1, 0, 1}, {100'000'000});
-  submit_job(
-      compile_json_lines(R"({"name":"large","command":"true","outputs":["x"],"disk":1000000000})").value().graph);
-  advance_time(kSecond);
-  send_attempt_succeeded(1, {2, 0, 1}, {1'000'000'000});
-  advance_time(kSecond);
-  EXPECT_EQ(query_status(2).job_status().state(), "finished");
+    submit_job(holding_job.value().graph);
+    advance_time(kSecond);
+    send_attempt_succeeded(1, {1, 0, 1}, {100'000'000});
+  }
+
+  void start_second_job(const std::string& job_text) {
+    submit_job(compile_json_lines(job_text).value().graph);
+    advance_time(kSecond);
+  }
+
+  // Returns the state of job 2 after its attempt has reported an output of 1 GB.
+  std::string report_large_output() {
+    send_attempt_succeeded(1, {2, 0, 1}, {1'000'000'000});
+    take_messages();
+    return query_status(2).job_status().state();
+  }
+};
+
+TEST_F(CommitAdmissionTest, UnexpectedOutputThatDoesNotFitIsDiscarded) {
+  start_second_job(R"({"name":"large","command":"true","outputs":["x"]})");
+  EXPECT_EQ(report_large_output(), "running");
+}
+
+TEST_F(CommitAdmissionTest, AttemptWithinItsHintCommitsAlthoughItWasStartedWithLess) {
+  start_second_job(R"({"name":"large","command":"true","outputs":["x"],"disk":1000000000})");
+  EXPECT_EQ(report_large_output(), "finished");
+}
+
+TEST_F(CommitAdmissionTest, DiskOfAWorkerCountsFromItsHello) {
+  start_second_job(R"({"name":"large","command":"true","outputs":["x"]})");
+  for (uint64_t worker_id = 2; worker_id < 40; ++worker_id) send_hello(worker_id);
+  EXPECT_EQ(report_large_output(), "finished");
 }
 
 }  // namespace
