@@ -137,6 +137,7 @@ class Batch {
     // for these tasks. The thief keeps half of its space for the consumers that follow.
     if (victim.worker.used_slots < victim.worker.cpus &&
         get_spare_bytes(state, victim.worker) < job.model.estimate_output_bytes(tasks[0]) &&
+        get_spare_bytes(state, thief.worker) >= job.model.estimate_output_bytes(tasks[0]) &&
         4 * get_spare_bytes(state, thief.worker) > static_cast<double>(thief.worker.capacity_bytes)) {
       task_wait_seconds_ =
           kBytePriceFactor * std::max(0.0, estimate_growth_bytes(job, tasks[0])) / cluster_.get_typical_link_rate();

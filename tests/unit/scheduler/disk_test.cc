@@ -36,5 +36,31 @@ TEST_F(GuessedReservationTest, KillBelowTheRaisedReservationDoesNotSuspendTheWor
   EXPECT_GT(assigned_attempts_[1].size(), 4);
 }
 
+// `large` would use the headroom of workers 1 and 2, so it waits for worker 3, which is emptier and busy.
+TEST_F(SchedulerTest, TaskIsNotPassedBetweenWorkersThatLackTheSameSpace) {
+  constexpr uint64_t kPaddingBytes = 400'000'000;
+  responsive_worker_ids_ = {1, 2, 3};
+  connect_worker(1);
+  const auto job = compile_json_lines(R"({"name":"make","command":"true","outputs":["x","a","b"],"disk":400000000}
+{"name":"large","command":"true","inputs":["make/x"],"outputs":["x"],"disk":600000000}
+{"name":"long","command":"true","cpus":2,"outputs":["x"],"disk":1}
+{"name":"read","command":"true","inputs":["long/x","make/a","make/b"],"cpus":8})");
+  submit_job(job.value().graph);
+  advance_time(kSecond);
+  connect_worker(3, 2);
+  advance_time(kSecond);
+  pb::WorkerMessage started;
+  *started.mutable_attempt_started()->mutable_id() = assigned_attempts_[3].at(0);
+  send_message(3, started);
+  send_attempt_succeeded(1, {1, 0, 1}, {0, kPaddingBytes, kPaddingBytes});
+  std::vector<pb::InventoryEntry> replicas(2);
+  for (const ObjectIndex object : {0, 1}) to_proto(ObjectId{1, object, 1}, replicas[object].mutable_id());
+  replicas[1].mutable_content()->set_size_bytes(kPaddingBytes);
+  connect_worker(2, 1, replicas);
+  send_replica_lost(1, {1, 1, 1});
+  advance_time(60 * kSecond);
+  EXPECT_LT(scheduler_->get_metrics().stolen_task_count, 10);
+}
+
 }  // namespace
 }  // namespace handoff
