@@ -144,16 +144,19 @@ TEST(RegressionTest, JobWithAnInputFileFinishesWhileOneOfTwoWorkersCorruptsEvery
 // The lease is 2 s.
 void expect_no_worker_loss(const std::vector<Fault>& faults, int64_t max_attempt_count) {
   const std::string job = make_task("long", "", kResultKey, 0, 60'000) + make_task("other", "", kResultKey, 0, 60'000);
-  for (uint64_t seed = 0; seed < 20; ++seed) {
-    SCOPED_TRACE(seed);
-    Scenario scenario = make_scenario(job, 3, faults);
-    scenario.seed = seed;
-    scenario.scheduler_options.lease_us = 2 * kSecond;
-    scenario.workers[0].reports_exit = false;  // A reported exit is a loss, whatever the journal does.
-    const SimulationResult result = run_simulation(scenario);
-    ASSERT_EQ(result.violation, "");
-    EXPECT_EQ(result.metrics.lost_worker_count, 0);
-    EXPECT_LE(result.job_statuses[0].attempt_count(), max_attempt_count);
+  for (const size_t worker_count : {3, 5}) {
+    for (uint64_t seed = 0; seed < 20; ++seed) {
+      SCOPED_TRACE(fmt::format("worker_count={} seed={}", worker_count, seed));
+      Scenario scenario = make_scenario(job, worker_count, faults);
+      scenario.seed = seed;
+      scenario.scheduler_options.lease_us = 2 * kSecond;
+      scenario.workers[0].reports_exit = false;  // A reported exit is a loss, whatever the journal does.
+      const SimulationResult result = run_simulation(scenario);
+      ASSERT_EQ(result.violation, "");
+      EXPECT_EQ(result.metrics.lost_worker_count, 0);
+      EXPECT_EQ(result.job_statuses[0].state(), "finished");
+      EXPECT_LE(result.job_statuses[0].attempt_count(), max_attempt_count);
+    }
   }
 }
 
