@@ -237,7 +237,12 @@ processes did not run.
 A second soak, on `2e5553c`, was stopped after 14 minutes and about 12,000 attempts, with one `needless_rerun` and one
 `no_durable_copy`. Both came from a scan that took about 0.55 s and was dated at its start: one showed a replica 0.33 s
 before its attempt began. A scan now also records its end, which bounds the changes that it shows. An independent
-review found that correction as strict, except that nothing bounds the duration of a scan.
+review found that correction as strict, except that nothing bounded the duration of a scan. At most 1 s of it now counts.
+Failing the run for a longer scan would have depended on the machine's load: in the next soak, with a load average of up
+to 160, the median of 9,492 scans took 2 ms and the longest 1.2 s.
+
+That soak (900 s, seed 1901, three schedulers, 7,197 attempts, 378 faults) was the first to judge each member by its role.
+The leader and all followers stayed level. Its only violation was `growth`: the stable worker went from 56 to 67 MB.
 
 ## Known limits of the check
 
@@ -247,6 +252,7 @@ review found that correction as strict, except that nothing bounds the duration 
   begun to write, however full the disk is. An excess between two scans is not seen.
 - Growth is judged only after 300 s beyond the warm-up, and the scheduler's only after 1,000 ended jobs. The runs on
   machines do not sample it.
-- A group's resource use is the maximum over its members, which hides a follower's leak while it is the smaller one.
+- The memory and descriptors of a member's etcd are not sampled. Faults restart the members every few minutes, so a slow
+  leak in one shows only with `--targets workers`.
 - `--max-priority` mixes job priorities, but nothing checks the order in which their tasks start.
 - The fault log is complete only at the end of a run, so checking a run in progress gives false alarms.

@@ -63,7 +63,7 @@ A further model instance that wrote none of the product listed the promises agai
 | Nothing is recomputed early in a silence | A long silence excused a rerun from its first moment | Only after half a lease. The scheduler's 0.7 leases count from the last heartbeat |
 | No process of a job runs 30 s after its end | Checked only at the end of a local run | `leak`, from the task logs |
 | Cache copies, their promotion, early recomputation, failover | No evidence that a run used them | Required features: a `.cache` file without a marker; a marker in a later scan; a finished task that starts again after 0.5 to 1 leases of its worker's silence; another member that answers after a fault of the leader |
-| The scheduler's resource use stays level | In a group, the samples were of whichever member had started last, so a change of its role looked like growth (64 to 82 descriptors) | The maximum over the members |
+| The scheduler's resource use stays level | In a group, the samples were of whichever member had started last, so a change of its role looked like growth (64 to 82 descriptors) | At first the maximum over the members, which hid a follower's leak. Now each member is sampled, the probes' answers show its role, and the leader and each follower are judged separately |
 
 That an early recomputation replaces no bytes before its holder is lost is checked only in the simulator: a history does
 not show when the scheduler declares a loss.

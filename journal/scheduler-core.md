@@ -87,25 +87,44 @@ in the turn that assigned it. The other causes:
 - A job with hints failed in place of another job's oversized task.
 - The checker believed the inventory of a refused `Hello`.
 
-These are fixed. Seeds 5043348 and 5069799 made the scheduler spin and pass since other changes to the policy; the cause was
-not found.
+These are fixed. Seeds 5043348 and 5069799 of the runs at ff383af made the scheduler spin. With a small work budget, each turn
+reopened a worker's postponed downloads and spent the budget on them, so the pass never ended. a3f1f90 continues an interrupted
+pass; on the code that spun, that part of it alone makes both seeds pass. They do not spin at 7fa00be, where they were first sought.
 
 In seeds 5074409 and 6193020, a remaining order that fitted exactly failed for space. The guess was that a task had run out
 of order. The cause was the outputs that stay pinned after two rollbacks of their producer: admission does not book them,
 and the last resort did not release them. Now it does, up to 32 rollbacks. With the scenarios restricted to rollbacks, exact
 hints and minimal disks on one or two workers, 10 of 10,000 seeds had failed in this way, and they now pass.
 
-A review found two of the checker's exceptions too wide: a task that fails alone for space, and a finished attempt that admission
-discards. Each now also needs the scheduler's event with that reason in the same turn; 20,000 seeds pass. Allowing discards only
-on tight disks failed two of those seeds (1190 and 14488), whose disks are nominally sufficient. Repeated discards are not bounded.
+## The checker's exceptions
 
-A second review found that minimal disks excused the loss of a `rerun=never` object through one worker's fault. They no longer
-do, and 12,000 seeds pass. These exceptions are still too wide:
+Two reviews found that exceptions added with the new core were wider than the promises. Narrowing them exposed six defects,
+each of which discarded finished work or failed work that fitted. Each has a test that fails without its fix.
 
-- Minimal disks excuse a refused submit.
-- `is_rerun_unneeded` counts a copy on a holder that is still silent.
-- `find_holder_silence` ignores a holder last heard before the object was needed again, even if no delete was deferred.
-- Silence counts from a turn's first frame, which allows a rerun one turn early.
+| Exception | It accepted | It now requires | Defects |
+|---|---|---|---|
+| A running rerun is discarded | Any listed copy of each needed output | A holder heard within 0.7 leases | One holder's return cancelled a rerun whose other output was on a second silent worker. A unit test found this; 80,000 seeds did not |
+| An early or speculative rerun | Any holder not heard since the object was needed again, or from which a download had ever failed; any task with one deleted output | That the holder had no connection while the object was unneeded, or that one peer's downloads failed for 1.5 leases. Only needed outputs count | |
+| The length of a silence | From the start of one turn to the end of another | From the frame's own time to the deciding turn's last event | |
+| Admission discards finished outputs | Any number of times, and without any condition on an unhealthy or overrun worker | Once per task and scheduler process, no hint, and over half of a disk held, on every worker | While the only worker drained, the pool was empty and outputs were discarded on a free disk of 6 GiB (18 of 6,000 seeds). A new worker counted only from its `Ready`. An attempt within its hint was discarded if a stall had started it with less |
+| A task fails alone for space | Outputs over half of a disk, in a job that does not fit | Also that it has run, and does not fit beside the needed objects | It failed while the job still held copies for reruns (2 of 40,000 seeds) |
+| A submit is refused | Input files larger than the smallest disk | Larger than every healthy worker's disk | Files that fitted only the largest worker were refused. Found by reading |
+| One worker's fault destroys an irreplaceable object | Any job on tight disks | The job's `disks_full` event, which in turn needs a shortage that the checker computes | |
+
+The last row is narrower on tight disks, and wider on minimal ones than 0d744d8, which excused nothing there. That raised a false
+alarm in about 1 of 43,000 seeds: a job that fits only with one copy must finish, so it cannot also keep two.
+
+Allowing discards only on tight disks failed seeds 1190 and 14488, whose disks are nominally sufficient. One discard per task across
+restarts would need a journaled size, and would save at most one run of a task per restart.
+
+The other changes to tests that no second reader had judged:
+
+| Commit | Verdict |
+|---|---|
+| 0d744d8 | Only stricter, and too strict, as above |
+| b8d19e4 | Adds a test and weakens nothing |
+| 0180c27 | Adds tests and weakens none. Its check of first attempts made the discards during a drain common |
+| 9441640 | Stricter, except that the slow-journal test went from five workers to three, and from an exact count of attempts to a maximum. It now runs both sizes, and requires the job to finish |
 
 ## Not kept
 
