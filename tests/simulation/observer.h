@@ -40,6 +40,8 @@ class Observer {
 
   // Turns are reported in order, once their journal record is durable. A turn that a crash loses is not reported.
   virtual void observe_turn(const SchedulerTurn&) {}
+  // The scheduler handles a frame. Unlike its turn, this is reported at once.
+  virtual void observe_contact(uint32_t /*worker*/) {}
   virtual void observe_fault(const Fault&) {}
 
   // `inputs` are the bytes in the sandbox, one per input path.

@@ -18,6 +18,7 @@ PromiseChecker::PromiseChecker(World& world)
                   const TaskRow& row = job.journaled.tasks[producer];
                   return row.state != TaskState::kAssigned || row.attempt_count != id.attempt;
                 }),
+      contact_times_(world.workers.size()),
       lease_deadlines_(world.workers.size()),
       first_lease_times_(world.workers.size()),
       running_attempts_(world.workers.size()) {
@@ -89,6 +90,9 @@ void PromiseChecker::check_single_execution(JobId job, TaskIndex task) {
 }
 
 void PromiseChecker::observe_lease(uint32_t worker, TimeUs deadline) {
+  SIMULATION_EXPECT(deadline <= contact_times_[worker] + world_.scenario.scheduler_options.lease_us,
+                    "promise 5: w{} has a lease until time_us={} after a last contact at time_us={}", worker, deadline,
+                    contact_times_[worker]);
   lease_deadlines_[worker] = deadline;
   if (deadline > world_.get_time() && !first_lease_times_[worker]) first_lease_times_[worker] = world_.get_time();
   for (const AttemptId& id : running_attempts_[worker]) check_single_execution(id.job, id.task);

@@ -24,6 +24,7 @@ class PromiseChecker : public Observer {
   explicit PromiseChecker(World& world);
 
   void observe_turn(const SchedulerTurn& turn) override;
+  void observe_contact(uint32_t worker) override { contact_times_[worker] = world_.get_time(); }
   void observe_fault(const Fault& fault) override { replicas_.record_fault(fault); }
   void observe_worker_exit(uint32_t worker) override;
   void observe_attempt_start(uint32_t worker, const pb::Assign& assign,
@@ -90,6 +91,7 @@ class PromiseChecker : public Observer {
   const TimeUs min_silence_us_;  // After this long, the outputs of a worker may be recomputed.
   ReplicaHistory replicas_;
   std::map<JobId, JobHistory> jobs_;
+  std::vector<TimeUs> contact_times_;
   std::vector<TimeUs> lease_deadlines_;
   std::vector<std::optional<TimeUs>> first_lease_times_;  // By worker, for its current process.
   std::vector<std::set<AttemptId>> running_attempts_;     // By worker; frozen ones too.

@@ -198,6 +198,7 @@ void SchedulerHost::receive_worker_frame(ConnectionId connection, uint32_t worke
 void SchedulerHost::handle_worker_frame(ConnectionId connection, uint32_t worker, const pb::WorkerFrame& frame) {
   if (ignored_connections_.contains(connection)) return;
   SIMULATION_TRACE(world_, kName, "<- w{} connection={} {}", worker, connection, frame.ShortDebugString());
+  world_.observer->observe_contact(worker);
   if (frame.messages(0).has_hello()) worker_ids_[connection] = frame.messages(0).hello().worker_id();
   if (scenario_.is_checked && !frame.messages(0).has_worker_exited())
     turn_.received_frames.push_back({worker_ids_.at(connection), connection, world_.get_time(), frame});
