@@ -4,6 +4,7 @@
 
 #include "plan/partition.h"
 #include "scheduler/policy/queues.h"
+#include "scheduler/policy/serial_split.h"
 
 namespace handoff::policy {
 namespace {
@@ -129,19 +130,16 @@ void split_tasks(PolicyState& state, JobState& job, std::vector<TaskIndex> tasks
   constexpr size_t kMaxPartitionedTaskCount = 50000;
   constexpr double kLooseImbalance = 0.4;
   const JobPlan& plan = *job.job.plan;
-  absl::flat_hash_map<uint32_t, std::pair<uint32_t, uint32_t>> depths;  // The task count, and the next index.
-  uint32_t width = 0;
-  for (const TaskIndex task : tasks) width = std::max(width, ++depths[plan.task_depths[task]].first);
-  part_count = std::min(part_count, width);
+  const SerialSplit split = split_serially(plan, tasks, part_count);
+  part_count = split.part_count;
   const uint32_t first_part = job.parts.size();
   job.parts.resize(first_part + part_count,
                    {.peak_bytes = std::min(1.0, disk_count / part_count) * get_part_budget_bytes(state)});
   for (uint32_t part = first_part; part + 1 < job.parts.size(); ++part) job.parts[part].has_next_part = disk_count > 1;
   job.claimed_groups[plan.task_groups[tasks[0]]].part_count += part_count - 1;
-  for (const TaskIndex task : tasks) {
-    auto& [count, index] = depths[plan.task_depths[task]];
-    job.tasks[task].part = first_part + static_cast<uint32_t>((index++ + 0.5) * part_count / count);
-    job.parts[job.tasks[task].part].tasks.push_back(task);
+  for (size_t index = 0; index < tasks.size(); ++index) {
+    job.tasks[tasks[index]].part = first_part + split.parts[index];
+    job.parts[first_part + split.parts[index]].tasks.push_back(tasks[index]);
   }
   // With more parts than workers, the disks hold only some of them, so they must stay in the serial order.
   if (part_count == 1 || part_count > state.usable_worker_count || tasks.size() > kMaxPartitionedTaskCount) return;
@@ -218,8 +216,12 @@ bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerE
     }
     const auto [worker_share, disk_count] = count_parts(state, job, tasks);
     // The rounding is carried over, so that the shares add up to the workers.
-    const double part_count =
-        std::max({1.0, std::round(worker_share + job.part_count_remainder), std::ceil(disk_count)});
+    const double min_count = std::max(1.0, std::ceil(disk_count));
+    double part_count = std::max(min_count, std::round(worker_share + job.part_count_remainder));
+    const auto estimate_seconds = [&](double count) {
+      return estimate_part_seconds(state, job, tasks, static_cast<uint32_t>(count), worker);
+    };
+    if (part_count > min_count && estimate_seconds(min_count) < estimate_seconds(part_count)) part_count = min_count;
     job.part_count_remainder = std::clamp(job.part_count_remainder + worker_share - part_count, -0.49, 0.49);
     split_tasks(state, job, std::move(tasks), static_cast<uint32_t>(part_count), disk_count);
   }
