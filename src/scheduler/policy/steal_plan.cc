@@ -146,12 +146,12 @@ class Batch {
       if (task_wait_seconds_ > 0) growth_factor_ = 2;
     }
     initial_seconds_ = estimate_victim_seconds();
-    // A further byte delays other tasks as far as the victim's link or CPUs are busy.
+    // A further byte delays other tasks as far as the victim's link is busy, and takes CPU time at both ends.
     const double rate = cluster_.get_typical_link_rate();
     const double link_share =
         std::min(1.0, std::max(victim.load.incoming_bytes, victim.load.outgoing_bytes) / rate / initial_seconds_);
     byte_price_ =
-        kBytePriceFactor * std::max(link_share / rate, cluster_.get_cpu_seconds_per_byte() / victim.worker.cpus);
+        std::max(kBytePriceFactor * link_share / rate, 2 * cluster_.get_cpu_seconds_per_byte() / victim.worker.cpus);
   }
 
   // Returns false if neither this task nor any later one can be worth taking. The batch is then unusable.
