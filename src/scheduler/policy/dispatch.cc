@@ -22,6 +22,7 @@ using Candidates = absl::InlinedVector<Candidate, 8>;
 // Returns the heads of the worker's own queues and of the shared ones, the most urgent first.
 Candidates list_candidates(PolicyState& state, WorkerState& worker, bool includes_shared) {
   constexpr size_t kMaxQueueCount = 16;
+  constexpr double kMaxBacklogRatio = 1.2;  // To the mean.
   Candidates candidates;
   for (auto& [key, queue] : worker.queues) {
     if (queue.runnable.empty()) continue;
@@ -31,13 +32,16 @@ Candidates list_candidates(PolicyState& state, WorkerState& worker, bool include
     if (candidates.size() == kMaxQueueCount) break;
   }
   const size_t own_count = candidates.size();
+  const bool is_overloaded = worker.queued_slot_seconds * static_cast<double>(state.usable_cpus) >
+                             kMaxBacklogRatio * state.queued_slot_seconds * worker.cpus;
   const auto add_shared_heads = [&](JobState* job) {
     const auto& groups = job->job.plan->task_groups;
     for (const auto& [kind, queue] : job->shared_queues) {
       Candidate head = {job->get_order(), *queue.begin(), job, job->model.get_task(*queue.begin())};
-      // The other parts of its own group are for other workers.
+      // The other parts of its own group are for other workers, and so are urgent parts while others have less to do.
       for (const Candidate& own : std::span(candidates).first(own_count)) {
-        if (own.job == job && groups[own.task] == groups[head.task])
+        if (own.job == job &&
+            (groups[own.task] == groups[head.task] || (is_overloaded && job->get_part_tasks(head.task).size() > 1)))
           head.priority = std::max(head.priority, own.priority + 1);
       }
       candidates.push_back(head);

@@ -214,6 +214,7 @@ struct PolicyState {
   absl::btree_set<JobId> deferring_jobs;
   absl::btree_set<JobId> outdated_jobs;
   double open_cpu_seconds = 0;
+  double queued_slot_seconds = 0;  // Of all workers.
   bool has_new_shared_tasks = false;
   Key last_claimed_part = 0;  // With its job. Only parts of groups that need several disks count.
 

@@ -109,6 +109,24 @@ TEST(PlacementTest, ConsumerLeavesPrefetchThatHasHardlyBegun) {
   }
 }
 
+TEST(PlacementTest, NoWorkerClaimsSeveralOfTheLastGroups) {
+  TaskLines tasks;
+  for (int group = 0; group < 20; ++group) {
+    TaskLine gather = {.name = fmt::format("gather-{}", group), .sleep_ms = 6000};
+    for (int sample = 0; sample < 12; ++sample) {
+      const std::string name = fmt::format("{}-{}", group, sample);
+      tasks.push_back({"first-" + name, {}, {100 * kMegabyte}, 500 + 100 * (group % 8)});
+      tasks.push_back({"second-" + name, {"first-" + name + "/o0"}, {100}, 2500});
+      gather.inputs.push_back("second-" + name + "/o0");
+    }
+    tasks.push_back(gather);
+  }
+  Scenario scenario = make_scenario(8, tasks);
+  for (WorkerSettings& worker : scenario.workers) worker.link_bytes_per_second = 5e6;
+  // A group takes about 45 s, and no worker needs to run more than three.
+  EXPECT_LT(measure_seconds(scenario), 165);
+}
+
 TEST(PlacementTest, UsesWorkersThatJoinLate) {
   Scenario scenario = make_scenario(8, make_cohorts(64, kMegabyte, kMegabyte, 100));
   for (size_t index = 2; index < scenario.workers.size(); ++index) scenario.workers[index].start_time = 5 * kSecond;
