@@ -141,17 +141,28 @@ void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
   }
 }
 
+// Folds the spellings of a header cell. Unlike normalize_axis_name, it keeps "CD4+" distinct from "cd4".
+std::string normalize_header_cell(std::string_view cell) {
+  cell = remove_byte_order_mark(cell);
+  std::string name(cell.substr(std::min(cell.find_first_not_of("# "), cell.size())));
+  std::erase(name, '"');  // The quotes of a cell remain after a byte order mark.
+  absl::AsciiStrToLower(&name);
+  std::ranges::replace_if(
+      name, [](char character) { return character == ' ' || character == '-' || character == '.'; }, '_');
+  return name;
+}
+
 // Leaves out the unnamed cells at the end.
 std::vector<std::string> normalize_cells(const SheetRow& row) {
   std::vector<std::string> names;
-  for (const std::string& cell : row.cells) names.push_back(normalize_axis_name(cell));
+  for (const std::string& cell : row.cells) names.push_back(normalize_header_cell(cell));
   while (!names.empty() && names.back().empty()) names.pop_back();
   return names;
 }
 
 // The header of an appended sheet may have a byte order mark or another letter case. Rejects one with another order.
 bool is_repeated_header(const SheetRow& row, const std::vector<std::string>& column_names) {
-  if (std::ranges::count(column_names, normalize_axis_name(row.cells[0])) == 0) return false;
+  if (std::ranges::count(column_names, normalize_header_cell(row.cells[0])) == 0) return false;
   const std::vector<std::string> names = normalize_cells(row);
   if (names != column_names && std::ranges::is_permutation(names, column_names))
     reject_job("the row repeats the header in another order; give all rows the same order of columns");
@@ -159,9 +170,15 @@ bool is_repeated_header(const SheetRow& row, const std::vector<std::string>& col
 }
 
 // Returns false for a comment or a repeated header.
-bool check_data_row(const SheetRow& row, const SheetRow& header, const std::vector<std::string>& column_names) {
-  const size_t column_count = column_names.size();
-  if (is_repeated_header(row, column_names)) return false;
+bool check_data_row(const SheetRow& row, const SheetRow& header, const std::vector<std::string>& column_names,
+                    size_t column_count) {
+  if (is_repeated_header(row, column_names)) {
+    if (column_count == 1 && remove_byte_order_mark(row.cells[0]) != header.cells[0]) {
+      reject_job("{} may be a value or a repeated header; delete the row, or rename the column",
+                 quote_text(row.cells[0]));
+    }
+    return false;
+  }
   if (row.cells[0].starts_with('#')) {
     if (column_count > 1 && count_filled_cells(row) == 1) return false;
     reject_job("the row starts with {}, so it may be data or a comment; delete the row or the \"#\"",
@@ -252,7 +269,7 @@ SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
                          SampleSheet sheet{select_cells(header, positions)};
                          for (SheetRow& row : std::span(rows).subspan(layout.header_index + 1)) {
                            line = row.line;
-                           if (check_data_row(row, header, column_names))
+                           if (check_data_row(row, header, column_names, positions.back() + 1))
                              sheet.rows.push_back(select_cells(std::move(row), positions));
                          }
                          if (sheet.rows.empty()) reject_job("the sheet has no rows below its header");
@@ -279,7 +296,7 @@ SampleSheet parse_headerless_table(std::string_view text, const std::string& pat
     row = select_cells(std::move(row), positions);
     size_t name_count = 0;
     for (size_t index = 0; index < row.cells.size(); ++index)
-      name_count += normalize_axis_name(row.cells[index]) == names[index];
+      name_count += normalize_header_cell(row.cells[index]) == names[index];
     if (name_count == names.size()) continue;
     if (name_count > 0 && sheet.rows.empty()) {
       reject_at(format_location(path, row.line),

@@ -35,6 +35,12 @@ TEST(SampleSheetTest, ReadsEveryWayOfSavingTheSameSheet) {
   for (const std::string_view text : texts) EXPECT_EQ(get_value(read_cells(text)), expected_rows) << text;
 }
 
+TEST(SampleSheetTest, KeepsRowsThatResembleTheHeader) {
+  const size_t expected_row_count = get_value(read_cells("sample\na\nb\nc\n")).size();
+  for (const char* text : {"sample,cd4\nSample+,CD4+\nSample-,CD4-\na,b\n", "sample\nsampleα\nsampleβ\na\n"})
+    EXPECT_EQ(get_value(read_cells(text)).size(), expected_row_count) << text;
+}
+
 TEST(SampleSheetTest, ReportsLineAndCause) {
   using namespace std::string_literals;
   const std::pair<std::string, std::string> error_cases[] = {
@@ -50,6 +56,7 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
       {"batch,sample,reads\n1,a,5\n,Subtotal,5\n2,b,7\n", "s.csv:3: the row starts with \"Subtotal\""},
       {"sample,lane,reads\na,1,5\nGrand Total,,5\n", "s.csv:3: the row starts with \"Grand Total\""},
       {"sample,lane\na,1\nlane,sample\n1,b\n", "s.csv:3: the row repeats the header in another order"},
+      {"sample\nControl\nSample\n", "s.csv:3: \"Sample\" may be a value or a repeated header"},
       {"sample\nZo\xeb\n", "s.csv:2: the sheet is not UTF-8"},
       {"\xff\xfes\0a\0"s, "s.csv:1: the sheet is not UTF-8"},
       {"sample" + std::string(5000, ',') + "\na\n", "s.csv:1: 1001 or more columns exceed the limit"},
