@@ -1,6 +1,7 @@
 #include "client/result_times.h"
 
 #include <algorithm>
+#include <chrono>
 #include <ranges>
 
 #include "base/file_time.h"
@@ -44,7 +45,10 @@ ResultTimes plan_result_times(const JobGraph& graph, const ResumePlan& plan, con
   ResultTimes times;
   // The time of an upload or a kept result, and the earliest possible one of any other object.
   std::vector<int64_t> object_times_ns(graph.get_object_count());
-  for (const UploadRecord& upload : graph.get_uploads()) object_times_ns[upload.object] = upload.modified_at_ns;
+  // A result that followed an input into the future would stay newer than those that are made from it later.
+  const int64_t now_ns = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  for (const UploadRecord& upload : graph.get_uploads())
+    object_times_ns[upload.object] = std::min(upload.modified_at_ns, now_ns);
   std::vector<int64_t> min_limits_ns(graph.get_task_count());
   std::vector<std::pair<int64_t, ObjectIndex>> kept_outputs;
   for (const TaskIndex task : graph.get_topological_order()) {

@@ -1,5 +1,8 @@
 """After a resume, an output is newer than its inputs, as in a fresh run."""
 
+import os
+import time
+
 import pytest
 
 JOB = """
@@ -50,3 +53,14 @@ def test_kept_index_stays_newer_than_recomputed_file(cluster, results, touches_r
     assert [
         status["attempt_count"] for status in sorted(cluster.get_json("jobs"), key=lambda status: status["id"])
     ] == [4, 2, 2]
+
+
+def test_kept_results_do_not_follow_an_input_into_the_future(cluster, results):
+    reference = cluster.directory / "reference"
+    reference.write_text("ACGT")
+    os.utime(reference, (0, time.time() + 86400))
+    job = cluster.write_job(JOB)
+    cluster.run("run", job, "--results", results)
+    (results / "index/bai").unlink()
+    cluster.run("run", job, "--results", results, "--resume")
+    assert (results / "align/bam").stat().st_mtime < (results / "index/bai").stat().st_mtime
