@@ -66,10 +66,14 @@ Five cases still saved a truncated output with exit code 0.
 
 The extra subshell would receive the signal of `kill $!`, and would keep the pipe of `$(server > log &)` open. Such jobs are not rewritten.
 
+About 100 shell idioms, each compared with 0.2.0, then found faults in the rewrite itself. Its marker was descriptor 200, so
+`(flock 200; ...) 200> lock &` locked `/` instead. `ps -p $!` measured the subshell. A job's own `EXIT` trap replaced ours. And
+code 1 of `grep` was excused even where `set -e` had skipped the rest of the job.
+
 A process with another session, tag and working directory used to belong to no attempt, even with an output open. Its open files now identify it.
 
 ## What remains
 
 Whether an idle process will write again cannot be decided. One that has no output open and names none, such as a compiled
 program with the path built in, is killed as a daemon. A script file or a program that reaps a failed child and exits with 0 is
-believed, and so is a command whose `<(...)` fails. A container that the command starts itself, or whose command is a list, kills its own writers unseen.
+believed, and so is a command whose `<(...)` fails, or that takes `$!` beside a `kill` and never checks that job. A container that the command starts itself, or whose command is a list, kills its own writers unseen.

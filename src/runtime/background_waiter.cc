@@ -173,7 +173,7 @@ void BackgroundWaiter::check_job_failures() {
     if (is_intended_signal(failure.exit_code) || !error_.empty()) continue;
     if (failure.job_index >= script.jobs.size()) continue;
     const ShellJob& job = script.jobs[failure.job_index];
-    if (is_negative_answer(failure, job)) continue;
+    if (is_negative_answer(failure, script)) continue;
     std::optional<int> output_index;
     search_in_sandbox(expand_job_text(script, job),
                       [&](std::string_view text) { return (output_index = find_named_output(text)).has_value(); });

@@ -38,8 +38,8 @@ std::vector<JobFailure> read_job_failures(const std::string& log_path);
 
 // Whether exit code 1 of the command means "no" after a complete output, as for grep without a match.
 bool has_answer_code(std::string_view command);
-// Whether only such a command has failed, at the end of its pipeline.
-bool is_negative_answer(const JobFailure& failure, const ShellJob& job);
+// Whether only such a command has failed, and without cutting its job short.
+bool is_negative_answer(const JobFailure& failure, const ShellScript& script);
 
 // Whether the text has a command that ends other processes.
 bool has_kill_command(std::string_view text);

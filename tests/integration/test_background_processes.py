@@ -104,6 +104,10 @@ def test_failed_writer_fails_the_attempt_whenever_it_ends(start_cluster, results
         "fifo": "mkfifo f; FAIL > f & cat f > out/x",
         "cleanup": "trap 'kill $(jobs -p) || true' EXIT; FAIL > out/x & wait",
         "named": "FAIL > diff & wait; mv diff out/x",
+        "own-trap": "write() { trap 'rm -f y' EXIT; FAIL; }; write > out/x & wait",
+        "nounset": "set +u; FAIL > out/x & first=$!; true & wait $first $!",
+        "aborted": "(echo a; grep b /dev/null; echo c) > out/x & wait",
+        "aborted-loop": "for word in a b; do grep -c $word /dev/null; done > out/x & wait",
         "trapped": "trap 'rm -f y' EXIT; FAIL > out/x & wait; exit 0",
     }
     commands = {name: text.replace("FAIL", "sh -c 'echo a; exit 1'") for name, text in commands.items()}
@@ -124,6 +128,16 @@ def test_harmless_and_handled_background_failures_are_accepted(start_cluster, re
     commands = {
         "grep": "echo a | tee >(grep b > out/x) > /dev/null",
         "late-grep": "(sleep 1; echo a | grep b > out/x) &",
+        "quoted-grep": "echo a | tee >(\n  cut -f1|grep 'b;' > out/x\n) > /dev/null",
+        "diff": "diff <(echo a | sort) /dev/null > y & wait; touch out/x",
+        "guarded": "for part in 1 2; do [ $part = 1 ] && touch out/x; done & wait",
+        "piped-grep": "echo a | grep b | sort > out/x & wait",
+        "function-grep": "select_lines() { grep b /dev/null; }; select_lines > out/x & wait",
+        "arithmetic": "for part in 1 2; do ((part > 1)) && touch out/x & done; wait",
+        "killed-and-waited": "sleep 600 > out/x & trap 'kill $!; wait' EXIT; sleep 0.5",
+        "locked": "exec 200> out/x; (flock 200; [[ /dev/fd/200 -ef out/x ]] || exit 9) & wait",
+        "inspected": "sleep 1 > out/x & id=$!; sleep 0.3; grep . /proc/$id/task/$id/children && exit 9; wait",
+        "stdin": "echo a > y; exec < y; cat <&0 > z & wait; diff y z > out/x",
         "ignored": "false > out/x || true & wait",
         "handled": "false > out/x & if wait $!; then exit 9; fi",
         "unchecked": "set +e; false > out/x & wait",
