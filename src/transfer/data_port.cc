@@ -57,10 +57,8 @@ class ThreadedDataPort final : public DataPort {
       downloads_.report_progress();
       state_.replicas.wake_all_waiters();  // Frees those of streams that have ended.
     });
-    const size_t set_count = std::max(options.network_thread_count, options.connections_per_peer);
-    options.max_idle_connection_count /= set_count;
-    for (size_t index = 0; index < set_count; ++index) {
-      asio::io_context& io_context = state_.network_contexts[index % options.network_thread_count];
+    options.max_idle_connection_count /= options.network_thread_count;
+    for (asio::io_context& io_context : state_.network_contexts) {
       state_.connection_sets.push_back({io_context, std::make_unique<PeerPool>(io_context, tls, options)});
     }
     for (size_t index = 0; asio::io_context & io_context : state_.network_contexts) {

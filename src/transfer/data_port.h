@@ -18,8 +18,9 @@ namespace handoff {
 struct DataPortOptions {
   Address listen_address = {"0.0.0.0", 0};
   size_t network_thread_count = 1;
-  // Many networks limit each TCP flow. Large objects from one peer use this many, or one per network thread while
-  // threads are idle.
+  // Many networks limit each TCP flow. Large objects from one peer use this many, and more while network threads are
+  // idle. No thread has two connections to one peer, because their buffers would displace each other in its CPU's
+  // cache.
   size_t connections_per_peer = 4;
   TimeUs silence_timeout_us = 5 * kSecond;  // A peer that sends nothing, not even a keep-alive, is unreachable.
   TimeUs replica_wait_us = 3 * kSecond;     // How long a request waits for a replica that cannot be served.
