@@ -1,6 +1,7 @@
 #include "runtime/page_cache.h"
 
 #include <algorithm>
+#include <array>
 #include <asio/post.hpp>
 #include <cmath>
 
@@ -10,37 +11,55 @@
 namespace handoff::worker {
 namespace {
 
-constexpr uint64_t kInitialLimitBytes = 512 << 20;
+constexpr uint64_t kInitialLimitBytes = 128 << 20;
 // Reading a smaller replica again costs mostly the latency of the disk.
 constexpr uint64_t kMinReplicaBytes = 1 << 20;
 
 constexpr size_t kProbeFileBytes = 16 << 20;
+// A host may supply memory in units of this size.
+constexpr size_t kHugePageBytes = 2 << 20;
+// In seconds per byte. Writes into reused pages differ by up to half of this on a busy core.
+constexpr double kMinFreshPageCost = 1e-9;
+// With more idle time than this, the CPUs do not limit the worker, and the disk may.
+constexpr double kMaxIdleFraction = 0.25;
 
 void drop_cached_pages(const std::string& path) {
   if (const auto file = open_replica(path); file.ok()) ::posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
-// Returns the CPU seconds per byte of writing a temporary file, which is deleted before it reaches the disk.
-absl::StatusOr<double> measure_write_cost(const std::filesystem::path& directory, size_t write_bytes) {
+// Writes a temporary file, which is deleted before it reaches the disk. Returns the CPU seconds per byte of each
+// kHugePageBytes, in ascending order.
+absl::StatusOr<std::vector<double>> measure_write_costs(const std::filesystem::path& directory, size_t write_bytes) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(directory, O_WRONLY | O_TMPFILE));
   const std::string block(write_bytes, 'x');
-  const TimeUs start_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
-  for (size_t offset = 0; offset < kProbeFileBytes; offset += block.size()) {
-    HANDOFF_RETURN_IF_ERROR(write_all(file.get(), block));
+  std::vector<double> costs(kProbeFileBytes / kHugePageBytes);
+  for (double& cost : costs) {
+    const TimeUs start_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
+    for (size_t offset = 0; offset < kHugePageBytes; offset += write_bytes) {
+      HANDOFF_RETURN_IF_ERROR(write_all(file.get(), block));
+    }
+    cost = to_seconds(read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_us) / kHugePageBytes;
   }
-  return to_seconds(read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_us) / kProbeFileBytes;
+  std::ranges::sort(costs);
+  return costs;
 }
 
-// Returns how many CPU seconds more a byte of fresh page cache costs than a byte that was just freed. The result is too
-// low if freed pages were available, and 0 after an error.
+// Returns how many CPU seconds more a byte of fresh page cache costs than a byte that was just freed, or 0 if the
+// writes show no difference of kMinFreshPageCost.
 double measure_fresh_page_cost(const std::filesystem::path& directory) {
-  // Large writes take large blocks of free memory, which a virtual machine returns to its host. Small writes take the
-  // pages that were freed last.
-  constexpr size_t kLargeBytes = 2 << 20;
+  // Large writes take large blocks of free memory, which a virtual machine returns to its host, and small writes tend
+  // to take the pages that were freed last. Any file can get both kinds, so quartiles are compared instead of means.
   constexpr size_t kSmallBytes = 128 << 10;
-  const double large_cost = measure_write_cost(directory, kLargeBytes).value_or(0);
-  const double first_cost = std::max(large_cost, measure_write_cost(directory, kSmallBytes).value_or(0));
-  return first_cost - measure_write_cost(directory, kSmallBytes).value_or(first_cost);
+  double reused_cost = INFINITY;
+  double fresh_cost = 0;
+  for (const size_t write_bytes : {kSmallBytes, kHugePageBytes, kSmallBytes}) {
+    const absl::StatusOr<std::vector<double>> costs = measure_write_costs(directory, write_bytes);
+    if (!costs.ok()) break;
+    reused_cost = std::min(reused_cost, (*costs)[costs->size() / 4 - 1]);
+    fresh_cost = std::max(fresh_cost, (*costs)[costs->size() * 3 / 4]);
+    if (fresh_cost - reused_cost >= kMinFreshPageCost) return fresh_cost - reused_cost;
+  }
+  return 0;
 }
 
 // Returns the seconds per byte of reading the start of the file from the disk, or infinity after an error.
@@ -70,7 +89,8 @@ PageCache::PageCache(asio::thread_pool& pool, const ReplicaStore& store, bool sk
       store_(store),
       is_enabled_(!skip_sync),
       set_cache_bypass_(std::move(set_cache_bypass)),
-      limiter_(kInitialLimitBytes, std::bind_front(&PageCache::measure_cost_ratio, this)) {}
+      limiter_(kInitialLimitBytes, std::bind_front(&PageCache::measure_cost_ratio, this),
+               [this] { return idle_meter_.get_idle_fraction() > kMaxIdleFraction; }) {}
 
 void PageCache::set_free_disk_bytes(uint64_t free_bytes) { has_space_for_probe_ = free_bytes >= 16 * kProbeFileBytes; }
 
@@ -117,6 +137,7 @@ void PageCache::update_limiter(std::span<const ObjectId> ids, std::function<void
     for (const ObjectId& id : ids) {
       if (const std::optional<ReplicaFile> replica = find_large_replica(id)) update(id, replica->digest.size_bytes);
     }
+    idle_meter_.update_fraction();
     for (const ObjectId& id : limiter_.take_evictions()) {
       if (const std::optional<ReplicaFile> replica = find_large_replica(id)) drop_cached_pages(replica->path);
     }
@@ -131,17 +152,15 @@ std::optional<ReplicaFile> PageCache::find_large_replica(const ObjectId& id) con
 }
 
 double PageCache::measure_cost_ratio(const ObjectId& id) {
-  // Cheaper memory needs no comparison with the disk.
-  constexpr double kMinFreshPageCost = 0.5e-9;
   const std::optional<ReplicaFile> replica = find_large_replica(id);
   // The replica may be deleted during the first measurement.
   const absl::StatusOr<FileDescriptor> file = open_file(replica ? replica->path : "", O_RDONLY | O_NONBLOCK | O_DIRECT);
   if (!file.ok()) return INFINITY;
-  if (has_space_for_probe_) {
+  if (has_space_for_probe_ && fresh_page_cost_ == 0) {
     const std::filesystem::path directory = std::filesystem::path(replica->path).parent_path();
-    fresh_page_cost_ = std::max(fresh_page_cost_, measure_fresh_page_cost(directory));
+    fresh_page_cost_ = measure_fresh_page_cost(directory);
   }
-  if (fresh_page_cost_ < kMinFreshPageCost) return INFINITY;
+  if (fresh_page_cost_ == 0) return INFINITY;
   read_cost_ = std::min(read_cost_, measure_read_cost(file->get()));
   log_debug("page cache: fresh memory costs {:.2f} s/GB more than reused memory, and disk reads cost {:.2f} s/GB",
             fresh_page_cost_ * 1e9, read_cost_ * 1e9);

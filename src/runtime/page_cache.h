@@ -6,6 +6,7 @@
 #include <cmath>
 #include <span>
 
+#include "runtime/idle_meter.h"
 #include "store/cache_limiter.h"
 #include "store/replica_store.h"
 
@@ -43,10 +44,11 @@ class PageCache {
   const std::function<void(bool)> set_cache_bypass_;
   std::atomic<bool> has_space_for_probe_ = false;
   std::atomic<bool> has_seen_large_replica_ = false;
+  IdleMeter idle_meter_;
   CacheLimiter limiter_;
-  // Seconds per byte. Disturbances move each measurement in one direction, so the extreme ones are kept.
-  double fresh_page_cost_ = 0;
-  double read_cost_ = INFINITY;
+  // Both in seconds per byte.
+  double fresh_page_cost_ = 0;   // 0 until a probe has shown one.
+  double read_cost_ = INFINITY;  // The lowest so far, because disturbances only raise it.
 };
 
 }  // namespace handoff::worker

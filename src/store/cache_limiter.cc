@@ -14,7 +14,7 @@ void CacheLimiter::record_use(const ObjectId& id, uint64_t size_bytes, bool expe
   if (pin_counts_.contains(id)) return;
   remove_entry(id);
   const auto position = expects_reuse ? eviction_order_.end() : eviction_order_.begin();
-  positions_.emplace(id, eviction_order_.emplace(position, id, size_bytes));
+  positions_.emplace(id, eviction_order_.insert(position, {id, size_bytes, expects_reuse}));
   cached_bytes_ += size_bytes;
 }
 
@@ -29,29 +29,33 @@ void CacheLimiter::unpin_replica(const ObjectId& id) {
 }
 
 void CacheLimiter::forget_replica(const ObjectId& id) {
+  const uint64_t previous_bytes = cached_bytes_;
   remove_entry(id);
+  // The host takes free pages back, so that they are fresh again.
+  limit_bytes_ -= std::min(limit_bytes_ - initial_limit_bytes_, previous_bytes - cached_bytes_);
   pin_counts_.erase(id);
   read_costs_.erase(id);
   if (cached_bytes_ > 0 || !pin_counts_.empty()) return;
-  // The host takes the free pages back, so the next job starts as the first one did.
   limit_bytes_ = initial_limit_bytes_;
-  cost_ratio_.reset();
+  next_probe_bytes_ = 0;
+  prefers_disk_ = false;
 }
 
 std::vector<ObjectId> CacheLimiter::take_evictions() {
   std::vector<ObjectId> ids;
-  while (cached_bytes_ > limit_bytes_) {
-    const auto [id, size_bytes] = eviction_order_.front();
-    const double cost_ratio =
-        cost_ratio_ ? *cost_ratio_ : measure_cost_ratio_(std::ranges::max(eviction_order_, {}, &Entry::second).first);
-    if (cost_ratio > kMaxCostRatio) {
-      limit_bytes_ = cached_bytes_ + cached_bytes_ / 4;
-      break;
-    }
-    cost_ratio_ = cost_ratio;
+  if (cached_bytes_ <= limit_bytes_) return ids;
+  const bool has_idle_cpus = has_idle_cpus_();
+  if (!has_idle_cpus && cost_ratio_ > kMaxCostRatio && cached_bytes_ > next_probe_bytes_) {
+    next_probe_bytes_ = cached_bytes_ + cached_bytes_ / 4;
+    cost_ratio_ = measure_cost_ratio_(std::ranges::max(eviction_order_, {}, &Entry::size_bytes).id);
+  }
+  prefers_disk_ = !has_idle_cpus && cost_ratio_ <= kMaxCostRatio;
+  if (!prefers_disk_) limit_bytes_ = cached_bytes_;
+  while (prefers_disk_ && cached_bytes_ > limit_bytes_) {
+    const auto [id, size_bytes, expects_reuse] = eviction_order_.front();
     // As in ski rental, a replica gets memory once its reads have cost as much.
-    const double read_cost = read_costs_[id] += cost_ratio;
-    if (read_cost > 1) {
+    if (expects_reuse) read_costs_[id] += cost_ratio_;
+    if (read_costs_[id] > 1) {
       limit_bytes_ += size_bytes;
       record_use(id, size_bytes, true);
       continue;
@@ -64,7 +68,7 @@ std::vector<ObjectId> CacheLimiter::take_evictions() {
 
 void CacheLimiter::remove_entry(const ObjectId& id) {
   if (const auto position = positions_.extract(id)) {
-    cached_bytes_ -= position.mapped()->second;
+    cached_bytes_ -= position.mapped()->size_bytes;
     eviction_order_.erase(position.mapped());
   }
 }

@@ -30,10 +30,13 @@ class CacheLimiterTest : public testing::Test {
 
   double cost_ratio_ = 0;
   int probe_count_ = 0;
-  CacheLimiter limiter_{3 * kReplicaBytes, [this](const ObjectId&) {
+  bool has_idle_cpus_ = false;
+  CacheLimiter limiter_{3 * kReplicaBytes,
+                        [this](const ObjectId&) {
                           ++probe_count_;
                           return cost_ratio_;
-                        }};
+                        },
+                        [this] { return has_idle_cpus_; }};
 };
 
 TEST_F(CacheLimiterTest, EvictsLeastRecentlyUsedReplicaAfterThoseWithoutExpectedReuse) {
@@ -72,7 +75,34 @@ TEST_F(CacheLimiterTest, LimitGrowsWithRepeatedEvictionsUntilEveryReplicaIsDelet
   EXPECT_EQ(count_evictions(0, 103), 0);
   for (ObjectIndex object = 0; object < 103; ++object) limiter_.forget_replica(make_id(object));
   EXPECT_EQ(count_evictions(200, 204), 1);
-  EXPECT_EQ(probe_count_, 2);
+  EXPECT_EQ(probe_count_, 1);
+}
+
+TEST_F(CacheLimiterTest, UsesWithoutExpectedReuseDoNotRaiseTheLimit) {
+  cost_ratio_ = 0.5;
+  count_evictions(0, 3);
+  for (int round = 0; round < 5; ++round) EXPECT_THAT(use_replica(3, false), ElementsAre(3));
+}
+
+TEST_F(CacheLimiterTest, NeitherProbesNorEvictsWhileCpusAreIdle) {
+  has_idle_cpus_ = true;
+  EXPECT_EQ(count_evictions(0, 10), 0);
+  EXPECT_EQ(probe_count_, 0);
+  has_idle_cpus_ = false;
+  EXPECT_THAT(use_replica(10), ElementsAre(0));
+  EXPECT_TRUE(limiter_.prefers_disk());
+  has_idle_cpus_ = true;
+  EXPECT_THAT(use_replica(11), IsEmpty());
+  EXPECT_FALSE(limiter_.prefers_disk());
+}
+
+TEST_F(CacheLimiterTest, DeletesLowerARaisedLimitDownToTheInitialOne) {
+  has_idle_cpus_ = true;
+  count_evictions(0, 10);
+  has_idle_cpus_ = false;
+  for (ObjectIndex object = 0; object < 9; ++object) limiter_.forget_replica(make_id(object));
+  EXPECT_EQ(count_evictions(10, 12), 0);
+  EXPECT_THAT(use_replica(12), ElementsAre(9));
 }
 
 }  // namespace
