@@ -160,3 +160,15 @@ def test_private_copy_of_an_input_counts_against_the_limit(start_cluster, tmp_pa
     ]
     assert "disk limit" in cluster.run("run", cluster.write_job(tasks), exit_code=1).stderr
     assert not (tmp_path / "started").exists()
+
+
+def test_oversized_task_fails_beside_an_uncollected_result(start_cluster, results):
+    cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit", "20MB"])
+    cluster.run(
+        "submit", cluster.write_job([{"name": "t", "command": "echo > out/x", "outputs": ["x"], "results": ["x"]}])
+    )
+    wait_until(lambda: cluster.get_status(1)["state"] == "collecting")
+    command = "while head -c 500K /dev/zero >> x; do sleep 0.02; done"
+    cluster.run("run", cluster.write_job([{"name": "large", "command": command}]), "--results", results, exit_code=1)
+    assert "does not fit on a worker's disk" in cluster.get_status(2)["errors"][0]
+    cluster.run("cancel", 1)

@@ -52,6 +52,27 @@ uint64_t count_absent_bytes(const Job& job, TaskIndex task, const WorkerEntry& w
   return bytes;
 }
 
+// Admission covers no task that takes over half of a disk unannounced.
+bool is_oversized(const State& state, const Job& job, TaskIndex task) {
+  return job.tasks[task].is_ready &&
+         job.tasks[task].min_disk_bytes >
+             std::max<uint64_t>(job.graph->get_settings(task).disk_hint_bytes, state.admission.largest_disk_bytes / 2);
+}
+
+// Whether the job's first open task is oversized and has 99% of the largest disk, so that no collector can help it.
+bool has_outgrown_disks(const State& state, const Job& job) {
+  if (job.counts.open_task_count == 0 || job.is_stopped) return false;
+  const TaskIndex task = get_front_task(job);
+  return is_oversized(state, job, task) && std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
+           const WorkerEntry& worker = state.get_worker(index);
+           const uint64_t present_bytes = count_input_bytes(job, task) - get_sandbox_input_bytes(job, task) -
+                                          count_absent_bytes(job, task, worker);
+           return can_run_on(state, job, task, worker) &&
+                  std::cmp_greater_equal(worker.get_free_bytes() + present_bytes,
+                                         state.admission.largest_disk_bytes / 100 * 99);
+         });
+}
+
 // Returns how long a stall must last to be final, or nothing while a worker or a collector may end it.
 std::optional<TimeUs> get_stall_timeout(const State& state) {
   // A delayed task may free space, so no job fails before it has run.
@@ -72,7 +93,10 @@ std::optional<TimeUs> get_stall_timeout(const State& state) {
   }
   const auto has_results = [](const auto& entry) { return !entry.second->collectable_results.empty(); };
   const auto is_waiting = [&](const auto& entry) { return entry.second > state.now; };
-  if (std::ranges::any_of(state.live_jobs, has_results) || std::ranges::any_of(state.missing_objects, is_waiting)) {
+  const auto is_too_large = [&](const auto& entry) { return has_outgrown_disks(state, *entry.second); };
+  const bool awaits_collector =
+      std::ranges::any_of(state.live_jobs, has_results) && std::ranges::none_of(state.live_jobs, is_too_large);
+  if (awaits_collector || std::ranges::any_of(state.missing_objects, is_waiting)) {
     return std::nullopt;
   }
   return timeout_us;
@@ -239,13 +263,6 @@ bool advance_candidates(State& state, bool may_overcommit) {
     state.get_job(key).has_failed_search |= std::exchange(state.stall.is_making_space, false) && may_overcommit;
   }
   return false;
-}
-
-// Admission covers no task that takes over half of a disk unannounced.
-bool is_oversized(const State& state, const Job& job, TaskIndex task) {
-  return job.tasks[task].is_ready &&
-         job.tasks[task].min_disk_bytes >
-             std::max<uint64_t>(job.graph->get_settings(task).disk_hint_bytes, state.admission.largest_disk_bytes / 2);
 }
 
 void fail_for_space(State& state, Job& job) {
