@@ -116,12 +116,14 @@ std::vector<std::string> list_job_statements(const ShellScript& script, const Sh
   std::string text = mask_literals(job.text);
   absl::StripAsciiWhitespace(&text);
   if (job.has_operator) return split_commands(text, ";\n");
-  const std::string name = text.substr(0, text.find_first_of(" <>"));
+  const bool is_simple_command = split_commands(text, ";\n&|").size() == 1;
+  std::string name = text.substr(std::min(text.find_first_not_of("( "), text.size()));
+  name = name.substr(0, name.find_first_of(" <>)"));
   for (const std::string_view statement : script.statements) {
     const bool is_definition = statement.starts_with(name + "()") || statement.starts_with(name + " ()") ||
                                statement.starts_with("function " + name + " ") ||
                                statement.starts_with("function " + name + "(");
-    if (is_definition && statement.ends_with('}') && job.text.find_first_of(";\n") == text.npos)
+    if (is_definition && statement.ends_with('}') && is_simple_command)
       text = mask_literals(statement.substr(std::min(statement.find('{'), statement.size())));
   }
   if (text.starts_with('{') || (text.starts_with('(') && !text.starts_with("(("))) {
@@ -150,12 +152,15 @@ std::optional<std::string> insert_job_watches(std::string_view script, const std
     const bool is_cleanup = statement.starts_with("trap ") && waits_for_all;
     return has_kill_command(statement) && !is_cleanup;
   });
-  const bool tests_codes = has_tested_wait(script) || disables_errexit(script);
+  const bool tests_codes =
+      has_tested_wait(absl::StrReplaceAll(std::string(script), {{"\\\n", " "}})) || disables_errexit(script);
   const bool inspects_processes = has_process_inspection(script);
   const bool signals_any_job = has_any_word(script, {"jobs", "pkill", "disown"}) && has_kill;
   const bool signals_job_by_number = has_argument(script, "kill", "%");
   const bool redirects_own_output = has_argument(script, "exec", ">12") || script.find("exec &>") != script.npos;
-  const bool reads_any_code = tests_codes && has_argument(script, "wait", "-%");
+  const bool reads_any_code =
+      tests_codes &&
+      has_argument(script, "wait", has_word(script, "in $(jobs") || has_word(script, "in `jobs") ? "-%$\"" : "-%");
   const bool reads_code_by_id = tests_codes && has_argument(script, "wait", "$\"");
   const size_t last_wait_offset = [&] {
     size_t result = 0;
@@ -241,12 +246,12 @@ std::vector<JobFailure> read_job_failures(const std::string& log_path) {
 
 bool has_answer_code(std::string_view command) {
   static const std::set<std::string> kPrograms = {"[", "[[", "test", "grep", "egrep", "fgrep", "zgrep", "diff", "cmp"};
+  static const std::set<std::string> kKeywords = {"do", "then", "else", "time", "{"};
   const std::vector<std::string> words =
       absl::StrSplit(std::string(command), absl::ByAnyChar(" \t(\n"), absl::SkipEmpty());
   if (absl::StripLeadingAsciiWhitespace({command.data(), command.size()}).substr(0, 2) == "((") return true;
-  const auto program = std::ranges::find_if(words, [](const std::string& word) {
-    return word.find('=') == word.npos && word != "do" && word != "then" && word != "else" && word != "{";
-  });
+  const auto program = std::ranges::find_if(
+      words, [](const std::string& word) { return word.find('=') == word.npos && !kKeywords.contains(word); });
   return program != words.end() && kPrograms.contains(std::filesystem::path(*program).filename());
 }
 

@@ -107,6 +107,7 @@ def test_failed_writer_fails_the_attempt_whenever_it_ends(start_cluster, results
         "own-trap": "write() { trap 'rm -f y' EXIT; FAIL; }; write > out/x & wait",
         "nounset": "set +u; FAIL > out/x & first=$!; true & wait $first $!",
         "aborted": "(echo a; grep b /dev/null; echo c) > out/x & wait",
+        "after-grep": "find_a() { grep a <<< a; }; (find_a && FAIL) > out/x & wait",
         "aborted-loop": "for word in a b; do grep -c $word /dev/null; done > out/x & wait",
         "trapped": "trap 'rm -f y' EXIT; FAIL > out/x & wait; exit 0",
     }
@@ -131,6 +132,9 @@ def test_harmless_and_handled_background_failures_are_accepted(start_cluster, re
         "quoted-grep": "echo a | tee >(\n  cut -f1|grep 'b;' > out/x\n) > /dev/null",
         "diff": "diff <(echo a | sort) /dev/null > y & wait; touch out/x",
         "guarded": "for part in 1 2; do [ $part = 1 ] && touch out/x; done & wait",
+        "timed-grep": "time grep b /dev/null > out/x & wait",
+        "listed": "(sleep 0.5; false) > out/x & for id in $(jobs -p); do wait $id || true; done",
+        "continued": "false > out/x & wait $! \\\n || true",
         "piped-grep": "echo a | grep b | sort > out/x & wait",
         "function-grep": "select_lines() { grep b /dev/null; }; select_lines > out/x & wait",
         "arithmetic": "for part in 1 2; do ((part > 1)) && touch out/x & done; wait",
