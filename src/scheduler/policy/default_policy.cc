@@ -19,7 +19,8 @@ namespace {
 
 class DefaultPolicy : public Policy {
  public:
-  DefaultPolicy(const Commands& commands, const Oracle* oracle) : state_(commands, oracle), replicator_(state_) {}
+  DefaultPolicy(const Commands& commands, const Oracle* oracle)
+      : state_(commands, oracle), replicator_(state_), balancer_(state_) {}
 
   void handle_changes(std::span<const Change> changes, std::span<const WorkerIndex> loaded_workers) override {
     state_.workers.resize(state_.core.get_worker_count());
@@ -55,7 +56,7 @@ class DefaultPolicy : public Policy {
     refresh_jobs();
     place_tasks();
     review_deferred_tasks(is_tick);
-    if (is_tick) balance_last_job();
+    if (is_tick) balancer_.handle_tick();
     dispatch_tasks(state_);
     start_transfers(state_);
     if (state_.dispatch_workers.empty()) steal_tasks(state_, is_tick);
@@ -236,18 +237,6 @@ class DefaultPolicy : public Policy {
     }
   }
 
-  // While there is other work to claim, the workers even out their loads that way.
-  void balance_last_job() {
-    constexpr uint32_t kMaxOpenTaskCount = 8192;  // Bounds the turn.
-    const TimeUs now = state_.core.get_time();
-    if (state_.jobs.size() != 1 || !state_.sharing_jobs.empty() || !state_.deferring_jobs.empty() ||
-        state_.requested_bytes == 0 || now < next_balance_at_)
-      return;
-    JobState& job = *state_.jobs.begin()->second;
-    if (job.job.counts.open_task_count > kMaxOpenTaskCount) return;
-    next_balance_at_ = now + static_cast<TimeUs>(std::max(balance_homes(state_, job) / 64, 0.25) * kSecond);
-  }
-
   // Some decisions change with time alone.
   void handle_tick() {
     const TimeUs now = state_.core.get_time();
@@ -277,6 +266,7 @@ class DefaultPolicy : public Policy {
 
   PolicyState state_;
   Replicator replicator_;
+  Balancer balancer_;
   absl::btree_set<JobId> changed_jobs_;     // They have deferred tasks, and one of their attempts has ended.
   absl::btree_set<JobId> refreshing_jobs_;  // apply_estimates has not finished.
   std::deque<Key> unplaced_tasks_;
@@ -284,7 +274,6 @@ class DefaultPolicy : public Policy {
   uint64_t planned_cpus_ = 0;
   uint64_t tick_count_ = 0;
   TimeUs last_tick_at_ = 0;
-  TimeUs next_balance_at_ = 0;
   bool has_new_worker_ = false;
   bool has_freed_space_ = false;
 };
