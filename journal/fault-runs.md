@@ -221,7 +221,7 @@ fault. The local runs shared a busy 32-core machine.
 |---|---|---|
 | `needless_rerun` | A retry copied its inputs into free space that others had reserved. Its reservation could not grow, so it was killed within its `disk` hint | It reserves the copies first, and does without them after a refusal |
 | `disk_limit`, by 2.8% in one scan | An idle unpacked directory stayed in space that was reserved for a task, which filled it before the next measurement | `dae566a`. Subtracting all reservations failed first: an attempt then evicted the copy that it was about to use, and 12 readers took 21 to 26 passes over a reference |
-| `growth`: the stable worker went from 62 to 74 MB, and from 59 to 71 MB | Probably jemalloc's per-thread caches, which take longer to fill than these runs last. In the soak, the worker reached about 72 MB and stayed there (71.5, then 74.5). Without those caches it went from 41.0 to 42.6 MB | **None.** The check is unchanged, and fails on such a run |
+| `growth`: the stable worker went from 62 to 74 MB, and from 59 to 71 MB | Probably jemalloc's per-thread caches, which take longer to fill than these runs last. In the soak, the worker reached about 72 MB and stayed there (71.5, then 74.5). Without those caches it went from 41.0 to 42.6 MB | [Smaller caches](#jemallocs-thread-caches). The check is unchanged |
 
 On the machines, workers were killed, stopped, paused and partitioned, lost power with and without a partition, and returned
 with empty or corrupt disks. The leader was killed twice and lost power once, and all three members lost power together. No
@@ -256,3 +256,21 @@ The leader and all followers stayed level. Its only violation was `growth`: the 
   leak in one shows only with `--targets workers`.
 - `--max-priority` mixes job priorities, but nothing checks the order in which their tasks start.
 - The fault log is complete only at the end of a run, so checking a run in progress gives false alarms.
+
+## jemalloc's thread caches
+
+The program now sets `tcache_max:1024`, which keeps the cache for the small blocks that the scheduler allocates most. In two
+runs of 420 s (seeds 1804 and 1805), the stable worker went from 51.9 to 49.6 MB and from 49.1 to 49.4 MB. Neither had a
+violation, and none of their 25,406 scans was over a disk limit.
+
+The speed was measured together with the [change to disk sampling](disk-limit.md#a-late-sample), on 8 workers and an otherwise
+idle machine with 32 cores. That machine slowed during each series, so the version that ran second lost: the new one by 6%, and in
+the reverse order the old one by 3%. These are the medians and ranges of both series.
+
+| | Before | After |
+|---|---|---|
+| control, 20 runs | 1.16 s (1.00 to 1.65) | 1.21 s (0.97 to 1.60) |
+| joint, 10 runs | 4.09 s (2.70 to 5.45) | 4.12 s (2.68 to 4.79) |
+| disk-limited, 10 runs | 13.8 s (11.8 to 14.7) | 13.6 s (11.8 to 15.1) |
+| Scheduler updates/s at `--scale 0.1`, 5 runs | 142,000 (135,000 to 147,000) | 145,000 (136,000 to 151,000) |
+| Its peak memory | 97 MiB | 88 MiB |
