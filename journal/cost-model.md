@@ -65,6 +65,42 @@ adds 2% to fleet, and leaves random pipelines and traces alone. It costs 7% in t
 up to 37% there. The guess that its moves used up the tasks' steal counts was wrong: a separate count gave only 1%. It stays,
 because the main job comes first. Commit a3f1f90 is the design without it.
 
+### Balancing by achieved traffic
+
+The first balancer judged a worker by its link rate, which counts as typical within a factor of 4.5, and by the CPU time that it
+reports per byte. So a link at half the rate kept all its downloads: 785 MB in `WorkersWithHalfTheLinkRateReceiveLess`, and now 250
+to 350 MB. The balancer now uses the bytes per second that a worker achieved while it had many transfers.
+
+| Measured | Gain |
+|---|---|
+| Simulated joint and shuffle, ten seeds | 2 and 3% |
+| The same if workers report only a fifth of the transfers' CPU time | 9 and 10% |
+| joint on 16 machines, six pairs | None beyond the noise: 29.3, 29.9, 28.7, 24.9, 27.1, 27.0 s before, and 28.1, 33.4, 26.6, 26.9, 25.3, 25.6 s after |
+
+The guess that real workers report a fifth was wrong, because their figure includes waits for a CPU. Using the achieved traffic for
+stealing too made the two references 9 to 15% slower, so the model keeps both estimates.
+
+The balancer first ran only for a single job with at most 8,192 open tasks, to bound the turn. It now works in slices and has
+neither limit. Two joint jobs at once take 12% less.
+
+## Cliffs found on new seeds
+
+| Case | Cause | Change, by itself |
+|---|---|---|
+| `full` on 400 workers idled for 90 s | The 20 MB panel travelled along a chain of hundreds of relays, each of which added a chunk of 8 MB. With chunks of 1 MB it took 3 s, so this was mostly the simulator's granularity, but any delay per relay has that effect | A new holder takes over a waiting download. Together with the next row, 461 to 420 s |
+| Workers seemed to have 5 GB to download when they had 0.2 | The prefetches of a task that had left were dropped only at their turn | They are withdrawn at once: `full` on 50 workers 3% less |
+| large-objects at 1.23 | A prefetch that had just begun counted as a local input, so the task waited for 309 MB instead of moving to them | Only received bytes count: 0.96 |
+| A plain map, map and gather at 1.41 times its bound | Near the end every unclaimed part outranks the claimed tasks, so the first worker to look took three | Workers with more than the mean backlog leave such parts to others: 28% less |
+| The same job stole nothing for 1,000 s | The price of a byte counted its CPU time six times, on top of the cost function | Twice, for the two ends: 18% less there, and 2% on 120 random pipelines with machine costs |
+| The last cohorts took 4 s split, and 2.3 s whole | A group was split by its share of the CPU time alone | It stays whole if the exchange would take longer. No standard workload changed |
+
+Tried without gain:
+
+- Giving a lost worker's part to the other workers of its group. It moved 8% fewer bytes, and joint with losses took 10% longer.
+- Claiming no part ahead of a free CPU near the end: independent 3% less, stragglers 4% more.
+- Relieving a worker whose time per byte is twice the typical one. The slow-worker suite took 7 to 13% less and one case half. But
+  `full` took 2 to 6% more and one random pipeline 80% more, because healthy workers cross any such threshold.
+
 ## A second copy blocked an input
 
 `full` with losses went from 527 to 5,024 s when cheap second copies lost their right to scarce disk space. A copy is requested at

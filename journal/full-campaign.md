@@ -77,7 +77,7 @@ noise of the baseline's.
   about 180 tasks per second instead of 500. A likely cause is that homes are not journaled, so the new leader plans the open
   groups anew. It was not traced.
 - In the simulator, 400 workers went from 440 s (`ff383af`) to 508 s (`7fa00be`), one run each, with a long tail. Fifty workers
-  did not show it. It was not bisected.
+  did not show it. The cause was at the start instead, a slow broadcast (`cost-model.md`).
 
 `balancing.cc` by itself, on 16 machines, alternating:
 
