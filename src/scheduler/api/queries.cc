@@ -121,6 +121,9 @@ void explain_task(const CoreView& core, const Policy& policy, const Job& job, Ta
     return details->add_explanation(fmt::format("it waits for its retry_delay of {} after attempt {}",
                                                 format_duration(delay_us), row.attempt_count));
   }
+  if (row.state == TaskState::kPending && job.is_deferred_rerun(task)) {
+    return details->add_explanation("its rerun waits until the workers have reported after the scheduler's restart");
+  }
   std::string reason = job.tasks[task].is_ready ? describe_unfit_task(core, job, task) : "";
   if (reason.empty()) reason = policy.explain_task(job, task);
   if (!reason.empty()) details->add_explanation(reason);

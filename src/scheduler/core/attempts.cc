@@ -31,12 +31,8 @@ Attempt* find_attempt(const State& state, WorkerEntry& worker, const pb::Attempt
 // Makes the task pending again, with `row` as its row.
 void requeue_task(State& state, Job& job, TaskIndex task, TaskRow row) {
   row.state = TaskState::kPending;
-  const bool was_revoked = std::exchange(row.is_revoked, false);
+  row.is_revoked = false;
   update_task(state, job, task, row);
-  // The holder for which a rerun was cancelled may have yet to report. The end of the grace period reopens it if not.
-  if (was_revoked && row.has_committed() && !row.is_stale && state.is_in_grace_period()) {
-    return set_task_state(state, job, task, TaskState::kDone);
-  }
   review_inputs(state, job, task);
   cancel_unneeded_rerun(state, job, task);
 }

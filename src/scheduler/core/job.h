@@ -26,7 +26,7 @@ struct Task {
   WorkerIndex failed_worker = kNone;  // Where the last failed attempt ran.
   uint8_t worker_error_count = 0;
   uint8_t rollback_count = 0;       // Reruns that changed its outputs although its inputs were the same. Saturates.
-  bool is_ready = false;            // Pending, not delayed, and no input is missing.
+  bool is_ready = false;            // Pending, neither delayed nor deferred, and no input is missing.
   bool is_delayed = false;          // By its retry_delay.
   bool has_new_omission = false;    // Job::reduced_inputs is out of date.
   bool has_stale_ancestor = false;  // Set only for a committed task.
@@ -161,6 +161,7 @@ struct Job {
   bool is_short_of_space = false;
   bool has_failed_search = false;  // Since its last attempt started, a stall found no space for one of its tasks.
   bool is_stopped = false;  // By max_failed_tasks. No task is ready, and the job ends once its results are collected.
+  bool defers_reruns = false;  // During the grace period, a worker may yet report the outputs that seem lost.
 
   JobId get_id() const { return journaled.id; }
   Key get_key(uint32_t index) const { return make_key(journaled.id, index); }
@@ -185,6 +186,9 @@ struct Job {
   Demand get_demand(TaskIndex task) const {
     const TaskSettings& settings = graph->get_settings(task);
     return {settings.cpus, settings.get_memory_bytes(get_row(task).out_of_memory_count), settings.resources};
+  }
+  bool is_deferred_rerun(TaskIndex task) const {
+    return defers_reruns && get_row(task).has_committed() && !get_row(task).is_stale;
   }
   bool is_throttled(TaskIndex task) const {
     const uint32_t array = graph->get_settings(task).array;

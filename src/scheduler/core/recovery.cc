@@ -113,6 +113,13 @@ void review_inputs(State& state, const Job& job, TaskIndex task) {
   }
 }
 
+void set_rerun_deferral(State& state, bool defers_reruns) {
+  for (Job* job : state.list_live_jobs()) {
+    job->defers_reruns = defers_reruns;
+    for (TaskIndex task = 0; task < job->tasks.size(); ++task) update_readiness(state, *job, task);
+  }
+}
+
 void review_all_objects(State& state) {
   for (const Job* job : state.list_live_jobs()) {
     for (TaskIndex task = 0; task < job->tasks.size(); ++task) {

@@ -7,6 +7,8 @@ namespace handoff {
 
 // Works through the lost objects, then the released ones and the unsecured ones, a bounded number per call.
 void process_object_worklists(State& state);
+// Sets Job::defers_reruns for every live job.
+void set_rerun_deferral(State& state, bool defers_reruns);
 // Puts every object that needs attention on the worklists. For the end of the grace period.
 void review_all_objects(State& state);
 // Fails the consumers of objects whose holders did not return in time.

@@ -28,7 +28,10 @@ void set_session(State& state, WorkerEntry& worker, SessionState session) {
   } else if (worker.is_live()) {
     state.unreported_workers.erase(worker.index);
   }
-  if (previous == SessionState::kAwaited && --state.awaited_worker_count == 0) review_all_objects(state);
+  if (previous == SessionState::kAwaited && --state.awaited_worker_count == 0) {
+    set_rerun_deferral(state, false);
+    review_all_objects(state);
+  }
   state.stall = {};  // Its search has seen other workers.
   state.notify_change({Change::kWorkerChanged, 0, worker.index});
 }
@@ -228,6 +231,7 @@ void restore_sessions(State& state) {
                        estimate_max_disk_bytes(*job, task).value_or(0));
     }
   }
+  set_rerun_deferral(state, state.is_in_grace_period());
   if (!state.is_in_grace_period()) review_all_objects(state);
 }
 

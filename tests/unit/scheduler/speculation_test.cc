@@ -96,5 +96,16 @@ TEST_F(SpeculationTest, CancelledRerunStaysCancelledUntilItsHoldersReportAfterAR
   EXPECT_EQ(assigned_attempts_[1].size(), 2);
 }
 
+TEST_F(SpeculationTest, OpenRerunDoesNotStartBeforeItsHoldersHaveReportedAfterARestart) {
+  restart_scheduler();
+  connect_worker(1);  // It never received the rerun.
+  advance_time(5 * kSecond);
+  connect_worker(2, 1, {make_replica(0)});
+  connect_worker(3, 1, {make_replica(1)});
+  advance_time(kSecond);
+  EXPECT_EQ(assigned_attempts_[1].size(), 1);
+  EXPECT_EQ(query_status(1).job_status().task_counts().finished(), 1);
+}
+
 }  // namespace
 }  // namespace handoff
