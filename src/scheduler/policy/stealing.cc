@@ -7,6 +7,8 @@ namespace handoff::policy {
 namespace {
 
 bool apply_steal(PolicyState& state, const Steal& steal) {
+  // A search is worth its work in proportion to the tasks that it finds.
+  constexpr int64_t kCreditPerTask = 256;
   if (steal.tasks.empty()) return false;
   for (const TaskIndex task : std::views::reverse(steal.tasks)) {
     TaskPlacement& entry = steal.job->tasks[task];
@@ -16,6 +18,7 @@ bool apply_steal(PolicyState& state, const Steal& steal) {
       ++entry.steal_count;
     move_task(state, *steal.job, task, steal.thief);
   }
+  state.steal_credit += kCreditPerTask * std::ssize(steal.tasks);
   state.commands.count_stolen_tasks(steal.tasks.size());
   // Its next dispatch lists it again if it is still idle.
   state.idle_workers.erase(*std::exchange(state.workers[steal.thief].idle_order, std::nullopt));
@@ -46,13 +49,16 @@ bool find_thief(PolicyState& state, WorkerIndex victim) {
   thieves.insert(std::get<2>(state.last_thief));
   Steal best;
   for (const WorkerIndex thief : thieves) plan_steal(state, thief, victim, best);
+  // A small batch from here would keep the thief from the longest queue.
+  if (best.thief != kNone && !state.backlogged_workers.empty() && state.backlogged_workers.begin()->second != victim)
+    plan_steal(state, best.thief, state.backlogged_workers.begin()->second, best);
   return apply_steal(state, best);
 }
 
 }  // namespace
 
 void steal_tasks(PolicyState& state, bool is_tick) {
-  // A busy scheduler spends at most about a fifth of its time here.
+  // A busy scheduler spends at most about a fifth of its time on searches that find nothing.
   const auto max_credit = static_cast<int64_t>(WorkBudget::kStealing * state.core.get_options().work_budget);
   const auto count_work = [&] {
     const uint64_t work_count = state.core.get_metrics().get_work_count();
@@ -60,7 +66,8 @@ void steal_tasks(PolicyState& state, bool is_tick) {
   };
   state.steal_credit = std::min(max_credit, state.steal_credit + count_work() / 4 + (is_tick ? max_credit : 0));
   const TimeUs now = state.core.get_time();
-  for (auto& workers = state.touched_workers; !workers.empty() && state.steal_credit > 0;
+  const WorkBudget budget = state.make_budget(WorkBudget::kStealing);
+  for (auto& workers = state.touched_workers; !workers.empty() && state.steal_credit > 0 && !budget.is_spent();
        state.steal_credit -= count_work()) {
     const WorkerIndex index = workers.front();
     WorkerState& entry = state.workers[index];
