@@ -101,6 +101,11 @@ late, which a test shows. The sample itself is late. A probe that wakes every 25
 8 ms, so the likely cause is that the worker's session has just used its CPU share for its start. A real-time thread is outside that
 accounting. It gives the priority up while it uses more than a quarter of a CPU, so that it cannot starve heartbeats.
 
+The first version judged each 50 ms window alone. On a busy CPU the thread gets little time without its priority, so it regained
+it in every second window, and could take half of the CPU. It now loses the priority after 15 ms beyond its share, and regains it
+once that is made up. The thread starts no process, so no task inherits the priority. Its mutexes block, so a holder with a normal
+priority delays it no more than before.
+
 | Not built | Why |
 |---|---|
 | Freeze after 1 ms instead of 100 ms | `SIGSTOP` shortens reads, as above, and would become frequent |

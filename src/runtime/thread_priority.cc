@@ -5,12 +5,13 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace handoff::worker {
 namespace {
 
-constexpr TimeUs kWindowUs = 50 * kMillisecond;
+constexpr TimeUs kMaxExcessCpuTimeUs = 15 * kMillisecond;
 constexpr int kCpuShareDivisor = 4;
 
 // Lets the calling thread preempt a task when it wakes. It needs no privilege, and has no effect before Linux 6.12.
@@ -35,12 +36,14 @@ void set_priority(bool is_real_time) {
 ThreadPriority::ThreadPriority() { set_priority(is_mostly_idle_); }
 
 void ThreadPriority::update_priority() {
-  const TimeUs elapsed_us = get_time_us() - window_start_us_;
-  if (elapsed_us < kWindowUs) return;
-  const TimeUs cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - window_start_cpu_time_us_;
-  window_start_us_ += elapsed_us;
-  window_start_cpu_time_us_ += cpu_time_us;
-  const bool is_mostly_idle = cpu_time_us <= elapsed_us / kCpuShareDivisor;
+  const TimeUs elapsed_us = get_time_us() - updated_at_us_;
+  const TimeUs used_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - cpu_time_us_;
+  updated_at_us_ += elapsed_us;
+  cpu_time_us_ += used_us;
+  excess_cpu_time_us_ =
+      std::clamp<TimeUs>(excess_cpu_time_us_ + used_us - elapsed_us / kCpuShareDivisor, 0, kMaxExcessCpuTimeUs);
+  // The priority returns only once the other threads have had their share for the whole burst.
+  const bool is_mostly_idle = is_mostly_idle_ ? excess_cpu_time_us_ < kMaxExcessCpuTimeUs : excess_cpu_time_us_ == 0;
   if (std::exchange(is_mostly_idle_, is_mostly_idle) != is_mostly_idle) set_priority(is_mostly_idle);
 }
 

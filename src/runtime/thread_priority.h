@@ -6,7 +6,8 @@
 namespace handoff::worker {
 
 // Gives the calling thread the lowest real-time priority, if the user may, while it uses at most a quarter of a CPU.
-// Otherwise the thread has a short time slice. Only for the thread that has created it.
+// Otherwise the thread has a short time slice. Only for the thread that has created it, which must start no
+// thread or process, since those would inherit the priority.
 class ThreadPriority {
  public:
   ThreadPriority();
@@ -15,8 +16,9 @@ class ThreadPriority {
   void update_priority();
 
  private:
-  TimeUs window_start_us_ = get_time_us();
-  TimeUs window_start_cpu_time_us_ = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
+  TimeUs updated_at_us_ = get_time_us();
+  TimeUs cpu_time_us_ = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
+  TimeUs excess_cpu_time_us_ = 0;  // Beyond a quarter of the elapsed time.
   bool is_mostly_idle_ = true;
 };
 

@@ -26,5 +26,20 @@ TEST(ThreadPriorityTest, IsRealTimeOnlyWhileMostlyIdle) {
   }).join();
 }
 
+TEST(ThreadPriorityTest, LeavesMostOfABusyCpuToOtherThreads) {
+  std::jthread([] {
+    const TimeUs start_us = get_time_us();
+    const TimeUs start_cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
+    ThreadPriority priority;
+    if (::sched_getscheduler(0) != SCHED_FIFO) GTEST_SKIP() << "SCHED_FIFO is not permitted";
+    while (get_time_us() - start_us < kSecond) {
+      // On a busy CPU, the thread gets almost no time without its priority.
+      if (::sched_getscheduler(0) != SCHED_FIFO) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      priority.update_priority();
+    }
+    EXPECT_LT(read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time_us, (get_time_us() - start_us) / 3);
+  }).join();
+}
+
 }  // namespace
 }  // namespace handoff::worker
