@@ -39,41 +39,49 @@ An independent check found that a writer's exit code 1 still delivered its trunc
 file beside its writer. The first now fails the attempt. `put` waits, in its own process, for the attempt's other processes
 that have the file open for writing. A file that its ancestors have open is exempt, because they wait for `put`.
 
-## Sleeping writers and discarded exit codes
+## Rewriting the script: built and removed
 
-Five cases still saved a truncated output with exit code 0.
-
-| Case | Cause | Fix |
-|---|---|---|
-| `(sleep 7; echo b >> out/x) &` | It looks like a daemon | A process whose program names an output is a writer |
-| `handoff put x f` beside a process that has yet to open `f` | The same | The same search, for `f` |
-| `fail > out/x & wait` | Bash reaps the process and drops its code | A trap in each background command |
-| Any background failure in a container | The container's first process reaps it | The same trap |
-| Code 1 in the first 250 ms | It could not be told from that of `grep` | The trap, or the zombie's name, identifies `grep` |
-
-| Option for a sleeping writer | Why not |
-|---|---|
-| Fail whenever a process has to be killed | It is the only exact rule, but it fails every task that leaves `gpg-agent` or a monitoring loop |
-| Treat a timed sleep as work | Monitors sleep too, and a writer may wait for a socket instead |
-| Search the whole command line | A subshell has that of the whole command, which nearly always names an output. So `shell_script.cc` finds the job's own text and the definitions that it uses |
+`fail > out/x & wait` saves a truncated output with exit code 0, because Bash reaps the process and drops its code. Commits
+36b7d1f, 160c690, 9715284 and 66323cb tried to fail such an attempt.
 
 | Option for the exit codes | Result with Bash 5.2 |
 |---|---|
 | An inherited `ERR` trap | It does not run for `a &` or `(a) &`, which Bash executes without a subshell |
 | Collect each `$!`, and `wait` for it at the end | Once Bash has dropped a job, it returns the code of its last process: 0 for `fail \| gzip &` |
 | A `CHLD` trap that reads `jobs` | The job is gone by then |
-| **Rewrite `a &` as `{ trap ... EXIT; a; } &`** | Chosen. The worker does it, so fingerprints are unchanged. A script that the parser rejects runs as written |
+| Parse the script, and rewrite `a &` as `{ trap ... EXIT; a; } &` | Built in those commits, and removed |
+| **Run the command as written** | Chosen |
 
-The extra subshell would receive the signal of `kill $!`, and would keep the pipe of `$(server > log &)` open. Such jobs are not rewritten.
+Each batch of shell idioms, compared with 0.2.0, found new faults in the rewrite. Its marker descriptor replaced that of
+`flock 200`, and `ps -p $!` measured the extra subshell. After those fixes it still changed `$_` and `PIPESTATUS`, and failed jobs
+that worked on 0.2.0: Python piped into `head`, `xargs grep`, and `fail & wait || true`. Whether a discarded code matters is known
+only to the script's author.
 
-About 100 shell idioms, each compared with 0.2.0, then found faults in the rewrite itself. Its marker was descriptor 200, so
-`(flock 200; ...) 200> lock &` locked `/` instead. `ps -p $!` measured the subshell. A job's own `EXIT` trap replaced ours. And
-code 1 of `grep` was excused even where `set -e` had skipped the rest of the job.
+The goal was wrong, too. The worker is responsible for a process that it would kill. One that has ended before the command is the
+script's to check, as in any shell. The idioms remain as a test that compares outputs and exit codes with plain Bash.
+
+## Sleeping writers
+
+`(sleep 7; echo b >> out/x) &` was killed as a daemon after 5 s.
+
+| Option | Why not |
+|---|---|
+| Fail whenever a process has to be killed | It is the only exact rule, but it fails every task that leaves `gpg-agent` or a monitoring loop |
+| Treat a timed sleep as work | Monitors sleep too, and a writer may wait for a socket instead |
+| A process whose program names an output is a writer (36b7d1f) | A subshell has the command line of the whole script, so this needs the parser. A monitor such as `du out/x` names an output too |
+| Require 15 idle seconds in succession | A monitor that works for 1 s in every 10 never has them |
+| **Also wait until the outputs have been unchanged for 15 s** | Chosen. A leftover daemon costs 15 s instead of 5 s |
+
+`handoff put` cannot wait that long for every process, because the command is still running and may put many files. It waits for
+shells and for programs with the file's name in their arguments, until they are 15 s old. So a monitoring loop delays a task's puts
+by 15 s in all.
 
 A process with another session, tag and working directory used to belong to no attempt, even with an output open. Its open files now identify it.
 
 ## What remains
 
-Whether an idle process will write again cannot be decided. One that has no output open and names none, such as a compiled
-program with the path built in, is killed as a daemon. A script file or a program that reaps a failed child and exits with 0 is
-believed, and so is a command whose `<(...)` fails, or that takes `$!` beside a `kill` and never checks that job. A container that the command starts itself, or whose command is a list, kills its own writers unseen.
+Whether an idle process will write again cannot be decided. One that is still asleep after those 15 s with no output open, and would
+then append to an existing output, is killed as a daemon. Code 1 is ignored in the first 250 ms after the command:
+`>(grep x > out/hits)` ends with it at about the same time as the shell, and would fail at random. Inside a container with its
+own process ids, every background exit code is ignored. A container that the command starts itself, or whose command is a list,
+kills its own writers unseen.

@@ -7,7 +7,6 @@
 #include <set>
 #include <string>
 
-#include "runtime/path_references.h"
 #include "runtime/process_launcher.h"
 #include "runtime/sandbox.h"
 
@@ -23,12 +22,7 @@ constexpr TimeUs compute_background_timeout(TimeUs run_time_us) { return 30 * kS
 // apart, so this class waits while the processes work, and reports an output that may be incomplete. Not thread-safe.
 class BackgroundWaiter {
  public:
-  // `oom_kill_count` is from before the command's start.
-  BackgroundWaiter(ProcessLauncher& launcher, Sandbox& sandbox, uint64_t oom_kill_count)
-      : launcher_(launcher), sandbox_(sandbox), oom_kill_count_(oom_kill_count) {}
-
-  // To be called before the command starts. Returns the text to run in place of its script, if any.
-  std::optional<std::string> watch_script(std::string_view script);
+  BackgroundWaiter(ProcessLauncher& launcher, Sandbox& sandbox) : launcher_(launcher), sandbox_(sandbox) {}
 
   // Returns once the processes have exited, or are to be killed.
   void wait_for_processes();
@@ -36,9 +30,9 @@ class BackgroundWaiter {
   // To be called once the processes are dead. Returns why the outputs must not be saved, or "".
   std::string check_outputs();
 
-  bool had_background_processes() const { return has_waited_ || !watched_script_.empty(); }
+  bool has_waited() const { return has_waited_; }
 
-  // The signals that have ended background processes.
+  // The signals that have ended processes during the wait.
   const std::set<int>& get_fatal_signals() const { return fatal_signals_; }
 
  private:
@@ -59,31 +53,19 @@ class BackgroundWaiter {
   // Returns the index of an output that the process can write to through a descriptor or a mapping.
   std::optional<int> inspect_files(pid_t process);
   bool may_be_incomplete() const { return unfinished_output_ || has_pending_reader_; }
-  std::optional<int> find_named_output(std::string_view text) const;
-  // Searches `text` and the scripts that it names, as the command sees them.
-  bool search_in_sandbox(std::string_view text, const TextMatcher& matches) const;
-  bool search_command(const TextMatcher& matches) const;
-  // Records a fatal signal, and returns whether the command may have sent it, or closed the process's pipe.
-  bool is_intended_signal(int exit_code);
-  // These set `error_` if a process has failed that may have been producing an output.
-  void check_job_failures();
-  void check_orphan_failures(bool have_ended_before_command);
-  std::string get_job_log_path() const;
+  bool has_failed_writer();
   std::string describe_failure(const std::string& state) const;
 
   ProcessLauncher& launcher_;
   Sandbox& sandbox_;
-  const uint64_t oom_kill_count_;
   std::optional<Outputs> outputs_;
-  std::optional<int> unfinished_output_;  // At the last inspection, it was missing, changing, open or named.
+  std::optional<int> unfinished_output_;  // At the last inspection, it was missing, changing or open for writing.
   bool have_outputs_changed_ = false;     // Between the last two scans.
   bool has_pending_reader_ = false;       // At the last inspection, a process had a pipe without a writer as its stdin.
   bool uses_task_data_ = false;           // A process has read a pipe as its stdin, or opened a file of the sandbox.
   std::string suspect_ = "process";       // The process to name in an error.
-  std::string_view watched_script_;       // Empty if no trap was inserted.
-  std::set<pid_t> reported_processes_;    // Those whose traps have reported a failure.
   std::set<int> fatal_signals_;
-  TimeUs waited_us_ = 0;  // Without the time in which the tasks are frozen.
+  uint64_t oom_kill_count_ = 0;  // At the start of the wait.
   bool has_waited_ = false;
   bool has_stopped_waiting_ = false;  // Processes remained.
   std::string error_;

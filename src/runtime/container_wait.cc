@@ -12,27 +12,14 @@ constexpr auto kShellArguments = std::to_array<std::string_view>({"bash", "-euo"
 
 // The container has Bash, but not this program. $0 is the worker's PID namespace. The command's
 // processes inherit a pipe as descriptor 199, which identifies them and reaches its end when all have exited. The
-// timeouts are those of BackgroundWaiter, and descriptor 197 is from insert_job_watches.
+// timeouts are those of BackgroundWaiter. The first 10 idle seconds are for a sleeping writer, and count towards none.
 constexpr char kScript[] = R"sh([[ $(readlink /proc/self/ns/pid) == "$0" ]] && exec "$@"
-names_output() {
-  local argument arguments=()
-  while read -rd '' argument; do arguments+=("$argument"); done < "$1/cmdline"
-  [[ $1/cwd -ef $directory/out ]] && return
-  [[ ${arguments[*]} != *handoff_watch=* ]] || { [[ -e $1/fd/197 ]]; return; }
-  [[ $arguments == tail ]] && return 1
-  for argument in "${arguments[@]}"; do
-    [[ " $argument" =~ [^[:alnum:]_.-]out(/|$) ]] && return
-    [[ $argument == /* ]] || argument=$1/cwd/$argument
-    [[ -f $argument ]] && grep -qI '\<out/' "$argument" && return
-  done
-  return 1
-}
 is_writer() {
   local line
   read -r line < "$1/stat" && [[ ${line##*) } == [RD]* ]] && return
   [[ -p $1/fd/0 ]] && read -t 0 < "$1/fd/0" && return
   while read -r line; do [[ $line == l?w*" -> $directory/out/"* ]] && return; done <<< "$(ls -l "$1/fd")"
-  names_output "$1"
+  return 1
 }
 find_writer() {
   [[ -e /proc/self ]] || return 0
@@ -41,10 +28,10 @@ find_writer() {
 wait_for_writers() {
   read -r exit_code
   ((exit_code == 0)) || return "$exit_code"
-  local deadline=$((30 + 11 * SECONDS)) idle_count=0 directory=$(pwd -P)
+  local deadline=$((30 + 11 * SECONDS)) idle_count=0 sleep_count=0 directory=$(pwd -P)
   while read -rt 1; (($? > 128)); do
     if ! find_writer 2>&-; then
-      ((++idle_count < 5)) || return 0
+      if ((sleep_count++ < 10)); then ((++deadline)); else ((++idle_count < 5)) || return 0; fi
     elif idle_count=0; ((SECONDS > deadline)); then
       echo "handoff: an output may be incomplete: the command exited with code 0, and its background process" \
         "($(tr '\0' ' ' < "$process/cmdline")) is still running; let the command wait for that process or end it" >&2
@@ -57,13 +44,10 @@ set -o pipefail
 
 }  // namespace
 
-bool ends_with_shell_command(const std::vector<const char*>& arguments) {
-  return arguments.size() > kShellArguments.size() &&
-         std::equal(kShellArguments.begin(), kShellArguments.end(), arguments.end() - 1 - kShellArguments.size());
-}
-
 void insert_container_wait(std::vector<const char*>* arguments) {
+  if (arguments->size() <= kShellArguments.size()) return;
   const auto shell = arguments->end() - 1 - kShellArguments.size();
+  if (!std::equal(kShellArguments.begin(), kShellArguments.end(), shell)) return;
   std::error_code error;
   static const std::filesystem::path kOwnNamespace = std::filesystem::read_symlink("/proc/self/ns/pid", error);
   arguments->insert(shell, {"bash", "-c", kScript, kOwnNamespace.c_str()});

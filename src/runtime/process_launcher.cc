@@ -22,7 +22,6 @@ namespace {
 
 constexpr size_t kChildStackBytes = 64 << 10;
 constexpr int kMaxBusyRetryCount = 100;
-constexpr size_t kMaxOrphanFailureCount = 1024;
 
 // The child runs on the memory and the thread-local state of its suspended parent. It makes raw system calls, which
 // take no lock in libc or in a sanitizer.
@@ -180,8 +179,7 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
     while (::waitid(P_PID, leader, &information, WEXITED | WNOWAIT) != 0 && errno == EINTR) {
     }
     Orphans orphans = collect_orphans_of(&handle);
-    if ((!orphans.members.empty() || orphans.has_failures) && information.si_code == CLD_EXITED &&
-        information.si_status == 0) {
+    if (!orphans.members.empty() && information.si_code == CLD_EXITED && information.si_status == 0) {
       wait_for_background();
     }
     ::kill(-leader, SIGKILL);
@@ -215,9 +213,9 @@ ProcessSet ProcessLauncher::list_processes(const ProcessHandle& handle) {
   return list_process_trees(std::move(roots));
 }
 
-std::deque<OrphanFailure> ProcessLauncher::take_orphan_failures(const ProcessHandle& handle) {
+std::set<int> ProcessLauncher::take_orphan_statuses(const ProcessHandle& handle) {
   const std::lock_guard lock(mutex_);
-  return std::exchange(std::ranges::find(runs_, &handle, &Run::handle)->orphan_failures, {});
+  return std::exchange(std::ranges::find(runs_, &handle, &Run::handle)->orphan_statuses, {});
 }
 
 ProcessLauncher::Run* ProcessLauncher::find_owner(pid_t orphan) {
@@ -238,16 +236,12 @@ ProcessLauncher::Run* ProcessLauncher::find_owner(pid_t orphan) {
 }
 
 bool ProcessLauncher::reap_orphan(pid_t orphan, Run* owner) {
-  siginfo_t information{};
-  if (::waitid(P_PID, orphan, &information, WEXITED | WNOHANG | WNOWAIT) == 0 && information.si_pid == 0) return false;
-  if (owner != nullptr && information.si_status != 0) {
-    if (owner->orphan_failures.size() == kMaxOrphanFailureCount) owner->orphan_failures.pop_front();
-    owner->orphan_failures.push_back({orphan, read_file(fmt::format("/proc/{}/comm", orphan)).value_or(""),
-                                      information.si_status + (information.si_code == CLD_EXITED ? 0 : 128)});
-  }
+  int status = 0;
   rusage usage{};
-  ::wait4(orphan, nullptr, WNOHANG, &usage);
-  if (owner != nullptr) add_usage(usage, owner->exit);
+  if (::wait4(orphan, &status, WNOHANG, &usage) == 0) return false;
+  if (owner == nullptr) return true;
+  add_usage(usage, owner->exit);
+  if (status != 0) owner->orphan_statuses.insert(status);
   return true;
 }
 
@@ -277,8 +271,6 @@ ProcessLauncher::Orphans ProcessLauncher::collect_orphans_of(const ProcessHandle
       }
     }
   }
-  const auto run = std::ranges::find(runs_, handle, &Run::handle);
-  orphans.has_failures = run != runs_.end() && !run->orphan_failures.empty();
   return orphans;
 }
 

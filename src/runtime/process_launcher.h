@@ -6,10 +6,10 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,13 +39,6 @@ struct ProcessExit {
   uint64_t max_resident_bytes = 0;  // Of one process, with mapped files. 0: no more than the worker's own.
 };
 
-// A process that has lost its parent, and then ended with a signal or a nonzero exit code.
-struct OrphanFailure {
-  pid_t process = 0;
-  std::string program_name;
-  int exit_code = 0;  // As a shell reports it: 128 plus the number of a fatal signal.
-};
-
 // Lets other threads observe and kill one run of a command.
 class ProcessHandle {
  public:
@@ -72,9 +65,9 @@ class ProcessLauncher {
   // Tasks get `descriptor_limit` as their RLIMIT_NOFILE.
   static absl::StatusOr<std::unique_ptr<ProcessLauncher>> create(Supervisor& supervisor, rlimit descriptor_limit);
 
-  // Returns once all processes of the command are dead. If the first one exits with code 0 and leaves others, or an
-  // orphan has failed, `wait_for_background` is called before the kill. At most as many calls may run at once as the
-  // supervisor has slots. The calling thread must live as long as the command.
+  // Returns once all processes of the command are dead. If the first one exits with code 0 and leaves others, they are
+  // killed only after `wait_for_background` has returned. At most as many calls may run at once as the supervisor has
+  // slots. The calling thread must live as long as the command.
   ProcessExit run_command(const Command& command, ProcessHandle& handle,
                           const std::function<void()>& wait_for_background);
 
@@ -83,8 +76,8 @@ class ProcessLauncher {
   ProcessSet list_processes(const ProcessHandle& handle);
   bool has_orphans(const ProcessHandle& handle) { return !collect_orphans_of(&handle).members.empty(); }
 
-  // Returns the failures among the run's orphans since the last call. Only during run_command.
-  std::deque<OrphanFailure> take_orphan_failures(const ProcessHandle& handle);
+  // Returns the nonzero wait statuses of the run's orphans since the last call. Only during run_command.
+  std::set<int> take_orphan_statuses(const ProcessHandle& handle);
 
   // Reaps orphans that have exited, and kills those without an owner that are older than every running command.
   void collect_orphans() { collect_orphans_of(nullptr); }
@@ -98,11 +91,10 @@ class ProcessLauncher {
     const Command* command = nullptr;
     TimeUs started_at_us = 0;
     ProcessExit exit;  // Accumulates the usage of the reaped orphans.
-    std::deque<OrphanFailure> orphan_failures;
+    std::set<int> orphan_statuses;
   };
   struct Orphans {
     std::vector<pid_t> members;  // Of the run in question. Empty only if that has no process besides its leader's tree.
-    bool has_failures = false;
     bool has_unknown_processes = false;
   };
 

@@ -3,8 +3,10 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/kcmp.h>
+#include <poll.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -12,7 +14,6 @@
 #include <cstdlib>
 
 #include "base/file.h"
-#include "runtime/job_watch.h"
 
 namespace handoff::worker {
 namespace {
@@ -118,8 +119,15 @@ bool is_fork_without_exec(pid_t process) {
          (flags & kForkWithoutExecFlag) != 0;
 }
 
-std::vector<std::string> read_process_strings(pid_t process, std::string_view file_name) {
-  return absl::StrSplit(read_text(fmt::format("/proc/{}/{}", process, file_name)), '\0', absl::SkipEmpty());
+std::vector<std::string> read_arguments(pid_t process) {
+  return absl::StrSplit(read_text(fmt::format("/proc/{}/cmdline", process)), '\0', absl::SkipEmpty());
+}
+
+bool is_pipe_without_writer(const OpenFile& file) {
+  if (!file.target.starts_with("pipe:")) return false;
+  const FileDescriptor pipe(::open(file.link_path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  pollfd request{pipe.get(), POLLIN, 0};
+  return ::poll(&request, 1, 0) == 1 && (request.revents & POLLHUP) != 0;
 }
 
 std::string describe_process(pid_t process) {
@@ -127,11 +135,7 @@ std::string describe_process(pid_t process) {
   const ProcessSet tree = is_fork_without_exec(process) ? list_process_trees({process}) : ProcessSet();
   if (const auto program = std::ranges::find_if_not(tree, is_fork_without_exec); program != tree.end())
     process = *program;
-  return describe_process(process, skip_prologue(read_text(fmt::format("/proc/{}/cmdline", process))));
-}
-
-std::string describe_process(pid_t process, std::string_view command) {
-  std::string command_line(command.substr(0, kMaxCommandLineBytes));
+  std::string command_line = read_text(fmt::format("/proc/{}/cmdline", process)).substr(0, kMaxCommandLineBytes);
   std::ranges::replace_if(command_line, absl::ascii_iscntrl, ' ');
   absl::StripTrailingAsciiWhitespace(&command_line);
   return fmt::format("process {} ({})", process, command_line);

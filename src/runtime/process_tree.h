@@ -40,12 +40,10 @@ bool is_process_busy(pid_t process);
 // Whether the process still runs its parent's program, as a subshell does.
 bool is_fork_without_exec(pid_t process);
 
-// Returns the entries of /proc/PID/cmdline or environ.
-std::vector<std::string> read_process_strings(pid_t process, std::string_view file_name);
+std::vector<std::string> read_arguments(pid_t process);
 
 // Returns text such as "process 123 (gzip -9)".
 std::string describe_process(pid_t process);
-std::string describe_process(pid_t process, std::string_view command);
 
 // Returns "" if the process is gone or belongs to another user.
 std::string read_working_directory(pid_t process);
@@ -79,5 +77,8 @@ uint64_t read_own_peak_resident_bytes();
 
 // The number of processes that the kernel has killed for lack of memory since boot.
 uint64_t read_oom_kill_count();
+
+// A process that outlives the writers of its stdin is finishing their data, as in `>(...)`. A daemon has /dev/null.
+bool is_pipe_without_writer(const OpenFile& file);
 
 }  // namespace handoff::worker

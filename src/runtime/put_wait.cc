@@ -1,6 +1,5 @@
 #include "runtime/put_wait.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,7 +11,6 @@
 #include "runtime/background_waiter.h"
 #include "runtime/process_tag.h"
 #include "runtime/process_tree.h"
-#include "runtime/shell_script.h"
 
 namespace handoff::worker {
 namespace {
@@ -31,17 +29,6 @@ bool is_within(const OpenFile& file, const std::string& root) {
   return file.target == root || file.target.starts_with(root + "/");
 }
 
-// Whether `spelling` occurs in the text as a whole component of a path.
-bool names_path(std::string_view text, std::string_view spelling) {
-  for (size_t offset = 0; (offset = find_word(text, spelling, offset)) != text.npos; ++offset) {
-    const std::string_view before = text.substr(0, offset);
-    const std::string_view after = text.substr(offset + spelling.size());
-    const auto adjoins = [&](char character) { return before.ends_with(character) || after.starts_with(character); };
-    if (!adjoins('.') && !adjoins('-')) return true;
-  }
-  return false;
-}
-
 // `root` is a canonical path.
 WrittenFiles find_written_files(const std::vector<pid_t>& processes, const std::string& root) {
   WrittenFiles files;
@@ -55,40 +42,29 @@ WrittenFiles find_written_files(const std::vector<pid_t>& processes, const std::
   return files;
 }
 
-// Returns the file's name, and the arguments with variables that may stand for it in the scripts of `callers`.
-std::set<std::string> list_file_spellings(const std::filesystem::path& path, const std::vector<pid_t>& callers) {
-  constexpr std::string_view kCommand = "handoff put";
-  std::set<std::string> spellings = {path.filename()};
-  for (pid_t caller : callers) {
-    for (const std::string& text : read_process_strings(caller, "cmdline")) {
-      for (size_t offset = 0; (offset = find_word(text, kCommand, offset)) != text.npos; ++offset) {
-        const std::vector<std::string> words =
-            absl::StrSplit(text.substr(offset, text.find_first_of(";&|)\n", offset) - offset), absl::ByAnyChar(" \""),
-                           absl::SkipEmpty());
-        if (words.back().find('$') != text.npos) spellings.insert(words.back());
-      }
-    }
-  }
-  return spellings;
-}
-
-// Returns a process that names the file at `root` and has yet to open it. One that reads the file or runs a put is
-// exempt, and so are its ancestors.
-std::optional<pid_t> find_future_writer(const std::vector<pid_t>& processes, const std::string& root,
-                                        const std::set<std::string>& spellings) {
-  const auto is_reader = [&](pid_t process) {
-    const std::vector<std::string> arguments = read_process_strings(process, "cmdline");
-    return (arguments.size() > 1 && arguments[1] == "put") ||
-           std::ranges::any_of(list_open_files(process),
+// Whether the process is a shell or names the file at `root`, and is new or has outlived the writers of its stdin. One
+// that reads the file or runs a put is exempt, and so are its ancestors.
+bool may_open_later(pid_t process, const std::string& root) {
+  static const std::set<std::string> kShells = {"sh", "bash", "dash", "ksh", "zsh"};
+  const std::vector<std::string> arguments = read_arguments(process);
+  const std::string file_name = std::filesystem::path(root).filename();
+  const auto names_file = [&](const std::string& argument) { return argument.find(file_name) != argument.npos; };
+  // A live process has no arguments during execve.
+  const bool is_candidate = arguments.empty() ? !has_exited(process)
+                                              : kShells.contains(std::filesystem::path(arguments[0]).filename()) ||
+                                                    std::ranges::any_of(arguments, names_file);
+  if (!is_candidate) return false;
+  const auto is_closed_stdin = [](const OpenFile& file) {
+    return file.descriptor == STDIN_FILENO && is_pipe_without_writer(file);
+  };
+  const bool is_new = get_time_us() - read_start_time(process).value_or(0) < kIdleWriterTimeoutUs;
+  if (!is_new && std::ranges::none_of(list_open_files(process), is_closed_stdin)) return false;
+  return std::ranges::none_of(list_process_trees({process}), [&](pid_t member) {
+    const std::vector<std::string> member_arguments = read_arguments(member);
+    return (member_arguments.size() > 1 && member_arguments[1] == "put") ||
+           std::ranges::any_of(list_open_files(member),
                                [&](const OpenFile& file) { return is_within(file, root) && !stat_if_writable(file); });
-  };
-  const auto names_file = [&](std::string_view text) {
-    return std::ranges::any_of(spellings, [&](const std::string& spelling) { return names_path(text, spelling); });
-  };
-  const auto writer = std::ranges::find_if(processes, [&](pid_t process) {
-    return std::ranges::none_of(list_process_trees({process}), is_reader) && search_program(process, names_file);
   });
-  return writer == processes.end() ? std::nullopt : std::optional(*writer);
 }
 
 }  // namespace
@@ -113,17 +89,16 @@ absl::Status wait_for_writers(const std::filesystem::path& path) {
     WrittenFiles files = find_written_files(processes, root);
     std::erase_if(files, [&](const auto& entry) { return exempt_files.contains(entry.first); });
     std::erase_if(processes, [&](pid_t process) { return std::ranges::count(callers, process) > 0; });
-    if (processes.empty()) return absl::OkStatus();
-    const std::optional<pid_t> writer = files.empty()
-                                            ? find_future_writer(processes, root, list_file_spellings(root, callers))
-                                            : files.begin()->second.writer;
-    if (!writer) return absl::OkStatus();
+    if (files.empty() &&
+        std::ranges::none_of(processes, [&](pid_t process) { return may_open_later(process, root); })) {
+      return absl::OkStatus();
+    }
     if (files != previous_files || std::ranges::any_of(processes, is_process_busy)) last_work_us = waited_us;
     if (waited_us >= std::min(timeout_us, last_work_us + kIdleWriterTimeoutUs)) {
-      return absl::FailedPreconditionError(
-          fmt::format("{} may be incomplete: {} {} after {}; wait for that process or end it", path.string(),
-                      describe_process(*writer), files.empty() ? "may still open it" : "still has it open for writing",
-                      format_duration(waited_us)));
+      if (files.empty()) return absl::OkStatus();
+      return absl::FailedPreconditionError(fmt::format(
+          "{} may be incomplete: {} still has it open for writing after {}; wait for that process or end it",
+          path.string(), describe_process(files.begin()->second.writer), format_duration(waited_us)));
     }
     previous_files = std::move(files);
     std::this_thread::sleep_for(std::chrono::microseconds(kSampleIntervalUs));

@@ -99,13 +99,7 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
                   .stderr_path = sandbox.get_stderr_path()};
   if (sandbox.staged.overlay) command.namespace_descriptors = sandbox.staged.overlay->list_namespace_descriptors();
   for (const std::string& argument : spec.arguments()) command.arguments.push_back(argument.c_str());
-  BackgroundWaiter waiter(launcher_, sandbox, older_oom_kill_count_);
-  std::optional<std::string> script;
-  if (ends_with_shell_command(command.arguments)) {
-    script = waiter.watch_script(command.arguments.back());
-    if (script) command.arguments.back() = script->c_str();
-    if (spec.has_wrapper()) insert_container_wait(&command.arguments);
-  }
+  if (spec.has_wrapper()) insert_container_wait(&command.arguments);
   command.arguments.push_back(nullptr);
   for (const auto& [name, assignment] : inherited_assignments_) {
     if (!environment.contains(name)) command.environment.push_back(assignment.c_str());
@@ -114,11 +108,12 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   command.environment.push_back(nullptr);
 
   sandbox.started_at_us = get_time_us();
+  BackgroundWaiter waiter(launcher_, sandbox);
   const ProcessExit process_exit =
       launcher_.run_command(command, sandbox.process, [&] { waiter.wait_for_processes(); });
   AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, waiter.check_outputs())};
   // A background writer cannot report its errors through the exit code.
-  if (waiter.had_background_processes()) attribute_to_full_disk(sandbox, event.exit);
+  if (waiter.has_waited()) attribute_to_full_disk(sandbox, event.exit);
   const bool succeeded = event.exit.outcome() == pb::OUTCOME_SUCCEEDED;
   sandbox.may_reuse_directory = !sandbox.staged.overlay && succeeded && !process_exit.may_have_left_processes &&
                                 get_time_us() - sandbox.started_at_us < kMaxRunTimeForReuseUs;

@@ -2,7 +2,9 @@
 
 import gzip
 import re
+import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import make_wait_command, read_tree
@@ -64,7 +66,7 @@ def test_late_writers_finish(start_cluster, results):
     }
 
 
-def test_sleeping_process_that_names_an_output_is_no_daemon(start_cluster, results):
+def test_process_that_sleeps_before_it_opens_an_output_finishes(start_cluster, results):
     append = "import time; time.sleep(7); open('out/x', 'a').write('b')"
     commands = {
         "subshell": "(sleep 7; echo b >> out/x) &",
@@ -75,6 +77,7 @@ def test_sleeping_process_that_names_an_output_is_no_daemon(start_cluster, resul
         "directory": "cd out; (sleep 7; echo b >> x) &",
         "script": "echo 'sleep 7; echo b >> out/x' > late.sh; sh late.sh &",
         "nested": "echo '(sleep 7; echo b >> out/x) &' > start.sh; bash start.sh",
+        "computed": "(sleep 7; echo b >> o*/x) &",
         "python": f'{sys.executable} -c "{append}" &',
     }
     commands = {name: f"echo a > out/x; {command}" for name, command in commands.items()}
@@ -87,19 +90,27 @@ def test_sleeping_process_that_names_an_output_is_no_daemon(start_cluster, resul
     }
 
 
-def test_failed_writer_fails_the_attempt_whenever_it_ends(start_cluster, results):
+def test_background_idioms_behave_as_in_plain_bash(start_cluster, tmp_path, results):
     commands = {
-        "before": "FAIL > out/x & sleep 1",
-        "together": "echo a | tee >(cat > out/x; exit 1) > /dev/null",
-        "after": "sh -c 'echo a; sleep 0.1; exit 1' > out/x &",
+        "last-argument": "echo a b > y; cat y > out/x & word=$_; wait; echo $word >> out/x",
+        "inherited-argument": "true a; echo $_ > out/x & wait",
+        "pipestatus": "! true | false; echo ${PIPESTATUS[@]} > out/x & wait",
+        "broken-pipe": f"{sys.executable} -c 'while True: print(1)' | head -1 > out/x & wait",
+        "xargs-grep": "echo /dev/null | xargs grep a > out/x & wait",
+        "discarded": "FAIL > out/x & wait || true",
+        "checked": "FAIL > out/x & id=$!; wait $id",
+        "checked-loop": 'for n in 0 3; do (exit $n) > out/x & ids+=($!); done; for n in "${ids[@]}"; do wait $n; done',
+        "traps": "trap -p > out/x & wait; declare -F >> out/x",
+        "process-id": "sh -c 'echo $$' > y & wait; echo $(($(< y) - $!)) > out/x",
+        "substituted": "exec 3> >(FAIL > out/x); wait $! || true",
+        "killed": "touch out/x; sleep 600 > out/x & sleep 0.5; kill -9 $!; wait",
+        "killed-job": "touch out/x; trap 'kill $(jobs -p)' EXIT; sleep 600 > out/x & sleep 0.5",
+        "captured": "id=$(sleep 600 > out/x & echo $!); sleep 0.5; kill $id",
         "waited": "FAIL > part & wait; mv part out/x",
         "pipeline": "FAIL | gzip > out/x & sleep 0.1 & sleep 0.5; wait",
         "list": "FAIL > out/x && touch done & wait",
         "loop": "for part in 1 2; do FAIL > $part & done; wait; cat 1 2 > out/x",
-        "first": "tee >(FAIL > out/x) >(grep a > y) < /dev/null; sleep 0.5",
         "filtered": "FAIL | grep a > out/x & wait",
-        "terminated": "sh -c 'echo a; exec timeout --preserve-status 0.1 sleep 9' > out/x &",
-        "executed": "echo a | tee >(exec FAIL > out/x) > /dev/null || true; sleep 0.5",
         "several": 'FAIL > out/x & ids=($!); true & ids+=($!); wait "${ids[@]}"',
         "fifo": "mkfifo f; FAIL > f & cat f > out/x",
         "cleanup": "trap 'kill $(jobs -p) || true' EXIT; FAIL > out/x & wait",
@@ -110,26 +121,6 @@ def test_failed_writer_fails_the_attempt_whenever_it_ends(start_cluster, results
         "after-grep": "find_a() { grep a <<< a; }; (find_a && FAIL) > out/x & wait",
         "aborted-loop": "for word in a b; do grep -c $word /dev/null; done > out/x & wait",
         "trapped": "trap 'rm -f y' EXIT; FAIL > out/x & wait; exit 0",
-    }
-    commands = {name: text.replace("FAIL", "sh -c 'echo a; exit 1'") for name, text in commands.items()}
-    script = "echo a | tee >(cat > out/x; exit 1) > /dev/null"
-    script_tasks = make_tasks(
-        {"script": f"echo '{script}' > run.sh; bash run.sh; sleep 0.5", "arguments": ["bash", "-c", script]}
-    )
-    cluster = start_cluster(worker_count=1, cpus=3 * len(commands))
-    job = write_job_with_overlays(cluster, commands, *make_container_tasks(commands), *script_tasks)
-    cluster.run("run", job, "--results", results, exit_code=1)
-    assert read_tree(results) == {}
-    for task in ("before", "before-container"):
-        message = cluster.get_json("logs", 1, task)["last_report"]["exit"]["message"]
-        assert "(sh -c 'echo a; exit 1' > out/x) exited with code 1" in message
-
-
-def test_harmless_and_handled_background_failures_are_accepted(start_cluster, results):
-    commands = {
-        "grep": "echo a | tee >(grep b > out/x) > /dev/null",
-        "late-grep": "(sleep 1; echo a | grep b > out/x) &",
-        "quoted-grep": "echo a | tee >(\n  cut -f1|grep 'b;' > out/x\n) > /dev/null",
         "diff": "diff <(echo a | sort) /dev/null > y & wait; touch out/x",
         "guarded": "for part in 1 2; do [ $part = 1 ] && touch out/x; done & wait",
         "timed-grep": "time grep b /dev/null > out/x & wait",
@@ -138,24 +129,32 @@ def test_harmless_and_handled_background_failures_are_accepted(start_cluster, re
         "piped-grep": "echo a | grep b | sort > out/x & wait",
         "function-grep": "select_lines() { grep b /dev/null; }; select_lines > out/x & wait",
         "arithmetic": "for part in 1 2; do ((part > 1)) && touch out/x & done; wait",
-        "killed-and-waited": "sleep 600 > out/x & trap 'kill $!; wait' EXIT; sleep 0.5",
         "locked": "exec 200> out/x; (flock 200; [[ /dev/fd/200 -ef out/x ]] || exit 9) & wait",
-        "inspected": "sleep 1 > out/x & id=$!; sleep 0.3; grep . /proc/$id/task/$id/children && exit 9; wait",
         "stdin": "echo a > y; exec < y; cat <&0 > z & wait; diff y z > out/x",
         "ignored": "false > out/x || true & wait",
         "handled": "false > out/x & if wait $!; then exit 9; fi",
         "unchecked": "set +e; false > out/x & wait",
-        "unrelated": "false & touch out/x; sleep 0.5",
-        "killed": "sleep 600 > out/x & sleep 0.5; kill -9 $!",
-        "killed-job": "trap 'kill $(jobs -p)' EXIT; sleep 600 > out/x & sleep 0.5",
-        "captured": "id=$(sleep 600 > out/x & echo $!); sleep 0.5; kill $id",
         "exported": "run() { : > out/x & wait; }; export -f run; bash -euc run",
     }
-    cluster = start_cluster(worker_count=1, cpus=3 * len(commands))
-    cluster.run(
-        "run", write_job_with_overlays(cluster, commands, *make_container_tasks(commands)), "--results", results
-    )
-    assert read_tree(results) == {f"{name}{suffix}/x": "" for name in commands for suffix in SUFFIXES}
+    commands = {name: text.replace("FAIL", "sh -c 'echo a; exit 1'") for name, text in commands.items()}
+
+    def run_in_bash(name):
+        (tmp_path / "bash" / name / "out").mkdir(parents=True)
+        arguments = ["bash", "-euo", "pipefail", "-c", commands[name]]
+        return subprocess.run(arguments, cwd=tmp_path / "bash" / name, stdin=subprocess.DEVNULL, check=False).returncode
+
+    with ThreadPoolExecutor(4) as executor:
+        expected_exit_codes = dict(zip(commands, executor.map(run_in_bash, commands), strict=True))
+    assert {name for name, exit_code in expected_exit_codes.items() if exit_code} == {"checked", "checked-loop"}
+    cluster = start_cluster(worker_count=1, cpus=8)
+    job = write_job_with_overlays(cluster, commands, *make_container_tasks(commands))
+    cluster.run("run", job, "--results", results, exit_code=1)
+    for name, exit_code in expected_exit_codes.items():
+        for task in (name + suffix for suffix in SUFFIXES):
+            if exit_code:
+                assert cluster.get_json("logs", 1, task)["last_report"]["exit"]["exit_code"] == exit_code
+            else:
+                assert (results / task / "x").read_bytes() == (tmp_path / "bash" / name / "out/x").read_bytes(), task
 
 
 def test_daemons_are_killed_and_their_tasks_succeed(start_cluster, tmp_path, results):
@@ -164,13 +163,17 @@ def test_daemons_are_killed_and_their_tasks_succeed(start_cluster, tmp_path, res
         "detached": "setsid --fork sh -c 'RECORD; exec sleep 600'",
         "logging": "sh -c 'RECORD; while :; do date; date >&2; date >> out/log; sleep 0.2; done' &",
         "subshell": "(sh -c 'RECORD'; while :; do sleep 0.2; done) & (sleep 1; touch out/x) &",
+        "monitor": "while true; do du out/x >> usage; sleep 1; done & echo $! >> ID_PATH",
+        "periodic": "sh -c 'RECORD; while :; do sleep 9; timeout 2 yes > /dev/null; done' > log &",
+        "serving": "cd out; setsid --fork sh -c 'RECORD; while :; do cat ../out/x; sleep 1; done'",
         "redirected": "exec >> out/x; sh -c 'RECORD; exec sleep 600' > log &",
         "reading": "sh -c 'RECORD; exec tail -f out/x' &",
         "ended": "sh -c 'RECORD; exec sleep 600' >> out/x & sleep 0.5; kill $!",
     }
     path = tmp_path / "process-ids"
     commands = {
-        name: "echo a > out/x; " + text.replace("RECORD", f"echo $$ >> {path}") for name, text in daemons.items()
+        name: "echo a > out/x; " + text.replace("RECORD", "echo $$ >> ID_PATH").replace("ID_PATH", str(path))
+        for name, text in daemons.items()
     }
     cluster = start_cluster(worker_count=1, cpus=len(commands))
     cluster.run("run", cluster.write_job(make_tasks(commands, keep_logs=True)), "--results", results)
@@ -246,6 +249,7 @@ def test_container_outlives_the_writers_of_its_command(start_cluster, results):
         "open": "(echo a; sleep 7; echo b) > out/x &",
         "piped": "echo a > out/x; echo b > >(read -r line; sleep 7; echo $line >> out/x)",
         "daemon": "echo a b > out/x; sleep 600 | tail -f out/x &",
+        "monitor": "echo a b > out/x; while true; do du out/x >> usage; sleep 1; done &",
     }
     tasks = make_tasks({**commands, "failed": "sleep 600 > out/x & exit 3"}, wrapper=CONTAINER)
     cluster = start_cluster(worker_count=1, cpus=len(tasks))
