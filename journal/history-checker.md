@@ -84,6 +84,11 @@ the smallest limit, and to tasks without a `disk` hint; replicas alone never hav
 
 `test_checker.py` plants a violation of each of the first three rows.
 
+A model instance that did not write the bound in bytes (`1acd8e2`) reviewed it. It accepts no history that the preceding check
+rejected. From a limit of 32 MiB on it equals the check at `df242f7`, and below that it is weaker. The test with 10 MB disks
+writes too little to pass its 4 MiB bound. With 2.5 MB disks, two tasks can write more than 512 KiB on a full worker that is stopped
+or late, so that run can fail by chance. Such a failure is a real excess, and the bound stays.
+
 ## The promises
 
 The sources are the original design, the README and `docs/`. A check is a kind of violation that `check_history.py`
