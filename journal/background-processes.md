@@ -72,6 +72,9 @@ script's to check, as in any shell. The idioms remain as a test that compares ou
 | Require 15 idle seconds in succession | A monitor that works for 1 s in every 10 never has them |
 | **Also wait until the outputs have been unchanged for 15 s** | Chosen. A leftover daemon costs 15 s instead of 5 s |
 
+In a container, a runnable process counted as working. At a load average above 200, a loop with `sleep 1` then failed its task in
+1 of 5 runs. Work there now also requires CPU time.
+
 `handoff put` cannot wait that long for every process, because the command is still running and may put many files. It waits for
 shells and for programs with the file's name in their arguments, until they are 15 s old. So a monitoring loop delays a task's puts
 by 15 s in all.

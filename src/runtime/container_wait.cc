@@ -13,10 +13,15 @@ constexpr auto kShellArguments = std::to_array<std::string_view>({"bash", "-euo"
 // The container has Bash, but not this program. $0 is the worker's PID namespace. The command's
 // processes inherit a pipe as descriptor 199, which identifies them and reaches its end when all have exited. The
 // timeouts are those of BackgroundWaiter. The first 10 idle seconds are for a sleeping writer, and count towards none.
+// A monitoring loop is often runnable on a busy machine, so work also requires CPU time, in ticks of 10 ms per second.
 constexpr char kScript[] = R"sh([[ $(readlink /proc/self/ns/pid) == "$0" ]] && exec "$@"
 is_writer() {
-  local line
-  read -r line < "$1/stat" && [[ ${line##*) } == [RD]* ]] && return
+  local line fields
+  read -r line < "$1/stat" || return
+  fields=(${line##*) })
+  local used_ticks=$((fields[11] + fields[12] + fields[13] + fields[14] - cpu_ticks[${1##*/}]))
+  ((cpu_ticks[${1##*/}] += used_ticks))
+  [[ $fields == D || $fields == R && used_ticks -ge 3 || used_ticks -ge 25 ]] && return
   [[ -p $1/fd/0 ]] && read -t 0 < "$1/fd/0" && return
   while read -r line; do [[ $line == l?w*" -> $directory/out/"* ]] && return; done <<< "$(ls -l "$1/fd")"
   return 1

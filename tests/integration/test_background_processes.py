@@ -1,5 +1,6 @@
 """Processes that a command leaves behind: writers finish, and daemons neither hang nor survive the task."""
 
+import contextlib
 import gzip
 import re
 import subprocess
@@ -23,6 +24,10 @@ def make_tasks(commands, **keys):
         {"name": name, "command": command, "outputs": ["x"], "results": ["x"], "retries": 0, **keys}
         for name, command in commands.items()
     ]
+
+
+def parse_start_time(stat_line):
+    return stat_line.rpartition(")")[2].split()[19]
 
 
 def make_container_tasks(commands):
@@ -163,7 +168,7 @@ def test_daemons_are_killed_and_their_tasks_succeed(start_cluster, tmp_path, res
         "detached": "setsid --fork sh -c 'RECORD; exec sleep 600'",
         "logging": "sh -c 'RECORD; while :; do date; date >&2; date >> out/log; sleep 0.2; done' &",
         "subshell": "(sh -c 'RECORD'; while :; do sleep 0.2; done) & (sleep 1; touch out/x) &",
-        "monitor": "while true; do du out/x >> usage; sleep 1; done & echo $! >> ID_PATH",
+        "monitor": "while true; do du out/x >> usage; sleep 1; done & cat /proc/$!/stat >> ID_PATH",
         "periodic": "sh -c 'RECORD; while :; do sleep 9; timeout 2 yes > /dev/null; done' > log &",
         "serving": "cd out; setsid --fork sh -c 'RECORD; while :; do cat ../out/x; sleep 1; done'",
         "redirected": "exec >> out/x; sh -c 'RECORD; exec sleep 600' > log &",
@@ -172,13 +177,18 @@ def test_daemons_are_killed_and_their_tasks_succeed(start_cluster, tmp_path, res
     }
     path = tmp_path / "process-ids"
     commands = {
-        name: "echo a > out/x; " + text.replace("RECORD", "echo $$ >> ID_PATH").replace("ID_PATH", str(path))
+        name: "echo a > out/x; " + text.replace("RECORD", "cat /proc/$$/stat >> ID_PATH").replace("ID_PATH", str(path))
         for name, text in daemons.items()
     }
     cluster = start_cluster(worker_count=1, cpus=len(commands))
     cluster.run("run", cluster.write_job(make_tasks(commands, keep_logs=True)), "--results", results)
     assert all(read_tree(results)[f"{name}/x"] == "a\n" for name in daemons)
-    assert [Path("/proc", process_id).exists() for process_id in path.read_text().split()] == [False] * len(daemons)
+    stat_lines = path.read_text().splitlines()
+    assert len(stat_lines) == len(daemons)
+    for line in stat_lines:
+        # A busy machine reuses a process id within seconds.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            assert parse_start_time(Path("/proc", line.split()[0], "stat").read_text()) != parse_start_time(line)
 
 
 def test_writer_that_does_not_finish_fails_the_attempt_by_name(start_cluster, tmp_path, results):
@@ -249,6 +259,7 @@ def test_container_outlives_the_writers_of_its_command(start_cluster, results):
         "open": "(echo a; sleep 7; echo b) > out/x &",
         "piped": "echo a > out/x; echo b > >(read -r line; sleep 7; echo $line >> out/x)",
         "daemon": "echo a b > out/x; sleep 600 | tail -f out/x &",
+        "busy": "echo a > out/x; (until ((SECONDS > 19)); do :; done; echo b >> out/x) &",
         "monitor": "echo a b > out/x; while true; do du out/x >> usage; sleep 1; done &",
     }
     tasks = make_tasks({**commands, "failed": "sleep 600 > out/x & exit 3"}, wrapper=CONTAINER)
