@@ -109,3 +109,45 @@ A last comparison on 16 other machines did favour the chosen probe and limit. Jo
 | 0.2.0's probe and growth | 38.1, 29.9 | 24.3, 23.0 |
 | Chosen, and inputs as hard links instead of an overlay | 31.1, 28.1 | 21.6, 22.0 |
 | Chosen, and consumers always before roots (one run) | 34.5 | 22.4 |
+
+## A smaller cache, and only while the CPUs are busy
+
+[worker-profile.md](worker-profile.md) still showed up to 6 s of fresh pages per worker. The cache peaked at 1.1 to 1.3 GB despite
+the limit of 512 MiB. The figures are the workers' mean busy seconds on joint, from two clusters side by side. Rows of one
+seed ran in turn.
+
+| Seed | Variant | Mean busy | Peak cache, GB |
+|--:|---|---|---|
+| 2 | Before | 24.2, 24.4, 23.8, 21.6 | 0.9 to 1.3 |
+| 2 | 128 MiB, with a constant in place of the probe | 20.7, 20.8 | 0.5 |
+| 3 | The same | 20.6, 19.8, 20.5, 19.2 | 0.5 |
+| 3 | The constant with 32, 256 and 512 MiB | 21.0, 19.5; 20.9, 20.3; 22.7, 20.7 | 0.5; 0.7; 0.9 |
+| 3 | 128 MiB with the probe | 22.7, 20.8 | 1.0 |
+| 4 | The constant | 20.8, 19.3, 21.3, 19.7 | 0.6 |
+| 4 | A probe that subtracts the last file's upper quartile. **Failed** | 23.0, 21.0, 21.3, 21.0, 22.4, 21.0 | 1.3 |
+| 4 | A probe that subtracts the lowest lower quartile from the highest upper one (chosen) | 20.8, 19.5, 20.7, 19.9 | 0.9 |
+
+Each 2 MiB of a probe costs either 0.1 to 0.6 or 2.3 to 5.7 s/GB. The last file, which had been the baseline, often got fresh pages
+too. Two of the last four runs let deletes lower a raised limit (chosen), and two evicted down to 128 MiB at once. They did not
+differ, and the first keeps a cache that is already paid for.
+
+Evictions buy CPU time with disk time. On one machine with a shared disk and on 8-core machines the CPUs are mostly idle, so the
+limiter now waits until they are 75% busy:
+
+| Workload | Evicts regardless, s | Only with busy CPUs, s |
+|---|---|---|
+| fleet on one machine, idle. The first column also has 512 MiB and four connections. 0.2.0 took 8.0, 6.0, 5.6 | 6.8, 6.0, 4.8 | 5.7, 5.1, 4.7 |
+| joint on that machine: **slower**, but the host was contended | 7.7, 5.0, 4.4 | 8.8, 6.0, 4.7 |
+| large-objects on that machine: no gain | 12.4, 10.6, 11.6 | 12.9, 11.5, 11.8 |
+| fleet on 8 machines with 8 cores: 22 against 3.5 GB of disk reads per worker | 60 | 65, 45 |
+
+All changes together, with one connection per thread ([transfer-design.md](transfer-design.md)), on machines that had run about 50 jobs:
+
+| | Joint, s | Mean busy | Shuffle, s | Mean busy |
+|---|---|--:|---|--:|
+| After | 26.3, 24.6, 26.5, 24.1, 24.0, 23.2 | 21.0 | 31.2, 27.5, 23.7, 26.2 | 22.2 |
+| Before | 26.5, 29.5, 26.2, 25.5, 25.4, 27.8 | 22.4 | 29.6, 30.4, 25.0, 26.8 | 23.7 |
+| 0.2.0 | 25.4, 25.5, 31.9, 24.9, 25.0, 26.2 | 20.8 | 39.7, 36.3, 26.6, 27.0 | 23.5 |
+
+There 0.2.0 hardly evicts, and fits its 1.5 GB into pages that stay cheap. A probe with only small writes, like its own, did not
+reproduce that: the workers still read 4.4 GB, and joint took 33.4 and 28.9 s.

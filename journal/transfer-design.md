@@ -102,3 +102,23 @@ of fleet reached the 7 other workers in 7.9 to 10.8 s. With offers of further so
 | The scheduler answers a progress report with the holders that are ahead, if the download lags behind its source | **Chosen.** It needs no state, and costs nothing for small or fast downloads |
 
 The simulator ignores the offers, so it overestimates a broadcast over slow pairs.
+
+## One connection per thread
+
+We suspected four connections on one thread of the loss on one core that "Threads" shows. A thread now has at most one connection to a peer.
+8 objects of 100 MB with both ports on one core, in MB/s:
+
+| Machine | 0.2.0 | Four connections | One |
+|---|---|---|---|
+| One core of 32, busy | | 468, 522, 611 | 606, 610, 506 |
+| Four idle one-core machines, each the median of 4 runs | 634, 238, 372, 432 | 727, 291, 450, 492 | 749, 293, 509, 469 |
+
+So the explanation is not proven: the loss did not appear on the idle machines, and the gain there is within the noise. Between
+machines, one connection receives 24,000 instead of 29,000 packets per GB, with no measurable change in busy time. It was kept
+because it is simpler.
+
+## The order of downloads from one source
+
+On fleet, a slow pair can hold five downloads for 30 s, which then end together. Giving the oldest one most of the window did not
+help: 57, 61, 58, 66 and 54 s against 45, 66, 45, 76 and 48 s, with seeds 1 to 5 on 8 machines with 8 cores. It was removed. In one
+run the last 20 of 65 s waited for one pair of machines, while the other links were idle.
