@@ -101,6 +101,12 @@ bool Commands::is_admitted(Key task, int64_t extra_bytes) {
          handoff::is_admitted(state_, *job, get_index(task), get_booked_bytes(*job, get_index(task)) + extra_bytes);
 }
 
+int64_t Commands::predict_held_bytes(Key task) {
+  Job* job = find_task_job(task);
+  if (job == nullptr) return 0;
+  return state_.admission.held_bytes + job->booking.profile.get_sum(2 * size_t{job->get_rank(get_index(task))});
+}
+
 JobId Commands::find_leading_job() {
   const auto& jobs = get_started_jobs(state_);
   return jobs.empty() ? 0 : jobs.begin()->second;

@@ -35,11 +35,13 @@ class Commands {
   // Works towards a further durable copy of a stored object, after which the one on `worker` may be evicted.
   bool move_replica(Key object, WorkerIndex worker);
 
-  // Whether admission would let `task` start now, after other tasks have taken `extra_bytes`. These two refresh caches,
+  // Whether admission would let `task` start now, after other tasks have taken `extra_bytes`. These refresh caches,
   // and so are not in the view.
   bool is_admitted(Key task, int64_t extra_bytes = 0);
   // Returns the started job that needs the least further disk space, or 0.
   JobId find_leading_job();
+  // Returns the bytes that all jobs will hold once the tasks before `task` in its serial order have finished.
+  int64_t predict_held_bytes(Key task);
 
   // Adds to the counters. `entry_count` is the number of table entries that the policy has examined.
   void count_lookups(uint64_t entry_count) { state_.metrics.lookup_count += entry_count; }

@@ -26,14 +26,9 @@ class PrefixPeakTree {
   }
 
   // Returns the largest sum of the first n values for n from 0 to `end`. Requires end <= size.
-  int64_t get_peak(size_t end) {
-    refresh_nodes();
-    Summary summary = summarize_values(end - end % kBlockSize, end);
-    for (size_t node = block_count_ + end / kBlockSize; node > 1; node /= 2) {
-      if (node % 2 == 1) summary = join_summaries(nodes_[node - 1], summary);
-    }
-    return summary.peak;
-  }
+  int64_t get_peak(size_t end) { return summarize_prefix(end).peak; }
+  // Returns the sum of the first `end` values.
+  int64_t get_sum(size_t end) { return summarize_prefix(end).sum; }
 
  private:
   static constexpr size_t kBlockSize = 16;
@@ -51,6 +46,15 @@ class PrefixPeakTree {
     Summary summary;
     for (size_t index = begin; index < end; ++index)
       summary.peak = std::max(summary.peak, summary.sum += values_[index]);
+    return summary;
+  }
+
+  Summary summarize_prefix(size_t end) {
+    refresh_nodes();
+    Summary summary = summarize_values(end - end % kBlockSize, end);
+    for (size_t node = block_count_ + end / kBlockSize; node > 1; node /= 2) {
+      if (node % 2 == 1) summary = join_summaries(nodes_[node - 1], summary);
+    }
     return summary;
   }
 

@@ -398,8 +398,9 @@ void release_deferred_tasks(PolicyState& state, JobState& job, bool has_new_work
       const uint32_t max_count = job.job.graph->get_array(array).max_concurrent;
       count = max_count - std::min(max_count, job.job.arrays[array].running_count);
     } else if (stage == Stage::kNotAdmitted) {
-      count =
-          std::max(state.idle_workers.size(), 2 * state.usable_cpus - std::min(2 * state.usable_cpus, queued_count));
+      // Of the unclaimed tasks. One is always on offer, because a worker that finds none steals at once.
+      count = std::max({size_t{1}, state.idle_workers.size(),
+                        2 * state.usable_cpus - std::min(2 * state.usable_cpus, queued_count)});
     }
     int refusal_count = 0;
     int64_t released_bytes = 0;
@@ -411,7 +412,7 @@ void release_deferred_tasks(PolicyState& state, JobState& job, bool has_new_work
       }
       released_bytes += get_booked_bytes(job.job, task);
       tasks.push_back(task);
-      --count;
+      if (stage != Stage::kNotAdmitted || job.tasks[task].home == kNone) --count;
     }
   }
   for (const TaskIndex task : tasks) enqueue_task(state, job, task);

@@ -1,10 +1,13 @@
 #include "scheduler/policy/parts.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <queue>
 
 #include "plan/partition.h"
 #include "scheduler/policy/queues.h"
 #include "scheduler/policy/serial_split.h"
+#include "scheduler/policy/space.h"
 
 namespace handoff::policy {
 namespace {
@@ -29,15 +32,27 @@ double sum_output_bytes(const JobState& job, std::span<const TaskIndex> tasks) {
   return bytes;
 }
 
-double get_part_budget_bytes(const PolicyState& state) {
-  constexpr double kPartDiskShare = 0.7;
-  return kPartDiskShare * state.usable_capacity_bytes / std::max(state.usable_worker_count, 1U);
+// Returns the space of a mean disk, less the headroom and what stays there while `tasks` run: its share of the
+// `held_bytes` of other tasks, and a copy of each hot input.
+double estimate_available_bytes(const PolicyState& state, const JobState& job, std::span<const TaskIndex> tasks,
+                                int64_t held_bytes) {
+  constexpr double kMinShare = 0.25;
+  const double worker_count = std::max(state.usable_worker_count, 1U);
+  double used_bytes = static_cast<double>(held_bytes) / worker_count;
+  absl::flat_hash_set<ObjectIndex> hot_inputs;
+  for (const TaskIndex task : tasks) {
+    for (const ObjectIndex input : job.job.get_inputs(task)) {
+      if (job.job.plan->is_hot_object[input] && hot_inputs.insert(input).second)
+        used_bytes += static_cast<double>(job.job.get_size(input));
+    }
+  }
+  const double capacity_bytes = state.usable_capacity_bytes / worker_count;
+  return std::max((1 - kHeadroomShare) * capacity_bytes - used_bytes, kMinShare * capacity_bytes);
 }
 
 // Runs `tasks` in the serial order, and takes a further disk whenever the outputs on the present one exceed the budget.
 // Returns the number of disks, of which the last counts with its peak.
-double count_disks(PolicyState& state, const JobState& job, std::span<const TaskIndex> tasks) {
-  const double budget_bytes = get_part_budget_bytes(state);
+double count_disks(PolicyState& state, const JobState& job, std::span<const TaskIndex> tasks, double budget_bytes) {
   using Release = std::pair<uint32_t, double>;
   std::priority_queue<Release, std::vector<Release>, std::greater<>> releases;
   double full_count = 0;
@@ -71,16 +86,28 @@ double count_disks(PolicyState& state, const JobState& job, std::span<const Task
 struct PartCount {
   double worker_share = 0;  // The workers that the tasks should have, to end with the job.
   double disk_count = 0;
+  double budget_bytes = 0;  // Of each of those disks.
 };
 
-PartCount count_parts(PolicyState& state, const JobState& job, std::span<const TaskIndex> tasks) {
+PartCount count_parts(PolicyState& state, const JobState& job, std::span<const TaskIndex> tasks, int64_t held_bytes) {
   double cpu_seconds = 0;
   for (const TaskIndex task : tasks) cpu_seconds += job.tasks[task].open_seconds;
   const double worker_share =
       std::min(1.0, cpu_seconds / std::max(job.open_cpu_seconds, 1e-9)) * state.usable_worker_count;
-  const double max_disk_count = sum_output_bytes(job, tasks) / get_part_budget_bytes(state);
-  const bool is_ample = tasks.size() == 1 || max_disk_count < std::max(worker_share, 1.0) / 4;
-  return {worker_share, is_ample ? max_disk_count : count_disks(state, job, tasks)};
+  const double available_bytes = estimate_available_bytes(state, job, tasks, held_bytes);
+  const double max_disk_count = sum_output_bytes(job, tasks) / available_bytes;
+  if (tasks.size() == 1 || max_disk_count < std::max(worker_share, 1.0) / 4)
+    return {worker_share, max_disk_count, available_bytes};
+  const double disk_count = count_disks(state, job, tasks, available_bytes);
+  // Admission would stop fuller disks just before their groups end.
+  constexpr double kMaxUnsplitShare = 0.92;
+  if (disk_count <= kMaxUnsplitShare) return {worker_share, disk_count, available_bytes};
+  // Parts exchange data, so each of their disks also holds the inputs and outputs of several tasks in transit.
+  constexpr double kTransitTaskCount = 8;
+  const auto get_bytes = [&](TaskIndex task) { return job.model.estimate_output_bytes(task); };
+  const double transit_bytes = kTransitTaskCount * std::ranges::max(tasks | std::views::transform(get_bytes));
+  const double budget_bytes = std::max(available_bytes - transit_bytes, available_bytes / 4);
+  return {worker_share, count_disks(state, job, tasks, budget_bytes), budget_bytes};
 }
 
 // Replaces the parts from `first_part` on with those of the partitioner. Each continues the part, and so the worker,
@@ -125,7 +152,7 @@ void apply_partition(PolicyState& state, JobState& job, const PartitionRequest& 
 // Splits each depth of `tasks` in the serial order, which keeps related tasks adjacent. The partitioner then improves
 // on that in the background, so no task waits for it.
 void split_tasks(PolicyState& state, JobState& job, std::vector<TaskIndex> tasks, uint32_t part_count,
-                 double disk_count) {
+                 const PartCount& need) {
   // Applying a larger partition would stall the event loop, and the parts of so large a group have short boundaries.
   constexpr size_t kMaxPartitionedTaskCount = 50000;
   constexpr double kLooseImbalance = 0.4;
@@ -134,8 +161,9 @@ void split_tasks(PolicyState& state, JobState& job, std::vector<TaskIndex> tasks
   part_count = split.part_count;
   const uint32_t first_part = job.parts.size();
   job.parts.resize(first_part + part_count,
-                   {.peak_bytes = std::min(1.0, disk_count / part_count) * get_part_budget_bytes(state)});
-  for (uint32_t part = first_part; part + 1 < job.parts.size(); ++part) job.parts[part].has_next_part = disk_count > 1;
+                   {.peak_bytes = std::min(1.0, need.disk_count / part_count) * need.budget_bytes});
+  for (uint32_t part = first_part; part + 1 < job.parts.size(); ++part)
+    job.parts[part].has_next_part = need.disk_count > 1;
   job.claimed_groups[plan.task_groups[tasks[0]]].part_count += part_count - 1;
   for (size_t index = 0; index < tasks.size(); ++index) {
     job.tasks[tasks[index]].part = first_part + split.parts[index];
@@ -186,7 +214,10 @@ bool review_group(PolicyState& state, JobState& job, uint32_t group, const Group
   if (state.usable_worker_count < kMinGrowth * plan.worker_count &&
       sum_output_bytes(job, members) <= (8 * tasks.size() > 7 * members.size() ? 1.1 : kMinGrowth) * plan.output_bytes)
     return false;
-  const auto [worker_share, disk_count] = count_parts(state, job, tasks);
+  // What the other claimed groups hold for a time is on the disks of their own workers.
+  const TaskIndex last_task = job.job.plan->get_group_tasks(job.claimed_groups.rbegin()->first).back();
+  const int64_t held_bytes = state.commands.predict_held_bytes(job.job.get_key(last_task));
+  const auto [worker_share, disk_count, budget_bytes] = count_parts(state, job, members, held_bytes);
   const bool needs_workers =
       state.usable_worker_count >= kMinGrowth * plan.worker_count && worker_share >= kMinGrowth * plan.part_count;
   if (!needs_workers && disk_count <= plan.part_count) return false;
@@ -214,16 +245,16 @@ bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerE
     if (!job.claimed_groups.contains(group)) {
       job.claimed_groups[group] = {sum_output_bytes(job, plan.get_group_tasks(group)), state.usable_worker_count};
     }
-    const auto [worker_share, disk_count] = count_parts(state, job, tasks);
+    const PartCount need = count_parts(state, job, tasks, state.commands.predict_held_bytes(job.job.get_key(tasks[0])));
     // The rounding is carried over, so that the shares add up to the workers.
-    const double min_count = std::max(1.0, std::ceil(disk_count));
-    double part_count = std::max(min_count, std::round(worker_share + job.part_count_remainder));
+    const double min_count = std::max(1.0, std::ceil(need.disk_count));
+    double part_count = std::max(min_count, std::round(need.worker_share + job.part_count_remainder));
     const auto estimate_seconds = [&](double count) {
       return estimate_part_seconds(state, job, tasks, static_cast<uint32_t>(count), worker);
     };
     if (part_count > min_count && estimate_seconds(min_count) < estimate_seconds(part_count)) part_count = min_count;
-    job.part_count_remainder = std::clamp(job.part_count_remainder + worker_share - part_count, -0.49, 0.49);
-    split_tasks(state, job, std::move(tasks), static_cast<uint32_t>(part_count), disk_count);
+    job.part_count_remainder = std::clamp(job.part_count_remainder + need.worker_share - part_count, -0.49, 0.49);
+    split_tasks(state, job, std::move(tasks), static_cast<uint32_t>(part_count), need);
   }
   Part& part = job.parts[job.tasks[task].part];
   if (part.peak_bytes > max_bytes) return false;

@@ -46,7 +46,6 @@ bool waits_for_earlier_job(const PolicyState& state, const JobState& job) {
 }  // namespace
 
 double get_spare_bytes(const PolicyState& state, const WorkerEntry& worker) {
-  constexpr double kHeadroomShare = 0.12;
   return static_cast<double>(state.core.estimate_free_bytes(worker)) -
          kHeadroomShare * static_cast<double>(worker.capacity_bytes);
 }
@@ -71,15 +70,9 @@ SpaceOrder get_space_order(PolicyState& state, JobId job, Priority priority) {
 }
 
 bool should_admit(PolicyState& state, const JobState& job, TaskIndex task, int64_t extra_bytes) {
-  constexpr double kCopyShare = 0.25;
-  const Key key = job.job.get_key(task);
-  if (job.tasks[task].home != kNone) return state.commands.is_admitted(key, extra_bytes);
-  if (job.tasks[task].part == kNone && waits_for_earlier_job(state, job) && estimate_growth_bytes(job, task) > 0)
-    return false;
-  return state.commands.is_admitted(key,
-                                    extra_bytes + static_cast<int64_t>(kCopyShare * state.usable_capacity_bytes)) ||
-         ((is_leading_task(state, job, task) || estimate_growth_bytes(job, task) <= 0) &&
-          state.commands.is_admitted(key, extra_bytes));
+  const bool opens_group = job.tasks[task].home == kNone && job.tasks[task].part == kNone;
+  if (opens_group && waits_for_earlier_job(state, job) && estimate_growth_bytes(job, task) > 0) return false;
+  return state.commands.is_admitted(job.job.get_key(task), extra_bytes);
 }
 
 WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, const JobState& job, TaskIndex task) {

@@ -5,15 +5,17 @@
 
 namespace handoff::policy {
 
-// Returns the free space that work which can wait may take. The rest is for the tasks that free space.
+// The share of each disk that is left to the tasks that free space.
+inline constexpr double kHeadroomShare = 0.08;
+
+// Returns the free space that work which can wait may take.
 double get_spare_bytes(const PolicyState& state, const WorkerEntry& worker);
 // Returns the bytes that `task` writes, less its shares of the inputs.
 double estimate_growth_bytes(const JobState& job, TaskIndex task);
 // Whether `task` is among those that must finish before any other space is freed.
 bool is_leading_task(PolicyState& state, const JobState& job, TaskIndex task);
 
-// Like Commands::is_admitted, but an unclaimed task that can wait also leaves space for the copies that consumers
-// download.
+// Like Commands::is_admitted, but a large job opens no group while an earlier large job has groups to open.
 bool should_admit(PolicyState& state, const JobState& job, TaskIndex task, int64_t extra_bytes = 0);
 // Returns `worker`, unless the free space of another worker that fits the task exceeds that of
 // `worker` by more than the input bytes that it would have to download.

@@ -277,6 +277,33 @@ TEST(DiskTest, WritesTenTimesTheDisksAtLittleCost) {
   EXPECT_LT(measure_seconds(scenario), 1.2 * unlimited_seconds);
 }
 
+// A cohort writes 48 MB. If it were one part, no worker would have the space for it and the cohorts would take turns.
+TEST(DiskTest, CohortsRunInParallelBesideLargeReference) {
+  Scenario scenario = make_scenario(16, make_cohorts(64, kMegabyte / 2, 45 * kMegabyte, 500, 16));
+  const double unlimited_seconds = measure_seconds(scenario);
+  for (WorkerSettings& worker : scenario.workers) worker.disk_limit_bytes = 85 * kMegabyte;
+  EXPECT_LT(measure_seconds(scenario), 1.3 * unlimited_seconds);
+}
+
+TEST(DiskTest, CohortsRunInParallelBesideOutputsOfWaitingJob) {
+  Scenario scenario = make_scenario(16, make_cohorts(64, kMegabyte / 2, 100, 500, 16));
+  scenario.jobs[0].submit_time = 2 * kSecond;
+  // This job holds 45 MB per worker until the other has ended.
+  TaskLines waiting_tasks = {{"barrier", {}, {100}, 500'000}};
+  for (int index = 0; index < 16 * 15; ++index) {
+    waiting_tasks.push_back({fmt::format("write-{}", index), {}, {3 * kMegabyte}, 10});
+    waiting_tasks.push_back({fmt::format("read-{}", index), {fmt::format("write-{}/o0", index), "barrier/o0"}});
+  }
+  scenario.jobs.push_back(compile_job(waiting_tasks));
+  const auto measure_cohort_seconds = [&] {
+    return std::ranges::min(run_to_success(scenario).job_statuses, {}, &pb::JobStatus::elapsed_seconds)
+        .elapsed_seconds();
+  };
+  const double unlimited_seconds = measure_cohort_seconds();
+  for (WorkerSettings& worker : scenario.workers) worker.disk_limit_bytes = 85 * kMegabyte;
+  EXPECT_LT(measure_cohort_seconds(), 1.3 * unlimited_seconds);
+}
+
 TEST(DiskTest, FinishesTwoJobsWhoseCohortsExceedOneDisk) {
   for (const uint64_t limit_megabytes : {36, 45, 60}) {
     SCOPED_TRACE(limit_megabytes);
