@@ -156,7 +156,10 @@ class Batch {
 
   // Returns false if neither this task nor any later one can be worth taking. The batch is then unusable.
   bool add_task() {
+    // Two estimates can each favour the other's worker by more than any margin.
+    constexpr uint8_t kMaxStealCount = 32;
     const TaskIndex task = tasks_[count_++];
+    if (job_.tasks[task].steal_count >= kMaxStealCount) return false;
     const Demand demand = job_.job.get_demand(task);
     const WorkerEntry& thief = thief_.worker;
     if (!thief.can_fit(demand) || is_avoided(job_.job, task, thief)) return false;

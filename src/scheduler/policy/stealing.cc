@@ -13,9 +13,7 @@ bool apply_steal(PolicyState& state, const Steal& steal) {
   for (const TaskIndex task : std::views::reverse(steal.tasks)) {
     TaskPlacement& entry = steal.job->tasks[task];
     entry.has_left_part = true;
-    if ((entry.stage == Stage::kFetching || state.workers[entry.home].blocked_since != 0) &&
-        entry.steal_count < UINT8_MAX)
-      ++entry.steal_count;
+    if (entry.stage == Stage::kFetching || state.workers[entry.home].blocked_since != 0) ++entry.steal_count;
     move_task(state, *steal.job, task, steal.thief);
   }
   state.steal_credit += kCreditPerTask * std::ssize(steal.tasks);
