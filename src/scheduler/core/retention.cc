@@ -70,6 +70,23 @@ bool shares_machine_needlessly(const State& state, const Job& job, ObjectIndex o
          });
 }
 
+// A collector that was sent to an evicted replica may be waiting for the rest of its successor, which a policy need
+// never resume.
+void delete_abandoned_downloads(State& state, Job& job, ObjectIndex result) {
+  const Key key = job.get_key(result);
+  const auto& holders = job.objects[result].holders;
+  for (size_t index = holders.size(); index-- > 0;) {
+    WorkerEntry& worker = state.get_worker(holders[index]);
+    const Download* download = worker.find_download(key);
+    if (download == nullptr || download->source != kNone) continue;
+    if (state.now < download->changed_at + 3 * state.options.lease_us) {
+      state.worklists.copy_retries.insert(key);
+    } else {
+      delete_replica(state, job, result, worker);
+    }
+  }
+}
+
 }  // namespace
 
 bool is_pinned_for_rollback(const Job& job, ObjectIndex object) {
@@ -255,6 +272,7 @@ bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex ex
 }
 
 void secure_object(State& state, Job& job, ObjectIndex object) {
+  if (job.is_pending_result(object)) delete_abandoned_downloads(state, job, object);
   const Object& entry = job.objects[object];
   if (entry.present_count == 0 || (job.can_recompute(object) ? entry.reference_count == 0 : !entry.is_needed())) return;
   // An object that cannot be recomputed does not wait for a holder that has stopped responding.

@@ -27,7 +27,7 @@ class CommandsTest : public SchedulerTest {
     restart_scheduler();
     responsive_worker_ids_ = {1, 2, 3};
     for (const uint64_t worker_id : responsive_worker_ids_) connect_worker(worker_id);
-    const auto job = compile_json_lines(R"({"name":"make","command":"true","outputs":["x"]}
+    const auto job = compile_json_lines(R"({"name":"make","command":"true","outputs":["x"],"results":["x"]}
 {"name":"read","command":"true","inputs":["make/x"],"cpus":8})");
     submit_job(job.value().graph);
     take_messages();
@@ -124,6 +124,13 @@ TEST_F(CommandsTest, FailureOfARelayInterruptsItsChildren) {
   ASSERT_TRUE(start_fetch(kReceiver, kRelay));
   fail_download(kRelay, pb::FetchFailed::CAUSE_UNREACHABLE);
   EXPECT_EQ(get_download(kReceiver).source, kNone);
+}
+
+TEST_F(CommandsTest, AbandonedDownloadOfAResultIsDeleted) {
+  ASSERT_TRUE(start_fetch(kReceiver, kHolder));
+  fail_download(kReceiver, pb::FetchFailed::CAUSE_UNREACHABLE);
+  EXPECT_EQ(std::ranges::count_if(advance_time(20 * kSecond), &pb::SchedulerMessage::has_delete_replicas), 0);
+  EXPECT_EQ(std::ranges::count_if(advance_time(20 * kSecond), &pb::SchedulerMessage::has_delete_replicas), 1);
 }
 
 TEST_F(CommandsTest, CorruptDownloadIsRepeatedOnlyFromAVerifiedReplica) {
