@@ -69,6 +69,7 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
   Listing& listing = listings_[worker_id];
   const auto delete_replica = [&](const ObjectId& id) {
     listing.fetches.erase(id);
+    if (listing.reported_losses.contains(id)) return;  // At most a new download of it is deleted.
     if (const auto entry = listing.replicas.extract(id)) on_delete(id, entry.mapped(), listing.cache_ids.erase(id) > 0);
   };
   for (const pb::SchedulerMessage& message : frame.messages()) {
@@ -95,10 +96,8 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
         if (!kept_ids.contains(id)) delete_replica(id);
       }
     } else if (message.has_shutdown()) {
-      // A drained worker deletes what it has, which excludes what it has reported as lost.
-      for (const auto& [id, content] : std::map(listing.replicas)) {
-        if (!listing.reported_losses.contains(id)) delete_replica(id);
-      }
+      // A drained worker deletes what it has.
+      for (const auto& [id, content] : std::map(listing.replicas)) delete_replica(id);
     }
   }
 }
