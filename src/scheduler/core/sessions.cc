@@ -219,6 +219,7 @@ void restore_sessions(State& state) {
       });
     }
     worker->last_heard_at = state.now;
+    worker->is_ready_pending = worker->record.has_long_handshake();
     if (worker->record.is_live()) set_session(state, *worker, SessionState::kAwaited);
   }
   state.no_loss_before = state.now + get_loss_timeout(static_cast<TimeUs>(state.cluster.lease_us()));
@@ -254,6 +255,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
     record.set_is_live(true);
     record.set_is_draining(record.is_draining() && !is_restarted);
     record.set_is_drained(false);
+    if (is_restarted) record.set_has_long_handshake(state.options.lease_us < kWelcomeTimeoutUs);
   });
   worker.is_ready_pending = true;
   worker.data_address = hello.data_address();
@@ -289,6 +291,9 @@ void handle_ready(State& state, WorkerEntry& worker) {
   if (worker.session != SessionState::kConnecting) return;
   set_session(state, worker, SessionState::kActive);
   worker.is_ready_pending = false;
+  if (worker.record.has_long_handshake()) {
+    update_worker_record(state, worker, [](pb::WorkerRecord& record) { record.set_has_long_handshake(false); });
+  }
   worker.digest_due_at = state.now + state.options.digest_interval_us;
   state.log_line(fmt::format("worker {} is active: address={} cpus={} disk_limit={} replica_count={}",
                              worker.get_name(), worker.data_address, worker.cpus, format_size(worker.capacity_bytes),

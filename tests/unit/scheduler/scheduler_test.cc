@@ -125,6 +125,22 @@ TEST_F(SchedulerTest, TaskThatAlwaysReportsFullDiskFailsAfterTenErrorsAndItsRetr
   EXPECT_EQ(query_status(1).job_status().attempt_count(), 13);
 }
 
+TEST_F(SchedulerTest, RestartDoesNotShortenTheHandshakeOfANewWorkerProcess) {
+  options_.lease_us = 2 * kSecond;
+  restart_scheduler();
+  connect_worker(1);
+  advance_time(20 * kSecond);  // The first process's lease expires.
+  connect_worker(2);
+  send_hello(3);
+  take_messages();
+  restart_scheduler();
+  connect_worker(1);
+  advance_time(kWelcomeTimeoutUs);
+  EXPECT_EQ(scheduler_->get_metrics().lost_worker_count, 1);
+  advance_time(kWelcomeTimeoutUs);
+  EXPECT_EQ(scheduler_->get_metrics().lost_worker_count, 2);
+}
+
 TEST_F(SchedulerTest, FailedAttemptHasItsRunTime) {
   connect_worker(1);
   submit_task();
