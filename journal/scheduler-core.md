@@ -96,6 +96,10 @@ of order. The cause was the outputs that stay pinned after two rollbacks of thei
 and the last resort did not release them. Now it does, up to 32 rollbacks. With the scenarios restricted to rollbacks, exact
 hints and minimal disks on one or two workers, 10 of 10,000 seeds had failed in this way, and they now pass.
 
+In seed 40035976, the comparison of serial orders counted each input file as one byte, and so kept an order that did not
+fit. It now uses their sizes. Seed 26016282 is open: a job with hints, which needs the whole disk, goes on as the first job
+although a job without hints holds some outputs, and takes the half that the other needs to finish.
+
 ## The checker's exceptions
 
 Two reviews found that exceptions added with the new core were wider than the promises. Narrowing them exposed six defects,

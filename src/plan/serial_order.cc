@@ -114,6 +114,11 @@ std::vector<TaskIndex> choose_serial_order(const JobGraph& graph, const Dependen
     hints[task] = static_cast<double>(graph.get_settings(task).disk_hint_bytes);
   }
   if (std::ranges::all_of(hints, std::logical_not())) return preferred_order;
+  // Kept results are left out, because order_kept_results places them afterwards.
+  for (const UploadRecord& upload : graph.get_uploads()) {
+    const TaskIndex task = graph.get_producer(upload.object);
+    if (!graph.get_settings(task).is_skipped) hints[task] += static_cast<double>(upload.size_bytes);
+  }
   const std::vector<TaskIndex> depth_first_order = order_depth_first(graph);
   preferred_order =
       select_smallest_order(graph, hints, {preferred_order, order_consumers_first(dependencies, preferred_order)});

@@ -90,6 +90,27 @@ TEST_P(AdmissionTest, OutputThatIsPinnedAfterTwoRollbacksYieldsItsSpace) {
   EXPECT_GE(status.rerun_count(), 6);
 }
 
+TEST_P(AdmissionTest, OrderReleasesOneInputFileBeforeALargeTaskReadsAnother) {
+  const std::string text = R"({"files":{"f2":"f2","f1":"f1"}}
+{"name":"a","outputs":["o"],"disk":1600,"command":["task","a","o:1600"]}
+{"name":"e","inputs":["a/o","d/o"],"outputs":["p","o"],"disk":8400,"command":["task","e","p:6900","o:1500"]}
+{"name":"c","inputs":["files/f2","b/o"],"outputs":["o"],"disk":500,"command":["task","c","o:500"]}
+{"name":"b","inputs":["a/o"],"outputs":["o"],"disk":1000,"command":["task","b","o:1000"]}
+{"name":"f","outputs":["o"],"disk":1300,"command":["task","f","o:1300"]}
+{"name":"d","inputs":["files/f1"],"outputs":["o"],"disk":6000,"command":["task","d","o:6000"]}
+{"name":"h","inputs":["a/o","d/o"],"command":["task","h"]}
+{"name":"g","inputs":["f/o","e/o"],"outputs":["o"],"disk":4400,"command":["task","g","o:4400"]}
+)";
+  const CompileOptions options = {.known_contents = {{"f1", {9900, {1, 1}}}, {"f2", {8500, {2, 1}}}}};
+  const SimulationResult result =
+      run_simulation({.policy = GetParam(),
+                      .workers = {{.disk_limit_bytes = 21500}},
+                      .jobs = {{.graph = compile_json_lines(text, options).value().graph, .may_exceed_disks = true}},
+                      .deadline = 1000 * kSecond});
+  ASSERT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
+}
+
 TEST_P(AdmissionTest, GridWithLargeSamplesGoesBySample) {
   add_sample_region_grid(4 * kMegabyte, 1000);
   EXPECT_EQ(run_job(2, 16 * kMegabyte).state(), "finished");
