@@ -166,6 +166,49 @@ What remains:
   after 4,000 s. It is not committed: it deletes last copies that pending consumers need, which promise 3 forbids and the
   simulator checks.
 
+## Parts that fit the space that they will find
+
+With 400 emulated workers, `full` sometimes ran 6 to 14 tasks at a time on disks that were half empty. A part was sized to
+70% of a disk's capacity, and only a worker with at most 38% in use could claim it. Instant tasks had left outputs of all 200
+groups on the disks before the first sizes revised the plan, so only the leading group went on. A large reference or
+accumulated results have the same effect, in 0.2.0 too.
+
+A part is now sized to the mean disk, less a copy of each hot input and a share of what the booking profile says will be held
+at its turn. The cases are simulated, on seeds that were not used for tuning except in the last two rows:
+
+- **Tight**: `tight-disks` and `disk-limited` with links of 100 MB/s, with 1 GB/s, and with the `one-core` preset.
+- **Occupied**: nine campaigns whose reference takes 40% of each disk, or whose joint calls accumulate.
+
+| Makespan without this change, as a ratio to that with it | Tight | Occupied |
+|---|---|---|
+| Subtract what stays | 1.00 (0.87 to 1.17) | 2.67 (up to 7.4) |
+| A group stays whole up to about 85% of a disk, not 70% | 1.10 (up to 1.63) | 1.01 |
+| The parts of a split group leave room for 8 of their largest tasks | 1.07 (up to 1.48) | 1.07 |
+| Headroom of 8%, not 12% | 1.04 | 1.04 |
+| Unclaimed tasks no longer leave a quarter of the pool to downloads | 1.08 | 1.16 |
+| One deferred task is always offered, so that an idle worker claims and does not steal | 1.04 (up to 1.16) | 1.00 |
+
+Together they take 0.83 to 0.94 of 0.2.0's time on `tight-disks`, 0.96 to 1.05 on `disk-limited`, and 0.07 to 0.62 on the
+occupied disks. On real processes and a busy machine, `tight-disks` took 17.1, 20.0 and 17.2 s against 39.2, 33.9 and 32.5 s.
+
+The goal of 0.5 in the simulator is missed. A third of the aligners' outputs have further readers anywhere in their batch, so
+no variant moved less than 0.94 bytes per byte written. That alone takes 7.4 s of every 100 MB/s link, and 0.2.0 takes 14.3 s.
+Small parts move 1.23 bytes per byte and keep the links 79% busy; large ones moved 0.97 and kept them 63% busy.
+
+Not kept:
+
+| Design | Result |
+|---|---|
+| No claim while an earlier task waits for admission | 1.00 with the changes above; up to 1.3 when parts are too large |
+| Revise a group's plan at its first size, before its next task starts | 0.99 simulated; 54 s against 48 s on the emulator |
+| Reserve the bytes of the requested downloads, in the pool or per worker | 1.00 to 1.02 |
+| A worker may use its headroom for its last producers | 0.98 to 1.00 |
+| Apply half of admission's margin only to new claims | A job failed for space after losing one of eight disks that were 87% full |
+| After a loss, put the groups that hold the most first in the serial order | 0 instead of 1 failure in 72 `losses-*` cases, at 1.02 times the makespan |
+
+The `losses-*` cases that still fail have 480 MB in all, for batches that hold over 80% of that at their peak. No second copy
+fits, so a loss reopens every earlier batch, and those come before the half-finished one in the serial order.
+
 ## Real processes
 
 One or two runs each on a busy machine. Disk-limited took 30.8 s against 28.3 s without a limit on 16 workers, and 11.5 s
