@@ -130,6 +130,28 @@ The other changes to tests that no second reader had judged:
 | 0180c27 | Adds tests and weakens none. Its check of first attempts made the discards during a drain common |
 | 9441640 | Stricter, except that the slow-journal test went from five workers to three, and from an exact count of attempts to a maximum. It now runs both sizes, and requires the job to finish |
 
+## Runs with the narrowed checks
+
+| Commit | Policy | Seeds | Failures |
+|---|---|--:|--:|
+| 0f242e4 | Default | 100,000 | 2 |
+| 03bc72e | Default | 200,000 | 0 |
+| 0779947 | Default | 978,000 | 4 |
+| 0779947 | Hostile | 306,000 | 3 |
+| 4c48cf2 | Default | 60,000 | 0 |
+| 4c48cf2 | Hostile | 20,000 | 0 |
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 12044236 | A new worker's disk counted only from its `Ready` | Count it from its `Hello` |
+| 12059684 | Two workers that both lacked the space for a task stole it from each other | A thief must have that space |
+| 22011521, 40005026 | Two more such cycles, one with the move to a faster worker. The wrong guess was that a margin which grows with each steal ends them all | A waiting task is stolen at most 32 times. The estimates still disagree, and only these seeds test the bound |
+| 9300143, from another run | A rerun that was pending at a restart began before its holder had reported | No rerun starts in the grace period. This replaces the rule for cancelled reruns |
+| 27047183, hostile | The collector waited for ever on an interrupted download that had replaced an evicted replica | The core deletes such a download of a result after three leases |
+| 30023676, hostile | With a lease of 4 s, a restarted scheduler lost a new worker process that waited 10 s for its predecessor's `Welcome` | The journal records that handshake |
+| 27039122, hostile | The checker took the delete of a new download for that of the replica which the worker had reported lost in the same turn | It ignores that delete, as it did for a drain |
+| 26016282, 40035976 | A job that fits failed for space | See [above](#the-last-long-runs). The first is **open** |
+
 ## Not kept
 
 Never evicting the second copy of an expensive object made three sets of `losses-*` cases 4%, 4% and 9% faster (geometric
