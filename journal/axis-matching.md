@@ -50,6 +50,7 @@ missed both, because the fault was in which axes were passed to it.
 |---|---|---|
 | `role=mohter`, or a `control` that is no sample, under `optional_inputs` | A warning, and the task ran without the input | An error. The reverse lookup `control={sample}` is exempt if every control is a sample |
 | `Child` beside `child`; `s1` and `S1` in two sheets | The row was left out | An error. Matching them would merge values that are distinct text |
+| `007` and `7` in two sheets; `s1` in one lane of a sample that both sheets otherwise call `S1` | The row was left out | An error, unless both sheets have both spellings |
 | A `Total` row without empty cells | A task | An error if it is last and has only numbers. `total` is also a kind of RNA library, so not every such row is refused |
 | `cat a.csv b.csv` with a byte order mark or another case in the second header | A sample named `sample` | The row is ignored, or is an error if its order differs |
 | `chr start stop` above a table without a header | A task | An error if one of the names is in `columns` |

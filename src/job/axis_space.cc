@@ -69,6 +69,14 @@ void check_distinct_rows(const AxisTable& table, const Relation& relation) {
   }
 }
 
+// Extends normalize_value to the leading zeros of an integer, which a spreadsheet removes.
+std::string normalize_join_key(std::string_view value) {
+  std::string key = normalize_value(value);
+  if (!key.empty() && key.find_first_not_of("0123456789") == key.npos)
+    key.erase(0, std::min(key.find_first_not_of('0'), key.size() - 1));
+  return key;
+}
+
 }  // namespace
 
 std::vector<uint32_t> Relation::find_columns(const AxisList& selected_axes) const {
@@ -127,23 +135,30 @@ void AxisSpace::check_key_spellings(const GraphData& data) const {
     for (size_t row = 0; row < relation.get_row_count(); ++row) values.insert(relation.get_cells(row)[column]);
     return values;
   };
+  const auto check_unmatched_values = [&](AxisId axis, const std::set<StringId>& values,
+                                          const std::set<StringId>& other_values) {
+    absl::flat_hash_map<std::string, StringId> unmatched_values;
+    for (const StringId value : values) {
+      if (!other_values.contains(value)) unmatched_values.emplace(normalize_join_key(data.get_string(value)), value);
+    }
+    if (unmatched_values.empty()) return;
+    for (const StringId other_value : other_values) {
+      const auto entry = unmatched_values.find(normalize_join_key(data.get_string(other_value)));
+      if (entry == unmatched_values.end()) continue;
+      reject_at(locate_value(axis, entry->second),
+                "{}={} does not match {} in {}, because values are compared exactly; use one spelling", get_name(axis),
+                quote_text(data.get_string(entry->second)), quote_text(data.get_string(other_value)),
+                locate_value(axis, other_value));
+    }
+  };
   const Relation& added = tables_.back().second;
   for (const auto& [table, relation] : std::span(tables_).first(tables_.size() - 1)) {
     for (const AxisId axis : relation.axes) {
       if (!contains_axis(added.axes, axis)) continue;
-      std::set<StringId> added_values = list_values(added, axis);
-      absl::flat_hash_map<std::string, StringId> unmatched_values;
-      for (const StringId value : list_values(relation, axis)) {
-        if (added_values.erase(value) == 0) unmatched_values.emplace(normalize_value(data.get_string(value)), value);
-      }
-      for (const StringId value : added_values) {
-        const auto other = unmatched_values.find(normalize_value(data.get_string(value)));
-        if (other == unmatched_values.end()) continue;
-        reject_at(locate_value(axis, value),
-                  "{}={} does not match {} in {}, because values are compared exactly; use one spelling",
-                  get_name(axis), quote_text(data.get_string(value)), quote_text(data.get_string(other->second)),
-                  locate_value(axis, other->second));
-      }
+      const std::set<StringId> added_values = list_values(added, axis);
+      const std::set<StringId> earlier_values = list_values(relation, axis);
+      check_unmatched_values(axis, added_values, earlier_values);
+      check_unmatched_values(axis, earlier_values, added_values);
     }
   }
 }

@@ -73,7 +73,7 @@ struct AxisTable {
 class AxisSpace {
  public:
   void add_table(AxisTable table);
-  // Rejects a value of the last table that lacks its partner in an earlier table only because of its spelling.
+  // Rejects a value that lacks its partner in the join with the last table only because of its spelling.
   void check_key_spellings(const GraphData& data) const;
 
   size_t get_axis_count() const { return axes_.size(); }

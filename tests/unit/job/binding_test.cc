@@ -90,6 +90,21 @@ TEST_F(BindingTest, RefusesValueInAnotherSpelling) {
                  {make_job("where = 'status=1'"), "job.toml:6", R"(sheet.csv:3 does not match status="1")"}});
 }
 
+TEST_F(BindingTest, RefusesUnmatchedJoinKeyInAnotherSpelling) {
+  const std::string job = "tables = ['lanes.csv', 'groups.csv']\n[tasks.a]\nfor = 'sample'\ncommand = 'x'";
+  write_text("groups.csv", "sample,group\n7,x\nS1,x\n");
+  write_text("lanes.csv", "sample,lane\n007,1\nS1,1\n");
+  EXPECT_THAT(get_error("job.toml", job), HasSubstr(R"(groups.csv:2: sample="7" does not match "007")"));
+  write_text("lanes.csv", "sample,lane\n7,1\nS1,1\ns1,2\n");
+  EXPECT_THAT(get_error("job.toml", job), HasSubstr(R"(lanes.csv:4: sample="s1" does not match "S1")"));
+
+  // Two spellings are distinct samples if both tables have both.
+  write_text("groups.csv", "sample,group\n7,x\n007,y\n70,z\n");
+  write_text("lanes.csv", "sample,lane\n007,1\n7,1\n0,1\n");
+  load_job("job.toml", job);
+  EXPECT_THAT(get_environment("a/007"), testing::Contains("group=y"));
+}
+
 TEST_F(BindingTest, RefusesCellThatNamesNoSampleInOptionalInput) {
   const std::string job = make_job("for = 'sample'\noptional_inputs = 'map[sample={control}]/o'");
   load_job("job.toml", job);
