@@ -110,6 +110,15 @@ void parse_command(const Value& value, std::string_view key, TaskKeys* keys) {
   }
 }
 
+// Appends the command to `script`. A comment on the last line would include it, and the task would succeed without
+// running it. That comment also includes the "exit", so Bash reaches the error. Other scripts keep their fingerprints.
+std::string format_wrapper_script(std::string_view script) {
+  const std::string_view last_line = script.substr(script.rfind('\n') + 1);
+  constexpr std::string_view kCommentCheck =
+      "; exit\necho 'handoff: \"wrapper\" ends with a comment, so the command did not run' >&2; exit 2";
+  return fmt::format("{} \"$@\"{}", script, last_line.find('#') == last_line.npos ? "" : kCommentCheck);
+}
+
 // A string is shell text, to which the command is appended as arguments. "$0" is the name "wrapper".
 void parse_wrapper(const Value& value, std::string_view key, TaskKeys* keys) {
   std::string arguments;
@@ -117,7 +126,7 @@ void parse_wrapper(const Value& value, std::string_view key, TaskKeys* keys) {
     for_each_string(value, key, [&](std::string_view text) { append_element(text, &arguments); });
   } else if (const std::string_view script = trim_text(parse_string(value, {key})); !script.empty()) {
     arguments = kShellArguments;
-    append_element(fmt::format("{} \"$@\"", script), &arguments);
+    append_element(format_wrapper_script(script), &arguments);
     append_element(key, &arguments);
   }
   keys->command.settings.has_wrapper = !arguments.empty();

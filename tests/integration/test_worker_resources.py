@@ -83,6 +83,17 @@ def test_temporary_files_go_with_a_cancel_and_their_link_with_the_worker(start_c
     wait_until(lambda: not link.is_symlink())
 
 
+def test_wrapper_that_ends_with_a_comment_fails_its_task(start_cluster, results):
+    tasks = [
+        {"name": "comment", "command": "exit 1", "wrapper": "env A=1  # Sets A.", "retries": 0},
+        make_task("quoted", 'echo "$A" > out/x', wrapper="# Sets A.\nenv A='1 # 2'"),
+    ]
+    cluster = start_cluster(worker_count=1)
+    cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
+    assert "ends with a comment" in str(cluster.get_json("logs", 1, "comment")["last_report"])
+    assert read_tree(results) == {"quoted/x": "1 # 2\n"}
+
+
 def test_documented_wrapper_gives_a_container_the_lists_and_a_temporary_directory(start_cluster, results):
     manual = (REPOSITORY / "docs" / "workers.md").read_text()
     [wrapper] = re.findall(r"^wrapper = '''(bwrap .*?)'''", manual, re.MULTILINE | re.DOTALL)
