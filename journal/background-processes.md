@@ -79,6 +79,10 @@ In a container, a runnable process counted as working. At a load average above 2
 shells and for programs with the file's name in their arguments, until they are 15 s old. So a monitoring loop delays a task's puts
 by 15 s in all.
 
+`while :; do free; sleep 60; done > out/usage & ...; kill $!` worked on 0.2.0 and then failed, because the orphaned `sleep` keeps
+the output open. The descriptors of an orphan whose executable is `sleep` are now ignored: it writes nothing, and no script
+continues after it.
+
 A process with another session, tag and working directory used to belong to no attempt, even with an output open. Its open files now identify it.
 
 ## What remains

@@ -90,6 +90,11 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
   int best_rank = -1;
   for (pid_t process : processes) {
     if (has_exited(process)) continue;
+    // A killed monitoring loop leaves its `sleep`, which has inherited the loop's descriptors.
+    if (is_sleep_program(process) && !processes.contains(read_parent(process))) {
+      if (best_rank < 0) suspect_ = describe_process(process);
+      continue;
+    }
     const std::optional<int> output_index = inspect_files(process);
     if (output_index) unfinished_output_ = output_index;
     // A subshell passes its descriptors to the program that it waits for, which usually has a higher id.

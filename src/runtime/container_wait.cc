@@ -18,6 +18,7 @@ constexpr char kScript[] = R"sh([[ $(readlink /proc/self/ns/pid) == "$0" ]] && e
 is_writer() {
   local line fields
   read -r line < "$1/stat" || return
+  [[ $1/exe -ef /bin/sleep && $line == *' (sleep) '* ]] && return 1
   fields=(${line##*) })
   local used_ticks=$((fields[11] + fields[12] + fields[13] + fields[14] - cpu_ticks[${1##*/}]))
   ((cpu_ticks[${1##*/}] += used_ticks))

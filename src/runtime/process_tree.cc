@@ -141,6 +141,8 @@ std::string describe_process(pid_t process) {
   return fmt::format("process {} ({})", process, command_line);
 }
 
+bool is_sleep_program(pid_t process) { return read_link(fmt::format("/proc/{}/exe", process)).ends_with("/bin/sleep"); }
+
 std::string read_working_directory(pid_t process) { return read_link(fmt::format("/proc/{}/cwd", process)); }
 
 std::vector<OpenFile> list_open_files(pid_t process) {

@@ -40,6 +40,9 @@ bool is_process_busy(pid_t process);
 // Whether the process still runs its parent's program, as a subshell does.
 bool is_fork_without_exec(pid_t process);
 
+// Whether the process executes sleep(1), which writes no file and starts no process.
+bool is_sleep_program(pid_t process);
+
 std::vector<std::string> read_arguments(pid_t process);
 
 // Returns text such as "process 123 (gzip -9)".

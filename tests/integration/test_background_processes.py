@@ -173,6 +173,8 @@ def test_daemons_are_killed_and_their_tasks_succeed(start_cluster, tmp_path, res
         "serving": "cd out; setsid --fork sh -c 'RECORD; while :; do cat ../out/x; sleep 1; done'",
         "redirected": "exec >> out/x; sh -c 'RECORD; exec sleep 600' > log &",
         "reading": "sh -c 'RECORD; exec tail -f out/x' &",
+        "ended-loop": "while :; do sh -c 'RECORD; touch started; exec sleep 600'; done >> out/x & "
+        f"{make_wait_command(Path('started'))}; kill $!",
         "ended": "sh -c 'RECORD; exec sleep 600' >> out/x & sleep 0.5; kill $!",
     }
     path = tmp_path / "process-ids"
@@ -193,9 +195,9 @@ def test_daemons_are_killed_and_their_tasks_succeed(start_cluster, tmp_path, res
 
 def test_writer_that_does_not_finish_fails_the_attempt_by_name(start_cluster, tmp_path, results):
     commands = {
-        "open": "sleep 601 > out/x &",
+        "open": "(sleep 601; echo a) > out/x &",
         "missing": "sleep 602 &",
-        "directory": "mkdir -p out/x/y; sleep 603 > out/x/y/z &",
+        "directory": "mkdir -p out/x/y; (sleep 603; echo a) > out/x/y/z &",
         "endless": "sh -c 'while :; do date >> out/x; sleep 0.2; done' &",
         "mapped": f'echo a > out/x; {sys.executable} -c "{MAPPING_WRITER}" &',
         "crashed": "sh -c 'echo a; sleep 2; kill -KILL $$' > out/x &",
@@ -260,6 +262,8 @@ def test_container_outlives_the_writers_of_its_command(start_cluster, results):
         "piped": "echo a > out/x; echo b > >(read -r line; sleep 7; echo $line >> out/x)",
         "daemon": "echo a b > out/x; sleep 600 | tail -f out/x &",
         "busy": "echo a > out/x; (until ((SECONDS > 19)); do :; done; echo b >> out/x) &",
+        "ended-loop": "while :; do echo a b; sh -c 'touch started; exec sleep 600'; done > out/x & "
+        f"{make_wait_command(Path('started'))}; kill $!",
         "monitor": "echo a b > out/x; while true; do du out/x >> usage; sleep 1; done &",
     }
     tasks = make_tasks({**commands, "failed": "sleep 600 > out/x & exit 3"}, wrapper=CONTAINER)
