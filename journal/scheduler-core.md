@@ -97,8 +97,12 @@ and the last resort did not release them. Now it does, up to 32 rollbacks. With 
 hints and minimal disks on one or two workers, 10 of 10,000 seeds had failed in this way, and they now pass.
 
 In seed 40035976, the comparison of serial orders counted each input file as one byte, and so kept an order that did not
-fit. It now uses their sizes. Seed 26016282 is open: a job with hints, which needs the whole disk, goes on as the first job
-although a job without hints holds some outputs, and takes the half that the other needs to finish.
+fit. It now uses their sizes. In seed 26016282 a job needed the whole disk, and took the half that a started job without hints
+needed to finish. Only jobs with a hint on every task left that half alone, and one of its tasks wrote nothing and had none. Now every
+job does, which costs 1% on the `disks` suite and at most 20%.
+
+With seeds biased to rollbacks on minimal disks, one job in 33,000 failed for space that its uncollected results held. They cannot be
+collected during a rollback. That was left as it is.
 
 ## The checker's exceptions
 

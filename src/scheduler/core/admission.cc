@@ -27,9 +27,9 @@ bool is_safe(State& state, Job& job, TaskIndex task, int64_t bytes, int64_t held
   for (const auto& [other_need_bytes, id] : get_started_jobs(state)) {
     if (id == job.get_id() || need_bytes + bytes <= free_bytes) break;
     const DiskBooking& other = state.live_jobs.at(id)->booking;
-    // A job with hints may need a whole disk, so it must not rest on the estimates of one without.
-    const bool is_estimated = other.has_unhinted_task && !job.booking.has_unhinted_task;
-    const int64_t promised_bytes = is_estimated ? admission.largest_disk_bytes / 2 - other.in_order_bytes : 0;
+    // This job may need a whole disk, so it must not rest on the other's estimates.
+    const int64_t promised_bytes =
+        other.has_unhinted_task ? admission.largest_disk_bytes / 2 - other.in_order_bytes : 0;
     if (std::max(other_need_bytes, promised_bytes) + bytes > free_bytes) return false;
     free_bytes += other.held_bytes;
     is_first = false;

@@ -48,6 +48,13 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
     return result.job_statuses.empty() ? pb::JobStatus() : result.job_statuses[0];
   }
 
+  // Returns the tasks that were added, and starts the next job.
+  JobScenario take_job(int priority, TimeUs submit_time) {
+    const std::string text =
+        fmt::format("{{\"name\":\"job\",\"priority\":{}}}\n{}", priority, std::exchange(job_text_, ""));
+    return {.graph = compile_json_lines(text).value().graph, .submit_time = submit_time, .may_exceed_disks = true};
+  }
+
   bool has_random_outputs_ = false;  // For the tasks that are added next.
 
  private:
@@ -109,6 +116,24 @@ TEST_P(AdmissionTest, OrderReleasesOneInputFileBeforeALargeTaskReadsAnother) {
                       .deadline = 1000 * kSecond});
   ASSERT_EQ(result.violation, "");
   EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
+}
+
+TEST_P(AdmissionTest, JobThatNeedsTheWholeDiskLeavesAStartedJobItsHalf) {
+  const std::string held_output = add_task({}, 15 * kMegabyte);
+  std::string step_output = held_output;
+  for (int step = 0; step < 20; ++step) step_output = add_task({step_output}, 1);
+  add_task({held_output, step_output}, 34 * kMegabyte);
+  const JobScenario started_job = take_job(0, 50 * kMillisecond);
+  std::vector<std::string> outputs(30);
+  for (std::string& output : outputs) output = add_task({}, 3 * kMegabyte);
+  add_task(outputs, 1);
+  const SimulationResult result = run_simulation({.policy = GetParam(),
+                                                  .workers = {{.disk_limit_bytes = 100 * kMegabyte}},
+                                                  .jobs = {started_job, take_job(1, kSecond)},
+                                                  .deadline = 1000 * kSecond});
+  ASSERT_EQ(result.violation, "");
+  ASSERT_EQ(result.job_statuses.size(), 2);
+  for (const pb::JobStatus& status : result.job_statuses) EXPECT_EQ(status.state(), "finished");
 }
 
 TEST_P(AdmissionTest, GridWithLargeSamplesGoesBySample) {
