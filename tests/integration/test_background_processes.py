@@ -142,16 +142,19 @@ def test_background_idioms_behave_as_in_plain_bash(start_cluster, tmp_path, resu
         "exported": "run() { : > out/x & wait; }; export -f run; bash -euc run",
     }
     commands = {name: text.replace("FAIL", "sh -c 'echo a; exit 1'") for name, text in commands.items()}
+    launcher = ["env", "--default-signal"]  # `trap -p` lists the signals that pytest's caller ignores.
 
     def run_in_bash(name):
         (tmp_path / "bash" / name / "out").mkdir(parents=True)
-        arguments = ["bash", "-euo", "pipefail", "-c", commands[name]]
+        arguments = [*launcher, "bash", "-euo", "pipefail", "-c", commands[name]]
         return subprocess.run(arguments, cwd=tmp_path / "bash" / name, stdin=subprocess.DEVNULL, check=False).returncode
 
     with ThreadPoolExecutor(4) as executor:
         expected_exit_codes = dict(zip(commands, executor.map(run_in_bash, commands), strict=True))
     assert {name for name, exit_code in expected_exit_codes.items() if exit_code} == {"checked", "checked-loop"}
-    cluster = start_cluster(worker_count=1, cpus=8)
+    cluster = start_cluster(worker_count=0)
+    cluster.launchers["worker-0"] = launcher
+    cluster.start_worker(cpus=8)
     job = write_job_with_overlays(cluster, commands, *make_container_tasks(commands))
     cluster.run("run", job, "--results", results, exit_code=1)
     for name, exit_code in expected_exit_codes.items():
