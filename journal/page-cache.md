@@ -136,8 +136,9 @@ limiter now waits until they are 75% busy:
 
 | Workload | Evicts regardless, s | Only with busy CPUs, s |
 |---|---|---|
-| fleet on one machine, idle. The first column also has 512 MiB and four connections. 0.2.0 took 8.0, 6.0, 5.6 | 6.8, 6.0, 4.8 | 5.7, 5.1, 4.7 |
+| fleet on one machine with a contended host. The first column also has 512 MiB and four connections. 0.2.0 took 8.0, 6.0, 5.6 | 6.8, 6.0, 4.8 | 5.7, 5.1, 4.7 |
 | joint on that machine: **slower**, but the host was contended | 7.7, 5.0, 4.4 | 8.8, 6.0, 4.7 |
+| joint again, on a quiet host: no difference. 0.2.0 took 4.2, 5.1, 5.1 | 3.6, 4.3, 3.8, 3.8, 4.0, 4.1 | 2.9, 4.4, 3.8, 4.0, 4.2, 3.9 |
 | large-objects on that machine: no gain | 12.4, 10.6, 11.6 | 12.9, 11.5, 11.8 |
 | fleet on 8 machines with 8 cores: 22 against 3.5 GB of disk reads per worker | 60 | 65, 45 |
 
@@ -151,3 +152,10 @@ All changes together, with one connection per thread ([transfer-design.md](trans
 
 There 0.2.0 hardly evicts, and fits its 1.5 GB into pages that stay cheap. A probe with only small writes, like its own, did not
 reproduce that: the workers still read 4.4 GB, and joint took 33.4 and 28.9 s.
+
+**Two later comparisons with 0.2.0 showed no lead.**
+
+- On 16 new machines, joint took 37.0 (their first job), 31.5, 28.4 and 29.0 s against 31.6, 30.1, 30.7 and 29.1 s. After the first
+  job, workers were busy for 22.6 against 21.9 s. That difference is steal time, whose cause we did not find.
+- On one quiet machine, fleet took 4.7, 5.8 and 4.4 s against 4.6, 5.0 and 4.3 s, as means of two runs with seeds 101 to 103. Repeats
+  of the second seed moved 0.42 to 0.44 bytes per byte against 0.40, which points to placement.
