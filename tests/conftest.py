@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -23,8 +24,9 @@ def delete_test_files(directory):
     """Keeps `directory` itself, because pytest would give its name to a later test."""
     # A worker that was killed together with its supervisor leaves the link through which its tasks reach TMPDIR.
     for link in Path("/tmp").glob("handoff-*"):
-        if link.resolve().is_relative_to(directory):
-            link.unlink(missing_ok=True)
+        with suppress(OSError):  # The path is no link, or its worker has just removed it.
+            if link.readlink().is_relative_to(directory):
+                link.unlink()
     subprocess.run(["chmod", "--recursive", "--quiet", "u+rwX", directory])
     subprocess.run(["rm", "--recursive", "--force", "--one-file-system", *directory.iterdir()])
 
