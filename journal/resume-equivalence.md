@@ -70,6 +70,9 @@ directory. The same happened after a `touch` or a new copy of a `[files]` input.
 A task may date its output in the past, as `tar` does. Such a result is raised only if the input is newer than its delivery,
 and it never pulls a rerun before that task's own inputs. A rerun with `rerun = "equivalent"` keeps its earlier times.
 
+The time of delivery was first the change time, so a `chmod -R` after a `touch` left an index older than its file. It is now the
+birth time, where the file system records one.
+
 ## Test
 
 Seeded edits of a sheet, a script, `env` and a check's pattern, with failing samples and deleted results. After each edit

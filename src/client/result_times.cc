@@ -11,6 +11,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Unlike the change time, the birth time is unaffected by chmod, chown and ln. Not every file system records it.
+int64_t get_delivery_time_ns(const fs::path& path) {
+  struct statx status;
+  if (::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &status) != 0 || !(status.stx_mask & STATX_BTIME)) {
+    return get_change_time_ns(path);
+  }
+  return status.stx_btime.tv_sec * kNanosecondsPerSecond + status.stx_btime.tv_nsec;
+}
+
 // A task that runs again must stay older than the kept results that descend from it, though newer than its own inputs.
 std::vector<int64_t> compute_time_limits(const JobGraph& graph, const ResumePlan& plan,
                                          const std::map<ObjectIndex, ObjectContent>& kept_contents,
@@ -67,7 +76,7 @@ ResultTimes plan_result_times(const JobGraph& graph, const ResumePlan& plan, con
       if (time_ns < previous_ns) {
         // A result that was older already at its delivery got its time from its task, as by tar.
         const fs::path path = results_directory / graph.get_object_name(object);
-        if (get_change_time_ns(path) <= previous_ns) {
+        if (get_delivery_time_ns(path) <= previous_ns) {
           time_ns = previous_ns += kOutputTimeStepNs;
           times.raised_times_ns[path] = kept_contents->at(object).modified_at_ns = time_ns;
         }

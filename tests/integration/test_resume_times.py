@@ -64,3 +64,15 @@ def test_kept_results_do_not_follow_an_input_into_the_future(cluster, results):
     (results / "index/bai").unlink()
     cluster.run("run", job, "--results", results, "--resume")
     assert (results / "align/bam").stat().st_mtime < (results / "index/bai").stat().st_mtime
+
+
+def test_kept_index_is_dated_after_a_touched_result_despite_chmod(cluster, results):
+    (cluster.directory / "reference").write_text("ACGT")
+    job = cluster.write_job(JOB)
+    cluster.run("run", job, "--results", results)
+    bam, index = results / "align/bam", results / "index/bai"
+    bam.touch()
+    while index.stat().st_ctime_ns <= bam.stat().st_mtime_ns:
+        index.chmod(0o640)
+    cluster.run("run", job, "--results", results, "--resume")
+    assert bam.stat().st_mtime_ns < index.stat().st_mtime_ns
