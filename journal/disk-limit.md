@@ -77,6 +77,11 @@ address space delayed the disk samples in the same way.
 The victim used to be the attempt furthest over its reservation, even if it had stopped writing, so an endless writer killed its
 neighbor first. An attempt that has grown in the last 2 s now goes first.
 
+## Unreadable directories
+
+On a worker that is not root, `chmod 300 d` hid 700 MB from a limit of 300 MB. After `EACCES` the meter now adds `u+rx` and repeats
+the call. It does not restore the mode, because that could undo a later `chmod` of the task.
+
 ## A stopped worker
 
 A worker that is stopped takes no samples, and its tasks wrote on until the lease lapsed. The worker now publishes when its next

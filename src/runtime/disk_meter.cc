@@ -20,6 +20,28 @@ constexpr size_t kMaxChangedNameCount = 1 << 20;
 constexpr uint32_t kEventMask = IN_CREATE | IN_CLOSE_WRITE | IN_DELETE | IN_MOVE | IN_ONLYDIR | IN_DONT_FOLLOW;
 constexpr uint32_t kRemovalMask = IN_DELETE | IN_MOVED_FROM;
 
+// Adds the owner's read and search permissions to each directory from `root` down to `path`.
+void grant_read_access(const std::string& root, const std::string& path) {
+  constexpr mode_t kRequiredMode = S_IRUSR | S_IXUSR;
+  for (size_t length = root.size();; length = path.find('/', length + 1)) {
+    const std::string directory = path.substr(0, length);
+    struct stat status;
+    if (::lstat(directory.c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) return;
+    if ((status.st_mode & kRequiredMode) != kRequiredMode) {
+      ::fchmodat(AT_FDCWD, directory.c_str(), (status.st_mode & ALLPERMS) | kRequiredMode, AT_SYMLINK_NOFOLLOW);
+    }
+    if (length == std::string::npos) return;
+  }
+}
+
+// Calls `operation`, which returns false and sets errno on failure, and repeats it if a directory's mode denied it.
+bool run_with_read_access(const std::string& root, const std::string& directory, const auto& operation) {
+  if (operation()) return true;
+  if (errno != EACCES) return false;
+  grant_read_access(root, directory);
+  return operation();
+}
+
 }  // namespace
 
 DiskMeter::DiskMeter(std::string root, const std::string& excluded_name,
@@ -70,7 +92,8 @@ void DiskMeter::remove_entry(const std::string& directory_path, const std::strin
 void DiskMeter::update_entry(const std::string& directory_path, const std::string& name, int parent,
                              const char* stat_path, Walk& walk) {
   struct stat status;
-  if (::fstatat(parent, stat_path, &status, AT_SYMLINK_NOFOLLOW) != 0) return remove_entry(directory_path, name);
+  const auto read_status = [&] { return ::fstatat(parent, stat_path, &status, AT_SYMLINK_NOFOLLOW) == 0; };
+  if (!run_with_read_access(root_, directory_path, read_status)) return remove_entry(directory_path, name);
   const std::string path = S_ISDIR(status.st_mode) ? directory_path + "/" + name : "";
   const bool is_directory = !path.empty() && status.st_dev == device_ && path != excluded_path_;
   if (!is_directory && !S_ISREG(status.st_mode)) return remove_entry(directory_path, name);
@@ -90,6 +113,10 @@ void DiskMeter::open_next_directory(Walk& walk) {
   walk.pending_paths.pop_back();
   const auto directory = directories_.find(walk.path);
   if (directory == directories_.end()) return;
+  run_with_read_access(root_, walk.path, [&] {
+    walk.stream.reset(::opendir(walk.path.c_str()));
+    return walk.stream != nullptr;
+  });
   if (is_large_) {
     directory->second.watch = ::inotify_add_watch(events_.get(), walk.path.c_str(), kEventMask);
     if (directory->second.watch >= 0) {
@@ -98,7 +125,6 @@ void DiskMeter::open_next_directory(Walk& walk) {
       is_fully_watched_ = false;
     }
   }
-  walk.stream.reset(::opendir(walk.path.c_str()));
   walk.opened_at = ++sequence_;
   if (struct stat status; device_ == 0 && ::stat(root_.c_str(), &status) == 0) device_ = status.st_dev;
 }

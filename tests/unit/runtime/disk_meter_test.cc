@@ -64,10 +64,36 @@ class DiskMeterTest : public testing::Test {
     }
   }
 
+  // Exits with the number of directory modes that hide a file. Permissions do not restrict root, so it changes the user.
+  [[noreturn]] void measure_unreadable_directories(int file_count) {
+    constexpr uid_t kNobody = 65534;
+    fs::permissions(root_, fs::perms::all);
+    if (::geteuid() == 0 && ::seteuid(kNobody) != 0) std::abort();
+    create_empty_files("empty", file_count);
+    int hidden_count = 0;
+    for (const int mode : {0, 0300, 0600}) {
+      const uint64_t expected_bytes = measure_without_backlog() + 100;
+      const fs::path directory = root_ / fmt::format("{}-{}", file_count, mode);
+      fs::create_directories(directory / "child");
+      measure_without_backlog();
+      append_bytes(directory / "child/file", 100);
+      fs::permissions(directory, fs::perms(mode));
+      hidden_count += measure_without_backlog() != expected_bytes;
+    }
+    std::_Exit(hidden_count);
+  }
+
   TemporaryDirectory directory_;
   const fs::path root_ = (directory_ / "name").parent_path();
   DiskMeter meter_{root_, "excluded", [](const struct stat&) { return true; }};
 };
+
+using DiskMeterDeathTest = DiskMeterTest;
+
+TEST_F(DiskMeterDeathTest, CountsFilesInUnreadableDirectories) {
+  EXPECT_EXIT(measure_unreadable_directories(0), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(measure_unreadable_directories(1000), testing::ExitedWithCode(0), "");
+}
 
 TEST_F(DiskMeterTest, AgreesWithAWalkAfterRandomChanges) {
   for (const int file_count : {0, 1000}) {
