@@ -83,6 +83,10 @@ by 15 s in all.
 the output open. The descriptors of an orphan whose executable is `sleep` are now ignored: it writes nothing, and no script
 continues after it.
 
+`head -3 <(echo f | xargs cat) > out/o` failed in 8 of 10 runs, because `xargs` exits with 125 just after the command. The
+descriptors are now read at the command's exit. An orphan only supplied input if its stdout is a pipe that is no process's stdin,
+its own stdin is no pipe, its process tree has no output open, and no output is missing. Its exit status is ignored.
+
 A process with another session, tag and working directory used to belong to no attempt, even with an output open. Its open files now identify it.
 
 ## What remains

@@ -61,32 +61,63 @@ std::optional<int> BackgroundWaiter::update_outputs() {
   return std::nullopt;
 }
 
-std::optional<int> BackgroundWaiter::inspect_files(pid_t process) {
+void BackgroundWaiter::inspect_files(pid_t process) {
   const std::string directory = sandbox_.path + "/";
-  std::optional<int> output_index;
   for (const OpenFile& file : list_open_files(process)) {
     const bool is_in_sandbox = file.target.starts_with(directory);
     const bool is_log = file.target == sandbox_.get_stdout_path() || file.target == sandbox_.get_stderr_path();
     const bool is_input_pipe = file.descriptor == STDIN_FILENO && file.target.starts_with("pipe:");
     uses_task_data_ |= (is_in_sandbox && !is_log) || is_input_pipe;
     has_pending_reader_ |= is_input_pipe && !outputs_->digests.empty() && is_pipe_without_writer(file);
+  }
+}
+
+std::optional<int> BackgroundWaiter::find_writable_output(pid_t process, const Outputs& outputs) const {
+  const std::string directory = sandbox_.path + "/";
+  std::optional<int> output_index;
+  for (const OpenFile& file : list_open_files(process)) {
     const std::optional<struct stat> status = stat_if_writable(file);
     if (!status) continue;
     // An overlay gives the files of the sandbox another device number.
-    const auto output = outputs_->files.find(status->st_ino);
-    if (output != outputs_->files.end() && (is_in_sandbox || output->second.device == status->st_dev)) {
+    const auto output = outputs.files.find(status->st_ino);
+    if (output != outputs.files.end() && (file.target.starts_with(directory) || output->second.device == status->st_dev)) {
       output_index = output->second.output_index;
     }
   }
   for (ino_t inode : list_writable_mappings(process, directory)) {
-    if (outputs_->files.contains(inode)) output_index = outputs_->files.at(inode).output_index;
+    if (outputs.files.contains(inode)) output_index = outputs.files.at(inode).output_index;
   }
   return output_index;
+}
+
+bool BackgroundWaiter::can_tree_write_output(pid_t root, const Outputs& outputs) const {
+  return std::ranges::any_of(list_process_trees({root}), [&](pid_t process) { return find_writable_output(process, outputs).has_value(); });
+}
+
+void BackgroundWaiter::ignore_input_producers(const ProcessSet& processes) {
+  std::set<std::string> stdin_targets;
+  for (pid_t process : processes) stdin_targets.insert(read_descriptor_target(process, STDIN_FILENO));
+  ProcessSet producers;
+  for (pid_t process : processes) {
+    if (processes.contains(read_parent(process))) continue;
+    const std::string stdout_target = read_descriptor_target(process, STDOUT_FILENO);
+    const bool reads_pipe = read_descriptor_target(process, STDIN_FILENO).starts_with("pipe:");
+    if (stdout_target.starts_with("pipe:") && !stdin_targets.contains(stdout_target) && !reads_pipe) producers.insert(process);
+    // It has no descriptors left, and counts as having ended before the command.
+    if (has_exited(process)) ignored_processes_.insert(process);
+  }
+  if (producers.empty()) return;
+  const Outputs outputs = scan_outputs();
+  if (std::ranges::count(outputs.digests, 0U) > 0) return;
+  for (pid_t process : producers) {
+    if (!can_tree_write_output(process, outputs)) ignored_processes_.insert(process);
+  }
 }
 
 void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
   unfinished_output_ = update_outputs();
   has_pending_reader_ = false;
+  std::erase_if(ignored_processes_, [&](pid_t process) { return can_tree_write_output(process, *outputs_); });
   int best_rank = -1;
   for (pid_t process : processes) {
     if (has_exited(process)) continue;
@@ -95,7 +126,8 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
       if (best_rank < 0) suspect_ = describe_process(process);
       continue;
     }
-    const std::optional<int> output_index = inspect_files(process);
+    inspect_files(process);
+    const std::optional<int> output_index = find_writable_output(process, *outputs_);
     if (output_index) unfinished_output_ = output_index;
     // A subshell passes its descriptors to the program that it waits for, which usually has a higher id.
     const int rank = output_index ? 2 : is_process_busy(process);
@@ -106,7 +138,8 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
 }
 
 bool BackgroundWaiter::has_failed_writer() {
-  for (int status : launcher_.take_orphan_statuses(sandbox_.process)) {
+  for (const auto& [process, status] : launcher_.take_orphan_statuses(sandbox_.process)) {
+    if (ignored_processes_.erase(process) > 0) continue;
     const int exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 0;
     const int signal_number = get_fatal_signal(exit_code, WIFSIGNALED(status) ? WTERMSIG(status) : 0);
     const bool is_signal = signal_number > 0 && signal_number < NSIG;
@@ -137,7 +170,9 @@ void BackgroundWaiter::wait_for_processes() {
   const TimeUs timeout_us = compute_background_timeout(get_time_us() - sandbox_.started_at_us);
   has_waited_ = true;
   oom_kill_count_ = read_oom_kill_count();
+  const ProcessSet initial_processes = launcher_.list_processes(sandbox_.process);
   launcher_.take_orphan_statuses(sandbox_.process);
+  ignore_input_producers(initial_processes);
   TimeUs waited_us = 0;  // Without the time in which the tasks are frozen.
   TimeUs window_end_us = kFirstWindowUs;
   TimeUs last_work_us = 0;

@@ -50,8 +50,13 @@ class BackgroundWaiter {
   std::optional<int> update_outputs();
   // Updates `suspect_`, `unfinished_output_`, `has_pending_reader_` and `uses_task_data_`.
   void inspect_processes(const ProcessSet& processes);
+  // Updates `has_pending_reader_` and `uses_task_data_`.
+  void inspect_files(pid_t process);
   // Returns the index of an output that the process can write to through a descriptor or a mapping.
-  std::optional<int> inspect_files(pid_t process);
+  std::optional<int> find_writable_output(pid_t process, const Outputs& outputs) const;
+  bool can_tree_write_output(pid_t root, const Outputs& outputs) const;
+  // Adds to `ignored_processes_` the orphans that only supplied input to the command, as `<(...)` does.
+  void ignore_input_producers(const ProcessSet& processes);
   bool may_be_incomplete() const { return unfinished_output_ || has_pending_reader_; }
   bool has_failed_writer();
   std::string describe_failure(const std::string& state) const;
@@ -64,6 +69,7 @@ class BackgroundWaiter {
   bool has_pending_reader_ = false;       // At the last inspection, a process had a pipe without a writer as its stdin.
   bool uses_task_data_ = false;           // A process has read a pipe as its stdin, or opened a file of the sandbox.
   std::string suspect_ = "process";       // The process to name in an error.
+  ProcessSet ignored_processes_;  // Their exit statuses say nothing about the outputs.
   std::set<int> fatal_signals_;
   uint64_t oom_kill_count_ = 0;  // At the start of the wait.
   bool has_waited_ = false;

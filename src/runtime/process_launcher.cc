@@ -213,7 +213,7 @@ ProcessSet ProcessLauncher::list_processes(const ProcessHandle& handle) {
   return list_process_trees(std::move(roots));
 }
 
-std::set<int> ProcessLauncher::take_orphan_statuses(const ProcessHandle& handle) {
+std::map<pid_t, int> ProcessLauncher::take_orphan_statuses(const ProcessHandle& handle) {
   const std::lock_guard lock(mutex_);
   return std::exchange(std::ranges::find(runs_, &handle, &Run::handle)->orphan_statuses, {});
 }
@@ -241,7 +241,7 @@ bool ProcessLauncher::reap_orphan(pid_t orphan, Run* owner) {
   if (::wait4(orphan, &status, WNOHANG, &usage) == 0) return false;
   if (owner == nullptr) return true;
   add_usage(usage, owner->exit);
-  if (status != 0) owner->orphan_statuses.insert(status);
+  if (status != 0) owner->orphan_statuses[orphan] = status;
   return true;
 }
 

@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <functional>
 #include <memory>
+#include <map>
 #include <mutex>
 #include <set>
 #include <string>
@@ -77,7 +78,7 @@ class ProcessLauncher {
   bool has_orphans(const ProcessHandle& handle) { return !collect_orphans_of(&handle).members.empty(); }
 
   // Returns the nonzero wait statuses of the run's orphans since the last call. Only during run_command.
-  std::set<int> take_orphan_statuses(const ProcessHandle& handle);
+  std::map<pid_t, int> take_orphan_statuses(const ProcessHandle& handle);
 
   // Reaps orphans that have exited, and kills those without an owner that are older than every running command.
   void collect_orphans() { collect_orphans_of(nullptr); }
@@ -91,7 +92,7 @@ class ProcessLauncher {
     const Command* command = nullptr;
     TimeUs started_at_us = 0;
     ProcessExit exit;  // Accumulates the usage of the reaped orphans.
-    std::set<int> orphan_statuses;
+    std::map<pid_t, int> orphan_statuses;
   };
   struct Orphans {
     std::vector<pid_t> members;  // Of the run in question. Empty only if that has no process besides its leader's tree.

@@ -145,6 +145,10 @@ bool is_sleep_program(pid_t process) { return read_link(fmt::format("/proc/{}/ex
 
 std::string read_working_directory(pid_t process) { return read_link(fmt::format("/proc/{}/cwd", process)); }
 
+std::string read_descriptor_target(pid_t process, int descriptor) {
+ return read_link(fmt::format("/proc/{}/fd/{}", process, descriptor));
+}
+
 std::vector<OpenFile> list_open_files(pid_t process) {
   std::vector<OpenFile> files;
   for (int descriptor : list_numeric_entries(fmt::format("/proc/{}/fd", process))) {

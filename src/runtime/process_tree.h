@@ -51,6 +51,9 @@ std::string describe_process(pid_t process);
 // Returns "" if the process is gone or belongs to another user.
 std::string read_working_directory(pid_t process);
 
+// Returns OpenFile::target, or "" if the descriptor is closed.
+std::string read_descriptor_target(pid_t process, int descriptor);
+
 struct OpenFile {
   int descriptor = 0;
   std::string link_path;  // /proc/PID/fd/DESCRIPTOR.

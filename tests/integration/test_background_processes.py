@@ -49,6 +49,20 @@ def test_process_substitution_finishes_its_output(start_cluster, results):
     assert gzip.decompress((results / "t" / "x").read_bytes()).decode().split() == expected_lines
 
 
+def test_exit_code_of_input_substitution_counts_only_if_it_writes_an_output(start_cluster, results):
+    commands = {
+        "xargs": "seq 1000000 > f; head -1 <(echo f | xargs cat) > out/x",
+        "delayed": "head -1 <(echo 1 | { cat; sleep 2; exit 3; }) > out/x",
+        "beside-writer": "exec > out/x; (sleep 3; true) & head -1 <(echo 1; sleep 2; exit 3)",
+        "writer": "head -1 <(exec 3> out/x; echo 1; sleep 4; exit 3)",
+    }
+    cluster = start_cluster(worker_count=1, cpus=2 * len(commands))
+    cluster.run("run", write_job_with_overlays(cluster, commands), "--results", results, exit_code=1)
+    assert read_tree(results) == {
+        f"{name}{suffix}/x": "1\n" for name in commands.keys() - {"writer"} for suffix in ("", "-overlay")
+    }
+
+
 def test_late_writers_finish(start_cluster, results):
     commands = {
         "open": "(echo a; sleep 7; echo b) > out/x &",
