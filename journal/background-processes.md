@@ -81,7 +81,8 @@ by 15 s in all.
 
 `while :; do free; sleep 60; done > out/usage & ...; kill $!` worked on 0.2.0 and then failed, because the orphaned `sleep` keeps
 the output open. The descriptors of an orphan whose executable is `sleep` are now ignored: it writes nothing, and no script
-continues after it.
+continues after it. After `exec > >(cat > out/o)` it also keeps `cat` from seeing EOF, so at the idle timeout it is killed first, and the
+wait continues. Killing it at once would shorten `sleep 5 | tool &`.
 
 `head -3 <(echo f | xargs cat) > out/o` failed in 8 of 10 runs, because `xargs` exits with 125 just after the command. The
 descriptors are now read at the command's exit. An orphan only supplied input if its stdout is a pipe that is no process's stdin,

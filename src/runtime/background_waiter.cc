@@ -28,6 +28,16 @@ bool is_crash_signal(int signal_number) {
   return std::set{SIGKILL, SIGSEGV, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGXCPU, SIGXFSZ}.contains(signal_number);
 }
 
+// A killed monitoring loop leaves its `sleep`, which has inherited the loop's descriptors.
+bool is_orphaned_sleep(pid_t process, const ProcessSet& processes) {
+  return is_sleep_program(process) && !processes.contains(read_parent(process));
+}
+
+bool is_pipe_write_end(const OpenFile& file) {
+  const std::optional<struct stat> status = stat_if_writable(file);
+  return status && S_ISFIFO(status->st_mode);
+}
+
 }  // namespace
 
 BackgroundWaiter::Outputs BackgroundWaiter::scan_outputs() const {
@@ -121,8 +131,7 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
   int best_rank = -1;
   for (pid_t process : processes) {
     if (has_exited(process)) continue;
-    // A killed monitoring loop leaves its `sleep`, which has inherited the loop's descriptors.
-    if (is_sleep_program(process) && !processes.contains(read_parent(process))) {
+    if (is_orphaned_sleep(process, processes)) {
       if (best_rank < 0) suspect_ = describe_process(process);
       continue;
     }
@@ -135,6 +144,16 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
     best_rank = rank;
     suspect_ = describe_process(process);
   }
+}
+
+bool BackgroundWaiter::kill_sleeps_with_pipes(const ProcessSet& processes) {
+  bool has_killed = false;
+  for (pid_t process : processes) {
+    if (!is_orphaned_sleep(process, processes) || std::ranges::none_of(list_open_files(process), is_pipe_write_end)) continue;
+    ignored_processes_.insert(process);
+    has_killed |= ::kill(process, SIGKILL) == 0;
+  }
+  return has_killed;
 }
 
 bool BackgroundWaiter::has_failed_writer() {
@@ -202,6 +221,10 @@ void BackgroundWaiter::wait_for_processes() {
     const bool may_have_sleeping_writer =
         !outputs_->digests.empty() && waited_us - last_write_us < kIdleWriterTimeoutUs;
     if ((!is_idle || may_have_sleeping_writer) && waited_us < timeout_us) continue;
+    if (waited_us < timeout_us && kill_sleeps_with_pipes(processes)) {
+      last_work_us = waited_us;
+      continue;
+    }
     has_stopped_waiting_ = true;
     if (!is_idle || may_be_incomplete()) {
       error_ = describe_failure(fmt::format("was still running {} later", format_duration(waited_us)));

@@ -58,6 +58,8 @@ class BackgroundWaiter {
   // Adds to `ignored_processes_` the orphans that only supplied input to the command, as `<(...)` does.
   void ignore_input_producers(const ProcessSet& processes);
   bool may_be_incomplete() const { return unfinished_output_ || has_pending_reader_; }
+  // Kills each orphaned sleep(1) that keeps a pipe's reader from seeing EOF. Returns whether there was one.
+  bool kill_sleeps_with_pipes(const ProcessSet& processes);
   bool has_failed_writer();
   std::string describe_failure(const std::string& state) const;
 

@@ -31,10 +31,17 @@ find_writer() {
   [[ -e /proc/self ]] || return 0
   for process in /proc/[0-9]*; do [[ $process/fd/199 -ef /proc/self/fd/0 ]] && is_writer "$process" && return; done
 }
+kill_orphaned_sleeps() {
+  local process
+  for process in /proc/[0-9]*; do
+    [[ $process/fd/199 -ef /proc/self/fd/0 && $process/exe -ef /bin/sleep ]] || continue
+    [[ $(< "$process/stat") == *' (sleep) '?' 1 '* ]] && kill -KILL "${process##*/}"
+  done
+}
 wait_for_writers() {
   read -r exit_code
   ((exit_code == 0)) || return "$exit_code"
-  local deadline=$((30 + 11 * SECONDS)) idle_count=0 sleep_count=0 directory=$(pwd -P)
+  local deadline=$((30 + 11 * SECONDS)) idle_count=0 sleep_count=0 writer_count=0 directory=$(pwd -P)
   while read -rt 1; (($? > 128)); do
     if ! find_writer 2>&-; then
       if ((sleep_count++ < 10)); then ((++deadline)); else ((++idle_count < 5)) || return 0; fi
@@ -42,6 +49,8 @@ wait_for_writers() {
       echo "handoff: an output may be incomplete: the command exited with code 0, and its background process" \
         "($(tr '\0' ' ' < "$process/cmdline")) is still running; let the command wait for that process or end it" >&2
       return 1
+    elif ((++writer_count >= 15)); then
+      kill_orphaned_sleeps 2>&-
     fi
   done
 }

@@ -192,6 +192,9 @@ def test_daemons_are_killed_and_their_tasks_succeed(start_cluster, tmp_path, res
         "reading": "sh -c 'RECORD; exec tail -f out/x' &",
         "ended-loop": "while :; do sh -c 'RECORD; touch started; exec sleep 600'; done >> out/x & "
         f"{make_wait_command(Path('started'))}; kill $!",
+        "piped-loop": "exec > >(cat > out/x); echo a; "
+        "while :; do sh -c 'RECORD; touch started; exec sleep 600'; done & "
+        f"{make_wait_command(Path('started'))}; kill $!",
         "ended": "sh -c 'RECORD; exec sleep 600' >> out/x & sleep 0.5; kill $!",
     }
     path = tmp_path / "process-ids"
@@ -280,6 +283,8 @@ def test_container_outlives_the_writers_of_its_command(start_cluster, results):
         "daemon": "echo a b > out/x; sleep 600 | tail -f out/x &",
         "busy": "echo a > out/x; (until ((SECONDS > 19)); do :; done; echo b >> out/x) &",
         "ended-loop": "while :; do echo a b; sh -c 'touch started; exec sleep 600'; done > out/x & "
+        f"{make_wait_command(Path('started'))}; kill $!",
+        "piped-loop": "exec > >(sort > out/x); while :; do echo a b; sh -c 'touch started; exec sleep 600'; done & "
         f"{make_wait_command(Path('started'))}; kill $!",
         "monitor": "echo a b > out/x; while true; do du out/x >> usage; sleep 1; done &",
     }
