@@ -90,6 +90,15 @@ its own stdin is no pipe, its process tree has no output open, and no output is 
 
 A process with another session, tag and working directory used to belong to no attempt, even with an output open. Its open files now identify it.
 
+## Markers of the shell inside a wrapper
+
+Without `--die-with-parent`, a daemon outlives bubblewrap, and cost 15 s inside the container and 15 s outside. The shell now
+creates a marker at its idle timeout, and the worker counts that time. Killing the daemon inside would skip the worker's stricter
+inspection, which also finds mappings and linked outputs.
+
+`wrapper = "bash -lc"` runs only the first argument, so a task without outputs succeeded without having run. For such tasks the
+shell now records its start in a second marker, or on stderr if the container is read-only. A list command has no such shell.
+
 ## What remains
 
 Whether an idle process will write again cannot be decided. One that is still asleep after those 15 s with no output open, and would

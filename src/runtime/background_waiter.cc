@@ -185,7 +185,7 @@ std::string BackgroundWaiter::describe_failure(const std::string& state) const {
       output, suspect_, state);
 }
 
-void BackgroundWaiter::wait_for_processes() {
+void BackgroundWaiter::wait_for_processes(bool were_idle) {
   const TimeUs timeout_us = compute_background_timeout(get_time_us() - sandbox_.started_at_us);
   has_waited_ = true;
   oom_kill_count_ = read_oom_kill_count();
@@ -194,8 +194,8 @@ void BackgroundWaiter::wait_for_processes() {
   ignore_input_producers(initial_processes);
   TimeUs waited_us = 0;  // Without the time in which the tasks are frozen.
   TimeUs window_end_us = kFirstWindowUs;
-  TimeUs last_work_us = 0;
-  TimeUs last_write_us = 0;
+  TimeUs last_work_us = were_idle ? -kIdleTimeoutUs : 0;
+  TimeUs last_write_us = were_idle ? -kIdleWriterTimeoutUs : 0;
   int busy_balance = 0;  // The busy samples of the window, less the idle ones.
   for (TimeUs interval_us = kMillisecond;; interval_us = std::min(2 * interval_us, kMaxSampleIntervalUs)) {
     if (sandbox_.process.wait_for_kill(interval_us)) {

@@ -24,8 +24,8 @@ class BackgroundWaiter {
  public:
   BackgroundWaiter(ProcessLauncher& launcher, Sandbox& sandbox) : launcher_(launcher), sandbox_(sandbox) {}
 
-  // Returns once the processes have exited, or are to be killed.
-  void wait_for_processes();
+  // Returns once the processes have exited, or are to be killed. `were_idle`: ContainerWait has already waited for them.
+  void wait_for_processes(bool were_idle);
 
   // To be called once the processes are dead. Returns why the outputs must not be saved, or "".
   std::string check_outputs();

@@ -5,16 +5,21 @@
 #include <filesystem>
 #include <string_view>
 
+#include "base/file.h"
+
 namespace handoff::worker {
 namespace {
 
 constexpr auto kShellArguments = std::to_array<std::string_view>({"bash", "-euo", "pipefail", "-c"});
 
-// The container has Bash, but not this program. $0 is the worker's PID namespace. The command's
+// The container has Bash, but not this program. $0 is the worker's PID namespace, and $1 and $2 are the
+// paths of the start and idle markers. The command's
 // processes inherit a pipe as descriptor 199, which identifies them and reaches its end when all have exited. The
 // timeouts are those of BackgroundWaiter. The first 10 idle seconds are for a sleeping writer, and count towards none.
 // A monitoring loop is often runnable on a busy machine, so work also requires CPU time, in ticks of 10 ms per second.
-constexpr char kScript[] = R"sh([[ $(readlink /proc/self/ns/pid) == "$0" ]] && exec "$@"
+constexpr char kScript[] = R"sh([[ -z $1 ]] || { echo > "$1"; } 2>&- ||
+  echo "handoff: the command starts without write access to $1" >&2
+[[ $(readlink /proc/self/ns/pid) == "$0" ]] && exec "${@:3}"
 is_writer() {
   local line fields
   read -r line < "$1/stat" || return
@@ -44,7 +49,12 @@ wait_for_writers() {
   local deadline=$((30 + 11 * SECONDS)) idle_count=0 sleep_count=0 writer_count=0 directory=$(pwd -P)
   while read -rt 1; (($? > 128)); do
     if ! find_writer 2>&-; then
-      if ((sleep_count++ < 10)); then ((++deadline)); else ((++idle_count < 5)) || return 0; fi
+      if ((sleep_count++ < 10)); then
+        ((++deadline))
+      elif ((++idle_count >= 5)); then
+        { true > "$1"; } 2>&-
+        return 0
+      fi
     elif idle_count=0; ((SECONDS > deadline)); then
       echo "handoff: an output may be incomplete: the command exited with code 0, and its background process" \
         "($(tr '\0' ' ' < "$process/cmdline")) is still running; let the command wait for that process or end it" >&2
@@ -55,17 +65,35 @@ wait_for_writers() {
   done
 }
 set -o pipefail
-{ { "$@" 199>&1 >&198 198>&-; echo $?; } | wait_for_writers; } 198>&1)sh";
+{ { "${@:3}" 199>&1 >&198 198>&-; echo $?; } | wait_for_writers "$2"; } 198>&1)sh";
 
 }  // namespace
 
-void insert_container_wait(std::vector<const char*>* arguments) {
-  if (arguments->size() <= kShellArguments.size()) return;
+absl::Status ContainerWait::insert_shell(const Sandbox& sandbox, std::vector<const char*>* arguments) {
+  if (!sandbox.get_spec().has_wrapper() || arguments->size() <= kShellArguments.size()) return absl::OkStatus();
   const auto shell = arguments->end() - 1 - kShellArguments.size();
-  if (!std::equal(kShellArguments.begin(), kShellArguments.end(), shell)) return;
+  if (!std::equal(kShellArguments.begin(), kShellArguments.end(), shell)) return absl::OkStatus();
+  idle_marker_path_ = sandbox.get_auxiliary_directory() + "/idle";
+  // A task with outputs fails anyway if its command does not run.
+  if (sandbox.get_declared_output_count() == 0) {
+    start_marker_path_ = sandbox.get_auxiliary_directory() + "/started";
+    HANDOFF_RETURN_IF_ERROR(open_file(start_marker_path_, O_WRONLY | O_CREAT | O_TRUNC, kUserFileMode).status());
+  }
   std::error_code error;
   static const std::filesystem::path kOwnNamespace = std::filesystem::read_symlink("/proc/self/ns/pid", error);
-  arguments->insert(shell, {"bash", "-c", kScript, kOwnNamespace.c_str()});
+  arguments->insert(shell, {"bash", "-c", kScript, kOwnNamespace.c_str(), start_marker_path_.c_str(), idle_marker_path_.c_str()});
+  return absl::OkStatus();
 }
+
+bool ContainerWait::was_command_skipped(const Sandbox& sandbox) const {
+  std::error_code error;
+  // Only the command can have deleted the marker. In a read-only container, the shell names it on stderr instead.
+  if (start_marker_path_.empty() || std::filesystem::file_size(start_marker_path_, error) != 0) return false;
+  constexpr size_t kSearchedBytes = 1 << 20;
+  const std::string log = read_log(sandbox.get_stderr_path(), kSearchedBytes, kSearchedBytes);
+  return log.find("write access to " + start_marker_path_) == std::string::npos;
+}
+
+bool ContainerWait::has_idle_timeout_expired() const { return ::access(idle_marker_path_.c_str(), F_OK) == 0; }
 
 }  // namespace handoff::worker

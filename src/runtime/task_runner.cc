@@ -99,7 +99,10 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
                   .stderr_path = sandbox.get_stderr_path()};
   if (sandbox.staged.overlay) command.namespace_descriptors = sandbox.staged.overlay->list_namespace_descriptors();
   for (const std::string& argument : spec.arguments()) command.arguments.push_back(argument.c_str());
-  if (spec.has_wrapper()) insert_container_wait(&command.arguments);
+  ContainerWait container_wait;
+  if (const absl::Status status = container_wait.insert_shell(sandbox, &command.arguments); !status.ok()) {
+    return {.sandbox = sandbox.id, .exit = make_error_exit(status)};
+  }
   command.arguments.push_back(nullptr);
   for (const auto& [name, assignment] : inherited_assignments_) {
     if (!environment.contains(name)) command.environment.push_back(assignment.c_str());
@@ -110,8 +113,11 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   sandbox.started_at_us = get_time_us();
   BackgroundWaiter waiter(launcher_, sandbox);
   const ProcessExit process_exit =
-      launcher_.run_command(command, sandbox.process, [&] { waiter.wait_for_processes(); });
+      launcher_.run_command(command, sandbox.process, [&] { waiter.wait_for_processes(container_wait.has_idle_timeout_expired()); });
   AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, waiter.check_outputs())};
+  if (event.exit.outcome() == pb::OUTCOME_SUCCEEDED && container_wait.was_command_skipped(sandbox)) {
+    event.exit = classify_exit(sandbox, process_exit, "\"wrapper\" exited with code 0 without running the command, which it receives as separate arguments");
+  }
   // A background writer cannot report its errors through the exit code.
   if (waiter.has_waited()) attribute_to_full_disk(sandbox, event.exit);
   const bool succeeded = event.exit.outcome() == pb::OUTCOME_SUCCEEDED;

@@ -297,6 +297,15 @@ def test_container_outlives_the_writers_of_its_command(start_cluster, results):
     assert cluster.get_json("logs", 1, "failed")["last_report"]["exit"]["exit_code"] == 3
 
 
+def test_daemon_that_outlives_its_wrapper_gets_one_idle_timeout(start_cluster, results):
+    # Process 2 is the shell that waits in the container. A second timeout of 15 s would let the daemon append.
+    command = "echo a > out/x; (while [ -e /proc/2 ]; do sleep 1; done; sleep 12; echo b >> out/x) &"
+    tasks = make_tasks({"t": command}, wrapper=CONTAINER.replace("--die-with-parent", ""))
+    cluster = start_cluster(worker_count=1)
+    cluster.run("run", cluster.write_job(tasks), "--results", results)
+    assert read_tree(results) == {"t/x": "a\n"}
+
+
 def test_timeout_covers_background_writer(start_cluster, tmp_path, results):
     cluster = start_cluster(worker_count=1)
     tasks = make_tasks({"t": f"({make_wait_command(tmp_path / 'never')}) > out/x &"}, timeout="1s")

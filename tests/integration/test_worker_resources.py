@@ -94,6 +94,19 @@ def test_wrapper_that_ends_with_a_comment_fails_its_task(start_cluster, results)
     assert read_tree(results) == {"quoted/x": "1 # 2\n"}
 
 
+def test_wrapper_that_skips_the_command_fails_a_task_without_outputs(start_cluster, results):
+    cluster = start_cluster(worker_count=1)
+    skipped_task = {"name": "skipped", "command": "true", "wrapper": "bash -lc", "retries": 0}
+    cluster.run("run", cluster.write_job([skipped_task]), "--results", results, exit_code=1)
+    assert "without running the command" in cluster.get_json("logs", 1, "skipped")["last_report"]["exit"]["message"]
+    tasks = [
+        {"name": "login", "command": "true", "wrapper": ["bash", "-lc", '"$@"', "bash"]},
+        {"name": "deleting", "command": "rm -r .handoff", "wrapper": "env -i"},
+        {"name": "read-only", "command": "true", "wrapper": "bwrap --ro-bind / / --dev /dev"},
+    ]
+    cluster.run("run", cluster.write_job(tasks), "--results", results)
+
+
 def test_documented_wrapper_gives_a_container_the_lists_and_a_temporary_directory(start_cluster, results):
     manual = (REPOSITORY / "docs" / "workers.md").read_text()
     [wrapper] = re.findall(r"^wrapper = '''(bwrap .*?)'''", manual, re.MULTILINE | re.DOTALL)
