@@ -90,7 +90,8 @@ std::optional<int> BackgroundWaiter::find_writable_output(pid_t process, const O
     if (!status) continue;
     // An overlay gives the files of the sandbox another device number.
     const auto output = outputs.files.find(status->st_ino);
-    if (output != outputs.files.end() && (file.target.starts_with(directory) || output->second.device == status->st_dev)) {
+    if (output != outputs.files.end() &&
+        (file.target.starts_with(directory) || output->second.device == status->st_dev)) {
       output_index = output->second.output_index;
     }
   }
@@ -101,7 +102,8 @@ std::optional<int> BackgroundWaiter::find_writable_output(pid_t process, const O
 }
 
 bool BackgroundWaiter::can_tree_write_output(pid_t root, const Outputs& outputs) const {
-  return std::ranges::any_of(list_process_trees({root}), [&](pid_t process) { return find_writable_output(process, outputs).has_value(); });
+  return std::ranges::any_of(list_process_trees({root}),
+                             [&](pid_t process) { return find_writable_output(process, outputs).has_value(); });
 }
 
 void BackgroundWaiter::ignore_input_producers(const ProcessSet& processes) {
@@ -112,7 +114,8 @@ void BackgroundWaiter::ignore_input_producers(const ProcessSet& processes) {
     if (processes.contains(read_parent(process))) continue;
     const std::string stdout_target = read_descriptor_target(process, STDOUT_FILENO);
     const bool reads_pipe = read_descriptor_target(process, STDIN_FILENO).starts_with("pipe:");
-    if (stdout_target.starts_with("pipe:") && !stdin_targets.contains(stdout_target) && !reads_pipe) producers.insert(process);
+    if (stdout_target.starts_with("pipe:") && !stdin_targets.contains(stdout_target) && !reads_pipe)
+      producers.insert(process);
     // It has no descriptors left, and counts as having ended before the command.
     if (has_exited(process)) ignored_processes_.insert(process);
   }
@@ -149,7 +152,8 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
 bool BackgroundWaiter::kill_sleeps_with_pipes(const ProcessSet& processes) {
   bool has_killed = false;
   for (pid_t process : processes) {
-    if (!is_orphaned_sleep(process, processes) || std::ranges::none_of(list_open_files(process), is_pipe_write_end)) continue;
+    if (!is_orphaned_sleep(process, processes) || std::ranges::none_of(list_open_files(process), is_pipe_write_end))
+      continue;
     ignored_processes_.insert(process);
     has_killed |= ::kill(process, SIGKILL) == 0;
   }
@@ -221,7 +225,7 @@ void BackgroundWaiter::wait_for_processes(bool were_idle) {
     const bool may_have_sleeping_writer =
         !outputs_->digests.empty() && waited_us - last_write_us < kIdleWriterTimeoutUs;
     if ((!is_idle || may_have_sleeping_writer) && waited_us < timeout_us) continue;
-    if (waited_us < timeout_us && kill_sleeps_with_pipes(processes)) {
+    if (may_be_incomplete() && waited_us < timeout_us && kill_sleeps_with_pipes(processes)) {
       last_work_us = waited_us;
       continue;
     }

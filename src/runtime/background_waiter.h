@@ -24,7 +24,8 @@ class BackgroundWaiter {
  public:
   BackgroundWaiter(ProcessLauncher& launcher, Sandbox& sandbox) : launcher_(launcher), sandbox_(sandbox) {}
 
-  // Returns once the processes have exited, or are to be killed. `were_idle`: ContainerWait has already waited for them.
+  // Returns once the processes have exited, or are to be killed. `were_idle`: ContainerWait has already waited for
+  // them.
   void wait_for_processes(bool were_idle);
 
   // To be called once the processes are dead. Returns why the outputs must not be saved, or "".
@@ -71,7 +72,7 @@ class BackgroundWaiter {
   bool has_pending_reader_ = false;       // At the last inspection, a process had a pipe without a writer as its stdin.
   bool uses_task_data_ = false;           // A process has read a pipe as its stdin, or opened a file of the sandbox.
   std::string suspect_ = "process";       // The process to name in an error.
-  ProcessSet ignored_processes_;  // Their exit statuses say nothing about the outputs.
+  ProcessSet ignored_processes_;          // Their exit statuses say nothing about the outputs.
   std::set<int> fatal_signals_;
   uint64_t oom_kill_count_ = 0;  // At the start of the wait.
   bool has_waited_ = false;

@@ -17,6 +17,7 @@ constexpr auto kShellArguments = std::to_array<std::string_view>({"bash", "-euo"
 // processes inherit a pipe as descriptor 199, which identifies them and reaches its end when all have exited. The
 // timeouts are those of BackgroundWaiter. The first 10 idle seconds are for a sleeping writer, and count towards none.
 // A monitoring loop is often runnable on a busy machine, so work also requires CPU time, in ticks of 10 ms per second.
+// The `sleep` that such a loop leaves when it is killed may hold an output, or the pipe of a writer.
 constexpr char kScript[] = R"sh([[ -z $1 ]] || { echo > "$1"; } 2>&- ||
   echo "handoff: the command starts without write access to $1" >&2
 [[ $(readlink /proc/self/ns/pid) == "$0" ]] && exec "${@:3}"
@@ -40,6 +41,7 @@ kill_orphaned_sleeps() {
   local process
   for process in /proc/[0-9]*; do
     [[ $process/fd/199 -ef /proc/self/fd/0 && $process/exe -ef /bin/sleep ]] || continue
+    [[ $(ls -l "$process/fd") == *" -> $1"* ]] || continue
     [[ $(< "$process/stat") == *' (sleep) '?' 1 '* ]] && kill -KILL "${process##*/}"
   done
 }
@@ -53,6 +55,7 @@ wait_for_writers() {
         ((++deadline))
       elif ((++idle_count >= 5)); then
         { true > "$1"; } 2>&-
+        kill_orphaned_sleeps "$directory/out/" 2>&-
         return 0
       fi
     elif idle_count=0; ((SECONDS > deadline)); then
@@ -60,7 +63,7 @@ wait_for_writers() {
         "($(tr '\0' ' ' < "$process/cmdline")) is still running; let the command wait for that process or end it" >&2
       return 1
     elif ((++writer_count >= 15)); then
-      kill_orphaned_sleeps 2>&-
+      kill_orphaned_sleeps pipe: 2>&-
     fi
   done
 }
@@ -81,7 +84,8 @@ absl::Status ContainerWait::insert_shell(const Sandbox& sandbox, std::vector<con
   }
   std::error_code error;
   static const std::filesystem::path kOwnNamespace = std::filesystem::read_symlink("/proc/self/ns/pid", error);
-  arguments->insert(shell, {"bash", "-c", kScript, kOwnNamespace.c_str(), start_marker_path_.c_str(), idle_marker_path_.c_str()});
+  arguments->insert(
+      shell, {"bash", "-c", kScript, kOwnNamespace.c_str(), start_marker_path_.c_str(), idle_marker_path_.c_str()});
   return absl::OkStatus();
 }
 

@@ -146,7 +146,7 @@ bool is_sleep_program(pid_t process) { return read_link(fmt::format("/proc/{}/ex
 std::string read_working_directory(pid_t process) { return read_link(fmt::format("/proc/{}/cwd", process)); }
 
 std::string read_descriptor_target(pid_t process, int descriptor) {
- return read_link(fmt::format("/proc/{}/fd/{}", process, descriptor));
+  return read_link(fmt::format("/proc/{}/fd/{}", process, descriptor));
 }
 
 std::vector<OpenFile> list_open_files(pid_t process) {

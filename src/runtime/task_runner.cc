@@ -112,11 +112,13 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
 
   sandbox.started_at_us = get_time_us();
   BackgroundWaiter waiter(launcher_, sandbox);
-  const ProcessExit process_exit =
-      launcher_.run_command(command, sandbox.process, [&] { waiter.wait_for_processes(container_wait.has_idle_timeout_expired()); });
+  const ProcessExit process_exit = launcher_.run_command(
+      command, sandbox.process, [&] { waiter.wait_for_processes(container_wait.has_idle_timeout_expired()); });
   AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, waiter.check_outputs())};
   if (event.exit.outcome() == pb::OUTCOME_SUCCEEDED && container_wait.was_command_skipped(sandbox)) {
-    event.exit = classify_exit(sandbox, process_exit, "\"wrapper\" exited with code 0 without running the command, which it receives as separate arguments");
+    event.exit = classify_exit(
+        sandbox, process_exit,
+        "\"wrapper\" exited with code 0 without running the command, which it receives as separate arguments");
   }
   // A background writer cannot report its errors through the exit code.
   if (waiter.has_waited()) attribute_to_full_disk(sandbox, event.exit);

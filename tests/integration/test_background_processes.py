@@ -12,6 +12,7 @@ from harness import make_wait_command, read_tree
 
 # As in Docker, or Apptainer with --containall, the end of the command kills the container's other processes.
 CONTAINER = "bwrap --die-with-parent --unshare-pid --dev-bind / / --proc /proc"
+SURVIVING_CONTAINER = CONTAINER.replace(" --die-with-parent", "")  # Its processes outlive the wrapper.
 SUFFIXES = ("", "-overlay", "-container")
 MAPPING_WRITER = (
     "import ctypes, os, time; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p; "
@@ -195,6 +196,7 @@ def test_daemons_are_killed_and_their_tasks_succeed(start_cluster, tmp_path, res
         "piped-loop": "exec > >(cat > out/x); echo a; "
         "while :; do sh -c 'RECORD; touch started; exec sleep 600'; done & "
         f"{make_wait_command(Path('started'))}; kill $!",
+        "piped": "sh -c 'RECORD; exec sleep 600' | tail -f out/x &",
         "ended": "sh -c 'RECORD; exec sleep 600' >> out/x & sleep 0.5; kill $!",
     }
     path = tmp_path / "process-ids"
@@ -216,6 +218,7 @@ def test_daemons_are_killed_and_their_tasks_succeed(start_cluster, tmp_path, res
 def test_writer_that_does_not_finish_fails_the_attempt_by_name(start_cluster, tmp_path, results):
     commands = {
         "open": "(sleep 601; echo a) > out/x &",
+        "open-program": "tail -f /dev/null > out/x &",
         "missing": "sleep 602 &",
         "directory": "mkdir -p out/x/y; (sleep 603; echo a) > out/x/y/z &",
         "endless": "sh -c 'while :; do date >> out/x; sleep 0.2; done' &",
@@ -225,6 +228,7 @@ def test_writer_that_does_not_finish_fails_the_attempt_by_name(start_cluster, tm
     }
     expected_patterns = {
         "open": r"\(sleep 601\) was still running",
+        "open-program": r"\(tail -f /dev/null\) was still running",
         "missing": r"\(sleep 602\) was still running",
         "directory": r"\(sleep 603\) was still running",
         "endless": r"\((sh -c while|sleep|date).*\) was still running",
@@ -289,10 +293,12 @@ def test_container_outlives_the_writers_of_its_command(start_cluster, results):
         "monitor": "echo a b > out/x; while true; do du out/x >> usage; sleep 1; done &",
     }
     tasks = make_tasks({**commands, "failed": "sleep 600 > out/x & exit 3"}, wrapper=CONTAINER)
+    surviving_commands = {f"{name}-surviving": command for name, command in commands.items()}
+    tasks += make_tasks(surviving_commands, wrapper=SURVIVING_CONTAINER)
     cluster = start_cluster(worker_count=1, cpus=len(tasks))
     cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
     assert {path: text.split() for path, text in read_tree(results).items()} == {
-        f"{name}/x": ["a", "b"] for name in commands
+        f"{name}/x": ["a", "b"] for name in commands | surviving_commands
     }
     assert cluster.get_json("logs", 1, "failed")["last_report"]["exit"]["exit_code"] == 3
 
@@ -300,7 +306,7 @@ def test_container_outlives_the_writers_of_its_command(start_cluster, results):
 def test_daemon_that_outlives_its_wrapper_gets_one_idle_timeout(start_cluster, results):
     # Process 2 is the shell that waits in the container. A second timeout of 15 s would let the daemon append.
     command = "echo a > out/x; (while [ -e /proc/2 ]; do sleep 1; done; sleep 12; echo b >> out/x) &"
-    tasks = make_tasks({"t": command}, wrapper=CONTAINER.replace("--die-with-parent", ""))
+    tasks = make_tasks({"t": command}, wrapper=SURVIVING_CONTAINER)
     cluster = start_cluster(worker_count=1)
     cluster.run("run", cluster.write_job(tasks), "--results", results)
     assert read_tree(results) == {"t/x": "a\n"}

@@ -64,7 +64,8 @@ class DiskMeterTest : public testing::Test {
     }
   }
 
-  // Exits with the number of directory modes that hide a file. Permissions do not restrict root, so it changes the user.
+  // Exits with the number of directory modes that hide a file. Permissions do not restrict root, so it changes the
+  // user.
   [[noreturn]] void measure_unreadable_directories(int file_count) {
     constexpr uid_t kNobody = 65534;
     fs::permissions(root_, fs::perms::all);
