@@ -93,6 +93,7 @@ neither limit. Two joint jobs at once take 12% less.
 | A plain map, map and gather at 1.41 times its bound | Near the end every unclaimed part outranks the claimed tasks, so the first worker to look took three | Workers with more than the mean backlog leave such parts to others: 28% less |
 | The same job stole nothing for 1,000 s | The price of a byte counted its CPU time six times, on top of the cost function | Twice, for the two ends: 18% less there, and 2% on 120 random pipelines with machine costs |
 | A third of the workers idled beside 7,000 short BWA tasks | A search for a batch of 512 used the stealing budget of 0.2 s, and thieves took a few tasks from a peer instead | A search earns credit for each task that it moves (7% less), and also tries the longest queue (no gain beside the credit). Together 19% less |
+| fleet without machine costs took up to 1.9 times as long on 5 of 9 seeds | Sizing parts by the space that they find set aside eight tasks per disk, which gave a batch more parts than workers | Not if the workers of its share have the space: as before on all nine |
 | The last cohorts took 4 s split, and 2.3 s whole | A group was split by its share of the CPU time alone | It stays whole if the exchange would take longer. No standard workload changed |
 
 Tried without gain:

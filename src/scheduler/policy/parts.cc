@@ -101,7 +101,10 @@ PartCount count_parts(PolicyState& state, const JobState& job, std::span<const T
   const double disk_count = count_disks(state, job, tasks, available_bytes);
   // Admission would stop fuller disks just before their groups end.
   constexpr double kMaxUnsplitShare = 0.92;
-  if (disk_count <= kMaxUnsplitShare) return {worker_share, disk_count, available_bytes};
+  // If the workers of its share have the space, further parts would only put two on one disk.
+  constexpr double kMaxSplitShare = 0.75;
+  if (disk_count <= std::max(kMaxUnsplitShare, kMaxSplitShare * worker_share))
+    return {worker_share, disk_count, available_bytes};
   // Parts exchange data, so each of their disks also holds the inputs and outputs of several tasks in transit.
   constexpr double kTransitTaskCount = 8;
   const auto get_bytes = [&](TaskIndex task) { return job.model.estimate_output_bytes(task); };

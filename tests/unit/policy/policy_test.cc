@@ -270,6 +270,14 @@ TEST(DiskTest, ReservationsWithoutSampleEvictNothingFromAmpleDisks) {
   EXPECT_EQ(run_to_success(make_scenario(4, tasks)).metrics.eviction_count, 0);
 }
 
+TEST(DiskTest, GroupThatFitsItsShareOfTheWorkersIsNotSplitFurther) {
+  // Each of the two cohorts writes 1,280 MB in tasks of 80 MB, and has four workers.
+  Scenario scenario = make_scenario(8, make_cohorts(2, 10 * kMegabyte, kMegabyte, 100, 16, 8));
+  const double ample_seconds = measure_seconds(scenario);
+  for (WorkerSettings& worker : scenario.workers) worker.disk_limit_bytes = 900 * kMegabyte;
+  EXPECT_LT(measure_seconds(scenario), 1.15 * ample_seconds);
+}
+
 TEST(DiskTest, WritesTenTimesTheDisksAtLittleCost) {
   Scenario scenario = make_scenario(4, make_cohorts(96, kMegabyte, kMegabyte, 20));
   const double unlimited_seconds = measure_seconds(scenario);
