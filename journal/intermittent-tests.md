@@ -1,0 +1,42 @@
+# Intermittent tests, and the time and disk space of CI
+
+CI failed once under TSan although the same code had passed before. We then ran all suites repeatedly on a shared 32-core
+machine at a load average of 48 to 129: six times under TSan, five times under ASan and once plain, besides `.ci/run` and
+two runs on 2 cores in a fresh Debian 12.
+
+## The failure in CI
+
+`ClosesConnectionThatReadsNoReplies` sends requests without reading. One read returned thousands of them, the scheduler
+built a reply of 100 kB for each, and only then applied the limit of 64 MiB. That turn took 31 s.
+
+A backlog per client with a time budget would bound the turn, but also needs a limit on that backlog and on the replies
+that wait for the journal. The protocol already allows only one outstanding request, and no client sends more, so the
+server now enforces that. The test is unchanged. It can now pass by either rule, so each has a deterministic test too.
+
+## Failures in the repeats
+
+| Test | Runs | Cause | Fix |
+|---|---|---|---|
+| `test_taken_port_stops_scheduler_only_if_requested` | 1 ASan | Another test released port 7071 between this test's `bind` and its scheduler's | It starts two schedulers, of which one must fall back |
+| `test_background_idioms_behave_as_in_plain_bash` | All 3 that had it | The runs were started with SIGINT ignored, which only the reference shell inherited | Both sides get default dispositions |
+| `test_many_failures_keep_bounded_logs…`, `test_hot_object_is_fetched_once…` | 1 TSan | A command exceeded 90 s | See below |
+| `test_running_job_survives_the_loss_of_each_leader…`, `test_worker_and_client_leave_a_silent_leader…` | The same TSan run; 1 ASan | The group had no leader for 9 s or more, and a client gave up | See below |
+| `test_late_worker_keeps_its_work…`, `test_older_journal_reuses_no_job_id…` | The same ASan run | The test released a link after more than a lease, instead of after about 1 s | See below |
+| The new cleanup in `tests/conftest.py` | 1 plain | `Path.resolve` raised for a link that another test's worker had just removed | It ignores that error |
+
+The six failures in the middle all fell within three minutes at a load average of about 130, in which a turn with 14 ms of
+CPU time took 521 ms. With autogroups, Linux divides the CPUs among sessions, and all tests shared one with the builds.
+Each pytest process now has its own. Beside 20 busy loops on 4 cores, the hot-object test under TSan took 44 s with that
+and 79 s without. These tests still measure real leases, so a long enough stall of the machine fails them.
+
+Its duration gave away a test that could not fail: `DeclaresNoWorkerLostWhileInputIsUnread` always took 12 s with a lease
+of 300 ms, because its worker never sent Ready. It now takes 1.4 s, and fails without the check that it covers.
+
+## Disk space and time
+
+One run of the suites left 14 GB, mostly 126 MB of preallocated log per etcd. Deleting the files of each test that passes
+leaves 5 MB.
+
+With a warm compiler cache, CI took 640 s. Its longest parts were `simulation_test` under TSan (233 s), now two concurrent
+halves, and the linters beside it, which now start as soon as the sanitizer builds end. A run with an empty cache on 32
+free cores was not measured.
