@@ -102,7 +102,8 @@ needed to finish. Only jobs with a hint on every task left that half alone, and 
 job does, which costs 1% on the `disks` suite and at most 20%.
 
 With seeds biased to rollbacks on minimal disks, one job in 33,000 failed for space that its uncollected results held. They cannot be
-collected during a rollback. That was left as it is.
+collected during a rollback. Seed 70004218 was such a case, in which a task's own outdated results left no space for its rerun. Those may
+now go. Results further down stay, because the rerun may confirm them.
 
 ## The checker's exceptions
 

@@ -102,6 +102,10 @@ bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, co
   const Object& entry = job.objects[object];
   if (replica.upload_count > 0 || worker.input_user_counts.contains(key) || state.is_in_grace_period()) return false;
   if (!replica.is_present()) return true;
+  // Nobody may read the output of a stale task, and its rerun writes a new one.
+  if (const TaskIndex producer = job.graph->get_producer(object);
+      job.get_row(producer).is_stale && job.can_rerun(producer))
+    return true;
   if (entry.reference_count == 0) {
     if (state.may_have_unprocessed_loss()) return false;
     if (!is_pinned_for_rollback(job, object) && (entry.hold_count == 0 || !job.needs_two_copies(object))) return true;

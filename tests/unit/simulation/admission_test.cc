@@ -136,6 +136,30 @@ TEST_P(AdmissionTest, JobThatNeedsTheWholeDiskLeavesAStartedJobItsHalf) {
   for (const pb::JobStatus& status : result.job_statuses) EXPECT_EQ(status.state(), "finished");
 }
 
+TEST_P(AdmissionTest, UncollectedResultOfAStaleTaskYieldsItsSpaceToTheRerun) {
+  const std::string text =
+      R"({"name":"a","outputs":["o"],"disk":1000,"command":["task","a","--random-outputs","1","o:1000"]}
+{"name":"b","inputs":["a/o"],"outputs":["o","r"],"results":["r"],"disk":3000000,"command":["task","b","o:0","r:3000000"]}
+{"name":"c","inputs":["b/o"],"outputs":["o"],"disk":1,"command":["task","c","--sleep-ms","4000","o:1"]}
+{"name":"d","inputs":["a/o","c/o"],"outputs":["o"],"disk":1,"command":["task","d","o:1"]}
+)";
+  uint64_t max_rerun_count = 0;
+  // The fault corrupts a random replica. If that is the output of `a`, then `b` reruns before its result has arrived.
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    const SimulationResult result =
+        run_simulation({.seed = seed,
+                        .policy = GetParam(),
+                        .workers = {{.disk_limit_bytes = 4 * kMegabyte, .link_bytes_per_second = 1e5}},
+                        .jobs = {{.graph = compile_json_lines(text).value().graph, .may_exceed_disks = true}},
+                        .faults = {{2 * kSecond, FaultKind::kCorruptReplica}},
+                        .deadline = 1000 * kSecond});
+    ASSERT_EQ(result.violation, "") << "seed=" << seed;
+    EXPECT_EQ(result.job_statuses.at(0).state(), "finished") << "seed=" << seed;
+    max_rerun_count = std::max(max_rerun_count, result.job_statuses.at(0).rerun_count());
+  }
+  EXPECT_GE(max_rerun_count, 2);
+}
+
 TEST_P(AdmissionTest, GridWithLargeSamplesGoesBySample) {
   add_sample_region_grid(4 * kMegabyte, 1000);
   EXPECT_EQ(run_job(2, 16 * kMegabyte).state(), "finished");
