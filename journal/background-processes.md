@@ -99,10 +99,18 @@ inspection, which also finds mappings and linked outputs.
 `wrapper = "bash -lc"` runs only the first argument, so a task without outputs succeeded without having run. For such tasks the
 shell now records its start in a second marker, or on stderr if the container is read-only. A list command has no such shell.
 
+A third search found three faults in that shell:
+
+| Fault | Fix |
+|---|---|
+| Python's `Popen` closes descriptor 199, so the shell did not wait, and `sort` left an empty output | A process that is newer than the shell and has its working directory in the sandbox counts too |
+| A loop that appends a line per second was cut off after 16 lines | A change of a declared output counts as work, as outside a container |
+| With `$PWD` mounted at another path and stderr redirected, a task without outputs failed as not started | The marker's relative path is tried too |
+
 ## What remains
 
 Whether an idle process will write again cannot be decided. One that is still asleep after those 15 s with no output open, and would
 then append to an existing output, is killed as a daemon. Code 1 is ignored in the first 250 ms after the command:
 `>(grep x > out/hits)` ends with it at about the same time as the shell, and would fail at random. Inside a container with its
 own process ids, every background exit code is ignored. A container that the command starts itself, or whose command is a list,
-kills its own writers unseen.
+kills its own writers unseen. So does any container for a writer that has both closed descriptor 199 and left the sandbox.

@@ -13,12 +13,13 @@ namespace {
 constexpr auto kShellArguments = std::to_array<std::string_view>({"bash", "-euo", "pipefail", "-c"});
 
 // The container has Bash, but not this program. $0 is the worker's PID namespace, and $1 and $2 are the
-// paths of the start and idle markers. The command's
-// processes inherit a pipe as descriptor 199, which identifies them and reaches its end when all have exited. The
+// paths of the start and idle markers; the container may have the working directory at another path. The command's
+// processes inherit a pipe as descriptor 199, which identifies them and reaches its end when all have exited. Python
+// closes it in its children, so a new process whose working directory is in the sandbox counts too. The
 // timeouts are those of BackgroundWaiter. The first 10 idle seconds are for a sleeping writer, and count towards none.
 // A monitoring loop is often runnable on a busy machine, so work also requires CPU time, in ticks of 10 ms per second.
 // The `sleep` that such a loop leaves when it is killed may hold an output, or the pipe of a writer.
-constexpr char kScript[] = R"sh([[ -z $1 ]] || { echo > "$1"; } 2>&- ||
+constexpr char kScript[] = R"sh([[ -z $1 ]] || { echo > "$1" || echo > ".handoff/${1##*/}"; } 2>&- ||
   echo "handoff: the command starts without write access to $1" >&2
 [[ $(readlink /proc/self/ns/pid) == "$0" ]] && exec "${@:3}"
 is_writer() {
@@ -33,14 +34,37 @@ is_writer() {
   while read -r line; do [[ $line == l?w*" -> $directory/out/"* ]] && return; done <<< "$(ls -l "$1/fd")"
   return 1
 }
+earlier_processes=(/proc/[0-9]*)
+is_task_process() {
+  [[ $1/fd/199 -ef /proc/self/fd/0 ]] && return
+  local path=$1/cwd
+  until [[ $path/.handoff -ef .handoff ]]; do
+    [[ -d $path/.. && ! $path/.. -ef $path ]] || return
+    path+=/..
+  done
+  [[ ! $1 -ef /proc/self && " ${earlier_processes[*]} " != *" $1 "* ]]
+}
+find_task_process() {
+  for process in /proc/[0-9]*; do is_task_process "$process" && return; done
+}
+has_processes_after_one_second() {
+  read -rt 1
+  (($? > 128)) && return
+  for _ in {1..10}; do find_task_process && sleep 0.1 || return; done
+}
+list_outputs() {
+  local path paths=()
+  while IFS=$'\t' read -r path _; do paths+=("$path"); done < .handoff/outputs.tsv
+  ((${#paths[@]} > 0)) && ls -lLR --full-time "${paths[@]}" || true
+}
 find_writer() {
   [[ -e /proc/self ]] || return 0
-  for process in /proc/[0-9]*; do [[ $process/fd/199 -ef /proc/self/fd/0 ]] && is_writer "$process" && return; done
+  for process in /proc/[0-9]*; do is_task_process "$process" && is_writer "$process" && return; done
 }
 kill_orphaned_sleeps() {
   local process
   for process in /proc/[0-9]*; do
-    [[ $process/fd/199 -ef /proc/self/fd/0 && $process/exe -ef /bin/sleep ]] || continue
+    [[ $process/exe -ef /bin/sleep ]] && is_task_process "$process" || continue
     [[ $(ls -l "$process/fd") == *" -> $1"* ]] || continue
     [[ $(< "$process/stat") == *' (sleep) '?' 1 '* ]] && kill -KILL "${process##*/}"
   done
@@ -49,11 +73,14 @@ wait_for_writers() {
   read -r exit_code
   ((exit_code == 0)) || return "$exit_code"
   local deadline=$((30 + 11 * SECONDS)) idle_count=0 sleep_count=0 writer_count=0 directory=$(pwd -P)
-  while read -rt 1; (($? > 128)); do
-    if ! find_writer 2>&-; then
+  local unchanged_count=0 listing= previous_listing
+  while has_processes_after_one_second; do
+    previous_listing=$listing listing=$(list_outputs 2>&-)
+    [[ $listing == "${previous_listing:-$listing}" ]] && ((++unchanged_count)) || unchanged_count=0
+    if ! { find_writer || { ((unchanged_count == 0)) && find_task_process; }; } 2>&-; then
       if ((sleep_count++ < 10)); then
         ((++deadline))
-      elif ((++idle_count >= 5)); then
+      elif ((++idle_count >= 5 && unchanged_count >= 15)); then
         { true > "$1"; } 2>&-
         kill_orphaned_sleeps "$directory/out/" 2>&-
         return 0
@@ -66,6 +93,7 @@ wait_for_writers() {
       kill_orphaned_sleeps pipe: 2>&-
     fi
   done
+  return 0
 }
 set -o pipefail
 { { "${@:3}" 199>&1 >&198 198>&-; echo $?; } | wait_for_writers "$2"; } 198>&1)sh";

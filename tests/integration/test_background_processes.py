@@ -291,6 +291,9 @@ def test_container_outlives_the_writers_of_its_command(start_cluster, results):
         "piped-loop": "exec > >(sort > out/x); while :; do echo a b; sh -c 'touch started; exec sleep 600'; done & "
         f"{make_wait_command(Path('started'))}; kill $!",
         "monitor": "echo a b > out/x; while true; do du out/x >> usage; sleep 1; done &",
+        "closed-descriptors": f"echo a > out/x; cd out; {sys.executable} -c "
+        """'import subprocess; subprocess.Popen("sleep 2; echo b >> x", shell=True)'""",
+        "appending": "echo a > out/x; (until ((SECONDS > 19)); do echo >> out/x; sleep 1; done; echo b >> out/x) &",
     }
     tasks = make_tasks({**commands, "failed": "sleep 600 > out/x & exit 3"}, wrapper=CONTAINER)
     surviving_commands = {f"{name}-surviving": command for name, command in commands.items()}

@@ -103,6 +103,7 @@ def test_wrapper_that_skips_the_command_fails_a_task_without_outputs(start_clust
         {"name": "login", "command": "true", "wrapper": ["bash", "-lc", '"$@"', "bash"]},
         {"name": "deleting", "command": "rm -r .handoff", "wrapper": "env -i"},
         {"name": "read-only", "command": "true", "wrapper": "bwrap --ro-bind / / --dev /dev"},
+        {"name": "other-path", "command": "true", "wrapper": "bwrap --ro-bind / / --bind . /mnt --chdir /mnt 2>&1"},
     ]
     cluster.run("run", cluster.write_job(tasks), "--results", results)
 
