@@ -135,6 +135,30 @@ class InputMatcher {
       reject_key(element_.key_path, "unknown input: {}", missing_output_);
   }
 
+  // Whether all bindings are literal, and a producer has their values in any row. Call it after for_each_input.
+  bool has_producer_for_literal_bindings() const {
+    if (bindings_.empty() || !placeholders_.empty() || bound_assignment_.empty()) return false;
+    Assignment assignment = bound_assignment_;
+    RowFilter filter = producer_.filter;
+    for (const Binding& binding : bindings_)
+      filter.push_back({binding.axis, assignment[binding.axis], /*is_negated=*/false});
+    bool has_producer = false;
+    Selection(context_.space, {}, producer_.axes, filter).for_each_match(&assignment, [&] {
+      has_producer |= producer_.tasks.contains(select_values(assignment, producer_.axes));
+    });
+    return has_producer;
+  }
+
+  // Whether the consumer's own axes determine the column of a binding, as a sample determines its status.
+  bool is_binding_determined() const {
+    AxisList axes = scope_.matched_axes;
+    if (!is_file()) std::erase_if(axes, [&](AxisId axis) { return !contains_axis(target_axes_, axis); });
+    return std::ranges::any_of(bindings_, [&](const Binding& binding) {
+      const AxisList keys = context_.space.select_related(axes, {binding.axis});
+      return !keys.empty() && Selection(context_.space, keys, {binding.axis}).is_unique();
+    });
+  }
+
  private:
   // Whether a row has the value that `assignment` has for `axis`.
   bool has_row(AxisId axis, const Assignment& assignment) {
@@ -259,6 +283,11 @@ class InputMatcher {
   std::string text_;
 };
 
+void assign_task_axes(const MatchContext& context, TaskIndex task, Assignment* assignment) {
+  const auto values = context.builder.get_data().get_axis_values(task);
+  for (size_t index = 0; index < values.size(); ++index) (*assignment)[context.consumer.axes[index]] = values[index];
+}
+
 std::string suggest_array(std::string_view name, const std::vector<ExpandedArray>& arrays,
                           std::vector<std::string_view> names = {}) {
   for (const ExpandedArray& array : arrays) names.push_back(array.name);
@@ -292,6 +321,59 @@ void add_matchers(const MatchContext& context, const InputElement& element, std:
     reject_job("unknown input {}: [files] has no entry {}{}", quote_text(input), quote_text(reference.output),
                suggest_array(reference.output, arrays.files));
   }
+}
+
+// Returns the input count of the first task for which `element` matches anything, or 0, also if it is invalid.
+size_t count_first_matches(const MatchContext& context, const InputElement& element) {
+  const ExpandedArray& consumer = context.consumer;
+  Assignment assignment(context.space.get_axis_count());
+  std::vector<InputMatcher> matchers;
+  size_t match_count = 0;
+  try {
+    add_matchers(context, element, &matchers);
+    for (TaskIndex task = consumer.first_task; task < consumer.first_task + consumer.task_count && match_count == 0;
+         ++task) {
+      assign_task_axes(context, task, &assignment);
+      for (InputMatcher& matcher : matchers)
+        matcher.for_each_input(task, &assignment, [&](TaskIndex, ObjectIndex) { ++match_count; });
+    }
+  } catch (const JobError&) {
+    return 0;
+  }
+  return match_count;
+}
+
+// Rejects an optional input that matches nothing only because it lacks a join column, as `map[status=normal]/o` does in
+// a task over tumor samples. Suggests the most selective column, and prefers the consumer's axes.
+void check_missing_join(const MatchContext& context, const InputMatcher& matcher) {
+  if (!matcher.has_producer_for_literal_bindings()) return;
+  const InputElement& element = matcher.get_element();
+  const auto insert_join = [&](std::string_view column) {
+    return std::string(element.text).insert(element.text.find('[') + 1, fmt::format("{0}={{{0}}},", column));
+  };
+  const auto find_join = [&](const AxisList& columns) {
+    std::string best_text;
+    size_t best_count = SIZE_MAX;
+    for (const AxisId column : columns) {
+      const std::string text = insert_join(context.space.get_name(column));
+      const size_t match_count = count_first_matches(context, {element.key_path, text, /*is_optional=*/true});
+      if (match_count == 0 || match_count >= best_count) continue;
+      best_count = match_count;
+      best_text = text;
+    }
+    return best_text;
+  };
+  std::string suggestion = find_join(context.consumer.axes);
+  if (suggestion.empty()) {
+    if (!matcher.is_binding_determined()) return;
+    AxisList columns;
+    for (AxisId axis = 0; axis < context.space.get_axis_count(); ++axis) columns.push_back(axis);
+    suggestion = find_join(columns);
+  }
+  reject_key(element.key_path,
+             "optional input {} matches nothing for any task, because a literal binding selects only among a task's "
+             "own rows; to select other rows, name the column that they share, as in {}",
+             quote_text(element.text), quote_text(suggestion.empty() ? insert_join("COLUMN") : suggestion));
 }
 
 // Paths can collide, and an object can have two, only if inputs gather different axes into one directory.
@@ -363,8 +445,7 @@ void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const Expan
   Assignment assignment(space.get_axis_count());
   const auto for_each_task = [&](const auto& function) {
     for (TaskIndex task = consumer.first_task; task < consumer.first_task + consumer.task_count; ++task) {
-      const auto values = data.get_axis_values(task);
-      for (size_t index = 0; index < values.size(); ++index) assignment[consumer.axes[index]] = values[index];
+      assign_task_axes(context, task, &assignment);
       function(task);
     }
   };
@@ -394,8 +475,14 @@ void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const Expan
   });
   for (size_t index = 0; index < matchers.size(); ++index) {
     matchers[index].check_names_known();
-    if (has_matched[index] || matchers[index].is_file() || consumer.task_count == 0) continue;
+    if (has_matched[index]) continue;
     const InputElement& element = matchers[index].get_element();
+    const bool has_element_matched = std::ranges::any_of(matchers, [&](const InputMatcher& matcher) {
+      return has_matched[&matcher - matchers.data()] && matcher.get_element().text == element.text;
+    });
+    if (has_element_matched || consumer.task_count == 0) continue;
+    if (element.is_optional) check_missing_join(context, matchers[index]);
+    if (matchers[index].is_file()) continue;
     keys->warnings.push_back(
         {fmt::format("optional input {} exists for no task", quote_text(element.text)), "", element.key_path});
   }

@@ -113,6 +113,27 @@ TEST_F(BindingTest, RefusesCellThatNamesNoSampleInOptionalInput) {
   EXPECT_THAT(get_error("job.toml", job), HasSubstr(R"(sheet.csv:4 is no value of "sample")"));
 }
 
+TEST_F(BindingTest, RefusesOptionalInputWithoutJoinColumn) {
+  write_text("sheet.csv", "lane,patient,status,sample\nL1,P1,tumor,A\nL1,P1,normal,B\nL1,P2,tumor,C\nL1,P2,normal,D\n");
+  for (const char* axes : {"['patient', 'sample']", "'sample'"}) {
+    const std::string keys = fmt::format("for = {}\nwhere = 'status=tumor'\noptional_inputs = ", axes);
+    EXPECT_THAT(get_error("job.toml", make_job(keys + "'map[status=normal]/o'")),
+                HasSubstr(R"(as in "map[patient={patient},status=normal]/o")"));
+    load_job("job.toml", make_job(keys + "'map[patient={patient},status=normal]/o'"));
+    EXPECT_THAT(job_.warnings, testing::IsEmpty());
+  }
+}
+
+TEST_F(BindingTest, AcceptsOptionalInputThatOnlyUnrelatedRowsHave) {
+  write_text("sheet.csv", "lane,patient,status,sample\nL1,P1,tumor,A\nL1,P2,normal,B\nL2,P2,normal,B\n");
+  for (const char* keys : {"for = 'sample'\noptional_inputs = 'map[patient={patient},status=normal]/o'",
+                           "for = 'patient'\noptional_inputs = 'map[status=normal]/o'",
+                           "for = 'sample'\noptional_inputs = 'align[lane=L2]/o'"}) {
+    load_job("job.toml", make_job(fmt::format("where = 'status=tumor'\n{}", keys)));
+    EXPECT_THAT(job_.warnings, testing::ElementsAre(HasSubstr("exists for no task"))) << keys;
+  }
+}
+
 TEST_F(BindingTest, RefusesColumnVariableThatBashReplaces) {
   write_text("sheet.csv", "SAMPLE,SECONDS\nA,30\n");
   const std::string job = "tables = 'sheet.csv'\n[tasks.t]\nfor = 'sample'\n";
@@ -220,6 +241,29 @@ struct Model {
     });
   }
 
+  bool has_any_input() const {
+    bool is_complete = false;
+    return std::ranges::any_of(join_rows(&is_complete), [](const auto& entry) { return !entry.second.empty(); });
+  }
+
+  // Whether literal bindings match nothing only because no placeholder selects other rows.
+  bool lacks_join_column() const {
+    const Model gatherer{.rows = rows, .producer_axes = producer_axes, .bindings = bindings};
+    if (has_any_input() || !std::ranges::all_of(bindings, &ModelBinding::is_literal) || !gatherer.has_any_input())
+      return false;
+    std::string shared_axes;
+    for (const char axis : consumer_axes) {
+      if (std::ranges::count(bindings, axis, &ModelBinding::column) > 0) continue;
+      Model joined = *this;
+      joined.bindings.push_back({axis, axis});
+      if (joined.has_any_input()) return true;
+      if (has_column(producer_axes, axis)) shared_axes += axis;
+    }
+    return !shared_axes.empty() && std::ranges::any_of(bindings, [&](const ModelBinding& binding) {
+      return determines_column(shared_axes, binding.column);
+    });
+  }
+
   std::string format_job(std::string_view key) const {
     Strings texts;
     for (const ModelBinding& binding : bindings)
@@ -269,6 +313,10 @@ TEST_F(JobTest, BindingsEqualBruteForceJoin) {
     }
     if (model.has_unknown_value()) {
       EXPECT_THAT(get_error("job.toml", model.format_job("optional_inputs")), HasSubstr("value of"));
+      continue;
+    }
+    if (model.lacks_join_column()) {
+      EXPECT_THAT(get_error("job.toml", model.format_job("optional_inputs")), HasSubstr("nothing for any task"));
       continue;
     }
     load_job("job.toml", model.format_job(is_complete ? "inputs" : "optional_inputs"));
