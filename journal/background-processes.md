@@ -107,10 +107,23 @@ A third search found three faults in that shell:
 | A loop that appends a line per second was cut off after 16 lines | A change of a declared output counts as work, as outside a container |
 | With `$PWD` mounted at another path and stderr redirected, a task without outputs failed as not started | The marker's relative path is tried too |
 
+A fourth search found more:
+
+| Fault | Fix |
+|---|---|
+| In a container, `Popen(..., cwd='/tmp', stdout=open('out/o', 'w'))` was cut off | A new process also counts if it has a file of the sandbox open, or the shell's stderr |
+| Anywhere, an orphaned `sleep` blocked `exec > >(sort > t; cat t >> out/o)`, which was then killed as a daemon | Such a `sleep` is killed even if the outputs look finished, and its reader gets 15 s more. So `sleep 600 \| tail -f log &` costs 30 s |
+| `{ head -3 <(echo f \| xargs cat); } > out/o 2>&1` failed at random, also in a `while read` loop | A producer may have an output as its stderr, and a pipe as its stdin if its stdout has no reader |
+
+Moving the decision from that shell to the worker was considered again, and not built. The worker cannot see Docker's processes,
+and the container's first process reaps the orphans, so their exit codes would still be lost.
+
 ## What remains
 
 Whether an idle process will write again cannot be decided. One that is still asleep after those 15 s with no output open, and would
 then append to an existing output, is killed as a daemon. Code 1 is ignored in the first 250 ms after the command:
 `>(grep x > out/hits)` ends with it at about the same time as the shell, and would fail at random. Inside a container with its
 own process ids, every background exit code is ignored. A container that the command starts itself, or whose command is a list,
-kills its own writers unseen. So does any container for a writer that has both closed descriptor 199 and left the sandbox.
+kills its own writers unseen. So does any container for a writer that has closed descriptor 199, replaced its stderr, left the
+sandbox and has no file open there. In `tee >(fail && cat t >> out/x) | head -1`, the substitution looks like a producer in a loop, and
+its exit code is ignored.

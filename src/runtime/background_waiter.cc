@@ -82,12 +82,13 @@ void BackgroundWaiter::inspect_files(pid_t process) {
   }
 }
 
-std::optional<int> BackgroundWaiter::find_writable_output(pid_t process, const Outputs& outputs) const {
+std::optional<int> BackgroundWaiter::find_writable_output(pid_t process, const Outputs& outputs,
+                                                          bool includes_stderr) const {
   const std::string directory = sandbox_.path + "/";
   std::optional<int> output_index;
   for (const OpenFile& file : list_open_files(process)) {
     const std::optional<struct stat> status = stat_if_writable(file);
-    if (!status) continue;
+    if (!status || (file.descriptor == STDERR_FILENO && !includes_stderr)) continue;
     // An overlay gives the files of the sandbox another device number.
     const auto output = outputs.files.find(status->st_ino);
     if (output != outputs.files.end() &&
@@ -102,8 +103,9 @@ std::optional<int> BackgroundWaiter::find_writable_output(pid_t process, const O
 }
 
 bool BackgroundWaiter::can_tree_write_output(pid_t root, const Outputs& outputs) const {
-  return std::ranges::any_of(list_process_trees({root}),
-                             [&](pid_t process) { return find_writable_output(process, outputs).has_value(); });
+  return std::ranges::any_of(list_process_trees({root}), [&](pid_t process) {
+    return find_writable_output(process, outputs, /*includes_stderr=*/false).has_value();
+  });
 }
 
 void BackgroundWaiter::ignore_input_producers(const ProcessSet& processes) {
@@ -114,8 +116,9 @@ void BackgroundWaiter::ignore_input_producers(const ProcessSet& processes) {
     if (processes.contains(read_parent(process))) continue;
     const std::string stdout_target = read_descriptor_target(process, STDOUT_FILENO);
     const bool reads_pipe = read_descriptor_target(process, STDIN_FILENO).starts_with("pipe:");
-    if (stdout_target.starts_with("pipe:") && !stdin_targets.contains(stdout_target) && !reads_pipe)
-      producers.insert(process);
+    const bool writes_pipe = stdout_target.starts_with("pipe:") && !stdin_targets.contains(stdout_target);
+    // In a `while read` loop, a producer inherits the loop's pipe as its stdin.
+    if (writes_pipe && (!reads_pipe || is_stdout_broken_pipe(process))) producers.insert(process);
     // It has no descriptors left, and counts as having ended before the command.
     if (has_exited(process)) ignored_processes_.insert(process);
   }
@@ -139,7 +142,7 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
       continue;
     }
     inspect_files(process);
-    const std::optional<int> output_index = find_writable_output(process, *outputs_);
+    const std::optional<int> output_index = find_writable_output(process, *outputs_, /*includes_stderr=*/true);
     if (output_index) unfinished_output_ = output_index;
     // A subshell passes its descriptors to the program that it waits for, which usually has a higher id.
     const int rank = output_index ? 2 : is_process_busy(process);
@@ -190,7 +193,7 @@ std::string BackgroundWaiter::describe_failure(const std::string& state) const {
 }
 
 void BackgroundWaiter::wait_for_processes(bool were_idle) {
-  const TimeUs timeout_us = compute_background_timeout(get_time_us() - sandbox_.started_at_us);
+  TimeUs timeout_us = compute_background_timeout(get_time_us() - sandbox_.started_at_us);
   has_waited_ = true;
   oom_kill_count_ = read_oom_kill_count();
   const ProcessSet initial_processes = launcher_.list_processes(sandbox_.process);
@@ -200,6 +203,8 @@ void BackgroundWaiter::wait_for_processes(bool were_idle) {
   TimeUs window_end_us = kFirstWindowUs;
   TimeUs last_work_us = were_idle ? -kIdleTimeoutUs : 0;
   TimeUs last_write_us = were_idle ? -kIdleWriterTimeoutUs : 0;
+  // After a kill with all outputs finished, a reader that ignores EOF is a daemon, as in `sleep 600 | tail -f log &`.
+  bool are_idle_readers_daemons = were_idle;
   int busy_balance = 0;  // The busy samples of the window, less the idle ones.
   for (TimeUs interval_us = kMillisecond;; interval_us = std::min(2 * interval_us, kMaxSampleIntervalUs)) {
     if (sandbox_.process.wait_for_kill(interval_us)) {
@@ -221,16 +226,25 @@ void BackgroundWaiter::wait_for_processes(bool were_idle) {
     const bool is_working = is_busy && (unfinished_output_ || uses_task_data_ || waited_us < kBusyDaemonTimeoutUs);
     if (have_outputs_changed_ || (was_unfinished && !may_be_incomplete())) last_write_us = waited_us;
     if (is_working || last_write_us == waited_us) last_work_us = waited_us;
-    const bool is_idle = waited_us - last_work_us >= (may_be_incomplete() ? kIdleWriterTimeoutUs : kIdleTimeoutUs);
+    const bool has_writer = unfinished_output_ || (has_pending_reader_ && !are_idle_readers_daemons);
+    const bool is_idle = waited_us - last_work_us >= (has_writer ? kIdleWriterTimeoutUs : kIdleTimeoutUs);
     const bool may_have_sleeping_writer =
         !outputs_->digests.empty() && waited_us - last_write_us < kIdleWriterTimeoutUs;
     if ((!is_idle || may_have_sleeping_writer) && waited_us < timeout_us) continue;
-    if (may_be_incomplete() && waited_us < timeout_us && kill_sleeps_with_pipes(processes)) {
+    if (has_writer && waited_us < timeout_us && kill_sleeps_with_pipes(processes)) {
       last_work_us = waited_us;
       continue;
     }
+    // A reader such as `>(sort > t; cat t >> out/x)` opens its output only after EOF.
+    if (is_idle && !has_writer && !are_idle_readers_daemons && !outputs_->digests.empty() &&
+        kill_sleeps_with_pipes(processes)) {
+      are_idle_readers_daemons = has_pending_reader_ = true;
+      last_work_us = last_write_us = waited_us;
+      timeout_us += kIdleWriterTimeoutUs;
+      continue;
+    }
     has_stopped_waiting_ = true;
-    if (!is_idle || may_be_incomplete()) {
+    if (!is_idle || has_writer) {
       error_ = describe_failure(fmt::format("was still running {} later", format_duration(waited_us)));
     }
     return;

@@ -54,7 +54,8 @@ class BackgroundWaiter {
   // Updates `has_pending_reader_` and `uses_task_data_`.
   void inspect_files(pid_t process);
   // Returns the index of an output that the process can write to through a descriptor or a mapping.
-  std::optional<int> find_writable_output(pid_t process, const Outputs& outputs) const;
+  std::optional<int> find_writable_output(pid_t process, const Outputs& outputs, bool includes_stderr) const;
+  // Excludes stderr, which a `<(...)` inherits after `> out/x 2>&1`.
   bool can_tree_write_output(pid_t root, const Outputs& outputs) const;
   // Adds to `ignored_processes_` the orphans that only supplied input to the command, as `<(...)` does.
   void ignore_input_producers(const ProcessSet& processes);

@@ -15,8 +15,9 @@ constexpr auto kShellArguments = std::to_array<std::string_view>({"bash", "-euo"
 // The container has Bash, but not this program. $0 is the worker's PID namespace, and $1 and $2 are the
 // paths of the start and idle markers; the container may have the working directory at another path. The command's
 // processes inherit a pipe as descriptor 199, which identifies them and reaches its end when all have exited. Python
-// closes it in its children, so a new process whose working directory is in the sandbox counts too. The
-// timeouts are those of BackgroundWaiter. The first 10 idle seconds are for a sleeping writer, and count towards none.
+// closes it in its children, so a new process with the shell's stderr, or with an open file or its working directory in
+// the sandbox, counts too. The timeouts are those of BackgroundWaiter. The first 10 idle seconds are for a sleeping
+// writer, and count towards none.
 // A monitoring loop is often runnable on a busy machine, so work also requires CPU time, in ticks of 10 ms per second.
 // The `sleep` that such a loop leaves when it is killed may hold an output, or the pipe of a writer.
 constexpr char kScript[] = R"sh([[ -z $1 ]] || { echo > "$1" || echo > ".handoff/${1##*/}"; } 2>&- ||
@@ -30,19 +31,21 @@ is_writer() {
   local used_ticks=$((fields[11] + fields[12] + fields[13] + fields[14] - cpu_ticks[${1##*/}]))
   ((cpu_ticks[${1##*/}] += used_ticks))
   [[ $fields == D || $fields == R && used_ticks -ge 3 || used_ticks -ge 25 ]] && return
-  [[ -p $1/fd/0 ]] && read -t 0 < "$1/fd/0" && return
+  ((!has_closed_pipes)) && [[ -p $1/fd/0 ]] && read -t 0 < "$1/fd/0" && return
   while read -r line; do [[ $line == l?w*" -> $directory/out/"* ]] && return; done <<< "$(ls -l "$1/fd")"
   return 1
 }
 earlier_processes=(/proc/[0-9]*)
 is_task_process() {
   [[ $1/fd/199 -ef /proc/self/fd/0 ]] && return
+  [[ ! $1 -ef /proc/self && " ${earlier_processes[*]} " != *" $1 "* ]] || return
+  [[ $1/fd/2 -ef /proc/$$/fd/2 && ! -c $1/fd/2 ]] && return
   local path=$1/cwd
   until [[ $path/.handoff -ef .handoff ]]; do
-    [[ -d $path/.. && ! $path/.. -ef $path ]] || return
+    [[ -d $path/.. && ! $path/.. -ef $path ]] || break
     path+=/..
   done
-  [[ ! $1 -ef /proc/self && " ${earlier_processes[*]} " != *" $1 "* ]]
+  [[ $path/.handoff -ef .handoff || $(ls -l "$1/fd" 2>&-) == *" -> $directory/"* ]]
 }
 find_task_process() {
   for process in /proc/[0-9]*; do is_task_process "$process" && return; done
@@ -62,18 +65,20 @@ find_writer() {
   for process in /proc/[0-9]*; do is_task_process "$process" && is_writer "$process" && return; done
 }
 kill_orphaned_sleeps() {
-  local process
+  local process descriptors status=1
   for process in /proc/[0-9]*; do
     [[ $process/exe -ef /bin/sleep ]] && is_task_process "$process" || continue
-    [[ $(ls -l "$process/fd") == *" -> $1"* ]] || continue
-    [[ $(< "$process/stat") == *' (sleep) '?' 1 '* ]] && kill -KILL "${process##*/}"
+    descriptors=$(ls -l "$process/fd")
+    [[ ${descriptors/ 199 -> } == *" -> $1"* ]] || continue
+    [[ $(< "$process/stat") == *' (sleep) '?' 1 '* ]] && kill -KILL "${process##*/}" && status=0
   done
+  return "$status"
 }
 wait_for_writers() {
   read -r exit_code
   ((exit_code == 0)) || return "$exit_code"
   local deadline=$((30 + 11 * SECONDS)) idle_count=0 sleep_count=0 writer_count=0 directory=$(pwd -P)
-  local unchanged_count=0 listing= previous_listing
+  local has_closed_pipes=0 unchanged_count=0 listing= previous_listing
   while has_processes_after_one_second; do
     previous_listing=$listing listing=$(list_outputs 2>&-)
     [[ $listing == "${previous_listing:-$listing}" ]] && ((++unchanged_count)) || unchanged_count=0
@@ -81,6 +86,10 @@ wait_for_writers() {
       if ((sleep_count++ < 10)); then
         ((++deadline))
       elif ((++idle_count >= 5 && unchanged_count >= 15)); then
+        if ((!has_closed_pipes)) && [[ -n $listing ]] && kill_orphaned_sleeps pipe: 2>&-; then
+          has_closed_pipes=1 idle_count=0 unchanged_count=0 deadline=$((deadline + 15))
+          continue
+        fi
         { true > "$1"; } 2>&-
         kill_orphaned_sleeps "$directory/out/" 2>&-
         return 0

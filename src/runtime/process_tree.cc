@@ -130,6 +130,13 @@ bool is_pipe_without_writer(const OpenFile& file) {
   return ::poll(&request, 1, 0) == 1 && (request.revents & POLLHUP) != 0;
 }
 
+bool is_stdout_broken_pipe(pid_t process) {
+  if (!read_descriptor_target(process, STDOUT_FILENO).starts_with("pipe:")) return false;
+  const FileDescriptor pipe(::open(fmt::format("/proc/{}/fd/1", process).c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+  pollfd request{pipe.get(), POLLOUT, 0};
+  return ::poll(&request, 1, 0) == 1 && (request.revents & POLLERR) != 0;
+}
+
 std::string describe_process(pid_t process) {
   // A subshell has the command line of its whole script, so the program that it waits for is the better name.
   const ProcessSet tree = is_fork_without_exec(process) ? list_process_trees({process}) : ProcessSet();

@@ -87,4 +87,7 @@ uint64_t read_oom_kill_count();
 // A process that outlives the writers of its stdin is finishing their data, as in `>(...)`. A daemon has /dev/null.
 bool is_pipe_without_writer(const OpenFile& file);
 
+// Whether the stdout of `process` is a pipe without a reader.
+bool is_stdout_broken_pipe(pid_t process);
+
 }  // namespace handoff::worker

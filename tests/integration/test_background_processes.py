@@ -55,6 +55,8 @@ def test_exit_code_of_input_substitution_counts_only_if_it_writes_an_output(star
         "xargs": "seq 1000000 > f; head -1 <(echo f | xargs cat) > out/x",
         "delayed": "head -1 <(echo 1 | { cat; sleep 2; exit 3; }) > out/x",
         "beside-writer": "exec > out/x; (sleep 3; true) & head -1 <(echo 1; sleep 2; exit 3)",
+        "stderr": "{ head -1 <(echo 1; sleep 2; exit 3); } > out/x 2>&1",
+        "loop": "while read -r word; do head -1 <(echo $word; sleep 2; exit 3); done <<< 1 > out/x",
         "writer": "head -1 <(exec 3> out/x; echo 1; sleep 4; exit 3)",
     }
     cluster = start_cluster(worker_count=1, cpus=2 * len(commands))
@@ -98,6 +100,9 @@ def test_process_that_sleeps_before_it_opens_an_output_finishes(start_cluster, r
         "script": "echo 'sleep 7; echo b >> out/x' > late.sh; sh late.sh &",
         "nested": "echo '(sleep 7; echo b >> out/x) &' > start.sh; bash start.sh",
         "computed": "(sleep 7; echo b >> o*/x) &",
+        "blocked-reader": "exec > >(sort > t; cat t >> out/x); "
+        "while :; do echo b; sh -c 'touch started; exec sleep 600'; done & "
+        f"{make_wait_command(Path('started'))}; kill $!",
         "python": f'{sys.executable} -c "{append}" &',
     }
     commands = {name: f"echo a > out/x; {command}" for name, command in commands.items()}
@@ -293,6 +298,10 @@ def test_container_outlives_the_writers_of_its_command(start_cluster, results):
         "monitor": "echo a b > out/x; while true; do du out/x >> usage; sleep 1; done &",
         "closed-descriptors": f"echo a > out/x; cd out; {sys.executable} -c "
         """'import subprocess; subprocess.Popen("sleep 2; echo b >> x", shell=True)'""",
+        "other-directory": f"{sys.executable} -c 'from subprocess import *; "
+        """Popen("echo a; sleep 2; echo b", shell=True, cwd="/", stdout=open("out/x", "w"), stderr=DEVNULL)'""",
+        "absolute-path": f"echo a > out/x; OUTPUT=$PWD/out/x {sys.executable} -c "
+        """'import subprocess; subprocess.Popen("sleep 2; echo b >> $OUTPUT", shell=True, cwd="/")'""",
         "appending": "echo a > out/x; (until ((SECONDS > 19)); do echo >> out/x; sleep 1; done; echo b >> out/x) &",
     }
     tasks = make_tasks({**commands, "failed": "sleep 600 > out/x & exit 3"}, wrapper=CONTAINER)
