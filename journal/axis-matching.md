@@ -49,6 +49,7 @@ missed both, because the fault was in which axes were passed to it.
 | Input | Outcome before | Now |
 |---|---|---|
 | `role=mohter`, or a `control` that is no sample, under `optional_inputs` | A warning, and the task ran without the input | An error. The reverse lookup `control={sample}` is exempt if every control is a sample |
+| An optional `map[patient={patient},status=normal]` with `map` over `patient` and `sample`, where `sample` stays matched | A warning, and every tumor ran without its normal | An error. Joining on such a placeholder would make `align[lane={lane},role=child]` mix families |
 | `Child` beside `child`; `s1` and `S1` in two sheets | The row was left out | An error. Matching them would merge values that are distinct text |
 | `007` and `7` in two sheets; `s1` in one lane of a sample that both sheets otherwise call `S1` | The row was left out | An error, unless both sheets have both spellings |
 | A `Total` row without empty cells | A task | An error if it is last and has only numbers. `total` is also a kind of RNA library, so not every such row is refused |

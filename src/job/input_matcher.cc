@@ -76,6 +76,7 @@ class InputMatcher {
   }
 
   const InputElement& get_element() const { return element_; }
+  const AxisList& get_producer_axes() const { return producer_.axes; }
   AxisMask get_mask() const { return mask_; }
   bool is_file() const { return kind_ != ProducerKind::kTasks; }
   std::string_view get_directory() const { return is_file() ? kFilesName : producer_.name; }
@@ -135,13 +136,21 @@ class InputMatcher {
       reject_key(element_.key_path, "unknown input: {}", missing_output_);
   }
 
-  // Whether all bindings are literal, and a producer has their values in any row. Call it after for_each_input.
+  // Whether a producer has the values of the literal bindings in any row, and every other binding only repeats an axis
+  // of the producer, as region={region} does. Call it after for_each_input.
   bool has_producer_for_literal_bindings() const {
-    if (bindings_.empty() || !placeholders_.empty() || bound_assignment_.empty()) return false;
+    if (bound_assignment_.empty()) return false;
     Assignment assignment = bound_assignment_;
     RowFilter filter = producer_.filter;
-    for (const Binding& binding : bindings_)
-      filter.push_back({binding.axis, assignment[binding.axis], /*is_negated=*/false});
+    for (const Binding& binding : bindings_) {
+      const AxisList& placeholders = binding.value.get_axes();
+      if (placeholders.empty()) {
+        filter.push_back({binding.axis, assignment[binding.axis], /*is_negated=*/false});
+      } else if (placeholders != AxisList{binding.axis} || !contains_axis(target_axes_, binding.axis)) {
+        return false;
+      }
+    }
+    if (filter.size() == producer_.filter.size()) return false;
     bool has_producer = false;
     Selection(context_.space, {}, producer_.axes, filter).for_each_match(&assignment, [&] {
       has_producer |= producer_.tasks.contains(select_values(assignment, producer_.axes));
@@ -149,11 +158,12 @@ class InputMatcher {
     return has_producer;
   }
 
-  // Whether the consumer's own axes determine the column of a binding, as a sample determines its status.
+  // Whether the consumer's own axes determine the column of a literal binding, as a sample determines its status.
   bool is_binding_determined() const {
     AxisList axes = scope_.matched_axes;
     if (!is_file()) std::erase_if(axes, [&](AxisId axis) { return !contains_axis(target_axes_, axis); });
     return std::ranges::any_of(bindings_, [&](const Binding& binding) {
+      if (!binding.value.get_axes().empty()) return false;
       const AxisList keys = context_.space.select_related(axes, {binding.axis});
       return !keys.empty() && Selection(context_.space, keys, {binding.axis}).is_unique();
     });
@@ -364,8 +374,10 @@ void check_missing_join(const MatchContext& context, const InputMatcher& matcher
     return best_text;
   };
   std::string suggestion = find_join(context.consumer.axes);
-  if (suggestion.empty()) {
-    if (!matcher.is_binding_determined()) return;
+  if (suggestion.empty()) suggestion = find_join(matcher.get_producer_axes());
+  if (suggestion.empty() && !matcher.is_binding_determined()) return;
+  // If the producer has several axes, the intended column may be one of them, and any other would mix patients.
+  if (suggestion.empty() && matcher.get_producer_axes().size() == 1) {
     AxisList columns;
     for (AxisId axis = 0; axis < context.space.get_axis_count(); ++axis) columns.push_back(axis);
     suggestion = find_join(columns);
@@ -373,7 +385,9 @@ void check_missing_join(const MatchContext& context, const InputMatcher& matcher
   reject_key(element.key_path,
              "optional input {} matches nothing for any task, because a literal binding selects only among a task's "
              "own rows; to select other rows, name the column that they share, as in {}",
-             quote_text(element.text), quote_text(suggestion.empty() ? insert_join("COLUMN") : suggestion));
+             quote_text(element.text),
+             suggestion.empty() ? R"(COLUMN={COLUMN}, and leave that column out of the producer's "for")"
+                                : quote_text(suggestion));
 }
 
 // Paths can collide, and an object can have two, only if inputs gather different axes into one directory.

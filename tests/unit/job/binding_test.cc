@@ -124,6 +124,25 @@ TEST_F(BindingTest, RefusesOptionalInputWithoutJoinColumn) {
   }
 }
 
+TEST_F(BindingTest, RefusesOptionalInputWhoseJoinColumnIsProducerAxis) {
+  write_text("sheet.csv", "batch,patient,status,sample\nX,P1,tumor,A\nX,P1,normal,B\nX,P2,tumor,C\nX,P2,normal,D\n");
+  const auto get_input_error = [&](std::string_view producer_axes, std::string_view bindings) {
+    return get_error("job.toml", fmt::format(R"(tables = 'sheet.csv'
+axes.region = 2
+tasks.map = {{for = {}, outputs = 'o', command = 'x'}}
+tasks.use = {{for = ['sample', 'region'], where = 'status=tumor', optional_inputs = 'map[{}]/o', command = 'x'}})",
+                                             producer_axes, bindings));
+  };
+  EXPECT_THAT(get_input_error("['patient', 'sample']", "patient={patient},status=normal"),
+              HasSubstr("leave that column out"));
+  // batch={batch} would match, with the normals of all patients.
+  EXPECT_THAT(get_input_error("['patient', 'sample']", "status=normal"), HasSubstr("leave that column out"));
+  EXPECT_THAT(get_input_error("['sample', 'region']", "status=normal,region={region}"),
+              HasSubstr("nothing for any task"));
+  EXPECT_THAT(get_input_error("['patient', 'status']", "status=normal"),
+              HasSubstr(R"(as in "map[patient={patient},status=normal]/o")"));
+}
+
 TEST_F(BindingTest, AcceptsOptionalInputThatOnlyUnrelatedRowsHave) {
   write_text("sheet.csv", "lane,patient,status,sample\nL1,P1,tumor,A\nL1,P2,normal,B\nL2,P2,normal,B\n");
   for (const char* keys : {"for = 'sample'\noptional_inputs = 'map[patient={patient},status=normal]/o'",
@@ -248,16 +267,19 @@ struct Model {
 
   // Whether literal bindings match nothing only because no placeholder selects other rows.
   bool lacks_join_column() const {
-    const Model gatherer{.rows = rows, .producer_axes = producer_axes, .bindings = bindings};
-    if (has_any_input() || !std::ranges::all_of(bindings, &ModelBinding::is_literal) || !gatherer.has_any_input())
-      return false;
+    Model gatherer{.rows = rows, .producer_axes = producer_axes, .bindings = bindings};
+    std::erase_if(gatherer.bindings, [&](const ModelBinding& binding) {
+      return binding.value == binding.column && has_column(producer_axes, binding.column);
+    });
+    if (gatherer.bindings.empty() || !std::ranges::all_of(gatherer.bindings, &ModelBinding::is_literal)) return false;
+    if (has_any_input() || !gatherer.has_any_input()) return false;
     std::string shared_axes;
-    for (const char axis : consumer_axes) {
+    for (const char axis : consumer_axes + producer_axes) {
       if (std::ranges::count(bindings, axis, &ModelBinding::column) > 0) continue;
       Model joined = *this;
       joined.bindings.push_back({axis, axis});
       if (joined.has_any_input()) return true;
-      if (has_column(producer_axes, axis)) shared_axes += axis;
+      if (has_column(producer_axes, axis) && has_column(consumer_axes, axis)) shared_axes += axis;
     }
     return !shared_axes.empty() && std::ranges::any_of(bindings, [&](const ModelBinding& binding) {
       return determines_column(shared_axes, binding.column);
