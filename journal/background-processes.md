@@ -112,7 +112,7 @@ A fourth search found more:
 | Fault | Fix |
 |---|---|
 | In a container, `Popen(..., cwd='/tmp', stdout=open('out/o', 'w'))` was cut off | A new process also counts if it has a file of the sandbox open, or the shell's stderr |
-| Anywhere, an orphaned `sleep` blocked `exec > >(sort > t; cat t >> out/o)`, which was then killed as a daemon | Such a `sleep` is killed even if the outputs look finished, and its reader gets 15 s more. So `sleep 600 \| tail -f log &` costs 30 s |
+| Anywhere, an orphaned `sleep` blocked `exec > >(sort > t; cat t >> out/o)`, which was then killed as a daemon | Such a `sleep` is killed even if the outputs look finished, and its reader gets 15 s more, with code 1 accepted for another 250 ms. So `sleep 600 \| tail -f log &` costs 30 s |
 | `{ head -3 <(echo f \| xargs cat); } > out/o 2>&1` failed at random, also in a `while read` loop | A producer may have an output as its stderr, and a pipe as its stdin if its stdout has no reader |
 
 Moving the decision from that shell to the worker was considered again, and not built. The worker cannot see Docker's processes,
@@ -126,4 +126,5 @@ then append to an existing output, is killed as a daemon. Code 1 is ignored in t
 own process ids, every background exit code is ignored. A container that the command starts itself, or whose command is a list,
 kills its own writers unseen. So does any container for a writer that has closed descriptor 199, replaced its stderr, left the
 sandbox and has no file open there. In `tee >(fail && cat t >> out/x) | head -1`, the substitution looks like a producer in a loop, and
-its exit code is ignored.
+its exit code is ignored. A container without `/proc` has only descriptor 199 to go by: it kills a writer that has closed it, as
+the children of Python do, and a leftover daemon fails the task.

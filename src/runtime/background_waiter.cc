@@ -163,10 +163,11 @@ bool BackgroundWaiter::kill_sleeps_with_pipes(const ProcessSet& processes) {
   return has_killed;
 }
 
-bool BackgroundWaiter::has_failed_writer() {
+bool BackgroundWaiter::has_failed_writer(bool accepts_exit_code_1) {
   for (const auto& [process, status] : launcher_.take_orphan_statuses(sandbox_.process)) {
     if (ignored_processes_.erase(process) > 0) continue;
     const int exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 0;
+    if (exit_code == 1 && accepts_exit_code_1) continue;
     const int signal_number = get_fatal_signal(exit_code, WIFSIGNALED(status) ? WTERMSIG(status) : 0);
     const bool is_signal = signal_number > 0 && signal_number < NSIG;
     if (is_signal) fatal_signals_.insert(signal_number);
@@ -205,14 +206,15 @@ void BackgroundWaiter::wait_for_processes(bool were_idle) {
   TimeUs last_write_us = were_idle ? -kIdleWriterTimeoutUs : 0;
   // After a kill with all outputs finished, a reader that ignores EOF is a daemon, as in `sleep 600 | tail -f log &`.
   bool are_idle_readers_daemons = were_idle;
-  int busy_balance = 0;  // The busy samples of the window, less the idle ones.
+  TimeUs eof_window_end_us = 0;  // `>(grep ...)` without a match exits with code 1 right after that kill.
+  int busy_balance = 0;          // The busy samples of the window, less the idle ones.
   for (TimeUs interval_us = kMillisecond;; interval_us = std::min(2 * interval_us, kMaxSampleIntervalUs)) {
     if (sandbox_.process.wait_for_kill(interval_us)) {
       error_ = "the attempt was killed while it had background processes";
       return;
     }
     const bool has_processes = launcher_.has_orphans(sandbox_.process);
-    if (has_failed_writer() || !has_processes) return;
+    if (has_failed_writer(/*accepts_exit_code_1=*/waited_us < eof_window_end_us) || !has_processes) return;
     if (launcher_.get_supervisor().are_tasks_frozen()) continue;
     const ProcessSet processes = launcher_.list_processes(sandbox_.process);
     busy_balance += std::ranges::any_of(processes, is_process_busy) ? 1 : -1;
@@ -240,6 +242,7 @@ void BackgroundWaiter::wait_for_processes(bool were_idle) {
         kill_sleeps_with_pipes(processes)) {
       are_idle_readers_daemons = has_pending_reader_ = true;
       last_work_us = last_write_us = waited_us;
+      eof_window_end_us = waited_us + kFirstWindowUs;
       timeout_us += kIdleWriterTimeoutUs;
       continue;
     }

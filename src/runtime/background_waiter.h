@@ -62,7 +62,7 @@ class BackgroundWaiter {
   bool may_be_incomplete() const { return unfinished_output_ || has_pending_reader_; }
   // Kills each orphaned sleep(1) that keeps a pipe's reader from seeing EOF. Returns whether there was one.
   bool kill_sleeps_with_pipes(const ProcessSet& processes);
-  bool has_failed_writer();
+  bool has_failed_writer(bool accepts_exit_code_1);
   std::string describe_failure(const std::string& state) const;
 
   ProcessLauncher& launcher_;
