@@ -94,3 +94,18 @@ The disk reads suggested that the page cache evictions made joint slower than 0.
 | With 0.2.0's growth of the cache limit | 28.6, 27.6, 25.9, 28.1, 26.7 | 22.3 |
 | Without evictions | 34.0, 34.4, 32.7, 31.7, 31.1 | 25.4 |
 | 0.2.0 | 25.3, 27.5, 24.8, 33.1, 31.5 | 20.9 |
+
+## Fleet on one machine
+
+`fleet --workers 8 --link-rate 100` is the one standard workload that is slower than on 0.2.0 on one machine. The versions
+alternated on seeds 211 to 219; the first three ran `cf4a98e` and the others `1823cae`.
+
+| | 211 | 212 | 213 | 214 | 215 | 216 | 217 | 218 | 219 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Seconds | 5.70 | 5.07 | 4.92 | 5.23 | 4.96 | 4.97 | 6.14 | 5.81 | 5.46 |
+| Seconds, 0.2.0 | 5.27 | 4.91 | 4.86 | 5.17 | 5.01 | 4.15 | 4.81 | 5.89 | 5.27 |
+| Moved per byte | 0.47 | 0.40 | 0.38 | 0.40 | 0.39 | 0.38 | 0.46 | 0.41 | 0.44 |
+| Moved per byte, 0.2.0 | 0.43 | 0.39 | 0.35 | 0.41 | 0.40 | 0.35 | 0.42 | 0.42 | 0.42 |
+
+The total is 6% longer. The three seeds with the largest gaps moved 9% more bytes, so placement is the likely cause. It was
+not traced.

@@ -166,3 +166,19 @@ space. Each transfer reset the time for which they counted as blocked, and a ste
 queue. After the change one run still took 123 s, with 153 of 400 disks nearly full. A thief then needed half of its disk
 spare, and now needs a quarter; the four runs since on that machine took 54 to 66 s. The cause of the two unfinished
 runs on the quiet machine was not examined.
+
+## Before the release of 0.3.0
+
+`1823cae` on a quiet machine, beside the figures at the end of the previous section. The builds did not alternate.
+
+| Measure | Earlier, quiet | Earlier, load average 30 to 60 | `1823cae` |
+|---|---|---|---|
+| Updates/s | 212,000; two runs unfinished after 62 s | 148,000 to 181,000 | 296,000, 283,000, 289,000 |
+| Loop CPU, s | 33 | 44 to 55 | 34, 35, 34 |
+| Longest turn of `throughput`, ms | 39 | 56 to 326 | 49, 80, 81 |
+| Longest turn of `cancel`, ms | 44 | 91 | 91 |
+| Longest turn of `loss`, ms | Unfinished after 62 s | 207 | 65 |
+| `latency`, p99, ms | 42, 35, 32 | | 86, 49, 60 |
+
+The loop is now busy for 99% of a `throughput` run, so the waits for full disks are gone. The latency and the longest turns
+became worse, and those turns are CPU time. The cause was not traced.
