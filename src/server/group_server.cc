@@ -11,6 +11,9 @@
 #include "server/sampling.h"
 #include "server/state_directory.h"
 
+// jemalloc's control function. It is null in programs with another allocator: unit tests and sanitizer builds.
+extern "C" [[gnu::weak]] int mallctl(const char* name, void* value, size_t* size, void* new_value, size_t new_size);
+
 namespace handoff {
 namespace {
 
@@ -99,6 +102,12 @@ absl::Status run_term(const ServerOptions& options, Term& term, std::unique_ptr<
   return status;
 }
 
+// jemalloc returns an arena's free pages to the kernel only while its threads allocate, and a follower's main thread
+// is idle. The index 4096 is MALLCTL_ARENAS_ALL.
+void release_free_memory() {
+  if (mallctl != nullptr) mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
+}
+
 }  // namespace
 
 absl::Status run_group_member(const ServerOptions& options, const Access& access) {
@@ -118,6 +127,7 @@ absl::Status run_group_member(const ServerOptions& options, const Access& access
     HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<Term> term, service->wait_for_term());
     if (!term) return absl::OkStatus();
     const absl::Status status = run_term(options, *term, std::move(graphs), sampler);
+    release_free_memory();
     // The end of the term fails the journal, and also a restore that reads the files while the next term changes them.
     if (term->has_ended()) continue;
     if (absl::IsFailedPrecondition(status)) {

@@ -6,7 +6,7 @@ import pytest
 from chaos import Chaos, parse_arguments
 from check_history import check_history
 from group_cluster import GroupCluster
-from harness import make_wait_command, wait_until
+from harness import BINARY, make_wait_command, wait_until
 
 
 @pytest.fixture
@@ -54,6 +54,26 @@ def test_leader_that_reaches_no_worker_transfers_the_leadership(group_cluster, g
     cluster.group.wait_for_leader(excluded=leader)
     cluster.run("wait", job_id)
     assert set(ticks.read_text().split()) == {"1"}
+
+
+def test_former_leader_releases_the_memory_of_its_scheduler(group_cluster):
+    if b"<jemalloc>" not in BINARY.read_bytes():
+        pytest.skip("a sanitizer's allocator retains freed memory")
+    cluster = group_cluster
+    cluster.start_scheduler()
+    for _ in range(20):
+        cluster.submit([{"name": f"task-{index}", "command": "true"} for index in range(10_000)])
+    leader, *_ = cluster.group.wait_for_all_members()
+    cluster.run("jobs")  # A new leader answers only after it has restored the jobs.
+
+    def get_resident_bytes():
+        return cluster.measure_schedulers()[f"member-{leader}"]["resident_bytes"]
+
+    max_bytes = 0.85 * get_resident_bytes()  # A follower keeps the graphs, which take about two thirds.
+    with cluster.partition_member(leader):
+        cluster.group.wait_for_leader(excluded=leader)
+    cluster.group.wait_for_all_members()
+    wait_until(lambda: get_resident_bytes() < max_bytes, f"the former leader's memory is below {max_bytes=}")
 
 
 def test_cut_off_leader_extends_no_lease_and_answers_no_client(group_cluster, gate):
