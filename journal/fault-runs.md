@@ -244,6 +244,54 @@ to 160, the median of 9,492 scans took 2 ms and the longest 1.2 s.
 That soak (900 s, seed 1901, three schedulers, 7,197 attempts, 378 faults) was the first to judge each member by its role.
 The leader and all followers stayed level. Its only violation was `growth`: the stable worker went from 56 to 67 MB.
 
+## The final runs for 0.3.0
+
+Another model instance that wrote none of the product listed the promises again, and ran the unchanged checker.
+
+| Run | Commit | Faults of workers, of the leader | Jobs finished / cancelled / failed | Attempts | Violations |
+|---|---|--:|--:|--:|---|
+| 18 machines, 265 s, seed 2101 | `536b8e8` | 0, 12 | 884 / 34 / 20 | 8,623 | 0 |
+| 18 machines, 300 s, seed 2102 | `536b8e8` | 68, 7 | 713 / 34 / 18 | 7,995 | 0 |
+| 18 machines, 215 s, seed 2103 | `511dfaf` | 37, 5 | 285 / 7 / 7 | 4,168 | 0 |
+| Soak, 1,800 s, seed 2001 | `511dfaf` | 680, 90 | 5,869 / 164 / 62 | 30,189 | 1 [`growth`](#a-former-leaders-memory) |
+
+All had three schedulers, and none of their 64,258 scans was over a disk limit. Every feature occurred during a fault in the
+second run and in the soak. The first run lacked five features, and the third a relay and a drain that moves a sole copy.
+
+The machines were three members with two cores, a client with four, and 14 workers with one, four of which had a limit of 50 MB:
+
+```sh
+python3 load.py HISTORY --seed SEED --duration SECONDS --job-count 6 --small-job-count 1 --group-count 8 \
+  --max-bytes 6000000 --broadcast-bytes 100000000 --resume-rate 0.3 --max-priority 1
+```
+
+Workers were killed, stopped, paused, drained and partitioned in either direction, lost power, and returned with empty, old or
+corrupt disks. Afterwards none held a file or a process of a job. Without the workers' faults in their logs, the second and third
+runs give 138 and 179 violations. Two jobs of the third failed for an input whose two disks were destroyed within 5 s, during a
+change of the leader. The other failed jobs had resumed a nondeterministic task. In the first run, tasks without a hint started
+again 146 times, all on the 50 MB disks, and nothing else reran. All 28 results of a further job survived a power loss of the client.
+
+| Fault of the group | Outcome, from the members' logs and the probes |
+|---|---|
+| The leader is cut off from all workers (7 times, in either or both directions), or from 10 of 14 (once) | Another member led after 3.9 to 4.7 s. No lease lapsed |
+| A member that is cut off from the workers wins an election | It handed over after 2.1 s |
+| The leader is cut off from 4 of 14 workers | It stayed the leader, and declared them lost |
+| The leader is killed, paused, cut off from the members or destroyed (10 times) | No member answered for 1.1 to 1.7 s |
+| A member returns with an old or empty disk, or on a new machine | It caught up within about 9 s |
+| Two or three members lose power; all three are cut off from each other | No member answered until all three ran, or until the partition had ended |
+
+### A former leader's memory
+
+In the soak, the median memory of one follower rose from 52.4 to 60.5 MB. Followers whose process had never led stayed at 52 to
+53 MB, and those that had led once at 63 to 65 MB; this member was more often a former leader towards the end. jemalloc returns
+an arena's free pages only while its threads allocate, and a follower's main thread is idle. With 200,000 queued tasks, a former
+leader kept 208 MB, and another follower about 100 MB. A member now purges its arenas after each term, and keeps 104 MB.
+
+**The soak was not repeated in full, and may still fail this check.** A run of 430 s (`71ef80f` with the purge, seed 2001, four
+one-task jobs at a time) had 177 faults and 6,988 attempts, and broke no promise. It showed no relay, and was too short for the
+check of the members' memory. In its second half, former leaders had 57 to 58 MB and the other followers 45 to 53 MB. So at this
+small scale much of the difference remains, and its cause is not known.
+
 ## Known limits of the check
 
 - A feature counts during a fault on any machine, not only on one that takes part in it.
@@ -254,6 +302,12 @@ The leader and all followers stayed level. Its only violation was `growth`: the 
   machines do not sample it.
 - The memory and descriptors of a member's etcd are not sampled. Faults restart the members every few minutes, so a slow
   leak in one shows only with `--targets workers`.
+- The checker does not time a failover or see that a task is frozen, and `chaos.py` never cuts the leader off from the
+  workers only. Scenario tests and the runs on machines cover these.
+- The load always has large disks too, so "a job that fits finishes" rests on the simulator. Its resumes change no worker
+  variable or sheet column, and have no optional input; only integration tests cover those rules.
+- No test asserts that two copies are on different machines when several workers share one.
+- The runs with congested links and clock steps were not repeated on machines for 0.3.0's final code.
 - `--max-priority` mixes job priorities, but nothing checks the order in which their tasks start.
 - The fault log is complete only at the end of a run, so checking a run in progress gives false alarms.
 
