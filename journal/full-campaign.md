@@ -68,6 +68,8 @@ noise of the baseline's.
 | 100 | `55a5a1d` | The same machines, last | 372 | 338 | 53 |
 | 400 | `2e5553c` | Three schedulers | 431 | | |
 | 400 | `2e5553c` | Three schedulers; 16% and the leader's machine lost | 527 | | |
+| 400 | `a52f71c` | Three schedulers, other machines | 463 | | |
+| 400 | `a52f71c` | The same; 16% and the leader's machine lost. Throughput was below half for 75 s after the failover | 531 | | |
 
 - **The goal of 1.5 times 0.2.0's speed is missed: 1.08.** The cores are the limit, and their busy time did not fall. The data
   port saves 20 CPU seconds per worker, and the worker's other threads take 12 to 17 more. What gain there is comes from an even load.

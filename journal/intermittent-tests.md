@@ -40,3 +40,6 @@ leaves 5 MB.
 With a warm compiler cache, CI took 640 s. Its longest parts were `simulation_test` under TSan (233 s), now two concurrent
 halves, and the linters beside it, which now start as soon as the sanitizer builds end. A run with an empty cache on 32
 free cores was not measured.
+
+`CountsFilesInUnreadableDirectories` changed its user, and root without `CAP_DAC_OVERRIDE` could then not delete its files. It now
+drops its capabilities instead.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <linux/capability.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 #include <random>
@@ -64,12 +66,12 @@ class DiskMeterTest : public testing::Test {
     }
   }
 
-  // Exits with the number of directory modes that hide a file. Permissions do not restrict root, so it changes the
-  // user.
+  // Exits with the number of directory modes that hide a file. Permissions do not restrict root, so it drops its
+  // capabilities.
   [[noreturn]] void measure_unreadable_directories(int file_count) {
-    constexpr uid_t kNobody = 65534;
-    fs::permissions(root_, fs::perms::all);
-    if (::geteuid() == 0 && ::seteuid(kNobody) != 0) std::abort();
+    __user_cap_header_struct header = {.version = _LINUX_CAPABILITY_VERSION_3};
+    __user_cap_data_struct capabilities[_LINUX_CAPABILITY_U32S_3] = {};
+    if (::syscall(SYS_capset, &header, capabilities) != 0) std::abort();
     create_empty_files("empty", file_count);
     int hidden_count = 0;
     for (const int mode : {0, 0300, 0600}) {
