@@ -89,7 +89,8 @@ void raise_descriptor_limit();
 // `detaches_mounts` is set and the process may unmount it.
 absl::Status remove_recursively(const std::filesystem::path& path, bool detaches_mounts = false);
 
-// Whether something is mounted on the open directory. Always false before Linux 5.8.
-bool is_mount_point(int directory);
+// Whether something is mounted on the directory `path`, which is relative to `parent` and has no trailing slash. Also
+// true if that cannot be determined.
+bool is_mount_point(int parent, const char* path);
 
 }  // namespace handoff

@@ -15,8 +15,18 @@ struct Level {
   std::vector<std::string> subdirectories;
 };
 
-bool detach_mount(int directory) {
-  const std::string path = get_descriptor_path(directory);
+// Returns the line of /proc/self/fdinfo that identifies the mount of `path`, or "" after an error. A device number
+// would not reveal a bind mount.
+std::string read_mount_id(int parent, const std::filesystem::path& path) {
+  const FileDescriptor file(::openat(parent, path.c_str(), O_PATH | O_CLOEXEC));
+  const std::string text = read_file("/proc/self/fdinfo/" + std::to_string(file.get())).value_or("");
+  const size_t start = std::min(text.find("mnt_id:"), text.size());
+  return text.substr(start, text.find('\n', start) - start);
+}
+
+bool detach_mount(int parent, const char* name) {
+  const FileDescriptor directory(::openat(parent, name, O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  const std::string path = get_descriptor_path(directory.get());
   // The unmount of a recursive bind mount would otherwise propagate to the submounts of its source.
   return ::mount(nullptr, path.c_str(), nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
          ::umount2(path.c_str(), MNT_DETACH) == 0;
@@ -24,6 +34,11 @@ bool detach_mount(int directory) {
 
 // Opens the directory `name` and grants its owner full access.
 absl::StatusOr<FileDescriptor> open_for_removal(int parent, const char* name, bool detaches_mounts, ino_t* inode) {
+  while (is_mount_point(parent, name)) {
+    if (!detaches_mounts || !detach_mount(parent, name)) {
+      return make_errno_status(EBUSY, std::string(name) + " is a mount point");
+    }
+  }
   constexpr int kFlags = O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
   FileDescriptor directory(::openat(parent, name, kFlags));
   if (!directory.is_open() && errno == EACCES && ::fchmodat(parent, name, S_IRWXU, AT_SYMLINK_NOFOLLOW) == 0) {
@@ -31,10 +46,6 @@ absl::StatusOr<FileDescriptor> open_for_removal(int parent, const char* name, bo
   }
   struct stat attributes;
   if (!directory.is_open() || ::fstat(directory.get(), &attributes) != 0) return make_errno_status(errno, name);
-  if (is_mount_point(directory.get())) {
-    if (detaches_mounts && detach_mount(directory.get())) return open_for_removal(parent, name, true, inode);
-    return make_errno_status(EBUSY, std::string(name) + " is a mount point");
-  }
   if ((attributes.st_mode & S_IRWXU) != S_IRWXU) ::fchmod(directory.get(), S_IRWXU);
   *inode = attributes.st_ino;
   return directory;
@@ -101,10 +112,16 @@ absl::Status remove_tree(const std::filesystem::path& root, bool detaches_mounts
 
 }  // namespace
 
-bool is_mount_point(int directory) {
+bool is_mount_point(int parent, const char* path) {
   struct statx attributes;
-  return ::statx(directory, "", AT_EMPTY_PATH, 0, &attributes) == 0 &&
-         (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  if (::statx(parent, path, AT_SYMLINK_NOFOLLOW, 0, &attributes) != 0) {
+    if (errno == ENOENT) return false;
+  } else if ((attributes.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) != 0) {
+    return (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  }
+  // Linux before 5.8 lacks that attribute.
+  const std::string mount_id = read_mount_id(parent, path);
+  return mount_id.empty() || mount_id != read_mount_id(parent, std::filesystem::path(path).replace_filename("."));
 }
 
 absl::Status remove_recursively(const std::filesystem::path& path, bool detaches_mounts) {

@@ -86,7 +86,7 @@ class SandboxCleaner {
   bool clean_directory(int parent, const std::string& name, const std::string& path, Level level) {
     FileDescriptor descriptor(::openat(parent, name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
     struct stat status;
-    if (::fstat(descriptor.get(), &status) != 0 || is_mount_point(descriptor.get())) return false;
+    if (::fstat(descriptor.get(), &status) != 0 || is_mount_point(parent, name.c_str())) return false;
     if (level == Level::kRoot) root_mode_ = status.st_mode;
     if (status.st_mode != (level == Level::kTemporary ? S_IFDIR | S_IRWXU : root_mode_)) return false;
     alignas(dirent64) char buffer[4096];

@@ -1,7 +1,20 @@
 """A file system that fills up briefly under a task, and mounts that a task leaves in its sandbox."""
 
+import sys
+
 import pytest
 from fault_cluster import MEGABYTE
+
+# Makes these system calls fail with ENOSYS. glibc then emulates statx, without STATX_ATTR_MOUNT_ROOT.
+OLD_KERNEL_SCRIPT = """
+import errno, os, sys, seccomp
+call_filter = seccomp.SyscallFilter(seccomp.ALLOW)
+for name in ("statx", "openat2", "close_range", "clone3", "faccessat2"):
+    call_filter.add_rule(seccomp.ERRNO(errno.ENOSYS), name)
+call_filter.load()
+os.execv(sys.argv[1], sys.argv[1:])
+"""
+OLD_KERNEL_LAUNCHER = [sys.executable, "-c", OLD_KERNEL_SCRIPT]
 
 
 @pytest.mark.parametrize("exit_code", [120, 0])
@@ -22,9 +35,10 @@ def test_failure_uses_no_retry_if_the_worker_has_freed_space_since(cluster, moun
     assert cluster.get_status(2)["attempt_count"] == 2
 
 
+@pytest.mark.parametrize("launcher", [[], OLD_KERNEL_LAUNCHER], ids=["current-kernel", "old-kernel"])
 @pytest.mark.parametrize("mount_point", ["reference", "out"])
-def test_files_behind_a_mount_in_the_sandbox_are_not_deleted(cluster, mounts, tmp_path, mount_point):
-    cluster.launchers["worker"] = mounts.launcher
+def test_files_behind_a_mount_in_the_sandbox_are_not_deleted(cluster, mounts, tmp_path, mount_point, launcher):
+    cluster.launchers["worker"] = [*mounts.launcher, *launcher]
     cluster.add_worker("worker")
     (tmp_path / "data").mkdir()
     (tmp_path / "data" / "genome").touch()
