@@ -1,12 +1,77 @@
 #include "base/log.h"
 
 #include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
+#include <unistd.h>
 
+#include <condition_variable>
 #include <cstdlib>
+#include <thread>
+#include <utility>
+
+#include "base/file.h"
 
 namespace handoff {
 namespace {
+
+constexpr size_t kMaxQueuedBytes = 1 << 20;
+constexpr std::chrono::seconds kDrainTimeout(1);
+
+// spdlog's own asynchronous logger does not fit: it joins its thread without a timeout, and drops lines silently.
+class StderrSink final : public spdlog::sinks::base_sink<std::mutex> {
+ public:
+  void start_queueing() {
+    const std::lock_guard lock(mutex_);
+    is_queueing_ = true;
+    if (!std::exchange(has_thread_, true)) std::thread(&StderrSink::write_queued_lines, this).detach();
+  }
+
+  // After a timeout, lines are still queued, because stderr would block their callers.
+  void stop_queueing() {
+    std::unique_lock lock(mutex_);
+    is_queueing_ = !state_changed_.wait_for(lock, kDrainTimeout, [this] { return queue_.empty() && !is_writing_; });
+  }
+
+ private:
+  // The base class holds mutex_.
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    if (!is_queueing_) {
+      write_all(STDERR_FILENO, {line.data(), line.size()}).IgnoreError();
+    } else if (queue_.size() >= kMaxQueuedBytes) {
+      ++dropped_line_count_;
+    } else {
+      queue_.append(line.data(), line.size());
+      state_changed_.notify_all();
+    }
+  }
+
+  void flush_() override {}
+
+  [[noreturn]] void write_queued_lines() {
+    pthread_setname_np(pthread_self(), "log");
+    while (true) {
+      std::unique_lock lock(mutex_);
+      is_writing_ = false;
+      state_changed_.notify_all();
+      state_changed_.wait(lock, [this] { return !queue_.empty(); });
+      is_writing_ = true;
+      const std::string lines = std::exchange(queue_, {});
+      const uint64_t dropped_line_count = std::exchange(dropped_line_count_, 0);
+      lock.unlock();
+      if (dropped_line_count > 0) log_warning("dropped {} log lines, because stderr was blocked", dropped_line_count);
+      write_all(STDERR_FILENO, lines).IgnoreError();
+    }
+  }
+
+  bool has_thread_ = false;
+  bool is_queueing_ = false;
+  bool is_writing_ = false;
+  std::string queue_;
+  uint64_t dropped_line_count_ = 0;
+  std::condition_variable state_changed_;
+};
 
 spdlog::level::level_enum to_spdlog_level(LogLevel level) {
   constexpr spdlog::level::level_enum kLevels[] = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
@@ -17,7 +82,7 @@ spdlog::level::level_enum to_spdlog_level(LogLevel level) {
 // The logger is never destroyed, so that threads may log while the process exits.
 spdlog::logger& get_logger() {
   static spdlog::logger* const logger = [] {
-    auto* created = new spdlog::logger("handoff", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+    auto* created = new spdlog::logger("handoff", std::make_shared<StderrSink>());
     created->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
     if (const char* name = std::getenv("HANDOFF_LOG_LEVEL")) {
       if (const auto level = spdlog::level::from_str(name); level != spdlog::level::off) created->set_level(level);
@@ -27,7 +92,13 @@ spdlog::logger& get_logger() {
   return *logger;
 }
 
+StderrSink& get_sink() { return static_cast<StderrSink&>(*get_logger().sinks().front()); }
+
 }  // namespace
+
+AsyncLogScope::AsyncLogScope() { get_sink().start_queueing(); }
+
+AsyncLogScope::~AsyncLogScope() { get_sink().stop_queueing(); }
 
 void set_log_level(LogLevel level) { get_logger().set_level(to_spdlog_level(level)); }
 

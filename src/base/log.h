@@ -12,6 +12,16 @@ enum class LogLevel { kDebug, kInfo, kWarning, kError };
 // The initial level is kInfo, or the value of HANDOFF_LOG_LEVEL: debug, info, warning or error.
 void set_log_level(LogLevel level);
 
+// While an instance exists, a thread of its own writes the log, so that a full pipe or a hung disk blocks no caller.
+// Lines are dropped, and counted in the log, while 1 MiB is queued. At most one instance may exist at a time.
+class AsyncLogScope {
+ public:
+  AsyncLogScope();
+  AsyncLogScope(const AsyncLogScope&) = delete;
+  // Waits up to 1 s until the queued lines are written.
+  ~AsyncLogScope();
+};
+
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments);
 
 template <typename... Values>

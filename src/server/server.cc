@@ -56,6 +56,7 @@ absl::Status run_scheduler(const ServerOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // A write past RLIMIT_FSIZE then fails like one on a full disk.
   raise_descriptor_limit();
+  const AsyncLogScope async_log;
   HANDOFF_ASSIGN_OR_RETURN(const Access access, read_access_file(options.access_path));
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_state_directory(options.state_directory));
   return access.is_group() ? run_group_member(options, access) : run_single_scheduler(options, access);
