@@ -67,7 +67,8 @@ class EventLoop final : private ConnectionHandler {
   void begin_event();
 
   void run_turn();
-  bool is_saturated() const { return has_deferred_work_ || connections_.has_backlog(); }
+  // Deferred work does not count: it comes in short bursts at any load, and batched I/O would delay every reply.
+  bool is_saturated() const { return connections_.has_backlog(); }
   void read_connections();
   // Returns the longest time for which input may have been unread.
   TimeUs get_read_delay_us() const { return get_time_us() - read_until_us_; }

@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "fake_connection.h"
 #include "journal/local_journal.h"
+#include "scheduler/core/policy.h"
 #include "server/state_directory.h"
 
 namespace handoff {
@@ -25,6 +26,21 @@ std::string make_hello(uint64_t worker_id) {
                      worker_id);
 }
 
+// Always has deferred work, and calls `on_turn` in each turn.
+class DeferringPolicy : public Policy {
+ public:
+  explicit DeferringPolicy(std::function<void()> on_turn) : on_turn_(std::move(on_turn)) {}
+
+  void handle_changes(std::span<const Change> /*changes*/, std::span<const WorkerIndex> /*workers*/) override {}
+  TurnResult take_turn(bool /*is_tick*/) override {
+    on_turn_();
+    return {.has_deferred_work = true};
+  }
+
+ private:
+  std::function<void()> on_turn_;
+};
+
 class EventLoopTest : public testing::Test {
  protected:
   void TearDown() override {
@@ -32,9 +48,9 @@ class EventLoopTest : public testing::Test {
     EXPECT_TRUE(remove_recursively(directory_).ok());
   }
 
-  void create_loop(TimeUs lease_us) {
+  void create_loop(TimeUs lease_us, PolicyFactory make_policy = nullptr) {
     ASSERT_TRUE(make_directories(directory_).ok());
-    scheduler_.emplace(SchedulerOptions{.lease_us = lease_us});
+    scheduler_.emplace(SchedulerOptions{.lease_us = lease_us, .make_policy = std::move(make_policy)});
     Segment segment = restore_scheduler(directory_ / "journal", graphs_, *scheduler_).value();
     const auto open_journal = [&](std::function<void()> notify) {
       return std::make_unique<LocalJournal>(graphs_, std::move(segment), JournalOptions{}, std::move(notify));
@@ -79,6 +95,22 @@ TEST_F(EventLoopTest, HeartbeatAckOvertakesFramesThatWaitForJournal) {
   asio::post(io_context_, [this] { loop_->request_stop(); });
   ASSERT_TRUE(loop_->run().ok());
   EXPECT_THAT(worker->list_sent_kinds(), ElementsAre("heartbeat_ack", "welcome"));
+}
+
+TEST_F(EventLoopTest, DeferredWorkDelaysNeitherInputNorOutput) {
+  std::shared_ptr<FakeConnection> worker;
+  int turn_count = 0;
+  // The heartbeat arrives during the second turn. The third one must read it and send its acknowledgement.
+  const auto handle_turn = [&] {
+    if (++turn_count == 2) asio::post(io_context_, [&] { worker->deliver_frame(kHeartbeat); });
+    if (turn_count < 4) return;
+    EXPECT_THAT(worker->list_sent_kinds(), testing::Contains("heartbeat_ack"));
+    loop_->request_stop();
+  };
+  create_loop(60 * kSecond, [&](const Commands&) { return std::make_unique<DeferringPolicy>(handle_turn); });
+  worker = add_connection();
+  worker->deliver_frame(make_hello(1));
+  ASSERT_TRUE(loop_->run().ok());
 }
 
 TEST_F(EventLoopTest, DeclaresNoWorkerLostWhileInputIsUnread) {
