@@ -251,8 +251,8 @@ bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex obj
   // Such an object has two copies, so the faults of one worker cannot destroy it.
   const Scenario& scenario = world_.scenario;
   const bool has_two_workers = std::ranges::count(scenario.workers, 0, &WorkerSettings::start_time) >= 2;
-  return !has_two_workers || (job.scenario.may_exceed_disks && job.has_dropped_copies) ||
-         replicas_.count_affected_workers() >= 2;
+  const bool has_tight_disks = job.scenario.may_exceed_disks && !job.scenario.has_minimal_disks;
+  return !has_two_workers || (has_tight_disks && job.has_dropped_copies) || replicas_.count_affected_workers() >= 2;
 }
 
 void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {

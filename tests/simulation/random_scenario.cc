@@ -91,7 +91,10 @@ TimeUs draw_jobs(Random& random, Scenario& scenario) {
     if (size == kMinimal) worker.disk_limit_bytes = minimal_bytes * random.draw_choice({1.0, 1.0, 1.2});
     if (size == kTight) worker.disk_limit_bytes = random.draw_log_uniform(largest_task_bytes, 4 * largest_task_bytes);
   }
-  for (JobScenario& job : scenario.jobs) job.may_exceed_disks = size >= kMinimal;
+  for (JobScenario& job : scenario.jobs) {
+    job.may_exceed_disks = size >= kMinimal;
+    job.has_minimal_disks = size == kMinimal;
+  }
   return serial_time_us;
 }
 

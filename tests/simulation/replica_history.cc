@@ -67,14 +67,18 @@ void ReplicaHistory::apply_losses(uint64_t worker_id) {
 
 void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& frame, const DeleteHandler& on_delete) {
   Listing& listing = listings_[worker_id];
+  // A Fetch of a replica that this turn reports as lost follows that report, so a later delete concerns the download.
+  std::set<ObjectId> refetched_ids;
   const auto delete_replica = [&](const ObjectId& id) {
     listing.fetches.erase(id);
-    if (listing.reported_losses.contains(id)) return;  // At most a new download of it is deleted.
+    if (refetched_ids.contains(id)) return;
     if (const auto entry = listing.replicas.extract(id)) on_delete(id, entry.mapped(), listing.cache_ids.erase(id) > 0);
   };
   for (const pb::SchedulerMessage& message : frame.messages()) {
     if (message.has_fetch()) {
-      listing.fetches[from_proto(message.fetch().id())] = message.fetch();
+      const ObjectId id = from_proto(message.fetch().id());
+      listing.fetches[id] = message.fetch();
+      if (listing.reported_losses.contains(id)) refetched_ids.insert(id);
     } else if (message.has_delete_replicas()) {
       const pb::DeleteReplicas& order = message.delete_replicas();
       for (int index = 0; index < order.objects_size(); ++index) {
@@ -96,8 +100,10 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
         if (!kept_ids.contains(id)) delete_replica(id);
       }
     } else if (message.has_shutdown()) {
-      // A drained worker deletes what it has.
-      for (const auto& [id, content] : std::map(listing.replicas)) delete_replica(id);
+      // A drained worker deletes what it has, which excludes what it has reported as lost.
+      for (const auto& [id, content] : std::map(listing.replicas)) {
+        if (!listing.reported_losses.contains(id)) delete_replica(id);
+      }
     }
   }
 }

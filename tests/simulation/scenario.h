@@ -62,9 +62,10 @@ struct JobScenario {
   TimeUs submit_time = 0;
   TimeUs collector_delay_us = 0;
   std::optional<TimeUs> cancel_time;
-  double repeat_probability = 0;  // That a client discards a reply and repeats the request.
-  bool may_exceed_disks = false;  // A failure for lack of disk space is legitimate.
-  bool has_kept_results = false;  // In place of [files]. The client serves uploads until the job ends.
+  double repeat_probability = 0;   // That a client discards a reply and repeats the request.
+  bool may_exceed_disks = false;   // A failure for lack of disk space is legitimate.
+  bool has_minimal_disks = false;  // The job fits unless there is a loss.
+  bool has_kept_results = false;   // In place of [files]. The client serves uploads until the job ends.
 };
 
 inline bool has_failed_for_disk_space(const pb::JobStatus& status) {
