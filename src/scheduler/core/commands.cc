@@ -81,7 +81,7 @@ bool Commands::evict_replica(Key object, WorkerIndex worker_index) {
   }
   if (!can_drop_replica(state_, job, get_index(object), *worker)) return false;
   if (!state_.stall.evicted_replicas.emplace(object, worker_index).second) return false;
-  delete_replica(state_, job, get_index(object), *worker);
+  delete_replica(state_, job, get_index(object), *worker, DeleteReason::kEvicted);
   ++state_.metrics.eviction_count;
   return true;
 }

@@ -68,7 +68,7 @@ std::vector<ObjectRow> build_output_rows(State& state, Job& job, TaskIndex task,
     ObjectRow& row = rows[index];
     totals.set_bytes_written(totals.bytes_written() + content.size_bytes);
     if (row.attempt != 0 && row.get_content() == content) continue;
-    delete_all_replicas(state, job, output);
+    delete_all_replicas(state, job, output, DeleteReason::kSuperseded);
     if (job.get_row(task).has_committed()) changed_outputs->push_back(output);
     row = {content.size_bytes, content.checksum, content.modified_at_ns, report.id().attempt(), content.is_directory};
   }
@@ -92,7 +92,7 @@ void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry&
   const Key key = job.get_key(output);
   const ReplicaState replica_state = worker.get_replica_state(key);
   if (replica_state == ReplicaState::kDurable) return state.outbox.add_delete(worker, {job.get_id(), output, attempt});
-  if (replica_state == ReplicaState::kIncoming) delete_replica(state, job, output, worker);
+  if (replica_state == ReplicaState::kIncoming) delete_replica(state, job, output, worker, DeleteReason::kIncomplete);
   if (replica_state > ReplicaState::kIncoming) {
     replace_cache_copy(state, job, output, worker, attempt);
   } else {

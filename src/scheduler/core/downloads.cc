@@ -121,7 +121,7 @@ void handle_fetch_failed(State& state, WorkerEntry& worker, const pb::FetchFaile
   Job& job = state.get_job(key);
   if (download->source == kClientSource || message.cause() == pb::FetchFailed::CAUSE_LOCAL_DISK) {
     if (download->source == kClientSource) record_push_failure(state, worker);
-    delete_replica(state, job, get_index(key), worker);
+    delete_replica(state, job, get_index(key), worker, DeleteReason::kIncomplete);
     if (message.cause() == pb::FetchFailed::CAUSE_LOCAL_DISK) {
       suspend_worker(state, worker, "a download failed on its disk");
     }

@@ -54,7 +54,8 @@ void exclude_receiver(State& state, WorkerEntry& worker, const WorkerEntry& sour
     ++period.suspension_count;
     period.suspended_at = state.now;
   }
-  for (const Key key : worker.list_downloads()) delete_replica(state, state.get_job(key), get_index(key), worker);
+  for (const Key key : worker.list_downloads())
+    delete_replica(state, state.get_job(key), get_index(key), worker, DeleteReason::kIncomplete);
 }
 
 bool has_irreplaceable_replica(const State& state, const WorkerEntry& worker) {

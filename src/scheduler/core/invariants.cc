@@ -1,5 +1,7 @@
 #include "scheduler/core/invariants.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/status.h"
 #include "scheduler/core/booking.h"
 
@@ -31,6 +33,25 @@ absl::Status check_objects(const State& state, const Job& job, const Job& expect
   return absl::OkStatus();
 }
 
+// Promise 3: an object that a pending task or the collector waits for has a replica, or its recovery is under way.
+absl::Status check_needed_objects(const State& state, const Job& job) {
+  if (state.is_in_grace_period()) return absl::OkStatus();
+  const Worklists& lists = state.worklists;
+  const absl::flat_hash_set<Key> queued_keys(lists.lost_objects.begin(), lists.lost_objects.end());
+  for (ObjectIndex object = 0; object < job.objects.size(); ++object) {
+    const auto is_waiting = [&](TaskIndex consumer) {
+      return job.get_row(consumer).state == TaskState::kPending && !job.is_omitted_input(consumer, object);
+    };
+    if (!job.is_lost(object) || is_open(job.get_row(job.graph->get_producer(object)).state)) continue;
+    if (!job.is_pending_result(object) && std::ranges::none_of(job.graph->get_consumers(object), is_waiting)) continue;
+    const Key key = job.get_key(object);
+    HANDOFF_REQUIRE(
+        queued_keys.contains(key) || lists.unjudged_losses.contains(key) || state.missing_objects.contains(key),
+        "promise 3: object={} is needed and lost", object);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status check_job(const State& state, const Job& job) {
   Job expected = {.journaled = {.tasks = job.journaled.tasks, .objects = job.journaled.objects},
                   .graph = job.graph,
@@ -38,6 +59,7 @@ absl::Status check_job(const State& state, const Job& job) {
   derive_job_tables(expected);
   HANDOFF_REQUIRE(job.counts == expected.counts, "open_task_count={}", job.counts.open_task_count);
   HANDOFF_RETURN_IF_ERROR(check_objects(state, job, expected));
+  HANDOFF_RETURN_IF_ERROR(check_needed_objects(state, job));
   HANDOFF_REQUIRE(is_booking_consistent(job), "held_bytes={}", job.booking.held_bytes);
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     const Task& entry = job.tasks[task];

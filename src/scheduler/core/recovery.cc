@@ -197,7 +197,8 @@ void cancel_unneeded_rerun(State& state, Job& job, TaskIndex task) {
 }
 
 void discard_unsaved_outputs(State& state, Job& job, TaskIndex task) {
-  for (const ObjectIndex output : job.get_outputs(task)) delete_all_replicas(state, job, output);
+  for (const ObjectIndex output : job.get_outputs(task))
+    delete_all_replicas(state, job, output, DeleteReason::kUnsaved);
   std::vector<ObjectRow> outputs = copy_output_rows(job, task);
   for (ObjectRow& output : outputs) output.attempt = 0;
   TaskRow row = job.get_row(task);

@@ -122,6 +122,40 @@ void erase_job_replicas(State& state, const Job& job, WorkerEntry& worker) {
   });
 }
 
+bool has_other_durable_copy(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
+  return std::ranges::any_of(job.objects[object].holders, [&](WorkerIndex index) {
+    const WorkerEntry& holder = state.get_worker(index);
+    return index != worker.index && holder.keeps_replicas() &&
+           holder.get_replica_state(job.get_key(object)) == ReplicaState::kDurable;
+  });
+}
+
+// Promise 3. It shares no code with retention.cc, whose decisions it checks.
+bool is_delete_allowed(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker,
+                       DeleteReason reason) {
+  if (!worker.has_present_replica(job.get_key(object))) return true;
+  const Object& entry = job.objects[object];
+  const TaskIndex producer = job.graph->get_producer(object);
+  const TaskRow& row = job.get_row(producer);
+  switch (reason) {
+    case DeleteReason::kIncomplete:
+      return false;
+    case DeleteReason::kUnneeded:
+      return !state.is_in_grace_period() && !entry.is_needed();
+    case DeleteReason::kEvicted: {
+      const bool is_required = entry.reference_count > 0 || (entry.hold_count > 0 && job.needs_two_copies(object));
+      const bool is_outdated = row.is_stale && job.can_rerun(producer);
+      return !state.is_in_grace_period() && !worker.input_user_counts.contains(job.get_key(object)) &&
+             (!is_required || is_outdated || has_other_durable_copy(state, job, object, worker));
+    }
+    case DeleteReason::kSuperseded:
+      return row.state == TaskState::kAssigned && !row.is_revoked;
+    case DeleteReason::kUnsaved:
+      return row.state == TaskState::kSaving && !job.is_upload(producer);
+  }
+  return false;
+}
+
 }  // namespace
 
 void add_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt, bool is_durable) {
@@ -224,21 +258,27 @@ void forget_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
   }
 }
 
-void delete_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker) {
+void delete_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, DeleteReason reason) {
+  HANDOFF_CHECK(is_delete_allowed(state, job, object, worker, reason),
+                "promise 3: reason={} does not hold for job={} object={} on worker={}, with reference_count={} "
+                "hold_count={} present_count={}",
+                static_cast<int>(reason), job.get_id(), object, worker.get_name(), job.objects[object].reference_count,
+                job.objects[object].hold_count, job.objects[object].present_count);
   state.outbox.add_delete(worker, {job.get_id(), object, worker.replicas.at(job.get_key(object)).attempt});
   forget_replica(state, job, object, worker);
 }
 
-void delete_all_replicas(State& state, Job& job, ObjectIndex object) {
+void delete_all_replicas(State& state, Job& job, ObjectIndex object, DeleteReason reason) {
   const auto& holders = job.objects[object].holders;
-  while (!holders.empty()) delete_replica(state, job, object, state.get_worker(holders.back()));
+  while (!holders.empty()) delete_replica(state, job, object, state.get_worker(holders.back()), reason);
 }
 
 void delete_incomplete_replicas(State& state, Job& job, ObjectIndex object) {
   const auto& holders = job.objects[object].holders;
   for (size_t index = holders.size(); index-- > 0;) {
     WorkerEntry& worker = state.get_worker(holders[index]);
-    if (!worker.has_present_replica(job.get_key(object))) delete_replica(state, job, object, worker);
+    if (!worker.has_present_replica(job.get_key(object)))
+      delete_replica(state, job, object, worker, DeleteReason::kIncomplete);
   }
 }
 

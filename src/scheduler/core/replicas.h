@@ -5,6 +5,15 @@
 
 namespace handoff {
 
+// Why a replica is deleted. Each reason is a condition under which promise 3 allows that, and delete_replica checks it.
+enum class DeleteReason : uint8_t {
+  kIncomplete,  // Its download has not finished.
+  kUnneeded,    // No open task, undelivered result or possible rerun needs the object.
+  kEvicted,     // Nothing reads it, and the object keeps a durable copy elsewhere if it needs one.
+  kSuperseded,  // An attempt of its producer is committing other bytes.
+  kUnsaved,     // No consumer can have read it, and its producer runs again.
+};
+
 // Lists a complete replica. Requires that `worker` has none of `object`.
 void add_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt, bool is_durable);
 // Requires a listed replica, and a new state other than kAbsent and kIncoming.
@@ -23,9 +32,9 @@ void interrupt_download(State& state, WorkerEntry& worker, Key key);
 
 // Unlists a replica that the worker no longer has or cannot offer. Attempts that wait for it are retracted.
 void forget_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker);
-// Like forget_replica, and tells the worker to delete it.
-void delete_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker);
-void delete_all_replicas(State& state, Job& job, ObjectIndex object);
+// Like forget_replica, and tells the worker to delete it. Aborts unless `reason` holds.
+void delete_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, DeleteReason reason);
+void delete_all_replicas(State& state, Job& job, ObjectIndex object, DeleteReason reason);
 void delete_incomplete_replicas(State& state, Job& job, ObjectIndex object);
 // Unlists every replica of a job that is ending. Leaves the job's own tables as they are.
 void forget_job_replicas(State& state, const Job& job);

@@ -82,7 +82,7 @@ void delete_abandoned_downloads(State& state, Job& job, ObjectIndex result) {
     if (state.now < download->changed_at + 3 * state.options.lease_us) {
       state.worklists.copy_retries.insert(key);
     } else {
-      delete_replica(state, job, result, worker);
+      delete_replica(state, job, result, worker, DeleteReason::kIncomplete);
     }
   }
 }
@@ -126,7 +126,7 @@ void collect_garbage(State& state, Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   if (entry.reference_count > 0) return;
   const bool is_retained = is_retained_for_rollback(state, job, object);
-  if (entry.hold_count == 0 && !is_retained) return delete_all_replicas(state, job, object);
+  if (entry.hold_count == 0 && !is_retained) return delete_all_replicas(state, job, object, DeleteReason::kUnneeded);
   if (entry.holders.size() == 1)
     state.get_worker(entry.holders[0]).replicas.at(job.get_key(object)).is_only_copy = false;
   if (is_retained) {
@@ -136,7 +136,7 @@ void collect_garbage(State& state, Job& job, ObjectIndex object) {
   for (size_t index = entry.holders.size(); index-- > 0 && entry.present_count > kHeldCopyCount;) {
     WorkerEntry& worker = state.get_worker(entry.holders[index]);
     if (count_safe_copies(state, job, object, worker.index) > 0 && can_drop_replica(state, job, object, worker)) {
-      delete_replica(state, job, object, worker);
+      delete_replica(state, job, object, worker, DeleteReason::kEvicted);
     }
   }
 }
@@ -167,7 +167,7 @@ bool make_space(State& state, WorkerEntry& worker, uint64_t bytes, std::span<con
   worker.sort_largest_first(keys);
   for (const Key key : keys) {
     if (worker.used_bytes + bytes <= worker.capacity_bytes) break;
-    delete_replica(state, state.get_job(key), get_index(key), worker);
+    delete_replica(state, state.get_job(key), get_index(key), worker, DeleteReason::kEvicted);
     ++state.metrics.eviction_count;
   }
   return true;

@@ -137,41 +137,74 @@ void reconcile_attempts(State& state, WorkerEntry& worker, const pb::Hello& hell
   }
 }
 
+// Returns the live job that has the object `id`, or null.
+Job* find_object_job(const State& state, const pb::ObjectId& id) {
+  Job* job = state.find_live_job(id.job());
+  return job != nullptr && id.object() < job->objects.size() ? job : nullptr;
+}
+
+bool has_journaled_bytes(const Job& job, const pb::InventoryEntry& entry) {
+  const ObjectRow& row = job.get_object_row(entry.id().object());
+  const ObjectContent content = from_proto(entry.content());
+  return row.attempt != 0 && row.size_bytes == content.size_bytes && row.checksum == content.checksum;
+}
+
+// Whether `id` is an output of an attempt that the worker resumes. It is listed only if that attempt commits.
+bool is_uncommitted_output(const Job& job, const WorkerEntry& worker, const pb::ObjectId& id) {
+  const TaskIndex producer = job.graph->get_producer(id.object());
+  return worker.attempts.contains(job.get_key(producer)) && job.get_row(producer).attempt_count == id.attempt();
+}
+
 // Adopts the reported replicas that are valid, and forgets the listed ones that were not reported. An unneeded replica
 // is deleted only at the end of the turn, because a later event of the turn may report a loss that needs it.
-void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hello, pb::Welcome* welcome) {
-  absl::flat_hash_set<ObjectId> reported_ids;
-  for (const pb::InventoryEntry& entry : hello.replicas()) reported_ids.insert(from_proto(entry.id()));
+void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hello) {
+  absl::flat_hash_map<ObjectId, ReplicaState> reported_states;
+  for (const pb::InventoryEntry& entry : hello.replicas()) {
+    reported_states[from_proto(entry.id())] = entry.is_cache() ? ReplicaState::kCache : ReplicaState::kDurable;
+  }
   for (const Key key : worker.list_replicas()) {
-    if (reported_ids.contains({get_job_id(key), get_index(key), worker.replicas.at(key).attempt})) continue;
-    forget_replica(state, state.get_job(key), get_index(key), worker);
+    const auto reported = reported_states.find({get_job_id(key), get_index(key), worker.replicas.at(key).attempt});
+    if (reported == reported_states.end()) {
+      forget_replica(state, state.get_job(key), get_index(key), worker);
+    } else {
+      set_replica_state(state, state.get_job(key), get_index(key), worker, reported->second);
+    }
   }
   for (const pb::InventoryEntry& entry : hello.replicas()) {
-    const ObjectId id = from_proto(entry.id());
-    Job* job = state.find_live_job(id.job);
-    if (job == nullptr || id.object >= job->objects.size()) continue;
-    const Key key = make_key(id.job, id.object);
-    const TaskIndex producer = job->graph->get_producer(id.object);
-    const ObjectRow& row = job->get_object_row(id.object);
-    const ObjectContent content = from_proto(entry.content());
-    bool is_kept =
-        worker.attempts.contains(make_key(id.job, producer)) && job->get_row(producer).attempt_count == id.attempt;
-    if (const Replica* listed = worker.find_replica(key)) {
-      if (listed->attempt == id.attempt) {
-        is_kept = true;
-        set_replica_state(state, *job, id.object, worker,
-                          entry.is_cache() ? ReplicaState::kCache : ReplicaState::kDurable);
-      }
-    } else if (!is_kept && row.attempt != 0 && row.size_bytes == content.size_bytes &&
-               row.checksum == content.checksum) {
-      is_kept = true;
-      add_replica(state, *job, id.object, worker, id.attempt, !entry.is_cache());
-      cancel_push(state, *job, id.object);
+    Job* job = find_object_job(state, entry.id());
+    if (job == nullptr || !has_journaled_bytes(*job, entry) || is_uncommitted_output(*job, worker, entry.id()))
+      continue;
+    const ObjectIndex object = entry.id().object();
+    const TaskIndex producer = job->graph->get_producer(object);
+    const Key key = job->get_key(object);
+    if (const ReplicaState listed_state = worker.get_replica_state(key); listed_state == ReplicaState::kAbsent) {
+      add_replica(state, *job, object, worker, entry.id().attempt(), !entry.is_cache());
+      cancel_push(state, *job, object);
       cancel_unneeded_rerun(state, *job, producer);
       state.worklists.released_objects.push_back(key);
+    } else if (listed_state == ReplicaState::kCache && !entry.is_cache()) {
+      replace_cache_copy(state, *job, object, worker, entry.id().attempt());
     }
-    if (is_kept && (entry.is_cache() || !job->can_rerun(producer))) state.worklists.unsecured_objects.push_back(key);
-    if (is_kept) *welcome->add_kept_replicas() = entry.id();
+    if (entry.is_cache() || !job->can_rerun(producer)) state.worklists.unsecured_objects.push_back(key);
+  }
+}
+
+// The worker deletes every replica that `welcome` omits. Promise 3 allows that if its job has ended, if it does not
+// have the journaled bytes, or if the worker keeps those at least as durably under another attempt's name.
+void list_kept_replicas(const State& state, const WorkerEntry& worker, const pb::Hello& hello, pb::Welcome* welcome) {
+  for (const pb::InventoryEntry& entry : hello.replicas()) {
+    const pb::ObjectId& id = entry.id();
+    const Job* job = find_object_job(state, id);
+    if (job == nullptr) continue;
+    const Replica* listed = worker.find_replica(job->get_key(id.object()));
+    if ((listed != nullptr && listed->attempt == id.attempt()) || is_uncommitted_output(*job, worker, id)) {
+      *welcome->add_kept_replicas() = id;
+      continue;
+    }
+    HANDOFF_CHECK(!has_journaled_bytes(*job, entry) ||
+                      (listed != nullptr && (entry.is_cache() || listed->state == ReplicaState::kDurable)),
+                  "promise 3: Welcome omits job={} object={} attempt={}, and worker={} keeps no equal replica",
+                  id.job(), id.object(), id.attempt(), worker.get_name());
   }
 }
 
@@ -277,7 +310,8 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   welcome.set_heartbeat_interval_us(state.options.lease_us / 10);
   for (const Job* job : state.list_live_jobs()) welcome.add_live_jobs(job->get_id());
   reconcile_attempts(state, worker, hello, is_restarted, &welcome);
-  reconcile_replicas(state, worker, hello, &welcome);
+  reconcile_replicas(state, worker, hello);
+  list_kept_replicas(state, worker, hello, &welcome);
   set_silent(state, worker, false);
   set_session(state, worker, SessionState::kConnecting);
   measure_pool(state);

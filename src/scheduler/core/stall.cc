@@ -220,7 +220,7 @@ void move_replicas(State& state, WorkerEntry& worker, std::span<const Key> input
     } else if (worker.get_free_bytes() + moving_bytes >= needed_bytes) {
       continue;
     } else if (can_drop_replica(state, job, get_index(key), worker)) {
-      delete_replica(state, job, get_index(key), worker);
+      delete_replica(state, job, get_index(key), worker, DeleteReason::kEvicted);
     } else if (add_durable_copy(state, job, get_index(key), worker.index)) {
       moving_bytes += job.get_size(get_index(key));
     }

@@ -115,7 +115,7 @@ void handle_upload(State& state, Job& job, ConnectionId connection, const pb::Up
     if (upload == uploads.in_flight.end() || upload->second == 0) continue;
     WorkerEntry& target = find_upload_target(state, job, id.object());
     record_push_failure(state, target);
-    delete_replica(state, job, id.object(), target);
+    delete_replica(state, job, id.object(), target, DeleteReason::kIncomplete);
   }
   place_uploads(state, job);
   // A push that the submitter completed may have gone to an earlier Fetch, whose replica was then deleted.
@@ -135,7 +135,7 @@ void handle_upload(State& state, Job& job, ConnectionId connection, const pb::Up
 
 void cancel_push(State& state, Job& job, ObjectIndex object) {
   if (job.uploads.in_flight.contains(object))
-    delete_replica(state, job, object, find_upload_target(state, job, object));
+    delete_replica(state, job, object, find_upload_target(state, job, object), DeleteReason::kIncomplete);
 }
 
 std::optional<std::string> check_submitter(State& state, Job& job) {

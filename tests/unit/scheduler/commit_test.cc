@@ -57,5 +57,26 @@ TEST_F(EquivalentRerunTest, RollbackReplacesEveryResultThatAnEarlierRerunKept) {
   EXPECT_EQ(query_status(1).job_status().uncollected_result_count(), 2);
 }
 
+// A rerun has saved the bytes of a cache copy on the same worker, and the restart has lost the delete of that copy.
+TEST_F(SchedulerTest, WelcomeKeepsTheDurableOneOfTwoEqualReplicas) {
+  connect_worker(1);
+  submit_job(compile_json_lines(R"({"name":"a","command":"true","outputs":["o"],"results":["o"]})").value().graph);
+  advance_time(kSecond);
+  send_attempt_succeeded(1, {1, 0, 1}, {5});
+  take_messages();
+  restart_scheduler();
+
+  std::vector<pb::InventoryEntry> replicas(2);
+  for (const uint32_t attempt : {1, 2}) {
+    to_proto(ObjectId{1, 0, attempt}, replicas[attempt - 1].mutable_id());
+    replicas[attempt - 1].mutable_content()->set_size_bytes(5);
+  }
+  replicas[0].set_is_cache(true);
+  send_hello(1, 1, replicas);
+  const pb::Welcome welcome = take_messages().at(0).welcome();
+  ASSERT_EQ(welcome.kept_replicas_size(), 1);
+  EXPECT_EQ(welcome.kept_replicas(0).attempt(), 2);
+}
+
 }  // namespace
 }  // namespace handoff
