@@ -61,6 +61,7 @@ describes the present.
 | Entry | Subject |
 |---|---|
 | [axis-matching](axis-matching.md) | Matching tasks through sample sheets |
+| [explicit-bindings](explicit-bindings.md) | Rules in place of guesses for bindings, join keys and sections of sheets |
 | [submit-speed](submit-speed.md) | Compiling a large job quickly |
 | [collector](collector.md) | Collecting results durably |
 | [result-ownership](result-ownership.md) | Which job owns a result path |

@@ -40,7 +40,7 @@ missed both, because the fault was in which axes were passed to it.
 |---|---|
 | A literal binding always filters within the consumer's rows | Breaks `map[sample=A]`, a shared control, in a task over another family, which works in 0.2.0 |
 | A binding on a producer's axis always leaves the consumer's rows | `align[lane=L1]` in a task over families then mixes families |
-| It leaves them only if it names the producer, and a placeholder on another column replaces the matching | Chosen. `find_input_scope` holds the rules, and a binding that matches nothing is an error |
+| It leaves them only if it names the producer, and a placeholder on another column replaces the matching | Chosen for 0.3.0, and replaced in [explicit-bindings](explicit-bindings.md) |
 
 1,500 seeded sheets and bindings are compared with a join of all pairs of rows.
 

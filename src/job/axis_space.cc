@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <numeric>
+#include <optional>
 
 #include "job/job_error.h"
 #include "job/job_limits.h"
@@ -20,8 +21,10 @@ Relation join_relations(const Relation& left, const Relation& right) {
   const auto right_columns = joined.find_columns(right.axes);
 
   TupleMap<std::vector<size_t>> right_rows;
-  for (size_t row = 0; row < right.get_row_count(); ++row)
-    right_rows[select_values(right.get_cells(row), right_key)].push_back(row);
+  for (size_t row = 0; row < right.get_row_count(); ++row) {
+    const Tuple key = select_values(right.get_cells(row), right_key);
+    if (std::ranges::count(key, kNoValue) == 0) right_rows[key].push_back(row);
+  }
   std::vector<std::span<const size_t>> matches(left.get_row_count());
   uint64_t row_count = 0;
   for (size_t row = 0; row < left.get_row_count(); ++row) {
@@ -57,8 +60,11 @@ std::string locate_row(const AxisTable& table, size_t row) {
   return format_location(table.path, table.row_lines[std::min(row, table.row_lines.size() - 1)]);
 }
 
-void check_distinct_rows(const AxisTable& table, const Relation& relation) {
-  absl::flat_hash_map<absl::Span<const StringId>, size_t> rows;
+using RowIndex = absl::flat_hash_map<absl::Span<const StringId>, size_t>;
+
+// Returns the index of each row by its cells, which the result refers to. Rejects a duplicate row.
+RowIndex index_rows(const AxisTable& table, const Relation& relation) {
+  RowIndex rows;
   for (size_t row = 0; row < relation.get_row_count(); ++row) {
     const auto [entry, is_new] = rows.try_emplace(absl::MakeConstSpan(relation.get_cells(row)), row);
     if (is_new) continue;
@@ -67,14 +73,57 @@ void check_distinct_rows(const AxisTable& table, const Relation& relation) {
     reject_at(locate_row(table, row), "value {} of axis {} is a duplicate of value {}", row + 1,
               quote_text(table.column_names[0]), entry->second + 1);
   }
+  return rows;
 }
 
-// Extends normalize_value to the leading zeros of an integer, which a spreadsheet removes.
-std::string normalize_join_key(std::string_view value) {
-  std::string key = normalize_value(value);
-  if (!key.empty() && key.find_first_not_of("0123456789") == key.npos)
-    key.erase(0, std::min(key.find_first_not_of('0'), key.size() - 1));
-  return key;
+// Finds the row of one sheet that is part of a row of its join with others.
+class JoinedSheet {
+ public:
+  JoinedSheet(const AxisTable& table, const Relation& relation)
+      : table_(table), axes_(relation.axes), rows_(index_rows(table, relation)) {}
+
+  const AxisTable& get_table() const { return table_; }
+  const AxisList& get_axes() const { return axes_; }
+  std::optional<size_t> find_row(const Assignment& assignment) const {
+    const auto entry = rows_.find(select_values(assignment, axes_));
+    return entry == rows_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+ private:
+  const AxisTable& table_;
+  const AxisList& axes_;
+  RowIndex rows_;
+};
+
+// Returns FILE:LINE of the sheet row that contributed the value of `axis` to the joined row `assignment`.
+std::string locate_joined_value(AxisId axis, const Assignment& assignment, const std::vector<JoinedSheet>& sheets) {
+  for (const JoinedSheet& sheet : sheets) {
+    const std::optional<size_t> row = sheet.find_row(assignment);
+    if (row && contains_axis(sheet.get_axes(), axis)) return locate_row(sheet.get_table(), *row);
+  }
+  return "";
+}
+
+// Lists the keys of other sheets that `sheet` lacks, each with its location. Returns "" if there is none.
+std::string list_missing_keys(const JoinedSheet& sheet, const std::vector<JoinedSheet>& sheets, const AxisSpace& space,
+                              const GraphData& data) {
+  constexpr size_t kMaxListedCount = 100;
+  const Relation& joined = space.get_relation(sheet.get_axes()[0]);
+  Assignment assignment(space.get_axis_count(), kNoValue);
+  absl::flat_hash_set<Tuple> keys;
+  std::string text;
+  for (size_t row = 0; row < joined.get_row_count(); ++row) {
+    for (size_t column = 0; column < joined.axes.size(); ++column)
+      assignment[joined.axes[column]] = joined.get_cells(row)[column];
+    if (sheet.find_row(assignment)) continue;
+    AxisList key_axes = sheet.get_axes();
+    std::erase_if(key_axes, [&](AxisId axis) { return assignment[axis] == kNoValue; });
+    if (key_axes.empty() || !keys.insert(select_values(assignment, sheet.get_axes())).second) continue;
+    if (keys.size() > kMaxListedCount) continue;
+    text += fmt::format("{}{} ({})", text.empty() ? "" : ", ", format_assignment(key_axes, assignment, space, data),
+                        locate_joined_value(key_axes[0], assignment, sheets));
+  }
+  return keys.size() > kMaxListedCount ? fmt::format("{} and {} more", text, keys.size() - kMaxListedCount) : text;
 }
 
 }  // namespace
@@ -121,46 +170,29 @@ void AxisSpace::add_table(AxisTable table) {
     relation.axes.push_back(entry->second);
   }
   check_limit(axes_.size(), kMaxSheetColumnCount, "axes and table columns");
-  check_distinct_rows(table, relation);
+  index_rows(table, relation);
   tables_.emplace_back(std::move(table), relation);
   for (const size_t index : joined_relations) relation = join_relations(std::exchange(relations_[index], {}), relation);
   for (const AxisId axis : relation.axes) axes_[axis].relation = relations_.size();
   relations_.push_back(std::move(relation));
 }
 
-void AxisSpace::check_key_spellings(const GraphData& data) const {
-  const auto list_values = [](const Relation& relation, AxisId axis) {
-    const uint32_t column = relation.find_columns({axis})[0];
-    std::set<StringId> values;
-    for (size_t row = 0; row < relation.get_row_count(); ++row) values.insert(relation.get_cells(row)[column]);
-    return values;
-  };
-  const auto check_unmatched_values = [&](AxisId axis, const std::set<StringId>& values,
-                                          const std::set<StringId>& other_values) {
-    absl::flat_hash_map<std::string, StringId> unmatched_values;
-    for (const StringId value : values) {
-      if (!other_values.contains(value)) unmatched_values.emplace(normalize_join_key(data.get_string(value)), value);
+std::vector<JobError> AxisSpace::check_join_keys(const GraphData& data) const {
+  std::vector<JobError> warnings;
+  if (tables_.size() < 2) return warnings;
+  std::vector<JoinedSheet> sheets;
+  for (const auto& [table, relation] : tables_) sheets.emplace_back(table, relation);
+  for (size_t index = 0; index < sheets.size(); ++index) {
+    const AxisTable& table = sheets[index].get_table();
+    const std::string keys = list_missing_keys(sheets[index], sheets, *this, data);
+    if (keys.empty()) continue;
+    const JobError problem{fmt::format("{} has no row for {}", table.path, keys), "", {"tables", index}};
+    if (!table.is_partial) {
+      reject_key(problem.key_path, "{}; correct the sheets, or give this table \"partial = true\"", problem.message);
     }
-    if (unmatched_values.empty()) return;
-    for (const StringId other_value : other_values) {
-      const auto entry = unmatched_values.find(normalize_join_key(data.get_string(other_value)));
-      if (entry == unmatched_values.end()) continue;
-      reject_at(locate_value(axis, entry->second),
-                "{}={} does not match {} in {}, because values are compared exactly; use one spelling", get_name(axis),
-                quote_text(data.get_string(entry->second)), quote_text(data.get_string(other_value)),
-                locate_value(axis, other_value));
-    }
-  };
-  const Relation& added = tables_.back().second;
-  for (const auto& [table, relation] : std::span(tables_).first(tables_.size() - 1)) {
-    for (const AxisId axis : relation.axes) {
-      if (!contains_axis(added.axes, axis)) continue;
-      const std::set<StringId> added_values = list_values(added, axis);
-      const std::set<StringId> earlier_values = list_values(relation, axis);
-      check_unmatched_values(axis, added_values, earlier_values);
-      check_unmatched_values(axis, earlier_values, added_values);
-    }
+    warnings.push_back(problem);
   }
+  return warnings;
 }
 
 AxisId AxisSpace::find_axis(std::string_view name) const {
@@ -188,6 +220,14 @@ std::string AxisSpace::locate_value(AxisId axis, StringId value) const {
     }
   }
   return "";
+}
+
+std::string format_assignment(const AxisList& axes, const Assignment& assignment, const AxisSpace& space,
+                              const GraphData& data) {
+  std::vector<std::string> parts;
+  for (const AxisId axis : axes)
+    parts.push_back(fmt::format("{}={}", space.get_name(axis), quote_text(data.get_string(assignment[axis]))));
+  return fmt::format("{}", fmt::join(parts, ", "));
 }
 
 Selection::Selection(const AxisSpace& space, const AxisList& bound_axes, const AxisList& target_axes,

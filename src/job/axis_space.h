@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "job/graph_data.h"
+#include "job/job_error.h"
 
 namespace handoff {
 
@@ -66,6 +67,7 @@ struct AxisTable {
   std::vector<StringId> cells;
   std::vector<uint32_t> row_lines;  // The last one also stands for any further rows.
   bool is_sheet = false;
+  bool is_partial = false;  // Whether it may lack keys of the sheets that it is joined with.
 };
 
 // Every axis belongs to one relation. Sheets that share a column form one relation: their full outer join. Different
@@ -73,8 +75,9 @@ struct AxisTable {
 class AxisSpace {
  public:
   void add_table(AxisTable table);
-  // Rejects a value that lacks its partner in the join with the last table only because of its spelling.
-  void check_key_spellings(const GraphData& data) const;
+  // Rejects a key that a sheet lacks although it is joined with a sheet that has it. For a partial sheet, returns a
+  // warning instead. Call it after the last sheet is added.
+  std::vector<JobError> check_join_keys(const GraphData& data) const;
 
   size_t get_axis_count() const { return axes_.size(); }
   AxisId find_axis(std::string_view name) const;
@@ -100,6 +103,10 @@ class AxisSpace {
   std::vector<Relation> relations_;         // Those that were joined into a later one are empty.
   std::vector<std::pair<AxisTable, Relation>> tables_;
 };
+
+// Returns text such as `sample="S1", lane="L001"`.
+std::string format_assignment(const AxisList& axes, const Assignment& assignment, const AxisSpace& space,
+                              const GraphData& data);
 
 // Enumerates the distinct values of `target_axes` that occur together with given values of `bound_axes`. Within a
 // relation they come in row order; the relation of the first target axis varies slowest. Rows that do not meet

@@ -19,14 +19,6 @@ struct MatchContext {
   const ExpandedArrays& arrays;
   const AxisSpace& space;
   GraphBuilder& builder;
-  std::vector<JobError>& warnings;
-};
-
-// One element of `inputs` or `optional_inputs`.
-struct InputElement {
-  KeyPath key_path;
-  std::string_view text;
-  bool is_optional = false;
 };
 
 enum class ProducerKind { kTasks, kNamedFile, kAnyFile };
@@ -38,27 +30,28 @@ class InputMatcher {
  public:
   // Without `output`, matches all outputs.
   InputMatcher(const MatchContext& context, const InputElement& element, const ExpandedArray& producer,
-               ProducerKind kind, std::vector<Binding> bindings, std::optional<NamePattern> output)
+               ProducerKind kind, const Brackets& brackets, std::optional<NamePattern> output)
       : context_(context),
         element_(element),
         producer_(producer),
         kind_(kind),
-        bindings_(std::move(bindings)),
+        has_brackets_(!brackets.named_axes.empty()),
+        bindings_(brackets.bindings),
         output_(std::move(output)),
         target_axes_(concatenate_axes(producer.axes, output_ ? output_->get_axes() : AxisList())) {
     const AxisSpace& space = context.space;
+    for (const AxisId axis : brackets.named_axes) {
+      if (space.select_related(target_axes_, {axis}).empty()) {
+        reject_job("the binding of {} selects nothing, because {} does not vary with it",
+                   quote_text(space.get_name(axis)), quote_text(producer.name));
+      }
+    }
     AxisList binding_axes;
     for (const Binding& binding : bindings_) {
-      if (contains_axis(binding_axes, binding.axis))
-        reject_job("axis {} has two bindings", quote_text(space.get_name(binding.axis)));
-      if (space.select_related(target_axes_, {binding.axis}).empty()) {
-        reject_job("the binding of {} selects nothing, because {} does not vary with it",
-                   quote_text(space.get_name(binding.axis)), quote_text(producer.name));
-      }
       binding_axes.push_back(binding.axis);
       placeholders_ = concatenate_axes(placeholders_, binding.value.get_axes());
     }
-    scope_ = find_input_scope(context.consumer, target_axes_, bindings_, space);
+    scope_ = find_input_scope(context.consumer, element, target_axes_, brackets, space);
     bound_axes_ = concatenate_axes(binding_axes, scope_.matched_axes);
     placeholder_selection_.emplace(space, context.consumer.axes, placeholders_, context.consumer.filter);
     RowFilter filter = scope_.filter;
@@ -76,7 +69,6 @@ class InputMatcher {
   }
 
   const InputElement& get_element() const { return element_; }
-  const AxisList& get_producer_axes() const { return producer_.axes; }
   AxisMask get_mask() const { return mask_; }
   bool is_file() const { return kind_ != ProducerKind::kTasks; }
   std::string_view get_directory() const { return is_file() ? kFilesName : producer_.name; }
@@ -99,7 +91,7 @@ class InputMatcher {
   // Calls function(producer task, object) for each input of `task`, whose axes are set in `assignment`.
   template <typename Function>
   void for_each_input(TaskIndex task, Assignment* assignment, const Function& function) {
-    if (bindings_.empty()) return match_producers(task, assignment, function);
+    if (!has_brackets_) return match_producers(task, assignment, function);
     const GraphData& data = context_.builder.get_data();
     if (placeholder_selection_->count_matches(*assignment) == 0 && !element_.is_optional) {
       reject_job("the tables have no value for a placeholder in a binding of task {}",
@@ -134,39 +126,6 @@ class InputMatcher {
     }
     if (!has_found_output_ && !missing_output_.empty())
       reject_key(element_.key_path, "unknown input: {}", missing_output_);
-  }
-
-  // Whether a producer has the values of the literal bindings in any row, and every other binding only repeats an axis
-  // of the producer, as region={region} does. Call it after for_each_input.
-  bool has_producer_for_literal_bindings() const {
-    if (bound_assignment_.empty()) return false;
-    Assignment assignment = bound_assignment_;
-    RowFilter filter = producer_.filter;
-    for (const Binding& binding : bindings_) {
-      const AxisList& placeholders = binding.value.get_axes();
-      if (placeholders.empty()) {
-        filter.push_back({binding.axis, assignment[binding.axis], /*is_negated=*/false});
-      } else if (placeholders != AxisList{binding.axis} || !contains_axis(target_axes_, binding.axis)) {
-        return false;
-      }
-    }
-    if (filter.size() == producer_.filter.size()) return false;
-    bool has_producer = false;
-    Selection(context_.space, {}, producer_.axes, filter).for_each_match(&assignment, [&] {
-      has_producer |= producer_.tasks.contains(select_values(assignment, producer_.axes));
-    });
-    return has_producer;
-  }
-
-  // Whether the consumer's own axes determine the column of a literal binding, as a sample determines its status.
-  bool is_binding_determined() const {
-    AxisList axes = scope_.matched_axes;
-    if (!is_file()) std::erase_if(axes, [&](AxisId axis) { return !contains_axis(target_axes_, axis); });
-    return std::ranges::any_of(bindings_, [&](const Binding& binding) {
-      if (!binding.value.get_axes().empty()) return false;
-      const AxisList keys = context_.space.select_related(axes, {binding.axis});
-      return !keys.empty() && Selection(context_.space, keys, {binding.axis}).is_unique();
-    });
   }
 
  private:
@@ -210,7 +169,7 @@ class InputMatcher {
   // Whether `axis` is a column such as a file's path, which the consumer's row determines and no array varies over.
   bool is_row_attribute(AxisId axis) const {
     const auto is_used = [&](const ExpandedArray& array) { return contains_axis(array.axes, axis); };
-    return is_file() && bindings_.empty() && std::ranges::none_of(context_.arrays.tasks, is_used) &&
+    return is_file() && !has_brackets_ && std::ranges::none_of(context_.arrays.tasks, is_used) &&
            !context_.space.select_related(bound_axes_, {axis}).empty() &&
            Selection(context_.space, bound_axes_, {axis}, scope_.filter).is_unique();
   }
@@ -235,10 +194,14 @@ class InputMatcher {
     if (is_matched || element_.is_optional) return;
     const GraphData& data = context_.builder.get_data();
     const AxisList axes = context_.space.select_related(bound_axes_, target_axes_);
+    std::string hint = scope_.filter.empty() ? "" : " in the rows that meet \"where\"";
+    if (!scope_.implicit_axes.empty()) {
+      hint += "; to select among all rows, write " +
+              format_explicit_input(element_.text, scope_.implicit_axes, /*is_wildcard=*/true, context_.space);
+    }
     reject_job("task {} has an input that matches nothing: {} has no {}{}{}{}", quote_text(data.get_task_name(task)),
                quote_text(producer_.name), is_file() ? "file" : "task", axes.empty() ? "" : " with ",
-               format_assignment(axes, *assignment, context_.space, data),
-               scope_.filter.empty() ? "" : " in the rows that meet \"where\"");
+               format_assignment(axes, *assignment, context_.space, data), hint);
   }
 
   template <typename Function>
@@ -273,6 +236,7 @@ class InputMatcher {
   const InputElement element_;
   const ExpandedArray& producer_;
   const ProducerKind kind_;
+  const bool has_brackets_;
   const std::vector<Binding> bindings_;
   const std::optional<NamePattern> output_;
   const AxisList target_axes_;
@@ -293,26 +257,36 @@ class InputMatcher {
   std::string text_;
 };
 
-void assign_task_axes(const MatchContext& context, TaskIndex task, Assignment* assignment) {
-  const auto values = context.builder.get_data().get_axis_values(task);
-  for (size_t index = 0; index < values.size(); ++index) (*assignment)[context.consumer.axes[index]] = values[index];
-}
-
 std::string suggest_array(std::string_view name, const std::vector<ExpandedArray>& arrays,
                           std::vector<std::string_view> names = {}) {
   for (const ExpandedArray& array : arrays) names.push_back(array.name);
   return suggest_name(name, names);
 }
 
+Brackets parse_brackets(const InputReference& reference, const MatchContext& context) {
+  const AxisSpace& space = context.space;
+  Brackets brackets;
+  for (const Comparison& binding : reference.bindings) {
+    const AxisId axis = space.find_axis(binding.column);
+    if (contains_axis(brackets.named_axes, axis))
+      reject_job("axis {} has two bindings", quote_text(space.get_name(axis)));
+    brackets.named_axes.push_back(axis);
+    if (binding.value != "*") {
+      check_value_spelling(axis, binding.value, space, context.builder.get_data());
+      brackets.bindings.push_back({axis, NamePattern(binding.value, space)});
+    } else if (const StringId asterisk = context.builder.intern_string("*"); space.has_value(axis, asterisk)) {
+      reject_job("{}=* may mean any value or the value \"*\" in {}; replace that value", space.get_name(axis),
+                 space.locate_value(axis, asterisk));
+    }
+  }
+  return brackets;
+}
+
 void add_matchers(const MatchContext& context, const InputElement& element, std::vector<InputMatcher>* matchers) {
   const std::string_view input = element.text;
   const ExpandedArrays& arrays = context.arrays;
   const InputReference reference = parse_input_reference(input);
-  std::vector<Binding> bindings;
-  for (const Comparison& binding : reference.bindings) {
-    bindings.push_back({context.space.find_axis(binding.column), NamePattern(binding.value, context.space)});
-    check_value_spelling(bindings.back().axis, binding.value, context.space, context.builder.get_data());
-  }
+  const Brackets brackets = parse_brackets(reference, context);
   if (reference.producer != kFilesName) {
     const auto producer = arrays.tasks_by_name.find(reference.producer);
     if (producer == arrays.tasks_by_name.end()) {
@@ -321,73 +295,16 @@ void add_matchers(const MatchContext& context, const InputElement& element, std:
     }
     std::optional<NamePattern> output;
     if (reference.output != "*") output.emplace(reference.output, context.space);
-    matchers->emplace_back(context, element, *producer->second, ProducerKind::kTasks, bindings, output);
+    matchers->emplace_back(context, element, *producer->second, ProducerKind::kTasks, brackets, output);
   } else if (reference.output == "*" && !arrays.files.empty()) {
     for (const ExpandedArray& file : arrays.files)
-      matchers->emplace_back(context, element, file, ProducerKind::kAnyFile, bindings, std::nullopt);
+      matchers->emplace_back(context, element, file, ProducerKind::kAnyFile, brackets, std::nullopt);
   } else if (const auto file = arrays.files_by_name.find(reference.output); file != arrays.files_by_name.end()) {
-    matchers->emplace_back(context, element, *file->second, ProducerKind::kNamedFile, bindings, std::nullopt);
+    matchers->emplace_back(context, element, *file->second, ProducerKind::kNamedFile, brackets, std::nullopt);
   } else {
     reject_job("unknown input {}: [files] has no entry {}{}", quote_text(input), quote_text(reference.output),
                suggest_array(reference.output, arrays.files));
   }
-}
-
-// Returns the input count of the first task for which `element` matches anything, or 0, also if it is invalid.
-size_t count_first_matches(const MatchContext& context, const InputElement& element) {
-  const ExpandedArray& consumer = context.consumer;
-  Assignment assignment(context.space.get_axis_count());
-  std::vector<InputMatcher> matchers;
-  size_t match_count = 0;
-  try {
-    add_matchers(context, element, &matchers);
-    for (TaskIndex task = consumer.first_task; task < consumer.first_task + consumer.task_count && match_count == 0;
-         ++task) {
-      assign_task_axes(context, task, &assignment);
-      for (InputMatcher& matcher : matchers)
-        matcher.for_each_input(task, &assignment, [&](TaskIndex, ObjectIndex) { ++match_count; });
-    }
-  } catch (const JobError&) {
-    return 0;
-  }
-  return match_count;
-}
-
-// Rejects an optional input that matches nothing only because it lacks a join column, as `map[status=normal]/o` does in
-// a task over tumor samples. Suggests the most selective column, and prefers the consumer's axes.
-void check_missing_join(const MatchContext& context, const InputMatcher& matcher) {
-  if (!matcher.has_producer_for_literal_bindings()) return;
-  const InputElement& element = matcher.get_element();
-  const auto insert_join = [&](std::string_view column) {
-    return std::string(element.text).insert(element.text.find('[') + 1, fmt::format("{0}={{{0}}},", column));
-  };
-  const auto find_join = [&](const AxisList& columns) {
-    std::string best_text;
-    size_t best_count = SIZE_MAX;
-    for (const AxisId column : columns) {
-      const std::string text = insert_join(context.space.get_name(column));
-      const size_t match_count = count_first_matches(context, {element.key_path, text, /*is_optional=*/true});
-      if (match_count == 0 || match_count >= best_count) continue;
-      best_count = match_count;
-      best_text = text;
-    }
-    return best_text;
-  };
-  std::string suggestion = find_join(context.consumer.axes);
-  if (suggestion.empty()) suggestion = find_join(matcher.get_producer_axes());
-  if (suggestion.empty() && !matcher.is_binding_determined()) return;
-  // If the producer has several axes, the intended column may be one of them, and any other would mix patients.
-  if (suggestion.empty() && matcher.get_producer_axes().size() == 1) {
-    AxisList columns;
-    for (AxisId axis = 0; axis < context.space.get_axis_count(); ++axis) columns.push_back(axis);
-    suggestion = find_join(columns);
-  }
-  reject_key(element.key_path,
-             "optional input {} matches nothing for any task, because a literal binding selects only among a task's "
-             "own rows; to select other rows, name the column that they share, as in {}",
-             quote_text(element.text),
-             suggestion.empty() ? R"(COLUMN={COLUMN}, and leave that column out of the producer's "for")"
-                                : quote_text(suggestion));
 }
 
 // Paths can collide, and an object can have two, only if inputs gather different axes into one directory.
@@ -445,7 +362,7 @@ void check_conditions_used(const ExpandedArray& array, const std::vector<InputMa
 
 void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const ExpandedArrays& arrays,
                       const AxisSpace& space, GraphBuilder* builder) {
-  const MatchContext context{consumer, arrays, space, *builder, keys->warnings};
+  const MatchContext context{consumer, arrays, space, *builder};
   const GraphData& data = builder->get_data();
   std::vector<InputMatcher> matchers;
   for (const bool is_optional : {false, true}) {
@@ -459,7 +376,8 @@ void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const Expan
   Assignment assignment(space.get_axis_count());
   const auto for_each_task = [&](const auto& function) {
     for (TaskIndex task = consumer.first_task; task < consumer.first_task + consumer.task_count; ++task) {
-      assign_task_axes(context, task, &assignment);
+      const auto values = data.get_axis_values(task);
+      for (size_t index = 0; index < values.size(); ++index) assignment[consumer.axes[index]] = values[index];
       function(task);
     }
   };
@@ -489,14 +407,8 @@ void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const Expan
   });
   for (size_t index = 0; index < matchers.size(); ++index) {
     matchers[index].check_names_known();
-    if (has_matched[index]) continue;
+    if (has_matched[index] || matchers[index].is_file() || consumer.task_count == 0) continue;
     const InputElement& element = matchers[index].get_element();
-    const bool has_element_matched = std::ranges::any_of(matchers, [&](const InputMatcher& matcher) {
-      return has_matched[&matcher - matchers.data()] && matcher.get_element().text == element.text;
-    });
-    if (has_element_matched || consumer.task_count == 0) continue;
-    if (element.is_optional) check_missing_join(context, matchers[index]);
-    if (matchers[index].is_file()) continue;
     keys->warnings.push_back(
         {fmt::format("optional input {} exists for no task", quote_text(element.text)), "", element.key_path});
   }

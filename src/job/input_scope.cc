@@ -1,49 +1,87 @@
 #include "job/input_scope.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 
-namespace handoff {
+#include "job/sample_sheet.h"
 
-InputScope find_input_scope(const ExpandedArray& consumer, const AxisList& target_axes,
-                            const std::vector<Binding>& bindings, const AxisSpace& space) {
-  AxisList bound_axes;
-  AxisList bound_targets;  // As in [sample=S1].
-  AxisList join_columns;   // As in [family={family}], where the producer has no such axis.
-  for (const Binding& binding : bindings) {
-    bound_axes.push_back(binding.axis);
-    if (contains_axis(target_axes, binding.axis)) {
-      bound_targets.push_back(binding.axis);
-    } else if (!binding.value.get_axes().empty()) {
-      join_columns.push_back(binding.axis);
-    }
+namespace handoff {
+namespace {
+
+AxisList subtract_axes(AxisList axes, const AxisList& removed_axes) {
+  std::erase_if(axes, [&](AxisId axis) { return contains_axis(removed_axes, axis); });
+  return axes;
+}
+
+[[noreturn]] void reject_ambiguous_input(std::string_view input, const AxisList& axes, const AxisSpace& space) {
+  std::vector<std::string> names;
+  for (const AxisId axis : axes) names.push_back(quote_text(space.get_name(axis)));
+  reject_job(
+      "input {} is ambiguous, because its brackets do not name {}; write {} for any value, or {} for the task's own",
+      quote_text(input), absl::StrJoin(names, " and "), format_explicit_input(input, axes, /*is_wildcard=*/true, space),
+      format_explicit_input(input, axes, /*is_wildcard=*/false, space));
+}
+
+// Applies the brackets to the part of `scope` that lies in the table of `table_axis`.
+void apply_brackets(AxisId table_axis, const InputElement& element, const AxisList& target_axes,
+                    const Brackets& brackets, const AxisSpace& space, InputScope* scope) {
+  const AxisList task_axes = space.select_related(scope->matched_axes, {table_axis});
+  const AxisList producer_axes = space.select_related(target_axes, {table_axis});
+  const AxisList named_axes = space.select_related(brackets.named_axes, {table_axis});
+  AxisList unbound_axes = producer_axes;
+  size_t literal_count = 0;
+  bool has_join_column = false;  // As in [family={family}], where the producer has no such axis.
+  for (const auto& [axis, value] : brackets.bindings) {
+    if (!space.are_related(axis, table_axis)) continue;
+    std::erase(unbound_axes, axis);
+    literal_count += value.get_axes().empty();
+    has_join_column |= !value.get_axes().empty() && !contains_axis(producer_axes, axis);
   }
-  const auto is_replaced = [&](AxisId axis) {
-    return contains_axis(bound_axes, axis) || !space.select_related(join_columns, {axis}).empty();
-  };
-  // Whether the bindings name the producer outright, as [sample=S1] does and [lane=L1] does not in a task over
-  // families: no axis of the table is left to gather, or the bound axes determine `column` and the gathered ones do
-  // not.
-  const auto is_redundant = [&](AxisId column) {
-    const AxisList names = space.select_related(bound_targets, {column});
-    if (names.empty()) return false;
-    AxisList gathered_axes = space.select_related(target_axes, {column});
-    std::erase_if(gathered_axes,
-                  [&](AxisId axis) { return contains_axis(names, axis) || contains_axis(consumer.axes, axis); });
-    return gathered_axes.empty() ||
-           (Selection(space, names, {column}).is_unique() && !Selection(space, gathered_axes, {column}).is_unique());
-  };
+  const bool identifies_producers = unbound_axes.empty() || has_join_column;
+  const AxisList unnamed_axes = identifies_producers ? AxisList() : subtract_axes(task_axes, named_axes);
+  scope->matched_axes = subtract_axes(scope->matched_axes, subtract_axes(task_axes, unnamed_axes));
+
+  // The conditions describe the consumer's own rows, so they do not apply where the brackets select others.
+  const bool selects_other_rows = identifies_producers || unnamed_axes != task_axes;
+  std::erase_if(scope->filter, [&](const RowCondition& condition) {
+    return space.are_related(condition.axis, table_axis) &&
+           (selects_other_rows || contains_axis(named_axes, condition.axis));
+  });
+  AxisList implicit_axes = unnamed_axes;
+  for (const RowCondition& condition : scope->filter)
+    implicit_axes = concatenate_axes(implicit_axes, space.select_related({condition.axis}, {table_axis}));
+
+  // If a literal was meant to select other rows, a required input matches nothing, which is an error. An optional input
+  // or a placeholder would give a wrong result instead.
+  const bool has_ambiguous_axis = !unnamed_axes.empty() && (element.is_optional || literal_count < named_axes.size());
+  // With where = "role=child", align[lane=L1] suggests the children only, and align[sample=A] that sample in any role.
+  const bool has_ambiguous_condition =
+      implicit_axes != unnamed_axes && unbound_axes != producer_axes && !subtract_axes(unbound_axes, task_axes).empty();
+  if (has_ambiguous_axis || has_ambiguous_condition) reject_ambiguous_input(element.text, implicit_axes, space);
+  scope->implicit_axes = concatenate_axes(scope->implicit_axes, implicit_axes);
+}
+
+}  // namespace
+
+InputScope find_input_scope(const ExpandedArray& consumer, const InputElement& element, const AxisList& target_axes,
+                            const Brackets& brackets, const AxisSpace& space) {
   InputScope scope{consumer.axes, consumer.filter};
-  std::erase_if(scope.matched_axes, [&](AxisId axis) {
-    return is_replaced(axis) || (!contains_axis(target_axes, axis) && is_redundant(axis));
-  });
-  // The conditions describe the consumer's own rows, so they do not apply where the bindings select others.
-  AxisList unmatched_axes = consumer.axes;
-  std::erase_if(unmatched_axes, [&](AxisId axis) { return contains_axis(scope.matched_axes, axis); });
-  std::erase_if(scope.filter, [&](const RowCondition& condition) {
-    return is_replaced(condition.axis) || !space.select_related(unmatched_axes, {condition.axis}).empty() ||
-           is_redundant(condition.axis);
-  });
+  for (const AxisId axis : brackets.named_axes) {
+    if (space.select_related(brackets.named_axes, {axis})[0] == axis)
+      apply_brackets(axis, element, target_axes, brackets, space, &scope);
+  }
   return scope;
+}
+
+std::string format_explicit_input(std::string_view input, const AxisList& axes, bool is_wildcard,
+                                  const AxisSpace& space) {
+  std::string text(input);
+  for (const AxisId axis : axes) {
+    const std::string name = normalize_axis_name(space.get_name(axis));
+    text.insert(text.find("]/"), fmt::format(",{}={}", name, is_wildcard ? "*" : "{" + name + "}"));
+  }
+  return quote_text(text);
 }
 
 }  // namespace handoff

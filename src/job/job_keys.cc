@@ -300,6 +300,8 @@ void parse_files(const Value& value, std::string_view key, JobKeys* keys) {
 const KeyParser<TableKeys> kTableParsers[] = {
     {"path", HANDOFF_KEY_PARSER(keys->path = parse_string(value, {key}))},
     {"columns", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->columns))},
+    {"section", HANDOFF_KEY_PARSER(keys->section = parse_string(value, {key}))},
+    {"partial", HANDOFF_KEY_PARSER(keys->is_partial = parse_boolean(value, key))},
 };
 
 TableKeys parse_table(const Value& value) {

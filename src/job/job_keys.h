@@ -48,6 +48,8 @@ struct TaskKeys {
 struct TableKeys {
   std::string_view path;
   std::vector<std::string_view> columns;  // Empty if the table has a header row.
+  std::optional<std::string_view> section;
+  bool is_partial = false;
 };
 
 struct JobKeys {

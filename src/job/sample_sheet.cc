@@ -1,9 +1,11 @@
 #include "job/sample_sheet.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <csv.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <span>
 
@@ -16,6 +18,8 @@ namespace {
 
 constexpr char kSeparators[] = {',', '\t', ';', '|'};
 constexpr size_t kMaxHeaderRowCount = 100;  // The header is among this many non-empty rows.
+constexpr size_t kMaxSectionCount = 1000;
+constexpr std::string_view kPadding = ",\t;|\" \r\n\u00a0\ufeff";  // The bytes of empty cells and rows.
 
 size_t count_filled_cells(const SheetRow& row) { return row.cells.size() - std::ranges::count(row.cells, ""); }
 
@@ -92,6 +96,42 @@ Layout detect_layout(std::string_view text, const std::set<std::string>& expecte
   return best_layout;
 }
 
+struct Section {
+  std::string_view name;
+  uint32_t line = 0;  // That of the name.
+  std::string_view text;
+};
+
+// Returns NAME if the only filled cell of `line` is [NAME], and otherwise "".
+std::string_view parse_section_name(std::string_view line) {
+  line.remove_prefix(std::min(line.find_first_not_of(kPadding), line.size()));
+  if (!line.starts_with('[')) return "";
+  line = line.substr(1, line.find_last_not_of(kPadding));
+  if (!line.ends_with(']') || line.find_first_of("],\t;|") != line.size() - 1) return "";
+  return trim_text(line.substr(0, line.size() - 1));
+}
+
+std::vector<Section> split_sections(std::string_view text) {
+  std::vector<Section> sections;
+  bool is_in_quotes = false;
+  for (uint32_t line_number = 1; !text.empty(); ++line_number) {
+    const std::string_view line = take_line(&text);
+    if (const std::string_view name = parse_section_name(line); !name.empty() && !is_in_quotes) {
+      sections.push_back({name, line_number, text.substr(0, 0)});
+      check_limit(sections.size(), kMaxSectionCount, "or more sections of a sheet");
+    } else if (!sections.empty()) {
+      sections.back().text = {sections.back().text.begin(), line.end()};
+    }
+    is_in_quotes ^= std::ranges::count(line, '"') % 2 != 0;
+  }
+  return sections;
+}
+
+// These sections of an Illumina sample sheet hold no table. `name` is normalized.
+bool is_settings_section(std::string_view name) {
+  return name == "header" || name == "reads" || name == "manifests" || name.ends_with("settings");
+}
+
 // Returns the positions of the columns that have a name.
 std::vector<size_t> find_named_columns(const SheetRow& header) {
   check_limit(header.cells.size(), kMaxSheetColumnCount, "or more columns");
@@ -109,6 +149,10 @@ std::vector<size_t> find_named_columns(const SheetRow& header) {
   return positions;
 }
 
+bool has_only_number_characters(const std::string& cell) {
+  return cell.find_first_not_of("0123456789.,+-eE% ") == cell.npos;
+}
+
 bool is_summary_label(std::string_view cell) {
   constexpr std::string_view kLabels[] = {"total", "totals", "subtotal", "grand_total", "sum", "average", "mean"};
   return std::ranges::count(kLabels, normalize_axis_name(cell)) > 0;
@@ -119,9 +163,6 @@ bool is_summary_label(std::string_view cell) {
 void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
   size_t max_filled_count = 0;
   for (const SheetRow& row : rows) max_filled_count = std::max(max_filled_count, count_filled_cells(row));
-  const auto is_number = [](const std::string& cell) {
-    return cell.find_first_not_of("0123456789.,+-eE% ") == cell.npos;
-  };
   size_t label_count = 0;
   for (const SheetRow& row : rows) {
     const auto label = std::ranges::find_if_not(row.cells, &std::string::empty);
@@ -132,7 +173,7 @@ void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
                 quote_text(*label));
     }
     if (++label_count == 1 && &row == &rows.back() && rows.size() > 1 &&
-        std::all_of(label + 1, row.cells.end(), is_number)) {
+        std::all_of(label + 1, row.cells.end(), has_only_number_characters)) {
       reject_at(
           format_location(path, row.line),
           "the row starts with {} and is the last one, so it may be a summary; delete it, or move it up if it is data",
@@ -214,13 +255,14 @@ std::vector<SheetRow> parse_all_rows(std::string_view text, char separator, cons
   return std::move(rows);
 }
 
-// Empties the comments and the "track" and "browser" lines of BED. Line numbers stay the same.
+// Empties the comments, Excel's "sep=" line and the "track" and "browser" lines of BED. Line numbers stay the same.
 std::string remove_comment_lines(std::string_view text) {
   std::string data;
   while (!text.empty()) {
     const std::string_view line = remove_byte_order_mark(take_line(&text));
     const bool is_track = line.starts_with("track ") || (line.starts_with("track\t") && line.find('=') != line.npos);
-    data += line.starts_with('#') || is_track || line.starts_with("browser ") ? " \n" : line;
+    data +=
+        line.starts_with('#') || is_track || line.starts_with("sep=") || line.starts_with("browser ") ? " \n" : line;
   }
   return data;
 }
@@ -232,6 +274,31 @@ char detect_headerless_separator(std::string_view text, size_t column_count) {
     if (std::ranges::any_of(rows, [](const SheetRow& row) { return row.cells.size() > 1; })) return separator;
   }
   return '\t';
+}
+
+bool has_number(const SheetRow& row) {
+  return std::ranges::any_of(row.cells, [](const std::string& cell) {
+    return has_only_number_characters(cell) && std::ranges::any_of(cell, absl::ascii_isdigit);
+  });
+}
+
+size_t count_column_names(const SheetRow& row, const std::vector<std::string>& names) {
+  size_t name_count = 0;
+  for (size_t index = 0; index < names.size(); ++index)
+    name_count += normalize_header_cell(row.cells[index]) == names[index];
+  return name_count;
+}
+
+// Rejects a first row that has some of `names` but not all, or that has no number although half of the rows have one.
+void check_no_other_header(const std::vector<SheetRow>& rows, const std::vector<std::string>& names,
+                           const std::string& path) {
+  const size_t name_count = count_column_names(rows[0], names);
+  if (name_count == names.size()) return;
+  const size_t numeric_row_count = std::ranges::count_if(rows, has_number);
+  if (name_count == 0 && (has_number(rows[0]) || 2 * numeric_row_count < rows.size())) return;
+  reject_at(format_location(path, rows[0].line),
+            "the row may be a header with other names than \"columns\"; delete it, or if it is data, put a row with "
+            "those names above it");
 }
 
 }  // namespace
@@ -253,10 +320,36 @@ std::string normalize_value(std::string_view value) {
   return absl::AsciiStrToLower({value.data(), value.size()});
 }
 
-SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
-                               const std::set<std::string>& expected_columns) {
+std::string extract_table_text(std::string_view text, const std::string& path, std::optional<std::string_view> name) {
   text = remove_byte_order_mark(text);
   check_encoding(text, path);
+  std::vector<Section> sections = split_sections(text);
+  if (sections.empty()) {
+    if (name) reject_job("\"section\" is set, but {} has no [Section] lines", path);
+    return std::string(text);
+  }
+  const Section& first = sections[0];
+  const bool has_rows_above =
+      std::string_view(text.begin(), first.name.begin()).find_first_not_of(std::string(kPadding) + '[') != text.npos;
+  if (!name && has_rows_above && normalize_axis_name(first.name) != "header") {
+    reject_at(format_location(path, first.line),
+              "[{}] may be a value or start a section; delete the row, or set \"section\"", first.name);
+  }
+  std::vector<std::string> names;
+  for (const Section& section : sections) names.push_back(quote_text(section.name));
+  std::erase_if(sections, [&](const Section& section) {
+    const std::string normalized = normalize_axis_name(section.name);
+    return name ? normalized != normalize_axis_name(*name) : is_settings_section(normalized);
+  });
+  if (sections.size() != 1) {
+    reject_job("{} has {} {}; set \"section\" to one of its sections: {}", path, sections.size(),
+               name ? "sections named " + quote_text(*name) : "tables", absl::StrJoin(names, ", "));
+  }
+  return std::string(sections[0].line, '\n').append(sections[0].text);
+}
+
+SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
+                               const std::set<std::string>& expected_columns) {
   const Layout layout = detect_layout(text, expected_columns);
   std::vector<SheetRow> rows = parse_all_rows(text, layout.separator, path);
   uint32_t line = 1;
@@ -282,29 +375,28 @@ SampleSheet parse_headerless_table(std::string_view text, const std::string& pat
                                    const std::vector<std::string_view>& column_names) {
   const SheetRow header{.cells = {column_names.begin(), column_names.end()}};
   const std::vector<size_t> positions = find_named_columns(header);
-  text = remove_byte_order_mark(text);
-  check_encoding(text, path);
   const std::string data = remove_comment_lines(text);
-  SampleSheet sheet{select_cells(header, positions)};
-  const std::vector<std::string> names = normalize_cells(sheet.header);
-  for (SheetRow& row : parse_all_rows(data, detect_headerless_separator(data, column_names.size()), path)) {
+  const char separator = detect_headerless_separator(data, column_names.size());
+  SampleSheet sheet{select_cells(header, positions), parse_all_rows(data, separator, path)};
+  for (SheetRow& row : sheet.rows) {
     if (row.cells.size() < column_names.size()) {
       reject_at(format_location(path, row.line),
                 "the row has {} cells, but \"columns\" names {}; separate the cells with tabs or commas",
                 row.cells.size(), column_names.size());
     }
-    row = select_cells(std::move(row), positions);
-    size_t name_count = 0;
-    for (size_t index = 0; index < row.cells.size(); ++index)
-      name_count += normalize_header_cell(row.cells[index]) == names[index];
-    if (name_count == names.size()) continue;
-    if (name_count > 0 && sheet.rows.empty()) {
+    // Any separator but a tab may also be part of the last value.
+    if (separator != '\t' &&
+        !std::all_of(row.cells.begin() + column_names.size(), row.cells.end(), std::mem_fn(&std::string::empty))) {
       reject_at(format_location(path, row.line),
-                "the row has some of the names in \"columns\", so it may be a header; delete it, or move it down if it "
-                "is data");
+                "the row has {} cells, but \"columns\" names {}; put a value that contains \"{}\" in double quotes, or "
+                "add \"\" to \"columns\" for each cell to ignore",
+                row.cells.size(), column_names.size(), separator);
     }
-    sheet.rows.push_back(std::move(row));
+    row = select_cells(std::move(row), positions);
   }
+  const std::vector<std::string> names = normalize_cells(sheet.header);
+  check_no_other_header(sheet.rows, names, path);
+  std::erase_if(sheet.rows, [&](const SheetRow& row) { return count_column_names(row, names) == names.size(); });
   if (sheet.rows.empty()) reject_at(format_location(path, 1), "the sheet has no rows below its header");
   check_no_summary(sheet.rows, path);
   return sheet;

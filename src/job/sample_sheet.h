@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -23,6 +24,11 @@ struct SampleSheet {
 // The form in which axis and column names are compared: lower case, with one underscore for each run of characters that
 // are not letters, digits or underscores, except at the ends. "Sample ID" becomes "sample_id".
 std::string normalize_axis_name(std::string_view name);
+
+// Checks the encoding of a file, and returns the text of its table for one of the next two functions. In a file with
+// [Section] lines, that is the section `name`, or without a name the only one that is not of Illumina's settings. Line
+// numbers stay the same. Throws JobError.
+std::string extract_table_text(std::string_view text, const std::string& path, std::optional<std::string_view> name);
 
 // Finds the separator and the header row as those that yield the most of `expected_columns`, which are normalized, and
 // then the most cells. Throws JobError.

@@ -302,12 +302,4 @@ void check_value_spelling(AxisId axis, std::string_view value, const AxisSpace& 
   }
 }
 
-std::string format_assignment(const AxisList& axes, const Assignment& assignment, const AxisSpace& space,
-                              const GraphData& data) {
-  std::vector<std::string> parts;
-  for (const AxisId axis : axes)
-    parts.push_back(fmt::format("{}={}", space.get_name(axis), quote_text(data.get_string(assignment[axis]))));
-  return fmt::format("{}", fmt::join(parts, ", "));
-}
-
 }  // namespace handoff

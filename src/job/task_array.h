@@ -33,8 +33,4 @@ ExpandedArray expand_file_array(std::string_view name, std::string_view path, ui
 // match it.
 void check_value_spelling(AxisId axis, std::string_view value, const AxisSpace& space, const GraphData& data);
 
-// Returns text such as `sample="S1", lane="L001"`.
-std::string format_assignment(const AxisList& axes, const Assignment& assignment, const AxisSpace& space,
-                              const GraphData& data);
-
 }  // namespace handoff

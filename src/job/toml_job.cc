@@ -180,21 +180,23 @@ class TomlCompiler {
     const std::set<std::string> expected_columns = find_expected_columns();
     for (size_t element = 0; element < job_keys_.tables.size(); ++element) {
       attribute_errors({"tables", element}, [&] {
-        const auto& [path, column_names] = job_keys_.tables[element];
-        AxisTable table{.path = resolve_path(path_, path), .is_sheet = true};
-        const absl::StatusOr<std::string> text = read_limited_file(table.path, kMaxSheetBytes);
-        if (!text.ok()) reject_job("cannot read the table: {}", get_message(text.status()));
-        const SampleSheet sheet = column_names.empty() ? parse_sample_sheet(*text, table.path, expected_columns)
-                                                       : parse_headerless_table(*text, table.path, column_names);
+        const TableKeys& keys = job_keys_.tables[element];
+        AxisTable table{.path = resolve_path(path_, keys.path), .is_sheet = true, .is_partial = keys.is_partial};
+        const absl::StatusOr<std::string> file = read_limited_file(table.path, kMaxSheetBytes);
+        if (!file.ok()) reject_job("cannot read the table: {}", get_message(file.status()));
+        const std::string text = extract_table_text(*file, table.path, keys.section);
+        const SampleSheet sheet = keys.columns.empty() ? parse_sample_sheet(text, table.path, expected_columns)
+                                                       : parse_headerless_table(text, table.path, keys.columns);
         table.column_names = sheet.header.cells;
         for (const SheetRow& row : sheet.rows) {
           table.row_lines.push_back(row.line);
           for (const std::string& cell : row.cells) table.cells.push_back(builder_.intern_string(cell));
         }
         space_.add_table(std::move(table));
-        space_.check_key_spellings(builder_.get_data());
       });
     }
+    for (const JobError& warning : space_.check_join_keys(builder_.get_data()))
+      builder_.add_warning(locate_key(root_, warning.key_path), warning.message);
   }
 
   void add_axis(std::string_view name, const toml::node& node) {

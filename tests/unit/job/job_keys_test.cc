@@ -43,7 +43,7 @@ TEST_F(JobKeysTest, ReadsTablesWithoutHeader) {
   const std::string job = R"(tables = [{path = "t.bed", columns = ["chrom", "start", "end"]}]
 tasks.t = {for = ["chrom", "start"], command = "x"})";
   for (const char* text :
-       {"chr1\t0\t10\nchr1\t10\t020\n", "chr1,0,10\r\nchr1,10,020",
+       {"chr1\t0\t10\nchr1\t10\t020\n", "sep=,\nchr1,0,10\r\nchr1,10,020",
         "track\tname=a\tcolor=0\nchr1\t0\t10\n\ufeffchr1\t10\t020", "chrom;start;end\nchr1;0;10\nchr1;10;020",
         "\ufeff#chrom\tstart\tend\nbrowser hide all\ntrack name=\"a b\"\nchr1\t0\t10\tx,y\n\nchr1\t10\t020\n"}) {
     write_text("t.bed", text);
@@ -55,8 +55,13 @@ tasks.t = {for = ["chrom", "start"], command = "x"})";
     write_text("t.bed", std::string("chr1\t0\t10\n") + row);
     expect_errors("job.toml", {{job, "t.bed:2", "may be a summary"}});
   }
-  write_text("t.bed", "chr\tstart\tstop\nchr1\t0\t10\n");
-  expect_errors("job.toml", {{job, "t.bed:1", "may be a header"}});
+  for (const std::string header : {"chr\tstart\tstop\n", "chr\tchromStart\tchromEnd\n"}) {
+    write_text("t.bed", header + "chr1\t0\t10\n");
+    expect_errors("job.toml", {{job, "t.bed:1", "may be a header"}});
+  }
+  write_text("t.bed", "chrom\tstart\tend\nunmapped\tNA\tNA\nchr1\t0\t10\n");
+  load_job("job.toml", job);
+  EXPECT_THAT(get_task_names(), ElementsAre("t/unmapped/NA", "t/chr1/0"));
   write_text("t.bed", "# comment\nchr1\t0\t10\nchr2\t5\n");
   expect_errors("job.toml",
                 {{job, "t.bed:3", "has 2 cells"},

@@ -8,7 +8,7 @@ namespace {
 
 absl::StatusOr<std::vector<Strings>> read_cells(std::string_view text) {
   return convert_errors([&] {
-    const SampleSheet sheet = parse_sample_sheet(text, "s.csv", {"sample"});
+    const SampleSheet sheet = parse_sample_sheet(extract_table_text(text, "s.csv", {}), "s.csv", {"sample"});
     std::vector<Strings> rows(1);
     for (const std::string& name : sheet.header.cells) rows[0].push_back(normalize_axis_name(name));
     for (const SheetRow& row : sheet.rows) rows.push_back(row.cells);
@@ -28,6 +28,7 @@ TEST(SampleSheetTest, ReadsEveryWayOfSavingTheSameSheet) {
       "\"SAMPLE\",\"Read Group\"\n\"007\",\"a,b\"\n\"Zoë\",\"\"\n",
       " sample , read_group \n 007\u00a0, \"a,b\" \nZoë , \n",
       "Samples, batch 3, May\nSample\n,,\n\nsample,read_group,,\n007,\"a,b\",,\n,,,\n\nZoë,,,\n\n",
+      "Run 7,\n[Header],\nDate,May\n[Data],\nsample,read_group\n007,\"a,b\"\nZoë,\n[Settings],\nAdapter,ACGT\n",
       ",sample,read_group\n0,007,\"a,b\"\n1,Zoë,\n",
       "sample,read_group\n007,\"a,b\"\n\ufeffSample,Read Group,\nZoë,\n",
       "#sample,read_group\n007,\"a,b\"\n# second batch\n#sample,read_group\nZoë,\n",
@@ -37,7 +38,8 @@ TEST(SampleSheetTest, ReadsEveryWayOfSavingTheSameSheet) {
 
 TEST(SampleSheetTest, KeepsRowsThatResembleTheHeader) {
   const size_t expected_row_count = get_value(read_cells("sample\na\nb\nc\n")).size();
-  for (const char* text : {"sample,cd4\nSample+,CD4+\nSample-,CD4-\na,b\n", "sample\nsampleα\nsampleβ\na\n"})
+  for (const char* text : {"sample,cd4\nSample+,CD4+\nSample-,CD4-\na,b\n",
+                           "sample,note\na,\"x\n[y]\n\"\n[b] c,\n[d],e\n", "sample\nsampleα\nsampleβ\na\n"})
     EXPECT_EQ(get_value(read_cells(text)).size(), expected_row_count) << text;
 }
 
@@ -57,6 +59,9 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
       {"sample,lane,reads\na,1,5\nGrand Total,,5\n", "s.csv:3: the row starts with \"Grand Total\""},
       {"sample,lane\na,1\nlane,sample\n1,b\n", "s.csv:3: the row repeats the header in another order"},
       {"sample\nControl\nSample\n", "s.csv:3: \"Sample\" may be a value or a repeated header"},
+      {"sample\na\n[b]\nc\n", "s.csv:3: [b] may be a value or start a section"},
+      {"[Batch 1]\nsample\na\n[Batch 2]\nb\n", "s.csv has 2 tables"},
+      {"[Header]\r\n\r\n[Data]\r\nsample,lane\r\na\r\n", "s.csv:5: the row has 1 cells"},
       {"sample\nZo\xeb\n", "s.csv:2: the sheet is not UTF-8"},
       {"\xff\xfes\0a\0"s, "s.csv:1: the sheet is not UTF-8"},
       {"sample" + std::string(5000, ',') + "\na\n", "s.csv:1: 1001 or more columns exceed the limit"},
@@ -69,6 +74,49 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
 TEST(SampleSheetTest, AcceptsTotalAsValue) {
   for (const char* rows : {"total,1\npolyA,1", "polyA,a.fq\ntotal,b.fq", "total,1\ntotal,2"})
     EXPECT_EQ(get_value(read_cells(std::string("sample,value\n") + rows)).size(), 3) << rows;
+}
+
+TEST_F(JobTest, ReadsOneSectionOfSheet) {
+  const auto make_job = [](std::string_view keys) {
+    return fmt::format("tables = [{{path = 's.csv'{}}}]\ntasks.t = {{for = 'sample_id', command = 'x'}}", keys);
+  };
+  const std::string sheet =
+      "[Header],,\nFileFormatVersion,2,\n[Reads],,\nRead1Cycles,151,\n,,\n"
+      "[BCLConvert_Data],,\nLane,Sample_ID,Index\n1,007,ACGT\n1,S2,TGCA\n,,\n"
+      "[Cloud_Settings],,\nGeneratedVersion,1.0,\n,,\n";
+  write_text("s.csv", sheet);
+  load_job("job.toml", make_job(""));
+  EXPECT_THAT(get_task_names(), testing::ElementsAre("t/007", "t/S2"));
+
+  write_text("s.csv", sheet + "[Cloud_Data],,\nSample_ID,ProjectName,LibraryName\nS9,P,L\n");
+  load_job("job.toml", make_job(", section = 'BCLConvert_Data'"));
+  EXPECT_THAT(get_task_names(), testing::ElementsAre("t/007", "t/S2"));
+  load_job("job.toml", make_job(", section = '[cloud_data]'"));
+  EXPECT_THAT(get_task_names(), testing::ElementsAre("t/S9"));
+  const std::string names = R"("Header", "Reads", "BCLConvert_Data", "Cloud_Settings", "Cloud_Data")";
+  expect_errors("job.toml",
+                {{make_job(""), "job.toml:1", names}, {make_job(", section = 'Data'"), "job.toml:1", names}});
+
+  write_text("s.csv", sheet + sheet);
+  expect_errors("job.toml", {{make_job(", section = 'BCLConvert_Data'"), "job.toml:1", "has 2 sections named"}});
+  write_text("s.csv", "Sample_ID\nS1\n");
+  expect_errors("job.toml", {{make_job(", section = 'Data'"), "job.toml:1", "has no [Section] lines"}});
+}
+
+TEST_F(JobTest, RefusesSeparatorInLastValueOfTableWithoutHeader) {
+  const auto make_job = [](std::string_view columns) {
+    return fmt::format("tables = [{{path = 's.txt', columns = [{}]}}]\ntasks.t = {{for = 'name', command = 'x'}}",
+                       columns);
+  };
+  write_text("s.txt", "Mus musculus,\nHomo sapiens, GRCh38\n");
+  expect_errors("job.toml", {{make_job("'name'"), "s.txt:2", "in double quotes"}});
+  load_job("job.toml", make_job("'name', ''"));
+  EXPECT_THAT(get_task_names(), testing::ElementsAre("t/Mus musculus", "t/Homo sapiens"));
+  for (const char* text : {"\"Homo sapiens, GRCh38\"\n", "Homo sapiens, GRCh38\t9606\n"}) {
+    write_text("s.txt", text);
+    load_job("job.toml", make_job("'name'"));
+    EXPECT_THAT(get_task_names(), testing::ElementsAre("t/Homo sapiens, GRCh38"));
+  }
 }
 
 TEST_F(JobTest, RejectsDuplicateSheetRow) {

@@ -156,10 +156,12 @@ command = "x"
 for = ["site"]
 command = "x"
 )";
-  EXPECT_THAT(get_error("job.toml", text + "inputs = ['a/o']"), HasSubstr(R"("a" has no task with site="east")"));
+  EXPECT_THAT(get_error("job.toml", text + "inputs = ['a/o']"), HasSubstr(R"(samples.csv has no row for family="F9")"));
+  EXPECT_THAT(get_error("job.toml", "tables = [{path = 'samples.csv', partial = true}" + text.substr(text.find(',')) +
+                                        "inputs = ['a/o']"),
+              HasSubstr(R"("a" has no task with site="east")"));
   write_text("sites.csv", "Family,site\nF2,north\nf1,north\n");
-  EXPECT_THAT(get_error("job.toml", text + "inputs = ['a/o']"),
-              HasSubstr(R"(sites.csv:3: family="f1" does not match)"));
+  EXPECT_THAT(get_error("job.toml", text + "inputs = ['a/o']"), HasSubstr(R"(samples.csv has no row for family="f1")"));
   write_text("sites.csv", "Family,site\nF2,north\nF1,south\n");
   load_job("job.toml", text + "inputs = ['a/o']");
   EXPECT_THAT(get_input_paths("b/south"), ElementsAre("a/S1/o", "a/007/o"));
