@@ -52,6 +52,21 @@ Two proposals of the design were replaced:
   log, the figures were 113,000 and 47 to 245 ms.
 - The leader and its etcd together rose to 1.7 GiB within four full campaigns, and stayed there for 16 more.
 
+## A generation number that was used twice
+
+Up to 0.3.0, a founder with the newest journal stored the new number at once, and the others only with their checkpoint.
+A alone stores (2, 100), and all crash. A returns empty, and B and C, at (1, 95), found generation 2 again and acknowledge up
+to 97. Then A's earlier disk returns and wins the comparison. The simulation had missed it because it kept one backup per
+member, never returned a lost disk, and rarely cut the power during a founding. With those three changes and a check of the
+stored numbers, 6 of 200 seeds failed. `scenarios_test.cc` plays the sequence, and lost acknowledged records on all three seeds.
+
+| Option | Problem |
+|---|---|
+| Add the generation's random id to the version | It tells the two apart, but not which is later |
+| Store the number with the first committed entry | etcd commits in memory, so one disk can still be the only one that has it |
+| Let a majority of equal versions win | One of the two journals with an acknowledged record may be the replaced one |
+| **Reserve the number on two disks before the first entry** | Chosen. It costs one more small file per founding |
+
 ## Do the checks fail?
 
 `group_test` passed 3,000 further seeds, with 29,109 terms in 17,001 generations. Five bugs were planted:

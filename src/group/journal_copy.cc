@@ -20,12 +20,11 @@ constexpr FileMagic kGenerationMagic = {'H', 'O', 'F', 'F', 'G', 'E', 'N', 'R'};
 // Inside the journal's directory, so that both are replaced together.
 constexpr char kGenerationFileName[] = "generation";
 
-absl::Status store_generation_number(const fs::path& directory, uint64_t number) {
-  return write_checksummed_file(directory / kGenerationFileName, kGenerationMagic, std::to_string(number));
+absl::Status store_generation_number(const fs::path& path, uint64_t number) {
+  return write_checksummed_file(path, kGenerationMagic, std::to_string(number));
 }
 
-absl::StatusOr<uint64_t> load_generation_number(const fs::path& directory) {
-  const fs::path path = directory / kGenerationFileName;
+absl::StatusOr<uint64_t> load_generation_number(const fs::path& path) {
   const absl::StatusOr<std::string> text = read_checksummed_file(path, kGenerationMagic);
   if (absl::IsNotFound(text.status())) return 0;
   HANDOFF_RETURN_IF_ERROR(text.status());
@@ -60,6 +59,7 @@ absl::Status check_journal_has_no_group(const fs::path& state_directory) {
 JournalCopy::JournalCopy(const fs::path& state_directory)
     : directory_(state_directory / "journal"),
       replacement_directory_(state_directory / "journal-replacement"),
+      reservation_path_(state_directory / "group-generation"),
       graphs_(state_directory / "graphs") {}
 
 absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& state_directory) {
@@ -70,7 +70,8 @@ absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& s
     return absl::OkStatus();
   };
   HANDOFF_ASSIGN_OR_RETURN(copy->segment_, recover_journal(copy->directory_, {read_cluster_id, read_cluster_id}));
-  HANDOFF_ASSIGN_OR_RETURN(const uint64_t number, load_generation_number(copy->directory_));
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t number, load_generation_number(copy->directory_ / kGenerationFileName));
+  HANDOFF_ASSIGN_OR_RETURN(state.reserved_generation, load_generation_number(copy->reservation_path_));
   HANDOFF_RETURN_IF_ERROR(make_directory_durably(state_directory / "graphs"));
   HANDOFF_RETURN_IF_ERROR(remove_recursively(copy->replacement_directory_));
   state.version.set_generation(number);
@@ -91,11 +92,11 @@ absl::Status JournalCopy::apply_commands(std::vector<CopyCommand> commands) {
 absl::Status JournalCopy::apply_command(const JoinGeneration& command) {
   HANDOFF_RETURN_IF_ERROR(apply_command(SkipEntries{}));
   generation_number_ = command.number;
-  if (!command.is_base) return absl::OkStatus();
-  is_current_ = true;
+  is_current_ = command.is_base;
   state_.revision = kEmptyLogRevision;
-  state_.version.set_generation(generation_number_);
-  return store_generation_number(directory_, generation_number_);
+  if (command.number <= state_.reserved_generation) return absl::OkStatus();
+  state_.reserved_generation = command.number;
+  return store_generation_number(reservation_path_, command.number);
 }
 
 absl::Status JournalCopy::apply_command(SkipEntries /*command*/) {
@@ -106,6 +107,11 @@ absl::Status JournalCopy::apply_command(SkipEntries /*command*/) {
 
 absl::Status JournalCopy::apply_command(ApplyEntry& command) {
   if (command.entry.starts_term()) HANDOFF_RETURN_IF_ERROR(abandon_checkpoint());
+  // An entry proves that two members have reserved the generation's number.
+  if (is_current_ && state_.version.generation() != generation_number_) {
+    HANDOFF_RETURN_IF_ERROR(store_generation_number(directory_ / kGenerationFileName, generation_number_));
+    state_.version.set_generation(generation_number_);
+  }
   for (pb::LogOperation& operation : *command.entry.mutable_operations()) {
     HANDOFF_RETURN_IF_ERROR(apply_operation(operation));
   }
@@ -179,7 +185,7 @@ absl::Status JournalCopy::add_chunk(const pb::LogOperation::Chunk& chunk) {
 absl::Status JournalCopy::install_replacement(const std::string& snapshot) {
   HANDOFF_RETURN_IF_ERROR(sync_records());
   HANDOFF_RETURN_IF_ERROR(store_snapshot(replacement_directory_, checkpoint_position_.value_or(0), snapshot));
-  HANDOFF_RETURN_IF_ERROR(store_generation_number(replacement_directory_, generation_number_));
+  HANDOFF_RETURN_IF_ERROR(store_generation_number(replacement_directory_ / kGenerationFileName, generation_number_));
   if (renameat2(AT_FDCWD, replacement_directory_.c_str(), AT_FDCWD, directory_.c_str(), RENAME_EXCHANGE) != 0) {
     return make_errno_status(errno, "cannot replace " + directory_.string());
   }

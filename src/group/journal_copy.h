@@ -17,7 +17,7 @@
 
 namespace handoff {
 
-// The log of this generation follows. `is_base`: the journal is the one that the log continues.
+// Reserves `number`. The log of that generation follows. `is_base`: the journal is the one that the log continues.
 struct JoinGeneration {
   uint64_t number = 0;
   bool is_base = false;
@@ -36,8 +36,9 @@ using CopyCommand = std::variant<JoinGeneration, SkipEntries, ApplyEntry>;
 // Everything in it is durable.
 struct CopyState {
   pb::JournalVersion version;
-  uint64_t cluster_id = 0;  // 0: the journal is empty.
-  Revision revision = 0;    // Of the last applied entry. 0: the journal is not current.
+  uint64_t cluster_id = 0;           // 0: the journal is empty.
+  Revision revision = 0;             // Of the last applied entry. 0: the journal is not current.
+  uint64_t reserved_generation = 0;  // The highest number of a generation that this member has joined.
 };
 
 // Whether a member of a group has written the journal in `state_directory`. A single scheduler must not continue it.
@@ -80,6 +81,7 @@ class JournalCopy {
 
   const std::filesystem::path directory_;
   const std::filesystem::path replacement_directory_;
+  const std::filesystem::path reservation_path_;
   GraphStore graphs_;
   CopyState state_;
   uint64_t generation_number_ = 0;

@@ -73,6 +73,7 @@ pb::MemberStatus Member::get_status() const {
   status.set_member_index(index_);
   *status.mutable_journal() = copy_.version;
   status.set_cluster_id(copy_.cluster_id);
+  status.set_reserved_generation(copy_.reserved_generation);
   status.set_worker_count(worker_count_);
   for (size_t index = 0; index < kGroupSize; ++index) {
     status.add_seen_incarnations(index == index_ ? status.incarnation() : peers_[index].status.incarnation());
@@ -138,6 +139,11 @@ void Member::queue_copy_command(CopyCommand command) {
 void Member::seek_term() {
   const Consensus::State state = membership_->consensus->get_state();
   if (log_ || !is_current() || !state.is_leader) return;
+  // A current member has reserved the number itself.
+  const auto has_reserved_number = [this](const Peer& peer) {
+    return get_reserved_number(peer.status) >= membership_->generation.number();
+  };
+  if (std::ranges::none_of(peers_, has_reserved_number)) return;
   if (state.observed_at_us < membership_->term_changed_at_us + kTermChangeDelayUs) return;
   log_.emplace(membership_->received_revision + 1);
   ++log_count_;

@@ -81,6 +81,7 @@ class Member {
   };
 
   // member_generations.cc
+  static uint64_t get_reserved_number(const pb::MemberStatus& status);
   void seek_generation();
   void found_generation();
   void join_generation(const pb::Generation& generation, bool is_founder);

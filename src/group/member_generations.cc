@@ -42,6 +42,11 @@ bool has_incarnation(const google::protobuf::RepeatedField<uint64_t>& incarnatio
 
 }  // namespace
 
+// A state directory of 0.3.0 has only the journal's number.
+uint64_t Member::get_reserved_number(const pb::MemberStatus& status) {
+  return std::max(status.reserved_generation(), status.journal().generation());
+}
+
 const pb::MemberStatus* Member::find_peer(size_t index, TimeUs max_age_us) const {
   const Peer& peer = peers_[index];
   return peer.heard_at_us && host_.get_time() - *peer.heard_at_us <= max_age_us ? &peer.status : nullptr;
@@ -97,7 +102,7 @@ void Member::found_generation() {
     if (are_of_different_clusters(cluster_id, status->cluster_id())) return;
     cluster_id |= status->cluster_id();
     generation.add_founders(status->incarnation());
-    generation.set_number(std::max(generation.number(), status->journal().generation() + 1));
+    generation.set_number(std::max(generation.number(), get_reserved_number(*status) + 1));
     if (is_newer(status->journal(), generation.base())) *generation.mutable_base() = status->journal();
   }
   generation.set_id(host_.generate_id());
@@ -162,7 +167,7 @@ void Member::reconfigure_consensus() {
     if (!peer->is_voter()) consensus.promote_member(index);
     if (peer->is_current() && (!successor || peer->term() != 0)) successor = index;
   }
-  // A founder with the base journal is current as soon as its copy has stored the generation's number.
+  // A founder with the base journal is current as soon as its copy has reserved the generation's number.
   const bool has_gap = membership_->received_revision == 0 || membership_->checkpoint_request != 0;
   if (has_gap && successor) consensus.transfer_leadership(*successor);
 }

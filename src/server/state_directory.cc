@@ -38,7 +38,7 @@ absl::Status start_scheduler(Scheduler& scheduler, uint64_t position, TimeUs sta
 
 absl::StatusOr<FileDescriptor> lock_state_directory(const std::filesystem::path& directory) {
   HANDOFF_RETURN_IF_ERROR(make_private_directory(
-      directory, {"lock", "journal", "journal-replacement", "graphs", "group-etcd*", "dashboard-*"}));
+      directory, {"lock", "journal", "journal-replacement", "graphs", "group-*", "dashboard-*"}));
   return lock_directory(directory);
 }
 

@@ -31,9 +31,9 @@ void SimulatedMember::start_process() {
   process_->schedule_periodic_action(Member::kTickIntervalUs, [this] { member_->handle_tick(); });
 }
 
-void SimulatedMember::stop_process() {
+void SimulatedMember::stop_process(bool loses_queued_writes) {
   if (!is_alive()) return;
-  write_commands(world_.random.draw_integer(0, commands_.size()));
+  if (!loses_queued_writes) write_commands(world_.random.draw_integer(0, commands_.size()));
   process_->mark_exited();
   member_.reset();
   application_.reset();
@@ -66,6 +66,7 @@ SimulatedMember::Application SimulatedMember::read_directory() const {
 }
 
 std::unique_ptr<Consensus> SimulatedMember::start_consensus(const pb::Generation& generation, bool is_founder) {
+  joined_generation_id_ = generation.id();
   ConsensusModel& model = world_.generations.try_emplace(generation.id(), world_).first->second;
   return model.start_participant(index_, process_, is_founder);
 }
@@ -77,8 +78,13 @@ void SimulatedMember::queue_copy_command(CopyCommand command) {
 
 void SimulatedMember::write_commands(size_t count) {
   const auto end = commands_.begin() + static_cast<ptrdiff_t>(count);
+  const uint64_t earlier_number = copy_->get_state().version.generation();
   expect_ok(copy_->apply_commands({std::move_iterator(commands_.begin()), std::move_iterator(end)}));
   commands_.erase(commands_.begin(), end);
+  const uint64_t number = copy_->get_state().version.generation();
+  if (number == earlier_number) return;
+  const uint64_t stored_id = world_.stored_generation_ids.try_emplace(number, joined_generation_id_).first->second;
+  SIMULATION_EXPECT(stored_id == joined_generation_id_, "two generations have stored number={}", number);
 }
 
 void SimulatedMember::schedule_write() {

@@ -16,21 +16,23 @@ class SimulatedMember;
 struct GroupWorld : GroupNetwork {
   using GroupNetwork::GroupNetwork;
 
-  std::map<uint64_t, ConsensusModel> generations;  // By id.
-  uint64_t latest_generation_id = 0;               // Of the last one in which a term has begun.
+  std::map<uint64_t, ConsensusModel> generations;      // By id.
+  uint64_t latest_generation_id = 0;                   // Of the last one in which a term has begun.
+  std::map<uint64_t, uint64_t> stored_generation_ids;  // By the number that a journal has stored.
   std::vector<SimulatedMember*> members;
   std::vector<uint64_t> acknowledged_ids;  // Of the records that a leader has regarded as durable, by position - 1.
   uint64_t term_count = 0;
 };
 
-// Throws a Violation if a term lacks an acknowledged record or a graph, or if a deposed leader gets a confirmation.
+// Throws a Violation if a term lacks an acknowledged record or a graph, if a deposed leader gets a confirmation, or if
+// journals store the same number for two generations.
 class SimulatedMember final : private MemberHost {
  public:
   SimulatedMember(GroupWorld& world, size_t index, std::filesystem::path directory);
 
   void start_process();
-  // A random prefix of the queued writes reaches the disk.
-  void stop_process();
+  // A random prefix of the queued writes reaches the disk, unless `loses_queued_writes`.
+  void stop_process(bool loses_queued_writes = false);
   void pause_process(TimeUs duration_us) { process_->pause_for(duration_us); }
   void delay_disk(TimeUs duration_us) { slow_disk_until_ = get_time() + duration_us; }
 
@@ -79,6 +81,7 @@ class SimulatedMember final : private MemberHost {
   std::unique_ptr<JournalCopy> copy_;
   std::deque<CopyCommand> commands_;
   bool is_writing_ = false;
+  uint64_t joined_generation_id_ = 0;  // The queued commands belong to it.
   std::unique_ptr<Member> member_;
   std::shared_ptr<Application> application_;  // During a term.
 };
