@@ -77,6 +77,19 @@ def _format_option(name: str, value: object) -> list[str]:
     return [] if value is None else [name, str(value)]
 
 
+def _format_toml_value(value: object) -> str:
+    if isinstance(value, Mapping):
+        members = (f"{_format_toml_value(name)} = {_format_toml_value(member)}" for name, member in value.items())
+        return "{" + ", ".join(members) + "}"
+    if isinstance(value, (list, tuple)):
+        return "[" + ", ".join(map(_format_toml_value, value)) + "]"
+    return json.dumps(str(Path(value).absolute()) if isinstance(value, os.PathLike) else value, ensure_ascii=False)
+
+
+def _format_overrides(overrides: Mapping[str, object] | None) -> list[str]:
+    return [f"--set={key}={_format_toml_value(value)}" for key, value in (overrides or {}).items()]
+
+
 def _format_results_options(
     results_directory: PathArgument | None, resume: bool = False, ignore_env: str | None = None
 ) -> list[str]:
@@ -95,10 +108,10 @@ class Client:
         self._program = os.fspath(program)
         self._environment = {} if access_file is None else {"HANDOFF_ACCESS": str(Path(access_file).absolute())}
 
-    def validate_job(self, job: Job | PathArgument) -> dict[str, Any]:
+    def validate_job(self, job: Job | PathArgument, *, overrides: Mapping[str, object] | None = None) -> dict[str, Any]:
         """Returns the output of `handoff validate --json`. Needs no scheduler."""
         with _open_job_file(job) as path:
-            return self._run_json_command("validate", str(path))
+            return self._run_json_command("validate", str(path), *_format_overrides(overrides))
 
     def submit_job(
         self,
@@ -107,11 +120,12 @@ class Client:
         results_directory: PathArgument | None = None,
         resume: bool = False,
         ignore_env: str | None = None,
+        overrides: Mapping[str, object] | None = None,
     ) -> int:
         """Returns the job id. With `results_directory`, a detached process collects the results."""
         options = _format_results_options(results_directory, resume, ignore_env)
         with _open_job_file(job) as path:
-            return int(self._run_command("submit", str(path), *options))
+            return int(self._run_command("submit", str(path), *options, *_format_overrides(overrides)))
 
     def run_job(
         self,
@@ -121,10 +135,11 @@ class Client:
         resume: bool = False,
         ignore_env: str | None = None,
         local_worker_count: int | None = None,
+        overrides: Mapping[str, object] | None = None,
     ) -> JobStatus:
         """Submits and collects, on a temporary cluster if `local_worker_count` is set. Raises JobFailedError."""
         options = _format_results_options(results_directory, resume, ignore_env)
-        options += _format_option("--local", local_worker_count)
+        options += _format_option("--local", local_worker_count) + _format_overrides(overrides)
         with _open_job_file(job) as path:
             return self._finish_job("run", str(path), *options)
 
@@ -135,11 +150,12 @@ class Client:
         *,
         ignore_env: str | None = None,
         local_worker_count: int | None = None,
+        overrides: Mapping[str, object] | None = None,
     ) -> dict[str, str]:
         """Returns the reason for each task that `resume=True` would run. Changes nothing and needs no scheduler."""
         with _open_job_file(job) as path:
             options = _format_results_options(results_directory, resume=True, ignore_env=ignore_env)
-            options += _format_option("--local", local_worker_count)
+            options += _format_option("--local", local_worker_count) + _format_overrides(overrides)
             plan = json.loads(self._run_command("run", str(path), *options, "--dry-run", "--json"))
         return {task["name"]: task["reason"] for task in plan["tasks"]}
 
@@ -176,6 +192,7 @@ class Client:
         results_directory: PathArgument | None = None,
         failed_job_id: int | None = None,
         local_worker_count: int | None = None,
+        overrides: Mapping[str, object] | None = None,
     ) -> Path:
         """Puts the task's inputs in `directory`, and returns the path of a script that runs its command there."""
         target = Path(directory).absolute()
@@ -184,6 +201,7 @@ class Client:
             *_format_results_options(results_directory),
             *_format_option("--compare", failed_job_id),
             *_format_option("--local", local_worker_count),
+            *_format_overrides(overrides),
         ]
         with _open_job_file(job) as path:
             self._run_command("reproduce", *options, "--", str(path), task_name)

@@ -131,10 +131,19 @@ class CommandLine {
     return command;
   }
 
+  CLI::Option* add_set_option(CLI::App* command) {
+    return command
+        ->add_option("--set", job_.overrides,
+                     R"(Override a key of the job file with a TOML value, as in 'env.REF="hg38"'. Repeatable)")
+        ->type_name("KEY=VALUE")
+        ->allow_extra_args(false);
+  }
+
   void add_job_source(CLI::App* command) {
     command->add_option("JOB", job_.job, "The job file (TOML or .jsonl), or with --array: -- COMMAND...")->required();
     add_text(command, "--array", "RANGES", job_.array,
-             "Run COMMAND once per index, such as 1-1000 or 0-90:10,95, with $HANDOFF_TASK_INDEX set");
+             "Run COMMAND once per index, such as 1-1000 or 0-90:10,95, with $HANDOFF_TASK_INDEX set")
+        ->excludes(add_set_option(command));
   }
 
   void add_submit_options(CLI::App* command, const std::string& results_description) {
@@ -253,6 +262,7 @@ class CommandLine {
             "JOB", [this](const std::string& path) { job_.job = {path}; }, "The job file")
         ->required();
     command->add_option("TASK", reproduce_.task, kTaskDescription)->required();
+    add_set_option(command);
     add_directory(command, "--directory", reproduce_.directory, "A new directory; DIR/run runs the task")->required();
     add_directory(command, "--results", job_.results_directory,
                   "Copy current results from DIR instead of recomputing them")

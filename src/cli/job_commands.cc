@@ -232,6 +232,7 @@ absl::StatusOr<CompiledJob> compile_job(const JobArguments& arguments, bool hash
       schedule_notice(hash_files ? "reading the job and computing the checksums of its files" : "reading the job");
   CompileOptions options;
   options.hash_files = hash_files;
+  options.overrides = arguments.overrides;
   options.priority = arguments.priority;
   options.max_failed_tasks = arguments.max_failed_tasks;
   if (!arguments.array.empty()) return compile_plain_array(arguments.array, arguments.job, options);

@@ -32,6 +32,7 @@ struct CompileOptions {
   // These override the keys of the job file.
   std::optional<int32_t> priority;
   std::optional<uint32_t> max_failed_tasks;
+  std::vector<std::string> overrides;  // KEY=VALUE in TOML, applied in order before the two above.
 };
 
 // Reads JSON Lines if `path` ends with .jsonl, .ndjson or .json, and TOML otherwise. Paths in the job are relative to

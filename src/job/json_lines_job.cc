@@ -11,6 +11,7 @@
 #include "job/job_file.h"
 #include "job/json_lines_parser.h"
 #include "job/names.h"
+#include "job/toml_document.h"
 
 namespace handoff {
 namespace {
@@ -32,7 +33,9 @@ void run_pipeline(size_t count, const Produce& produce, const Consume& consume) 
 class JsonLinesCompiler {
  public:
   JsonLinesCompiler(std::string text, const CompileOptions& options, const std::string& path)
-      : text_(std::move(text)), path_(path), builder_(path, options) {}
+      : text_(std::move(text)), path_(path), builder_(path, options) {
+    for (const std::string& assignment : options.overrides) overrides_.push_back(parse_override(assignment));
+  }
 
   CompiledJob compile_job() && {
     builder_.reserve_string_bytes(text_.size() / 2);
@@ -81,13 +84,12 @@ class JsonLinesCompiler {
   void parse_lines() {
     const std::vector<TextChunk> chunks = split_into_chunks(&text_);
     const auto add_chunk = [&](ParsedChunk chunk) {
-      for (auto& [line, keys] : chunk.job_lines) {
+      for (auto& [line, document] : chunk.job_lines) {
         set_location(line);
         if (job_line_ != 0)
           reject_job("line {} already has the keys of the job, and a task needs \"command\"", job_line_);
         job_line_ = line;
-        job_keys_ = std::move(keys);
-        builder_.set_job_keys(job_keys_);
+        set_job_keys(std::move(document));
       }
       for (const JobError& warning : chunk.warnings) builder_.add_warning(warning.location, warning.message);
       input_count_ += chunk.inputs.size();
@@ -96,6 +98,14 @@ class JsonLinesCompiler {
     };
     run_pipeline(
         chunks.size(), [&](size_t index) { return parse_chunk(chunks[index], path_); }, add_chunk);
+    if (job_line_ == 0) set_job_keys(rapidjson::Document(rapidjson::kObjectType));
+  }
+
+  void set_job_keys(rapidjson::Document document) {
+    job_document_ = std::move(document);
+    for (const toml::table& override_table : overrides_) apply_override(override_table, &job_document_);
+    job_keys_ = parse_job_keys(job_document_, JobFormat::kJsonLines);
+    builder_.set_job_keys(job_keys_);
   }
 
   void add_task(const TaskLine& task) {
@@ -252,6 +262,8 @@ class JsonLinesCompiler {
   uint32_t line_ = 0;  // The line that errors refer to, and its task.
   std::string_view task_name_;
   uint32_t job_line_ = 0;
+  std::vector<toml::table> overrides_;
+  rapidjson::Document job_document_;
   JobKeys job_keys_;
   std::vector<Task> tasks_;
   std::vector<ChunkInputs> chunk_inputs_;

@@ -143,7 +143,9 @@ ParsedChunk parse_chunk(const TextChunk& chunk, const std::string& path) {
       task_name = {};
       if (!parse_line(chunk.text.subspan(start, end - start), &document)) continue;
       if (is_job_line(document)) {
-        parsed.job_lines.emplace_back(line, parse_job_keys(document, JobFormat::kJsonLines));
+        parse_job_keys(document, JobFormat::kJsonLines);  // Limits the nesting, over which CopyFrom recurses.
+        rapidjson::Document& copy = parsed.job_lines.emplace_back(line, rapidjson::Document()).second;
+        copy.CopyFrom(document, copy.GetAllocator());
         continue;
       }
       if (const auto name = document.FindMember("name"); name != document.MemberEnd() && name->value.IsString())

@@ -33,8 +33,8 @@ struct TaskLine {
 
 struct ParsedChunk {
   std::vector<TaskLine> tasks;
-  std::vector<const char*> inputs;                      // Of all its tasks, in order.
-  std::vector<std::pair<uint32_t, JobKeys>> job_lines;  // With their line numbers.
+  std::vector<const char*> inputs;                                  // Of all its tasks, in order.
+  std::vector<std::pair<uint32_t, rapidjson::Document>> job_lines;  // With their line numbers.
   std::vector<JobError> warnings;
 };
 

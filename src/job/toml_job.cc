@@ -1,7 +1,4 @@
 // Compiles a TOML job: reads its keys and tables, expands each array into tasks, and then matches their inputs.
-#include <absl/strings/ascii.h>
-#include <toml++/toml.h>
-
 #include <algorithm>
 
 #include "job/input_matcher.h"
@@ -11,82 +8,18 @@
 #include "job/local_files.h"
 #include "job/names.h"
 #include "job/sample_sheet.h"
+#include "job/toml_document.h"
 
 namespace handoff {
 namespace {
-
-using TomlEntry = std::pair<std::string_view, const toml::node*>;
-
-// toml++ limits the nesting of values, but recurses without a limit over the parts of a dotted key.
-void check_key_depth(std::string_view text, const std::string& path) {
-  size_t line_number = 0;
-  for (const std::string_view line : split_text(text, '\n')) {
-    ++line_number;
-    size_t depth = 1;
-    char quote = 0;
-    char previous = 0;  // The last character outside quotes that is not a space.
-    bool is_after_space = false;
-    for (const char character : line) {
-      if (quote != 0 || absl::ascii_isblank(character)) {
-        if (character == quote) quote = 0;
-        is_after_space = true;
-        continue;
-      }
-      const bool is_quote = character == '"' || character == '\'';
-      const bool is_key_character = is_quote || absl::ascii_isalnum(character) || character == '_' || character == '-';
-      if (character == '.' ? previous == '.' : !is_key_character || (is_after_space && previous != '.')) depth = 0;
-      if (character == '.' && ++depth > kMaxTomlKeyDepth) {
-        reject_at(format_location(path, line_number), "a dotted key exceeds the limit of {} parts", kMaxTomlKeyDepth);
-      }
-      if (is_quote) quote = character;
-      previous = character;
-      is_after_space = false;
-    }
-  }
-}
-
-// toml::table sorts its keys; this returns them in the order of the file.
-std::vector<TomlEntry> get_entries(const toml::table& table) {
-  std::vector<TomlEntry> entries;
-  for (const auto& [key, node] : table) entries.emplace_back(key.str(), &node);
-  std::ranges::stable_sort(entries, [](const TomlEntry& left, const TomlEntry& right) {
-    return left.second->source().begin < right.second->source().begin;
-  });
-  return entries;
-}
-
-// The result refers to the strings of `node`. A date or a time becomes NaN, which no key accepts.
-rapidjson::Value convert_to_json(const toml::node& node, rapidjson::MemoryPoolAllocator<>& allocator) {
-  const auto refer_to = [](std::string_view text) { return rapidjson::Value(text.data(), text.size()); };
-  if (const auto* text = node.as_string()) return refer_to(text->get());
-  if (const auto* integer = node.as_integer()) return rapidjson::Value(integer->get());
-  if (const auto* boolean = node.as_boolean()) return rapidjson::Value(boolean->get());
-  if (const toml::array* array = node.as_array()) {
-    rapidjson::Value value(rapidjson::kArrayType);
-    for (const toml::node& element : *array) value.PushBack(convert_to_json(element, allocator), allocator);
-    return value;
-  }
-  if (const toml::table* table = node.as_table()) {
-    rapidjson::Value value(rapidjson::kObjectType);
-    for (const auto& [key, member] : get_entries(*table))
-      value.AddMember(refer_to(key), convert_to_json(*member, allocator), allocator);
-    return value;
-  }
-  return rapidjson::Value(node.value_or(double{NAN}));
-}
 
 class TomlCompiler {
  public:
   TomlCompiler(const CompileOptions& options, const std::string& path) : path_(path), builder_(path, options) {}
 
-  CompiledJob compile_job(std::string_view text) && {
-    check_key_depth(text, path_);
-    try {
-      root_ = toml::parse(text);
-    } catch (const toml::parse_error& error) {
-      reject_at(format_location(path_, error.source().begin.line), "invalid TOML at column {}: {}",
-                error.source().begin.column, error.description());
-    }
+  CompiledJob compile_job(std::string_view text, const std::vector<std::string>& overrides) && {
+    root_ = parse_toml(text, path_);
+    for (const std::string& assignment : overrides) apply_override(parse_override(assignment), &root_);
     compile_node(root_, "", [&] {
       json_ = convert_to_json(root_, allocator_);
       job_keys_ = parse_job_keys(json_, JobFormat::kToml);
@@ -119,7 +52,7 @@ class TomlCompiler {
     const toml::node_view<const toml::node> value = toml::node_view(parent)[key_path.key];
     const auto part = key_path.element ? value[*key_path.element] : value[key_path.member];
     const toml::node* node = part ? part.node() : value ? value.node() : &parent;
-    return format_location(path_, node->source().begin.line);
+    return locate_node(*node, path_);
   }
 
   static std::string format_array_suffix(std::string_view array_name) {
@@ -201,7 +134,7 @@ class TomlCompiler {
 
   void add_axis(std::string_view name, const toml::node& node) {
     if (normalize_axis_name(name).empty()) reject_job("axis name {} needs an ASCII letter or digit", quote_text(name));
-    AxisTable table{.path = path_, .column_names = {std::string(name)}};
+    AxisTable table{.path = node.source().path ? *node.source().path : path_, .column_names = {std::string(name)}};
     if (const auto* count = node.as_integer(); count != nullptr && count->get() > 0) {
       check_limit(integer_value_count_ += count->get(), kMaxTaskCount, "values in [axes]");
       table.row_lines.push_back(node.source().begin.line);
@@ -272,7 +205,7 @@ class TomlCompiler {
 
 absl::StatusOr<CompiledJob> compile_toml(std::string_view text, const CompileOptions& options,
                                          const std::string& path) {
-  return convert_errors([&] { return TomlCompiler(options, path).compile_job(text); });
+  return convert_errors([&] { return TomlCompiler(options, path).compile_job(text, options.overrides); });
 }
 
 }  // namespace handoff

@@ -190,3 +190,24 @@ def test_job_runs_across_the_failover_of_a_group(group: Group, results: Path) ->
     Client(group.cluster.access_file, program=BINARY).run_job(job, results_directory=results)
     assert read_tree(results) == {"task/attempt": "1\n"}
     assert group.processes[leader].wait() == -signal.SIGKILL
+
+
+def test_overrides_keys_of_job_file(client: Client, results: Path, tmp_path: Path) -> None:
+    (tmp_path / "cohort2.csv").write_text("sample\n007\n")
+    job = tmp_path / "job.toml"
+    job.write_text(
+        "tables = 'cohort1.csv'\nenv.REF = 'hg19'\n"
+        "tasks.t = {for = 'sample', outputs = 'o', results = 'o', command = 'printf %s \"$REF\" > out/o'}"
+    )
+    reference = 'hg38, "Zoë" 🧬\\\n'
+    overrides = {"tables": [{"path": tmp_path / "cohort2.csv", "partial": False}], "env.REF": reference}
+    assert client.validate_job(job, overrides=overrides)["task_count"] == 1
+    client.run_job(job, results, overrides=overrides)
+    assert read_tree(results) == {"t/007/o": reference}
+    assert client.plan_resume(job, results, overrides=overrides) == {}
+
+    overrides["env.REF"] = "t2t"
+    assert list(client.plan_resume(job, results, overrides=overrides)) == ["t/007"]
+    assert "t2t" in client.reproduce_task(job, "t/007", tmp_path / "task", overrides=overrides).read_text()
+    client.wait_for_job(client.submit_job(job, results_directory=results, resume=True, overrides=overrides))
+    assert read_tree(results) == {"t/007/o": "t2t"}
