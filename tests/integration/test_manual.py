@@ -74,6 +74,20 @@ def test_readme_job_merges_the_reads_of_both_lanes(tmp_path):
     run_script(script, directory)
 
 
+def test_translated_pipeline_calls_both_samples(tmp_path):
+    page = "docs/nextflow-and-snakemake.md"
+    directory = copy_example(REPOSITORY / "examples/somatic_calling", tmp_path / "example")
+    (directory / "job.toml").write_text(*read_code_blocks(page, "toml"))
+    lanes = [("P1-primary", "L001"), ("P1-primary", "L002"), ("P1-blood", "L001")]
+    rows = [f"{sample},{lane},data/{sample}_{lane}_1.fq.gz\n" for sample, lane in lanes]
+    (directory / "samples.csv").write_text("sample,lane,fastq\n" + "".join(rows))
+    index_command = "mkdir bwa_index && bwa index -p bwa_index/ref data/ref.fa\n"
+    run_script(index_command + "".join(read_code_blocks(page, "sh")), directory)
+    header, *variants = re.findall(r"^(?!##).+", (directory / "results/call/cohort.vcf").read_text(), re.MULTILINE)
+    assert header.split()[9:] == ["P1-blood", "P1-primary"]
+    assert variants
+
+
 def list_anchors(page):
     headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
     return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
