@@ -42,6 +42,8 @@ struct RowCondition {
   AxisId axis = 0;
   StringId value = kEmptyString;
   bool is_negated = false;
+
+  bool operator==(const RowCondition&) const = default;
 };
 using RowFilter = std::vector<RowCondition>;
 

@@ -197,7 +197,7 @@ class InputMatcher {
     std::string hint = scope_.filter.empty() ? "" : " in the rows that meet \"where\"";
     if (!scope_.implicit_axes.empty()) {
       hint += "; to select among all rows, write " +
-              format_explicit_input(element_.text, scope_.implicit_axes, /*is_wildcard=*/true, context_.space);
+              format_wildcard_input(element_.text, scope_.implicit_axes, context_.space);
     }
     reject_job("task {} has an input that matches nothing: {} has no {}{}{}{}", quote_text(data.get_task_name(task)),
                quote_text(producer_.name), is_file() ? "file" : "task", axes.empty() ? "" : " with ",

@@ -1,7 +1,5 @@
 #include "job/input_scope.h"
 
-#include <absl/strings/str_join.h>
-
 #include <algorithm>
 
 #include "job/sample_sheet.h"
@@ -14,13 +12,29 @@ AxisList subtract_axes(AxisList axes, const AxisList& removed_axes) {
   return axes;
 }
 
-[[noreturn]] void reject_ambiguous_input(std::string_view input, const AxisList& axes, const AxisSpace& space) {
-  std::vector<std::string> names;
-  for (const AxisId axis : axes) names.push_back(quote_text(space.get_name(axis)));
+// Returns `input` in quotes, with COLUMN=get_value(axis, COLUMN) added to its brackets for each of `axes`.
+template <typename GetValue>
+std::string format_explicit_input(std::string_view input, const AxisList& axes, const AxisSpace& space,
+                                  const GetValue& get_value) {
+  std::string text(input);
+  for (const AxisId axis : axes) {
+    const std::string name = normalize_axis_name(space.get_name(axis));
+    text.insert(text.find("]/"), fmt::format(",{}={}", name, get_value(axis, name)));
+  }
+  return quote_text(text);
+}
+
+[[noreturn]] void reject_ambiguous_input(std::string_view input, const AxisList& axes, const RowFilter& filter,
+                                         const AxisSpace& space) {
+  // A placeholder matches no empty cell.
+  const auto get_own_value = [&](AxisId axis, const std::string& name) {
+    return std::ranges::count(filter, RowCondition{axis, kEmptyString}) > 0 ? "" : "{" + name + "}";
+  };
   reject_job(
-      "input {} is ambiguous, because its brackets do not name {}; write {} for any value, or {} for the task's own",
-      quote_text(input), absl::StrJoin(names, " and "), format_explicit_input(input, axes, /*is_wildcard=*/true, space),
-      format_explicit_input(input, axes, /*is_wildcard=*/false, space));
+      "input {} is ambiguous; write {} to read any such row or {} to read only the task's own, or add "
+      "COLUMN={{COLUMN}} for a column that the related rows share, such as a patient or a family",
+      quote_text(input), format_wildcard_input(input, axes, space),
+      format_explicit_input(input, axes, space, get_own_value));
 }
 
 // Applies the brackets to the part of `scope` that lies in the table of `table_axis`.
@@ -58,7 +72,8 @@ void apply_brackets(AxisId table_axis, const InputElement& element, const AxisLi
   // With where = "role=child", align[lane=L1] suggests the children only, and align[sample=A] that sample in any role.
   const bool has_ambiguous_condition =
       implicit_axes != unnamed_axes && unbound_axes != producer_axes && !subtract_axes(unbound_axes, task_axes).empty();
-  if (has_ambiguous_axis || has_ambiguous_condition) reject_ambiguous_input(element.text, implicit_axes, space);
+  if (has_ambiguous_axis || has_ambiguous_condition)
+    reject_ambiguous_input(element.text, implicit_axes, scope->filter, space);
   scope->implicit_axes = concatenate_axes(scope->implicit_axes, implicit_axes);
 }
 
@@ -74,14 +89,8 @@ InputScope find_input_scope(const ExpandedArray& consumer, const InputElement& e
   return scope;
 }
 
-std::string format_explicit_input(std::string_view input, const AxisList& axes, bool is_wildcard,
-                                  const AxisSpace& space) {
-  std::string text(input);
-  for (const AxisId axis : axes) {
-    const std::string name = normalize_axis_name(space.get_name(axis));
-    text.insert(text.find("]/"), fmt::format(",{}={}", name, is_wildcard ? "*" : "{" + name + "}"));
-  }
-  return quote_text(text);
+std::string format_wildcard_input(std::string_view input, const AxisList& axes, const AxisSpace& space) {
+  return format_explicit_input(input, axes, space, [](AxisId, const std::string&) { return "*"; });
 }
 
 }  // namespace handoff

@@ -40,8 +40,7 @@ struct InputScope {
 InputScope find_input_scope(const ExpandedArray& consumer, const InputElement& element, const AxisList& target_axes,
                             const Brackets& brackets, const AxisSpace& space);
 
-// Returns `input` in quotes, with COLUMN=* or COLUMN={COLUMN} added to its brackets for each of `axes`.
-std::string format_explicit_input(std::string_view input, const AxisList& axes, bool is_wildcard,
-                                  const AxisSpace& space);
+// Returns `input` in quotes, with COLUMN=* added to its brackets for each of `axes`.
+std::string format_wildcard_input(std::string_view input, const AxisList& axes, const AxisSpace& space);
 
 }  // namespace handoff

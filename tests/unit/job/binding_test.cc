@@ -99,7 +99,8 @@ TEST_F(BindingTest, RefusesCellThatNamesNoSampleInOptionalInput) {
 }
 
 TEST_F(BindingTest, RefusesAmbiguousBracketsWithBothSpellings) {
-  write_text("sheet.csv", "patient,sample,status,lane\nP1,N1,normal,L1\nP1,T1,tumor,L1\nP2,N2,normal,L1\n");
+  write_text("sheet.csv",
+             "patient,sample,status,lane,control\nP1,N1,normal,L1,\nP1,T1,tumor,L1,N1\nP2,N2,normal,L1,\n");
   struct TestCase {
     std::string keys;  // End with the key of the input.
     std::string input;
@@ -145,6 +146,13 @@ TEST_F(BindingTest, RefusesAmbiguousBracketsWithBothSpellings) {
        {"align/N1/L1/o", "align/T1/L1/o", "align/N2/L1/o"},
        "align[lane=L1,status={status}]/o",
        {"align/T1/L1/o"}},
+      {"for = 'patient'\nwhere = 'control='\noptional_inputs",
+       "map[lane=L1]/o",
+       "use/P1",
+       "map[lane=L1,patient=*,control=*]/o",
+       {"map/N1/o", "map/T1/o", "map/N2/o"},
+       "map[lane=L1,patient={patient},control=]/o",
+       {"map/N1/o"}},
   };
   for (const TestCase& test_case : test_cases) {
     SCOPED_TRACE(test_case.input);
