@@ -81,11 +81,13 @@ class InputMatcher {
   }
 
   // Estimates the inputs of one task without enumerating them.
-  uint64_t count_inputs(const Assignment& assignment) const {
-    if (!bindings_.empty()) return placeholder_selection_->count_matches(assignment);
+  uint64_t count_inputs(const Assignment& assignment) {
+    if (!placeholders_.empty()) return placeholder_selection_->count_matches(assignment);
     if (producer_.task_count == 0) return 0;
+    const uint64_t match_count =
+        producer_selection_->count_matches(has_brackets_ ? bind_values(assignment) : assignment);
     const uint64_t output_count = output_ ? 1 : context_.builder.get_declared_output_count(producer_.first_task);
-    return std::min(producer_selection_->count_matches(assignment), kMaxInputCount) * output_count;
+    return std::min(match_count, kMaxInputCount) * output_count;
   }
 
   // Calls function(producer task, object) for each input of `task`, whose axes are set in `assignment`.
@@ -106,10 +108,8 @@ class InputMatcher {
                    quote_text(element_.text), quote_text(context_.space.get_name(axis)),
                    quote_text(data.get_task_name(task)));
       }
-      bound_assignment_ = *assignment;
+      bind_values(*assignment);
       for (const Binding& binding : bindings_) {
-        binding.value.render_text(*assignment, data, &text_);
-        bound_assignment_[binding.axis] = context_.builder.intern_string(text_);
         if (element_.is_optional) check_reference(binding, *assignment);
       }
       match_producers(task, &bound_assignment_, function);
@@ -129,6 +129,16 @@ class InputMatcher {
   }
 
  private:
+  // Sets and returns bound_assignment_, which is `assignment` with the values of the bindings.
+  const Assignment& bind_values(const Assignment& assignment) {
+    bound_assignment_ = assignment;
+    for (const Binding& binding : bindings_) {
+      binding.value.render_text(assignment, context_.builder.get_data(), &text_);
+      bound_assignment_[binding.axis] = context_.builder.intern_string(text_);
+    }
+    return bound_assignment_;
+  }
+
   // Whether a row has the value that `assignment` has for `axis`.
   bool has_row(AxisId axis, const Assignment& assignment) {
     return rows_by_value_.try_emplace(axis, context_.space, AxisList{axis}, RowFilter())
@@ -162,8 +172,9 @@ class InputMatcher {
     }
     const AxisSpace& space = context_.space;
     reject_job("{}={} in {} is no value of {}; correct it, or leave the cell empty to run without input {}",
-               space.get_name(columns[0]), quote_text(text_), space.locate_value(columns[0], value),
-               quote_text(space.get_name(binding.axis)), quote_text(element_.text));
+               space.get_name(columns[0]), quote_text(context_.builder.get_data().get_string(value)),
+               space.locate_value(columns[0], value), quote_text(space.get_name(binding.axis)),
+               quote_text(element_.text));
   }
 
   // Whether `axis` is a column such as a file's path, which the consumer's row determines and no array varies over.
@@ -383,7 +394,7 @@ void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const Expan
   };
   uint64_t input_count = data.input_objects.size();
   for_each_task([&](TaskIndex) {
-    for (const InputMatcher& matcher : matchers) {
+    for (InputMatcher& matcher : matchers) {
       check_limit(input_count += matcher.count_inputs(assignment), kMaxInputCount, "or more inputs",
                   matcher.get_element().key_path);
     }

@@ -174,6 +174,14 @@ TEST_F(BindingTest, MatchesUnnamedAxisAlthoughBoundValueIsUnique) {
               testing::AllOf(HasSubstr("matches nothing"), HasSubstr("align[sample=B,family=*]/o")));
 }
 
+TEST_F(BindingTest, RefusesTooManyInputsFromEstimate) {
+  std::string sheet = "sample,lane\n";
+  for (int index = 0; index < 15'000; ++index) sheet += fmt::format("S{},L1\n", index);
+  write_text("sheet.csv", sheet);
+  EXPECT_THAT(get_error("job.toml", make_job("for = 'sample'\ninputs = 'map[lane=L1,sample=*]/o'")),
+              HasSubstr("or more inputs exceed the limit"));
+}
+
 TEST_F(BindingTest, RefusesWildcardThatIsAlsoValue) {
   write_text("sheet.csv", "sample,lane,strand\nA,L1,+\nB,L1,*\n");
   expect_errors("job.toml",
