@@ -92,7 +92,8 @@ class CommandLine {
       app_.parse(argument_count, arguments);
     } catch (const CLI::ParseError& error) {
       // CLI11 reports a missing subcommand in preference to the arguments that it did not recognize.
-      const std::vector<std::string> unknown_arguments = app_.remaining(/*recurse=*/true);
+      std::vector<std::string> unknown_arguments = app_.remaining(/*recurse=*/true);
+      std::erase(unknown_arguments, "--");
       if (error.get_exit_code() != 0 && !unknown_arguments.empty()) {
         print_notice(fmt::format("unknown command or argument {}; --help lists the valid ones", unknown_arguments[0]));
         return kExitInvalid;

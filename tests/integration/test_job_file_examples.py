@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 
 import pytest
-from harness import REPOSITORY, Cluster, read_tree
+from harness import REPOSITORY, Cluster, read_tree, run_handoff
 
 
 @pytest.mark.parametrize(
@@ -60,6 +60,11 @@ def test_bindings_of_sample_sheet_page(cluster: Cluster, results: Path, tmp_path
     for index, (task, _, paths) in enumerate(rows):
         directory = results / f"t{index}" / ("" if task == "No `for`" else task.split()[1])
         assert (directory / "o").read_text().split() == re.findall(r"`(.*?)`", paths)
+
+
+def test_set_needs_job_file() -> None:
+    process = run_handoff("validate", "--set", "env.A=1", "--array", "1-2", "--", "true", exit_code=2)
+    assert "--array excludes --set" in process.stderr
 
 
 def test_run_names_keys_that_partial_table_lacks(cluster: Cluster, tmp_path: Path) -> None:

@@ -82,7 +82,7 @@ TEST_F(JobTest, ReadsOneSectionOfSheet) {
   };
   const std::string sheet =
       "[Header],,\nFileFormatVersion,2,\n[Reads],,\nRead1Cycles,151,\n,,\n"
-      "[BCLConvert_Data],,\nLane,Sample_ID,Index\n1,007,ACGT\n1,S2,TGCA\n,,\n"
+      "[BCLConvert_Data],,\nSample_ID,Lane,Index\n007,1,ACGT\nS2,1,TGCA\n,,\n"
       "[Cloud_Settings],,\nGeneratedVersion,1.0,\n,,\n";
   write_text("s.csv", sheet);
   load_job("job.toml", make_job(""));
