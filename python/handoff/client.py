@@ -91,10 +91,14 @@ def _format_overrides(overrides: Mapping[str, object] | None) -> list[str]:
 
 
 def _format_results_options(
-    results_directory: PathArgument | None, resume: bool = False, ignore_env: str | None = None
+    results_directory: PathArgument | None,
+    resume: bool = False,
+    ignore_env: str | None = None,
+    rerun_env: str | None = None,
 ) -> list[str]:
-    options = [] if results_directory is None else ["--results", str(Path(results_directory).absolute())]
-    return options + (["--resume"] if resume else []) + _format_option("--ignore-env", ignore_env)
+    options = _format_option("--results", None if results_directory is None else os.fspath(results_directory))
+    options += ["--resume"] if resume else []
+    return options + _format_option("--ignore-env", ignore_env) + _format_option("--rerun-env", rerun_env)
 
 
 class Client:
@@ -120,10 +124,11 @@ class Client:
         results_directory: PathArgument | None = None,
         resume: bool = False,
         ignore_env: str | None = None,
+        rerun_env: str | None = None,
         overrides: Mapping[str, object] | None = None,
     ) -> int:
         """Returns the job id. With `results_directory`, a detached process collects the results."""
-        options = _format_results_options(results_directory, resume, ignore_env)
+        options = _format_results_options(results_directory, resume, ignore_env, rerun_env)
         with _open_job_file(job) as path:
             return int(self._run_command("submit", str(path), *options, *_format_overrides(overrides)))
 
@@ -134,11 +139,12 @@ class Client:
         *,
         resume: bool = False,
         ignore_env: str | None = None,
+        rerun_env: str | None = None,
         local_worker_count: int | None = None,
         overrides: Mapping[str, object] | None = None,
     ) -> JobStatus:
         """Submits and collects, on a temporary cluster if `local_worker_count` is set. Raises JobFailedError."""
-        options = _format_results_options(results_directory, resume, ignore_env)
+        options = _format_results_options(results_directory, resume, ignore_env, rerun_env)
         options += _format_option("--local", local_worker_count) + _format_overrides(overrides)
         with _open_job_file(job) as path:
             return self._finish_job("run", str(path), *options)
@@ -149,12 +155,13 @@ class Client:
         results_directory: PathArgument,
         *,
         ignore_env: str | None = None,
+        rerun_env: str | None = None,
         local_worker_count: int | None = None,
         overrides: Mapping[str, object] | None = None,
     ) -> dict[str, str]:
         """Returns the reason for each task that `resume=True` would run. Changes nothing and needs no scheduler."""
         with _open_job_file(job) as path:
-            options = _format_results_options(results_directory, resume=True, ignore_env=ignore_env)
+            options = _format_results_options(results_directory, True, ignore_env, rerun_env)
             options += _format_option("--local", local_worker_count) + _format_overrides(overrides)
             plan = json.loads(self._run_command("run", str(path), *options, "--dry-run", "--json"))
         return {task["name"]: task["reason"] for task in plan["tasks"]}
@@ -197,7 +204,7 @@ class Client:
         """Puts the task's inputs in `directory`, and returns the path of a script that runs its command there."""
         target = Path(directory).absolute()
         options = [
-            *_format_option("--directory", target),
+            *_format_option("--directory", os.fspath(directory)),
             *_format_results_options(results_directory),
             *_format_option("--compare", failed_job_id),
             *_format_option("--local", local_worker_count),

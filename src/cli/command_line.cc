@@ -53,12 +53,22 @@ CLI::Option* add_text(CLI::App* command, const std::string& name, const std::str
       ->type_name(type_name);
 }
 
-// An empty path, as from an unset shell variable, must not mean that no results are collected.
+// Returns why `text` cannot be the path of a directory, or an empty string.
+std::string find_directory_problem(const std::string& text) {
+  // An empty path, as from an unset shell variable, must not mean that no results are collected.
+  if (text.empty()) return "the path is empty";
+  // Path libraries, such as Python's, reduce the two slashes after a URL's scheme to one.
+  const size_t slash = text.find('/');
+  if (slash == std::string::npos || !text.substr(0, slash).ends_with(':')) return "";
+  return fmt::format(
+      "{0} is a URL, and DIR must be on this machine; copy the files from there afterwards, or write "
+      "./{0} for a directory with that name",
+      text);
+}
+
 CLI::Option* add_directory(CLI::App* command, const std::string& name, std::filesystem::path& value,
                            const std::string& description) {
-  return add_text(command, name, "DIR", value, description)->check([](const std::string& text) {
-    return text.empty() ? "the path is empty" : "";
-  });
+  return add_text(command, name, "DIR", value, description)->check(find_directory_problem);
 }
 
 template <typename Value>
@@ -147,6 +157,22 @@ class CommandLine {
         ->excludes(add_set_option(command));
   }
 
+  CLI::Option* add_variable_choice(CLI::App* command, const std::string& option, VariableChoice choice,
+                                   const std::string& description) {
+    const auto store_names = [this, option, choice](const std::vector<std::string>& names) {
+      for (const std::string& name : names) {
+        if (name.find('=') != std::string::npos)
+          throw CLI::ValidationError(option, name + " is not a name or a pattern");
+        if (!name.empty() && job_.variable_choices.try_emplace(name, choice).first->second != choice)
+          throw CLI::ValidationError(name + " is in both --ignore-env and --rerun-env");
+      }
+    };
+    return command->add_option_function<std::vector<std::string>>(option, store_names, description)
+        ->type_name("NAMES")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+  }
+
   void add_submit_options(CLI::App* command, const std::string& results_description) {
     add_job_source(command);
     CLI::Option* results = add_directory(command, "--results", job_.results_directory, results_description);
@@ -156,12 +182,12 @@ class CommandLine {
     command
         ->add_flag("--dry-run", job_.is_dry_run, "Print the tasks that --resume would run and why, and change nothing")
         ->needs(resume);
-    command
-        ->add_option("--ignore-env", job_.ignored_variables,
-                     "Keep results although these variables of the workers have changed, as in NODE,SITE_*")
-        ->type_name("NAMES")
-        ->delimiter(',')
-        ->allow_extra_args(false)
+    add_variable_choice(command, "--ignore-env", VariableChoice::kIgnore,
+                        "Keep results although these variables of the workers, or the files that these columns name, "
+                        "have changed, as in NODE,SITE_*. DIR remembers names")
+        ->needs(resume);
+    add_variable_choice(command, "--rerun-env", VariableChoice::kRerun,
+                        "Recompute results if these variables of the workers have changed. DIR remembers names")
         ->needs(resume);
     command->add_option("--priority", job_.priority, "Jobs with a higher priority run first (default: the job's, or 0)")
         ->check(CLI::Range(-kMaxPriority, kMaxPriority).description(""));

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "client/variable_choices.h"
 #include "net/access_file.h"
 
 namespace handoff {
@@ -48,7 +49,7 @@ struct JobArguments {
   std::filesystem::path results_directory;
   bool resume = false;
   bool is_dry_run = false;
-  std::vector<std::string> ignored_variables;
+  VariableChoices variable_choices;
   uint32_t local_worker_count = 0;
 };
 

@@ -20,15 +20,27 @@ namespace {
 
 namespace fs = std::filesystem;
 
+void print_choices(const VariableChoices& choices) {
+  for (const auto& [choice, option] :
+       {std::pair(VariableChoice::kIgnore, "--ignore-env"), {VariableChoice::kRerun, "--rerun-env"}}) {
+    if (const std::vector<std::string> names = list_chosen_variables(choices, choice); !names.empty())
+      print_notice(fmt::format("using {} {}", option, fmt::join(names, ",")));
+  }
+}
+
 void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
   print_notice(fmt::format("resuming: {} results are current, {} tasks are skipped and {} remain",
                            resumed.kept_results.size(), resumed.skipped_task_count, resumed.remaining_task_count));
   if (!resumed.changed_variables.empty()) {
-    const std::string names = fmt::to_string(fmt::join(resumed.changed_variables, ","));
+    print_notice(fmt::format("results are outdated because the workers' environment has changed in {}",
+                             fmt::join(resumed.changed_variables, ",")));
+  }
+  if (!resumed.changed_files.empty()) {
+    const auto& [path, column] = *resumed.changed_files.begin();
     print_notice(
-        fmt::format("results are outdated because the workers' environment has changed in {}; if no task depends on "
-                    "that, --ignore-env {} keeps them",
-                    names, quote_for_shell(names)));
+        fmt::format("results are outdated because {} files that the sheet names have changed, such as {}; if "
+                    "no result depends on the files of that column, --ignore-env {} keeps them",
+                    resumed.changed_files.size(), path, column));
   }
   if (!resumed.unrelated_results.empty()) {
     print_notice(fmt::format("{} results of earlier jobs, such as {}, are not part of this job and are not removed",
@@ -64,13 +76,22 @@ ClaimRecord make_claim_record(const CompiledJob& job, const std::string& token, 
   return record;
 }
 
+// Returns kUnavailable for any failure.
+absl::StatusOr<std::unique_ptr<SchedulerClient>> connect_to_scheduler(
+    const CommonArguments& common, TimeUs retry_duration_us = kFirstConnectDurationUs) {
+  const absl::StatusOr<Access> access = load_access(common);
+  if (!access.ok()) return absl::UnavailableError(access.status().message());
+  auto client = std::make_unique<SchedulerClient>(*access, ProgressObserver{.on_notice = print_notice});
+  if (const absl::Status status = client->connect(retry_duration_us); !status.ok())
+    return absl::UnavailableError(status.message());
+  return client;
+}
+
 // Returns kUnavailable for any failure to ask the scheduler.
 absl::StatusOr<std::vector<pb::JobStatus>> list_jobs(const CommonArguments& common, const JobArguments& arguments) {
   if (arguments.local_worker_count > 0) return std::vector<pb::JobStatus>();
-  const absl::StatusOr<Access> access = load_access(common);
-  if (!access.ok()) return absl::UnavailableError(access.status().message());
-  SchedulerClient client(*access, {.on_notice = print_notice});
-  absl::StatusOr<std::vector<pb::JobStatus>> jobs = make_job_lister(client)();
+  HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
+  absl::StatusOr<std::vector<pb::JobStatus>> jobs = make_job_lister(*client)();
   return jobs.ok() ? jobs : absl::UnavailableError(jobs.status().message());
 }
 
@@ -79,26 +100,25 @@ absl::StatusOr<EnvironmentDigests> fetch_environment(const CommonArguments& comm
   // Covers a worker that was started just before this command.
   constexpr TimeUs kFirstWorkerTimeoutUs = 3 * kSecond;
   if (arguments.local_worker_count > 0) return EnvironmentDigests::hash_own_environment();
-  HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
-  SchedulerClient client(access, {.on_notice = print_notice});
-  HANDOFF_RETURN_IF_ERROR(client.connect(arguments.is_dry_run ? 0 : kFirstConnectDurationUs));
+  HANDOFF_ASSIGN_OR_RETURN(const auto client,
+                           connect_to_scheduler(common, arguments.is_dry_run ? 0 : kFirstConnectDurationUs));
   pb::ClientRequest request;
   request.mutable_environment();
   const TimeUs deadline_us = get_time_us() + (arguments.is_dry_run ? 0 : kFirstWorkerTimeoutUs);
   while (true) {
     HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply,
-                             arguments.is_dry_run ? client.call(request) : client.call_until_answered(request));
+                             arguments.is_dry_run ? client->call(request) : client->call_until_answered(request));
     if (!reply.environment().empty() || get_time_us() >= deadline_us)
       return EnvironmentDigests::parse_text(reply.environment());
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   }
 }
 
-// Plans the resume of `job` and prints a summary. Returns kUnavailable for any failure to ask the scheduler, which a
-// dry run does without.
+// Plans the resume of `job` and prints a summary. Returns kUnavailable for any failure to ask the scheduler. A dry run
+// needs neither the scheduler nor a choice for each changed variable.
 absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobArguments& arguments,
                                       const CompiledJob& job, Manifest* manifest) {
-  ResumeOptions options{.ignored_patterns = arguments.ignored_variables, .explains_tasks = arguments.is_dry_run};
+  ResumeOptions options{.choices = arguments.variable_choices, .explains_tasks = arguments.is_dry_run};
   HANDOFF_RETURN_IF_ERROR(update_manifest(arguments.results_directory, manifest));
   if (!manifest->environments.empty()) {
     const absl::StatusOr<EnvironmentDigests> environment = fetch_environment(common, arguments);
@@ -107,7 +127,11 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
   }
   const std::jthread notice = schedule_notice("computing the checksums of the results");
   HANDOFF_ASSIGN_OR_RETURN(ResumedJob resumed, plan_resume(job, arguments.results_directory, manifest, options));
+  print_choices(resumed.choices);
+  const absl::Status choice_status = check_variables_chosen(resumed);
+  if (!arguments.is_dry_run) HANDOFF_RETURN_IF_ERROR(choice_status);
   print_resume_plan(resumed, arguments.results_directory);
+  if (!choice_status.ok()) print_notice(fmt::format("the resume would be refused: {}", get_message(choice_status)));
   return resumed;
 }
 
@@ -123,18 +147,26 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
       prepared.claim,
       ResultClaim::acquire(directory, make_claim_record(job, prepared.token, arguments.resume),
                            {arguments.resume, [&] { return list_jobs(common, arguments); }, print_notice}));
-  if (prepared.is_attached()) return prepared;
+  if (prepared.is_attached()) {
+    Manifest& manifest = *prepared.manifest;
+    HANDOFF_RETURN_IF_ERROR(ResultDirectory::append_lines(
+        directory, &manifest, [&] { return format_choice_lines(arguments.variable_choices, manifest); }));
+    return prepared;
+  }
   prepared.claimed_at_ns = get_change_time_ns(prepared.claim->get_path());
   if (arguments.resume) {
+    if (arguments.local_worker_count == 0) {
+      HANDOFF_RETURN_IF_ERROR(update_manifest(directory, prepared.manifest.get()));
+      HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
+      HANDOFF_RETURN_IF_ERROR(check_legacy_jobs(*client, *prepared.claim, *prepared.manifest));
+    }
     HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, resume_job(common, arguments, job, prepared.manifest.get()));
     set_result_times(prepared.resumed.raised_times_ns);
-    if (const auto& assumed = prepared.resumed.assumed_environment)
-      HANDOFF_RETURN_IF_ERROR(ResultDirectory::record_assumption(directory, shorten_token(prepared.token), *assumed));
-    HANDOFF_RETURN_IF_ERROR(ResultDirectory::record_kept_results(directory, shorten_token(prepared.token),
-                                                                 prepared.resumed.kept_results, *prepared.manifest));
   } else {
     HANDOFF_RETURN_IF_ERROR(check_results_absent(*job.graph, directory));
   }
+  HANDOFF_RETURN_IF_ERROR(
+      record_submit(prepared.resumed, shorten_token(prepared.token), directory, prepared.manifest.get()));
   HANDOFF_RETURN_IF_ERROR(prepared.claim->evict_previous_owners());
   return prepared;
 }

@@ -65,16 +65,34 @@ absl::Status check_unclaimed_job(const pb::JobStatus& status, JobKey job, const 
   return entry == jobs.end() && has_results_in_directory(status) ? describe_other_directory(status) : absl::OkStatus();
 }
 
-absl::StatusOr<std::vector<std::string>> list_result_paths(SchedulerClient& client, JobId job) {
-  std::vector<std::string> paths;
+// Returns the elements of all pages of a listing of `job`. The members select it in a request and in a reply.
+template <typename Element>
+absl::StatusOr<std::vector<Element>> fetch_listing(
+    SchedulerClient& client, JobId job, pb::ListRequest* (pb::ClientRequest::*select_request)(),
+    const google::protobuf::RepeatedPtrField<Element>& (pb::ClientReply::*get_page)() const) {
+  std::vector<Element> elements;
   pb::ClientRequest request;
-  request.mutable_results()->set_job(job);
+  pb::ListRequest& listing = *(request.*select_request)();
+  listing.set_job(job);
   do {
     HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request));
-    paths.insert(paths.end(), reply.result_paths().begin(), reply.result_paths().end());
-    request.mutable_results()->set_offset(reply.next_offset());
-  } while (request.results().offset() != 0);
-  return paths;
+    std::ranges::copy((reply.*get_page)(), std::back_inserter(elements));
+    listing.set_offset(reply.next_offset());
+  } while (listing.offset() != 0);
+  return elements;
+}
+
+absl::StatusOr<std::vector<std::string>> list_result_paths(SchedulerClient& client, JobId job) {
+  return fetch_listing<std::string>(client, job, &pb::ClientRequest::mutable_results, &pb::ClientReply::result_paths);
+}
+
+// For a job that was submitted without a results directory.
+absl::Status record_external_files(SchedulerClient& client, JobKey job, const fs::path& directory, Manifest* manifest) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::ExternalFile> files,
+                           fetch_listing<pb::ExternalFile>(client, job.job, &pb::ClientRequest::mutable_external_files,
+                                                           &pb::ClientReply::external_files));
+  return ResultDirectory::append_lines(directory, manifest,
+                                       [&] { return format_external_lines(job.token, files, *manifest); });
 }
 
 absl::StatusOr<std::unique_ptr<ResultClaim>> claim_result_paths(SchedulerClient& client, JobKey job,
@@ -98,6 +116,26 @@ pb::ClientRequest JobBinding::make_collect_request() const {
 absl::Status JobBinding::check_status(const pb::JobStatus& status) const {
   const bool is_bound = has_job_ended(status) || status.results_directory().id() == directory.id();
   return is_bound ? absl::OkStatus() : describe_other_directory(status);
+}
+
+absl::Status check_legacy_jobs(SchedulerClient& client, const ResultClaim& claim, const Manifest& manifest) {
+  pb::ClientRequest request;
+  request.mutable_jobs();
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request));
+  for (const pb::JobStatus& status : reply.jobs()) {
+    // A job that a collector has bound to a directory has a claim there.
+    if (std::ranges::count(reply.legacy_jobs(), status.id()) == 0 || status.results_directory().id() != 0) continue;
+    const bool is_in_manifest = manifest.is_superseded.contains({client.get_cluster_id(), status.id()});
+    if (!is_in_manifest && has_results_in_directory(status)) continue;
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> paths, list_result_paths(client, status.id()));
+    const std::optional<std::string> shared_path = claim.find_overlapping_path(paths);
+    if (!shared_path) continue;
+    return absl::AlreadyExistsError(
+        fmt::format("job {0} ({1}), which an earlier release submitted, has not ended and also has the result {2}; "
+                    "`handoff collect {0} --results DIR` continues it, and `handoff cancel {0}` stops it",
+                    status.id(), status.name(), *shared_path));
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<JobBinding> bind_claimed_job(SchedulerClient& client, const pb::JobStatus& status,
@@ -132,6 +170,9 @@ absl::StatusOr<JobBinding> bind_job(SchedulerClient& client, JobId job, const fs
   }
   HANDOFF_ASSIGN_OR_RETURN(binding.claim, std::move(claim));
   if (has_job_ended(status)) return binding;
+  // Only the submitter's claim has a definition.
+  if (binding.claim->get_record().definition_digest == 0)
+    HANDOFF_RETURN_IF_ERROR(record_external_files(client, binding.job, directory, manifest.get()));
   HANDOFF_RETURN_IF_ERROR(binding.claim->evict_previous_owners());
   if (overwrite) HANDOFF_RETURN_IF_ERROR(binding.claim->allow_overwrite());
   HANDOFF_RETURN_IF_ERROR(overwrite ? ResultDirectory::allow_overwrite(directory, binding.job)

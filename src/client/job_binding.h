@@ -24,6 +24,10 @@ struct JobBinding {
   absl::Status check_status(const pb::JobStatus& status) const;
 };
 
+// Returns kAlreadyExists if a live job of release 0.2.0 or earlier, which has no claim, may deliver one of the result
+// paths of `claim` to its directory.
+absl::Status check_legacy_jobs(SchedulerClient& client, const ResultClaim& claim, const Manifest& manifest);
+
 // Binds the job of `status`, which has `claim`.
 absl::StatusOr<JobBinding> bind_claimed_job(SchedulerClient& client, const pb::JobStatus& status,
                                             std::shared_ptr<ResultClaim> claim,

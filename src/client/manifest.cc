@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <sys/file.h>
@@ -55,6 +56,22 @@ bool parse_result(const Fields& fields, const Manifest& manifest, ResultRecord* 
          absl::SimpleAtoi(fields[8], &record->revision);
 }
 
+VariableChoices parse_choices(absl::string_view text) {
+  VariableChoices choices;
+  for (absl::string_view name : absl::StrSplit(text, ',', absl::SkipEmpty())) {
+    const bool is_rerun = absl::ConsumePrefix(&name, "=");
+    choices[std::string(name)] = is_rerun ? VariableChoice::kRerun : VariableChoice::kIgnore;
+  }
+  return choices;
+}
+
+// The prefix of a name to rerun for is "=", which no name contains.
+std::string format_choices(const VariableChoices& choices) {
+  std::vector<std::string> names;
+  for (const auto& [name, choice] : choices) names.push_back(choice == VariableChoice::kRerun ? "=" + name : name);
+  return absl::CEscape(fmt::to_string(fmt::join(names, ",")));
+}
+
 void parse_environment_line(const Fields& fields, Manifest* manifest) {
   uint64_t token = 0;
   if (fields.size() == 4 && fields[0] == "environment" && absl::SimpleHexAtoi(fields[1], &token)) {
@@ -67,15 +84,31 @@ void parse_environment_line(const Fields& fields, Manifest* manifest) {
   if (uint64_t earlier_token = 0;
       fields.size() == 5 && fields[0] == "assumed" && absl::SimpleHexAtoi(fields[1], &token) &&
       absl::SimpleHexAtoi(fields[2], &earlier_token) && absl::CUnescape(fields[3], &patterns)) {
-    manifest->assumed_environments[token] = {earlier_token, absl::StrSplit(patterns, ',')};
+    manifest->assumed_environments[token] = {earlier_token, parse_choices(patterns)};
   }
+  if (fields.size() == 3 && fields[0] == "choice" && absl::CUnescape(fields[1], &patterns)) {
+    for (const auto& [name, choice] : parse_choices(patterns)) manifest->choices[name] = choice;
+  }
+}
+
+void parse_external_line(const Fields& fields, Manifest* manifest) {
+  ExternalFileState state;
+  if (std::string path; fields.size() == 5 && fields[0] == "external" &&
+                        absl::SimpleAtoi(fields[1], &state.size_bytes) &&
+                        absl::SimpleAtoi(fields[2], &state.modified_at_ns) && absl::CUnescape(fields[3], &path)) {
+    if (manifest->external_files.contains(path)) state.revision = ++manifest->external_revision;
+    manifest->external_files[path] = state;
+  }
+  if (uint64_t token = 0; fields.size() == 3 && fields[0] == "submitted" && absl::SimpleHexAtoi(fields[1], &token))
+    manifest->external_revisions_at_submit[token] = manifest->external_revision;
 }
 
 void apply_digest(uint64_t fingerprint, DigestRecord digest, Manifest* manifest) {
   DigestRecord& previous = manifest->digests[fingerprint];
   digest.token = manifest->last_token;
   const bool has_same_environment =
-      manifest->get_environment(digest.token).hash == manifest->get_environment(previous.token).hash;
+      manifest->get_environment(digest.token).hash == manifest->get_environment(previous.token).hash &&
+      manifest->get_external_revision(digest.token) == manifest->get_external_revision(previous.token);
   digest.is_nondeterministic =
       previous.is_nondeterministic || digest.digest == 0 || (digest.revision != 0 && has_same_environment);
   previous = digest;
@@ -86,6 +119,7 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   const Fields fields = absl::StrSplit(line, '\t');
   if (fields.back() != kEndField) return;
   parse_environment_line(fields, manifest);
+  parse_external_line(fields, manifest);
   if (JobKey job; fields.size() == 4 && fields[0] == "overwrite" && parse_job_key(fields, *manifest, &job)) {
     for (auto& [other_job, is_superseded] : manifest->is_superseded) is_superseded |= !other_job.matches(job);
     manifest->is_superseded.try_emplace(job, false);
@@ -138,6 +172,11 @@ const EnvironmentRecord& Manifest::get_environment(uint64_t token) const {
   static const EnvironmentRecord kUnknown;
   const auto entry = environments.find(token);
   return entry == environments.end() ? kUnknown : entry->second;
+}
+
+uint64_t Manifest::get_external_revision(uint64_t token) const {
+  const auto entry = external_revisions_at_submit.find(token);
+  return entry == external_revisions_at_submit.end() ? 0 : entry->second;
 }
 
 int64_t get_change_time_ns(const fs::path& path) {
@@ -213,8 +252,30 @@ std::string format_environment_line(uint64_t token, std::string_view digests) {
 }
 
 std::string format_assumption_line(uint64_t token, const AssumedEnvironment& assumed) {
-  return fmt::format("assumed\t{:016x}\t{:016x}\t{}\t{}\n", token, assumed.token,
-                     absl::CEscape(fmt::to_string(fmt::join(assumed.ignored_patterns, ","))), kEndField);
+  return fmt::format("assumed\t{:016x}\t{:016x}\t{}\t{}\n", token, assumed.token, format_choices(assumed.choices),
+                     kEndField);
+}
+
+std::string format_choice_lines(const VariableChoices& choices, const Manifest& manifest) {
+  std::string lines;
+  for (const auto& [name, choice] : choices) {
+    if (!is_variable_pattern(name) && find_variable_choice(manifest.choices, name) != choice)
+      lines += fmt::format("choice\t{}\t{}\n", format_choices({{name, choice}}), kEndField);
+  }
+  return lines;
+}
+
+std::string format_external_lines(uint64_t token, const std::vector<pb::ExternalFile>& files,
+                                  const Manifest& manifest) {
+  std::string lines;
+  for (const pb::ExternalFile& file : files) {
+    const auto entry = manifest.external_files.find(file.path());
+    if (entry != manifest.external_files.end() && entry->second.matches(file)) continue;
+    lines += fmt::format("external\t{}\t{}\t{}\t{}\n", file.size_bytes(), file.modified_at_ns(),
+                         absl::Utf8SafeCEscape(file.path()), kEndField);
+  }
+  if (lines.empty() && manifest.external_revision == 0) return lines;
+  return lines + fmt::format("submitted\t{:016x}\t{}\n", token, kEndField);
 }
 
 std::string format_overwrite_line(JobKey job) {

@@ -12,6 +12,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/status.h"
+#include "client/variable_choices.h"
 #include "protocol/environment.h"
 #include "protocol/ids.h"
 
@@ -51,7 +52,7 @@ struct DigestRecord {
   uint64_t digest = 0;               // 0: unknown.
   uint64_t revision = 0;             // Of the manifest at the last change of `digest`. 0: it has never changed.
   uint64_t token = 0;                // Of the job that recorded `digest`.
-  bool is_nondeterministic = false;  // It has changed although the workers' environment had not.
+  bool is_nondeterministic = false;  // It has changed although neither the environment nor an external file had.
 };
 
 struct CheckRecord {
@@ -69,7 +70,18 @@ struct EnvironmentRecord {
 // A resume that found no worker has kept results on this assumption.
 struct AssumedEnvironment {
   uint64_t token = 0;  // Of the earlier job whose environment the workers must have.
-  std::vector<std::string> ignored_patterns;
+  VariableChoices choices;
+};
+
+// The last recorded state of a pb::ExternalFile.
+struct ExternalFileState {
+  uint64_t size_bytes = 0;
+  int64_t modified_at_ns = 0;
+  uint64_t revision = 0;  // Manifest::external_revision after its last change. 0: it has never changed.
+
+  bool matches(const pb::ExternalFile& file) const {
+    return size_bytes == file.size_bytes() && modified_at_ns == file.modified_at_ns();
+  }
 };
 
 // A record is appended before its file is renamed into the directory, so it does not imply that the file has those
@@ -79,11 +91,15 @@ struct Manifest {
   std::optional<JobKey> overwriting_job;  // That of the last overwrite line, unless another job's line follows.
   // For every job that has a line: whether the overwrite line of another job follows its first one.
   std::map<JobKey, bool> is_superseded;
-  absl::flat_hash_map<uint64_t, DigestRecord> digests;  // By fingerprint.
-  uint64_t revision = 0;                                // Increases with each change of a digest.
-  absl::flat_hash_map<uint64_t, CheckRecord> checks;    // By fingerprint. Only those that have succeeded.
-  std::map<uint64_t, EnvironmentRecord> environments;   // By token, as is the next.
-  std::map<uint64_t, AssumedEnvironment> assumed_environments;
+  absl::flat_hash_map<uint64_t, DigestRecord> digests;          // By fingerprint.
+  uint64_t revision = 0;                                        // Increases with each change of a digest.
+  absl::flat_hash_map<uint64_t, CheckRecord> checks;            // By fingerprint. Only those that have succeeded.
+  std::map<uint64_t, EnvironmentRecord> environments;           // By token.
+  std::map<uint64_t, AssumedEnvironment> assumed_environments;  // By token.
+  VariableChoices choices;                                      // Only names.
+  absl::flat_hash_map<std::string, ExternalFileState> external_files;  // By path.
+  uint64_t external_revision = 0;                             // Increases with each change of an external file.
+  std::map<uint64_t, uint64_t> external_revisions_at_submit;  // By token.
   uint64_t parsed_bytes = 0;
   uint64_t directory_id = 0;  // Random. 0: none is assigned yet.
   uint64_t result_line_count = 0;
@@ -95,6 +111,8 @@ struct Manifest {
   bool is_kept(uint64_t token, const ResultRecord& record) const;
   // The environment is unknown for a job of release 0.2.0, and for one that has recorded no result or check.
   const EnvironmentRecord& get_environment(uint64_t token) const;
+  // Returns `external_revision` at the submit of the job with `token`, or 0 if it is unknown.
+  uint64_t get_external_revision(uint64_t token) const;
 };
 
 // Returns whether `path` names anything, including a dangling symbolic link.
@@ -117,6 +135,10 @@ std::string format_check_line(uint64_t fingerprint, std::optional<CheckRecord> r
 // `digests` is from EnvironmentDigests::format_text. Returns nothing if it is empty.
 std::string format_environment_line(uint64_t token, std::string_view digests);
 std::string format_assumption_line(uint64_t token, const AssumedEnvironment& assumed);
+// Returns a line for each name in `choices` that `manifest` lacks or has with another choice.
+std::string format_choice_lines(const VariableChoices& choices, const Manifest& manifest);
+// Returns the lines by which `manifest` records that the job with `token` was submitted with `files`.
+std::string format_external_lines(uint64_t token, const std::vector<pb::ExternalFile>& files, const Manifest& manifest);
 std::string format_overwrite_line(JobKey job);
 // Must precede the other lines of `job` in each append.
 std::string format_job_line(JobKey job);

@@ -28,7 +28,7 @@ absl::StatusOr<Contents> find_current_results(const JobGraph& graph, TaskIndex t
   if (results_directory.empty()) return contents;
   HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(results_directory));
   HANDOFF_ASSIGN_OR_RETURN(const auto ancestors, make_resumed_graph(graph, find_unneeded_tasks(graph, target, {}), {}));
-  const ResumePlan plan(*ancestors, manifest, results_directory, {.ignored_patterns = {"*"}});
+  const ResumePlan plan(*ancestors, manifest, results_directory, {.choices = {{"*", VariableChoice::kIgnore}}});
   for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
     if (plan.is_kept(object)) contents[object] = plan.get_content(object);
   }

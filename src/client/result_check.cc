@@ -40,15 +40,17 @@ void check_files(std::vector<Result>& results) {
 absl::Status check_assumed_environment(const Manifest& manifest, JobKey job) {
   const auto entry = manifest.assumed_environments.find(job.token);
   if (entry == manifest.assumed_environments.end()) return absl::OkStatus();
-  const auto& [earlier_token, ignored_patterns] = entry->second;
-  const EnvironmentDigests& assumed = manifest.get_environment(earlier_token).digests;
-  const std::set<std::string> names =
-      assumed.list_changes(manifest.get_environment(job.token).digests, ignored_patterns);
+  const AssumedEnvironment& assumed = entry->second;
+  std::set<std::string> names =
+      manifest.get_environment(assumed.token).digests.list_changes(manifest.get_environment(job.token).digests);
+  std::erase_if(names, [&](const std::string& name) {
+    return find_variable_choice(assumed.choices, name) == VariableChoice::kIgnore;
+  });
   if (names.empty()) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("job {} finished, but its workers connected after --resume had kept results that were made with "
-                  "other values of {}; `run --resume` recomputes them",
-                  job.job, fmt::join(names, ", ")));
+  return absl::FailedPreconditionError(fmt::format(
+      "job {} finished, but its workers connected after --resume had kept results that were made with "
+      "other values of {}; `run --resume` recomputes them with --rerun-env, and keeps them with --ignore-env",
+      job.job, fmt::join(names, ", ")));
 }
 
 }  // namespace

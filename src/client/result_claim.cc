@@ -276,6 +276,12 @@ fs::path ResultClaim::get_path() const { return get_claim_path(directory_, recor
 
 bool ResultClaim::is_held() const { return has_entry(get_path() / kFileName); }
 
+std::optional<std::string> ResultClaim::find_overlapping_path(const std::vector<std::string>& paths) const {
+  const PathIndex index(record_.result_paths);
+  const auto path = std::ranges::find_if(paths, [&](const std::string& other) { return index.overlaps_path(other); });
+  return path == paths.end() ? std::nullopt : std::optional(*path);
+}
+
 absl::Status ResultClaim::create_file() {
   HANDOFF_RETURN_IF_ERROR(make_directory_durably(get_path()));
   HANDOFF_RETURN_IF_ERROR(replace_file_durably(get_path() / kFileName, format_record(record_)));

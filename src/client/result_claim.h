@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -48,6 +49,8 @@ class ResultClaim {
   std::filesystem::path get_path() const;
   // False once the claim is released or evicted. Stays valid while the caller holds the metadata lock.
   bool is_held() const;
+  // Returns the first of `paths` that is, contains or lies in a claimed path.
+  std::optional<std::string> find_overlapping_path(const std::vector<std::string>& paths) const;
 
   // Removes the claims that `acquire` found in the way and not live, which stops their collectors.
   absl::Status evict_previous_owners();

@@ -55,31 +55,19 @@ absl::Status ResultDirectory::allow_overwrite(const fs::path& directory, JobKey 
   return append_to_manifest(directory, format_job_line(job) + format_overwrite_line(job));
 }
 
-absl::Status ResultDirectory::record_kept_results(const fs::path& directory, uint64_t token,
-                                                  const std::vector<std::string>& paths, const Manifest& manifest) {
-  if (paths.empty()) return absl::OkStatus();
+absl::Status ResultDirectory::append_lines(const fs::path& directory, Manifest* manifest,
+                                           absl::FunctionRef<std::string()> format_lines) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
-  std::vector<uint64_t> indexes;
-  for (const std::string& path : paths) {
-    if (const auto entry = manifest.results.find(path); entry != manifest.results.end()) {
-      indexes.push_back(entry->second.index);
-    }
-  }
-  return append_to_manifest(directory, format_kept_line(token, std::move(indexes)));
-}
-
-absl::Status ResultDirectory::record_assumption(const fs::path& directory, uint64_t token,
-                                                const AssumedEnvironment& assumed) {
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
-  return append_to_manifest(directory, format_assumption_line(token, assumed));
+  HANDOFF_RETURN_IF_ERROR(update_manifest(directory, manifest));
+  const std::string lines = format_lines();
+  if (lines.empty()) return absl::OkStatus();
+  HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory, lines));
+  return update_manifest(directory, manifest);
 }
 
 absl::Status ResultDirectory::update_identified_manifest(const fs::path& directory, Manifest* manifest) {
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
-  HANDOFF_RETURN_IF_ERROR(update_manifest(directory, manifest));
-  if (manifest->directory_id != 0) return absl::OkStatus();
-  HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory, format_directory_line(generate_random_id())));
-  return update_manifest(directory, manifest);
+  return append_lines(directory, manifest,
+                      [&] { return manifest->directory_id == 0 ? format_directory_line(generate_random_id()) : ""; });
 }
 
 absl::Status ResultDirectory::record_job(const fs::path& directory, JobKey job) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <absl/types/span.h>
 
 #include <filesystem>
@@ -44,11 +45,9 @@ class ResultDirectory {
   static absl::Status record_job(const std::filesystem::path& directory, JobKey job);
   // Records that `job` may recompute results, which outdates the further results of earlier jobs.
   static absl::Status allow_overwrite(const std::filesystem::path& directory, JobKey job);
-  // Records that the results of `manifest` at `paths` are also those of the job with `token`.
-  static absl::Status record_kept_results(const std::filesystem::path& directory, uint64_t token,
-                                          const std::vector<std::string>& paths, const Manifest& manifest);
-  static absl::Status record_assumption(const std::filesystem::path& directory, uint64_t token,
-                                        const AssumedEnvironment& assumed);
+  // Updates `manifest`, and appends what `format_lines` then returns. No other client writes in between.
+  static absl::Status append_lines(const std::filesystem::path& directory, Manifest* manifest,
+                                   absl::FunctionRef<std::string()> format_lines);
 
   const std::filesystem::path& get_staging_directory() const { return staging_directory_; }
   // Its digests are written before the next result.

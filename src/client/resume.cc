@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <vector>
@@ -51,7 +52,9 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
   ResumedJob resumed{.job = job,
                      .unrelated_results = list_unrelated_results(graph, *manifest, results_directory),
                      .manifest_bytes = manifest->parsed_bytes,
-                     .changed_variables = plan.list_changed_variables()};
+                     .choices = plan.get_choices(),
+                     .changed_variables = plan.get_changed_variables(),
+                     .changed_files = plan.get_changed_files()};
   std::map<ObjectIndex, ObjectContent> supplied_contents;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (graph.get_settings(task).is_upload) continue;
@@ -62,10 +65,10 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
       if (!plan.is_kept(object)) continue;
       supplied_contents[object] = plan.get_content(object);
       resumed.kept_results.push_back(graph.get_object_name(object));
+      resumed.kept_indexes.push_back(manifest->results.at(resumed.kept_results.back()).index);
     }
   }
-  if (plan.get_assumed_token() != 0 && resumed.skipped_task_count > 0)
-    resumed.assumed_environment = {plan.get_assumed_token(), options.ignored_patterns};
+  if (resumed.skipped_task_count > 0) resumed.assumed_token = plan.get_assumed_token();
   ResultTimes times = plan_result_times(graph, plan, results_directory, &supplied_contents);
   resumed.raised_times_ns = std::move(times.raised_times_ns);
   HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph,
@@ -73,6 +76,29 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
                                               plan.list_expected_digests(), std::move(times.limits_ns)));
   add_kept_result_paths(*resumed.job.graph, results_directory, &resumed.job.upload_paths);
   return resumed;
+}
+
+absl::Status check_variables_chosen(const ResumedJob& resumed) {
+  std::set<std::string> names = resumed.changed_variables;
+  std::erase_if(names,
+                [&](const auto& name) { return find_variable_choice(resumed.choices, name) != VariableChoice::kNone; });
+  if (names.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "results are outdated only because the workers' environment has changed in {}. Pass --ignore-env NAMES to keep "
+      "them if no task depends on those variables, or --rerun-env NAMES to recompute them. The results directory "
+      "remembers each name",
+      fmt::join(names, ",")));
+}
+
+absl::Status record_submit(const ResumedJob& resumed, uint64_t token, const std::filesystem::path& results_directory,
+                           Manifest* manifest) {
+  return ResultDirectory::append_lines(results_directory, manifest, [&] {
+    std::string lines = format_choice_lines(resumed.choices, *manifest) +
+                        format_external_lines(token, resumed.job.graph->list_external_files(), *manifest);
+    if (resumed.assumed_token != 0) lines += format_assumption_line(token, {resumed.assumed_token, resumed.choices});
+    if (!resumed.kept_indexes.empty()) lines += format_kept_line(token, resumed.kept_indexes);
+    return lines;
+  });
 }
 
 absl::Status claim_results(const ResumedJob& resumed, JobKey job, const std::filesystem::path& results_directory) {

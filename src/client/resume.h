@@ -15,13 +15,16 @@ absl::Status check_results_absent(const JobGraph& graph, const std::filesystem::
 struct ResumedJob {
   CompiledJob job;
   std::vector<std::string> kept_results;       // As TASK/OUTPUT.
+  std::vector<uint64_t> kept_indexes;          // Their ResultRecord::index.
   std::vector<std::string> unrelated_results;  // Those in the directory that the job does not have. Sorted.
   std::vector<std::pair<TaskIndex, std::string>> explanations;  // Why each remaining task runs.
   uint64_t skipped_task_count = 0;                              // Without [files] entries.
   uint64_t remaining_task_count = 0;
   uint64_t manifest_bytes = 0;  // The part of the manifest that the plan is based on.
+  VariableChoices choices;      // These three are as in ResumePlan.
   std::set<std::string> changed_variables;
-  std::optional<AssumedEnvironment> assumed_environment;
+  std::map<std::string, std::string> changed_files;
+  uint64_t assumed_token = 0;  // As in AssumedEnvironment. 0: the plan needs no assumption.
   std::map<std::filesystem::path, int64_t> raised_times_ns;  // For set_result_times.
 };
 
@@ -29,6 +32,13 @@ struct ResumedJob {
 // `options.explains_tasks` fills `explanations`.
 absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory,
                                        Manifest* manifest, const ResumeOptions& options = {});
+
+// Fails, and names them, if a result is outdated only by variables for which the user has made no choice.
+absl::Status check_variables_chosen(const ResumedJob& resumed);
+
+// Records in the manifest what later commands must know about `resumed`, which is about to be submitted with `token`.
+absl::Status record_submit(const ResumedJob& resumed, uint64_t token, const std::filesystem::path& results_directory,
+                           Manifest* manifest);
 
 // Records that `job`, the submitted form of `resumed`, may recompute results in `results_directory`. Fails if
 // another job has replaced a kept result since plan_resume.

@@ -9,22 +9,38 @@
 #include "job/local_files.h"
 
 namespace handoff {
+namespace {
+
+VariableChoices merge_choices(VariableChoices choices, const VariableChoices& earlier_choices) {
+  choices.insert(earlier_choices.begin(), earlier_choices.end());
+  return choices;
+}
+
+}  // namespace
 
 ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const std::filesystem::path& results_directory,
                        const ResumeOptions& options)
     : graph_(graph),
       manifest_(manifest),
+      choices_(merge_choices(options.choices, manifest.choices)),
+      external_changes_(graph, manifest, choices_),
       results_(graph.get_object_count()),
       check_states_(graph.get_task_count()),
       is_skipped_(graph.get_task_count()) {
   find_records(results_directory);
-  compare_environments(options);
+  compare_external_files();
   verify_results(results_directory);
+  select_skipped_tasks();
+  compare_environments(options.environment);
+  if (!changed_variables_.empty()) select_skipped_tasks();
+}
+
+void ResumePlan::select_skipped_tasks() {
   // An outdated result makes more tasks run, which may outdate more results.
   do {
-    for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
+    for (const TaskIndex task : std::views::reverse(graph_.get_topological_order())) {
       is_skipped_[task] =
-          !graph.get_settings(task).is_upload && check_states_[task] <= State::kCurrent && !find_required_output(task);
+          !graph_.get_settings(task).is_upload && check_states_[task] <= State::kCurrent && !find_required_output(task);
     }
   } while (mark_changed_ancestors());
 }
@@ -54,34 +70,48 @@ void ResumePlan::find_records(const std::filesystem::path& results_directory) {
   }
 }
 
-void ResumePlan::compare_environments(const ResumeOptions& options) {
-  std::map<uint64_t, std::vector<State*>> states_by_token;
-  for (Result& result : results_) {
-    if (result.state == State::kCurrent) states_by_token[result.record->job.token].push_back(&result.state);
+void ResumePlan::for_each_current_state(absl::FunctionRef<void(TaskIndex, uint64_t, State&)> function) {
+  for (ObjectIndex object = 0; object < results_.size(); ++object) {
+    if (Result& result = results_[object]; result.state == State::kCurrent)
+      function(graph_.get_producer(object), result.record->job.token, result.state);
   }
   for (const TaskIndex task : graph_.get_checks()) {
     if (check_states_[task] == State::kCurrent)
-      states_by_token[manifest_.checks.at(graph_.get_fingerprint(task)).token].push_back(&check_states_[task]);
+      function(task, manifest_.checks.at(graph_.get_fingerprint(task)).token, check_states_[task]);
   }
+}
+
+void ResumePlan::compare_external_files() {
+  for_each_current_state([&](TaskIndex task, uint64_t token, State& state) {
+    const ExternalChange* change = external_changes_.find_change(task, token);
+    if (change == nullptr) return;
+    state = State::kOtherExternalFile;
+    changed_files_.emplace(change->path, change->column);
+  });
+}
+
+// Comes last, so that only what would otherwise be kept needs a choice.
+void ResumePlan::compare_environments(const EnvironmentDigests& environment) {
+  for_each_current_state([&](TaskIndex, uint64_t token, State&) { changed_variables_by_token_.try_emplace(token); });
   for (const auto& [token, record] : manifest_.environments) {
-    if (!options.environment.is_known() && states_by_token.contains(token) &&
+    if (!environment.is_known() && changed_variables_by_token_.contains(token) &&
         record.index >= manifest_.get_environment(assumed_token_).index)
       assumed_token_ = token;
   }
   const EnvironmentDigests& present =
-      assumed_token_ == 0 ? options.environment : manifest_.get_environment(assumed_token_).digests;
-  for (const auto& [token, states] : states_by_token) {
-    changed_variables_[token] =
-        manifest_.get_environment(token).digests.list_changes(present, options.ignored_patterns);
-    if (changed_variables_[token].empty()) continue;
-    for (State* state : states) *state = State::kOtherEnvironment;
+      assumed_token_ == 0 ? environment : manifest_.get_environment(assumed_token_).digests;
+  for (auto& [token, names] : changed_variables_by_token_) {
+    names = manifest_.get_environment(token).digests.list_changes(present);
+    std::erase_if(names,
+                  [&](const auto& name) { return find_variable_choice(choices_, name) == VariableChoice::kIgnore; });
   }
-}
-
-std::set<std::string> ResumePlan::list_changed_variables() const {
-  std::set<std::string> all_names;
-  for (const auto& [token, names] : changed_variables_) all_names.insert(names.begin(), names.end());
-  return all_names;
+  std::set<uint64_t> outdated_tokens;
+  for_each_current_state([&](TaskIndex task, uint64_t token, State& state) {
+    const std::set<std::string>& names = changed_variables_by_token_.at(token);
+    if (names.empty() || !is_skipped_[task]) return;
+    state = State::kOtherEnvironment;
+    if (outdated_tokens.insert(token).second) changed_variables_.insert(names.begin(), names.end());
+  });
 }
 
 void ResumePlan::verify_results(const std::filesystem::path& results_directory) {
@@ -150,7 +180,8 @@ bool ResumePlan::mark_changed_ancestors() {
       revision = is_skipped_[task] || is_deterministic ? digest->revision : UINT64_MAX;
     }
     for (const ObjectIndex object : graph_.get_outputs(task)) {
-      if (results_[object].state == State::kOtherEnvironment) revision = UINT64_MAX;
+      const State state = results_[object].state;
+      if (state == State::kOtherEnvironment || state == State::kOtherExternalFile) revision = UINT64_MAX;
     }
     for (const ObjectIndex input : graph_.get_inputs(task))
       revision = std::max(revision, revisions[graph_.get_producer(input)]);
@@ -196,8 +227,13 @@ std::string ResumePlan::describe_change(TaskIndex task) const {
   return "its command, variables, files or list of inputs changed";
 }
 
-std::string ResumePlan::describe_environment_change(uint64_t token) const {
-  return fmt::format("the workers' environment has changed in {}", fmt::join(changed_variables_.at(token), ", "));
+std::string ResumePlan::describe_outside_change(State state, TaskIndex task, uint64_t token) const {
+  if (state == State::kOtherEnvironment) {
+    return fmt::format("the workers' environment has changed in {}",
+                       fmt::join(changed_variables_by_token_.at(token), ", "));
+  }
+  const ExternalChange& change = *external_changes_.find_change(task, token);
+  return fmt::format("file {} of column {} has changed", change.path, change.column);
 }
 
 std::string ResumePlan::explain_task(TaskIndex task) const {
@@ -206,8 +242,8 @@ std::string ResumePlan::explain_task(TaskIndex task) const {
   if (check_states_[task] == State::kUnrecorded)
     return "it has no results, and has not succeeded with this command and these inputs";
   if (check_states_[task] == State::kChangedAncestor) return fmt::format("its success {}", kChangedAncestor);
-  if (check_states_[task] == State::kOtherEnvironment)
-    return describe_environment_change(manifest_.checks.at(graph_.get_fingerprint(task)).token);
+  if (check_states_[task] > State::kCurrent)
+    return describe_outside_change(check_states_[task], task, manifest_.checks.at(graph_.get_fingerprint(task)).token);
   const ObjectIndex object = find_required_output(task).value();
   const std::string name = graph_.get_object_name(object);
   switch (results_[object].state) {
@@ -222,8 +258,9 @@ std::string ResumePlan::explain_task(TaskIndex task) const {
     case State::kOtherFingerprint:
       return fmt::format("result {} is outdated: {}", name, describe_change(task));
     case State::kOtherEnvironment:
+    case State::kOtherExternalFile:
       return fmt::format("result {} is outdated: {}", name,
-                         describe_environment_change(results_[object].record->job.token));
+                         describe_outside_change(results_[object].state, task, results_[object].record->job.token));
     case State::kModified:
       return fmt::format("result {} was modified after its delivery", name);
     case State::kChangedAncestor:

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/external_changes.h"
 #include "client/manifest.h"
 #include "job/job_graph.h"
 
@@ -12,7 +13,7 @@ namespace handoff {
 
 struct ResumeOptions {
   EnvironmentDigests environment;  // Of the present workers. If it is unknown, that of the latest results is assumed.
-  std::vector<std::string> ignored_patterns;  // Of the variables whose changes outdate nothing.
+  VariableChoices choices;         // They override those of the manifest.
   bool explains_tasks = false;
 };
 
@@ -20,7 +21,7 @@ struct ResumeOptions {
 // (JobGraph::get_checks) if the manifest records its success. Each task either runs or has all the outputs that are
 // read supplied from one earlier attempt, so no consumer mixes two attempts of a producer. A task that runs again must
 // reproduce the outputs that current results and checks descend from; if it has failed to before, those are outdated.
-// So is everything that workers with another environment have made.
+// So is everything that was made with another environment or from an earlier state of an external file.
 class ResumePlan {
  public:
   // Reads every result. `graph` and `manifest` must outlive the plan.
@@ -41,8 +42,12 @@ class ResumePlan {
   std::vector<uint64_t> list_expected_digests() const;
   // Returns why `task`, which is not skipped, runs.
   std::string explain_task(TaskIndex task) const;
-  // Returns the inherited variables whose changes have outdated a result or a check.
-  std::set<std::string> list_changed_variables() const;
+  // Those of the options and of the manifest.
+  const VariableChoices& get_choices() const { return choices_; }
+  // The inherited variables whose changes alone have outdated a result or a check. They may lack a choice.
+  const std::set<std::string>& get_changed_variables() const { return changed_variables_; }
+  // The column of each external file whose change has outdated a result or a check, by path.
+  const std::map<std::string, std::string>& get_changed_files() const { return changed_files_; }
   // The token of the job whose environment replaced an unknown ResumeOptions::environment. 0: none.
   uint64_t get_assumed_token() const { return assumed_token_; }
 
@@ -55,6 +60,7 @@ class ResumePlan {
     kPartial,
     kOtherFingerprint,
     kOtherEnvironment,
+    kOtherExternalFile,
     kModified,
     kChangedAncestor
   };
@@ -66,7 +72,11 @@ class ResumePlan {
   };
 
   void find_records(const std::filesystem::path& results_directory);
-  void compare_environments(const ResumeOptions& options);
+  // Calls function(task, token, state) for each current result and check, with the token of the job that made it.
+  void for_each_current_state(absl::FunctionRef<void(TaskIndex, uint64_t, State&)> function);
+  void compare_external_files();
+  void compare_environments(const EnvironmentDigests& environment);
+  void select_skipped_tasks();
   void verify_results(const std::filesystem::path& results_directory);
   // Returns nothing for a task whose outputs may differ between runs without affecting its descendants.
   std::optional<DigestRecord> find_digest(TaskIndex task) const;
@@ -75,14 +85,19 @@ class ResumePlan {
   bool mark_changed_ancestors();
   bool is_new_or_changed(TaskIndex task) const;
   std::string describe_change(TaskIndex task) const;
-  std::string describe_environment_change(uint64_t token) const;
+  // `state` is kOtherEnvironment or kOtherExternalFile, and `token` that of the job that ran `task`.
+  std::string describe_outside_change(State state, TaskIndex task, uint64_t token) const;
 
   const JobGraph& graph_;
   const Manifest& manifest_;
+  const VariableChoices choices_;
+  const ExternalChanges external_changes_;
   std::vector<Result> results_;      // By object.
   std::vector<State> check_states_;  // By task.
   std::vector<bool> is_skipped_;
-  std::map<uint64_t, std::set<std::string>> changed_variables_;  // By the token of an earlier job.
+  std::map<uint64_t, std::set<std::string>> changed_variables_by_token_;  // Without the ignored ones.
+  std::set<std::string> changed_variables_;
+  std::map<std::string, std::string> changed_files_;
   uint64_t assumed_token_ = 0;
 };
 

@@ -176,6 +176,7 @@ std::string generate_submit_token() { return generate_random_hex(16); }
 
 uint64_t hash_job_definition(const JobGraph& graph) {
   GraphData data = graph.get_data();
+  data.external_files.clear();
   const size_t name_bytes = data.get_string(data.job.name).size();
   data.string_bytes.erase(data.string_offsets[data.job.name], name_bytes);
   for (size_t id = data.job.name + 1; id < data.string_offsets.size(); ++id) data.string_offsets[id] -= name_bytes;
@@ -189,7 +190,11 @@ absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGra
   request.mutable_submit()->set_graph_bytes(graph_bytes.size());
   HANDOFF_RETURN_IF_ERROR(client.connect(kFirstConnectDurationUs));
   HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request, {}, graph_bytes));
-  return reply.job_status();
+  if (reply.removed_job() == 0) return reply.job_status();
+  return absl::FailedPreconditionError(
+      fmt::format("the job was submitted as job {} and has ended while the scheduler was unreachable, so long ago that "
+                  "its status is no longer kept; the scheduler's log has its outcome",
+                  reply.removed_job()));
 }
 
 absl::Status serve_uploads(SchedulerClient& client, JobId job, const UploadSources& sources,

@@ -352,6 +352,7 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   const std::vector<const File*> used_files = list_used_files(*graph);
   CompiledJob job{.graph = graph, .warnings = std::move(warnings_)};
   add_uploads(used_files, graph.get(), &job);
+  if (options_.hash_files) graph->data_.external_files = find_external_files(graph->data_, job.upload_paths);
   graph->compute_fingerprints(find_index_readers(used_files), is_plain_array_);
   return job;
 }

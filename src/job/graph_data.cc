@@ -21,7 +21,7 @@ static_assert(std::endian::native == std::endian::little);
 
 struct Header {
   char magic[8] = {'H', 'O', 'F', 'G', 'R', 'A', 'P', 'H'};
-  uint32_t version = 2;
+  uint32_t version = 3;
   JobRecord job;
 };
 
@@ -44,6 +44,8 @@ void for_each_array(Data& data, uint32_t version, const Function& function) {
   function(data.is_input_optional);
   function(data.hides_index);
   function(data.output_time_limits_ns);
+  if (version == 2) return;
+  function(data.external_files);
 }
 
 // The stored size of an element in version 1, which has a prefix of the fields.
@@ -123,6 +125,7 @@ class GraphValidator {
     require_valid(object_count_ <= kMaxObjectCount, "object count");
     require_valid(std::ranges::all_of(data_.input_objects, [&](ObjectIndex object) { return object < object_count_; }),
                   "input object");
+    for (const ExternalFileRecord& file : data_.external_files) get_string(file.path);
     uint64_t next_object = 0;
     for (const UploadRecord& upload : data_.uploads) {
       require_valid(upload.object >= next_object && upload.object < object_count_, "upload object");
@@ -242,7 +245,7 @@ absl::StatusOr<GraphData> decode_graph(std::string_view bytes) {
       reject_job("job graph has format version {}, but this program reads versions 1 to {}", header.version,
                  Header().version);
     }
-    GraphData data{.job = header.job};
+    GraphData data{.stored_version = header.version, .job = header.job};
     for_each_array(data, header.version, [&](auto& array) { take_array(&remaining, header.version, &array); });
     Checksum checksum;
     take_elements(&remaining, &checksum, 1);

@@ -76,6 +76,14 @@ struct UploadRecord {
   int64_t modified_at_ns = 0;
 };
 
+// As pb::ExternalFile.
+struct ExternalFileRecord {
+  uint64_t size_bytes = 0;
+  int64_t modified_at_ns = 0;
+  StringId path = kEmptyString;
+  uint32_t padding = 0;
+};
+
 struct JobRecord {
   StringId name = kEmptyString;
   int32_t priority = 0;
@@ -94,6 +102,7 @@ std::span<const Element> get_row(const std::vector<uint32_t>& offsets, const std
 }
 
 struct GraphData {
+  uint32_t stored_version = 0;  // Of the encoding that it was decoded from. 0: it was compiled by this process.
   JobRecord job;
   std::vector<uint64_t> string_offsets = {0, 0};
   std::string string_bytes;
@@ -114,6 +123,8 @@ struct GraphData {
   std::vector<uint8_t> is_input_optional;      // Empty, or one per input path.
   std::vector<uint8_t> hides_index;            // Empty, or one per task: HANDOFF_TASK_INDEX is unset.
   std::vector<int64_t> output_time_limits_ns;  // Empty, or one per task.
+  // Version 2 of the stored format ends here.
+  std::vector<ExternalFileRecord> external_files;
 
   std::string_view get_string(StringId id) const {
     return {string_bytes.data() + string_offsets[id], string_bytes.data() + string_offsets[id + 1]};

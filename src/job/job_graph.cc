@@ -319,6 +319,26 @@ ObjectContent JobGraph::get_upload_content(ObjectIndex object) const {
   return {upload->size_bytes, upload->checksum, upload->is_directory != 0, upload->modified_at_ns};
 }
 
+void JobGraph::for_each_column(TaskIndex task,
+                               absl::FunctionRef<void(std::string_view, std::string_view)> function) const {
+  for_each_variable(data_, task, function);
+}
+
+pb::ExternalFile JobGraph::get_external_file(size_t index) const {
+  const ExternalFileRecord& record = data_.external_files[index];
+  pb::ExternalFile file;
+  file.set_path(std::string(data_.get_string(record.path)));
+  file.set_size_bytes(record.size_bytes);
+  file.set_modified_at_ns(record.modified_at_ns);
+  return file;
+}
+
+std::vector<pb::ExternalFile> JobGraph::list_external_files() const {
+  std::vector<pb::ExternalFile> files(get_external_file_count());
+  for (size_t index = 0; index < files.size(); ++index) files[index] = get_external_file(index);
+  return files;
+}
+
 std::string JobGraph::get_task_name(TaskIndex task) const { return data_.get_task_name(task); }
 
 std::string JobGraph::get_object_name(ObjectIndex object) const {

@@ -1,6 +1,7 @@
 // The immutable task graph of one job, as compiled from a job file.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include <algorithm>
@@ -127,6 +128,12 @@ class JobGraph {
   std::span<const TaskIndex> get_topological_order() const { return topological_order_; }
   // The tasks that have neither results nor consumers, so that only their success matters. Without uploads. Ascending.
   std::span<const TaskIndex> get_checks() const { return checks_; }
+
+  // Calls function(name, value) for each variable of `task` that is an axis or a column of a table.
+  void for_each_column(TaskIndex task, absl::FunctionRef<void(std::string_view, std::string_view)> function) const;
+  size_t get_external_file_count() const { return data_.external_files.size(); }
+  pb::ExternalFile get_external_file(size_t index) const;
+  std::vector<pb::ExternalFile> list_external_files() const;
 
   std::string get_task_name(TaskIndex task) const;
   // Returns TASK/OUTPUT, or only TASK for a [files] entry, whose task is named files/[AXIS VALUES/]NAME.

@@ -1,5 +1,6 @@
 #include "job/local_files.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -76,6 +77,28 @@ std::vector<absl::StatusOr<ObjectContent>> hash_uploads(const std::vector<std::s
   std::vector<absl::StatusOr<ObjectContent>> contents(paths.size());
   run_in_parallel(paths.size(), kMaxThreadCount, [&](size_t index) { contents[index] = hash_upload(paths[index]); });
   return contents;
+}
+
+std::vector<ExternalFileRecord> find_external_files(const GraphData& data,
+                                                    const std::map<ObjectIndex, std::string>& upload_paths) {
+  constexpr size_t kStatThreadCount = 8;
+  absl::flat_hash_set<std::string_view> known_paths;
+  for (const auto& [object, path] : upload_paths) known_paths.insert(path);
+  std::vector<ExternalFileRecord> files;
+  for (const StringId value : data.values) {
+    if (value != kNoValue && data.get_string(value).starts_with('/') &&
+        known_paths.insert(data.get_string(value)).second)
+      files.push_back({.path = value});
+  }
+  run_in_parallel(files.size(), kStatThreadCount, [&](size_t index) {
+    ExternalFileRecord& file = files[index];
+    struct stat status;
+    if (stat(std::string(data.get_string(file.path)).c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return;
+    file.size_bytes = status.st_size;
+    file.modified_at_ns = get_modification_time(status);
+  });
+  std::erase_if(files, [](const ExternalFileRecord& file) { return file.modified_at_ns == 0; });
+  return files;
 }
 
 bool has_script_with_text(const std::string& path, std::string_view text) {

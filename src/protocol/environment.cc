@@ -5,46 +5,22 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <fnmatch.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "protocol/exempt_variables.h"
 
 namespace handoff {
 namespace {
 
 // Bounds the size of a variable that differs on every worker.
 constexpr size_t kMaxDigestCount = 64;
-// A shorter number may be part of any path.
-constexpr size_t kMinJobIdLength = 4;
-
-// Keep docs/resume.md equal to this list.
-constexpr const char* kVolatilePatterns[] = {
-    // The session.
-    "_", "__*", "_CE_*", "_LMFILES_", "_ModuleTable*", "COLORFGBG", "COLORTERM", "COLUMNS", "DBUS_*", "DISPLAY",
-    "EDITOR", "GIT_ASKPASS", "GNOME_*", "GPG_TTY", "HISTFILE", "HOME", "HOSTNAME", "INVOCATION_ID", "ITERM_*",
-    "JOURNAL_STREAM", "JPY_*", "KITTY_*", "KONSOLE_*", "LC_TERMINAL*", "LESS*", "LINES", "LOGNAME", "LS_COLORS", "MAIL",
-    "MOTD_SHOWN", "OLDPWD", "PAGER", "PROMPT_COMMAND", "PS1", "PWD", "PYTEST_*", "SHELL", "SHLVL", "SSH_*", "STY",
-    "SUDO_*", "TERM", "TERMCAP", "TERM_*", "TMP", "TMPDIR", "TMUX*", "USER", "VSCODE_*", "WINDOWID", "WSL*",
-    "XAUTHORITY", "XDG_*", "SYSTEMD_EXEC_PID", "*_SOCK", "*_SOCKET",
-    // The allocation.
-    "*_NUM_THREADS", "*_VISIBLE_DEVICES", "GPU_DEVICE_ORDINAL", "HANDOFF_*", "HYDRA_*", "I_MPI_*", "JOB_ID", "LSB_*",
-    "LSF_*", "OMPI_*", "PBS_*", "PMI_*", "PMIX_*", "PRTE_*", "SBATCH_*", "SGE_*", "SLURM*", "SRUN_*",
-    "ZE_AFFINITY_MASK",
-    // The installed programs.
-    "BASH_FUNC_*module*", "BASH_FUNC_ml%%", "CLASSPATH", "CMAKE_*", "CONDA_*", "CPATH", "EBDEVEL*", "EBEXTSLIST*",
-    "EBROOT*", "EBVERSION*", "INFOPATH", "LD_LIBRARY_PATH", "LIBRARY_PATH", "LMOD_*", "LOADEDMODULES", "MAMBA_*",
-    "MANPATH", "MODULEPATH*", "MODULESHOME", "MODULES_*", "NVM_*", "PATH", "PERL5LIB", "PIXI_*", "PKG_CONFIG_PATH",
-    "PYENV_*", "PYTHONPATH", "R_LIBS*", "RBENV_*", "SPACK_*", "VIRTUAL_ENV*",
-    // Credentials and proxies.
-    "*ACCESS_KEY*", "*API_KEY", "*PASSWORD*", "*SECRET*", "*TOKEN", "*_PROXY", "*_proxy", "KRB5CCNAME"};
-
-bool matches_any_pattern(const std::string& name, const auto& patterns) {
-  return std::ranges::any_of(
-      patterns, [&](const std::string& pattern) { return fnmatch(pattern.c_str(), name.c_str(), 0) == 0; });
-}
+// The first word of a text that release 0.3.0 has not contributed to.
+constexpr std::string_view kCompleteMarker = "+";
+// Follows the digests of a variable that release 0.3.0 would have left out.
+constexpr char kFormerlyExemptMarker[] = "x";
 
 }  // namespace
 
@@ -54,24 +30,16 @@ EnvironmentDigests EnvironmentDigests::hash_assignments(const std::vector<std::s
     if (const size_t separator = assignment.find('='); separator != assignment.npos)
       values[std::string(assignment.substr(0, separator))] = assignment.substr(separator + 1);
   }
-  const std::string search_path = fmt::format(":{}:", values["PATH"]);
-  const std::string_view job_id = values["SLURM_JOB_ID"];
   EnvironmentDigests environment;
   environment.is_known_ = true;
   for (const auto& [name, value] : values) {
-    const bool is_installation =
-        value.starts_with('/') && search_path.find(fmt::format(":{}/bin:", value)) != search_path.npos;
-    const bool is_scratch =
-        value.starts_with('/') && job_id.size() >= kMinJobIdLength && value.find(job_id) != value.npos;
-    // Users choose these names too.
-    const bool is_from_launcher =
-        (name == "WINDOW" && values.contains("STY")) || (name == "ENVIRONMENT" && value == "BATCH");
-    if (is_installation || is_scratch || is_from_launcher || matches_any_pattern(name, kVolatilePatterns)) continue;
+    if (is_exempt_variable(name)) continue;
     std::string printable_name = name;
     std::ranges::replace_if(
         printable_name, [](char character) { return !absl::ascii_isgraph(character); }, '?');
     const auto digest = static_cast<uint32_t>(hash_bytes(fmt::format("{}={}", name, value)).low);
     environment.variables_[printable_name].insert(std::max(digest, 1U));
+    if (was_exempt_variable(name, values)) environment.formerly_exempt_names_.insert(printable_name);
   }
   return environment;
 }
@@ -85,20 +53,25 @@ EnvironmentDigests EnvironmentDigests::hash_own_environment() {
 EnvironmentDigests EnvironmentDigests::parse_text(std::string_view text) {
   EnvironmentDigests environment;
   environment.is_known_ = !text.empty();
+  environment.is_incomplete_ = environment.is_known_ && text.substr(0, text.find(' ')) != kCompleteMarker;
   for (const absl::string_view variable : absl::StrSplit(absl::string_view(text.data(), text.size()), ' ')) {
     const std::pair<std::string, absl::string_view> parts = absl::StrSplit(variable, '=');
     for (const absl::string_view digits : absl::StrSplit(parts.second, ',')) {
       if (uint32_t digest = 0; absl::SimpleHexAtoi(digits, &digest)) environment.variables_[parts.first].insert(digest);
+      if (digits == kFormerlyExemptMarker) environment.formerly_exempt_names_.insert(parts.first);
     }
   }
   return environment;
 }
 
 std::string EnvironmentDigests::format_text() const {
-  std::string text;
-  for (const auto& [name, digests] : variables_)
-    text += fmt::format("{}{}={:x}", text.empty() ? "" : " ", name, fmt::join(digests, ","));
-  return is_known_ && text.empty() ? "-" : text;
+  if (!is_known_) return "";
+  std::string text(is_incomplete_ ? "-" : kCompleteMarker);
+  for (const auto& [name, digests] : variables_) {
+    text += fmt::format(" {}={:x}", name, fmt::join(digests, ","));
+    if (formerly_exempt_names_.contains(name)) text += fmt::format(",{}", kFormerlyExemptMarker);
+  }
+  return text;
 }
 
 EnvironmentDigests::Digests EnvironmentDigests::get_digests(const std::string& name) const {
@@ -121,10 +94,15 @@ void EnvironmentDigests::add_workers(const EnvironmentDigests& other) {
     variables_[name] = std::move(digests);
   }
   is_known_ |= other.is_known_;
+  is_incomplete_ |= other.is_incomplete_;
+  formerly_exempt_names_.insert(other.formerly_exempt_names_.begin(), other.formerly_exempt_names_.end());
 }
 
-std::set<std::string> EnvironmentDigests::list_changes(const EnvironmentDigests& present,
-                                                       const std::vector<std::string>& ignored_patterns) const {
+bool EnvironmentDigests::may_omit_variable(const std::string& name, const EnvironmentDigests& other) const {
+  return is_incomplete_ && (variables_.contains(name) ? *this : other).formerly_exempt_names_.contains(name);
+}
+
+std::set<std::string> EnvironmentDigests::list_changes(const EnvironmentDigests& present) const {
   if (!present.is_known_) return {};
   const auto has_several_values = [](const Digests& digests) { return digests.size() - digests.count(0) > 1; };
   std::set<std::string> names = merge_names(present);
@@ -132,8 +110,8 @@ std::set<std::string> EnvironmentDigests::list_changes(const EnvironmentDigests&
     const Digests digests = get_digests(name);
     const Digests present_digests = present.get_digests(name);
     return std::ranges::includes(present_digests, digests) ||
-           (has_several_values(digests) && has_several_values(present_digests)) ||
-           matches_any_pattern(name, ignored_patterns);
+           (has_several_values(digests) && has_several_values(present_digests)) || may_omit_variable(name, present) ||
+           present.may_omit_variable(name, *this);
   });
   return names;
 }

@@ -186,10 +186,21 @@ def test_stored_resources_cache_copies_and_usage_totals(archive_path, tmp_path):
         cluster.check_cleanup()
 
 
+@pytest.mark.parametrize("cluster", ARCHIVES[:2], ids=lambda path: path.name, indirect=True)  # Without claims.
+def test_resume_runs_no_task_of_an_unfinished_job_twice(cluster):
+    cluster.start_scheduler("--missing-input-timeout=1h")
+    for job in cluster.list_jobs("running"):
+        options = ["--results", cluster.get_results_directory(job), "--resume"]
+        result = cluster.run("submit", cluster.directory / job["job_file"], *options, exit_code=2)
+        assert re.search(r"job \d+ .* has not ended", result.stderr)
+    assert len(cluster.get_json("jobs")) == len(cluster.expected["jobs"])
+
+
 def test_resume_accepts_stored_results(cluster):
     """The cluster is new, so the manifest is the only record of the results."""
     shutil.rmtree(cluster.state_directory)
     cluster.start_scheduler()
+    cluster.environment |= {"PYTHONPATH": "/opt/lib", "STY": "1.pts-0", "WINDOW": "3"}  # Exempt in 0.3.0.
     cluster.start_worker(name="new")
     finished_jobs = [job for job in cluster.list_jobs("ended") if job["state"] == "finished"]
     assert finished_jobs

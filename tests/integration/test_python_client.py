@@ -118,6 +118,16 @@ def test_invalid_job_raises_with_the_cause(tmp_path: Path) -> None:
         job.add_file("ref", "b.fa")
 
 
+@pytest.mark.parametrize("url", ["s3://bucket/run", Path("s3://bucket/run")])
+def test_refuses_url_as_results_directory(url: str | Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    job = Job("job")
+    job.add_task("t", "true")
+    with pytest.raises(InvalidJobError, match="is a URL"):
+        Client(program=BINARY).run_job(job, url, local_worker_count=1)
+    assert not list(tmp_path.iterdir())
+
+
 def test_passes_text_exactly(client: Client, results: Path, tmp_path: Path) -> None:
     text = os.fsdecode(b"caf\xe9")
     (tmp_path / text).write_text("file")

@@ -48,7 +48,7 @@ def test_changed_variable_outdates_results(resume_locally, results, tmp_path, co
     tasks.t = {{ inputs = "files/script", outputs = "o", results = "o", command = "{command} > out/o" }}
     """.replace("DIRECTORY", str(tmp_path))
     for variables in ({}, {"REF": "hg19"}, {"REF": "hg38"}, {}):
-        resume_locally(job, **variables)
+        resume_locally(job, "--rerun-env", "REF", **variables)
         assert read_tree(results) == {"t/o": variables.get("REF", "none") + "\n"}
     assert "hg19" not in (results / ".handoff/manifest").read_text()
 
@@ -57,17 +57,15 @@ def test_changed_variable_outdates_check(resume_locally):
     job = 'tasks.check.command = "test $REF = hg19"\ntasks.check.retries = 0'
     resume_locally(job, REF="hg19")
     assert " 0 remain" in resume_locally(job, REF="hg19").stderr
-    resume_locally(job, REF="hg38", exit_code=1)
+    resume_locally(job, REF="hg38", exit_code=2)
+    resume_locally(job, "--rerun-env", "REF", REF="hg38", exit_code=1)
 
 
 def test_new_session_allocation_and_module_keep_results(resume_locally):
     def make_variables(number):
         names = ["SSH_CONNECTION", "XDG_SESSION_ID", "SLURM_JOB_ID", "HOSTNAME", "LOADEDMODULES", "AWS_SESSION_TOKEN"]
-        module = {
-            f"TOOL{number}_HOME": f"/opt/tool{number[0]}",
-            "PATH": f"/opt/tool{number[0]}/bin:{os.environ['PATH']}",
-        }
-        return dict.fromkeys(names, number) | module | {"SCRATCH": f"/scratch/job.{number}"}
+        module = {f"EBROOTTOOL{number}": f"/opt/{number}", "PATH": f"/opt/{number}/bin:{os.environ['PATH']}"}
+        return dict.fromkeys(names, number) | module
 
     resume_locally(make_job(), **make_variables("1001"))
     assert " 0 remain" in resume_locally(make_job(), **make_variables("2002")).stderr
@@ -79,9 +77,48 @@ def test_changed_variable_is_named_and_can_be_ignored(resume_locally):
     assert " 0 remain" in resume_locally(make_job(), "--ignore-env", "OTHER,SITE_*", SITE_NODE="b").stderr
 
 
+def test_resume_is_refused_until_each_changed_variable_has_a_choice(resume_locally, results):
+    resume_locally(make_job(), REF="hg19", PROMPT_KEY="1")
+    manifest = (results / ".handoff/manifest").read_text()
+    changed = {"REF": "hg38", "PROMPT_KEY": "2"}
+    assert "changed in PROMPT_KEY,REF." in resume_locally(make_job(2), exit_code=2, **changed).stderr
+    assert "in PROMPT_KEY." in resume_locally(make_job(2), "--rerun-env=REF", exit_code=2, **changed).stderr
+    assert "in REF." in resume_locally(make_job(2), "--ignore-env=PROMPT_KEY", exit_code=2, **changed).stderr
+    resume_locally(make_job(2), "--ignore-env=REF,PROMPT_KEY", "--rerun-env=REF", exit_code=2, **changed)
+    assert (read_tree(results), (results / ".handoff/manifest").read_text()) == ({"map/0/o": "hg19\n"}, manifest)
+    resume_locally(make_job(2), "--ignore-env=*", "--rerun-env=REF", **changed)
+    assert read_tree(results) == {"map/0/o": "hg38\n", "map/1/o": "hg38\n"}
+
+
+def test_names_are_remembered_and_patterns_are_not(resume_locally, results):
+    resume_locally(make_job(), "--ignore-env=PROMPT_KEY,SITE_*", "--rerun-env=REF", REF="hg19")
+    messages = resume_locally(make_job(), REF="hg19", PROMPT_KEY="2").stderr
+    assert "--ignore-env PROMPT_KEY\n" in messages and "--rerun-env REF\n" in messages and " 0 remain" in messages
+    resume_locally(make_job(), REF="hg19", SITE_NODE="b", exit_code=2)
+    resume_locally(make_job(), REF="hg38")
+    assert read_tree(results) == {"map/0/o": "hg38\n"}
+    resume_locally(make_job(), "--ignore-env=REF", REF="t2t")
+    resume_locally(make_job(), REF="t2t")
+    assert read_tree(results) == {"map/0/o": "hg38\n"}
+
+
+def test_results_that_are_outdated_anyway_need_no_choice(resume_locally, results):
+    resume_locally(make_job(), REF="hg19")
+    resume_locally(make_job().replace("cp in", "cp -- in"), REF="hg38")
+    (results / "map/0/o").write_text("edited")
+    resume_locally(make_job().replace("cp in", "cp -- in"), REF="t2t")
+    assert read_tree(results) == {"map/0/o": "t2t\n"}
+
+
+@pytest.mark.parametrize("name", ["WINDOW", "PAD_TOKEN", "PBS_THRESHOLD"])
+def test_setting_with_name_of_session_variable_counts(resume_locally, name):
+    resume_locally(make_job(), STY="1.pts-0", **{name: "100"})
+    assert name in resume_locally(make_job(), STY="1.pts-0", exit_code=2, **{name: "500"}).stderr
+
+
 def test_added_sample_keeps_results_after_changed_variable(resume_locally, results):
     resume_locally(make_job(), REF="hg19")
-    resume_locally(make_job(), REF="hg38")
+    resume_locally(make_job(), "--rerun-env", "REF", REF="hg38")
     assert "1 results are current" in resume_locally(make_job(2), REF="hg38").stderr
     assert read_tree(results) == {"map/0/o": "hg38\n", "map/1/o": "hg38\n"}
 
@@ -101,7 +138,8 @@ def test_variables_of_workers_count_and_survive_scheduler_restart(start_cluster,
     assert " 0 remain" in cluster.run(*arguments).stderr
     stop_worker(worker)
     start_worker(cluster, REF="hg38")
-    cluster.run(*arguments)
+    cluster.run(*arguments, exit_code=2)
+    cluster.run(*arguments, "--rerun-env", "REF")
     assert read_tree(results) == {"map/0/o": "hg38\n"}
 
 

@@ -209,6 +209,14 @@ void list_result_paths(const Job& job, const pb::ListRequest& request, pb::Clien
       [&](ObjectIndex object) { reply->add_result_paths(get_name(object)); });
 }
 
+void list_external_files(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+  if (job.graph == nullptr) return;
+  list_page(
+      request, job.graph->get_external_file_count(), reply, [](size_t) { return "recorded"; },
+      [&](size_t index) { return job.graph->get_external_file(index).path(); },
+      [&](size_t index) { *reply->add_external_files() = job.graph->get_external_file(index); });
+}
+
 void list_checks(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
   if (job.graph == nullptr) return;
   reply->set_environment(job.journaled.environment);
@@ -258,7 +266,10 @@ void answer_query(const Core& core, const pb::ClientRequest& request, pb::Client
         *reply->mutable_job_status() = build_job_status(core, *job);
       break;
     case pb::ClientRequest::kJobs:
-      for (const Job& job : view.get_jobs()) *reply->add_jobs() = build_job_status(core, job);
+      for (const Job& job : view.get_jobs()) {
+        *reply->add_jobs() = build_job_status(core, job);
+        if (job.is_live() && job.graph->get_data().stored_version == 1) reply->add_legacy_jobs(job.get_id());
+      }
       break;
     case pb::ClientRequest::kWorkers:
       list_workers(view, reply);
@@ -277,6 +288,10 @@ void answer_query(const Core& core, const pb::ClientRequest& request, pb::Client
       break;
     case pb::ClientRequest::kResults:
       if (const Job* job = find_job(request.results().job())) list_result_paths(*job, request.results(), reply);
+      break;
+    case pb::ClientRequest::kExternalFiles:
+      if (const Job* job = find_job(request.external_files().job()))
+        list_external_files(*job, request.external_files(), reply);
       break;
     case pb::ClientRequest::kEvents:
       if (const Job* job = find_job(request.events().job())) list_events(*job, request.events(), reply);

@@ -51,10 +51,12 @@ void RequestHandler::answer_pending_submits() {
 
 void RequestHandler::answer_submit(PendingSubmit submit) {
   pb::ClientReply reply;
-  if (const absl::StatusOr<JobId> id = core_.submit_job(submit.token, std::move(submit.job)); id.ok()) {
-    *reply.mutable_job_status() = build_job_status(core_, *view_.find_job(*id));
-  } else {
+  if (const absl::StatusOr<JobId> id = core_.submit_job(submit.token, std::move(submit.job)); !id.ok()) {
     reply.set_error(std::string(get_message(id.status())));
+  } else if (const Job* job = view_.find_job(*id)) {
+    *reply.mutable_job_status() = build_job_status(core_, *job);
+  } else {
+    reply.set_removed_job(*id);
   }
   core_.send_reply(submit.connection, reply);
 }

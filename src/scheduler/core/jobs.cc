@@ -1,5 +1,6 @@
 #include "scheduler/core/jobs.h"
 
+#include "base/checksum.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "scheduler/core/attempts.h"
@@ -149,6 +150,10 @@ absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::sh
     // A repeated submit shows that the submitter is still there.
     if (Job* live_job = state.find_live_job(existing->second)) live_job->uploads.last_request_at = state.now;
     return existing->second;
+  }
+  if (const auto removed = state.removed_jobs.find(hash_bytes(token).low); removed != state.removed_jobs.end()) {
+    state.outbox.get_effects().released_graphs.push_back(token);
+    return removed->second;
   }
   if (absl::Status status = check_upload_size(state, *job); !status.ok()) {
     state.outbox.get_effects().released_graphs.push_back(token);

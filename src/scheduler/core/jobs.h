@@ -11,7 +11,7 @@ using GraphLoader = std::function<absl::StatusOr<PlannedGraph>(const std::string
 
 // Plans `graph` and allocates the job's tables. Slow for a large graph; callable on any thread.
 std::shared_ptr<Job> prepare_job(std::shared_ptr<const JobGraph> graph);
-// Returns the id of the job with `token`, which is new unless the submit is a repeat.
+// Returns the id of the job with `token`, which is new unless the submit is a repeat. That job may be removed.
 absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::shared_ptr<Job> job);
 // After the replay: derives the tables of the journaled jobs.
 absl::Status restore_jobs(State& state, const GraphLoader& load_graph);

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/arena.h>
 
+#include "base/checksum.h"
 #include "base/status.h"
 #include "base/utf8.h"
 #include "protocol/attempt_exit.h"
@@ -125,6 +126,7 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
       return true;
     case pb::JournalRecord::kJobRemoved:
       state.jobs_by_token.erase(job.token);
+      state.removed_jobs[hash_bytes(job.token).low] = job.id;
       state.retained_task_count -= job.tasks.size();
       state.ended_jobs.erase(std::ranges::find(state.ended_jobs, job.id));
       state.jobs.erase(entry);
@@ -140,6 +142,13 @@ bool apply_worker_record(State& state, const pb::WorkerRecord& record) {
   state.get_worker(record.index()).index = record.index();
   state.get_worker(record.index()).record = record;
   state.workers_by_id[record.worker_id()] = record.index();
+  return true;
+}
+
+bool apply_removed_jobs(State& state, const pb::RemovedJobsRecord& record) {
+  if (record.token_hashes_size() != record.jobs_size()) return false;
+  for (int index = 0; index < record.jobs_size(); ++index)
+    state.removed_jobs[record.token_hashes(index)] = record.jobs(index);
   return true;
 }
 
@@ -169,6 +178,8 @@ bool apply_record(State& state, const pb::JournalRecord& record, std::shared_ptr
     case pb::JournalRecord::kJob:
       apply_job_start(state, record.job(), std::move(prepared_job));
       return true;
+    case pb::JournalRecord::kRemovedJobs:
+      return apply_removed_jobs(state, record.removed_jobs());
     case pb::JournalRecord::kLog:
       state.logs.add_record(record.log());
       return true;
@@ -324,6 +335,11 @@ std::function<std::string()> copy_snapshot(State& state) {
   auto header = std::make_shared<pb::JournalBatch>();
   *header->add_records()->mutable_cluster() = state.cluster;
   for (const auto& worker : state.workers) *header->add_records()->mutable_worker() = worker->record;
+  pb::RemovedJobsRecord& removed = *header->add_records()->mutable_removed_jobs();
+  for (const auto& [token_hash, id] : state.removed_jobs) {
+    removed.add_token_hashes(token_hash);
+    removed.add_jobs(id);
+  }
   auto jobs = std::make_shared<std::vector<std::shared_ptr<const Job>>>();
   for (const JobId id : state.ended_jobs) jobs->push_back(state.jobs.at(id));
   for (const Job* job : state.list_live_jobs()) {

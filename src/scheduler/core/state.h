@@ -86,6 +86,8 @@ struct State {
   absl::btree_map<JobId, std::shared_ptr<Job>> jobs;
   absl::flat_hash_map<JobId, Job*> live_jobs;
   absl::flat_hash_map<std::string, JobId> jobs_by_token;
+  // By the hash of the token. They stay forever, because a client may repeat a submit after any delay.
+  absl::btree_map<uint64_t, JobId> removed_jobs;
   std::deque<JobId> ended_jobs;       // In the order of their ends.
   size_t released_job_count = 0;      // At the front of `ended_jobs`, which have no graph.
   size_t retained_task_count = 0;     // Of the others.

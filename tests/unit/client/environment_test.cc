@@ -24,7 +24,7 @@ TEST(EnvironmentDigestsTest, ListsValuesThatNoPresentWorkerHas) {
       {{"A=1"}, {}, {}},
       {{""}, {"A="}, {"A"}},
       {{"WINDOW=4"}, {"MIN_PID=90"}, {"MIN_PID", "WINDOW"}},
-      {{"ENVIRONMENT=BATCH"}, {"BASH_FUNC_align%%=() { bwa; }"}, {"BASH_FUNC_align%%"}},
+      {{"ENVIRONMENT=BATCH"}, {"BASH_FUNC_align%%=() { bwa; }"}, {"BASH_FUNC_align%%", "ENVIRONMENT"}},
       {{"A=1"}, {"B=1"}, {"A", "B"}},
       {{"A=1"}, {"A=1", "A=2", "B=1"}, {}},
       {{"A=1", "A=2"}, {"A=2"}, {"A"}},
@@ -34,9 +34,24 @@ TEST(EnvironmentDigestsTest, ListsValuesThatNoPresentWorkerHas) {
       {{"A\t\xff=1"}, {"A\t\xff=2"}, {"A??"}},
   };
   for (const auto& [earlier, present, expected_names] : test_cases) {
-    EXPECT_EQ(merge_workers(earlier).list_changes(merge_workers(present), {}), expected_names)
+    EXPECT_EQ(merge_workers(earlier).list_changes(merge_workers(present)), expected_names)
         << testing::PrintToString(std::pair(earlier, present));
   }
+}
+
+TEST(EnvironmentDigestsTest, ComparesRecordOfRelease030OnlyInVariablesThatItCovered) {
+  const EnvironmentDigests present = EnvironmentDigests::parse_text(
+      EnvironmentDigests::hash_assignments({"STY=1", "WINDOW=5", "PYTHONPATH=/a", "PATH=/opt/x/bin", "X_HOME=/opt/x",
+                                            "SLURM_JOB_ID=1234", "SCRATCH=/s/1234", "ENVIRONMENT=BATCH", "REF=hg38"})
+          .format_text());
+  using Names = std::set<std::string>;
+  EnvironmentDigests earlier = EnvironmentDigests::parse_text("-");
+  EXPECT_EQ(earlier.list_changes(present), Names({"REF"}));
+  EXPECT_EQ(present.list_changes(earlier), Names({"REF"}));
+  EXPECT_EQ(EnvironmentDigests::parse_text("WINDOW=1").list_changes(present), Names({"REF", "WINDOW"}));
+  // A job that continues after the upgrade has workers of both releases.
+  earlier.add_workers(present);
+  EXPECT_EQ(EnvironmentDigests::parse_text(earlier.format_text()).list_changes(present), Names({"REF"}));
 }
 
 }  // namespace

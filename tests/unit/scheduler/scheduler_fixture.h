@@ -140,9 +140,9 @@ class SchedulerTest : public testing::Test {
   std::map<uint64_t, std::vector<pb::AttemptId>> assigned_attempts_;  // By worker id.
   std::set<uint64_t> responsive_worker_ids_ = {1};                    // Only these send heartbeats.
   std::unique_ptr<Scheduler> scheduler_;
+  std::vector<std::string> journal_;
 
  private:
-  std::vector<std::string> journal_;
   std::map<std::string, std::shared_ptr<const JobGraph>> graphs_;  // By submit token.
   std::map<uint64_t, uint64_t> session_epochs_;
 };

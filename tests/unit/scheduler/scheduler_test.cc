@@ -151,6 +151,28 @@ TEST_F(SchedulerTest, FailedAttemptHasItsRunTime) {
   EXPECT_EQ(scheduler_->answer_query(request).tasks(0).run_seconds(), 3);
 }
 
+TEST_F(SchedulerTest, RepeatedSubmitOfRemovedJobCreatesNoJob) {
+  for (JobId id = 1; id <= 1002; ++id) {
+    submit_task();
+    cancel_job(id);
+    take_messages();
+  }
+  ASSERT_EQ(query_status(1).error(), "there is no job 1");
+  for (const std::string_view source : {"memory", "journal", "snapshot"}) {
+    SCOPED_TRACE(source);
+    if (source == "snapshot") journal_ = {scheduler_->take_snapshot()()};
+    if (source != "memory") restart_scheduler();
+    scheduler_->handle_submit(kClientConnection, "0", prepare_job(compile_plain_array("1", {"true"})->graph));
+    const Effects effects = scheduler_->take_effects();
+    EXPECT_EQ(query_status(1003).error(), "there is no job 1003");
+    EXPECT_EQ(effects.released_graphs, std::vector<std::string>{"0"});
+    ASSERT_EQ(effects.frames.size(), 1);
+    pb::ClientReply reply;
+    ASSERT_TRUE(reply.ParseFromString(effects.frames[0].payload));
+    EXPECT_EQ(reply.removed_job(), 1);
+  }
+}
+
 TEST_F(SchedulerTest, SnapshotIsUnaffectedByLaterRemovalOfItsJobs) {
   const auto submit_and_cancel = [&](JobId id) {
     submit_task();

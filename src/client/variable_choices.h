@@ -1,0 +1,24 @@
+// The user's decisions on whether a changed variable outdates results: --ignore-env and --rerun-env.
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace handoff {
+
+enum class VariableChoice : uint8_t { kNone, kIgnore, kRerun };
+
+// By the name of a variable, or by an fnmatch(3) pattern.
+using VariableChoices = std::map<std::string, VariableChoice, std::less<>>;
+
+bool is_variable_pattern(std::string_view text);
+
+// Returns the choice for `name` itself, or else that of the longest pattern that matches it.
+VariableChoice find_variable_choice(const VariableChoices& choices, const std::string& name);
+
+// Returns the names and patterns that have `choice`, in ascending order.
+std::vector<std::string> list_chosen_variables(const VariableChoices& choices, VariableChoice choice);
+
+}  // namespace handoff
