@@ -17,6 +17,8 @@ constexpr size_t kIdleSandboxesPerCpu = 16;
 // From this disk limit on, its margin covers kUnreservedBytes of copies per attempt.
 constexpr uint64_t kMinLimitBytesForUnreservedCopies = 1 << 30;
 constexpr uint64_t kUnreservedBytes = 1 << 20;
+// Sending less takes little more than a round trip, so an early start would gain nothing.
+constexpr uint64_t kMinEarlyReportBytes = 256 << 10;
 constexpr const char* kInvalidationMessage = "a process may have changed a linked input";
 
 size_t get_max_lease_count() {
@@ -257,10 +259,9 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
   if (usage.get_total() > std::max(sandbox->assign->reserved_disk_bytes(), sandbox->reported_bytes.load())) {
     loop_.post_event(UsageMeasured{id, usage.file_bytes, usage.put_bytes});
   }
-  replicas_.publish_replicas(stored_ids, [this, id, outputs = *std::move(contents)](const absl::Status& status) {
-    if (status.ok()) return loop_.post_event(OutputsStored{id, outputs});
-    loop_.post_event(OutputsFailed{id, make_error_exit(status).outcome(), std::string(get_message(status))});
-  });
+  const auto delay_us = static_cast<TimeUs>(sandbox->assign->early_report_delay_us());
+  replicas_.publish_outputs(stored_ids, {id, *std::move(contents)},
+                            usage.file_bytes >= kMinEarlyReportBytes ? delay_us : 0);
 }
 
 void AttemptHost::apply_effect(const RemoveSandbox& effect) {

@@ -1,6 +1,9 @@
 #include "runtime/replica_host.h"
 
+#include <asio/steady_timer.hpp>
+
 #include "base/log.h"
+#include "runtime/task_runner.h"
 
 namespace handoff::worker {
 
@@ -31,14 +34,41 @@ void ReplicaHost::offer_replica(const ObjectId& id) {
 
 void ReplicaHost::publish_replicas(const std::vector<ObjectId>& ids, SyncQueue::Callback on_done) {
   sync_queue_.sync_replicas(ids, [this, ids, on_done = std::move(on_done)](const absl::Status& status) {
-    if (status.ok()) {
-      for (const ObjectId& id : ids) offer_replica(id);
-      page_cache_.record_synced(ids);
-    } else {
-      discard_replicas(ids);
-    }
+    finish_publication(ids, status);
     on_done(status);
   });
+}
+
+void ReplicaHost::publish_outputs(const std::vector<ObjectId>& ids, const OutputsStored& event,
+                                  TimeUs early_report_delay_us) {
+  const auto is_reported = std::make_shared<std::atomic<bool>>();
+  if (early_report_delay_us > 0) {
+    const auto timer =
+        std::make_shared<asio::steady_timer>(loop_.io_context, std::chrono::microseconds(early_report_delay_us));
+    timer->async_wait([this, timer, ids, event, is_reported](std::error_code) {
+      if (is_reported->exchange(true)) return;
+      for (const ObjectId& id : ids) offer_replica(id);
+      loop_.handle_event(OutputsStored{event.sandbox, event.outputs, /*is_syncing=*/true});
+    });
+  }
+  sync_queue_.sync_replicas(ids, [this, ids, event, is_reported](const absl::Status& status) {
+    if (is_reported->exchange(true)) return report_sync(ids, status);
+    finish_publication(ids, status);
+    if (status.ok()) return loop_.post_event(event);
+    loop_.post_event(OutputsFailed{event.sandbox, make_error_exit(status).outcome(), std::string(get_message(status))});
+  });
+}
+
+void ReplicaHost::finish_publication(const std::vector<ObjectId>& ids, const absl::Status& status) {
+  if (!status.ok()) return discard_replicas(ids);
+  for (const ObjectId& id : ids) offer_replica(id);
+  page_cache_.record_synced(ids);
+}
+
+void ReplicaHost::report_sync(std::span<const ObjectId> ids, const absl::Status& status) {
+  if (!status.ok()) log_warning("cannot sync a replica: {}", get_message(status));
+  page_cache_.record_synced(ids);
+  for (const ObjectId& id : ids) loop_.post_event(ReplicaSynced{id, status.ok()});
 }
 
 void ReplicaHost::discard_replicas(const std::vector<ObjectId>& ids) {
@@ -78,11 +108,7 @@ void ReplicaHost::finish_download(const ObjectId& id) {
 void ReplicaHost::apply_effect(const SyncReplica& effect) {
   const std::optional<ReplicaFile> replica = store_.find_replica(effect.id);
   if (!replica) return loop_.post_event(ReplicaSynced{effect.id, false});
-  const auto report_status = [this, id = effect.id](const absl::Status& status) {
-    if (!status.ok()) log_warning("cannot sync a download: {}", get_message(status));
-    page_cache_.record_synced({&id, 1});
-    loop_.post_event(ReplicaSynced{id, status.ok()});
-  };
+  const auto report_status = [this, id = effect.id](const absl::Status& status) { report_sync({&id, 1}, status); };
   if (!replica->is_cache) return sync_queue_.sync_replicas({effect.id}, report_status);
   asio::post(promotion_pool_, [this, id = effect.id, report_status] { report_status(store_.promote_replica(id)); });
 }

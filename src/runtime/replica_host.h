@@ -36,6 +36,9 @@ class ReplicaHost {
 
   // Syncs new replicas and offers them, or deletes them if that fails. Thread-safe; `on_done` runs on any thread.
   void publish_replicas(const std::vector<ObjectId>& ids, SyncQueue::Callback on_done);
+  // Likewise for an attempt's outputs, and posts `event` or OutputsFailed. If the sync outlasts a positive
+  // `early_report_delay_us`, it offers them and posts `event` at that time, and a ReplicaSynced for each later.
+  void publish_outputs(const std::vector<ObjectId>& ids, const OutputsStored& event, TimeUs early_report_delay_us);
   // Deletes new replicas that the state machine does not know. Blocking and thread-safe.
   void discard_replicas(const std::vector<ObjectId>& ids);
   // Posts ReplicaCorrupt and returns true if the replica fails its checksum. Blocking and thread-safe.
@@ -49,6 +52,8 @@ class ReplicaHost {
 
  private:
   void finish_download(const ObjectId& id);
+  void finish_publication(const std::vector<ObjectId>& ids, const absl::Status& status);
+  void report_sync(std::span<const ObjectId> ids, const absl::Status& status);
   absl::Status delete_files(std::vector<ObjectId>& remaining_ids);
 
   EventLoop& loop_;

@@ -71,7 +71,9 @@ void AttemptTable::handle_log_request(const pb::RequestLogs& request) {
 void AttemptTable::handle_attempt_ack(const pb::AttemptAck& ack) {
   Attempt* attempt = find_attempt(ack.id());
   if (attempt == nullptr) return;
-  if (ack.is_committed()) {
+  if (ack.is_committed() && attempt->report.is_syncing()) {
+    for (const ObjectId& id : attempt->stored_outputs) replicas_.handle_sync_request(id);
+  } else if (ack.is_committed()) {
     for (const ObjectId& id : attempt->lost_outputs) replicas_.report_loss(id);
   }
   forget_attempt(*attempt, ack.is_committed());
@@ -238,6 +240,7 @@ void AttemptTable::handle_event(AttemptExited event) {
 void AttemptTable::store_output(Attempt& attempt, uint32_t index, const ObjectContent& content) {
   const ObjectId id = attempt.get_output_id(index);
   replicas_.add_replica(id, content, attempt.sandbox);
+  if (attempt.report.is_syncing()) replicas_.await_sync(id);
   if (attempt.is_forgotten) return replicas_.remove_replica(id);
   attempt.stored_outputs.push_back(id);
   attempt.output_bytes += content.size_bytes;
@@ -265,6 +268,7 @@ void AttemptTable::handle_event(const PutStored& event) {
 
 void AttemptTable::handle_event(const OutputsStored& event) {
   Attempt& attempt = attempts_.at(event.sandbox);
+  attempt.report.set_is_syncing(event.is_syncing);
   for (uint32_t index = 0; index < event.outputs.size(); ++index) {
     if (attempt.puts.contains(index)) continue;
     store_output(attempt, index, event.outputs[index]);

@@ -51,7 +51,9 @@ struct PutStored {
 
 struct OutputsStored {
   SandboxId sandbox = 0;
-  std::vector<ObjectContent> outputs;  // Every output in declared order, including the puts. Synced.
+  std::vector<ObjectContent> outputs;  // Every output in declared order, including the puts.
+  // Only with Assign.early_report_delay_us. A ReplicaSynced follows for each output that was not put.
+  bool is_syncing = false;
 };
 
 // The host has left no replica of the attempt other than its puts.

@@ -27,6 +27,12 @@ void ReplicaTable::add_replica(const ObjectId& id, const ObjectContent& content,
   if (replicas_.emplace(id, replica).second) context_.disk.stored_bytes += content.size_bytes;
 }
 
+void ReplicaTable::await_sync(const ObjectId& id) {
+  Replica& replica = replicas_.at(id);
+  replica.is_cache = replica.is_promoting = true;
+  pin_replica(id);
+}
+
 bool ReplicaTable::clear_owner(const ObjectId& id) {
   Replica* replica = find_value(replicas_, id);
   if (replica != nullptr) replica->owner = 0;

@@ -19,6 +19,8 @@ class ReplicaTable {
 
   // Registers a synced replica. `owner` is the unacknowledged attempt that wrote it, or 0.
   void add_replica(const ObjectId& id, const ObjectContent& content, SandboxId owner);
+  // Treats a new output as a cache copy until the ReplicaSynced that the host owes for it.
+  void await_sync(const ObjectId& id);
   // Returns false if the replica is absent.
   bool clear_owner(const ObjectId& id);
   // Returns a verified replica of the object with these bytes, from any attempt.
@@ -71,8 +73,8 @@ class ReplicaTable {
     State state = State::kWaiting;
     bool has_file = false;           // Counted in DiskUsage.
     bool predates_scan = false;      // Complete when the running scan began.
-    bool is_cache = false;           // Not synced, or to be left so. Never changes to true.
-    bool is_promoting = false;       // A complete cache copy with a pending SyncReplica effect.
+    bool is_cache = false;           // Not synced, or to be left so.
+    bool is_promoting = false;       // A complete cache copy for which a ReplicaSynced is pending.
     bool owes_fetch_report = false;  // FetchFinished is due when the replica becomes durable.
     bool owes_sync_report = false;   // Likewise ReplicaSynced.
     SandboxId owner = 0;

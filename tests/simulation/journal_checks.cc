@@ -123,6 +123,8 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   }
   if (row.has_committed()) get_attempt({record.job(), task, row.committed_attempt}).is_committed = true;
   if (row.state == previous.state) return;
+  if (previous.state == TaskState::kSaving && job.get_rerun_mode(task) != RerunMode::kNever)
+    check_end_of_sync(job, task);
   if (AttemptHistory* attempt = job.find_attempt(task, row.attempt_count);
       attempt && row.failure_count > previous.failure_count)
     attempt->has_used_retry = true;
@@ -144,9 +146,28 @@ void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow
     SIMULATION_EXPECT(job.get_content(object) == content, "promise 1: {} did not write the journaled object={}", id,
                       object);
     job.record_release_if_unneeded(object, turn_time_);
-    if (previous.state == TaskState::kAssigned)
-      replicas_.list_replica(attempt.worker_id, {id.job, object, id.attempt}, content);
+    if (previous.state != TaskState::kAssigned) continue;
+    replicas_.list_replica(attempt.worker_id, {id.job, object, id.attempt}, content);
+    if (job.journaled.tasks[task].state == TaskState::kSaving && job.get_rerun_mode(task) != RerunMode::kNever) {
+      replicas_.mark_unsynced(attempt.worker_id, {id.job, object, id.attempt});
+    } else {
+      SIMULATION_EXPECT(synced_contents_.contains({id.job, object, content.checksum}),
+                        "promise 1: {} is committed before the sync of object={}", id, object);
+    }
   }
+}
+
+void PromiseChecker::check_end_of_sync(JobHistory& job, TaskIndex task) {
+  const TaskRow& row = job.journaled.tasks[task];
+  const AttemptId id = {job.journaled.id, task, row.attempt_count};
+  for (const ObjectIndex output : job.list_outputs(task)) {
+    if (!job.is_needed(output)) continue;
+    if (row.state == TaskState::kPending && !find_healthy_holder(job, output)) return;
+    SIMULATION_EXPECT(row.state == TaskState::kPending ||
+                          synced_contents_.contains({id.job, output, job.get_content(output).checksum}),
+                      "promise 1: {} counts as saved before the sync of object={}", id, output);
+  }
+  if (row.state == TaskState::kPending) check_discarded_attempt(job, task, id.attempt);
 }
 
 std::optional<uint32_t> PromiseChecker::find_healthy_holder(const JobHistory& job, ObjectIndex object) const {

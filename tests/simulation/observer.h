@@ -51,6 +51,8 @@ class Observer {
   // The attempt's processes are gone. `exit_code` is absent if they were killed.
   virtual void observe_attempt_exit(const AttemptId&, std::optional<int> /*exit_code*/) {}
   virtual void observe_disk_error(const AttemptId&) {}
+  // A running worker has synced a replica.
+  virtual void observe_sync(const ObjectId&, const ObjectContent&) {}
   virtual void observe_outputs(const AttemptId&, const std::vector<ObjectContent>&) {}
   // The worker's tasks run, and its data port serves, until `deadline`.
   virtual void observe_lease(uint32_t /*worker*/, TimeUs /*deadline*/) {}

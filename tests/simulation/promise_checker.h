@@ -32,6 +32,9 @@ class PromiseChecker : public Observer {
   void observe_put_return(const AttemptId& id, uint32_t output_index, const ObjectContent& content) override;
   void observe_attempt_exit(const AttemptId& id, std::optional<int> exit_code) override;
   void observe_disk_error(const AttemptId& id) override { get_attempt(id).has_worker_fault = true; }
+  void observe_sync(const ObjectId& id, const ObjectContent& content) override {
+    synced_contents_.emplace(id.job, id.object, content.checksum);
+  }
   void observe_outputs(const AttemptId& id, const std::vector<ObjectContent>& outputs) override;
   void observe_lease(uint32_t worker, TimeUs deadline) override;
   void observe_delete(uint32_t worker, const ObjectId& id) override;
@@ -54,6 +57,8 @@ class PromiseChecker : public Observer {
   void apply_task_record(const pb::TaskRecord& record);
   void apply_delivery_record(const pb::DeliveryRecord& record);
   void check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous);
+  // Call when a task that can rerun leaves TaskState::kSaving.
+  void check_end_of_sync(JobHistory& job, TaskIndex task);
   // Call before `record` is applied.
   void check_speculation(JobHistory& job, const pb::TaskRecord& record);
   // Returns the shortest silence of a worker whose replica of the needed `object` the scheduler must still list.
@@ -91,6 +96,7 @@ class PromiseChecker : public Observer {
   const TimeUs min_silence_us_;  // After this long, the outputs of a worker may be recomputed.
   ReplicaHistory replicas_;
   std::map<JobId, JobHistory> jobs_;
+  std::set<std::tuple<JobId, ObjectIndex, Checksum>> synced_contents_;
   std::vector<TimeUs> contact_times_;
   std::vector<TimeUs> lease_deadlines_;
   std::vector<std::optional<TimeUs>> first_lease_times_;  // By worker, for its current process.

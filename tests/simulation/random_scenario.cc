@@ -25,6 +25,9 @@ void draw_options(Random& random, Scenario& scenario) {
                                             ReplicationPolicy::kNone, ReplicationPolicy::kAll});
   random.draw_choice({0, 1, 2, 3, 4});
   options.work_budget = random.draw_choice<uint64_t>({4, 32, 4096, 4096});
+  // Not drawn, for the same reason.
+  const uint64_t sync_choice = mix_bits(scenario.seed) % 3;
+  if (sync_choice > 0) options.early_report_delay_us = 100;
   scenario.drain_timeout_us = random.draw_choice({4 * kSecond, 30 * kSecond});
   scenario.hardware = {.round_trip_us = random.draw_log_uniform(100, 10 * kMillisecond),
                        .journal_sync_us = random.draw_log_uniform(200, 20 * kMillisecond),
@@ -32,6 +35,8 @@ void draw_options(Random& random, Scenario& scenario) {
                        .delete_us = random.draw_log_uniform(50, 20 * kMillisecond),
                        .background_work_us = random.draw_log_uniform(100, 100 * kMillisecond),
                        .max_jitter_factor = random.draw_choice({1.0, 2.0, 5.0})};
+  // Long syncs let copies and faults overtake them.
+  if (sync_choice == 2) scenario.hardware.replica_sync_us *= 10;
   scenario.event_batching_probability = random.draw_choice({0.0, 0.3, 1.0});
   scenario.max_batching_delay_us = random.draw_log_uniform(10, 20 * kMillisecond);
   scenario.snapshot_probability = random.draw_choice({0.0, 0.02, 0.3});

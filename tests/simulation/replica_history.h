@@ -26,6 +26,7 @@ class ReplicaHistory {
 
   // A reported replica is listed until the scheduler orders its deletion, or learns that it is gone.
   void list_replica(uint64_t worker_id, const ObjectId& id, const ObjectContent& content);
+  void mark_unsynced(uint64_t worker_id, const ObjectId& id) { listings_[worker_id].cache_ids.insert(id); }
   void apply_arrivals(const ReceivedFrame& received, TimeUs turn_time);
   void record_disconnect(ConnectionId connection, TimeUs time);
   // Ends the turn: unlists the replicas that the frames of apply_arrivals reported as lost.

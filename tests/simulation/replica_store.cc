@@ -35,8 +35,9 @@ void ReplicaStore::remove_file(const ObjectId& id) {
   unlisted_ids_.erase(id);
 }
 
-void ReplicaStore::add_output(const ObjectId& id, const ObjectContent& content) {
-  create_file(id, content) = {content, content.size_bytes, /*is_complete=*/true, /*is_synced=*/true};
+void ReplicaStore::add_output(const ObjectId& id, const ObjectContent& content, bool is_synced) {
+  create_file(id, content) = {content, content.size_bytes, /*is_complete=*/true, is_synced};
+  if (is_synced) world_.observer->observe_sync(id, content);
   stored_bytes_ += content.size_bytes;
   host_.check_disk_usage();
 }
@@ -126,15 +127,18 @@ void ReplicaStore::finish_download(const ObjectId& id, std::optional<pb::FetchFa
 
 void ReplicaStore::run_effect(const worker::SyncReplica& effect) {
   SIMULATION_EXPECT(disk_.files.contains(effect.id), "{} syncs {}, which it lacks", host_.machine.name, effect.id);
-  host_.machine.sync_bytes(disk_.files.at(effect.id).stored_bytes, [this, id = effect.id] {
-    SIMULATION_EXPECT(disk_.files.contains(id), "{} deleted {} during its sync", host_.machine.name, id);
-    ReplicaFile& file = disk_.files.at(id);
-    // The promotion of a cache copy also verifies it.
-    file.is_synced = world_.get_time() >= host_.machine.failing_disk_until && !(file.is_cache && file.is_corrupt);
-    if (file.is_synced) file.is_cache = false;
-    file.is_corrupt |= !file.is_synced;
-    host_.deliver_event(worker::ReplicaSynced{id, file.is_synced});
-  });
+  host_.machine.sync_bytes(disk_.files.at(effect.id).stored_bytes, [this, id = effect.id] { finish_sync(id); });
+}
+
+void ReplicaStore::finish_sync(const ObjectId& id) {
+  SIMULATION_EXPECT(disk_.files.contains(id), "{} deleted {} during its sync", host_.machine.name, id);
+  ReplicaFile& file = disk_.files.at(id);
+  // The promotion of a cache copy also verifies it.
+  file.is_synced = world_.get_time() >= host_.machine.failing_disk_until && !(file.is_cache && file.is_corrupt);
+  if (file.is_synced) file.is_cache = false;
+  file.is_corrupt |= !file.is_synced;
+  if (file.is_synced) world_.observer->observe_sync(id, file.content);
+  host_.deliver_event(worker::ReplicaSynced{id, file.is_synced});
 }
 
 void ReplicaStore::run_effect(const worker::VerifyReplica& effect) {

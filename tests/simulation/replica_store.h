@@ -29,8 +29,9 @@ class ReplicaStore {
   void run_effect(const worker::RemoveJobDirectory& effect);
   void run_effect(const worker::ScanDisk&);
 
-  // Stores a task's output, synced.
-  void add_output(const ObjectId& id, const ObjectContent& content);
+  void add_output(const ObjectId& id, const ObjectContent& content, bool is_synced);
+  // Ends a sync, which fails on a failing disk, and delivers ReplicaSynced.
+  void finish_sync(const ObjectId& id);
   // Starts to receive an upload from the process `submitter`. Returns false if the worker does not wait for it.
   bool accept_push(const ObjectId& id, std::shared_ptr<Process> submitter);
   bool is_receiving(const ObjectId& id) const;

@@ -123,7 +123,7 @@ void TaskRunner::write_next_outputs(Sandbox& sandbox) {
   const uint32_t index = sandbox.put_count;
   if (index < sandbox.command.put_count) {
     write_bytes(sandbox, sandbox.outputs[index].size_bytes);
-    store_output(sandbox, index);
+    store_output(sandbox, index, /*is_synced=*/true);
     ++sandbox.put_count;
     sandbox.is_put_answered = false;
     return host_.deliver_event(worker::PutStored{sandbox.id, index, sandbox.outputs[index]});
@@ -145,12 +145,18 @@ void TaskRunner::write_bytes(Sandbox& sandbox, uint64_t size_bytes) {
   host_.check_disk_usage();
 }
 
-void TaskRunner::store_output(Sandbox& sandbox, uint32_t output_index) {
+void TaskRunner::store_output(Sandbox& sandbox, uint32_t output_index, bool is_synced) {
   const ObjectContent& content = sandbox.outputs[output_index];
   sandbox.stored_bytes -= content.size_bytes;
   sandbox.reserved_bytes -= std::min(sandbox.reserved_bytes, content.size_bytes);
-  host_.store.add_output(
-      {sandbox.attempt.job, sandbox.assign->first_output_object() + output_index, sandbox.attempt.attempt}, content);
+  host_.store.add_output(sandbox.get_output_id(output_index), content, is_synced);
+}
+
+void TaskRunner::store_outputs(Sandbox& sandbox, bool is_synced) {
+  for (uint32_t index = sandbox.put_count; index < sandbox.outputs.size(); ++index)
+    store_output(sandbox, index, is_synced);
+  world_.observer->observe_outputs(sandbox.attempt, sandbox.outputs);
+  host_.deliver_event(worker::OutputsStored{sandbox.id, sandbox.outputs, !is_synced});
 }
 
 void TaskRunner::run_effect(const worker::AcknowledgePut& effect) {
@@ -195,17 +201,28 @@ void TaskRunner::run_effect(const worker::KillAttempt& effect) {
 }
 
 void TaskRunner::run_effect(const worker::CollectOutputs& effect) {
-  host_.machine.sync_bytes(get_sandbox(effect.sandbox).stored_bytes, [this, id = effect.sandbox] {
-    Sandbox& sandbox = get_sandbox(id);
-    if (world_.get_time() < host_.machine.failing_disk_until) {
-      world_.observer->observe_disk_error(sandbox.attempt);
-      return host_.deliver_event(worker::OutputsFailed{id, pb::OUTCOME_WORKER_ERROR, "Input/output error"});
-    }
-    for (uint32_t index = sandbox.put_count; index < sandbox.outputs.size(); ++index) store_output(sandbox, index);
-    if (world_.scenario.is_measured)
+  const Sandbox& sandbox = get_sandbox(effect.sandbox);
+  const auto is_reported = std::make_shared<bool>();
+  if (const TimeUs delay_us = sandbox.assign->early_report_delay_us(); delay_us > 0) {
+    host_.process->schedule_action(delay_us, [this, id = sandbox.id, is_reported] {
+      if (!std::exchange(*is_reported, true)) store_outputs(get_sandbox(id), /*is_synced=*/false);
+    });
+  }
+  // The sandbox is copied, because an early report lets the worker remove it.
+  host_.machine.sync_bytes(sandbox.stored_bytes, [this, sandbox, is_reported] {
+    const bool has_failed = world_.get_time() < host_.machine.failing_disk_until;
+    if (!has_failed && world_.scenario.is_measured)
       world_.timeline.record_success(*sandbox.assign, sandbox.start_time, world_.get_time());
-    world_.observer->observe_outputs(sandbox.attempt, sandbox.outputs);
-    host_.deliver_event(worker::OutputsStored{id, sandbox.outputs});
+    if (std::exchange(*is_reported, true)) {
+      for (uint32_t index = sandbox.put_count; index < sandbox.outputs.size(); ++index) {
+        host_.store.finish_sync(sandbox.get_output_id(index));
+      }
+    } else if (has_failed) {
+      world_.observer->observe_disk_error(sandbox.attempt);
+      host_.deliver_event(worker::OutputsFailed{sandbox.id, pb::OUTCOME_WORKER_ERROR, "Input/output error"});
+    } else {
+      store_outputs(get_sandbox(sandbox.id), /*is_synced=*/true);
+    }
   });
 }
 

@@ -39,6 +39,10 @@ class TaskRunner {
 
  private:
   struct Sandbox {
+    ObjectId get_output_id(uint32_t index) const {
+      return {attempt.job, assign->first_output_object() + index, attempt.attempt};
+    }
+
     worker::SandboxId id = 0;
     std::shared_ptr<const pb::Assign> assign;
     AttemptId attempt;
@@ -65,7 +69,8 @@ class TaskRunner {
   void schedule_step(const Sandbox& sandbox, TimeUs duration_us, Step step);
   void write_next_outputs(Sandbox& sandbox);
   void write_bytes(Sandbox& sandbox, uint64_t size_bytes);
-  void store_output(Sandbox& sandbox, uint32_t output_index);
+  void store_output(Sandbox& sandbox, uint32_t output_index, bool is_synced);
+  void store_outputs(Sandbox& sandbox, bool is_synced);
   void exit_command(Sandbox& sandbox);
   void end_processes(Sandbox& sandbox, std::optional<int> exit_code);
 

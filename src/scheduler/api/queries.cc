@@ -108,7 +108,8 @@ void explain_task(const CoreView& core, const Policy& policy, const Job& job, Ta
   if (!job.is_live() || row.state == TaskState::kFailed || row.state == TaskState::kPending) {
     explain_inputs(job, task, details);
   } else if (row.state == TaskState::kSaving) {
-    details->add_explanation("its outputs cannot be recomputed, and wait for their second copy");
+    details->add_explanation(job.can_rerun(task) ? "its outputs are being synced"
+                                                 : "its outputs cannot be recomputed, and wait for their second copy");
   } else {
     const WorkerEntry& worker = core.get_worker(row.worker);
     details->add_explanation(fmt::format("attempt {} is assigned to worker {}", row.attempt_count, worker.get_name()));

@@ -215,6 +215,10 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
   assign->set_copy_inputs(job.copies_inputs(task));
   assign->set_follows_failure(row.failure_count > 0);
   assign->set_priority(job.graph->get_priority());
+  // A later attempt reports only synced outputs, so that a failing disk is blamed and a rerun replaces nothing early.
+  if (row.attempt_count == 1 && job.can_rerun(task)) {
+    assign->set_early_report_delay_us(state.options.early_report_delay_us);
+  }
   assign->set_has_disk_hint(job.graph->get_settings(task).disk_hint_bytes > 0);
 }
 

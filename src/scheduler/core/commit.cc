@@ -96,10 +96,22 @@ void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry&
   if (replica_state > ReplicaState::kIncoming) {
     replace_cache_copy(state, job, output, worker, attempt);
   } else {
-    add_replica(state, job, output, worker, attempt, true);
+    const bool is_syncing = job.is_syncing(job.graph->get_producer(output));
+    add_replica(state, job, output, worker, attempt, is_syncing ? ReplicaState::kSyncing : ReplicaState::kDurable);
+    if (is_syncing) state.notify_change({Change::kObjectAvailable, key});
   }
   if (!job.can_recompute(output) || !worker.keeps_replicas()) state.worklists.unsecured_objects.push_back(key);
   if (job.objects[output].reference_count == 0) state.worklists.released_objects.push_back(key);
+}
+
+bool is_saved(const State& state, const Job& job, ObjectIndex output) {
+  const Object& entry = job.objects[output];
+  if (!job.can_rerun(job.graph->get_producer(output))) {
+    return job.uploads.unavailable.contains(output) || !entry.is_needed() || has_required_copies(state, job, output);
+  }
+  return entry.reference_count == 0 || std::ranges::any_of(entry.holders, [&](WorkerIndex holder) {
+           return state.get_worker(holder).get_replica_state(job.get_key(output)) == ReplicaState::kDurable;
+         });
 }
 
 }  // namespace
@@ -149,7 +161,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
                               keeps_consumers ? "stay (rerun=equivalent)" : "rerun"));
   }
 
-  row.state = job.can_rerun(task) ? TaskState::kDone : TaskState::kSaving;
+  row.state = job.can_rerun(task) && !report.is_syncing() ? TaskState::kDone : TaskState::kSaving;
   row.committed_attempt = row.attempt_count;
   record_usage(job, report, &row);
   row.rerun_count += is_rerun ? 1 : 0;
@@ -174,9 +186,9 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
 
 void finish_saving(State& state, Job& job, TaskIndex task) {
   if (job.get_row(task).state != TaskState::kSaving) return;
-  for (const ObjectIndex output : job.get_outputs(task)) {
-    if (job.uploads.unavailable.contains(output)) continue;
-    if (job.objects[output].is_needed() && !has_required_copies(state, job, output)) return;
+  // Outputs are saved roughly in order, so starting with the last one keeps the total time linear.
+  for (const ObjectIndex output : job.get_outputs(task) | std::views::reverse) {
+    if (!is_saved(state, job, output)) return;
   }
   TaskRow row = job.get_row(task);
   row.state = TaskState::kDone;

@@ -200,6 +200,13 @@ struct Job {
     return tasks[task].needs_input_copies || graph->get_settings(task).copy_inputs;
   }
   bool can_rerun(TaskIndex task) const { return graph->get_settings(task).rerun != RerunMode::kNever; }
+  // Whether the task has reported its outputs and waits only for their sync.
+  bool is_syncing(TaskIndex task) const { return get_row(task).state == TaskState::kSaving && can_rerun(task); }
+  // Whether a consumer's worker should download the object. The consumer itself waits until it is available.
+  bool can_prefetch(ObjectIndex object) const {
+    return objects[object].is_available ||
+           (objects[object].present_count > 0 && is_syncing(graph->get_producer(object)));
+  }
   bool needs_two_copies(ObjectIndex object) const { return !can_recompute(object) && !is_short_of_space; }
   // The results that --resume kept are restored by another upload.
   bool can_recompute_outputs(TaskIndex task) const { return can_rerun(task) || is_skipped(task); }

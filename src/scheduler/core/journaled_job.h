@@ -22,7 +22,7 @@ inline constexpr uint32_t kNone = std::numeric_limits<uint32_t>::max();
 enum class TaskState : uint8_t {
   kPending = 0,
   kAssigned = 1,
-  kSaving = 2,  // The outputs cannot be recomputed, and do not have their two copies yet.
+  kSaving = 2,  // The outputs are not synced yet, or cannot be recomputed and lack their second copy.
   kDone = 3,
   kFailed = 4,
 };

@@ -25,6 +25,8 @@ struct SchedulerOptions {
   TimeUs digest_interval_us = 60 * kSecond;
   // A snapshot is due once the journal since the last one exceeds both this and about half a snapshot.
   uint64_t snapshot_interval_bytes = 16 << 20;
+  // Outputs whose sync takes longer may be prefetched before it ends. 0: never. See journal/early-copies.md.
+  TimeUs early_report_delay_us = 50 * kMillisecond;
   // Scales the work that one turn may do; see metrics.h. Tests lower it, so that small jobs are sliced too.
   uint64_t work_budget = 4096;
 

@@ -207,7 +207,8 @@ void discard_unsaved_outputs(State& state, Job& job, TaskIndex task) {
   update_task(state, job, task, row, outputs);
   review_inputs(state, job, task);
   add_job_event(state, job, "attempt_failed", task,
-                fmt::format("the outputs of attempt {} were dropped before they had two copies", row.attempt_count));
+                fmt::format("the outputs of attempt {} were dropped before they {}", row.attempt_count,
+                            job.can_rerun(task) ? "were synced" : "had two copies"));
 }
 
 void fail_task(State& state, Job& job, TaskIndex task, TaskRow row, const std::string& cause) {

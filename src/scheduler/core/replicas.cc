@@ -158,9 +158,10 @@ bool is_delete_allowed(const State& state, const Job& job, ObjectIndex object, c
 
 }  // namespace
 
-void add_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt, bool is_durable) {
+void add_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt,
+                 ReplicaState replica_state) {
   insert_replica(state, job, object, worker, attempt);
-  set_replica_state(state, job, object, worker, is_durable ? ReplicaState::kDurable : ReplicaState::kCache);
+  set_replica_state(state, job, object, worker, replica_state);
 }
 
 void set_replica_state(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, ReplicaState replica_state) {

@@ -15,7 +15,8 @@ enum class DeleteReason : uint8_t {
 };
 
 // Lists a complete replica. Requires that `worker` has none of `object`.
-void add_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt, bool is_durable);
+void add_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt,
+                 ReplicaState replica_state);
 // Requires a listed replica, and a new state other than kAbsent and kIncoming.
 void set_replica_state(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, ReplicaState replica_state);
 // Tells the worker to sync and verify its cache copy.

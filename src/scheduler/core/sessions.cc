@@ -119,6 +119,15 @@ WorkerEntry& find_or_add_worker(State& state, uint64_t worker_id) {
   return state.get_worker(state.workers_by_id.at(worker_id));
 }
 
+// A restarted worker lists every output as durable, although a power loss may have damaged those that it was syncing.
+void discard_syncing_outputs(State& state, const WorkerEntry& worker) {
+  for (const Key key : std::vector(state.saving_tasks.begin(), state.saving_tasks.end())) {
+    Job& job = state.get_job(key);
+    const TaskIndex task = get_index(key);
+    if (job.is_syncing(task) && job.get_row(task).worker == worker.index) discard_unsaved_outputs(state, job, task);
+  }
+}
+
 // Ends the attempts that the worker does not have. The remaining ones are resumed.
 void reconcile_attempts(State& state, WorkerEntry& worker, const pb::Hello& hello, bool is_restarted,
                         pb::Welcome* welcome) {
@@ -178,7 +187,7 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
     const TaskIndex producer = job->graph->get_producer(object);
     const Key key = job->get_key(object);
     if (const ReplicaState listed_state = worker.get_replica_state(key); listed_state == ReplicaState::kAbsent) {
-      add_replica(state, *job, object, worker, entry.id().attempt(), !entry.is_cache());
+      add_replica(state, *job, object, worker, entry.id().attempt(), reported_states.at(from_proto(entry.id())));
       cancel_push(state, *job, object);
       cancel_unneeded_rerun(state, *job, producer);
       state.worklists.released_objects.push_back(key);
@@ -278,6 +287,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
     worker.drain_deadline = 0;
     worker.incoming.finished_bytes = worker.outgoing.finished_bytes = 0;
     worker.last_heartbeat = {};
+    discard_syncing_outputs(state, worker);
   }
   update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
     record.set_incarnation(hello.incarnation());

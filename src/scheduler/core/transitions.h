@@ -13,10 +13,10 @@ inline constexpr std::pair<TaskState, TaskState> kTaskTransitions[] = {
     {TaskState::kPending, TaskState::kDone},      // A rerun is no longer needed.
     {TaskState::kPending, TaskState::kFailed},    // An input cannot be made, or the task fits on no disk.
     {TaskState::kAssigned, TaskState::kPending},  // The attempt failed, was retracted or revoked, or was lost.
-    {TaskState::kAssigned, TaskState::kSaving},   // It committed outputs that cannot be recomputed.
+    {TaskState::kAssigned, TaskState::kSaving},   // It committed outputs that are unsynced or irreplaceable.
     {TaskState::kAssigned, TaskState::kDone},     // It committed.
     {TaskState::kAssigned, TaskState::kFailed},   // It was the last one allowed.
-    {TaskState::kSaving, TaskState::kDone},       // Each needed output has its two copies.
+    {TaskState::kSaving, TaskState::kDone},       // Each needed output has its durable copies.
     {TaskState::kSaving, TaskState::kPending},    // An output was lost, or an input changed, before that.
     {TaskState::kDone, TaskState::kPending},      // A needed output is lost, or an input changed.
     {TaskState::kDone, TaskState::kSaving},       // An input file is lost, and its submitter is attached.
@@ -26,6 +26,7 @@ inline constexpr std::pair<TaskState, TaskState> kTaskTransitions[] = {
 inline constexpr std::pair<ReplicaState, ReplicaState> kReplicaTransitions[] = {
     {ReplicaState::kAbsent, ReplicaState::kIncoming},   // A download starts.
     {ReplicaState::kAbsent, ReplicaState::kCache},      // A connecting worker reports it.
+    {ReplicaState::kAbsent, ReplicaState::kSyncing},    // An attempt commits it before its sync.
     {ReplicaState::kAbsent, ReplicaState::kDurable},    // An attempt commits it, or a connecting worker reports it.
     {ReplicaState::kIncoming, ReplicaState::kCache},    // The download is verified.
     {ReplicaState::kIncoming, ReplicaState::kDurable},  // The download is verified and synced.

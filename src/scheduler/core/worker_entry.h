@@ -39,7 +39,7 @@ enum class ReplicaState : uint8_t {
   kAbsent,
   kIncoming,  // It has a Download.
   kCache,     // Verified and not synced. Tasks and peers may read it, and no promise rests on it.
-  kSyncing,   // A cache copy that is being promoted.
+  kSyncing,   // A new output that is being synced, or a cache copy that is being promoted.
   kDurable,
 };
 

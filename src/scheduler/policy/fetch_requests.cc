@@ -103,7 +103,7 @@ void request_prefetches(PolicyState& state, const JobState& job, TaskIndex task)
   const WorkerEntry& home = state.core.get_worker(job.tasks[task].home);
   state.commands.count_lookups(inputs.size());
   for (const ObjectIndex input : inputs) {
-    if (!job.job.objects[input].is_available || home.has_present_replica(job.job.get_key(input))) continue;
+    if (!job.job.can_prefetch(input) || home.has_present_replica(job.job.get_key(input))) continue;
     request_fetch(state, job.job, input, home.index, job.model.get_priority(task) + kPrefetchOffset, task);
   }
 }

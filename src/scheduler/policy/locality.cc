@@ -97,7 +97,7 @@ WorkerIndex choose_retry_worker(PolicyState& state, const JobState& job, TaskInd
 
 void handle_available_object(PolicyState& state, JobState& job, ObjectIndex object) {
   const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(object);
-  if (consumers.empty() || !job.job.objects[object].is_available) return;
+  if (consumers.empty() || !job.job.can_prefetch(object)) return;
   claim_for_holder(state, job, object);
   const WorkerIndex holder = job.job.objects[object].holders.front();
   for (const TaskIndex task : consumers) {

@@ -74,7 +74,7 @@ void PlannedLoads::count_object(const JobState& job, ObjectIndex object, int sig
   const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(object);
   const auto& holders = job.job.objects[object].holders;
   const WorkerIndex source =
-      job.job.objects[object].is_available ? holders.front() : get_home(job, job.job.graph->get_producer(object));
+      job.job.can_prefetch(object) ? holders.front() : get_home(job, job.job.graph->get_producer(object));
   if (consumers.size() > kMaxConsumerCount || source == kNone) return;
   state_.commands.count_lookups(consumers.size());
   absl::InlinedVector<WorkerIndex, kMaxConsumerCount> served(holders.begin(), holders.end());

@@ -87,7 +87,7 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
   const Object& object = job.job.objects[get_index(key)];
   const TaskIndex task = find_consumer(state, job, key, worker.index, request.task);
   state.commands.count_lookups(4);
-  if (worker.has_present_replica(key) || !object.is_available || object.reference_count == 0 ||
+  if (worker.has_present_replica(key) || !job.job.can_prefetch(get_index(key)) || object.reference_count == 0 ||
       (task == kNone && request.task != kNone)) {
     finish_fetch(state, worker.index, key);
     return true;
