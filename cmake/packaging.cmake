@@ -16,8 +16,7 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "task scheduler that hands files from work
 set(CPACK_PACKAGE_DESCRIPTION "Runs graphs of commands on a cluster without a shared file system.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
-# Only a group of schedulers runs etcd, so a worker's machine may leave it out.
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS etcd-server)
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "python3, bwa, samtools, bcftools")
+# apt would install a recommended etcd-server, which starts a system-wide etcd without authentication.
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, python3, bwa, samtools, bcftools")
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/packaging/debian/*)
 include(CPack)

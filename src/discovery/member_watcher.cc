@@ -138,9 +138,9 @@ pb::SchedulerStatus describe_member(const Address& address, const pb::MemberStat
   row.set_address(format_address(address));
   row.set_state("unreachable");
   if (status == nullptr) return row;
-  row.set_state(status->term() != 0                          ? "leader"
-                : status->is_current() && status->is_voter() ? "follower"
-                                                             : "catching-up");
+  const bool can_take_over =
+      status->is_current() && status->is_voter() && !status->is_stalled() && !status->is_cut_off();
+  row.set_state(status->term() != 0 ? "leader" : can_take_over ? "follower" : "catching-up");
   row.set_journal_position(status->journal().position());
   return row;
 }

@@ -1,7 +1,6 @@
 #include "group/etcd_consensus.h"
 
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -11,6 +10,7 @@
 
 #include "base/child_process.h"
 #include "base/file.h"
+#include "group/etcd_program.h"
 #include "net/access_file.h"
 
 namespace handoff {
@@ -30,24 +30,11 @@ std::string get_peer_url(size_t index) { return "unix://" + get_peer_socket_name
 
 }  // namespace
 
-absl::StatusOr<std::filesystem::path> find_etcd_program() {
-  const char* const search_path = std::getenv("PATH");
-  const std::vector<std::string> directories = absl::StrSplit(search_path != nullptr ? search_path : "/usr/bin", ':');
-  for (const std::string& directory : directories) {
-    const std::filesystem::path program = std::filesystem::path(directory) / "etcd";
-    std::error_code error;
-    if (is_regular_file(program, error) && access(program.c_str(), X_OK) == 0) return absolute(program, error);
-  }
-  return absl::NotFoundError(
-      "a group of schedulers needs the program etcd, which is not on PATH; on Debian, run `apt-get install "
-      "etcd-server`");
-}
-
 EtcdConsensus::EtcdConsensus(asio::io_context& io_context, EtcdOptions options)
     : io_context_(io_context),
       options_(std::move(options)),
       directory_(options_.state_directory / "group-etcd"),
-      log_path_(options_.state_directory / "group-etcd.log"),
+      log_path_(options_.state_directory / kEtcdLogName),
       channel_(std::make_shared<GrpcChannel>(io_context)),
       poll_timer_(io_context, kPollIntervalUs, [this] { poll_process(); }) {
   state_.failure = add_context(start_process(), "cannot start etcd");
@@ -83,34 +70,20 @@ std::vector<std::string> EtcdConsensus::make_arguments() const {
   std::vector<std::string> members;
   for (size_t index = 0; index < kGroupSize; ++index)
     members.push_back(fmt::format("m{}={}", index, get_peer_url(index)));
-  return {
-      fmt::format("--name=m{}", options_.member_index),
-      "--data-dir=data",
-      "--listen-peer-urls=" + get_peer_url(options_.member_index),
-      "--initial-advertise-peer-urls=" + get_peer_url(options_.member_index),
-      fmt::format("--listen-client-urls=unix://{}", kClientSocketName),
-      fmt::format("--advertise-client-urls=unix://{}", kClientSocketName),
-      "--initial-cluster=" + absl::StrJoin(members, ","),
-      fmt::format("--initial-cluster-token={:016x}", options_.generation.id()),
-      fmt::format("--initial-cluster-state={}", options_.is_founder ? "new" : "existing"),
-      // No etcd process ever reads the files of an earlier one. Durability comes from the members' own journals.
-      "--unsafe-no-fsync",
-      // A follower starts an election after 1 to 2 timeouts without a heartbeat.
-      "--heartbeat-interval=50",
-      "--election-timeout=750",
-      "--pre-vote",
-      // The check would delay each admission by 5 s. A removal is always that of a participant that has stopped.
-      "--strict-reconfig-check=false",
-      // These three bound the memory and the disk space of etcd's own log.
-      "--snapshot-count=2000",
-      "--max-snapshots=1",
-      "--max-wals=1",
-      fmt::format("--max-request-bytes={}", 256 << 20),
-      fmt::format("--quota-backend-bytes={}", uint64_t{8} << 30),
-      "--logger=zap",
-      "--log-level=error",
-      "--log-outputs=stderr",
-  };
+  std::vector<std::string> arguments = make_common_etcd_arguments();
+  arguments.insert(arguments.end(),
+                   {
+                       fmt::format("--name=m{}", options_.member_index),
+                       "--data-dir=data",
+                       "--listen-peer-urls=" + get_peer_url(options_.member_index),
+                       "--initial-advertise-peer-urls=" + get_peer_url(options_.member_index),
+                       fmt::format("--listen-client-urls=unix://{}", kClientSocketName),
+                       fmt::format("--advertise-client-urls=unix://{}", kClientSocketName),
+                       "--initial-cluster=" + absl::StrJoin(members, ","),
+                       fmt::format("--initial-cluster-token={:016x}", options_.generation.id()),
+                       fmt::format("--initial-cluster-state={}", options_.is_founder ? "new" : "existing"),
+                   });
+  return arguments;
 }
 
 // The path of the state directory may exceed the 107 bytes of a socket address.
@@ -144,6 +117,7 @@ void EtcdConsensus::poll_process() {
     is_polling_ = false;
     state_.is_voter = status.ok() && !status->is_learner();
     state_.is_leader = status.ok() && status->leader() == status->header().member_id();
+    if (status.ok()) state_.election_count = status->raft_term();
     state_.observed_at_us = start_us;
   });
 }

@@ -17,8 +17,7 @@
 
 namespace handoff {
 
-// Returns the path of `etcd` on PATH, or an error that says how to install it.
-absl::StatusOr<std::filesystem::path> find_etcd_program();
+inline constexpr char kEtcdLogName[] = "group-etcd.log";
 
 struct EtcdOptions {
   std::filesystem::path program;

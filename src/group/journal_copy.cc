@@ -4,8 +4,6 @@
 #include <fmt/format.h>
 #include <google/protobuf/io/coded_stream.h>
 
-#include <cstdio>
-
 #include "base/file.h"
 #include "journal/encoding.h"
 #include "journal/journal_directory.h"
@@ -30,6 +28,11 @@ absl::StatusOr<uint64_t> load_generation_number(const fs::path& path) {
   HANDOFF_RETURN_IF_ERROR(text.status());
   if (uint64_t number = 0; absl::SimpleAtoi(*text, &number)) return number;
   return make_corruption_error(path, sizeof(FileHeader), "the payload is not a number");
+}
+
+absl::Status rename_directory_durably(const fs::path& source, const fs::path& target) {
+  if (rename(source.c_str(), target.c_str()) != 0) return make_errno_status(errno, "cannot rename " + source.string());
+  return sync_directory(target.parent_path());
 }
 
 // Reads a serialized JournalBatch up to its ClusterRecord, which is near the start. Returns 0 if it has none.
@@ -59,11 +62,15 @@ absl::Status check_journal_has_no_group(const fs::path& state_directory) {
 JournalCopy::JournalCopy(const fs::path& state_directory)
     : directory_(state_directory / "journal"),
       replacement_directory_(state_directory / "journal-replacement"),
+      previous_directory_(state_directory / "journal-previous"),
       reservation_path_(state_directory / "group-generation"),
       graphs_(state_directory / "graphs") {}
 
 absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& state_directory) {
   std::unique_ptr<JournalCopy> copy(new JournalCopy(state_directory));
+  if (std::error_code error; fs::exists(copy->previous_directory_, error) && !fs::exists(copy->directory_, error)) {
+    HANDOFF_RETURN_IF_ERROR(rename_directory_durably(copy->previous_directory_, copy->directory_));
+  }
   CopyState& state = copy->state_;
   const auto read_cluster_id = [&state](std::string_view batch, auto...) {
     if (state.cluster_id == 0) state.cluster_id = find_cluster_id(batch);
@@ -74,6 +81,7 @@ absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& s
   HANDOFF_ASSIGN_OR_RETURN(state.reserved_generation, load_generation_number(copy->reservation_path_));
   HANDOFF_RETURN_IF_ERROR(make_directory_durably(state_directory / "graphs"));
   HANDOFF_RETURN_IF_ERROR(remove_recursively(copy->replacement_directory_));
+  HANDOFF_RETURN_IF_ERROR(remove_recursively(copy->previous_directory_));
   state.version.set_generation(number);
   state.version.set_position(copy->segment_->get_next_position() - 1);
   return copy;
@@ -186,10 +194,9 @@ absl::Status JournalCopy::install_replacement(const std::string& snapshot) {
   HANDOFF_RETURN_IF_ERROR(sync_records());
   HANDOFF_RETURN_IF_ERROR(store_snapshot(replacement_directory_, checkpoint_position_.value_or(0), snapshot));
   HANDOFF_RETURN_IF_ERROR(store_generation_number(replacement_directory_ / kGenerationFileName, generation_number_));
-  if (renameat2(AT_FDCWD, replacement_directory_.c_str(), AT_FDCWD, directory_.c_str(), RENAME_EXCHANGE) != 0) {
-    return make_errno_status(errno, "cannot replace " + directory_.string());
-  }
-  HANDOFF_RETURN_IF_ERROR(sync_directory(directory_.parent_path()));
+  // NFS and older ZFS lack RENAME_EXCHANGE. After a crash between these two, `open` restores the previous journal.
+  HANDOFF_RETURN_IF_ERROR(rename_directory_durably(directory_, previous_directory_));
+  HANDOFF_RETURN_IF_ERROR(rename_directory_durably(replacement_directory_, directory_));
   Replacement replacement = std::exchange(replacement_, std::nullopt).value();
   segment_ = std::move(replacement.segment);
   is_current_ = true;
@@ -197,7 +204,7 @@ absl::Status JournalCopy::install_replacement(const std::string& snapshot) {
   state_.version.set_generation(generation_number_);
   state_.cluster_id = find_cluster_id(snapshot);
   HANDOFF_RETURN_IF_ERROR(graphs_.remove_garbage(replacement.graph_tokens));
-  return remove_recursively(replacement_directory_);
+  return remove_recursively(previous_directory_);
 }
 
 // Afterwards the directory does not change by itself, so a new leader can read it.

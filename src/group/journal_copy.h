@@ -81,6 +81,7 @@ class JournalCopy {
 
   const std::filesystem::path directory_;
   const std::filesystem::path replacement_directory_;
+  const std::filesystem::path previous_directory_;
   const std::filesystem::path reservation_path_;
   GraphStore graphs_;
   CopyState state_;

@@ -1,4 +1,4 @@
-// The part of Member that follows the log and leads. member_generations.cc has the membership.
+// The part of Member that reads and writes the log.
 #include "group/member.h"
 
 #include <algorithm>
@@ -13,22 +13,24 @@ namespace {
 constexpr int kTermRevisionBits = 40;
 // A leader announces its term for this long after a confirmation. No guarantee depends on it.
 constexpr TimeUs kAnnouncementUs = 1500 * kMillisecond;
-// After a term has started or ended, a participant may briefly still regard itself as the leader.
-constexpr TimeUs kTermChangeDelayUs = 200 * kMillisecond;
+// An idle leader appends four entries per second, and an election takes up to 1.5 s.
+constexpr TimeUs kCutOffTimeoutUs = 2 * kSecond;
 constexpr TimeUs kCompactionIntervalUs = kSecond;
 // Entries are kept for a member that has been silent for up to this long. It then needs a full checkpoint.
 constexpr TimeUs kRetentionUs = 10 * kSecond;
 constexpr TimeUs kDiskTimeoutUs = 60 * kSecond;
-// The members' worker counts differ for up to a second when workers start or stop.
-constexpr TimeUs kIsolationTimeoutUs = 2 * kSecond;
 
 }  // namespace
 
-Member::Member(size_t index, CopyState copy, MemberHost& host)
-    : index_(index), host_(host), copy_(std::move(copy)), incarnation_(host.generate_id()) {}
+Member::Member(size_t index, CopyState copy, MemberHost& host, std::string etcd_release)
+    : index_(index),
+      host_(host),
+      etcd_release_(std::move(etcd_release)),
+      copy_(std::move(copy)),
+      incarnation_(host.generate_id()) {}
 
 void Member::handle_tick() {
-  // The ticks of a paused process stop, so its pause does not count.
+  scheduler_wait_us_ += kTickIntervalUs;
   if (pending_command_count_ > 0) copy_wait_us_ += kTickIntervalUs;
   if (copy_wait_us_ > kDiskTimeoutUs) {
     return host_.report_failure(absl::UnavailableError(
@@ -39,16 +41,12 @@ void Member::handle_tick() {
     follow_log();
     reconfigure_consensus();
     seek_term();
+    transfer_leadership_if_unable();
     transfer_leadership_if_isolated();
     compact_log();
     advance_log();
   }
   host_.publish_status(get_status());
-}
-
-void Member::handle_peer_status(size_t index, const pb::MemberStatus& status) {
-  peers_[index] = {status, host_.get_time()};
-  advance_log();
 }
 
 void Member::handle_copy_progress(const CopyState& copy, size_t command_count) {
@@ -75,14 +73,21 @@ pb::MemberStatus Member::get_status() const {
   status.set_cluster_id(copy_.cluster_id);
   status.set_reserved_generation(copy_.reserved_generation);
   status.set_worker_count(worker_count_);
+  status.set_etcd_release(etcd_release_);
+  status.set_time_us(host_.get_time());
+  status.set_is_stalled(is_disk_hung() || is_scheduler_hung());
   for (size_t index = 0; index < kGroupSize; ++index) {
     status.add_seen_incarnations(index == index_ ? status.incarnation() : peers_[index].status.incarnation());
+    status.add_seen_times_us(peers_[index].status.time_us());
   }
   if (!membership_) return status;
   *status.mutable_generation() = membership_->generation;
   for (uint64_t incarnation : membership_->admitted_incarnations) status.add_admitted_incarnations(incarnation);
   status.set_is_voter(membership_->consensus->get_state().is_voter);
   status.set_is_current(is_current());
+  status.set_contact_count(count_contacts());
+  status.set_is_cut_off(status.contact_count() == 0 ||
+                        host_.get_time() - membership_->last_entry_at_us > kCutOffTimeoutUs);
   status.set_checkpoint_request(membership_->checkpoint_request);
   status.set_received_revision(membership_->received_revision);
   status.set_synced_revision(is_current() ? copy_.revision : 0);
@@ -115,6 +120,7 @@ void Member::handle_entry(Revision revision, const std::string& bytes) {
   if (revision != membership_->received_revision + 1 || !command.entry.ParseFromString(bytes)) return handle_gap();
   membership_->received_revision = revision;
   membership_->last_entry_at_us = host_.get_time();
+  membership_->deadlock_us = 0;
   if (command.entry.starts_term()) {
     membership_->term_changed_at_us = host_.get_time();
     if (log_ && revision > log_->get_first_revision()) end_term("another member has started a term");
@@ -133,54 +139,6 @@ void Member::handle_gap() {
 void Member::queue_copy_command(CopyCommand command) {
   ++pending_command_count_;
   host_.queue_copy_command(std::move(command));
-}
-
-// Any current member could lead safely. The leader of the consensus has the shortest path to a commit.
-void Member::seek_term() {
-  const Consensus::State state = membership_->consensus->get_state();
-  if (log_ || !is_current() || !state.is_leader) return;
-  // A current member has reserved the number itself.
-  const auto has_reserved_number = [this](const Peer& peer) {
-    return get_reserved_number(peer.status) >= membership_->generation.number();
-  };
-  if (std::ranges::none_of(peers_, has_reserved_number)) return;
-  if (state.observed_at_us < membership_->term_changed_at_us + kTermChangeDelayUs) return;
-  log_.emplace(membership_->received_revision + 1);
-  ++log_count_;
-  membership_->served_checkpoint_requests = {};
-}
-
-// The factor of two keeps the leadership from moving for a few workers, or back and forth. This member leads until its
-// successor has started a term, so a failed transfer changes nothing.
-void Member::transfer_leadership_if_isolated() {
-  std::optional<size_t> successor;
-  size_t worker_count_to_exceed = 2 * worker_count_;
-  for (size_t index = 0; index < kGroupSize; ++index) {
-    const pb::MemberStatus* peer = find_peer(index);
-    if (!is_in_generation(peer) || !peer->is_current() || peer->worker_count() <= worker_count_to_exceed) continue;
-    successor = index;
-    worker_count_to_exceed = peer->worker_count();
-  }
-  TimeUs& isolation_us = membership_->isolation_us;
-  if (!successor || !membership_->consensus->get_state().is_leader) {
-    isolation_us = 0;
-    return;
-  }
-  isolation_us += kTickIntervalUs;
-  if (isolation_us < kIsolationTimeoutUs) return;
-  isolation_us = 0;
-  log_warning("transferring the leadership to member {}, which reaches worker_count={} while this one reaches {}",
-              *successor + 1, worker_count_to_exceed, worker_count_);
-  membership_->consensus->transfer_leadership(*successor);
-}
-
-void Member::end_term(std::string_view reason) {
-  if (!log_) return;
-  log_.reset();
-  membership_->term_changed_at_us = host_.get_time();
-  if (!std::exchange(has_term_begun_, false)) return;
-  log_warning("no longer the leader: {}", reason);
-  host_.end_term();
 }
 
 void Member::advance_log() {

@@ -34,16 +34,19 @@ class MemberHost {
 
 // A member never votes with state from before its start, because its disk may be old. It either joins the running
 // generation as a new participant, which the other two must commit, or all three members compare their journals and
-// found a new generation. Deterministic and without I/O; not thread-safe.
+// found a new generation. Timeouts count ticks, which stop while the process is paused. Deterministic and without I/O;
+// not thread-safe.
 class Member {
  public:
   static constexpr TimeUs kTickIntervalUs = 50 * kMillisecond;
 
-  Member(size_t index, CopyState copy, MemberHost& host);
+  Member(size_t index, CopyState copy, MemberHost& host, std::string etcd_release = "");
 
   void handle_tick();
   // The number of workers that this member reaches.
   void set_worker_count(size_t worker_count) { worker_count_ = worker_count; }
+  // The thread that runs the scheduler has not been blocked since the last call. It is expected at least every second.
+  void handle_scheduler_progress() { scheduler_wait_us_ = 0; }
   void handle_peer_status(size_t index, const pb::MemberStatus& status);
   // The copy has applied `command_count` further commands.
   void handle_copy_progress(const CopyState& copy, size_t command_count);
@@ -59,7 +62,7 @@ class Member {
  private:
   struct Peer {
     pb::MemberStatus status;
-    std::optional<TimeUs> heard_at_us;
+    std::optional<TimeUs> sent_after_us;  // By this member's clock.
   };
 
   // The state that ends with the membership in one generation.
@@ -71,18 +74,24 @@ class Member {
     Revision gap_revision = 0;       // Entries up to this one are missing. 0: none.
     uint64_t checkpoint_request = 0;
     TimeUs last_entry_at_us = 0;
+    TimeUs deadlock_us = 0;  // For how long no entry has arrived although all three members are responsive.
     TimeUs term_changed_at_us = 0;
+    uint64_t term_election_count = 0;  // Of the consensus, when log_ was created.
     std::array<uint64_t, kGroupSize> admitted_incarnations{};
     std::array<uint64_t, kGroupSize> served_checkpoint_requests{};  // In this term.
     bool is_admitting = false;
     TimeUs next_reconfiguration_us = 0;
+    TimeUs next_transfer_us = 0;
     TimeUs next_compaction_us = 0;
     TimeUs isolation_us = 0;  // For how long a follower has reached far more workers than this leader.
   };
 
   // member_generations.cc
   static uint64_t get_reserved_number(const pb::MemberStatus& status);
+  absl::Status check_etcd_release() const;
   void seek_generation();
+  // All three members have exchanged statuses since the other two began to wait for a generation.
+  bool are_peers_waiting() const;
   void found_generation();
   void join_generation(const pb::Generation& generation, bool is_founder);
   void leave_generation(std::string_view reason);
@@ -90,8 +99,18 @@ class Member {
   void reconfigure_consensus();
   void admit_peer(size_t index);
   // Null unless `index` is another member whose status is at most `max_age_us` old.
-  const pb::MemberStatus* find_peer(size_t index, TimeUs max_age_us = 2 * kSecond) const;
+  const pb::MemberStatus* find_peer(size_t index, TimeUs max_age_us = kSecond) const;
   bool is_in_generation(const pb::MemberStatus* status) const;
+
+  // member_leadership.cc
+  bool is_disk_hung() const;
+  bool is_scheduler_hung() const;
+  bool can_lead() const { return is_current() && !is_disk_hung() && !is_scheduler_hung(); }
+  size_t count_contacts() const;
+  void seek_term();
+  void end_term(std::string_view reason);
+  void transfer_leadership_if_unable();
+  void transfer_leadership_if_isolated();
 
   // member.cc
   bool is_current() const;
@@ -99,21 +118,19 @@ class Member {
   void handle_entry(Revision revision, const std::string& bytes);
   void handle_gap();
   void queue_copy_command(CopyCommand command);
-  void seek_term();
-  void transfer_leadership_if_isolated();
-  void end_term(std::string_view reason);
   Revision get_majority_revision() const;
   void compact_log();
 
   const size_t index_;
   MemberHost& host_;
+  const std::string etcd_release_;
   CopyState copy_;
   size_t pending_command_count_ = 0;
-  TimeUs copy_wait_us_ = 0;  // Since the last progress of the pending commands.
+  TimeUs copy_wait_us_ = 0;       // Since the last progress of the pending commands.
+  TimeUs scheduler_wait_us_ = 0;  // Since the last handle_scheduler_progress.
   uint64_t incarnation_;
   size_t worker_count_ = 0;
   std::array<Peer, kGroupSize> peers_;
-  TimeUs peer_missing_at_us_ = 0;  // The last time at which a peer was unreachable.
   TimeUs next_notice_us_ = 0;
   std::optional<Membership> membership_;
   std::optional<LeaderLog> log_;  // From the attempt to start a term until its end.

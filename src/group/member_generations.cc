@@ -11,10 +11,10 @@ constexpr size_t kFoundingMemberIndex = 0;
 constexpr TimeUs kReconfigurationIntervalUs = 200 * kMillisecond;
 constexpr TimeUs kNoticeIntervalUs = 10 * kSecond;
 
-// How long a member stays in a generation that delivers no entry, while it reaches both other members. Leaving is as
-// safe as a restart, but the member then needs both others to return.
-constexpr TimeUs kLoneMemberTimeoutUs = kSecond;     // Neither of them is in the generation.
-constexpr TimeUs kElectionTimeoutUs = 10 * kSecond;  // Neither of them leads.
+// Limits the rate at which a consensus that fails is restarted.
+constexpr TimeUs kRestartIntervalUs = kSecond;
+// How long a member stays in a generation that delivers no entry although all three members are responsive.
+constexpr TimeUs kElectionTimeoutUs = 10 * kSecond;  // No other member leads.
 constexpr TimeUs kCatchUpTimeoutUs = 30 * kSecond;
 
 // Orders journals. All empty ones are equal.
@@ -47,17 +47,44 @@ uint64_t Member::get_reserved_number(const pb::MemberStatus& status) {
   return std::max(status.reserved_generation(), status.journal().generation());
 }
 
+void Member::handle_peer_status(size_t index, const pb::MemberStatus& status) {
+  Peer& peer = peers_[index] = {status};
+  if (status.seen_times_us_size() != kGroupSize) {  // The peer runs 0.3.0.
+    peer.sent_after_us = host_.get_time();
+  } else if (has_incarnation(status.seen_incarnations(), incarnation_)) {  // Otherwise it may be another clock.
+    peer.sent_after_us = status.seen_times_us(static_cast<int>(index_));
+  }
+  advance_log();
+}
+
 const pb::MemberStatus* Member::find_peer(size_t index, TimeUs max_age_us) const {
   const Peer& peer = peers_[index];
-  return peer.heard_at_us && host_.get_time() - *peer.heard_at_us <= max_age_us ? &peer.status : nullptr;
+  return peer.sent_after_us && host_.get_time() - *peer.sent_after_us <= max_age_us ? &peer.status : nullptr;
 }
 
 bool Member::is_in_generation(const pb::MemberStatus* status) const {
   return status != nullptr && status->generation().id() == membership_->generation.id();
 }
 
+// An etcd cluster adopts the oldest release among its participants, and admits no older one. So the member with the
+// older release could never return after a restart.
+absl::Status Member::check_etcd_release() const {
+  size_t differing_count = 0;
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    const pb::MemberStatus* peer = find_peer(index);
+    if (peer == nullptr || peer->etcd_release().empty() || peer->etcd_release() == etcd_release_) continue;
+    if (++differing_count == 1 && !peer->has_generation()) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("this member has etcd {} and member {} has etcd {}; install the same release on all three. To "
+                    "change the group's release, stop all members first",
+                    etcd_release_, index + 1, peer->etcd_release()));
+  }
+  return absl::OkStatus();
+}
+
 void Member::seek_generation() {
   if (pending_command_count_ > 0) return;
+  if (const absl::Status status = check_etcd_release(); !status.ok()) return host_.report_failure(status);
   size_t reachable_count = 1;
   size_t foreign_count = 0;
   for (size_t index = 0; index < kGroupSize; ++index) {
@@ -87,7 +114,20 @@ void Member::seek_generation() {
                kGroupSize, reachable_count, copy_.version.position());
     }
   }
-  if (index_ == kFoundingMemberIndex) found_generation();
+  if (index_ == kFoundingMemberIndex && are_peers_waiting()) found_generation();
+}
+
+bool Member::are_peers_waiting() const {
+  const pb::MemberStatus own_status = get_status();
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    if (index == index_) continue;
+    const pb::MemberStatus* peer = find_peer(index);
+    // Equal lists prove that each status is later than the moment at which the last member began to wait.
+    if (!is_waiting(peer) || !std::ranges::equal(peer->seen_incarnations(), own_status.seen_incarnations()))
+      return false;
+    if (membership_ && has_incarnation(membership_->generation.founders(), peer->incarnation())) return false;
+  }
+  return true;
 }
 
 // Every acknowledged record is in two journals, so the newest of three has it even if one disk is old.
@@ -96,9 +136,7 @@ void Member::found_generation() {
   pb::Generation generation;
   uint64_t cluster_id = 0;
   for (size_t index = 0; index < kGroupSize; ++index) {
-    const pb::MemberStatus* status = index == index_ ? &own_status : find_peer(index);
-    // Equal lists prove that each status is later than the moment at which the last member began to wait.
-    if (!is_waiting(status) || !std::ranges::equal(status->seen_incarnations(), own_status.seen_incarnations())) return;
+    const pb::MemberStatus* status = index == index_ ? &own_status : &peers_[index].status;
     if (are_of_different_clusters(cluster_id, status->cluster_id())) return;
     cluster_id |= status->cluster_id();
     generation.add_founders(status->incarnation());
@@ -132,44 +170,36 @@ void Member::leave_generation(std::string_view reason) {
   incarnation_ = host_.generate_id();
 }
 
+// Leaving is as safe as a restart, but the member then needs both others to return. So it never leaves because another
+// member is silent or stalled.
 void Member::check_membership() {
-  const absl::Status failure = membership_->consensus->get_state().failure;
-  const TimeUs silence_us = host_.get_time() - membership_->last_entry_at_us;
-  if (!failure.ok()) {
-    // The delay limits the rate of restarts.
-    if (silence_us > kLoneMemberTimeoutUs) leave_generation(get_message(failure));
+  if (const absl::Status failure = membership_->consensus->get_state().failure; !failure.ok()) {
+    if (host_.get_time() - membership_->last_entry_at_us > kRestartIntervalUs) leave_generation(get_message(failure));
     return;
   }
-  TimeUs timeout_us = kLoneMemberTimeoutUs;
+  if (are_peers_waiting()) return leave_generation("both other members have left it");
+  bool are_all_responsive = !is_disk_hung() && !is_scheduler_hung();
+  TimeUs timeout_us = kElectionTimeoutUs;
   for (size_t index = 0; index < kGroupSize; ++index) {
     if (index == index_) continue;
     const pb::MemberStatus* peer = find_peer(index);
-    if (peer == nullptr) {
-      peer_missing_at_us_ = host_.get_time();
-    } else if (is_in_generation(peer) || has_incarnation(membership_->generation.founders(), peer->incarnation())) {
-      timeout_us = std::max(timeout_us, peer->term() != 0 ? kCatchUpTimeoutUs : kElectionTimeoutUs);
-    }
+    are_all_responsive &= peer != nullptr && !peer->is_stalled();
+    if (is_in_generation(peer) && peer->term() != 0) timeout_us = kCatchUpTimeoutUs;
   }
-  if (std::min(silence_us, host_.get_time() - peer_missing_at_us_) > timeout_us) {
+  membership_->deadlock_us = are_all_responsive ? membership_->deadlock_us + kTickIntervalUs : 0;
+  if (membership_->deadlock_us > timeout_us)
     leave_generation("all members are reachable, and its log does not advance");
-  }
 }
 
 void Member::reconfigure_consensus() {
   Consensus& consensus = *membership_->consensus;
   if (!consensus.get_state().is_leader || host_.get_time() < membership_->next_reconfiguration_us) return;
   membership_->next_reconfiguration_us = host_.get_time() + kReconfigurationIntervalUs;
-  std::optional<size_t> successor;
   for (size_t index = 0; index < kGroupSize; ++index) {
     const pb::MemberStatus* peer = find_peer(index);
     if (is_waiting(peer)) admit_peer(index);
-    if (!is_in_generation(peer)) continue;
-    if (!peer->is_voter()) consensus.promote_member(index);
-    if (peer->is_current() && (!successor || peer->term() != 0)) successor = index;
+    if (is_in_generation(peer) && !peer->is_voter()) consensus.promote_member(index);
   }
-  // A founder with the base journal is current as soon as its copy has reserved the generation's number.
-  const bool has_gap = membership_->received_revision == 0 || membership_->checkpoint_request != 0;
-  if (has_gap && successor) consensus.transfer_leadership(*successor);
 }
 
 void Member::admit_peer(size_t index) {

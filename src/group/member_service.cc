@@ -9,7 +9,7 @@
 namespace handoff {
 
 absl::StatusOr<std::unique_ptr<MemberService>> MemberService::start(MemberOptions options) {
-  HANDOFF_ASSIGN_OR_RETURN(std::filesystem::path etcd_program, find_etcd_program());
+  HANDOFF_ASSIGN_OR_RETURN(EtcdProgram etcd_program, find_etcd_program(options.state_directory / kEtcdLogName));
   HANDOFF_ASSIGN_OR_RETURN(std::unique_ptr<JournalCopy> copy, JournalCopy::open(options.state_directory));
   std::unique_ptr<MemberService> service(
       new MemberService(std::move(options), std::move(etcd_program), std::move(copy)));
@@ -23,21 +23,22 @@ absl::StatusOr<std::unique_ptr<MemberService>> MemberService::start(MemberOption
   return service;
 }
 
-MemberService::MemberService(MemberOptions options, std::filesystem::path etcd_program,
-                             std::unique_ptr<JournalCopy> copy)
+MemberService::MemberService(MemberOptions options, EtcdProgram etcd_program, std::unique_ptr<JournalCopy> copy)
     : options_(std::move(options)),
       etcd_program_(std::move(etcd_program)),
       tls_(options_.access.secret),
       signals_(io_context_, SIGTERM, SIGINT),
       watcher_(io_context_, tls_, options_.access,
                {options_.index, std::bind_front(&MemberService::handle_peer_change, this)}),
-      member_(new Member(options_.index, copy->get_state(), *this)),
+      member_(new Member(options_.index, copy->get_state(), *this, etcd_program_.release)),
       tick_timer_(io_context_, Member::kTickIntervalUs, [this] { handle_tick(); }),
       writer_(std::move(copy), options_.fsync_delay_us, [this](absl::StatusOr<CopyState> state, size_t command_count) {
         asio::post(io_context_, [this, state = std::move(state), command_count] {
           state.ok() ? member_->handle_copy_progress(*state, command_count) : report_failure(state.status());
         });
-      }) {}
+      }) {
+  pthread_getcpuclockid(pthread_self(), &scheduler_cpu_clock_);
+}
 
 MemberService::~MemberService() { io_context_.stop(); }
 
@@ -57,11 +58,16 @@ void MemberService::run() {
   state_changed_.notify_all();
 }
 
-absl::StatusOr<std::shared_ptr<Term>> MemberService::wait_for_term() {
-  std::unique_lock lock(mutex_);
-  state_changed_.wait(lock, [this] { return has_stopped_ || term_; });
-  HANDOFF_RETURN_IF_ERROR(failure_);
-  return term_;
+absl::StatusOr<std::shared_ptr<Term>> MemberService::wait_for_term(const std::function<void()>& run_idle_work) {
+  while (true) {
+    report_heartbeat();
+    run_idle_work();
+    std::unique_lock lock(mutex_);
+    const auto interval = std::chrono::microseconds(kHeartbeatIntervalUs);
+    if (!state_changed_.wait_for(lock, interval, [this] { return has_stopped_ || term_; })) continue;
+    HANDOFF_RETURN_IF_ERROR(failure_);
+    return term_;
+  }
 }
 
 std::vector<pb::SchedulerStatus> MemberService::list_members() const {
@@ -70,6 +76,8 @@ std::vector<pb::SchedulerStatus> MemberService::list_members() const {
 }
 
 void MemberService::handle_tick() {
+  const std::pair progress(heartbeat_count_.load(), read_clock_us(scheduler_cpu_clock_));
+  if (std::exchange(scheduler_progress_, progress) != progress) member_->handle_scheduler_progress();
   member_->set_worker_count(publisher_.count_workers());
   member_->handle_tick();
   const pb::MemberStatus own_status = member_->get_status();
@@ -132,8 +140,8 @@ std::unique_ptr<Consensus> MemberService::start_consensus(const pb::Generation& 
                                kOptions);
   };
   auto etcd = std::make_unique<EtcdConsensus>(
-      io_context_,
-      EtcdOptions{etcd_program_, options_.state_directory, options_.index, generation, is_founder, connect_to_peer});
+      io_context_, EtcdOptions{etcd_program_.path, options_.state_directory, options_.index, generation, is_founder,
+                               connect_to_peer});
   etcd_ = etcd.get();
   return etcd;
 }

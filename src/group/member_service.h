@@ -2,13 +2,14 @@
 #pragma once
 
 #include <asio/signal_set.hpp>
-#include <future>
+#include <atomic>
 #include <map>
 #include <thread>
 
 #include "discovery/member_watcher.h"
 #include "group/copy_writer.h"
 #include "group/etcd_consensus.h"
+#include "group/etcd_program.h"
 #include "group/member.h"
 #include "group/status_publisher.h"
 #include "group/term.h"
@@ -27,16 +28,22 @@ struct MemberOptions {
 // The public calls are thread-safe. The member stops on SIGTERM, on SIGINT, after a failure and on destruction.
 class MemberService final : private MemberHost {
  public:
+  static constexpr TimeUs kHeartbeatIntervalUs = 250 * kMillisecond;
+
+  // The caller is the scheduler's thread. It counts as hung while it neither reports a heartbeat nor uses CPU time.
   static absl::StatusOr<std::unique_ptr<MemberService>> start(MemberOptions options);
   ~MemberService() override;
 
-  // Blocks until this member leads. Returns null once it has stopped on a signal, and an error after a failure.
-  absl::StatusOr<std::shared_ptr<Term>> wait_for_term();
+  // Blocks until this member leads, and calls `run_idle_work` first and then periodically. Returns null once the member
+  // has stopped on a signal, and an error after a failure.
+  absl::StatusOr<std::shared_ptr<Term>> wait_for_term(const std::function<void()>& run_idle_work);
+  // For the scheduler's thread, every kHeartbeatIntervalUs of a term.
+  void report_heartbeat() { ++heartbeat_count_; }
   // As this member sees them.
   std::vector<pb::SchedulerStatus> list_members() const;
 
  private:
-  MemberService(MemberOptions options, std::filesystem::path etcd_program, std::unique_ptr<JournalCopy> copy);
+  MemberService(MemberOptions options, EtcdProgram etcd_program, std::unique_ptr<JournalCopy> copy);
 
   void run();
   void handle_tick();
@@ -56,9 +63,11 @@ class MemberService final : private MemberHost {
   void report_failure(const absl::Status& cause) override;
 
   const MemberOptions options_;
-  const std::filesystem::path etcd_program_;
+  const EtcdProgram etcd_program_;
   const TlsContext tls_;
   asio::io_context io_context_{1};
+  clockid_t scheduler_cpu_clock_ = 0;
+  std::atomic<uint64_t> heartbeat_count_ = 0;
 
   mutable std::mutex mutex_;    // Guards the next four members.
   std::shared_ptr<Term> term_;  // The member's thread writes it, and so reads it without the lock.
@@ -75,7 +84,8 @@ class MemberService final : private MemberHost {
   MemberWatcher watcher_;
   std::array<std::string, kGroupSize> logged_errors_;
   std::unique_ptr<Member> member_;
-  EtcdConsensus* etcd_ = nullptr;  // Valid while member_ is in a generation.
+  EtcdConsensus* etcd_ = nullptr;                   // Valid while member_ is in a generation.
+  std::pair<uint64_t, TimeUs> scheduler_progress_;  // heartbeat_count_ and scheduler_cpu_clock_ at the last tick.
   bool is_log_advance_posted_ = false;
   PeriodicTimer tick_timer_;
 

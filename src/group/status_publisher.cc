@@ -6,7 +6,6 @@ namespace handoff {
 namespace {
 
 constexpr TimeUs kStateIntervalUs = kSecond;
-constexpr TimeUs kProgressIntervalUs = 200 * kMillisecond;
 constexpr TimeUs kAcknowledgementTimeoutUs = 5 * kStateIntervalUs / 2;
 // A watcher with this much unsent is not reading. It is dropped, and connects again.
 constexpr size_t kMaxQueuedBytes = 64 << 10;
@@ -30,10 +29,9 @@ size_t StatusPublisher::count_workers() const {
 }
 
 void StatusPublisher::publish_status(const pb::MemberStatus& status) {
-  const bool has_new_term = status.term() != status_.term();
-  const std::string previous_frame = std::exchange(frame_, status.SerializeAsString());
-  status_ = status;
-  send_status(progress_watchers_, frame_ != previous_frame ? 0 : kProgressIntervalUs);
+  const bool has_new_term = std::exchange(term_, status.term()) != status.term();
+  frame_ = status.SerializeAsString();
+  send_status(progress_watchers_, 0);
   send_status(state_watchers_, has_new_term ? 0 : kStateIntervalUs);
 }
 

@@ -26,7 +26,7 @@ class StatusPublisher {
 
   void send_status(std::list<Watcher>& watchers, TimeUs min_interval_us);
 
-  pb::MemberStatus status_;
+  uint64_t term_ = 0;
   std::string frame_;
   // Each list is in the order of sent_at_us.
   std::list<Watcher> progress_watchers_;

@@ -1,7 +1,6 @@
 #include "server/graph_cache.h"
 
 #include "base/file.h"
-#include "base/sleep.h"
 
 namespace handoff {
 
@@ -11,21 +10,9 @@ absl::StatusOr<LoadedGraph> load_and_parse_graph(const GraphStore& graphs, const
   return LoadedGraph{std::make_shared<const std::string>(std::move(bytes)), std::move(graph)};
 }
 
-GraphCache::GraphCache(const std::filesystem::path& directory)
-    : directory_(directory), graphs_(directory), thread_(std::bind_front(&GraphCache::run, this)) {}
-
 absl::StatusOr<LoadedGraph> GraphCache::take_graph(const std::string& token) {
-  thread_ = {};
   auto entry = entries_.extract(token);
   return entry && entry.mapped().ok() ? std::move(entry.mapped()) : load_and_parse_graph(graphs_, token);
-}
-
-void GraphCache::run(const std::stop_token& stop) {
-  constexpr TimeUs kScanIntervalUs = 250 * kMillisecond;
-  pthread_setname_np(pthread_self(), "graph-cache");
-  do {
-    update_entries();
-  } while (sleep_unless_stopped(stop, kScanIntervalUs));
 }
 
 void GraphCache::update_entries() {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <thread>
 
 #include "journal/graph_store.h"
 #include "plan/job_plan.h"
@@ -17,22 +16,20 @@ struct LoadedGraph {
 // The result has no plan.
 absl::StatusOr<LoadedGraph> load_and_parse_graph(const GraphStore& graphs, const std::string& token);
 
-// Follows `directory` on a thread of its own, until the first call of take_graph.
+// Not thread-safe.
 class GraphCache {
  public:
-  explicit GraphCache(const std::filesystem::path& directory);
+  explicit GraphCache(const std::filesystem::path& directory) : directory_(directory), graphs_(directory) {}
 
+  // Loads the new graphs of the directory, and drops the removed ones.
+  void update_entries();
   // Loads a graph that is not cached.
   absl::StatusOr<LoadedGraph> take_graph(const std::string& token);
 
  private:
-  void run(const std::stop_token& stop);
-  void update_entries();
-
   const std::filesystem::path directory_;
   const GraphStore graphs_;
-  std::map<std::string, absl::StatusOr<LoadedGraph>> entries_;  // By file name. They belong to thread_ while it runs.
-  std::jthread thread_;
+  std::map<std::string, absl::StatusOr<LoadedGraph>> entries_;  // By file name.
 };
 
 }  // namespace handoff

@@ -124,8 +124,11 @@ absl::Status run_group_member(const ServerOptions& options, const Access& access
   HANDOFF_ASSIGN_OR_RETURN(const auto dashboard, start_dashboard(options, request_sample));
   while (true) {
     auto graphs = std::make_unique<GraphCache>(options.state_directory / "graphs");
-    HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<Term> term, service->wait_for_term());
+    HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<Term> term,
+                             service->wait_for_term([&] { graphs->update_entries(); }));
     if (!term) return absl::OkStatus();
+    const PeriodicTimer heartbeat_timer(term->get_io_context(), MemberService::kHeartbeatIntervalUs,
+                                        [&] { service->report_heartbeat(); });
     const absl::Status status = run_term(options, *term, std::move(graphs), sampler);
     release_free_memory();
     // The end of the term fails the journal, and also a restore that reads the files while the next term changes them.

@@ -37,8 +37,8 @@ absl::Status start_scheduler(Scheduler& scheduler, uint64_t position, TimeUs sta
 }  // namespace
 
 absl::StatusOr<FileDescriptor> lock_state_directory(const std::filesystem::path& directory) {
-  HANDOFF_RETURN_IF_ERROR(make_private_directory(
-      directory, {"lock", "journal", "journal-replacement", "graphs", "group-*", "dashboard-*"}));
+  HANDOFF_RETURN_IF_ERROR(
+      make_private_directory(directory, {"lock", "journal", "journal-*", "graphs", "group-*", "dashboard-*"}));
   return lock_directory(directory);
 }
 

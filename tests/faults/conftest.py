@@ -77,9 +77,12 @@ def inject_errors(tmp_path: Path) -> Iterator[Callable[..., subprocess.Popen[byt
         pytest.skip("tracing a process that is not a descendant needs root")
     tracers: list[subprocess.Popen[bytes]] = []
 
-    def inject(process_id: int, system_calls: str, effect: str = "error=EIO") -> subprocess.Popen[bytes]:
+    def inject(
+        process_id: int, system_calls: str, effect: str = "error=EIO", is_main_thread_only: bool = False
+    ) -> subprocess.Popen[bytes]:
         log_path = tmp_path / f"strace-{len(tracers)}.txt"
-        options = ["-f", "-b", "execve", "-e", f"trace={system_calls}", "-e", f"inject={system_calls}:{effect}"]
+        options = ["-b", "execve", "-e", f"trace={system_calls}", "-e", f"inject={system_calls}:{effect}"]
+        options += [] if is_main_thread_only else ["-f"]
         with log_path.open("wb") as log:
             tracers.append(subprocess.Popen(["strace", *options, "-p", str(process_id)], stderr=log))
         wait_until(lambda: "attached" in log_path.read_text(), "strace attaches")

@@ -1,6 +1,8 @@
 """A group of three schedulers whose leader is paused or cut off."""
 
+import signal
 import subprocess
+import time
 
 import pytest
 from chaos import Chaos, parse_arguments
@@ -141,6 +143,81 @@ def test_nothing_is_acknowledged_until_a_second_member_has_synced(group_cluster,
     tracers[0].kill()
     assert submitter.wait(60) == 0
     tracers[1].kill()
+
+
+def submit_task(cluster):
+    """Fails unless a leader answers well before a member with a hung disk exits, which is after 60 s."""
+    submitter = cluster.spawn("submit", "submit", cluster.write_job([{"name": "task", "command": "true"}]))
+    assert submitter.wait(30) == 0
+
+
+def test_paused_follower_and_leader_continue_after_the_third_member_has_crashed(group_cluster):
+    cluster = group_cluster
+    cluster.start_scheduler()
+    _, paused, crashed = cluster.group.wait_for_all_members()
+    with cluster.break_member("hang", paused):
+        time.sleep(1)  # The paused member's sockets buffer the statuses of both others.
+        cluster.group.kill_members(crashed)
+        time.sleep(11)  # Longer than a member stays in a generation without a leader.
+    cluster.group.wait_for_leader()
+    submit_task(cluster)
+
+
+def test_elected_member_with_hung_disk_transfers_the_leadership(group_cluster, inject_errors):
+    cluster = group_cluster
+    cluster.start_scheduler()
+    leader, hung, lagging = cluster.group.wait_for_all_members()
+    tracer = inject_errors(cluster.group.processes[hung].pid, "fsync,fdatasync", "delay_enter=600s")
+    submit_task(cluster)
+    with cluster.partition_member(lagging, "members"):  # With a shorter log, it cannot win the election.
+        wait_until(lambda: cluster.group.get_states()[lagging] == "catching-up", "the member misses entries")
+        cluster.group.processes[leader].send_signal(signal.SIGSTOP)
+        for link in (cluster.member_links[leader, lagging], cluster.member_links[lagging, leader]):
+            link.cut_connections()
+    wait_until(lambda: "disk hangs" in cluster.read_log(f"member-{hung}"), "the elected member transfers")
+    cluster.group.processes[leader].send_signal(signal.SIGCONT)
+    submit_task(cluster)
+    assert cluster.group.get_states()[hung] == "catching-up"
+    tracer.kill()
+
+
+def test_leader_with_hung_scheduler_thread_transfers_the_leadership(group_cluster, inject_errors, gate):
+    cluster = group_cluster
+    cluster.start_scheduler("--lease=10m")
+    cluster.add_worker("worker")
+    job_id, ticks = start_ticking_task(cluster, gate)
+    leader, *_ = cluster.group.wait_for_all_members()
+    process_id = cluster.group.processes[leader].pid
+    tracer = inject_errors(process_id, "/epoll_p?wait", "delay_enter=600s", is_main_thread_only=True)
+    cluster.group.wait_for_leader(excluded=leader)
+    gate.touch()
+    cluster.run("wait", job_id)
+    assert set(ticks.read_text().split()) == {"1"}
+    assert cluster.group.get_states()[leader] == "catching-up"
+    tracer.kill()
+    cluster.group.wait_for_all_members()
+
+
+def test_member_that_is_cut_off_from_both_others_is_no_follower(group_cluster):
+    cluster = group_cluster
+    cluster.start_scheduler()
+    _, cut_off, _ = cluster.group.wait_for_all_members()
+    with cluster.partition_member(cut_off, "members"):
+        wait_until(lambda: cluster.group.get_states()[cut_off] == "catching-up", "the member reports catching-up")
+    cluster.group.wait_for_all_members()
+
+
+def test_member_catches_up_on_a_file_system_without_rename_flags(group_cluster, inject_errors):
+    group = group_cluster.group
+    group_cluster.start_scheduler()
+    submit_task(group_cluster)
+    group.kill_members()
+    group.replace_directory(2, None)
+    group.start_members(2)
+    wait_until(lambda: group.get_states()[2] == "catching-up", "the member answers")
+    inject_errors(group.processes[2].pid, "renameat2", "error=EINVAL")
+    group.start_members(0, 1)
+    group.wait_for_all_members()
 
 
 def test_random_faults_of_members_and_workers_break_no_promise(group_cluster):

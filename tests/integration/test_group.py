@@ -294,6 +294,37 @@ def test_start_errors_name_their_cause(stopped_cluster, closed_address, tmp_path
         assert message in run_handoff("access", "create", *options, "--output", tmp_path / "new", exit_code=1).stderr
 
 
+def start_member_with_etcd_script(group, index, script):
+    """Returns the stderr of a member that finds `script` as etcd and exits with 1."""
+    program = group.cluster.directory / "bin" / "etcd"
+    program.parent.mkdir()
+    program.write_text(f"#!/bin/sh\n{script}\n")
+    program.chmod(0o755)
+    options = ["--state-directory", group.directories[index], "--listen", group.addresses[index]]
+    environment = {**group.cluster.environment, "PATH": str(program.parent)}
+    return run_handoff("scheduler", *options, env=environment, exit_code=1).stderr
+
+
+def test_member_refuses_an_etcd_that_lacks_an_argument(stopped_cluster):
+    message = "flag provided but not defined: -unsafe-no-fsync"  # As etcd 3.3 prints it.
+    stderr = start_member_with_etcd_script(Group(stopped_cluster), 0, f"echo {message} >&2; exit 2")
+    assert message in stderr and "needs etcd 3.4.10 or later" in stderr
+
+
+@pytest.mark.parametrize("is_group_running", [False, True])
+def test_member_refuses_an_etcd_of_another_release_than_the_others(stopped_cluster, is_group_running):
+    group = Group(stopped_cluster)
+    group.start_members(1, 2)
+    if is_group_running:
+        group.start_members(0)
+        group.wait_for_all_members()
+        group.kill_members(0)
+    stderr = start_member_with_etcd_script(group, 0, "echo etcd Version: 3.99.1")
+    assert "this member has etcd 3.99 and member" in stderr
+    group.start_members(0)
+    group.wait_for_all_members()
+
+
 def test_local_cluster_grows_to_three_schedulers_and_keeps_its_jobs(tmp_path):
     environment = {**os.environ, "HANDOFF_ACCESS": str(tmp_path / "access")}
     for run_count, (options, member_count) in enumerate((([], 1), (["--schedulers", 3], 3), ([], 3)), start=1):

@@ -3,6 +3,12 @@
 #include "protocol/group.pb.h"
 
 namespace handoff::simulation {
+namespace {
+
+constexpr TimeUs kElectionTimeoutUs = 750 * kMillisecond;
+constexpr TimeUs kCallTimeoutUs = 5 * kSecond;
+
+}  // namespace
 
 class ConsensusModel::Participant final : public Consensus {
  public:
@@ -46,15 +52,23 @@ class ConsensusModel::Participant final : public Consensus {
   }
 
   void admit_member(size_t index, Callback on_done) override {
-    const auto replace_seat = [&model = model_, index](Role role) {
-      if (Participant* participant = model.seats_[index].participant) participant->stop("removed");
-      model.seats_[index] = {role, role != Role::kRemoved};
+    // A removal names the participant that the caller has listed, so a late one does not remove its replacement.
+    const auto remove_listed = [&model = model_, index, listed_count = model_.seats_[index].admission_count] {
+      Seat& seat = model.seats_[index];
+      if (seat.admission_count != listed_count) return absl::NotFoundError("no such participant");
+      if (seat.participant != nullptr) seat.participant->stop("removed");
+      seat = {Role::kRemoved, false, listed_count};
       return absl::OkStatus();
     };
-    const auto add_learner = [=, this](const absl::Status& status) {
-      status.ok() ? propose_change(on_done, std::bind_front(replace_seat, Role::kLearner)) : on_done(status);
+    const auto add_learner = [&seat = model_.seats_[index]] {
+      if (seat.role != Role::kRemoved) return absl::AlreadyExistsError("the seat is taken");
+      seat = {Role::kLearner, true, seat.admission_count + 1};
+      return absl::OkStatus();
     };
-    propose_change(add_learner, std::bind_front(replace_seat, Role::kRemoved));
+    const auto finish_removal = [=, this](const absl::Status& status) {
+      status.ok() ? propose_change(on_done, add_learner) : on_done(status);
+    };
+    propose_change(finish_removal, remove_listed);
   }
 
   void promote_member(size_t index) override {
@@ -65,8 +79,8 @@ class ConsensusModel::Participant final : public Consensus {
   }
 
   void transfer_leadership(size_t index) override {
-    propose_change(nullptr, [&model = model_, index] {
-      if (model.has_majority(index)) model.leader_ = index;
+    propose_change(nullptr, [&model = model_, source = index_, index] {
+      if (model.leader_ == source && model.are_connected(source, index)) model.elect_leader(index);
       return absl::OkStatus();
     });
   }
@@ -78,21 +92,22 @@ class ConsensusModel::Participant final : public Consensus {
     });
   }
 
-  // The change may also commit late, after its proposer has got an error or has stopped.
+  // A few calls fail at once, and their change commits late all the same.
   void propose_change(const Callback& on_done, std::function<absl::Status()> apply_change) {
     const bool is_delayed = network_.random.draw_bool(0.0005);
-    const TimeUs delay_us = is_delayed ? network_.random.draw_integer(0, 5 * kSecond) : network_.draw_delay();
-    const auto result = std::make_shared<std::optional<absl::Status>>();
-    if (state_.failure.ok() && model_.can_commit(index_)) {
-      network_.events.schedule_action(delay_us, [&model = model_, result, apply_change = std::move(apply_change)] {
-        if (model.leader_ && model.has_majority(*model.leader_)) *result = apply_change();
-      });
+    const TimeUs now_us = network_.events.get_time();
+    const auto proposal = std::make_shared<Proposal>(index_, model_.election_count_, std::move(apply_change));
+    if (state_.failure.ok()) {
+      model_.schedule_commit(proposal, is_delayed ? network_.random.draw_integer(0, kCallTimeoutUs) : 0);
     }
-    if (!on_done) return;
-    schedule_action((is_delayed ? 0 : delay_us) + network_.draw_delay(), [this, result, on_done] {
-      if (*result && model_.can_commit(index_)) return on_done(**result);
-      schedule_action(network_.random.draw_integer(0, 5 * kSecond),
-                      [=] { on_done(absl::UnavailableError("timeout")); });
+    if (on_done) wait_for_result(proposal, is_delayed ? now_us : now_us + kCallTimeoutUs, on_done);
+  }
+
+  void wait_for_result(const std::shared_ptr<Proposal>& proposal, TimeUs deadline_us, const Callback& on_done) {
+    schedule_action(network_.draw_delay(), [=, this] {
+      if (proposal->result && model_.can_commit(index_)) return on_done(*proposal->result);
+      if (network_.events.get_time() >= deadline_us) return on_done(absl::UnavailableError("timeout"));
+      wait_for_result(proposal, deadline_us, on_done);
     });
   }
 
@@ -103,6 +118,7 @@ class ConsensusModel::Participant final : public Consensus {
       if (model_.can_commit(index_)) {
         applied_revision_ = model_.last_revision_;
         state_.is_voter = model_.seats_[index_].role == Role::kVoter;
+        state_.election_count = model_.election_count_;
       }
       // A deposed leader may learn of that late.
       if (model_.can_commit(index_) || network_.random.draw_bool(0.1)) state_.is_leader = model_.leader_ == index_;
@@ -150,18 +166,52 @@ void ConsensusModel::crash_participant(size_t index) {
   if (Participant* participant = seats_[index].participant) participant->stop("crashed");
 }
 
-void ConsensusModel::hold_election(bool is_forced) {
-  if (!is_forced && leader_ && has_majority(*leader_)) return;
-  const size_t candidate = network_.random.draw_integer(0, kGroupSize - 1);
-  if (has_majority(candidate)) leader_ = candidate;
+void ConsensusModel::check_leader() {
+  const TimeUs now_us = network_.events.get_time();
+  if (leader_ && has_majority(*leader_)) {
+    election_at_us_.reset();
+  } else if (!election_at_us_) {
+    election_at_us_ = now_us + network_.random.draw_integer(kElectionTimeoutUs, 2 * kElectionTimeoutUs);
+  } else if (now_us >= *election_at_us_) {
+    hold_election();
+  }
+}
+
+void ConsensusModel::hold_election() {
+  const size_t first_candidate = network_.random.draw_integer(0, kGroupSize - 1);
+  for (size_t offset = 0; offset < kGroupSize; ++offset) {
+    if (elect_leader((first_candidate + offset) % kGroupSize)) return;
+  }
+  leader_.reset();
+  election_at_us_.reset();
+}
+
+bool ConsensusModel::elect_leader(size_t index) {
+  if (!has_majority(index)) return false;
+  leader_ = index;
+  ++election_count_;
+  election_at_us_.reset();
+  return true;
+}
+
+// A proposal waits for a majority. An election may drop it, of which its proposer learns nothing.
+void ConsensusModel::schedule_commit(const std::shared_ptr<Proposal>& proposal, TimeUs delay_us) {
+  network_.events.schedule_action(delay_us + network_.draw_delay(), [this, proposal] {
+    const bool has_new_leader = proposal->election_count != election_count_;
+    if (has_new_leader && network_.random.draw_bool(0.5)) return;
+    if (leader_ && can_commit(has_new_leader ? *leader_ : proposal->proposer)) {
+      proposal->result = proposal->apply_change();
+    } else if (!has_new_leader && proposal.use_count() > 1) {
+      schedule_commit(proposal, 0);
+    }
+  });
 }
 
 bool ConsensusModel::are_connected(size_t index, size_t other) const {
   const auto is_running = [this](size_t seat) {
     return seats_[seat].participant && seats_[seat].participant->is_running();
   };
-  return is_running(index) && is_running(other) &&
-         (index == other || (network_.can_send(index, other) && network_.can_send(other, index)));
+  return is_running(index) && is_running(other) && (index == other || network_.are_connected(index, other));
 }
 
 bool ConsensusModel::has_majority(size_t index) const {

@@ -19,7 +19,11 @@ namespace handoff::simulation {
 struct GroupNetwork {
   explicit GroupNetwork(uint64_t seed) : random(seed) {}
 
+  void block_link(size_t source, size_t target, TimeUs duration_us) {
+    blocked_until[source][target] = std::max(blocked_until[source][target], events.get_time() + duration_us);
+  }
   bool can_send(size_t source, size_t target) const { return events.get_time() >= blocked_until[source][target]; }
+  bool are_connected(size_t index, size_t other) const { return can_send(index, other) && can_send(other, index); }
   TimeUs draw_delay() { return random.draw_log_uniform(100, 30 * kMillisecond); }
 
   EventQueue events;
@@ -34,8 +38,11 @@ class ConsensusModel {
   // Its callbacks run in `process`, and it takes no part while that is paused.
   std::unique_ptr<Consensus> start_participant(size_t index, std::shared_ptr<Process> process, bool is_founder);
   void crash_participant(size_t index);
-  // Elects a leader if the last one has lost its majority, or if `is_forced`.
-  void hold_election(bool is_forced);
+  // Called periodically. Holds an election once the leader has been without a majority for etcd's election timeout.
+  void check_leader();
+  void hold_election();
+  // Returns false if that participant has no majority.
+  bool elect_leader(size_t index);
 
   // The revision of the last entry that has started a term.
   Revision get_term_revision() const { return term_revision_; }
@@ -48,9 +55,18 @@ class ConsensusModel {
   struct Seat {
     Role role = Role::kVoter;
     bool is_unused = true;  // Only one participant ever takes a seat.
+    uint64_t admission_count = 0;
     Participant* participant = nullptr;
   };
 
+  struct Proposal {
+    size_t proposer = 0;
+    uint64_t election_count = 0;
+    std::function<absl::Status()> apply_change;
+    std::optional<absl::Status> result;
+  };
+
+  void schedule_commit(const std::shared_ptr<Proposal>& proposal, TimeUs delay_us);
   bool are_connected(size_t index, size_t other) const;
   bool has_majority(size_t index) const;
   bool can_commit(size_t index) const { return leader_ && are_connected(index, *leader_) && has_majority(*leader_); }
@@ -58,6 +74,8 @@ class ConsensusModel {
   GroupNetwork& network_;
   std::array<Seat, kGroupSize> seats_;
   std::optional<size_t> leader_;
+  uint64_t election_count_ = 0;
+  std::optional<TimeUs> election_at_us_;
   std::map<Revision, std::string> entries_;  // Without the compacted ones.
   Revision last_revision_ = kEmptyLogRevision;
   Revision term_revision_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "base/random.h"
+#include "discovery/member_watcher.h"
 #include "simulation/violation.h"
 
 namespace handoff::simulation {
@@ -12,6 +13,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr TimeUs kRecoveryTimeoutUs = 120 * kSecond;
+constexpr TimeUs kLivenessTimeoutUs = 5 * kSecond;
+constexpr TimeUs kFollowerTimeoutUs = 3 * kSecond;
+constexpr TimeUs kTickIntervalUs = 50 * kMillisecond;
 
 // The members' syncs would take most of the time on a disk.
 fs::path choose_directory() {
@@ -26,7 +30,7 @@ GroupSimulation::GroupSimulation(uint64_t seed) : directory_(choose_directory())
     world_.members.push_back(&members_.emplace_back(world_, index, directory_ / std::to_string(index)));
   }
   start_members();
-  hold_elections();
+  handle_tick();
 }
 
 GroupSimulation::~GroupSimulation() {
@@ -55,6 +59,10 @@ void GroupSimulation::wait_for_recovery() {
     return world_.acknowledged_ids.size() > acknowledged_count && std::ranges::all_of(members_, is_current);
   };
   SIMULATION_EXPECT(run_until(has_recovered, kRecoveryTimeoutUs), "the group does not recover");
+}
+
+void GroupSimulation::suspend_liveness_check(TimeUs duration_us) {
+  liveness_check_start_us_ = std::max(liveness_check_start_us_, world_.events.get_time() + duration_us);
 }
 
 void GroupSimulation::start_members() {
@@ -86,9 +94,47 @@ void GroupSimulation::check_majority_on_disk() const {
   SIMULATION_EXPECT(std::ranges::count_if(members_, has_all_records) >= 2, "an acknowledged record is on one disk");
 }
 
-void GroupSimulation::hold_elections() {
-  for (auto& [id, generation] : world_.generations) generation.hold_election(/*is_forced=*/false);
-  world_.events.schedule_action(world_.random.draw_integer(0, kSecond), [this] { hold_elections(); });
+void GroupSimulation::handle_tick() {
+  for (auto& [id, generation] : world_.generations) generation.check_leader();
+  check_liveness();
+  check_followers();
+  world_.events.schedule_action(kTickIntervalUs, [this] { handle_tick(); });
+}
+
+void GroupSimulation::check_liveness() {
+  const TimeUs now_us = world_.events.get_time();
+  for (size_t third = 0; third < kGroupSize; ++third) {
+    const size_t first = (third + 1) % kGroupSize;
+    const size_t second = (third + 2) % kGroupSize;
+    if (!members_[first].is_healthy() || !members_[second].is_healthy() || !world_.are_connected(first, second)) {
+      pair_healthy_since_us_[third] = now_us;
+    }
+    const TimeUs request_us =
+        std::max({pair_healthy_since_us_[third], liveness_check_start_us_, world_.answered_until_us});
+    SIMULATION_EXPECT(now_us - request_us <= kLivenessTimeoutUs,
+                      "a request at time_us={} has no answer although members {} and {} are healthy", request_us, first,
+                      second);
+  }
+}
+
+void GroupSimulation::check_followers() {
+  const TimeUs now_us = world_.events.get_time();
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    FollowerDeadline& deadline = follower_deadlines_[index];
+    if (members_[index].is_running()) {
+      const pb::MemberStatus status = members_[index].get_status();
+      const auto is_reachable = [&](size_t offset) {
+        const size_t other = (index + offset) % kGroupSize;
+        return members_[other].is_running() && world_.are_connected(index, other);
+      };
+      const bool keeps_up = (is_reachable(1) || is_reachable(2)) && status.journal().position() >= deadline.position;
+      if (!keeps_up && describe_member({}, &status).state() == "follower") {
+        SIMULATION_EXPECT(now_us < deadline.time_us, "member {} reports follower but does not keep up", index);
+        continue;
+      }
+    }
+    deadline = {now_us + kFollowerTimeoutUs, world_.acknowledged_ids.size()};
+  }
 }
 
 }  // namespace handoff::simulation

@@ -9,7 +9,8 @@
 
 namespace handoff::simulation {
 
-// Every call may throw a Violation.
+// Every call may throw a Violation. Besides the members' checks, a request must be answered within 5 s whenever two
+// healthy members are connected, and only a member that keeps up may report `follower`.
 class GroupSimulation {
  public:
   // Starts the members on empty disks in a temporary directory, which the destructor removes.
@@ -25,6 +26,9 @@ class GroupSimulation {
   // Runs until a further record is acknowledged and all members are current.
   void wait_for_recovery();
 
+  // The 5 s start again after `duration_us`. For faults that affect every pair of members.
+  void suspend_liveness_check(TimeUs duration_us);
+
   void start_members();
   void stop_members();
   // These two require that the member is stopped. An empty `backup` is an empty disk.
@@ -34,12 +38,24 @@ class GroupSimulation {
   void check_majority_on_disk() const;
 
  private:
-  void hold_elections();
+  // By `time_us`, a follower must be connected to a running member and have `position`.
+  struct FollowerDeadline {
+    TimeUs time_us = 0;
+    uint64_t position = 0;
+  };
+
+  void handle_tick();
+  void check_liveness();
+  void check_followers();
 
   const std::filesystem::path directory_;
   GroupWorld world_;
   std::deque<SimulatedMember> members_;
   size_t backup_count_ = 0;
+  TimeUs liveness_check_start_us_ = 0;
+  // By the index of the member that is not in the pair.
+  std::array<TimeUs, kGroupSize> pair_healthy_since_us_{};
+  std::array<FollowerDeadline, kGroupSize> follower_deadlines_;
 };
 
 }  // namespace handoff::simulation

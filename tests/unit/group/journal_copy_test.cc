@@ -24,5 +24,20 @@ TEST(JournalCopyTest, ReadsGenerationFileOfVersion1AndRefusesACorruptOne) {
   ASSERT_TRUE(remove_recursively(directory).ok());
 }
 
+TEST(JournalCopyTest, RestoresThePreviousJournalAfterACrashBetweenTheTwoRenames) {
+  const std::filesystem::path directory = testing::TempDir() + "copy-test-" + generate_random_hex(8);
+  ApplyEntry command{kEmptyLogRevision + 1};
+  pb::LogOperation::Record& record = *command.entry.add_operations()->mutable_record();
+  record.set_position(1);
+  record.set_payload("record");
+  ASSERT_TRUE(JournalCopy::open(directory).value()->apply_commands({JoinGeneration{7, true}, command}).ok());
+  std::filesystem::rename(directory / "journal", directory / "journal-previous");
+
+  const pb::JournalVersion version = JournalCopy::open(directory).value()->get_state().version;
+  EXPECT_EQ(version.generation(), 7);
+  EXPECT_EQ(version.position(), 1);
+  ASSERT_TRUE(remove_recursively(directory).ok());
+}
+
 }  // namespace
 }  // namespace handoff

@@ -12,9 +12,27 @@ namespace {
 constexpr TimeUs kFaultPeriodUs = 90 * kSecond;
 constexpr size_t kMaxBackupsPerMember = 3;
 
+enum class FaultKind {
+  kRestart,
+  kPowerLoss,
+  kPause,
+  kHungDisk,
+  kHungThread,
+  kConsensusCrash,
+  kElection,
+  kDelayedStatuses,
+  kBlockedLinks,
+};
+
 class RandomFaults {
  public:
-  explicit RandomFaults(GroupSimulation& simulation) : simulation_(simulation), world_(simulation.get_world()) {}
+  // Each seed has its own mix of faults, so that some runs are not dominated by restarts.
+  explicit RandomFaults(GroupSimulation& simulation) : simulation_(simulation), world_(simulation.get_world()) {
+    for (int kind = 0; kind <= static_cast<int>(FaultKind::kBlockedLinks); ++kind) {
+      fault_kinds_.insert(fault_kinds_.end(), world_.random.draw_integer(0, 2), static_cast<FaultKind>(kind));
+    }
+    fault_kinds_.push_back(FaultKind::kBlockedLinks);
+  }
 
   void run() {
     const TimeUs mean_gap_us = world_.random.draw_log_uniform(500 * kMillisecond, 10 * kSecond);
@@ -32,13 +50,18 @@ class RandomFaults {
   void inject_fault() {
     Random& random = world_.random;
     const size_t index = random.draw_integer(0, kGroupSize - 1);
-    const TimeUs duration_us = random.draw_log_uniform(10 * kMillisecond, 20 * kSecond);
+    const TimeUs duration_us =
+        random.draw_log_uniform(random.draw_bool(0.5) ? 10 * kMillisecond : 2 * kSecond, 20 * kSecond);
     const TimeUs end_us = world_.events.get_time() + duration_us;
     last_fault_end_us_ = std::max(last_fault_end_us_, end_us + 1);
-    switch (random.draw_integer(0, 8)) {
-      case 0:
+    SimulatedMember& member = simulation_.get_member(index);
+    const FaultKind kind = fault_kinds_[random.draw_integer(0, fault_kinds_.size() - 1)];
+    log_info("time_us={}: fault kind={} index={} duration_us={}", end_us - duration_us, static_cast<int>(kind), index,
+             duration_us);
+    switch (kind) {
+      case FaultKind::kRestart:
         return restart_member(index, duration_us);
-      case 1:
+      case FaultKind::kPowerLoss:
         restart_all_members(index, duration_us);
         // A further power loss interrupts the founding of the next generation.
         while (random.draw_bool(0.4) && wait_for_founding(duration_us + 2 * kSecond)) {
@@ -46,20 +69,24 @@ class RandomFaults {
           restart_all_members(random.draw_integer(0, kGroupSize - 1), 0);
         }
         return;
-      case 2:
-        return simulation_.get_member(index).pause_process(duration_us);
-      case 3:
-        return simulation_.get_member(index).delay_disk(duration_us);
-      case 4:
-        for (auto& [id, generation] : world_.generations) generation.crash_participant(index);
-        return;
-      case 5:
-        for (auto& [id, generation] : world_.generations) generation.hold_election(/*is_forced=*/true);
-        return;
-      default:  // Any subset of the member's links, by direction.
+      case FaultKind::kPause:
+        return member.pause_process(duration_us);
+      case FaultKind::kHungDisk:
+        return member.hang_disk(duration_us);
+      case FaultKind::kHungThread:
+        return member.hang_scheduler_thread(duration_us);
+      case FaultKind::kConsensusCrash:
+        return member.crash_consensus();
+      case FaultKind::kElection:
+        for (auto& [id, generation] : world_.generations) generation.hold_election();
+        return simulation_.suspend_liveness_check(0);
+      case FaultKind::kDelayedStatuses:
+        member.delay_statuses((index + random.draw_integer(1, kGroupSize - 1)) % kGroupSize, duration_us);
+        return simulation_.suspend_liveness_check(duration_us);
+      case FaultKind::kBlockedLinks:  // Any subset of the member's links, by direction.
         for (size_t other = 0; other < kGroupSize; ++other) {
-          if (random.draw_bool(0.7)) world_.blocked_until[index][other] = end_us;
-          if (random.draw_bool(0.7)) world_.blocked_until[other][index] = end_us;
+          if (random.draw_bool(0.7)) world_.block_link(index, other, duration_us);
+          if (random.draw_bool(0.7)) world_.block_link(other, index, duration_us);
         }
     }
   }
@@ -108,12 +135,13 @@ class RandomFaults {
 
   GroupSimulation& simulation_;
   GroupWorld& world_;
+  std::vector<FaultKind> fault_kinds_;
   std::array<std::array<std::filesystem::path, kMaxBackupsPerMember>, kGroupSize> backups_;
   std::optional<size_t> damaged_member_;
   TimeUs last_fault_end_us_ = 0;
 };
 
-TEST(GroupSimulationTest, LosesNoAcknowledgedRecordAndRecoversFromRandomFaults) {
+TEST(GroupSimulationTest, LosesNoAcknowledgedRecordAndAnswersUnderRandomFaults) {
   const char* const selection = std::getenv("HANDOFF_GROUP_SEEDS");
   const std::pair<std::string, std::string> range = absl::StrSplit(selection != nullptr ? selection : "0:40", ':');
   const uint64_t first_seed = std::stoull(range.first);

@@ -13,12 +13,26 @@ class GroupScenarioTest : public testing::TestWithParam<uint64_t> {
 
   pb::JournalVersion get_version(size_t index) { return simulation_.get_member(index).get_status().journal(); }
 
+  // Returns the leader and then the followers.
+  std::array<size_t, kGroupSize> wait_for_all_members() {
+    simulation_.wait_for_recovery();
+    simulation_.run_for(2 * kSecond);
+    size_t leader = 0;
+    while (simulation_.get_member(leader).get_status().term() == 0 && leader + 1 < kGroupSize) ++leader;
+    return {leader, (leader + 1) % kGroupSize, (leader + 2) % kGroupSize};
+  }
+
+  void block_link(size_t index, size_t other, TimeUs duration_us) {
+    simulation_.get_world().block_link(index, other, duration_us);
+    simulation_.get_world().block_link(other, index, duration_us);
+  }
+
   GroupSimulation simulation_{GetParam()};
 };
 
 TEST_P(GroupScenarioTest, DiskFromAnInterruptedFoundingDoesNotOutrankLaterRecords) {
   simulation_.wait_for_recovery();
-  for (const size_t index : {1, 2}) simulation_.get_member(index).delay_disk(60 * kSecond);
+  for (const size_t index : {1, 2}) simulation_.get_member(index).hang_disk(60 * kSecond);
   simulation_.run_for(30 * kSecond);
   for (const size_t index : {1, 2}) simulation_.get_member(index).stop_process(/*loses_queued_writes=*/true);
   simulation_.stop_members();
@@ -32,7 +46,7 @@ TEST_P(GroupScenarioTest, DiskFromAnInterruptedFoundingDoesNotOutrankLaterRecord
   const std::filesystem::path backup = simulation_.back_up_disk(0);
 
   simulation_.restore_disk(0, {});
-  for (const size_t index : {1, 2}) simulation_.get_member(index).delay_disk(0);
+  for (const size_t index : {1, 2}) simulation_.get_member(index).hang_disk(0);
   simulation_.start_members();
   ASSERT_GT(unacknowledged.position(), get_version(1).position());
   simulation_.wait_for_recovery();
@@ -41,6 +55,43 @@ TEST_P(GroupScenarioTest, DiskFromAnInterruptedFoundingDoesNotOutrankLaterRecord
   simulation_.restore_disk(0, backup);
   simulation_.start_members();
   simulation_.wait_for_recovery();
+}
+
+TEST_P(GroupScenarioTest, PausedFollowerStaysInItsGenerationWhenTheOtherHasCrashed) {
+  const auto [leader, paused, crashed] = wait_for_all_members();
+  simulation_.get_member(paused).pause_process(15 * kSecond);
+  simulation_.run_for(kSecond);
+  simulation_.get_member(crashed).stop_process();
+  simulation_.run_for(60 * kSecond);
+}
+
+TEST_P(GroupScenarioTest, ElectedMemberWithHungDiskTransfersTheLeadership) {
+  const auto [leader, hung, healthy] = wait_for_all_members();
+  simulation_.get_member(hung).hang_disk(40 * kSecond);
+  simulation_.get_member(leader).pause_process(3 * kSecond);
+  ASSERT_TRUE(simulation_.get_world().generations.begin()->second.elect_leader(hung));
+  simulation_.run_for(20 * kSecond);
+}
+
+TEST_P(GroupScenarioTest, LeaderWithHungSchedulerThreadTransfersTheLeadership) {
+  simulation_.get_member(wait_for_all_members()[0]).hang_scheduler_thread(40 * kSecond);
+  simulation_.run_for(20 * kSecond);
+}
+
+TEST_P(GroupScenarioTest, CutOffMemberDoesNotReportFollower) {
+  const auto [leader, cut_off, healthy] = wait_for_all_members();
+  for (const size_t other : {leader, healthy}) block_link(cut_off, other, 40 * kSecond);
+  simulation_.run_for(20 * kSecond);
+}
+
+TEST_P(GroupScenarioTest, LeaderWithHungDiskLeadsOnlyWhileItReachesBothFollowers) {
+  const auto [leader, follower, cut_off] = wait_for_all_members();
+  const uint64_t term_count = simulation_.get_world().term_count;
+  simulation_.get_member(leader).hang_disk(40 * kSecond);
+  simulation_.run_for(10 * kSecond);
+  EXPECT_EQ(simulation_.get_world().term_count, term_count);
+  block_link(leader, cut_off, 40 * kSecond);
+  simulation_.run_for(20 * kSecond);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GroupScenarioTest, testing::Range<uint64_t>(0, 3));

@@ -23,23 +23,54 @@ SimulatedMember::SimulatedMember(GroupWorld& world, size_t index, std::filesyste
 void SimulatedMember::start_process() {
   if (is_alive()) return;
   process_ = std::make_shared<Process>(world_.events);
+  scheduler_thread_ = std::make_shared<Process>(world_.events);
   auto copy = JournalCopy::open(directory_);
   expect_ok(copy.status());
   copy_ = *std::move(copy);
   read_directory();
   member_.reset(new Member(index_, copy_->get_state(), *this));
-  process_->schedule_periodic_action(Member::kTickIntervalUs, [this] { member_->handle_tick(); });
+  process_->schedule_periodic_action(Member::kTickIntervalUs, [this, last_tick_us = get_time()]() mutable {
+    // After a pause, the buffered messages may be handled before the first tick.
+    const bool was_paused = get_time() - std::exchange(last_tick_us, get_time()) > Member::kTickIntervalUs;
+    if (!was_paused || world_.random.draw_bool(0.3)) member_->handle_tick();
+  });
+  scheduler_thread_->schedule_periodic_action(Member::kTickIntervalUs, [this] {
+    member_->handle_scheduler_progress();
+    answer_requests();
+  });
 }
 
 void SimulatedMember::stop_process(bool loses_queued_writes) {
   if (!is_alive()) return;
   if (!loses_queued_writes) write_commands(world_.random.draw_integer(0, commands_.size()));
   process_->mark_exited();
+  scheduler_thread_->mark_exited();
+  has_caught_up_ = false;
   member_.reset();
   application_.reset();
   copy_.reset();
   commands_.clear();
   is_writing_ = false;
+}
+
+void SimulatedMember::pause_process(TimeUs duration_us) {
+  process_->pause_for(duration_us);
+  scheduler_thread_->pause_for(duration_us);
+}
+
+void SimulatedMember::delay_statuses(size_t peer_index, TimeUs duration_us) {
+  last_status_arrival_us_[peer_index] = std::max(last_status_arrival_us_[peer_index], get_time() + duration_us);
+}
+
+void SimulatedMember::crash_consensus() {
+  if (!is_alive() || member_->get_generation_id() == 0) return;
+  world_.generations.at(member_->get_generation_id()).crash_participant(index_);
+  crashed_incarnation_ = member_->get_status().incarnation();
+  has_caught_up_ = false;
+}
+
+bool SimulatedMember::is_healthy() const {
+  return has_caught_up_ && scheduler_thread_->is_running() && get_time() >= disk_hangs_until_us_;
 }
 
 // Each batch has a WorkerRecord with a unique id, and may start a job or end the one whose token is its `name`.
@@ -89,10 +120,10 @@ void SimulatedMember::write_commands(size_t count) {
 
 void SimulatedMember::schedule_write() {
   if (commands_.empty() || std::exchange(is_writing_, true)) return;
-  const TimeUs delay_us = std::max<TimeUs>(0, slow_disk_until_ - get_time()) + world_.draw_delay();
-  process_->schedule_action(delay_us, [this, count = commands_.size()] {
-    write_commands(count);
+  process_->schedule_action(world_.draw_delay(), [this, count = commands_.size()] {
     is_writing_ = false;
+    if (get_time() < disk_hangs_until_us_) return schedule_write();
+    write_commands(count);
     member_->handle_copy_progress(copy_->get_state(), count);
     schedule_write();
   });
@@ -100,6 +131,7 @@ void SimulatedMember::schedule_write() {
 
 // A status reaches only the process that was connected when it was sent. It waits, in order, while the link is blocked.
 void SimulatedMember::publish_status(const pb::MemberStatus& status) {
+  has_caught_up_ |= status.is_current() && status.is_voter() && status.incarnation() != crashed_incarnation_;
   for (SimulatedMember* peer : world_.members) {
     if (peer == this || !peer->is_alive()) continue;
     const TimeUs link_ready_us = std::max(get_time(), world_.blocked_until[index_][peer->index_]);
@@ -125,11 +157,12 @@ void SimulatedMember::begin_term() {
 }
 
 void SimulatedMember::schedule_in_term(TimeUs delay_us, Action action) {
-  process_->schedule_action(delay_us, [this, application = std::weak_ptr(application_), action = std::move(action)] {
-    if (application.expired()) return;
-    action();
-    member_->advance_log();
-  });
+  scheduler_thread_->schedule_action(delay_us,
+                                     [this, application = std::weak_ptr(application_), action = std::move(action)] {
+                                       if (application.expired()) return;
+                                       action();
+                                       member_->advance_log();
+                                     });
 }
 
 void SimulatedMember::append_record(pb::JournalRecord record) {
@@ -167,6 +200,7 @@ void SimulatedMember::run_application() {
       member_->get_generation_id() == world_.latest_generation_id &&
       consensus.get_term_revision() == log.get_first_revision();
   log.add_ticket(application.last_ticket, random.draw_bool(0.5));
+  application.requests.push_back({get_time(), application.record_ids.size(), application.last_ticket});
 
   if (!application.is_checkpoint_running && (application.is_checkpoint_requested || random.draw_bool(0.03))) {
     application.is_checkpoint_running = true;
@@ -179,8 +213,19 @@ void SimulatedMember::run_application() {
   schedule_in_term(random.draw_log_uniform(kMillisecond, kSecond), [this] { run_application(); });
 }
 
+void SimulatedMember::answer_requests() {
+  if (!application_) return;
+  const LeaderProgress& progress = application_->progress;
+  for (std::deque<Request>& requests = application_->requests; !requests.empty(); requests.pop_front()) {
+    const Request& request = requests.front();
+    if (request.position > progress.durable_position || request.ticket > progress.confirmed_ticket) return;
+    world_.answered_until_us = std::max(world_.answered_until_us, request.time_us);
+  }
+}
+
 void SimulatedMember::report_term_progress(const LeaderProgress& progress, bool is_checkpoint_requested) {
   application_->is_checkpoint_requested = is_checkpoint_requested;
+  application_->progress = progress;
   auto& tickets = application_->was_leader_by_ticket;
   for (; !tickets.empty() && tickets.begin()->first <= progress.confirmed_ticket; tickets.erase(tickets.begin())) {
     SIMULATION_EXPECT(tickets.begin()->second, "member {} got a confirmation after it was deposed", index_);

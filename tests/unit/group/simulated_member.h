@@ -22,6 +22,7 @@ struct GroupWorld : GroupNetwork {
   std::vector<SimulatedMember*> members;
   std::vector<uint64_t> acknowledged_ids;  // Of the records that a leader has regarded as durable, by position - 1.
   uint64_t term_count = 0;
+  TimeUs answered_until_us = 0;  // A leader has answered the requests up to this time.
 };
 
 // Throws a Violation if a term lacks an acknowledged record or a graph, if a deposed leader gets a confirmation, or if
@@ -33,10 +34,17 @@ class SimulatedMember final : private MemberHost {
   void start_process();
   // A random prefix of the queued writes reaches the disk, unless `loses_queued_writes`.
   void stop_process(bool loses_queued_writes = false);
-  void pause_process(TimeUs duration_us) { process_->pause_for(duration_us); }
-  void delay_disk(TimeUs duration_us) { slow_disk_until_ = get_time() + duration_us; }
+  void pause_process(TimeUs duration_us);
+  void hang_scheduler_thread(TimeUs duration_us) { scheduler_thread_->pause_for(duration_us); }
+  void hang_disk(TimeUs duration_us) { disk_hangs_until_us_ = get_time() + duration_us; }
+  // The statuses for that member are buffered, while the consensus is not affected.
+  void delay_statuses(size_t peer_index, TimeUs duration_us);
+  void crash_consensus();
 
   bool is_alive() const { return member_ != nullptr; }
+  bool is_running() const { return process_->is_running(); }
+  // The member has not restarted since it last caught up, and neither its threads nor its disk hang.
+  bool is_healthy() const;
   // Requires is_alive().
   pb::MemberStatus get_status() const { return member_->get_status(); }
   const std::filesystem::path& get_directory() const { return directory_; }
@@ -44,12 +52,21 @@ class SimulatedMember final : private MemberHost {
   std::vector<uint64_t> read_record_ids() const { return read_directory().record_ids; }
 
  private:
+  // A client's request, which is answered once `position` is durable and its ticket is confirmed.
+  struct Request {
+    TimeUs time_us = 0;
+    uint64_t position = 0;
+    uint64_t ticket = 0;
+  };
+
   struct Application {
     std::vector<uint64_t> record_ids;
     std::string all_records;  // Their concatenation is the snapshot.
     GraphsByToken graphs;
     std::map<uint64_t, bool> was_leader_by_ticket;
     uint64_t last_ticket = 0;
+    std::deque<Request> requests;
+    LeaderProgress progress;
     bool is_checkpoint_running = false;
     bool is_checkpoint_requested = false;
   };
@@ -58,6 +75,7 @@ class SimulatedMember final : private MemberHost {
   void write_commands(size_t count);
   void schedule_write();
   void run_application();
+  void answer_requests();
   void append_record(pb::JournalRecord record);
   void schedule_in_term(TimeUs delay_us, Action action);
 
@@ -74,10 +92,13 @@ class SimulatedMember final : private MemberHost {
   GroupWorld& world_;
   const size_t index_;
   const std::filesystem::path directory_;
-  TimeUs slow_disk_until_ = 0;
+  TimeUs disk_hangs_until_us_ = 0;
   std::array<TimeUs, kGroupSize> last_status_arrival_us_{};
 
   std::shared_ptr<Process> process_;
+  std::shared_ptr<Process> scheduler_thread_;
+  bool has_caught_up_ = false;
+  uint64_t crashed_incarnation_ = 0;  // Its consensus has crashed, which counts as a restart.
   std::unique_ptr<JournalCopy> copy_;
   std::deque<CopyCommand> commands_;
   bool is_writing_ = false;

@@ -19,6 +19,7 @@ TEST(GraphCacheTest, PlansStoredGraphsAndLoadsLaterOnesOnDemand) {
   ASSERT_TRUE(store.store_graph(early_token, bytes).ok());
 
   GraphCache cache(directory);
+  cache.update_entries();
   EXPECT_NE(cache.take_graph(early_token).value().parsed.plan, nullptr);
   EXPECT_TRUE(absl::IsNotFound(cache.take_graph(late_token).status()));
   ASSERT_TRUE(store.store_graph(late_token, bytes).ok());
