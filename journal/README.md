@@ -38,6 +38,7 @@ describes the present.
 |---|---|
 | [supervisor](supervisor.md) | Stopping tasks when a lease lapses or the worker dies |
 | [background-processes](background-processes.md) | Processes that outlive their command |
+| [temporary-directory](temporary-directory.md) | A `TMPDIR` that containers have and that sockets fit in |
 | [task-inputs](task-inputs.md) | Copies, overlays and links for inputs |
 | [task-overhead](task-overhead.md) | The worker's cost per task |
 | [output-syncing](output-syncing.md) | Making many small outputs durable |

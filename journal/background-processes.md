@@ -6,7 +6,40 @@
 process substitution, and 0.2.0 killed every process when the shell exited. But a command may also leave a daemon, which must
 neither hang the task nor survive it. The kernel does not distinguish the two.
 
-## Options
+## One rule
+
+The sections after this one describe 0.3.0, which guessed from idle timers whether a process was a daemon. Four searches each found
+a writer that it cut off, and `echo a > out/o; (sleep 20; echo b >> out/o) &` still delivered only `a` with exit code 0. Whether an
+idle process will write again cannot be decided, so the job file now says it.
+
+| Option | Result |
+|---|---|
+| Longer idle timers | Any bound has a writer that sleeps longer, and every daemon pays it |
+| Wait without a limit | A forgotten agent holds its slot until `timeout`, which has no default |
+| Kill at the limit and save the outputs | The same wrong result, later |
+| **Wait for every process; at `background_timeout`, fail and name them** | Chosen. A retry would leave the same daemon, so there is none |
+
+The idle and busy timers, the sampling of thread states, the cases for an orphaned `sleep` and the idle marker are gone. The
+rules for exit codes are unchanged, and are most of what remains in `background_waiter.cc`. `background = "kill"` enters the
+fingerprint, because a user who removes it to repair a truncated output expects `--resume` to run the task.
+
+The shell in a container used five signs to recognize the command's processes. It now uses two: descriptor 199, which needs no
+`/proc` and ends the wait without polling, and the value of `ulimit -x`, which survives Python's `close_fds`, `setsid` and `cd`.
+`kill -0 -1` would be shorter, but it also sees the container's own helpers, and other tasks in a shared container.
+
+The names for `status` pass through a file in the sandbox, because that shell has no other channel to the worker. The worker's own
+waiter writes the same file, so there is one reader.
+
+`handoff put` keeps its guess about a process that may open the file later. The command is still running then, so waiting for every
+process could deadlock, and without the guess `(sleep 1; echo b >> f) & handoff put x f` would lose its line again. Its idle timer
+is replaced by `background_timeout`, at which it always fails.
+
+Inside a container with its own process ids, exit codes stay unseen. A container that the command starts itself, or whose command
+is a list, kills its own writers. So does any container for a writer that has closed descriptor 199 and changed `ulimit -x`, or,
+without `/proc`, has only closed the descriptor. In `tee >(fail && cat t >> out/x) | head -1`, the substitution looks like a producer
+of input, and its exit code is ignored.
+
+## Options in 0.3.0
 
 This was decided by cases, which are in `tests/integration/test_background_processes.py`, and not by measurements.
 
@@ -20,7 +53,7 @@ This was decided by cases, which are in `tests/integration/test_background_proce
 
 An output is unfinished if it is missing, has changed since the last inspection, or is open or mapped for writing. Such an
 output is never saved while a process is left: the attempt fails and names the process. The outputs are compared once more after the
-kill. [docs/workers.md](../docs/workers.md#background-processes) has the timeouts.
+kill.
 
 The first version had two gaps. It cut off `tee >(sleep 7; cat >> out/x)`, so a process whose stdin is a pipe without a writer
 now counts like an unfinished output. And it failed a slow but steady writer as idle, so a change of an output now counts as work.
@@ -117,14 +150,3 @@ A fourth search found more:
 
 Moving the decision from that shell to the worker was considered again, and not built. The worker cannot see Docker's processes,
 and the container's first process reaps the orphans, so their exit codes would still be lost.
-
-## What remains
-
-Whether an idle process will write again cannot be decided. One that is still asleep after those 15 s with no output open, and would
-then append to an existing output, is killed as a daemon. Code 1 is ignored in the first 250 ms after the command:
-`>(grep x > out/hits)` ends with it at about the same time as the shell, and would fail at random. Inside a container with its
-own process ids, every background exit code is ignored. A container that the command starts itself, or whose command is a list,
-kills its own writers unseen. So does any container for a writer that has closed descriptor 199, replaced its stderr, left the
-sandbox and has no file open there. In `tee >(fail && cat t >> out/x) | head -1`, the substitution looks like a producer in a loop, and
-its exit code is ignored. A container without `/proc` has only descriptor 199 to go by: it kills a writer that has closed it, as
-the children of Python do, and a leftover daemon fails the task.

@@ -48,13 +48,14 @@ void for_each_array(Data& data, uint32_t version, const Function& function) {
   function(data.external_files);
 }
 
-// The stored size of an element in version 1, which has a prefix of the fields.
+// Returns the stored size of an element. An earlier version has a prefix of the fields.
 template <typename Element>
-constexpr size_t kVersion1Bytes = sizeof(Element);
-template <>
-constexpr size_t kVersion1Bytes<TaskTemplate> = offsetof(TaskTemplate, retry_memory);
-template <>
-constexpr size_t kVersion1Bytes<UploadRecord> = offsetof(UploadRecord, modified_at_ns);
+size_t get_stored_bytes(uint32_t version) {
+  if (std::is_same_v<Element, TaskTemplate> && version == 1) return offsetof(TaskTemplate, retry_memory);
+  if (std::is_same_v<Element, TaskTemplate> && version == 2) return offsetof(TaskTemplate, background_timeout_ms);
+  if (std::is_same_v<Element, UploadRecord> && version == 1) return offsetof(UploadRecord, modified_at_ns);
+  return sizeof(Element);
+}
 
 template <typename Element>
 void append_elements(const Element* elements, size_t count, std::string* bytes) {
@@ -76,7 +77,7 @@ void take_elements(std::string_view* bytes, Element* elements, size_t count) {
 template <typename Array>
 void take_array(std::string_view* bytes, uint32_t version, Array* array) {
   using Element = Array::value_type;
-  const size_t element_bytes = version == 1 ? kVersion1Bytes<Element> : sizeof(Element);
+  const size_t element_bytes = get_stored_bytes<Element>(version);
   uint64_t count = 0;
   take_elements(bytes, &count, 1);
   require_valid(count <= bytes->size() / element_bytes, "length");
@@ -156,6 +157,7 @@ class GraphValidator {
     require_valid(task_template.kind <= TemplateKind::kSkipped, "task kind");
     require_valid(!get_list(task_template.arguments).empty() || task_template.kind == TemplateKind::kFile, "command");
     get_list(task_template.environment);
+    get_list(task_template.output_patterns);
     decode_retry_memory(get_list(task_template.retry_memory));
     decode_resources(get_list(task_template.resources));
     value_counts_.push_back(std::ranges::count(get_list(task_template.variable_names), '\0'));

@@ -46,6 +46,10 @@ struct TaskTemplate {
   uint32_t retry_delay_ms = 0;
   uint16_t copy_inputs = 0;
   uint16_t has_wrapper = 0;
+  // Version 2 of the stored format ends here.
+  uint64_t background_timeout_ms = 0;  // 0: the default.
+  uint32_t kills_background = 0;
+  StringId output_patterns = kEmptyString;  // A list; see output_patterns.h.
 };
 
 struct TaskRecord {

@@ -13,6 +13,7 @@
 #include "base/status.h"
 #include "job/job_limits.h"
 #include "job/names.h"
+#include "job/output_patterns.h"
 #include "job/task_size.h"
 
 namespace handoff {
@@ -254,6 +255,8 @@ void JobGraph::compute_fingerprints(const std::vector<bool>& does_object_name_in
                                   .add_text(data_.get_string(source.arguments))
                                   .add_text(data_.get_string(source.environment))
                                   .get_value());
+    // Killing a background writer changes the outputs.
+    template_hashes.back() += source.kills_background;
   }
   std::vector<uint64_t> name_hashes;
   for (const OutputRecord& output : data_.outputs) name_hashes.push_back(hash_bytes(data_.get_string(output.name)).low);
@@ -371,6 +374,11 @@ void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
   spec->set_keep_logs(source.keep_logs);
   spec->set_copy_inputs(source.copy_inputs);
   spec->set_has_wrapper(source.has_wrapper);
+  spec->set_kills_background(source.kills_background);
+  spec->set_background_timeout_ms(source.background_timeout_ms);
+  for (std::string_view list = data_.get_string(source.output_patterns); !list.empty();) {
+    spec->add_output_patterns(render_output_pattern(take_element(&list), data_, task));
+  }
   spec->set_hides_index(!data_.hides_index.empty() && data_.hides_index[task]);
   for (const auto& [name, count] : get_settings(task).resources) {
     pb::ResourceCount& resource = *spec->add_resources();

@@ -198,6 +198,19 @@ void parse_retry_delay(const Value& value, std::string_view key, TaskKeys* keys)
   keys->command.settings.retry_delay_ms = delay_ms;
 }
 
+void parse_background(const Value& value, std::string_view key, TaskKeys* keys) {
+  const std::string_view text = parse_string(value, {key});
+  if (text != "wait" && text != "kill")
+    reject_key({key}, "\"background\" must be \"wait\" or \"kill\", not {}", quote_text(text));
+  keys->command.settings.kills_background = text == "kill";
+}
+
+void parse_background_timeout(const Value& value, std::string_view key, TaskKeys* keys) {
+  keys->command.settings.background_timeout_ms = parse_milliseconds(value, key);
+  if (keys->command.settings.background_timeout_ms == 0)
+    reject_key({key}, "\"background_timeout\" must be positive; background = \"kill\" waits for no process");
+}
+
 // Every value of `memory` after the first takes a retry.
 void set_retries(TaskKeys* keys) {
   const uint32_t step_count = std::ranges::count(keys->command.retry_memory, '\0');
@@ -279,6 +292,8 @@ const KeyParser<TaskKeys> kTaskParsers[] = {
     {"resources", parse_resources, {}, true},
     {"retries", HANDOFF_KEY_PARSER(keys->retries = parse_integer(value, key, 0, 10000))},
     {"retry_delay", parse_retry_delay},
+    {"background", parse_background},
+    {"background_timeout", parse_background_timeout},
     {"env", HANDOFF_KEY_PARSER(parse_environment(value, key, &keys->command.environment))},
     {"rerun", HANDOFF_KEY_PARSER(keys->command.settings.rerun = static_cast<uint8_t>(parse_rerun(value, key)))},
     {"wrapper", parse_wrapper},

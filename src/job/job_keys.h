@@ -22,7 +22,7 @@ struct TaskCommand {
   std::string environment;   // A list, sorted by name.
   std::string retry_memory;  // A list, as in TaskTemplate.
   std::string resources;     // Likewise.
-  TaskTemplate settings;     // Without its strings and its array.
+  TaskTemplate settings;     // Without its array and its strings, except `output_patterns`.
 };
 
 // In the next three structures, the views refer to the JSON value that they were parsed from.

@@ -18,6 +18,8 @@ class NamePattern {
 
   // Distinct, in the order of their first use.
   const AxisList& get_axes() const { return axes_; }
+  const std::vector<std::pair<std::string, AxisId>>& get_parts() const { return parts_; }
+  const std::string& get_suffix() const { return suffix_; }
   // Overwrites `text`.
   void render_text(const Assignment& assignment, const GraphData& data, std::string* text) const;
 

@@ -7,6 +7,7 @@
 #include "job/job_error.h"
 #include "job/job_limits.h"
 #include "job/names.h"
+#include "job/output_patterns.h"
 #include "job/sample_sheet.h"
 
 namespace handoff {
@@ -60,6 +61,15 @@ class ArrayOutputs {
     outputs_ = parse_patterns("outputs", keys.outputs);
     results_ = parse_patterns("results", keys.results);
     key_axes_ = space.select_related(axes, placeholders);
+  }
+
+  // Returns TaskTemplate::output_patterns.
+  StringId intern_patterns(const AxisList& task_axes) {
+    std::string patterns;
+    for (const Expansion& output : outputs_) {
+      if (!output.free_axes.empty()) append_element(encode_output_pattern(output.pattern, task_axes), &patterns);
+    }
+    return builder_.intern_string(patterns);
   }
 
   uint64_t count_outputs(const Assignment& assignment) const { return count_names(outputs_, assignment, "outputs"); }
@@ -243,6 +253,7 @@ ExpandedArray expand_task_array(std::string_view name, TaskKeys* keys, const Axi
   warn_of_literal_placeholders(space, keys);
   ArrayVariables variables(array, *keys, space);
   ArrayOutputs outputs(&array, *keys, space, builder);
+  keys->command.settings.output_patterns = outputs.intern_patterns(array.axes);
   ArrayTemplates templates(name, keys, space, &variables, builder);
 
   // The limits are checked before any task is added, so that an oversized array is refused quickly.

@@ -34,7 +34,8 @@ std::optional<OversizedTask> find_oversized_task(const JobGraph& graph) {
   std::vector<uint64_t> template_bytes;
   for (const TaskTemplate& source : data.templates) {
     uint64_t& size_bytes = template_bytes.emplace_back();
-    for (const StringId list : {source.arguments, source.environment, source.variable_names, source.resources}) {
+    for (const StringId list :
+         {source.arguments, source.environment, source.variable_names, source.resources, source.output_patterns}) {
       size_bytes += count_list_bytes(data.get_string(list));
     }
   }

@@ -1,5 +1,7 @@
 #include "protocol/task_spec.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 namespace handoff {
@@ -17,7 +19,21 @@ std::string format_path_list(std::string_view prefix, const Strings& paths, int 
   return text;
 }
 
+bool contains_word(std::string_view text, std::string_view word) {
+  const auto is_letter = [&](size_t index) { return index < text.size() && absl::ascii_isalpha(text[index]); };
+  for (size_t start = 0; (start = text.find(word, start)) != std::string_view::npos; ++start) {
+    if (!is_letter(start - 1) && !is_letter(start + word.size())) return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+bool names_program(const pb::TaskSpec& spec, std::span<const std::string_view> programs) {
+  return std::ranges::any_of(spec.arguments(), [&](const std::string& argument) {
+    return std::ranges::any_of(programs, [&](std::string_view program) { return contains_word(argument, program); });
+  });
+}
 
 std::string format_input_list(const pb::TaskSpec& spec) {
   return format_path_list("in/", spec.input_paths(), spec.input_paths_size(), spec.input_labels());

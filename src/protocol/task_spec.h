@@ -1,7 +1,9 @@
 // What a command sees of its TaskSpec, on a worker and in `handoff reproduce`.
 #pragma once
 
+#include <span>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -14,6 +16,9 @@ namespace handoff {
 inline int count_declared_outputs(const pb::TaskSpec& spec) {
   return spec.output_names_size() - (spec.keep_logs() ? 2 : 0);
 }
+
+// Whether the command or the wrapper contains one of `programs` as a word.
+bool names_program(const pb::TaskSpec& spec, std::span<const std::string_view> programs);
 
 // The contents of the files HANDOFF_INPUTS and HANDOFF_OUTPUTS.
 std::string format_input_list(const pb::TaskSpec& spec);

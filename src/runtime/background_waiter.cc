@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/file.h"
 #include "base/units.h"
 #include "protocol/attempt_exit.h"
 
@@ -15,30 +16,49 @@ namespace handoff::worker {
 namespace {
 
 constexpr TimeUs kMaxSampleIntervalUs = 50 * kMillisecond;
-// The processes count as busy in a window if one of them is runnable or waits for a disk in half of its samples.
-constexpr TimeUs kFirstWindowUs = 250 * kMillisecond;
-constexpr TimeUs kWindowUs = kSecond;
-// Without a writer, the wait ends no earlier than this long after the last work.
-constexpr TimeUs kIdleTimeoutUs = 5 * kSecond;
-// After this time, being busy counts as work only with an unfinished output or other data of the task.
-constexpr TimeUs kBusyDaemonTimeoutUs = 10 * kSecond;
+// `>(grep ...)` without a match exits with code 1 before the first inspection.
+constexpr TimeUs kFirstInspectionUs = 250 * kMillisecond;
+constexpr TimeUs kInspectionIntervalUs = kSecond;
+constexpr size_t kMaxProcessListBytes = 1000;
 
 // Scripts send the other signals to the daemons that they no longer need.
 bool is_crash_signal(int signal_number) {
   return std::set{SIGKILL, SIGSEGV, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGXCPU, SIGXFSZ}.contains(signal_number);
 }
 
-// A killed monitoring loop leaves its `sleep`, which has inherited the loop's descriptors.
-bool is_orphaned_sleep(pid_t process, const ProcessSet& processes) {
-  return is_sleep_program(process) && !processes.contains(read_parent(process));
+std::string describe_processes(const ProcessSet& processes) {
+  std::set<std::string> names;  // A subshell has the name of the program that it waits for.
+  for (pid_t process : processes) {
+    if (!has_exited(process)) names.insert(describe_process(process));
+  }
+  return fmt::format("{}", fmt::join(names, ", ")).substr(0, kMaxProcessListBytes);
 }
 
-bool is_pipe_write_end(const OpenFile& file) {
-  const std::optional<struct stat> status = stat_if_writable(file);
-  return status && S_ISFIFO(status->st_mode);
+void write_background_processes(const Sandbox& sandbox, const std::string& names) {
+  const auto file = open_file(sandbox.get_background_list_path(), O_WRONLY | O_CREAT | O_TRUNC | O_NONBLOCK);
+  if (file.ok()) write_all(file->get(), names).IgnoreError();
 }
 
 }  // namespace
+
+TimeUs compute_background_timeout(uint64_t configured_ms, TimeUs run_time_us) {
+  if (configured_ms == 0) return std::max(kMinDefaultBackgroundTimeoutUs, run_time_us);
+  return static_cast<TimeUs>(std::min<uint64_t>(configured_ms, INT64_MAX / kMillisecond)) * kMillisecond;
+}
+
+std::string read_background_processes(const Sandbox& sandbox) {
+  return read_log(sandbox.get_background_list_path(), 0, kMaxProcessListBytes);
+}
+
+TaskError make_background_timeout_error(const Sandbox& sandbox, const std::string& processes) {
+  const uint64_t timeout_ms = sandbox.get_spec().background_timeout_ms();
+  return {
+      pb::OUTCOME_BACKGROUND_TIMEOUT,
+      fmt::format("the command exited with code 0, and background_timeout{} expired while it had left {} running. "
+                  "If no output depends on them, end them in the command or set background = \"kill\"; otherwise "
+                  "raise background_timeout",
+                  timeout_ms == 0 ? "" : "=" + format_duration(compute_background_timeout(timeout_ms, 0)), processes)};
+}
 
 BackgroundWaiter::Outputs BackgroundWaiter::scan_outputs() const {
   Outputs outputs;
@@ -62,24 +82,12 @@ BackgroundWaiter::Outputs BackgroundWaiter::scan_outputs() const {
 
 std::optional<int> BackgroundWaiter::update_outputs() {
   const std::optional<Outputs> previous = std::exchange(outputs_, scan_outputs());
-  have_outputs_changed_ = previous && previous->digests != outputs_->digests;
   for (size_t index = 0; index < outputs_->digests.size(); ++index) {
     const uint64_t digest = outputs_->digests[index];
     const bool is_put = digest == 1;
     if (digest == 0 || (!is_put && previous && digest != previous->digests[index])) return index;
   }
   return std::nullopt;
-}
-
-void BackgroundWaiter::inspect_files(pid_t process) {
-  const std::string directory = sandbox_.path + "/";
-  for (const OpenFile& file : list_open_files(process)) {
-    const bool is_in_sandbox = file.target.starts_with(directory);
-    const bool is_log = file.target == sandbox_.get_stdout_path() || file.target == sandbox_.get_stderr_path();
-    const bool is_input_pipe = file.descriptor == STDIN_FILENO && file.target.starts_with("pipe:");
-    uses_task_data_ |= (is_in_sandbox && !is_log) || is_input_pipe;
-    has_pending_reader_ |= is_input_pipe && !outputs_->digests.empty() && is_pipe_without_writer(file);
-  }
 }
 
 std::optional<int> BackgroundWaiter::find_writable_output(pid_t process, const Outputs& outputs,
@@ -134,40 +142,18 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
   unfinished_output_ = update_outputs();
   has_pending_reader_ = false;
   std::erase_if(ignored_processes_, [&](pid_t process) { return can_tree_write_output(process, *outputs_); });
-  int best_rank = -1;
   for (pid_t process : processes) {
-    if (has_exited(process)) continue;
-    if (is_orphaned_sleep(process, processes)) {
-      if (best_rank < 0) suspect_ = describe_process(process);
-      continue;
-    }
-    inspect_files(process);
+    has_pending_reader_ |= !outputs_->digests.empty() && has_stdin_without_writer(process);
     const std::optional<int> output_index = find_writable_output(process, *outputs_, /*includes_stderr=*/true);
     if (output_index) unfinished_output_ = output_index;
-    // A subshell passes its descriptors to the program that it waits for, which usually has a higher id.
-    const int rank = output_index ? 2 : is_process_busy(process);
-    if (rank < best_rank) continue;
-    best_rank = rank;
-    suspect_ = describe_process(process);
   }
 }
 
-bool BackgroundWaiter::kill_sleeps_with_pipes(const ProcessSet& processes) {
-  bool has_killed = false;
-  for (pid_t process : processes) {
-    if (!is_orphaned_sleep(process, processes) || std::ranges::none_of(list_open_files(process), is_pipe_write_end))
-      continue;
-    ignored_processes_.insert(process);
-    has_killed |= ::kill(process, SIGKILL) == 0;
-  }
-  return has_killed;
-}
-
-bool BackgroundWaiter::has_failed_writer(bool accepts_exit_code_1) {
+std::optional<TaskError> BackgroundWaiter::find_failed_writer() {
+  std::optional<TaskError> error;
   for (const auto& [process, status] : launcher_.take_orphan_statuses(sandbox_.process)) {
     if (ignored_processes_.erase(process) > 0) continue;
     const int exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 0;
-    if (exit_code == 1 && accepts_exit_code_1) continue;
     const int signal_number = get_fatal_signal(exit_code, WIFSIGNALED(status) ? WTERMSIG(status) : 0);
     const bool is_signal = signal_number > 0 && signal_number < NSIG;
     if (is_signal) fatal_signals_.insert(signal_number);
@@ -175,90 +161,45 @@ bool BackgroundWaiter::has_failed_writer(bool accepts_exit_code_1) {
     // and code 1 that of `>(grep ...)` without a match.
     const bool may_be_intended =
         exit_code == 1 || (signal_number == SIGKILL && read_oom_kill_count() == oom_kill_count_);
-    const bool may_be_writer =
-        outputs_ ? may_be_incomplete() : sandbox_.get_declared_output_count() > 0 && !may_be_intended;
+    const bool may_be_writer = outputs_ ? unfinished_output_ || has_pending_reader_
+                                        : sandbox_.get_declared_output_count() > 0 && !may_be_intended;
     if (!may_be_writer || (is_signal && !is_crash_signal(signal_number))) continue;
-    error_ = describe_failure(is_signal ? fmt::format("or one beside it was then killed by signal {}", signal_number)
-                                        : fmt::format("or one beside it then exited with code {}", exit_code));
+    error = {.message = fmt::format(
+                 "{} may be incomplete: the command exited with code 0 and left {} running, and process {} then {} {}",
+                 unfinished_output_ ? "out/" + sandbox_.get_spec().output_names(*unfinished_output_) : "an output",
+                 process_names_.empty() ? "other processes" : process_names_, process,
+                 is_signal ? "was killed by signal" : "exited with code", is_signal ? signal_number : exit_code)};
   }
-  return !error_.empty();
+  return error;
 }
 
-std::string BackgroundWaiter::describe_failure(const std::string& state) const {
-  const std::string output =
-      unfinished_output_ ? "out/" + sandbox_.get_spec().output_names(*unfinished_output_) : "an output";
-  return fmt::format(
-      "{} may be incomplete: the command exited with code 0, and its background {} {}; let the command wait for "
-      "that process or end it",
-      output, suspect_, state);
-}
-
-void BackgroundWaiter::wait_for_processes(bool were_idle) {
-  TimeUs timeout_us = compute_background_timeout(get_time_us() - sandbox_.started_at_us);
+std::optional<TaskError> BackgroundWaiter::wait_for_processes() {
+  if (sandbox_.get_spec().kills_background()) return std::nullopt;
+  const TimeUs timeout_us =
+      compute_background_timeout(sandbox_.get_spec().background_timeout_ms(), get_time_us() - sandbox_.started_at_us);
   has_waited_ = true;
   oom_kill_count_ = read_oom_kill_count();
   const ProcessSet initial_processes = launcher_.list_processes(sandbox_.process);
   launcher_.take_orphan_statuses(sandbox_.process);
   ignore_input_producers(initial_processes);
   TimeUs waited_us = 0;  // Without the time in which the tasks are frozen.
-  TimeUs window_end_us = kFirstWindowUs;
-  TimeUs last_work_us = were_idle ? -kIdleTimeoutUs : 0;
-  TimeUs last_write_us = were_idle ? -kIdleWriterTimeoutUs : 0;
-  // After a kill with all outputs finished, a reader that ignores EOF is a daemon, as in `sleep 600 | tail -f log &`.
-  bool are_idle_readers_daemons = were_idle;
-  TimeUs eof_window_end_us = 0;  // `>(grep ...)` without a match exits with code 1 right after that kill.
-  int busy_balance = 0;          // The busy samples of the window, less the idle ones.
+  TimeUs next_inspection_us = kFirstInspectionUs;
   for (TimeUs interval_us = kMillisecond;; interval_us = std::min(2 * interval_us, kMaxSampleIntervalUs)) {
     if (sandbox_.process.wait_for_kill(interval_us)) {
-      error_ = "the attempt was killed while it had background processes";
-      return;
+      return TaskError{.message = "the attempt was killed while it had background processes"};
     }
     const bool has_processes = launcher_.has_orphans(sandbox_.process);
-    if (has_failed_writer(/*accepts_exit_code_1=*/waited_us < eof_window_end_us) || !has_processes) return;
+    if (std::optional<TaskError> error = find_failed_writer(); error || !has_processes) return error;
     if (launcher_.get_supervisor().are_tasks_frozen()) continue;
-    const ProcessSet processes = launcher_.list_processes(sandbox_.process);
-    busy_balance += std::ranges::any_of(processes, is_process_busy) ? 1 : -1;
     waited_us += interval_us;
-    if (waited_us < window_end_us) continue;
-
-    window_end_us = waited_us + kWindowUs;
-    const bool was_unfinished = may_be_incomplete();
+    if (waited_us < std::min(next_inspection_us, timeout_us)) continue;
+    next_inspection_us = waited_us + kInspectionIntervalUs;
+    const ProcessSet processes = launcher_.list_processes(sandbox_.process);
+    process_names_ = describe_processes(processes);
+    if (waited_us >= timeout_us) return make_background_timeout_error(sandbox_, process_names_);
+    if (waited_us >= kInspectionIntervalUs) write_background_processes(sandbox_, process_names_);
     inspect_processes(processes);
-    const bool is_busy = std::exchange(busy_balance, 0) >= 0;
-    const bool is_working = is_busy && (unfinished_output_ || uses_task_data_ || waited_us < kBusyDaemonTimeoutUs);
-    if (have_outputs_changed_ || (was_unfinished && !may_be_incomplete())) last_write_us = waited_us;
-    if (is_working || last_write_us == waited_us) last_work_us = waited_us;
-    const bool has_writer = unfinished_output_ || (has_pending_reader_ && !are_idle_readers_daemons);
-    const bool is_idle = waited_us - last_work_us >= (has_writer ? kIdleWriterTimeoutUs : kIdleTimeoutUs);
-    const bool may_have_sleeping_writer =
-        !outputs_->digests.empty() && waited_us - last_write_us < kIdleWriterTimeoutUs;
-    if ((!is_idle || may_have_sleeping_writer) && waited_us < timeout_us) continue;
-    if (has_writer && waited_us < timeout_us && kill_sleeps_with_pipes(processes)) {
-      last_work_us = waited_us;
-      continue;
-    }
-    // A reader such as `>(sort > t; cat t >> out/x)` opens its output only after EOF.
-    if (is_idle && !has_writer && !are_idle_readers_daemons && !outputs_->digests.empty() &&
-        kill_sleeps_with_pipes(processes)) {
-      are_idle_readers_daemons = has_pending_reader_ = true;
-      last_work_us = last_write_us = waited_us;
-      eof_window_end_us = waited_us + kFirstWindowUs;
-      timeout_us += kIdleWriterTimeoutUs;
-      continue;
-    }
-    has_stopped_waiting_ = true;
-    if (!is_idle || has_writer) {
-      error_ = describe_failure(fmt::format("was still running {} later", format_duration(waited_us)));
-    }
-    return;
   }
-}
-
-std::string BackgroundWaiter::check_outputs() {
-  if (!error_.empty() || !has_stopped_waiting_) return error_;
-  unfinished_output_ = update_outputs();
-  if (unfinished_output_) error_ = describe_failure("or one beside it was writing when it was killed");
-  return error_;
 }
 
 }  // namespace handoff::worker

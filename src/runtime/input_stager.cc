@@ -1,6 +1,5 @@
 #include "runtime/input_stager.h"
 
-#include <absl/strings/ascii.h>
 #include <linux/fs.h>
 #include <sys/ioctl.h>
 
@@ -9,6 +8,7 @@
 
 #include "base/file_time.h"
 #include "base/log.h"
+#include "protocol/task_spec.h"
 
 namespace handoff::worker {
 namespace {
@@ -27,19 +27,8 @@ constexpr TimeUs kMaxUnverifiedWaitUs = kSecond;
 constexpr std::array<std::string_view, 8> kHostPrograms = {"apptainer", "docker",      "fusermount", "nerdctl",
                                                            "podman",    "singularity", "ssh",        "sudo"};
 
-bool contains_word(std::string_view text, std::string_view word) {
-  const auto is_letter = [&](size_t index) { return index < text.size() && absl::ascii_isalpha(text[index]); };
-  for (size_t start = 0; (start = text.find(word, start)) != std::string_view::npos; ++start) {
-    if (!is_letter(start - 1) && !is_letter(start + word.size())) return true;
-  }
-  return false;
-}
-
 bool needs_host_namespaces(const pb::TaskSpec& spec) {
-  return spec.has_wrapper() || std::ranges::any_of(spec.arguments(), [](const std::string& argument) {
-           return std::ranges::any_of(kHostPrograms,
-                                      [&](std::string_view word) { return contains_word(argument, word); });
-         });
+  return spec.has_wrapper() || names_program(spec, kHostPrograms);
 }
 
 bool supports_reflinks(const std::string& scratch_path) {

@@ -19,7 +19,6 @@ namespace handoff::worker {
 namespace {
 
 // Field numbers of /proc/PID/stat, as in proc(5).
-constexpr size_t kStateField = 3;
 constexpr size_t kFlagsField = 9;
 constexpr size_t kStartTimeField = 22;
 constexpr uint64_t kExitingFlag = 0x4;           // PF_EXITING.
@@ -106,13 +105,6 @@ bool has_exited(pid_t process) {
   });
 }
 
-bool is_process_busy(pid_t process) {
-  return std::ranges::any_of(list_threads(process), [&](pid_t thread) {
-    const std::string state = read_stat_field(process, thread, kStateField);
-    return state == "R" || state == "D";
-  });
-}
-
 bool is_fork_without_exec(pid_t process) {
   uint64_t flags = 0;
   return absl::SimpleAtoi(read_stat_field(process, process, kFlagsField), &flags) &&
@@ -123,9 +115,9 @@ std::vector<std::string> read_arguments(pid_t process) {
   return absl::StrSplit(read_text(fmt::format("/proc/{}/cmdline", process)), '\0', absl::SkipEmpty());
 }
 
-bool is_pipe_without_writer(const OpenFile& file) {
-  if (!file.target.starts_with("pipe:")) return false;
-  const FileDescriptor pipe(::open(file.link_path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+bool has_stdin_without_writer(pid_t process) {
+  if (!read_descriptor_target(process, STDIN_FILENO).starts_with("pipe:")) return false;
+  const FileDescriptor pipe(::open(fmt::format("/proc/{}/fd/0", process).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   pollfd request{pipe.get(), POLLIN, 0};
   return ::poll(&request, 1, 0) == 1 && (request.revents & POLLHUP) != 0;
 }
@@ -147,8 +139,6 @@ std::string describe_process(pid_t process) {
   absl::StripTrailingAsciiWhitespace(&command_line);
   return fmt::format("process {} ({})", process, command_line);
 }
-
-bool is_sleep_program(pid_t process) { return read_link(fmt::format("/proc/{}/exe", process)).ends_with("/bin/sleep"); }
 
 std::string read_working_directory(pid_t process) { return read_link(fmt::format("/proc/{}/cwd", process)); }
 

@@ -34,14 +34,8 @@ pid_t read_parent(pid_t process);
 // Whether the process is gone or has begun to exit.
 bool has_exited(pid_t process);
 
-// Whether one of its threads is runnable or waits for a disk.
-bool is_process_busy(pid_t process);
-
 // Whether the process still runs its parent's program, as a subshell does.
 bool is_fork_without_exec(pid_t process);
-
-// Whether the process executes sleep(1), which writes no file and starts no process.
-bool is_sleep_program(pid_t process);
 
 std::vector<std::string> read_arguments(pid_t process);
 
@@ -85,7 +79,7 @@ uint64_t read_own_peak_resident_bytes();
 uint64_t read_oom_kill_count();
 
 // A process that outlives the writers of its stdin is finishing their data, as in `>(...)`. A daemon has /dev/null.
-bool is_pipe_without_writer(const OpenFile& file);
+bool has_stdin_without_writer(pid_t process);
 
 // Whether the stdout of `process` is a pipe without a reader.
 bool is_stdout_broken_pipe(pid_t process);

@@ -48,7 +48,9 @@ absl::Status put_output(const std::string& name, const std::string& file) {
   request.set_is_directory(file != "-" && std::filesystem::is_directory(file, error));
   const std::filesystem::path staged_path = std::filesystem::path(directory) / request.staged_name();
   const absl::Cleanup remove_staged_file = [&] { ::unlink(staged_path.c_str()); };
-  if (file != "-") HANDOFF_RETURN_IF_ERROR(wait_for_writers(file));
+  const char* timeout_text = std::getenv(kPutTimeoutVariable);
+  const uint64_t timeout_ms = timeout_text == nullptr ? 0 : std::strtoull(timeout_text, nullptr, 10);
+  if (file != "-") HANDOFF_RETURN_IF_ERROR(wait_for_writers(file, timeout_ms));
   HANDOFF_RETURN_IF_ERROR(stage_bytes(file, request.is_directory(), staged_path));
   return send_put_request(socket_path, request);
 }

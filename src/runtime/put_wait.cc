@@ -6,7 +6,6 @@
 #include <map>
 #include <thread>
 
-#include "base/file_time.h"
 #include "base/units.h"
 #include "runtime/background_waiter.h"
 #include "runtime/process_tag.h"
@@ -16,14 +15,10 @@ namespace handoff::worker {
 namespace {
 
 constexpr TimeUs kSampleIntervalUs = 50 * kMillisecond;
+// A process that was started this recently may not have opened its file yet.
+constexpr TimeUs kNewProcessAgeUs = 15 * kSecond;
 
-struct WrittenFile {
-  pid_t writer = 0;
-  int64_t modified_at_ns = 0;
-
-  bool operator==(const WrittenFile&) const = default;
-};
-using WrittenFiles = std::map<std::string, WrittenFile>;  // By path.
+using WrittenFiles = std::map<std::string, pid_t>;  // A writer by path.
 
 bool is_within(const OpenFile& file, const std::string& root) {
   return file.target == root || file.target.starts_with(root + "/");
@@ -36,7 +31,7 @@ WrittenFiles find_written_files(const std::vector<pid_t>& processes, const std::
     for (const OpenFile& file : list_open_files(process)) {
       if (!is_within(file, root)) continue;
       const std::optional<struct stat> status = stat_if_writable(file);
-      if (status && S_ISREG(status->st_mode)) files[file.target] = {process, get_modification_time(*status)};
+      if (status && S_ISREG(status->st_mode)) files[file.target] = process;
     }
   }
   return files;
@@ -54,11 +49,8 @@ bool may_open_later(pid_t process, const std::string& root) {
                                               : kShells.contains(std::filesystem::path(arguments[0]).filename()) ||
                                                     std::ranges::any_of(arguments, names_file);
   if (!is_candidate) return false;
-  const auto is_closed_stdin = [](const OpenFile& file) {
-    return file.descriptor == STDIN_FILENO && is_pipe_without_writer(file);
-  };
-  const bool is_new = get_time_us() - read_start_time(process).value_or(0) < kIdleWriterTimeoutUs;
-  if (!is_new && std::ranges::none_of(list_open_files(process), is_closed_stdin)) return false;
+  const bool is_new = get_time_us() - read_start_time(process).value_or(0) < kNewProcessAgeUs;
+  if (!is_new && !has_stdin_without_writer(process)) return false;
   return std::ranges::none_of(list_process_trees({process}), [&](pid_t member) {
     const std::vector<std::string> member_arguments = read_arguments(member);
     return (member_arguments.size() > 1 && member_arguments[1] == "put") ||
@@ -69,7 +61,7 @@ bool may_open_later(pid_t process, const std::string& root) {
 
 }  // namespace
 
-absl::Status wait_for_writers(const std::filesystem::path& path) {
+absl::Status wait_for_writers(const std::filesystem::path& path, uint64_t background_timeout_ms) {
   std::error_code error;
   const std::string root = std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
   // Opening the file reports the error, and the writer of a pipe waits for its reader.
@@ -79,28 +71,24 @@ absl::Status wait_for_writers(const std::filesystem::path& path) {
     callers.push_back(parent);
   const WrittenFiles exempt_files = find_written_files(callers, root);
   const TimeUs now_us = get_time_us();
-  const TimeUs timeout_us = compute_background_timeout(now_us - read_start_time(callers.back()).value_or(now_us));
+  const TimeUs timeout_us =
+      compute_background_timeout(background_timeout_ms, now_us - read_start_time(callers.back()).value_or(now_us));
 
-  WrittenFiles previous_files;
   // The sum of the intervals leaves out the time in which the task is frozen.
-  for (TimeUs waited_us = 0, last_work_us = 0;; waited_us += kSampleIntervalUs) {
+  for (TimeUs waited_us = 0;; waited_us += kSampleIntervalUs) {
     std::vector<pid_t> processes = list_all_processes();
     std::erase_if(processes, [&](pid_t process) { return process == callers.front() || !is_in_own_attempt(process); });
     WrittenFiles files = find_written_files(processes, root);
     std::erase_if(files, [&](const auto& entry) { return exempt_files.contains(entry.first); });
     std::erase_if(processes, [&](pid_t process) { return std::ranges::count(callers, process) > 0; });
-    if (files.empty() &&
-        std::ranges::none_of(processes, [&](pid_t process) { return may_open_later(process, root); })) {
-      return absl::OkStatus();
-    }
-    if (files != previous_files || std::ranges::any_of(processes, is_process_busy)) last_work_us = waited_us;
-    if (waited_us >= std::min(timeout_us, last_work_us + kIdleWriterTimeoutUs)) {
-      if (files.empty()) return absl::OkStatus();
+    const auto opener = std::ranges::find_if(processes, [&](pid_t process) { return may_open_later(process, root); });
+    if (files.empty() && opener == processes.end()) return absl::OkStatus();
+    if (waited_us >= timeout_us) {
       return absl::FailedPreconditionError(fmt::format(
-          "{} may be incomplete: {} still has it open for writing after {}; wait for that process or end it",
-          path.string(), describe_process(files.begin()->second.writer), format_duration(waited_us)));
+          "{} may be incomplete: {} {} after background_timeout={}; wait for that process or end it", path.string(),
+          describe_process(files.empty() ? *opener : files.begin()->second),
+          files.empty() ? "may still open it" : "still has it open for writing", format_duration(timeout_us)));
     }
-    previous_files = std::move(files);
     std::this_thread::sleep_for(std::chrono::microseconds(kSampleIntervalUs));
   }
 }

@@ -32,17 +32,19 @@ struct Sandbox {
   std::string get_working_directory() const { return get_work_parent() + "/work"; }
   std::string get_stdout_path() const { return path + "/stdout"; }
   std::string get_stderr_path() const { return path + "/stderr"; }
-  // Holds the lists and TMPDIR. A wrapper may start a container that has only the working directory.
+  // Holds the lists. A wrapper may start a container that has only the working directory.
   std::string get_auxiliary_directory() const { return get_spec().has_wrapper() ? path + "/work/.handoff" : path; }
   std::string get_input_list_path() const { return get_auxiliary_directory() + "/inputs.tsv"; }
   std::string get_output_list_path() const { return get_auxiliary_directory() + "/outputs.tsv"; }
+  // Names the processes that the attempt waits for. It is a file, because a shell inside a container writes it too.
+  std::string get_background_list_path() const { return get_auxiliary_directory() + "/background"; }
 
   DiskReservation reservation;
   SandboxId id = 0;
   std::shared_ptr<const pb::Assign> assign;
   std::vector<ObjectId> inputs;
-  std::string path;                 // Empty until the pool has provided it.
-  std::string temporary_directory;  // TMPDIR.
+  std::string path;                       // Empty until the pool has provided it.
+  std::string short_temporary_directory;  // See TemporaryDirectories.
   bool may_reuse_directory = false;
   TimeUs started_at_us = 0;
   std::atomic<uint64_t> reported_bytes = 0;     // In the last UsageMeasured, with the puts.

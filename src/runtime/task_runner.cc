@@ -7,14 +7,16 @@
 
 #include "base/file.h"
 #include "protocol/attempt_exit.h"
-#include "runtime/background_waiter.h"
-#include "runtime/container_wait.h"
+#include "runtime/container_shell.h"
 #include "runtime/put_socket.h"
+#include "runtime/temporary_directory.h"
+#include "runtime/undeclared_outputs.h"
 #include "worker/context.h"
 
 namespace handoff::worker {
 namespace {
 
+constexpr char kJavaOptionsVariable[] = "JAVA_TOOL_OPTIONS";
 // A longer task gains nothing from a reused sandbox.
 constexpr TimeUs kMaxRunTimeForReuseUs = kSecond;
 constexpr size_t kSuccessTailBytes = 1 << 10;
@@ -70,22 +72,25 @@ TaskRunner::TaskRunner(ProcessLauncher& launcher, FreeSpace& free_space, const s
   inherited["HANDOFF_WORKER"] = config.name;
   inherited[kPutSocketVariable] = (worker_directory / kPutSocketName).string();
   inherited_search_path_ = inherited["PATH"];
+  inherited_java_options_ = inherited[kJavaOptionsVariable];
   for (const auto& [name, value] : inherited) inherited_assignments_.emplace_back(name, name + "=" + value);
 }
 
 TaskRunner::Environment TaskRunner::make_environment(const Sandbox& sandbox, const Environment& unit_variables) const {
   const pb::TaskSpec& spec = sandbox.get_spec();
-  Environment environment = {{"PATH", inherited_search_path_}};
-  environment["TMPDIR"] = sandbox.temporary_directory;
+  Environment environment = {{"PATH", inherited_search_path_}, {kJavaOptionsVariable, inherited_java_options_}};
+  environment["TMPDIR"] = choose_temporary_directory(sandbox);
   for (const auto& [name, value] : unit_variables) environment[name] = value;
   for (const std::string& assignment : spec.environment()) add_variable(environment, assignment);
   environment["PATH"].insert(0, worker_directory_ + "/bin:");
+  environment[kJavaOptionsVariable] = format_java_options(environment["TMPDIR"], environment[kJavaOptionsVariable]);
   environment["PWD"] = sandbox.get_working_directory();
   for (auto& [name, value] : list_task_variables(spec, sandbox.assign->id())) environment[name] = std::move(value);
   environment["HANDOFF_INPUTS"] = sandbox.get_input_list_path();
   environment["HANDOFF_OUTPUTS"] = sandbox.get_output_list_path();
   environment[kPutDirectoryVariable] = sandbox.path;
   environment[kPutTokenVariable] = std::to_string(sandbox.id + incarnation_);
+  environment[kPutTimeoutVariable] = std::to_string(spec.background_timeout_ms());
   return environment;
 }
 
@@ -99,8 +104,8 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
                   .stderr_path = sandbox.get_stderr_path()};
   if (sandbox.staged.overlay) command.namespace_descriptors = sandbox.staged.overlay->list_namespace_descriptors();
   for (const std::string& argument : spec.arguments()) command.arguments.push_back(argument.c_str());
-  ContainerWait container_wait;
-  if (const absl::Status status = container_wait.insert_shell(sandbox, &command.arguments); !status.ok()) {
+  ContainerShell container_shell(sandbox);
+  if (const absl::Status status = container_shell.insert_shell(&command.arguments); !status.ok()) {
     return {.sandbox = sandbox.id, .exit = make_error_exit(status)};
   }
   command.arguments.push_back(nullptr);
@@ -112,14 +117,13 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
 
   sandbox.started_at_us = get_time_us();
   BackgroundWaiter waiter(launcher_, sandbox);
-  const ProcessExit process_exit = launcher_.run_command(
-      command, sandbox.process, [&] { waiter.wait_for_processes(container_wait.has_idle_timeout_expired()); });
-  AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, waiter.check_outputs())};
-  if (event.exit.outcome() == pb::OUTCOME_SUCCEEDED && container_wait.was_command_skipped(sandbox)) {
-    event.exit = classify_exit(
-        sandbox, process_exit,
-        "\"wrapper\" exited with code 0 without running the command, which it receives as separate arguments");
-  }
+  std::optional<TaskError> error;
+  const ProcessExit process_exit =
+      launcher_.run_command(command, sandbox.process, [&] { error = waiter.wait_for_processes(); });
+  if (!error) error = container_shell.find_error(process_exit);
+  if (!error && process_exit.exit_code == 0 && process_exit.signal_number == 0)
+    error = find_undeclared_outputs(sandbox);
+  AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, error)};
   // A background writer cannot report its errors through the exit code.
   if (waiter.has_waited()) attribute_to_full_disk(sandbox, event.exit);
   const bool succeeded = event.exit.outcome() == pb::OUTCOME_SUCCEEDED;
@@ -136,12 +140,12 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
 }
 
 pb::AttemptExit TaskRunner::classify_exit(const Sandbox& sandbox, const ProcessExit& process_exit,
-                                          const std::string& background_error) {
+                                          const std::optional<TaskError>& error) {
   if (process_exit.setup_error != 0 || is_resource_error(process_exit.exec_error)) {
     const int error_number = std::max(process_exit.setup_error, process_exit.exec_error);
     return make_error_exit(make_errno_status(error_number, "cannot start the command"));
   }
-  const bool succeeded = process_exit.exit_code == 0 && process_exit.signal_number == 0 && background_error.empty();
+  const bool succeeded = process_exit.exit_code == 0 && process_exit.signal_number == 0 && !error;
   pb::AttemptExit exit;
   exit.set_outcome(succeeded ? pb::OUTCOME_SUCCEEDED : pb::OUTCOME_FAILED);
   exit.set_exit_code(process_exit.exit_code);
@@ -150,9 +154,9 @@ pb::AttemptExit TaskRunner::classify_exit(const Sandbox& sandbox, const ProcessE
   if (process_exit.exec_error != 0) {
     const std::string program = sandbox.get_spec().arguments().empty() ? "" : sandbox.get_spec().arguments(0);
     exit.set_message(std::string(get_message(make_errno_status(process_exit.exec_error, "cannot execute " + program))));
-  } else if (!background_error.empty()) {
-    exit.set_outcome(pb::OUTCOME_MISSING_OUTPUT);
-    exit.set_message(background_error);
+  } else if (error) {
+    exit.set_outcome(error->outcome);
+    exit.set_message(error->message);
   } else if (!succeeded) {
     exit.set_message(describe_fatal_signal(exit));
     if (get_fatal_signal(exit.exit_code(), exit.signal()) == SIGKILL && read_oom_kill_count() > older_oom_kill_count_) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/background_waiter.h"
 #include "runtime/process_launcher.h"
 #include "runtime/sandbox.h"
 
@@ -39,7 +40,7 @@ class TaskRunner {
   // Returns the variables that are added to the inherited ones, or replace them.
   Environment make_environment(const Sandbox& sandbox, const Environment& unit_variables) const;
   pb::AttemptExit classify_exit(const Sandbox& sandbox, const ProcessExit& process_exit,
-                                const std::string& background_error);
+                                const std::optional<TaskError>& error);
   void attribute_to_worker_signal(Sandbox& sandbox, pb::AttemptExit& exit) const;
 
   ProcessLauncher& launcher_;
@@ -47,6 +48,7 @@ class TaskRunner {
   const std::string worker_directory_;
   const uint64_t incarnation_;
   std::string inherited_search_path_;
+  std::string inherited_java_options_;
   std::vector<std::pair<std::string, std::string>> inherited_assignments_;  // NAME and NAME=VALUE.
   std::atomic<bool> was_worker_signaled_ = false;
   std::atomic<uint64_t> older_oom_kill_count_;

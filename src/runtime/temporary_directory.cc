@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdio>
 
 #include "base/checksum.h"
@@ -14,13 +15,27 @@ namespace {
 // Leaves 55 bytes for the name of a socket. Chromium needs 45, and Python's multiprocessing 32.
 constexpr size_t kMaxPathBytes = 52;
 
-std::string get_directory_path(const Sandbox& sandbox) {
-  const bool has_wrapper = sandbox.get_spec().has_wrapper();
-  return fmt::format("{}/tmp{}", has_wrapper ? sandbox.get_auxiliary_directory() : sandbox.get_work_parent(),
-                     sandbox.id);
+}  // namespace
+
+std::string get_real_temporary_directory(const Sandbox& sandbox) {
+  return fmt::format("{}/.tmp{}", sandbox.get_working_directory(), sandbox.id);
 }
 
-}  // namespace
+std::string choose_temporary_directory(const Sandbox& sandbox) {
+  static constexpr auto kPrograms =
+      std::to_array<std::string_view>({"apptainer", "bwrap", "docker", "podman", "singularity"});
+  return names_program(sandbox.get_spec(), kPrograms) ? get_real_temporary_directory(sandbox)
+                                                      : sandbox.short_temporary_directory;
+}
+
+std::string format_java_options(const std::string& directory, const std::string& user_options) {
+  // The JVM splits the variable at spaces outside quotes, and the last value of a property counts.
+  const char* quote = directory.find('"') != directory.npos               ? "'"
+                      : directory.find_first_of(" \t'") != directory.npos ? "\""
+                                                                          : "";
+  return fmt::format("-Djava.io.tmpdir={0}{1}{0}{2}{3}", quote, directory, user_options.empty() ? "" : " ",
+                     user_options);
+}
 
 TemporaryDirectories::TemporaryDirectories(const std::filesystem::path& worker_directory, uint64_t incarnation)
     : jobs_directory_(worker_directory / "jobs"),
@@ -36,19 +51,16 @@ bool TemporaryDirectories::ensure_link() const {
 }
 
 absl::Status TemporaryDirectories::create_directory(Sandbox& sandbox) const {
-  std::string& path = sandbox.temporary_directory = get_directory_path(sandbox);
+  std::string& path = sandbox.short_temporary_directory = get_real_temporary_directory(sandbox);
   if (std::rename((sandbox.path + "/tmp").c_str(), path.c_str()) != 0 && ::mkdir(path.c_str(), S_IRWXU) != 0) {
     return make_errno_status(errno, "cannot create " + path);
   }
-  // A container has its own /tmp.
-  if (path.size() > kMaxPathBytes && !sandbox.get_spec().has_wrapper() && ensure_link()) {
-    path.replace(0, jobs_directory_.size(), link_path_);
-  }
+  if (path.size() > kMaxPathBytes && ensure_link()) path.replace(0, jobs_directory_.size(), link_path_);
   return absl::OkStatus();
 }
 
 void TemporaryDirectories::recycle_directory(const Sandbox& sandbox) {
-  std::rename(get_directory_path(sandbox).c_str(), (sandbox.path + "/tmp").c_str());
+  std::rename(get_real_temporary_directory(sandbox).c_str(), (sandbox.path + "/tmp").c_str());
 }
 
 void TemporaryDirectories::remove_link() const { ::unlink(link_path_.c_str()); }

@@ -1,4 +1,4 @@
-// The private TMPDIR of each attempt, which lies in its sandbox.
+// The private TMPDIR of each attempt. See journal/temporary-directory.md.
 #pragma once
 
 #include <cstdint>
@@ -10,13 +10,22 @@
 
 namespace handoff::worker {
 
-// The path of a Unix socket has at most 107 bytes. If the worker directory has a long path, TMPDIR therefore leads
-// through a symbolic link in /tmp. Thread-safe.
+// The directory lies in the working directory, so a container that binds $PWD has it.
+std::string get_real_temporary_directory(const Sandbox& sandbox);
+
+// Returns the default value of TMPDIR: the short path, unless the task may start a container with a /tmp of its own.
+std::string choose_temporary_directory(const Sandbox& sandbox);
+
+// Java ignores TMPDIR. Returns the JAVA_TOOL_OPTIONS that make it use `directory`, unless `user_options` name another.
+std::string format_java_options(const std::string& directory, const std::string& user_options);
+
+// The path of a Unix socket has at most 107 bytes. If the real path is long, the short path therefore leads through a
+// symbolic link in /tmp. Thread-safe.
 class TemporaryDirectories {
  public:
   TemporaryDirectories(const std::filesystem::path& worker_directory, uint64_t incarnation);
 
-  // Also sets `sandbox.temporary_directory`.
+  // Also sets `sandbox.short_temporary_directory`.
   absl::Status create_directory(Sandbox& sandbox) const;
   // Gives it the name under which SandboxPool empties and keeps it, which is cheaper than a new one.
   static void recycle_directory(const Sandbox& sandbox);

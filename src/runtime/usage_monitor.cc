@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/sleep.h"
+#include "runtime/background_waiter.h"
 #include "runtime/thread_priority.h"
 #include "worker/context.h"
 
@@ -192,10 +193,17 @@ void UsageMonitor::measure_task_memory(Measurement& measurement) {
   if (used_bytes > limit_bytes) loop_.post_event(MemoryMeasured{sandbox.id, used_bytes});
 }
 
+void UsageMonitor::report_background_processes(Measurement& measurement) {
+  const std::string processes = read_background_processes(*measurement.sandbox);
+  if (processes.empty() || processes == std::exchange(measurement.background_processes, processes)) return;
+  loop_.post_event(BackgroundProcessesChanged{measurement.sandbox->id, processes});
+}
+
 void UsageMonitor::run_memory_measurements(const std::stop_token& stop_token) {
   for (TimeUs next_tick_us = 0; !stop_token.stop_requested();) {
     const TimeUs now_us = get_time_us();
-    if (now_us >= next_tick_us) {
+    const bool is_tick = now_us >= next_tick_us;
+    if (is_tick) {
       on_tick_();
       next_tick_us = now_us + kTickIntervalUs;
     }
@@ -204,6 +212,7 @@ void UsageMonitor::run_memory_measurements(const std::stop_token& stop_token) {
     for (const auto& [id, entry] : entries_) measurements.push_back(entry.measurement);
     lock.unlock();
     for (const std::shared_ptr<Measurement>& measurement : measurements) {
+      if (is_tick) report_background_processes(*measurement);
       if (now_us < measurement->memory_due_us) continue;
       const TimeUs start_cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
       measure_task_memory(*measurement);

@@ -35,7 +35,8 @@ class UsageMonitor {
     std::shared_ptr<Sandbox> sandbox;
     TimeUs memory_due_us = 0;  // For the memory thread, as is the next.
     TimeUs peak_due_us = 0;
-    std::mutex mutex;  // Guards the rest, from a measurement until its event is posted.
+    std::string background_processes;  // As last posted, by the memory thread.
+    std::mutex mutex;                  // Guards the rest, from a measurement until its event is posted.
     std::optional<SandboxMeter> meter;
     TimeUs open_files_found_at_us = 0;
     bool is_removed = false;
@@ -56,6 +57,7 @@ class UsageMonitor {
   Schedule measure_disk(Measurement& measurement);
   void run_memory_measurements(const std::stop_token& stop_token);
   void measure_task_memory(Measurement& measurement);
+  void report_background_processes(Measurement& measurement);
   bool has_largest_overrun(const Sandbox& sandbox);
   void wake_disk_thread();
   TimeUs get_due_time(const Entry& entry) const;

@@ -191,7 +191,16 @@ void AttemptTable::start_attempt(Attempt& attempt) {
 }
 
 void AttemptTable::report_start(const Attempt& attempt) {
-  to_proto(attempt.id, context_.add_report()->mutable_attempt_started()->mutable_id());
+  pb::AttemptStarted* report = context_.add_report()->mutable_attempt_started();
+  to_proto(attempt.id, report->mutable_id());
+  if (!attempt.background_processes.empty()) report->set_background_processes(attempt.background_processes);
+}
+
+void AttemptTable::handle_event(const BackgroundProcessesChanged& event) {
+  Attempt* attempt = find_attempt(event.sandbox);
+  if (attempt == nullptr || attempt->phase != Phase::kRunning || attempt->is_forgotten) return;
+  attempt->background_processes = event.processes;
+  report_start(*attempt);
 }
 
 void AttemptTable::report_end(const Attempt& attempt) {

@@ -41,6 +41,7 @@ class AttemptTable {
   void handle_event(const OutputsFailed& event);
   void handle_event(const UsageMeasured& event);
   void handle_event(const MemoryMeasured& event);
+  void handle_event(const BackgroundProcessesChanged& event);
   void handle_event(const DiskRequested& event);
   void handle_event(const ReplicasDeleted& event);
   void handle_event(const SharedInputWritten& event);
@@ -92,6 +93,7 @@ class AttemptTable {
     bool has_pinned_inputs = false;
     pb::Outcome kill_outcome = pb::OUTCOME_UNSPECIFIED;
     std::string kill_message;
+    std::string background_processes;
     TimeUs started_at_us = 0;  // On Context::leased_time_us.
     std::map<uint32_t, StoredPut> puts;
     std::vector<ObjectId> stored_outputs;

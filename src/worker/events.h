@@ -78,6 +78,12 @@ struct MemoryMeasured {
   uint64_t memory_bytes = 0;
 };
 
+// Optional. The command has exited, and the attempt waits for `processes`. It may follow AttemptExited.
+struct BackgroundProcessesChanged {
+  SandboxId sandbox = 0;
+  std::string processes;
+};
+
 // Optional, one at a time during PrepareAttempt and CollectOutputs, which wait for the answer: GrantDisk. The host is
 // about to make a copy, with which the sandbox and the puts have `total_bytes`.
 struct DiskRequested {
@@ -164,6 +170,6 @@ using Event = std::variant<Connected, Disconnected, FrameReceived, IdentitySaved
                            PutStored, OutputsStored, OutputsFailed, UsageMeasured, MemoryMeasured, DiskRequested,
                            SharedInputWritten, SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed,
                            ReplicaSynced, ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted, JobDirectoryRemoved,
-                           DiskScanned, StatisticsUpdated, DiskProbed, DrainRequested>;
+                           DiskScanned, StatisticsUpdated, DiskProbed, DrainRequested, BackgroundProcessesChanged>;
 
 }  // namespace handoff::worker

@@ -22,7 +22,7 @@ def start_ticking_task(cluster, gate):
     """Submits a task that appends a line to the returned file for as long as it runs."""
     ticks = cluster.directory / "ticks"
     command = f"(while echo $HANDOFF_ATTEMPT >> {ticks}; do sleep 0.02; done) & {make_wait_command(gate)}"
-    job_id = cluster.submit([{"name": "tick", "command": command}])
+    job_id = cluster.submit([{"name": "tick", "command": command, "background": "kill"}])
     wait_until(ticks.exists, "the task starts")
     return job_id, ticks
 

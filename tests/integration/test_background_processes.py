@@ -1,14 +1,16 @@
-"""Processes that a command leaves behind: writers finish, and daemons neither hang nor survive the task."""
+"""Processes that a command leaves behind: the task waits for all of them, unless it has background = "kill"."""
 
 import contextlib
 import gzip
+import os
 import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import make_wait_command, read_tree
+import pytest
+from harness import make_wait_command, read_tree, wait_until
 
 # As in Docker, or Apptainer with --containall, the end of the command kills the container's other processes.
 CONTAINER = "bwrap --die-with-parent --unshare-pid --dev-bind / / --proc /proc"
@@ -35,11 +37,15 @@ def make_container_tasks(commands):
     return make_tasks({f"{name}-container": command for name, command in commands.items()}, wrapper=CONTAINER)
 
 
-def write_job_with_overlays(cluster, commands, *other_tasks):
+def get_exit(cluster, task):
+    return cluster.get_json("logs", 1, task)["last_report"]["exit"]
+
+
+def write_job_with_overlays(cluster, commands, *other_tasks, **keys):
     """Adds a twin NAME-overlay of each task. Its large input gives it an overlay, where the machine allows one."""
-    twins = make_tasks({f"{name}-overlay": command for name, command in commands.items()}, inputs=["source/x"])
+    twins = make_tasks({f"{name}-overlay": command for name, command in commands.items()}, inputs=["source/x"], **keys)
     source = {"name": "source", "command": "head -c 4MB /dev/urandom > out/x", "outputs": ["x"]}
-    return cluster.write_job([source, *make_tasks(commands), *twins, *other_tasks])
+    return cluster.write_job([source, *make_tasks(commands, **keys), *twins, *other_tasks])
 
 
 def test_process_substitution_finishes_its_output(start_cluster, results):
@@ -91,7 +97,7 @@ def test_late_writers_finish(start_cluster, results):
 def test_process_that_sleeps_before_it_opens_an_output_finishes(start_cluster, results):
     append = "import time; time.sleep(7); open('out/x', 'a').write('b')"
     commands = {
-        "subshell": "(sleep 7; echo b >> out/x) &",
+        "subshell": "(sleep 20; echo b >> out/x) &",
         "loop": "(for _ in {1..7}; do sleep 1; done; echo b >> out/x) &",
         "variable": 'path=out/x; append() { sleep 7; echo b >> "$path"; }; append &',
         "identified": "(sleep 7; echo b >> out/x) & echo $! > id",
@@ -101,9 +107,9 @@ def test_process_that_sleeps_before_it_opens_an_output_finishes(start_cluster, r
         "nested": "echo '(sleep 7; echo b >> out/x) &' > start.sh; bash start.sh",
         "computed": "(sleep 7; echo b >> o*/x) &",
         "blocked-reader": "exec > >(sort > t; cat t >> out/x); "
-        "while :; do echo b; sh -c 'touch started; exec sleep 600'; done & "
+        "while :; do echo b; sh -c 'touch started; exec sleep 3'; done & "
         f"{make_wait_command(Path('started'))}; kill $!",
-        "blocked-grep": "exec 2> >(grep ERROR >&2); echo b >> out/x; sleep 600 &",
+        "blocked-grep": "exec 2> >(grep ERROR >&2); echo b >> out/x; sleep 3 &",
         "python": f'{sys.executable} -c "{append}" &',
     }
     commands = {name: f"echo a > out/x; {command}" for name, command in commands.items()}
@@ -186,39 +192,106 @@ def test_background_idioms_behave_as_in_plain_bash(start_cluster, tmp_path, resu
                 assert (results / task / "x").read_bytes() == (tmp_path / "bash" / name / "out/x").read_bytes(), task
 
 
-def test_daemons_are_killed_and_their_tasks_succeed(start_cluster, tmp_path, results):
-    daemons = {
-        "idle": "sh -c 'RECORD; exec sleep 600' &",
-        "detached": "setsid --fork sh -c 'RECORD; exec sleep 600'",
-        "logging": "sh -c 'RECORD; while :; do date; date >&2; date >> out/log; sleep 0.2; done' &",
-        "subshell": "(sh -c 'RECORD'; while :; do sleep 0.2; done) & (sleep 1; touch out/x) &",
-        "monitor": "while true; do du out/x >> usage; sleep 1; done & cat /proc/$!/stat >> ID_PATH",
-        "periodic": "sh -c 'RECORD; while :; do sleep 9; timeout 2 yes > /dev/null; done' > log &",
-        "serving": "cd out; setsid --fork sh -c 'RECORD; while :; do cat ../out/x; sleep 1; done'",
-        "redirected": "exec >> out/x; sh -c 'RECORD; exec sleep 600' > log &",
-        "reading": "sh -c 'RECORD; exec tail -f out/x' &",
-        "ended-loop": "while :; do sh -c 'RECORD; touch started; exec sleep 600'; done >> out/x & "
-        f"{make_wait_command(Path('started'))}; kill $!",
-        "piped-loop": "exec > >(cat > out/x); echo a; "
-        "while :; do sh -c 'RECORD; touch started; exec sleep 600'; done & "
-        f"{make_wait_command(Path('started'))}; kill $!",
-        "piped": "sh -c 'RECORD; exec sleep 600' | tail -f out/x &",
-        "ended": "sh -c 'RECORD; exec sleep 600' >> out/x & sleep 0.5; kill $!",
-    }
-    path = tmp_path / "process-ids"
+DAEMONS = {
+    "idle": "sh -c 'RECORD; exec sleep 601' &",
+    "detached": "setsid --fork sh -c 'RECORD; exec sleep 601'",
+    "logging": "sh -c 'RECORD; while :; do date; date >&2; date >> out/log; sleep 601; done' &",
+    "serving": "cd out; setsid --fork sh -c 'RECORD; while :; do cat ../out/x; sleep 601; done'",
+    "redirected": "exec >> out/x; sh -c 'RECORD; exec sleep 601' > log &",
+    "ended-loop": "while :; do sh -c 'RECORD; exec sleep 601'; done >> out/x & WAIT; kill $!",
+    "piped": "sh -c 'RECORD; exec sleep 601' | tail -f out/x &",
+    "closed-descriptors": f"""{sys.executable} -c 'from subprocess import *; Popen("RECORD; sleep 601", shell=1)'""",
+}
+
+
+def run_daemon_tasks(start_cluster, tmp_path, results, exit_code, **keys):
+    """Runs each of DAEMONS in each kind of sandbox, and asserts that no daemon survives. Returns the task names too."""
+    record = f"cat /proc/$$/stat >> {tmp_path}/processes; touch $STARTED"
     commands = {
-        name: "echo a > out/x; " + text.replace("RECORD", "cat /proc/$$/stat >> ID_PATH").replace("ID_PATH", str(path))
-        for name, text in daemons.items()
+        name: f"export STARTED=$PWD/started; echo a > out/x; {text}\nWAIT".replace("RECORD", record).replace(
+            "WAIT", "until [ -e $STARTED ]; do sleep 0.02; done"
+        )
+        for name, text in DAEMONS.items()
     }
+    container_tasks = [
+        task
+        for suffix, wrapper in (("-container", CONTAINER), ("-surviving", SURVIVING_CONTAINER))
+        for task in make_tasks({name + suffix: command for name, command in commands.items()}, wrapper=wrapper, **keys)
+    ]
     cluster = start_cluster(worker_count=1, cpus=len(commands))
-    cluster.run("run", cluster.write_job(make_tasks(commands, keep_logs=True)), "--results", results)
-    assert all(read_tree(results)[f"{name}/x"] == "a\n" for name in daemons)
-    stat_lines = path.read_text().splitlines()
-    assert len(stat_lines) == len(daemons)
+    job = write_job_with_overlays(cluster, commands, *container_tasks, **keys)
+    cluster.run("run", job, "--results", results, exit_code=exit_code)
+    names = [name + suffix for name in DAEMONS for suffix in (*SUFFIXES, "-surviving")]
+    stat_lines = (tmp_path / "processes").read_text().splitlines()
+    assert len(stat_lines) == len(names)
+    # The ids in a container differ from these, and a busy machine reuses an id within seconds.
     for line in stat_lines:
-        # A busy machine reuses a process id within seconds.
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             assert parse_start_time(Path("/proc", line.split()[0], "stat").read_text()) != parse_start_time(line)
+    return cluster, names
+
+
+def test_background_kill_ends_daemons_and_their_tasks_succeed(start_cluster, tmp_path, results):
+    _, names = run_daemon_tasks(start_cluster, tmp_path, results, 0, background="kill")
+    assert read_tree(results) == {f"{name}/x": "a\n" for name in names}
+
+
+def test_daemon_fails_its_task_by_name_without_a_retry(start_cluster, tmp_path, results):
+    cluster, names = run_daemon_tasks(start_cluster, tmp_path, results, 1, background_timeout="2s", retries=2)
+    assert read_tree(results) == {}
+    tasks = cluster.get_tasks(1)
+    for name in names:
+        report = get_exit(cluster, name)
+        assert (tasks[name]["attempt_count"], report["outcome"]) == (1, "background_timeout"), name
+        assert re.search(r'timeout=2.* process \d+ \(sleep 601\).* background = "kill"', report["message"]), name
+
+
+@pytest.mark.parametrize("wrapper", [None, CONTAINER], ids=["plain", "container"])
+def test_status_names_the_processes_that_a_task_waits_for(start_cluster, tmp_path, results, wrapper):
+    def is_reported():
+        return re.search(r"task t waits for process \d+ \(cat .*/fifo\)", cluster.run("status", 1).stdout)
+
+    os.mkfifo(tmp_path / "fifo")
+    cluster = start_cluster(worker_count=1)
+    cluster.submit(make_tasks({"t": f"cat {tmp_path}/fifo > out/x &"}, wrapper=wrapper))
+    wait_until(is_reported)
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    wait_until(is_reported)
+    assert "its command has exited" in cluster.run("explain", 1, "t").stdout
+    (tmp_path / "fifo").write_text("a")
+    cluster.wait_for_task(1, "t", "finished")
+    assert not is_reported()
+    cluster.run("collect", 1, "--results", results)
+    assert read_tree(results) == {"t/x": "a"}
+
+
+def test_container_without_proc_waits_for_its_writers(start_cluster, results):
+    commands = {"writer": "echo a > out/x; (sleep 1; echo b >> out/x) &"}
+    wrapper = CONTAINER.replace("--proc", "--tmpfs")
+    tasks = make_tasks(commands, wrapper=wrapper)
+    tasks += make_tasks({"daemon": "touch out/x; sleep 600 &"}, wrapper=wrapper, background_timeout=1)
+    cluster = start_cluster(worker_count=1)
+    cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
+    assert read_tree(results) == {"writer/x": "a\nb\n"}
+    assert get_exit(cluster, "daemon")["outcome"] == "background_timeout"
+
+
+def test_resume_recomputes_a_result_whose_writer_was_killed(cluster, tmp_path, results):
+    commands = {"t": f"echo a > out/x; ({make_wait_command(tmp_path / 'resumed')}; echo b >> out/x) &"}
+    cluster.run("run", cluster.write_job(make_tasks(commands, background="kill")), "--results", results)
+    (tmp_path / "resumed").touch()
+    cluster.run("run", cluster.write_job(make_tasks(commands)), "--results", results, "--resume")
+    assert read_tree(results) == {"t/x": "a\nb\n"}
+
+
+@pytest.mark.parametrize(
+    ("keys", "expected_text"),
+    [({"background": "no"}, 'must be "wait" or "kill"'), ({"background_timeout": 0}, "must be positive")],
+)
+def test_invalid_background_key_is_refused(stopped_cluster, keys, expected_text):
+    job = stopped_cluster.write_job(make_tasks({"t": "true"}, **keys))
+    assert expected_text in stopped_cluster.run("validate", job, exit_code=2).stderr
 
 
 def test_writer_that_does_not_finish_fails_the_attempt_by_name(start_cluster, tmp_path, results):
@@ -233,22 +306,22 @@ def test_writer_that_does_not_finish_fails_the_attempt_by_name(start_cluster, tm
         "failed": "echo a | tee >(exec > out/x; cat; sleep 4; exit 1) > /dev/null",
     }
     expected_patterns = {
-        "open": r"\(sleep 601\) was still running",
-        "open-program": r"\(tail -f /dev/null\) was still running",
-        "missing": r"\(sleep 602\) was still running",
-        "directory": r"\(sleep 603\) was still running",
-        "endless": r"\((sh -c while|sleep|date).*\) was still running",
-        "mapped": r"import ctypes.* was still running",
-        "crashed": r"killed by signal 9",
-        "failed": r"exited with code 1",
+        "open": r"\(sleep 601\).* running\. If",
+        "open-program": r"\(tail -f /dev/null\).* running\. If",
+        "missing": r"\(sleep 602\).* running\. If",
+        "directory": r"\(sleep 603\).* running\. If",
+        "endless": r"\((sh -c while|sleep|date).*\).* running\. If",
+        "mapped": r"import ctypes.* running\. If",
+        "crashed": r"^out/x may be incomplete: .* killed by signal 9",
+        "failed": r"^out/x may be incomplete: .* exited with code 1",
     }
     cluster = start_cluster(worker_count=1, cpus=2 * len(commands))
-    cluster.run("run", write_job_with_overlays(cluster, commands), "--results", results, exit_code=1)
+    job = write_job_with_overlays(cluster, commands, background_timeout="10s")
+    cluster.run("run", job, "--results", results, exit_code=1)
     assert read_tree(results) == {}
     for name, pattern in expected_patterns.items():
         for task in (name, f"{name}-overlay"):
-            message = cluster.get_json("logs", 1, task)["last_report"]["exit"]["message"]
-            assert re.search(rf"^out/x may be incomplete: .* process \d+ .*{pattern}", message), task
+            assert re.search(pattern, get_exit(cluster, task)["message"]), task
 
 
 def test_writer_that_crashes_right_after_the_command_fails_the_attempt(start_cluster, results):
@@ -274,13 +347,14 @@ def test_put_waits_for_the_writers_of_its_file(start_cluster, results):
         "daemon": "echo a b > f; (while :; do sleep 0.2; done) & handoff put x f; kill $!",
         "fifo": f"mkfifo f; {writer} > f & handoff put x f",
         "caller": "exec 3> f; echo a b >&3; sleep 600 & handoff put x f | cat; kill $!",
-        "stuck": "(touch started; exec sleep 601) > f & WAIT; handoff put x f",
     }
     commands = {name: text.replace("WAIT", make_wait_command(Path("started"))) for name, text in commands.items()}
     cluster = start_cluster(worker_count=1, cpus=2 * len(commands))
-    cluster.run("run", write_job_with_overlays(cluster, commands), "--results", results, exit_code=1)
+    stuck_command = f"(touch started; exec sleep 601) > f & {make_wait_command(Path('started'))}; handoff put x f"
+    job = write_job_with_overlays(cluster, commands, *make_tasks({"stuck": stuck_command}, background_timeout="3s"))
+    cluster.run("run", job, "--results", results, exit_code=1)
     assert {path.partition("/")[0]: text.split() for path, text in read_tree(results).items()} == {
-        name + suffix: ["a", "b"] for name in commands.keys() - {"stuck"} for suffix in ("", "-overlay")
+        name + suffix: ["a", "b"] for name in commands for suffix in ("", "-overlay")
     }
     assert "(sleep 601) still has it open for writing" in str(cluster.get_json("logs", 1, "stuck"))
 
@@ -290,13 +364,14 @@ def test_container_outlives_the_writers_of_its_command(start_cluster, results):
         "substituted": "echo a b | tee >( (sleep 1; cat) > out/x) > /dev/null",
         "open": "(echo a; sleep 7; echo b) > out/x &",
         "piped": "echo a > out/x; echo b > >(read -r line; sleep 7; echo $line >> out/x)",
-        "daemon": "echo a b > out/x; sleep 600 | tail -f out/x &",
         "busy": "echo a > out/x; (until ((SECONDS > 19)); do :; done; echo b >> out/x) &",
-        "ended-loop": "while :; do echo a b; sh -c 'touch started; exec sleep 600'; done > out/x & "
+        "ended-loop": "while :; do echo a b; sh -c 'touch started; exec sleep 3'; done > out/x & "
         f"{make_wait_command(Path('started'))}; kill $!",
-        "piped-loop": "exec > >(sort > out/x); while :; do echo a b; sh -c 'touch started; exec sleep 600'; done & "
+        "piped-loop": "exec > >(sort > out/x); while :; do echo a b; sh -c 'touch started; exec sleep 3'; done & "
         f"{make_wait_command(Path('started'))}; kill $!",
-        "monitor": "echo a b > out/x; while true; do du out/x >> usage; sleep 1; done &",
+        "detached": f"echo a > out/x; OUTPUT=$PWD/out/x {sys.executable} -c 'from subprocess import *; "
+        """Popen("sleep 2; echo b >> $OUTPUT", shell=True, cwd="/", stdout=DEVNULL, stderr=DEVNULL, """
+        "start_new_session=True)'",
         "closed-descriptors": f"echo a > out/x; cd out; {sys.executable} -c "
         """'import subprocess; subprocess.Popen("sleep 2; echo b >> x", shell=True)'""",
         "other-directory": f"{sys.executable} -c 'from subprocess import *; "
@@ -314,15 +389,6 @@ def test_container_outlives_the_writers_of_its_command(start_cluster, results):
         f"{name}/x": ["a", "b"] for name in commands | surviving_commands
     }
     assert cluster.get_json("logs", 1, "failed")["last_report"]["exit"]["exit_code"] == 3
-
-
-def test_daemon_that_outlives_its_wrapper_gets_one_idle_timeout(start_cluster, results):
-    # Process 2 is the shell that waits in the container. A second timeout of 15 s would let the daemon append.
-    command = "echo a > out/x; (while [ -e /proc/2 ]; do sleep 1; done; sleep 12; echo b >> out/x) &"
-    tasks = make_tasks({"t": command}, wrapper=SURVIVING_CONTAINER)
-    cluster = start_cluster(worker_count=1)
-    cluster.run("run", cluster.write_job(tasks), "--results", results)
-    assert read_tree(results) == {"t/x": "a\n"}
 
 
 def test_timeout_covers_background_writer(start_cluster, tmp_path, results):

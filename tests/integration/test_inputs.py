@@ -177,7 +177,7 @@ def test_other_consumers_change_no_attribute(start_worker, run_tasks, tmp_path, 
         start_worker(mode),
         [
             {"name": "p", "command": f"head -c {size_bytes} /dev/zero > out/x", "outputs": ["x"]},
-            make_task("first", f"ls -A > out/x; {first}; stat -c %h in/p/x >> out/x", ["p/x"]),
+            make_task("first", f"ls -A -I '.tmp[0-9]*' > out/x; {first}; stat -c %h in/p/x >> out/x", ["p/x"]),
             make_task("gate", f"{make_wait_command(tmp_path / 'started')}; touch out/x", []),
             make_task("second", f"chmod 400 in/p/x; touch in/p/x out/x {tmp_path}/changed", ["p/x", "gate/x"]),
         ],

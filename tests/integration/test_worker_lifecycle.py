@@ -45,7 +45,7 @@ def start_process_tree(cluster, tmp_path):
     path = tmp_path / "process-ids"
     children = "".join(f"{launcher} sh -c 'echo $$ >> {path}; exec sleep 600' & " for launcher in launchers)
     command = f"{children}echo $$ >> {path}; {make_wait_command(tmp_path / 'release')}"
-    cluster.submit([{"name": "t", "command": command}])
+    cluster.submit([{"name": "t", "command": command, "background": "kill"}])
     wait_until(lambda: path.exists() and len(path.read_text().split()) > len(launchers))
     return path.read_text().split()
 

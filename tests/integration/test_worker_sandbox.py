@@ -1,5 +1,7 @@
 """What a task sees, and what it can do to its inputs and outputs."""
 
+import re
+
 import pytest
 from harness import make_wait_command, read_tree
 
@@ -49,14 +51,16 @@ def test_sandbox_holds_nothing_of_earlier_attempts(run_job):
         "rm -r in; ln -s out in",
         "echo text",
     ] * 3
-    listing = "listing=$(find . -mindepth 1 -perm -700 | sort; find . -type f -not -name x; cat ../stdout)"
+    listing = "listing=$(find . -mindepth 1 -perm -700 | LC_ALL=C sort; find . -type f -not -name x; cat ../stdout)"
     tasks = [make_task("t0", "touch out/x")] + [
         make_task(f"t{index + 1}", f'{listing}; echo "$listing" > out/x; {change}', inputs=[f"t{index}/x"])
         for index, change in enumerate(changes)
     ]
     outputs = run_job(*tasks, cpus=1)
     for index in range(len(changes)):
-        assert outputs[f"t{index + 1}"].split() == ["./in", f"./in/t{index}", f"./in/t{index}/x", "./out"]
+        temporary_directory, *other_paths = outputs[f"t{index + 1}"].split()
+        assert re.fullmatch(r"\./\.tmp\d+", temporary_directory)
+        assert other_paths == ["./in", f"./in/t{index}", f"./in/t{index}/x", "./out"]
 
 
 def test_input_is_executable(run_job):

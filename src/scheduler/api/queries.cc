@@ -113,6 +113,9 @@ void explain_task(const CoreView& core, const Policy& policy, const Job& job, Ta
   } else {
     const WorkerEntry& worker = core.get_worker(row.worker);
     details->add_explanation(fmt::format("attempt {} is assigned to worker {}", row.attempt_count, worker.get_name()));
+    if (job.background_processes.contains(task)) {
+      details->add_explanation("its command has exited, and it waits for " + job.background_processes.at(task));
+    }
     to_proto(AttemptId{job.get_id(), task, row.attempt_count}, details->mutable_running_attempt());
     details->set_worker_address(worker.data_address);
   }

@@ -24,6 +24,12 @@ void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::J
   if (job.delayed_task_count > 0) {
     status->add_notes(fmt::format("{} tasks wait for their retry_delay", job.delayed_task_count));
   }
+  if (!job.background_processes.empty()) {
+    const auto& [task, processes] = *job.background_processes.begin();
+    status->add_notes(fmt::format(
+        "{} tasks wait for background processes, which background = \"kill\" would end: task {} waits for {}",
+        job.background_processes.size(), job.graph->get_task_name(task), processes));
+  }
   const uint32_t kept_result_count = job.counts.open_kept_result_count;
   if (job.counts.open_upload_count > kept_result_count) {
     status->add_notes(

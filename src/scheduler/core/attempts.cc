@@ -94,6 +94,10 @@ void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   TaskRow row = job.get_row(task);
   const bool uses_retry = handle_failure_cause(state, job, task, worker, report, reserved_bytes);
   row.failure_count += uses_retry ? 1 : 0;
+  if (exit.outcome() == pb::OUTCOME_BACKGROUND_TIMEOUT || exit.outcome() == pb::OUTCOME_UNDECLARED_OUTPUT) {
+    // The cause is in the job file, so the failure uses up the retries.
+    row.failure_count = job.graph->get_settings(task).retries + 1;
+  }
   row.out_of_memory_count += exit.outcome() == pb::OUTCOME_OUT_OF_MEMORY ? 1 : 0;
   // After a commit, the run time of that attempt stays, because estimates are derived from it.
   if (!row.has_committed()) record_usage(job, report, &row);
@@ -186,6 +190,7 @@ void unregister_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& wor
   worker.guessed_attempt_count -= attempt.is_guessed ? 1 : 0;
   for (const auto& [name, count] : job.get_demand(task).resources) worker.used_resources[name] -= count;
   job.assigned_cpus -= job.graph->get_settings(task).cpus;
+  job.background_processes.erase(task);
   --state.activity_count;
   if (attempt.held_report != nullptr) state.worklists.held_attempts.erase(job.get_key(task));
   state.notify_load(worker);
@@ -230,7 +235,11 @@ void resume_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker)
 
 void handle_attempt_started(State& state, WorkerEntry& worker, const pb::AttemptStarted& message) {
   Attempt* attempt = find_attempt(state, worker, message.id());
-  if (attempt != nullptr && attempt->started_at == 0) attempt->started_at = std::max<TimeUs>(state.now, 1);
+  if (attempt == nullptr) return;
+  if (attempt->started_at == 0) attempt->started_at = std::max<TimeUs>(state.now, 1);
+  if (message.background_processes().empty()) return;
+  state.find_live_job(message.id().job())->background_processes[message.id().task()] =
+      replace_invalid_utf8(message.background_processes());
 }
 
 void handle_put(State& state, WorkerEntry& worker, const pb::Put& put) {

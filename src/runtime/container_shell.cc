@@ -1,0 +1,128 @@
+#include "runtime/container_shell.h"
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <string_view>
+
+#include "base/file.h"
+#include "runtime/temporary_directory.h"
+
+namespace handoff::worker {
+namespace {
+
+constexpr auto kShellArguments = std::to_array<std::string_view>({"bash", "-euo", "pipefail", "-c"});
+constexpr int kTimeoutExitCode = 119;  // As in kWaitScript.
+
+// The scripts run in this order. A container has Bash, but not this program, and may have the working directory at
+// another path. The variables of the shell that starts the command have a prefix, because the task may export any other
+// name. The arguments are:
+//   $0      the worker's PID namespace
+//   $1      the path of the start marker, or ""
+//   $2, $3  the real path of the temporary directory, and the worker's value of TMPDIR
+//   $4      the short path of the temporary directory
+//   $5      `background_timeout` in seconds, or 0 for background = "kill"
+//   $6      1 if the timeout is at least the command's run time
+//   $7...   the command
+constexpr char kStartScript[] = R"sh([[ -z $1 ]] || { echo > "$1" || echo > ".handoff/${1##*/}"; } 2>&- ||
+  echo "handoff: the command starts without write access to $1" >&2
+)sh";
+
+// A container with a /tmp of its own gets its own link for the short path. A TMPDIR that the wrapper has set stays.
+constexpr char kTemporaryDirectoryScript[] = R"sh(if [[ $TMPDIR == "$3" ]]; then
+  [[ -d $2 ]] && TMPDIR=$2 || TMPDIR=$PWD/${2##*/}
+  [[ $4 == "$2" || -e $4 ]] || { mkdir -p "${4%/*}" && ln -s "$TMPDIR" "$4"; } 2>&-
+  [[ $4 -ef $TMPDIR ]] && TMPDIR=$4
+fi
+JAVA_TOOL_OPTIONS=${JAVA_TOOL_OPTIONS/"$3"/"${TMPDIR:-/tmp}"}
+)sh";
+
+// The command's processes inherit a pipe as descriptor 199, which reaches EOF when all have exited. Launchers such as
+// Python's close it, so a new process also counts if it has the shell's `ulimit -x`, as in process_tag.h. A scan can
+// miss the child of a process that exits meanwhile, so the wait ends after two empty scans. Counting iterations leaves
+// out the time in which the task is frozen.
+constexpr char kWaitScript[] = R"sh([[ $5 == 0 || $(readlink /proc/self/ns/pid) == "$0" ]] && exec "${@:7}"
+[[ $(ulimit -x) == unlimited ]] && ulimit -Sx "1$RANDOM$RANDOM"
+handoff_earlier=(/proc/[0-9]*)
+handoff_read_tag() {
+  read -rd '' tag < "$1/limits"
+  [[ $tag =~ "file locks"\ +([0-9a-z]+) ]] && tag=${BASH_REMATCH[1]}
+}
+handoff_find_processes() {
+  names=
+  for process in /proc/[0-9]*; do
+    [[ " ${handoff_earlier[*]} " != *" $process "* && ! $process -ef /proc/self ]] || continue
+    handoff_read_tag "$process" && [[ $tag == "$own_tag" ]] && read -r status < "$process/stat" || continue
+    fields=(${status##*) })
+    ((fields[6] & 4)) && continue  # PF_EXITING, which a zombie has too.
+    words=
+    while read -rd '' word; do words+=${words:+ }${word//[[:cntrl:]]/ }; done < "$process/cmdline"
+    ((${#names} < 700)) && names+="${names:+, }process ${process##*/} (${words::200})"
+  done
+  [[ -n $names ]]
+} 2>&-
+handoff_wait() {
+  read -r exit_code
+  ((exit_code == 0)) || return "$exit_code"
+  remaining_seconds=$(($2 && SECONDS > $1 ? SECONDS : $1))
+  handoff_read_tag /proc/self 2>&- && own_tag=$tag
+  while ! read -t 0 || handoff_find_processes || handoff_find_processes; do
+    if ((remaining_seconds-- > 0)); then
+      read -t 0 && sleep 1 || read -rt 1
+      handoff_find_processes || { read -t 0 && continue; }
+      { printf %s "${names:-processes that the container does not list}" > .handoff/background; } 2>&-
+    else
+      echo "handoff: background_timeout expired while the command had left ${names:-processes} running" >&2
+      return 119
+    fi
+  done
+  return 0
+}
+{ { "${@:7}" 199>&1 >&198 198>&-; echo $?; } | handoff_wait "$5" "$6"; } 198>&1)sh";
+
+}  // namespace
+
+absl::Status ContainerShell::insert_shell(std::vector<const char*>* arguments) {
+  const pb::TaskSpec& spec = sandbox_.get_spec();
+  if (!spec.has_wrapper() || arguments->size() <= kShellArguments.size()) return absl::OkStatus();
+  auto shell = arguments->end() - 1 - kShellArguments.size();
+  if (!std::equal(kShellArguments.begin(), kShellArguments.end(), shell)) return absl::OkStatus();
+  // A task with outputs fails anyway if its command does not run.
+  if (sandbox_.get_declared_output_count() == 0) {
+    start_marker_path_ = sandbox_.get_auxiliary_directory() + "/started";
+    HANDOFF_RETURN_IF_ERROR(open_file(start_marker_path_, O_WRONLY | O_CREAT | O_TRUNC, kUserFileMode).status());
+  }
+  std::error_code error;
+  static const std::string kOwnNamespace = std::filesystem::read_symlink("/proc/self/ns/pid", error);
+  const TimeUs timeout_us = spec.kills_background() ? 0 : compute_background_timeout(spec.background_timeout_ms(), 0);
+  shell_arguments_ = {"bash",
+                      "-c",
+                      std::string(kStartScript) + kTemporaryDirectoryScript + kWaitScript,
+                      kOwnNamespace,
+                      start_marker_path_,
+                      get_real_temporary_directory(sandbox_),
+                      choose_temporary_directory(sandbox_),
+                      sandbox_.short_temporary_directory,
+                      std::to_string(timeout_us / kSecond + (timeout_us % kSecond != 0 ? 1 : 0)),
+                      spec.background_timeout_ms() == 0 ? "1" : "0"};
+  for (const std::string& argument : shell_arguments_) shell = arguments->insert(shell, argument.c_str()) + 1;
+  return absl::OkStatus();
+}
+
+std::optional<TaskError> ContainerShell::find_error(const ProcessExit& process_exit) const {
+  if (process_exit.exit_code == kTimeoutExitCode) {
+    const std::string processes = read_background_processes(sandbox_);
+    if (!processes.empty()) return make_background_timeout_error(sandbox_, processes);
+  }
+  if (process_exit.exit_code != 0 || process_exit.signal_number != 0 || start_marker_path_.empty()) return std::nullopt;
+  std::error_code error;
+  // Only the command can have deleted the marker. In a read-only container, the shell names it on stderr instead.
+  if (std::filesystem::file_size(start_marker_path_, error) != 0) return std::nullopt;
+  constexpr size_t kSearchedBytes = 1 << 20;
+  const std::string log = read_log(sandbox_.get_stderr_path(), kSearchedBytes, kSearchedBytes);
+  if (log.find("write access to " + start_marker_path_) != std::string::npos) return std::nullopt;
+  return TaskError{
+      .message = "\"wrapper\" exited with code 0 without running the command, which it receives as separate arguments"};
+}
+
+}  // namespace handoff::worker

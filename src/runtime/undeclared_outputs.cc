@@ -1,0 +1,56 @@
+#include "runtime/undeclared_outputs.h"
+
+#include <fmt/format.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/file.h"
+
+namespace handoff::worker {
+namespace {
+
+constexpr size_t kMaxListedCount = 10;
+
+// Adds the paths below `root`/`directory` that match `pattern`, without searching the `declared` ones. `root` ends with
+// a slash, and so does `directory` unless it is empty.
+void add_matches(const std::string& root, const std::string& directory, std::string_view pattern,
+                 const std::set<std::string>& declared, std::set<std::string>* matches) {
+  const size_t slash = pattern.find('/');
+  const std::string component(pattern.substr(0, slash));
+  for (const std::string& name : list_directory(root + directory).value_or(std::vector<std::string>())) {
+    const std::string path = directory + name;
+    if (declared.contains(path) || ::fnmatch(component.c_str(), name.c_str(), 0) != 0) continue;
+    if (slash != std::string_view::npos) {
+      add_matches(root, path + "/", pattern.substr(slash + 1), declared, matches);
+    } else if (const auto next = declared.lower_bound(path + "/");
+               next == declared.end() || !next->starts_with(path + "/")) {
+      matches->insert("out/" + path);
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<TaskError> find_undeclared_outputs(const Sandbox& sandbox) {
+  const pb::TaskSpec& spec = sandbox.get_spec();
+  if (spec.output_patterns().empty()) return std::nullopt;
+  const std::set<std::string> declared(spec.output_names().begin(),
+                                       spec.output_names().begin() + sandbox.get_declared_output_count());
+  std::set<std::string> matches;
+  for (const std::string& pattern : spec.output_patterns()) {
+    add_matches(sandbox.get_working_directory() + "/out/", "", pattern, declared, &matches);
+  }
+  if (matches.empty()) return std::nullopt;
+  const size_t listed_count = std::min(matches.size(), kMaxListedCount);
+  return TaskError{
+      pb::OUTCOME_UNDECLARED_OUTPUT,
+      fmt::format("the command wrote {}{}, which would be lost: the name fits a pattern in \"outputs\", but the "
+                  "placeholder has no "
+                  "such value. Add the value to its axis, or keep such files out of out/",
+                  fmt::join(matches.begin(), std::next(matches.begin(), listed_count), ", "),
+                  matches.size() > listed_count ? fmt::format(" and {} more", matches.size() - listed_count) : "")};
+}
+
+}  // namespace handoff::worker

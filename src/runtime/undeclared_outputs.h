@@ -1,0 +1,15 @@
+// Finds the files that a command has written in addition to the values of a placeholder, such as a surplus chunk.
+#pragma once
+
+#include <optional>
+
+#include "runtime/background_waiter.h"
+#include "runtime/sandbox.h"
+
+namespace handoff::worker {
+
+// Returns an error that names the entries of out/ that match TaskSpec.output_patterns, and are neither a declared
+// output, nor inside one, nor a directory that holds one.
+std::optional<TaskError> find_undeclared_outputs(const Sandbox& sandbox);
+
+}  // namespace handoff::worker
