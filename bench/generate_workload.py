@@ -65,6 +65,11 @@ write_joint = make_campaign(lambda width: f"--cohorts {2 * width} --batch-size 8
 write_full = make_campaign(lambda width: f"--cohorts {25 * width // 2} --outputs-per-region 2 --batch-size 25")
 WORKLOADS = {
     "joint": Workload("campaign with joint calling in batches of 8 cohorts", write_joint, 0.25),
+    "compute": Workload(
+        "joint, with tasks that also sleep for about 400 ms",
+        make_campaign(lambda width: f"--cohorts {2 * width} --batch-size 8 --sleep-ms 400"),
+        0.25,
+    ),
     "independent": Workload(
         "campaign whose cohorts share only the panel", make_campaign(lambda width: f"--cohorts {2 * width}"), 0.25
     ),

@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 
 from generate_workload import WORKLOADS
 
-STANDARD_WORKLOADS = ("joint", "independent", "shuffle", "control", "fleet", "full")
+STANDARD_WORKLOADS = ("joint", "compute", "independent", "shuffle", "control", "fleet", "full")
 DISK_LIMITS = {"disk-limited": "94MB", "tight-disks": "79MB"}  # A tenth of the bytes that they write.
 
 
@@ -64,6 +64,15 @@ def list_standard_cases(arguments: argparse.Namespace) -> Iterator[Case]:
         yield case
         no_costs = "--transfer-cpu-s-per-gb 0 --store-cpu-s-per-gb 0 --sync-rate 0 --pair-rate 0"
         yield replace(case, name=f"{name}-no-costs", options=f"{case.options} {no_costs}")
+
+
+def list_zone_cases(arguments: argparse.Namespace) -> Iterator[Case]:
+    """The standard workloads on the presets that have zones, and fleet on two sites with a slow link between them."""
+    for name in ("joint", "compute", "independent", "shuffle", "fleet"):
+        case = make_standard_case(name, arguments.first_seed)
+        case = replace(case, name=f"{name}-zones", options=case.options.replace("-core", "-core-zones"))
+        yield case
+    yield replace(case, name="fleet-two-sites", options=f"{case.options} --zones 1,1 --cross-zone-shared-rate 125MB")
 
 
 def list_shape_cases(arguments: argparse.Namespace) -> Iterator[Case]:
@@ -146,6 +155,7 @@ SUITES: dict[str, Callable[[argparse.Namespace], Iterator[Case]]] = {
     "traces": list_trace_cases,
     "references": list_reference_cases,
     "standard": list_standard_cases,
+    "zones": list_zone_cases,
     "shapes": list_shape_cases,
     "losses": list_loss_cases,
     "slow": list_slow_cases,

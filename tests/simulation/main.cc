@@ -31,7 +31,9 @@ void add_machine_options(CLI::App& command, PerformanceOptions& options) {
   const CLI::AsSizeValue size(/*kb_is_1000=*/true);
   HardwareSettings& hardware = options.hardware;
   const std::map<std::string, MachinePreset> presets = {{"one-core", MachinePreset::kOneCore},
-                                                        {"eight-core", MachinePreset::kEightCore}};
+                                                        {"eight-core", MachinePreset::kEightCore},
+                                                        {"one-core-zones", MachinePreset::kOneCoreZones},
+                                                        {"eight-core-zones", MachinePreset::kEightCoreZones}};
   // Options take effect in the order of their definition, so the others override the preset.
   command
       .add_option_function<MachinePreset>(
@@ -61,6 +63,10 @@ void add_machine_options(CLI::App& command, PerformanceOptions& options) {
   command
       .add_option("--pair-rate", hardware.pair_bytes_per_second, "Per second from one worker to another; 0: no limit")
       ->transform(size);
+  command.add_option("--start-cpu-us", hardware.start_cpu_us, "The worker's CPU time on a slot before a task starts");
+  command.add_option("--speed-drift", hardware.speed_drift, "Speeds vary with time by up to this share, either way");
+  command.add_option("--drift-period-us", hardware.drift_period_us, "Time between two independent speeds")
+      ->check(CLI::PositiveNumber);
   command.add_flag("--exact-sleeps,!--no-exact-sleeps", hardware.has_exact_sleeps, "Slow workers do not sleep longer");
   command.add_option("--workers-per-machine", options.workers_per_machine)->check(CLI::PositiveNumber);
   command.add_option("--max-speed-ratio", options.max_speed_ratio, "Workers are up to this many times slower");
@@ -68,6 +74,24 @@ void add_machine_options(CLI::App& command, PerformanceOptions& options) {
   command.add_option("--slow-worker", options.slow_worker_factor, "One worker is this many times slower");
   command.add_option("--slow-link", options.slow_link_factor, "One link is this many times slower");
   command.add_option("--slow-from-s", options.slow_from_seconds, "Time at which that worker or link becomes slow");
+}
+
+void add_zone_options(CLI::App& command, PerformanceOptions& options) {
+  const CLI::AsSizeValue size(/*kb_is_1000=*/true);
+  CrossZoneSettings& settings = options.hardware.cross_zone;
+  command.add_option("--zones", options.zone_shares, "The relative sizes of the zones, such as 5,3")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->take_all()
+      ->check(CLI::PositiveNumber);
+  command.add_option("--cross-zone-pair-rate", settings.pair_bytes_per_second, "Replaces --pair-rate between zones")
+      ->transform(size);
+  command
+      .add_option("--cross-zone-shared-rate", settings.shared_bytes_per_second,
+                  "Per second from all workers of a zone to another zone; 0: no limit")
+      ->transform(size);
+  command.add_option("--cross-zone-cpu-s-per-gb", settings.extra_cpu_seconds_per_gb, "Added at each end");
+  command.add_option("--cross-zone-round-trip-us", settings.extra_round_trip_us, "Added to --round-trip-us");
 }
 
 void add_scheduler_options(CLI::App& command, SchedulerOptions& options) {
@@ -88,6 +112,7 @@ void add_performance_options(CLI::App& command, PerformanceOptions& options) {
   command.add_option("--jobs", options.job_count, "Copies of the workload to run at once")->check(CLI::PositiveNumber);
   add_policy_option(command, options.policy);
   add_machine_options(command, options);
+  add_zone_options(command, options);
   add_scheduler_options(command, options.scheduler);
   command.add_option("--loss-rate", options.losses_per_worker_hour, "Losses per worker and hour, such as 0.02");
   command.add_option("--returning-share", options.returning_share, "Share of lost workers that keep their disk");

@@ -74,7 +74,7 @@ Network::Network(EventQueue& events, Random& random, const Scenario& scenario)
     : events_(events), random_(random), hardware_(scenario.hardware) {
   nodes_.assign(kFirstWorkerNode, {hardware_.client_link_bytes_per_second});
   for (const WorkerSettings& worker : scenario.workers)
-    nodes_.push_back({worker.link_bytes_per_second, worker.degradation});
+    nodes_.push_back({worker.link_bytes_per_second, worker.degradation, worker.zone});
 }
 
 void Network::listen(std::shared_ptr<Process> process, AcceptHandler on_accept) {
@@ -115,6 +115,10 @@ void Network::delay_packets(NodeId node, TimeUs max_delay_us, TimeUs duration_us
   nodes_[node].delayed_until = events_.get_time() + duration_us;
 }
 
+bool Network::is_cross_zone(NodeId source, NodeId target) const {
+  return std::min(source, target) >= kFirstWorkerNode && nodes_[source].zone != nodes_[target].zone;
+}
+
 bool Network::is_path_blocked(NodeId source, NodeId target) const {
   return !block_counts_.empty() &&
          (block_counts_.contains({source, target}) || block_counts_.contains({source, kAnyNode}) ||
@@ -127,7 +131,8 @@ bool Network::can_reach_data_port(NodeId client, NodeId server) const {
 }
 
 TimeUs Network::draw_latency(NodeId source, NodeId target) {
-  TimeUs latency_us = random_.draw_jittered(hardware_.round_trip_us / 2, hardware_.max_jitter_factor);
+  const TimeUs extra_us = is_cross_zone(source, target) ? hardware_.cross_zone.extra_round_trip_us : 0;
+  TimeUs latency_us = random_.draw_jittered((hardware_.round_trip_us + extra_us) / 2, hardware_.max_jitter_factor);
   for (const NodeId node : {source, target}) {
     if (events_.get_time() < nodes_[node].delayed_until) {
       latency_us += random_.draw_integer(0, nodes_[node].max_delay_us);
@@ -146,16 +151,34 @@ TimeUs Network::get_transmission_time(NodeId node, uint64_t size_bytes) const {
   return static_cast<TimeUs>(size_bytes / get_link_rate(node) * kSecond);
 }
 
+double Network::compute_cpu_us(NodeId source, NodeId target, uint64_t size_bytes) const {
+  const double extra_seconds = is_cross_zone(source, target) ? hardware_.cross_zone.extra_cpu_seconds_per_gb : 0;
+  return size_bytes * (hardware_.transfer_cpu_seconds_per_gb + extra_seconds) / 1e3;
+}
+
 TimeUs Network::reserve_path(NodeId source, NodeId target, uint64_t size_bytes) {
-  if (hardware_.pair_bytes_per_second == 0 || std::min(source, target) < kFirstWorkerNode) return 0;
-  TimeUs& free_time = pair_free_times_[{source, target}];
-  return free_time = std::max(free_time, events_.get_time()) + size_bytes / hardware_.pair_bytes_per_second * kSecond;
+  if (std::min(source, target) < kFirstWorkerNode) return 0;
+  const auto reserve_time = [&](auto& free_times, std::pair<uint32_t, uint32_t> key, double rate) -> TimeUs {
+    if (rate == 0) return 0;
+    TimeUs& free_time = free_times[key];
+    return free_time = std::max(free_time, events_.get_time()) + size_bytes / rate * kSecond;
+  };
+  if (!is_cross_zone(source, target))
+    return reserve_time(pair_free_times_, {source, target}, hardware_.pair_bytes_per_second);
+  cross_zone_bytes_ += size_bytes;
+  const CrossZoneSettings& settings = hardware_.cross_zone;
+  const double pair_rate =
+      settings.pair_bytes_per_second > 0 ? settings.pair_bytes_per_second : hardware_.pair_bytes_per_second;
+  return std::max(
+      reserve_time(pair_free_times_, {source, target}, pair_rate),
+      reserve_time(zone_free_times_, {nodes_[source].zone, nodes_[target].zone}, settings.shared_bytes_per_second));
 }
 
 void Network::send_chunk(NodeId source, NodeId target, uint64_t size_bytes, std::shared_ptr<Process> receiver,
                          Action on_arrival) {
   nodes_[source].sent_bytes += size_bytes;
   nodes_[target].received_bytes += size_bytes;
+  for (const NodeId node : {source, target}) nodes_[node].transfer_cpu_us += compute_cpu_us(source, target, size_bytes);
   const TimeUs send_us = get_transmission_time(source, size_bytes);
   const TimeUs passed_time = reserve_path(source, target, size_bytes);
   TimeUs& sent_time = nodes_[source].uplink_free_time;

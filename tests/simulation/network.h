@@ -86,7 +86,12 @@ class Network {
   bool can_reach_data_port(NodeId client, NodeId server) const;
   uint64_t get_sent_bytes(NodeId node) const { return nodes_[node].sent_bytes; }
   uint64_t get_received_bytes(NodeId node) const { return nodes_[node].received_bytes; }
+  uint64_t get_cross_zone_bytes() const { return cross_zone_bytes_; }
+  // The CPU time, at full speed, that `node` has spent on transfers.
+  double get_transfer_cpu_us(NodeId node) const { return nodes_[node].transfer_cpu_us; }
   double get_link_rate(NodeId node) const;
+  // The CPU time, at full speed, that each end spends on `size_bytes`.
+  double compute_cpu_us(NodeId source, NodeId target, uint64_t size_bytes) const;
   TimeUs draw_latency(NodeId source, NodeId target);
   // Queues a chunk on the uplink of `source`, and then on the downlink of `target`. Transfers that keep a bounded
   // number of chunks queued therefore share each link evenly.
@@ -98,6 +103,8 @@ class Network {
   struct Node {
     double bytes_per_second = 0;
     Degradation degradation;
+    uint32_t zone = 0;
+    double transfer_cpu_us = 0;
     uint64_t sent_bytes = 0;
     uint64_t received_bytes = 0;
     TimeUs uplink_free_time = 0;
@@ -107,6 +114,7 @@ class Network {
     TimeUs max_delay_us = 0;
   };
 
+  bool is_cross_zone(NodeId source, NodeId target) const;
   bool is_path_blocked(NodeId source, NodeId target) const;
   TimeUs get_transmission_time(NodeId node, uint64_t size_bytes) const;
   // Queues a chunk on the path between two nodes, and returns when it has passed.
@@ -118,6 +126,8 @@ class Network {
   std::vector<Node> nodes_;
   absl::flat_hash_map<std::pair<NodeId, NodeId>, uint32_t> block_counts_;  // By source and target.
   absl::flat_hash_map<std::pair<NodeId, NodeId>, TimeUs> pair_free_times_;
+  absl::flat_hash_map<std::pair<uint32_t, uint32_t>, TimeUs> zone_free_times_;  // By source and target zone.
+  uint64_t cross_zone_bytes_ = 0;
   std::deque<Socket> sockets_;
   std::shared_ptr<Process> listener_process_;
   AcceptHandler on_accept_;

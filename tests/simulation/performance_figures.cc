@@ -65,6 +65,8 @@ struct ClusterTotals {
   double peak_disk_bytes = 0;
   double busy_cpu_seconds = 0;
   double work_cpu_seconds = 0;
+  double core_seconds = 0;
+  double max_core_seconds = 0;
 };
 
 ClusterTotals sum_cluster(const Scenario& scenario, const SimulationResult& result) {
@@ -81,6 +83,8 @@ ClusterTotals sum_cluster(const Scenario& scenario, const SimulationResult& resu
         totals.max_link_seconds, std::max(worker.sent_bytes, worker.received_bytes) / settings.link_bytes_per_second);
     totals.peak_disk_bytes = std::max<double>(totals.peak_disk_bytes, worker.statistics.peak_disk_bytes);
     totals.busy_cpu_seconds += worker.statistics.busy_cpu_seconds;
+    totals.core_seconds += worker.core_seconds;
+    totals.max_core_seconds = std::max(totals.max_core_seconds, worker.core_seconds);
     totals.work_cpu_seconds += worker.statistics.work_cpu_seconds;
   }
   return totals;
@@ -144,6 +148,8 @@ void print_figures(const Scenario& scenario, const SimulationResult& result) {
   fmt::print("written_gb={:.3f} moved_gb={:.3f} moved_per_written={:.4f} max_copies_sent={:.2f}\n",
              workload.output_bytes / 1e9, cluster.moved_bytes / 1e9, cluster.moved_bytes / workload.output_bytes,
              cluster.max_sent_bytes / workload.hottest_object_bytes);
+  fmt::print("cross_zone_gb={:.3f} mean_core_s={:.2f} max_core_s={:.2f}\n", result.cross_zone_bytes / 1e9,
+             cluster.core_seconds / result.workers.size(), cluster.max_core_seconds);
   fmt::print("peak_worker_disk_gb={:.3f} peak_cluster_disk_gb={:.3f} eviction_count={} stolen_task_count={}\n",
              cluster.peak_disk_bytes / 1e9, result.peak_cluster_bytes / 1e9, result.metrics.eviction_count,
              result.metrics.stolen_task_count);

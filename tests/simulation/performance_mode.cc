@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "job/job_file.h"
 #include "simulation/disk_demand.h"
@@ -25,6 +26,18 @@ void add_workers(const PerformanceOptions& options, Random& random, Scenario& sc
     if (index != kSecondWorker) continue;
     worker.degradation = {convert_seconds(options.slow_from_seconds), options.slow_worker_factor,
                           options.slow_link_factor};
+  }
+}
+
+// Workers register in about the order of their indexes, which must not reveal their zones.
+void assign_zones(const PerformanceOptions& options, Scenario& scenario) {
+  Random random(options.seed);
+  std::vector<double> ends;
+  std::partial_sum(options.zone_shares.begin(), options.zone_shares.end(), std::back_inserter(ends));
+  for (uint32_t index = 0; index < options.worker_count; ++index) {
+    WorkerSettings& worker = scenario.workers[index];
+    worker.zone = std::ranges::upper_bound(ends, (index + 0.5) / options.worker_count * ends.back()) - ends.begin();
+    std::swap(worker.zone, scenario.workers[random.draw_integer(0, index)].zone);
   }
 }
 
@@ -74,6 +87,7 @@ Scenario build_scenario(const PerformanceOptions& options, std::shared_ptr<const
                     .status_interval_us = convert_seconds(options.status_interval_seconds)};
   Random random(~options.seed);
   add_workers(options, random, scenario);
+  assign_zones(options, scenario);
   if (options.has_minimal_disks) {
     const DiskDemand demand(*job.graph);
     const uint64_t limit_bytes = demand.get_peak_factor() * demand.compute_peak_bytes();
@@ -98,7 +112,7 @@ void apply_preset(MachinePreset preset, PerformanceOptions& options) {
   hardware.store_cpu_seconds_per_gb = 0.2;
   hardware.pair_bytes_per_second = 52e6;
   hardware.has_exact_sleeps = true;
-  if (preset == MachinePreset::kOneCore) {
+  if (preset == MachinePreset::kOneCore || preset == MachinePreset::kOneCoreZones) {
     options.worker = {.cpus = 1, .disk_limit_bytes = 6ULL << 30, .link_bytes_per_second = 160e6};
     options.max_speed_ratio = 2;
     hardware.sync_bytes_per_second = 1.3e9;
@@ -106,6 +120,24 @@ void apply_preset(MachinePreset preset, PerformanceOptions& options) {
     options.worker = {.cpus = 8, .disk_limit_bytes = 19ULL << 30, .link_bytes_per_second = 250e6};
     options.max_speed_ratio = 1.3;
     hardware.sync_bytes_per_second = 700e6;
+  }
+  if (preset == MachinePreset::kOneCore || preset == MachinePreset::kEightCore) return;
+  hardware.speed_drift = 0.15;
+  hardware.start_cpu_us = 6000;
+  if (preset == MachinePreset::kOneCoreZones) {
+    options.zone_shares = {7, 9};
+    options.worker.link_bytes_per_second = 200e6;
+    hardware.pair_bytes_per_second = 170e6;
+    hardware.transfer_cpu_seconds_per_gb = 4.5;
+    hardware.round_trip_us = 800;
+    hardware.cross_zone = {.pair_bytes_per_second = 63e6, .extra_cpu_seconds_per_gb = 1.2, .extra_round_trip_us = 500};
+  } else {
+    options.zone_shares = {5, 3};
+    options.worker.link_bytes_per_second = 300e6;
+    hardware.pair_bytes_per_second = 205e6;
+    hardware.round_trip_us = 1500;
+    hardware.sync_bytes_per_second = 1.3e9;
+    hardware.cross_zone = {.pair_bytes_per_second = 100e6, .extra_cpu_seconds_per_gb = 5, .extra_round_trip_us = 750};
   }
 }
 

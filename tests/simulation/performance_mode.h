@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "simulation/scenario.h"
 
@@ -16,7 +17,8 @@ struct PerformanceOptions {
   uint32_t worker_count = 16;
   uint32_t workers_per_machine = 1;  // Affects only Hello.machine_id.
   WorkerSettings worker;
-  bool has_minimal_disks = false;  // Overrides worker.disk_limit_bytes.
+  std::vector<double> zone_shares = {1};  // The zones' relative sizes.
+  bool has_minimal_disks = false;         // Overrides worker.disk_limit_bytes.
   HardwareSettings hardware;
   SchedulerOptions scheduler;
   PolicyKind policy = PolicyKind::kDefault;
@@ -47,7 +49,7 @@ struct PerformanceOptions {
 };
 
 // Machines that were measured; journal/simulator-calibration.md has the figures.
-enum class MachinePreset : uint8_t { kOneCore, kEightCore };
+enum class MachinePreset : uint8_t { kOneCore, kEightCore, kOneCoreZones, kEightCoreZones };
 
 void apply_preset(MachinePreset preset, PerformanceOptions& options);
 

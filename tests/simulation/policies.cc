@@ -29,7 +29,7 @@ class WorldOracle : public Oracle {
     const WorkerMachine& machine = get_machine(worker);
     const double sleep_share =
         world_.scenario.hardware.has_exact_sleeps ? costs_.at(world_.scenario.jobs[0].graph.get()).sleep_share : 0;
-    return machine.get_slowdown() * (1 - sleep_share + sleep_share / machine.settings.slowdown);
+    return machine.get_slowdown() * (1 - sleep_share + sleep_share / machine.get_base_slowdown());
   }
 
   double get_link_rate(const WorkerEntry& worker) const override {

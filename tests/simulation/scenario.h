@@ -29,7 +29,16 @@ struct WorkerSettings {
   TimeUs start_time = 0;
   Degradation degradation;
   uint64_t machine_id = 0;
+  uint32_t zone = 0;
   bool reports_exit = true;  // Whether its supervisor survives a crash of the worker process and sends WorkerExited.
+};
+
+// What differs between two workers of different zones. 0 turns a cost off.
+struct CrossZoneSettings {
+  double pair_bytes_per_second = 0;     // Replaces HardwareSettings::pair_bytes_per_second.
+  double shared_bytes_per_second = 0;   // The most that all workers of one zone can send to another zone.
+  double extra_cpu_seconds_per_gb = 0;  // At each end.
+  TimeUs extra_round_trip_us = 0;
 };
 
 struct HardwareSettings {
@@ -51,6 +60,10 @@ struct HardwareSettings {
   double store_cpu_seconds_per_gb = 0;     // To hash and sync an output or a durable download.
   double sync_bytes_per_second = 0;        // Shared by the syncs of one worker.
   double pair_bytes_per_second = 0;        // The most that one worker can send to one other worker.
+  double start_cpu_us = 0;                // The worker's work for an attempt while it holds a slot and has not started.
+  double speed_drift = 0;                 // Each worker's slowdown varies with time by up to this share, either way.
+  TimeUs drift_period_us = 20 * kSecond;  // The time between two independent values of that factor.
+  CrossZoneSettings cross_zone;
   bool has_exact_sleeps = false;  // Whether --sleep-ms is a sleep, which WorkerSettings::slowdown does not lengthen.
 
   bool has_cpu_costs() const { return transfer_cpu_seconds_per_gb > 0 || store_cpu_seconds_per_gb > 0; }

@@ -36,8 +36,9 @@ class Simulation {
     if (scheduler_.get_scheduler()) result_.metrics = scheduler_.get_scheduler()->get_metrics();
     for (const auto& machine : world_.workers) {
       result_.workers.push_back({machine->statistics, world_.network.get_sent_bytes(machine->node),
-                                 world_.network.get_received_bytes(machine->node)});
+                                 world_.network.get_received_bytes(machine->node), machine->cores.get_busy_us() / 1e6});
     }
+    result_.cross_zone_bytes = world_.network.get_cross_zone_bytes();
     return result_;
   }
 

@@ -17,6 +17,7 @@ struct WorkerResult {
   WorkerStatistics statistics;
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
+  double core_seconds = 0;  // Spent on machine costs and the tasks' reads and writes.
 };
 
 struct SimulationResult {
@@ -25,6 +26,7 @@ struct SimulationResult {
   uint64_t step_count = 0;
   TimeUs makespan_us = 0;  // Until the last client has learned that its job has ended.
   uint64_t journal_bytes = 0;
+  uint64_t cross_zone_bytes = 0;
   uint64_t peak_cluster_bytes = 0;  // Sampled.
   std::vector<pb::JobStatus> job_statuses;
   std::vector<WorkerResult> workers;

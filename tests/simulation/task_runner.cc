@@ -91,19 +91,20 @@ void TaskRunner::run_effect(const worker::StartAttempt& effect) {
   for (const ObjectContent& output : sandbox.outputs) io_seconds += output.size_bytes / hardware.write_bytes_per_second;
   const double io_us = io_seconds * kSecond, shared_us = hardware.has_cpu_costs() ? io_us : 0;
   sandbox.slowdown = machine.get_slowdown();
-  const double sleep_us = sandbox.command.sleep_us / (hardware.has_exact_sleeps ? machine.settings.slowdown : 1);
+  const double sleep_us = sandbox.command.sleep_us / (hardware.has_exact_sleeps ? machine.get_base_slowdown() : 1);
   sandbox.step_us = (sleep_us + io_us - shared_us) * sandbox.slowdown / (sandbox.command.put_count + 1);
   sandbox.start_time = world_.get_time();
   sandbox.start_leased_time = host_.get_leased_time();
   host_.machine.add_command_cpus(sandbox.assign->spec().cpus());
-  if (shared_us == 0) return schedule_step(sandbox, sandbox.step_us, &TaskRunner::write_next_outputs);
+  const double core_us = hardware.start_cpu_us + shared_us;
+  if (core_us == 0) return schedule_step(sandbox, sandbox.step_us, &TaskRunner::write_next_outputs);
   const Action start_first_step = [this, id = sandbox.id, shared_us] {
     Sandbox* sandbox = find_running_sandbox(id);
     if (!sandbox) return;
     sandbox->core_wait_us = world_.get_time() - sandbox->start_time - shared_us * sandbox->slowdown;
     schedule_step(*sandbox, sandbox->step_us, &TaskRunner::write_next_outputs);
   };
-  machine.cores.add_request(shared_us * sandbox.slowdown,
+  machine.cores.add_request(core_us * sandbox.slowdown,
                             [process = host_.process, start_first_step] { process->run_action(start_first_step); });
 }
 

@@ -44,8 +44,7 @@ WorkerHost::WorkerHost(WorkerMachine& machine)
 void WorkerHost::update_statistics() {
   const uint64_t sent_bytes = world.network.get_sent_bytes(machine.node);
   const uint64_t received_bytes = world.network.get_received_bytes(machine.node);
-  const double cpu_us = (sent_bytes + received_bytes) * world.scenario.hardware.transfer_cpu_seconds_per_gb / 1e3 *
-                        machine.settings.slowdown;
+  const double cpu_us = world.network.get_transfer_cpu_us(machine.node) * machine.settings.slowdown;
   deliver_event(worker::StatisticsUpdated{
       .bytes_sent = sent_bytes, .bytes_received = received_bytes, .transfer_cpu_us = static_cast<uint64_t>(cpu_us)});
 }

@@ -83,8 +83,22 @@ TimeUs WorkerMachine::draw_disk_duration(TimeUs base_us) {
   return world.draw_duration(base_us) + delay_us;
 }
 
+// Interpolates between factors that depend only on the seed, the worker and the period, so that two policies meet the
+// same machines.
+double WorkerMachine::get_base_slowdown() const {
+  const HardwareSettings& hardware = world.scenario.hardware;
+  if (hardware.speed_drift == 0) return settings.slowdown;
+  const auto [period, offset_us] = std::div(world.get_time(), hardware.drift_period_us);
+  const auto draw_fraction = [&](uint64_t point) {
+    return Random(mix_bits(mix_bits(world.scenario.seed) + index) + point).draw_fraction();
+  };
+  const double fraction =
+      std::lerp(draw_fraction(period), draw_fraction(period + 1), 1.0 * offset_us / hardware.drift_period_us);
+  return settings.slowdown * std::pow(1 + hardware.speed_drift, 2 * fraction - 1);
+}
+
 double WorkerMachine::get_slowdown() const {
-  return settings.slowdown *
+  return get_base_slowdown() *
          (world.get_time() >= settings.degradation.start_time ? settings.degradation.cpu_factor : 1);
 }
 

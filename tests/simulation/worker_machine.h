@@ -45,6 +45,8 @@ class WorkerMachine {
   // Whether and how far `client` could download these bytes from this machine now.
   SourceState get_source_state(NodeId client, const ObjectId& id, const ObjectContent& content) const;
   TimeUs draw_disk_duration(TimeUs base_us);
+  // The present factor on CPU times, without and with the Degradation.
+  double get_base_slowdown() const;
   double get_slowdown() const;
   // Call when a command starts or ends. A CPU is busy while a command has it or it does the work of a machine cost.
   void add_command_cpus(int64_t cpu_change);

@@ -36,11 +36,12 @@ TEST(ReplayTest, TracingDoesNotChangeTheHistory) {
   EXPECT_THAT(trace, testing::EndsWith(run_simulator("faults --seed 3")));
 }
 
-// Returns when the last of the transfers of 100 MB has ended, on links of 100 MB/s.
+// Returns when the last of the transfers of 100 MB has ended, on links of 100 MB/s. Workers 2 and 3 are in a second
+// zone.
 double measure_transfer_seconds(const std::vector<std::pair<uint32_t, uint32_t>>& sources_and_targets,
                                 const HardwareSettings& hardware = {}) {
   constexpr uint64_t kSizeBytes = 100'000'000;
-  const Scenario scenario = {.hardware = hardware, .workers = std::vector<WorkerSettings>(4)};
+  const Scenario scenario = {.hardware = hardware, .workers = {{}, {}, {.zone = 1}, {.zone = 1}}};
   World world(scenario);
   size_t running_count = sources_and_targets.size();
   for (const auto& [source, target] : sources_and_targets) {
@@ -64,6 +65,16 @@ TEST(LinkTest, TransfersShareEachDirectionOfALink) {
   EXPECT_NEAR(measure_transfer_seconds({{0, 1}, {1, 0}, {2, 3}}), 1, 0.02);
   EXPECT_NEAR(measure_transfer_seconds({{0, 1}, {0, 2}, {0, 3}}), 3, 0.02);
   EXPECT_NEAR(measure_transfer_seconds({{1, 0}, {2, 0}, {3, 0}}), 3, 0.02);
+}
+
+TEST(LinkTest, OnlyTransfersBetweenZonesPayTheirCosts) {
+  const HardwareSettings pair_limit = {.cross_zone = {.pair_bytes_per_second = 50e6}};
+  EXPECT_NEAR(measure_transfer_seconds({{0, 1}, {2, 3}}, pair_limit), 1, 0.02);
+  EXPECT_NEAR(measure_transfer_seconds({{0, 2}, {1, 3}}, pair_limit), 2, 0.04);
+  const HardwareSettings shared_limit = {.cross_zone = {.shared_bytes_per_second = 50e6}};
+  EXPECT_NEAR(measure_transfer_seconds({{0, 2}, {3, 1}}, shared_limit), 2, 0.04);
+  EXPECT_NEAR(measure_transfer_seconds({{0, 2}, {1, 3}}, shared_limit), 4, 0.08);
+  EXPECT_NEAR(measure_transfer_seconds({{0, 2}, {0, 3}}, {.cross_zone = {.extra_cpu_seconds_per_gb = 50}}), 10, 0.2);
 }
 
 TEST(MachineCostTest, SendingAndReceivingShareOneCore) {
@@ -106,6 +117,22 @@ TEST(MachineCostTest, SyncsDelayConsumersAndLeaveTheCpuIdle) {
 
 TEST(MachineCostTest, DegradationSlowsTheTasksThatStartLater) {
   EXPECT_NEAR(run_chain({}, {.degradation = {1500 * kMillisecond, 10}}).makespan_us / 1e6, 2 + 10, 0.4);
+}
+
+TEST(MachineCostTest, EveryStartTakesCpuTime) {
+  EXPECT_NEAR(run_chain({.start_cpu_us = kSecond}).makespan_us / 1e6, 3 + 3, 0.2);
+}
+
+TEST(MachineCostTest, SpeedsDriftWithinTheirBounds) {
+  const Scenario scenario = {.hardware = {.speed_drift = 0.25}, .workers = {{.slowdown = 2}}};
+  World world(scenario);
+  std::vector<double> slowdowns;
+  for (int index = 0; index < 1000; ++index) {
+    world.events.schedule_action(index * kSecond, [&] { slowdowns.push_back(world.workers[0]->get_slowdown()); });
+  }
+  while (slowdowns.size() < 1000) world.events.run_step();
+  EXPECT_NEAR(std::ranges::min(slowdowns), 1.65, 0.05);
+  EXPECT_NEAR(std::ranges::max(slowdowns), 2.4, 0.1);
 }
 
 TEST(DiskDemandTest, ChainsNeedTheSpaceOfOneChain) {
