@@ -19,6 +19,7 @@ namespace {
 
 // The most that one system call receives or sends.
 constexpr size_t kBatchBytes = 256 * 1024;
+constexpr size_t kMinLargeFrameBytes = 16 * 1024;
 constexpr TimeUs kLingerTimeoutUs = 5 * kSecond;
 
 using Socket = asio::posix::stream_descriptor;
@@ -73,9 +74,15 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     return append_frame(outgoing_, size_bytes);
   }
 
+  void queue_frame_parts(std::string_view prefix, std::string_view body) override {
+    if (!encrypts_at_once(body.size())) return Connection::queue_frame_parts(prefix, body);
+    queue_header(prefix, body.size());
+    encrypt_outgoing();
+    session_.encrypt_bytes(body);
+  }
+
   absl::Status queue_file_frame(std::string_view prefix, int descriptor, uint64_t offset, size_t size_bytes) override {
-    prefix.copy(allocate_frame(prefix.size() + size_bytes).data(), prefix.size());
-    outgoing_.discard_last_bytes(size_bytes);
+    queue_header(prefix, size_bytes);
     const size_t header_bytes = kFrameHeaderBytes + prefix.size();
     size_t sent_bytes = 0;
     if (session_.sends_plaintext() && is_open() && !is_waiting_to_write_ && send_queue(outgoing_, MSG_MORE)) {
@@ -87,6 +94,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     const absl::StatusOr<size_t> count = read_all_at(descriptor, remainder, offset + sent_bytes);
     if (count.ok() && *count == remainder.size()) {
       outgoing_.commit_bytes(remainder.size());
+      if (encrypts_at_once(size_bytes)) encrypt_outgoing();
       return absl::OkStatus();
     }
     const absl::Status error = count.ok()
@@ -139,6 +147,22 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   // A lingering connection sends its remaining frames and discards input until the peer closes. Closing a socket with
   // unread input would reset the connection and could lose those frames.
   enum class State { kOpen, kLingering, kClosed };
+
+  // Large frames are encrypted while their bytes are in the CPU's cache. Small ones wait, so that they share a record.
+  bool encrypts_at_once(size_t size_bytes) const {
+    return size_bytes >= kMinLargeFrameBytes && is_open() && session_.is_established() && !session_.sends_plaintext();
+  }
+
+  void encrypt_outgoing() {
+    session_.encrypt_bytes(outgoing_.get_bytes());
+    outgoing_.consume_bytes(outgoing_.size());
+  }
+
+  // Queues a frame without its last `body_bytes`.
+  void queue_header(std::string_view prefix, size_t body_bytes) {
+    prefix.copy(allocate_frame(prefix.size() + body_bytes).data(), prefix.size());
+    outgoing_.discard_last_bytes(body_bytes);
+  }
 
   void start_timer(TimeUs timeout_us) {
     timer_.expires_after(std::chrono::microseconds(timeout_us));
@@ -253,10 +277,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
       if (session_.is_established() && !outgoing_.empty() && ciphertext_.size() < kBatchBytes) {
         // The margin keeps the headers of a batch of data from needing a system call of their own.
         const std::string_view batch = outgoing_.get_bytes().substr(0, kBatchBytes + 1024);
-        if (const absl::Status status = session_.encrypt_bytes(batch); !status.ok()) {
-          fail(status);
-          return false;
-        }
+        session_.encrypt_bytes(batch);
         outgoing_.consume_bytes(batch.size());
       }
       if (!send_queue(ciphertext_)) return false;
@@ -349,7 +370,10 @@ std::shared_ptr<Connection> Connection::accept(asio::io_context& io_context, con
   return connection->make_handle();
 }
 
-void Connection::queue_frame(std::string_view frame) { frame.copy(allocate_frame(frame.size()).data(), frame.size()); }
+void Connection::queue_frame_parts(std::string_view prefix, std::string_view body) {
+  char* const frame = allocate_frame(prefix.size() + body.size()).data();
+  body.copy(frame + prefix.copy(frame, prefix.size()), body.size());
+}
 
 void Connection::queue_message(const google::protobuf::MessageLite& message) {
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(allocate_frame(message.ByteSizeLong()).data()));

@@ -61,9 +61,11 @@ class Connection {
 
   // Queues a frame of `size_bytes` and returns its bytes, for the caller to fill before its next call. No I/O.
   virtual std::span<char> allocate_frame(size_t size_bytes) = 0;
-  void queue_frame(std::string_view frame);
+  void queue_frame(std::string_view frame) { Connection::queue_frame_parts({}, frame); }
   void queue_message(const google::protobuf::MessageLite& message);
 
+  // Queues `prefix` and `body` as one frame. A large `body` is encrypted at once instead of being copied.
+  virtual void queue_frame_parts(std::string_view prefix, std::string_view body);
   // Queues `prefix` and a range of a file as one frame, with sendfile(2) if replies are plaintext. The caller may
   // close the descriptor afterwards. On a read error no frame is queued, or else the connection fails.
   virtual absl::Status queue_file_frame(std::string_view prefix, int descriptor, uint64_t offset,

@@ -5,9 +5,9 @@
 #include <openssl/ssl.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
-#include "net/vector_cipher.h"
 
 namespace handoff {
 namespace {
@@ -21,10 +21,6 @@ constexpr std::string_view kPlaintextProtocols = "\x11plaintext-replies";
 constexpr unsigned char kAes128GcmSha256[] = {0x13, 0x01};
 // A valid handshake takes about 400 bytes in each direction.
 constexpr size_t kMaxHandshakeBytes = 4096;
-
-const unsigned char* as_unsigned(std::string_view bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes.data());
-}
 
 std::string_view as_view(const unsigned char* bytes, size_t size) {
   return {reinterpret_cast<const char*>(bytes), size};
@@ -46,7 +42,7 @@ absl::Status take_openssl_error() {
 }  // namespace
 
 struct TlsSession::OpenSslCallbacks {
-  static TlsSession& get_session(SSL* ssl) { return *static_cast<TlsSession*>(SSL_get_app_data(ssl)); }
+  static TlsSession& get_session(const SSL* ssl) { return *static_cast<TlsSession*>(SSL_get_app_data(ssl)); }
 
   static SSL_SESSION* make_psk(SSL* ssl) {
     const auto& key = get_session(ssl).tls_.key_;
@@ -86,6 +82,21 @@ struct TlsSession::OpenSslCallbacks {
     return SSL_TLSEXT_ERR_OK;
   }
 
+  // The line is in the SSLKEYLOGFILE format: a label, the client's random value and the secret in hexadecimal.
+  static void take_secret(const SSL* ssl, const char* text) {
+    const std::string_view line = text;
+    const bool is_from_server = line.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+    if (!is_from_server && !line.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
+    RecordLayer::Secret secret;
+    size_t size_bytes = 0;
+    HANDOFF_CHECK(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size_bytes, text + line.rfind(' ') + 1, 0) &&
+                      size_bytes == secret.size(),
+                  "a traffic secret has size_bytes={}", size_bytes);
+    TlsSession& session = get_session(ssl);
+    (is_from_server == session.is_server_ ? session.sender_ : session.receiver_).emplace(secret);
+    OPENSSL_cleanse(secret.data(), secret.size());
+  }
+
   static int read_input(BIO* bio, char* bytes, size_t capacity, size_t* count) {
     std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
     *count = input.copy(bytes, capacity);
@@ -117,7 +128,7 @@ struct TlsSession::OpenSslCallbacks {
 TlsContext::TlsContext(std::string_view secret) {
   // The machine's openssl.cnf could load shared libraries into this static program. Threads may outlive main.
   OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);
-  context_.reset(SSL_CTX_new_ex(nullptr, register_vector_cipher(), TLS_method()), SSL_CTX_free);
+  context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* const context = context_.get();
   HANDOFF_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
                     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
@@ -129,6 +140,7 @@ TlsContext::TlsContext(std::string_view secret) {
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_keylog_callback(context, TlsSession::OpenSslCallbacks::take_secret);
   SSL_CTX_set_psk_use_session_callback(context, TlsSession::OpenSslCallbacks::offer_psk);
   SSL_CTX_set_psk_find_session_callback(context, TlsSession::OpenSslCallbacks::find_psk);
   SSL_CTX_set_alpn_select_cb(context, TlsSession::OpenSslCallbacks::select_protocol, nullptr);
@@ -165,6 +177,7 @@ TlsSession::TlsSession(const TlsContext& tls, std::optional<PeerRole> role, bool
 TlsSession::~TlsSession() { SSL_free(ssl_); }
 
 absl::Status TlsSession::advance_handshake() {
+  ERR_clear_error();
   const size_t available_bytes = input_.size();
   const int result = SSL_do_handshake(ssl_);
   handshake_bytes_ += available_bytes - input_.size();
@@ -178,47 +191,19 @@ absl::Status TlsSession::advance_handshake() {
   unsigned protocol_size = 0;
   SSL_get0_alpn_selected(ssl_, &protocol, &protocol_size);
   has_plaintext_replies_ = allow_plaintext_replies_ && protocol_size > 0;
-  is_established_ = true;
+  // Without read-ahead and session tickets, OpenSSL has neither read nor written a record with the traffic keys.
+  HANDOFF_CHECK(sender_ && receiver_ && !SSL_has_pending(ssl_), "the handshake ended with is_server={}", is_server_);
+  SSL_free(std::exchange(ssl_, nullptr));
   return absl::OkStatus();
 }
 
 absl::Status TlsSession::process_input(std::string_view input, ByteQueue& plaintext) {
-  ERR_clear_error();
   input_ = input;
-  if (!is_established_) HANDOFF_RETURN_IF_ERROR(advance_handshake());
-  if (!is_established_ || input_.empty()) return absl::OkStatus();
-  if (receives_plaintext()) {
-    plaintext.append_bytes(input_);
-    return absl::OkStatus();
-  }
-  // Without read-ahead, OpenSSL holds at most one incomplete record, so this capacity takes everything.
-  size_t capacity = input_.size() + SSL3_RT_MAX_PLAIN_LENGTH;
-  char* destination = plaintext.reserve_bytes(capacity);
-  while (!input_.empty()) {
-    size_t count = 0;
-    if (SSL_read_ex(ssl_, destination, capacity, &count) != 1) {
-      if (SSL_get_error(ssl_, 0) == SSL_ERROR_WANT_READ) break;
-      return take_openssl_error();
-    }
-    plaintext.commit_bytes(count);
-    destination += count;
-    capacity -= count;
-  }
+  if (!is_established()) HANDOFF_RETURN_IF_ERROR(advance_handshake());
+  if (!is_established() || input_.empty()) return absl::OkStatus();
+  if (!receives_plaintext()) return receiver_->decrypt_bytes(input_, plaintext);
+  plaintext.append_bytes(input_);
   return absl::OkStatus();
-}
-
-absl::Status TlsSession::encrypt_bytes(std::string_view plaintext) {
-  ERR_clear_error();
-  const size_t record_count = plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
-  if (key_record_count_ >= kMaxRecordsPerKey) {
-    if (SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return take_openssl_error();
-    key_record_count_ = 0;
-  }
-  key_record_count_ += record_count;
-  constexpr size_t kRecordOverheadBytes = SSL3_RT_HEADER_LENGTH + 1 + EVP_GCM_TLS_TAG_LEN;
-  output_->reserve_bytes(plaintext.size() + record_count * kRecordOverheadBytes);
-  size_t count = 0;
-  return SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &count) == 1 ? absl::OkStatus() : take_openssl_error();
 }
 
 }  // namespace handoff

@@ -78,11 +78,10 @@ absl::Status queue_chunks(Connection& connection, StreamId stream, int descripto
 }
 
 void queue_chunks(Connection& connection, StreamId stream, std::string_view bytes) {
+  char prefix[sizeof(StreamId)];
+  store_uint32(stream, prefix);
   for (size_t offset = 0; offset < bytes.size(); offset += kMaxChunkBytes) {
-    const std::string_view chunk = bytes.substr(offset, kMaxChunkBytes);
-    char* const frame = connection.allocate_frame(sizeof(StreamId) + chunk.size()).data();
-    store_uint32(stream, frame);
-    chunk.copy(frame + sizeof(StreamId), chunk.size());
+    connection.queue_frame_parts({prefix, sizeof(prefix)}, bytes.substr(offset, kMaxChunkBytes));
   }
 }
 

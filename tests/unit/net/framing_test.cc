@@ -45,7 +45,7 @@ TEST(FramingFuzzTest, FramesSurviveAnySegmentation) {
         const std::string& payload = expected_frames.emplace_back(generate_bytes(draw_size(), random()));
         ByteQueue frame;
         std::ranges::copy(payload, append_frame(frame, payload.size()).begin());
-        ASSERT_OK(client.session.encrypt_bytes(frame.get_bytes()));
+        client.session.encrypt_bytes(frame.get_bytes());
       }
       ASSERT_OK(server.receive_from(client, draw_size()));
       while (const auto frame = get_value(take_frame(server.plaintext, 1 << 20))) {
@@ -81,7 +81,7 @@ TEST(TlsSessionTest, RecordsAreEncryptedAndAnyChangedByteIsRejected) {
   for (size_t index = 0, record_bytes = 1; index < record_bytes; ++index) {
     TlsEnd client(PeerRole::kWorker), server(std::nullopt);
     run_handshake(client, server);
-    ASSERT_OK(client.session.encrypt_bytes(message));
+    client.session.encrypt_bytes(message);
     std::string record(client.output.get_bytes());
     record_bytes = record.size();
     EXPECT_EQ(record.find(message), std::string::npos);
@@ -96,14 +96,14 @@ TEST(TlsSessionTest, ReplacesKeyAfterMaxRecordsWithoutReplyFromPeer) {
   run_handshake(client, server);
   size_t first_record_bytes = 0;
   std::vector<size_t> key_update_indexes;
-  for (size_t index = 0; index < TlsSession::kMaxRecordsPerKey + 10; ++index) {
-    ASSERT_OK(client.session.encrypt_bytes("x"));
+  for (size_t index = 0; index < RecordLayer::kMaxRecordsPerKey + 10; ++index) {
+    client.session.encrypt_bytes("x");
     if (index == 0) first_record_bytes = client.output.size();
     if (client.output.size() > first_record_bytes) key_update_indexes.push_back(index);
     ASSERT_OK(server.receive_from(client));
     ASSERT_EQ(server.plaintext.size(), index + 1);
   }
-  EXPECT_EQ(key_update_indexes, std::vector{TlsSession::kMaxRecordsPerKey});
+  EXPECT_EQ(key_update_indexes, std::vector{RecordLayer::kMaxRecordsPerKey});
   EXPECT_TRUE(server.output.empty());
 }
 
