@@ -15,48 +15,57 @@ namespace {
 
 constexpr std::align_val_t kAlignment{kDirectAlignmentBytes};
 // malloc returns larger blocks to the kernel, so that each use would fault in new pages.
-constexpr size_t kMinRecycledBytes = 64 << 10;
-constexpr size_t kMaxFreeBlockCount = 128;
+constexpr size_t kMinPooledBytes = 64 << 10;
+constexpr size_t kPoolBytes = 128 * kMaxBlockBytes;
+constexpr size_t kHugePageBytes = 2 << 20;
 
-struct FreeList {
-  std::mutex mutex;
-  std::vector<char*> blocks;
+// Blocks of kMaxBlockBytes on huge pages, so that an O_DIRECT call pins one page and gives the disk one segment. The
+// last one to be freed is used first, and those that were never used take no memory. Thread-safe.
+class BlockPool {
+ public:
+  static BlockPool& get_instance() {
+    static auto* const pool = new BlockPool;  // Threads may outlive main.
+    return *pool;
+  }
+
+  // Returns null if every block is in use.
+  char* take_block() {
+    const std::lock_guard lock(mutex_);
+    if (free_blocks_.empty()) return nullptr;
+    char* const block = free_blocks_.back();
+    free_blocks_.pop_back();
+    return block;
+  }
+
+  void return_block(char* block) {
+    const std::lock_guard lock(mutex_);
+    free_blocks_.push_back(block);
+  }
+
+ private:
+  BlockPool() {
+    ::madvise(memory_, kPoolBytes, MADV_HUGEPAGE);
+    for (size_t offset = 0; offset < kPoolBytes; offset += kMaxBlockBytes) free_blocks_.push_back(memory_ + offset);
+  }
+
+  char* const memory_ = static_cast<char*>(::operator new(kPoolBytes, std::align_val_t{kHugePageBytes}));
+  std::mutex mutex_;
+  std::vector<char*> free_blocks_;
 };
 
-FreeList& get_free_list() {
-  static auto* const free_list = new FreeList;  // Threads may outlive main.
-  return *free_list;
-}
-
 uint64_t round_up(uint64_t value, uint64_t unit) { return (value + unit - 1) / unit * unit; }
-
-char* take_recycled_memory() {
-  FreeList& free_list = get_free_list();
-  if (const std::lock_guard lock(free_list.mutex); !free_list.blocks.empty()) {
-    char* const memory = free_list.blocks.back();
-    free_list.blocks.pop_back();
-    return memory;
-  }
-  return static_cast<char*>(::operator new(kMaxBlockBytes, kAlignment));
-}
 
 }  // namespace
 
 DiskBlock::DiskBlock(uint64_t offset, uint64_t end_offset)
     : offset_(offset), capacity_bytes_(std::min(end_offset, round_up(offset + 1, kMaxBlockBytes)) - offset) {
   const size_t memory_bytes = round_up(offset % kDirectAlignmentBytes + capacity_bytes_, kDirectAlignmentBytes);
-  const bool is_recycled = memory_bytes >= kMinRecycledBytes;
-  memory_ = {is_recycled ? take_recycled_memory() : static_cast<char*>(::operator new(memory_bytes, kAlignment)),
-             MemoryDeleter{is_recycled}};
+  if (memory_bytes >= kMinPooledBytes) memory_ = {BlockPool::get_instance().take_block(), MemoryDeleter{true}};
+  if (!memory_) memory_ = {static_cast<char*>(::operator new(memory_bytes, kAlignment)), MemoryDeleter{false}};
 }
 
 void DiskBlock::MemoryDeleter::operator()(char* memory) const {
-  if (is_recycled) {
-    FreeList& free_list = get_free_list();
-    const std::lock_guard lock(free_list.mutex);
-    if (free_list.blocks.size() < kMaxFreeBlockCount) return free_list.blocks.push_back(memory);
-  }
-  ::operator delete(memory, kAlignment);
+  is_pooled ? BlockPool::get_instance().return_block(memory) : ::operator delete(memory, kAlignment);
 }
 
 size_t DiskBlock::append_bytes(std::string_view bytes) {

@@ -33,7 +33,7 @@ class DiskBlock {
  private:
   struct MemoryDeleter {
     void operator()(char* memory) const;
-    bool is_recycled;
+    bool is_pooled;
   };
 
   uint64_t offset_;
