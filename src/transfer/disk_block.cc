@@ -48,7 +48,7 @@ class BlockPool {
     for (size_t offset = 0; offset < kPoolBytes; offset += kMaxBlockBytes) free_blocks_.push_back(memory_ + offset);
   }
 
-  char* const memory_ = static_cast<char*>(::operator new(kPoolBytes, std::align_val_t{kHugePageBytes}));
+  char* const memory_ = static_cast<char*>(::operator new (kPoolBytes, std::align_val_t{kHugePageBytes}));
   std::mutex mutex_;
   std::vector<char*> free_blocks_;
 };
@@ -94,18 +94,24 @@ absl::Status DiskBlock::read_file(const std::string& path, bool bypasses_cache) 
   return absl::OkStatus();
 }
 
-FileDescriptor open_if_cached(const std::string& path, uint64_t offset, size_t size_bytes) {
+FileDescriptor open_without_waiting(const std::string& path) {
   // An update of the access time could wait for the file system's journal.
-  FileDescriptor file = open_restricted(AT_FDCWD, path, O_RDONLY | O_NONBLOCK | O_NOATIME, RESOLVE_CACHED);
+  return open_restricted(AT_FDCWD, path, O_RDONLY | O_NONBLOCK | O_NOATIME, RESOLVE_CACHED);
+}
+
+uint64_t find_cached_end(int descriptor, uint64_t offset, uint64_t end_offset) {
   // A read with RWF_NOWAIT would also tell, but it starts readahead.
   const auto page_bytes = static_cast<size_t>(::getpagesize());
-  const size_t mapped_bytes = round_up(offset % page_bytes + size_bytes, page_bytes);
-  void* const address = ::mmap(nullptr, mapped_bytes, PROT_NONE, MAP_SHARED, file.get(), offset - offset % page_bytes);
-  if (address == MAP_FAILED) return {};
+  const uint64_t first_offset = offset - offset % page_bytes;
+  const size_t mapped_bytes = round_up(end_offset - first_offset, page_bytes);
+  void* const address =
+      ::mmap(nullptr, mapped_bytes, PROT_NONE, MAP_SHARED, descriptor, static_cast<off_t>(first_offset));
+  if (address == MAP_FAILED) return offset;
   std::vector<unsigned char> pages(mapped_bytes / page_bytes);
   ::mincore(address, mapped_bytes, pages.data());
   ::munmap(address, mapped_bytes);
-  return std::ranges::all_of(pages, [](unsigned char page) { return page & 1; }) ? std::move(file) : FileDescriptor();
+  const auto absent_page = std::ranges::find_if(pages, [](unsigned char page) { return (page & 1) == 0; });
+  return std::clamp<uint64_t>(first_offset + (absent_page - pages.begin()) * page_bytes, offset, end_offset);
 }
 
 }  // namespace handoff

@@ -42,7 +42,9 @@ class DiskBlock {
   std::unique_ptr<char, MemoryDeleter> memory_;
 };
 
-// Opens `path` only if neither that nor a read of the given range has to wait for the disk.
-FileDescriptor open_if_cached(const std::string& path, uint64_t offset, size_t size_bytes);
+// Opens `path` for reading only if that does not have to wait for the disk.
+FileDescriptor open_without_waiting(const std::string& path);
+// Returns how far the file is in the page cache from `offset` on, up to `end_offset`.
+uint64_t find_cached_end(int descriptor, uint64_t offset, uint64_t end_offset);
 
 }  // namespace handoff

@@ -3,6 +3,12 @@
 #include <asio/post.hpp>
 
 namespace handoff {
+namespace {
+
+// Asking which pages are cached costs as much as reading 256 KiB of them.
+constexpr size_t kProbeBytes = 2 * kMaxBlockBytes;
+
+}  // namespace
 
 absl::StatusOr<size_t> FileSender::send_bytes(const std::shared_ptr<const FileLocation>& location, uint64_t end_offset,
                                               size_t max_bytes) {
@@ -25,12 +31,22 @@ absl::StatusOr<size_t> FileSender::send_bytes(const std::shared_ptr<const FileLo
     return sent_bytes;
   }
   const uint64_t first_offset = offset_;
-  if (const FileDescriptor file = open_if_cached(location->path, offset_, size_bytes); file.is_open()) {
+  if (const FileDescriptor file = open_without_waiting(location->path); file.is_open()) {
+    if (cached_end_offset_ < offset_ + size_bytes) {
+      cached_end_offset_ =
+          find_cached_end(file.get(), offset_, std::min(end_offset, offset_ + std::max(size_bytes, kProbeBytes)));
+    }
     // The disk thread repeats a read that fails here.
-    queue_chunks(connection_, stream_, file.get(), &offset_, size_bytes).IgnoreError();
+    if (cached_end_offset_ >= offset_ + size_bytes)
+      queue_chunks(connection_, stream_, file.get(), &offset_, size_bytes).IgnoreError();
   }
   if (offset_ == first_offset) start_read(location, end_offset);
   return offset_ - first_offset;
+}
+
+TimeUs FileSender::add_interval(TimeUs interval_us) {
+  cached_end_offset_ = 0;  // The pages may be evicted while the peer does not read.
+  return is_reading() ? read_time_us_ += interval_us : 0;
 }
 
 bool FileSender::is_reading() const {

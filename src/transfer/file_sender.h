@@ -21,7 +21,7 @@ class FileSender {
 
   uint64_t get_offset() const { return offset_; }
   // Call once per `interval_us`. Returns how long the read in progress has taken, or 0.
-  TimeUs add_interval(TimeUs interval_us) { return is_reading() ? read_time_us_ += interval_us : 0; }
+  TimeUs add_interval(TimeUs interval_us);
 
  private:
   bool is_reading() const;
@@ -32,6 +32,7 @@ class FileSender {
   const StreamId stream_;
   const std::function<void()> wake_;
   uint64_t offset_;
+  uint64_t cached_end_offset_ = 0;  // The bytes from offset_ to there were in the page cache a moment ago.
   std::future<absl::StatusOr<DiskBlock>> read_;
   std::weak_ptr<const FileLocation> read_location_;
   TimeUs read_time_us_ = 0;
