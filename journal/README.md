@@ -68,6 +68,7 @@ describes the present.
 | [result-ownership](result-ownership.md) | Which job owns a result path |
 | [resume-audit](resume-audit.md) | Ways in which `--resume` kept a wrong result |
 | [resume-equivalence](resume-equivalence.md) | Giving a resume the results and the exit code of a fresh run |
+| [resume-choices](resume-choices.md) | Changes outside the job file, naming a change, and repeated submits |
 | [resume-uploads](resume-uploads.md) | Uploading kept results as they are needed |
 | [failure-diagnosis](failure-diagnosis.md) | The logs and inputs of a failed attempt |
 | [dashboard-eta](dashboard-eta.md) | Estimating when a job ends |

@@ -7,7 +7,7 @@ import os
 import subprocess
 import tempfile
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, fields
 from pathlib import Path
@@ -86,8 +86,9 @@ def _format_toml_value(value: object) -> str:
     return json.dumps(str(Path(value).absolute()) if isinstance(value, os.PathLike) else value, ensure_ascii=False)
 
 
-def _format_overrides(overrides: Mapping[str, object] | None) -> list[str]:
-    return [f"--set={key}={_format_toml_value(value)}" for key, value in (overrides or {}).items()]
+def _format_job_options(overrides: Mapping[str, object] | None, only: str | Iterable[str]) -> list[str]:
+    options = [f"--set={key}={_format_toml_value(value)}" for key, value in (overrides or {}).items()]
+    return options + [f"--only={name}" for name in ([only] if isinstance(only, str) else only)]
 
 
 def _format_results_options(
@@ -112,10 +113,12 @@ class Client:
         self._program = os.fspath(program)
         self._environment = {} if access_file is None else {"HANDOFF_ACCESS": str(Path(access_file).absolute())}
 
-    def validate_job(self, job: Job | PathArgument, *, overrides: Mapping[str, object] | None = None) -> dict[str, Any]:
+    def validate_job(
+        self, job: Job | PathArgument, *, overrides: Mapping[str, object] | None = None, only: str | Iterable[str] = ()
+    ) -> dict[str, Any]:
         """Returns the output of `handoff validate --json`. Needs no scheduler."""
         with _open_job_file(job) as path:
-            return self._run_json_command("validate", str(path), *_format_overrides(overrides))
+            return self._run_json_command("validate", str(path), *_format_job_options(overrides, only))
 
     def submit_job(
         self,
@@ -126,11 +129,12 @@ class Client:
         ignore_env: str | None = None,
         rerun_env: str | None = None,
         overrides: Mapping[str, object] | None = None,
+        only: str | Iterable[str] = (),
     ) -> int:
         """Returns the job id. With `results_directory`, a detached process collects the results."""
         options = _format_results_options(results_directory, resume, ignore_env, rerun_env)
         with _open_job_file(job) as path:
-            return int(self._run_command("submit", str(path), *options, *_format_overrides(overrides)))
+            return int(self._run_command("submit", str(path), *options, *_format_job_options(overrides, only)))
 
     def run_job(
         self,
@@ -142,10 +146,11 @@ class Client:
         rerun_env: str | None = None,
         local_worker_count: int | None = None,
         overrides: Mapping[str, object] | None = None,
+        only: str | Iterable[str] = (),
     ) -> JobStatus:
         """Submits and collects, on a temporary cluster if `local_worker_count` is set. Raises JobFailedError."""
         options = _format_results_options(results_directory, resume, ignore_env, rerun_env)
-        options += _format_option("--local", local_worker_count) + _format_overrides(overrides)
+        options += _format_option("--local", local_worker_count) + _format_job_options(overrides, only)
         with _open_job_file(job) as path:
             return self._finish_job("run", str(path), *options)
 
@@ -158,11 +163,12 @@ class Client:
         rerun_env: str | None = None,
         local_worker_count: int | None = None,
         overrides: Mapping[str, object] | None = None,
+        only: str | Iterable[str] = (),
     ) -> dict[str, str]:
         """Returns the reason for each task that `resume=True` would run. Changes nothing and needs no scheduler."""
         with _open_job_file(job) as path:
             options = _format_results_options(results_directory, True, ignore_env, rerun_env)
-            options += _format_option("--local", local_worker_count) + _format_overrides(overrides)
+            options += _format_option("--local", local_worker_count) + _format_job_options(overrides, only)
             plan = json.loads(self._run_command("run", str(path), *options, "--dry-run", "--json"))
         return {task["name"]: task["reason"] for task in plan["tasks"]}
 
@@ -208,7 +214,7 @@ class Client:
             *_format_results_options(results_directory),
             *_format_option("--compare", failed_job_id),
             *_format_option("--local", local_worker_count),
-            *_format_overrides(overrides),
+            *_format_job_options(overrides, ()),
         ]
         with _open_job_file(job) as path:
             self._run_command("reproduce", *options, "--", str(path), task_name)

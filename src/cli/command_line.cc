@@ -80,6 +80,17 @@ CLI::Option* add_choice(CLI::App* command, const std::string& name, Value& value
       ->check(CLI::IsMember(choices));
 }
 
+std::string describe_unknown_argument(const std::string& argument) {
+  constexpr std::string_view kTaskOptions[] = {"--cpus", "--disk", "--memory", "--retries", "--timeout"};
+  const std::string name = argument.substr(0, argument.find('='));
+  if (std::ranges::count(kTaskOptions, name) == 0)
+    return fmt::format("unknown command or argument {}; --help lists the valid ones", argument);
+  return fmt::format(
+      "this command has no option {0}; for tasks, `{1}` is a key of the job file, which --set tasks.ARRAY.{1}=VALUE "
+      "overrides",
+      name, name.substr(2));
+}
+
 class CommandLine {
  public:
   CommandLine() {
@@ -103,9 +114,12 @@ class CommandLine {
     } catch (const CLI::ParseError& error) {
       // CLI11 reports a missing subcommand in preference to the arguments that it did not recognize.
       std::vector<std::string> unknown_arguments = app_.remaining(/*recurse=*/true);
+      // Those of the subcommand come first: the value of an unknown option leaves the words after `--` to the top
+      // level.
+      std::ranges::rotate(unknown_arguments, unknown_arguments.begin() + std::ssize(app_.remaining()));
       std::erase(unknown_arguments, "--");
       if (error.get_exit_code() != 0 && !unknown_arguments.empty()) {
-        print_notice(fmt::format("unknown command or argument {}; --help lists the valid ones", unknown_arguments[0]));
+        print_notice(describe_unknown_argument(unknown_arguments[0]));
         return kExitInvalid;
       }
       return app_.exit(error) == 0 ? kExitSuccess : kExitInvalid;
@@ -152,9 +166,15 @@ class CommandLine {
 
   void add_job_source(CLI::App* command) {
     command->add_option("JOB", job_.job, "The job file (TOML or .jsonl), or with --array: -- COMMAND...")->required();
+    CLI::Option* only =
+        command
+            ->add_option("--only", job_.selected_arrays,
+                         "Deliver only the results of this array, and run only what they need. Repeatable")
+            ->type_name("ARRAY")
+            ->allow_extra_args(false);
     add_text(command, "--array", "RANGES", job_.array,
              "Run COMMAND once per index, such as 1-1000 or 0-90:10,95, with $HANDOFF_TASK_INDEX set")
-        ->excludes(add_set_option(command));
+        ->excludes(add_set_option(command), only);
   }
 
   CLI::Option* add_variable_choice(CLI::App* command, const std::string& option, VariableChoice choice,

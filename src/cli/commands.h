@@ -43,6 +43,7 @@ absl::StatusOr<Access> load_access(const CommonArguments& common);
 struct JobArguments {
   std::vector<std::string> job;  // The job file, or the command if `array` is set.
   std::string array;
+  std::vector<std::string> selected_arrays;  // Empty: all.
   std::vector<std::string> overrides;
   std::optional<int32_t> priority;
   std::optional<uint32_t> max_failed_tasks;

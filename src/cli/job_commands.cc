@@ -13,6 +13,7 @@
 #include "client/result_directory.h"
 #include "client/result_times.h"
 #include "client/resume.h"
+#include "job/array_selection.h"
 #include "job/job_description.h"
 
 namespace handoff {
@@ -28,9 +29,23 @@ void print_choices(const VariableChoices& choices) {
   }
 }
 
+void print_definition_changes(const std::map<std::string, uint64_t>& task_counts) {
+  constexpr size_t kMaxPrintedCount = 10;
+  std::vector<std::pair<std::string, uint64_t>> changes(task_counts.begin(), task_counts.end());
+  std::ranges::stable_sort(changes, std::greater(), &std::pair<std::string, uint64_t>::second);
+  changes.resize(std::min(changes.size(), kMaxPrintedCount));
+  for (const auto& [change, task_count] : changes) {
+    const bool is_new_column = change.starts_with("column ") && change.ends_with(" is new");
+    print_notice(fmt::format(
+        "{} for {} tasks{}", change, task_count,
+        is_new_column ? "; if they do not read it, list their other columns in `columns` to keep their results" : ""));
+  }
+}
+
 void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
   print_notice(fmt::format("resuming: {} results are current, {} tasks are skipped and {} remain",
                            resumed.kept_results.size(), resumed.skipped_task_count, resumed.remaining_task_count));
+  print_definition_changes(resumed.definition_change_counts);
   if (!resumed.changed_variables.empty()) {
     print_notice(fmt::format("results are outdated because the workers' environment has changed in {}",
                              fmt::join(resumed.changed_variables, ",")));
@@ -272,7 +287,7 @@ absl::StatusOr<CompiledJob> compile_job(const JobArguments& arguments, bool hash
     return absl::InvalidArgumentError(fmt::format("expected one job file and got {}", arguments.job.size()));
   HANDOFF_ASSIGN_OR_RETURN(CompiledJob job, load_job_file(arguments.job[0], options));
   for (const std::string& warning : job.warnings) print_notice("warning: " + warning);
-  return job;
+  return select_arrays(std::move(job), arguments.selected_arrays);
 }
 
 int report_invalid_job(const absl::Status& error) {

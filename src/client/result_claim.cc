@@ -181,7 +181,9 @@ absl::Status describe_conflict(const fs::path& directory, const Review& review) 
       fmt::format("{0} belongs to job {1} ({2}), which has not ended; {3}, `handoff cancel {1}` stops it, or choose "
                   "another --results directory",
                   path, review.owner_job->id(), review.owner_job->name(),
-                  review.is_same_job ? "--resume attaches to it" : "it differs from this job"));
+                  review.is_same_job
+                      ? "--resume attaches to it"
+                      : "it differs from this job or is from an earlier release, so `handoff collect` continues it"));
 }
 
 absl::Status check_distinct_paths(const ResultLocations& locations) {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "client/definition_log.h"
 #include "client/result_directory.h"
 #include "client/result_times.h"
 #include "job/resumed_graph.h"
@@ -28,6 +29,15 @@ std::vector<std::string> list_unrelated_results(const JobGraph& graph, const Man
   return paths;
 }
 
+// Returns the complete graph of `job`, whose results are the selected ones and the kept ones that `plan` uploads.
+absl::StatusOr<std::shared_ptr<const JobGraph>> select_results(const CompiledJob& job, const ResumePlan& plan) {
+  if (job.complete_graph == nullptr) return job.graph;
+  std::vector<bool> is_result(job.graph->get_object_count());
+  for (ObjectIndex object = 0; object < is_result.size(); ++object)
+    is_result[object] = job.graph->is_result(object) || (plan.is_kept(object) && plan.is_required(object));
+  return replace_results(*job.complete_graph, is_result);
+}
+
 }  // namespace
 
 absl::Status check_results_absent(const JobGraph& graph, const std::filesystem::path& results_directory) {
@@ -46,15 +56,16 @@ absl::Status check_results_absent(const JobGraph& graph, const std::filesystem::
 
 absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory,
                                        Manifest* manifest, const ResumeOptions& options) {
-  const JobGraph& graph = *job.graph;
+  const JobGraph& graph = job.complete_graph ? *job.complete_graph : *job.graph;
   HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, manifest));
-  const ResumePlan plan(graph, *manifest, results_directory, options);
+  const ResumePlan plan(graph, *manifest, results_directory, options, job.is_selected);
   ResumedJob resumed{.job = job,
                      .unrelated_results = list_unrelated_results(graph, *manifest, results_directory),
                      .manifest_bytes = manifest->parsed_bytes,
                      .choices = plan.get_choices(),
                      .changed_variables = plan.get_changed_variables(),
-                     .changed_files = plan.get_changed_files()};
+                     .changed_files = plan.get_changed_files(),
+                     .definition_change_counts = plan.count_definition_changes()};
   std::map<ObjectIndex, ObjectContent> supplied_contents;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     if (graph.get_settings(task).is_upload) continue;
@@ -64,6 +75,7 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
     for (const ObjectIndex object : graph.get_outputs(task)) {
       if (!plan.is_kept(object)) continue;
       supplied_contents[object] = plan.get_content(object);
+      if (!plan.is_required(object)) continue;
       resumed.kept_results.push_back(graph.get_object_name(object));
       resumed.kept_indexes.push_back(manifest->results.at(resumed.kept_results.back()).index);
     }
@@ -71,8 +83,9 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
   if (resumed.skipped_task_count > 0) resumed.assumed_token = plan.get_assumed_token();
   ResultTimes times = plan_result_times(graph, plan, results_directory, &supplied_contents);
   resumed.raised_times_ns = std::move(times.raised_times_ns);
+  HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<const JobGraph> selected, select_results(job, plan));
   HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph,
-                           make_resumed_graph(graph, plan.get_skipped_tasks(), supplied_contents,
+                           make_resumed_graph(*selected, plan.get_skipped_tasks(), supplied_contents,
                                               plan.list_expected_digests(), std::move(times.limits_ns)));
   add_kept_result_paths(*resumed.job.graph, results_directory, &resumed.job.upload_paths);
   return resumed;
@@ -92,6 +105,7 @@ absl::Status check_variables_chosen(const ResumedJob& resumed) {
 
 absl::Status record_submit(const ResumedJob& resumed, uint64_t token, const std::filesystem::path& results_directory,
                            Manifest* manifest) {
+  HANDOFF_RETURN_IF_ERROR(append_definitions(*resumed.job.graph, results_directory));
   return ResultDirectory::append_lines(results_directory, manifest, [&] {
     std::string lines = format_choice_lines(resumed.choices, *manifest) +
                         format_external_lines(token, resumed.job.graph->list_external_files(), *manifest);

@@ -21,9 +21,10 @@ struct ResumedJob {
   uint64_t skipped_task_count = 0;                              // Without [files] entries.
   uint64_t remaining_task_count = 0;
   uint64_t manifest_bytes = 0;  // The part of the manifest that the plan is based on.
-  VariableChoices choices;      // These three are as in ResumePlan.
+  VariableChoices choices;      // These four are as in ResumePlan.
   std::set<std::string> changed_variables;
   std::map<std::string, std::string> changed_files;
+  std::map<std::string, uint64_t> definition_change_counts;
   uint64_t assumed_token = 0;  // As in AssumedEnvironment. 0: the plan needs no assumption.
   std::map<std::filesystem::path, int64_t> raised_times_ns;  // For set_result_times.
 };
@@ -36,7 +37,8 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
 // Fails, and names them, if a result is outdated only by variables for which the user has made no choice.
 absl::Status check_variables_chosen(const ResumedJob& resumed);
 
-// Records in the manifest what later commands must know about `resumed`, which is about to be submitted with `token`.
+// Records in `results_directory` what later commands must know about `resumed`, which is about to be submitted with
+// `token`.
 absl::Status record_submit(const ResumedJob& resumed, uint64_t token, const std::filesystem::path& results_directory,
                            Manifest* manifest);
 

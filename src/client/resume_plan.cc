@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "client/definition_log.h"
 #include "job/local_files.h"
+#include "job/resumed_graph.h"
 
 namespace handoff {
 namespace {
@@ -19,20 +21,26 @@ VariableChoices merge_choices(VariableChoices choices, const VariableChoices& ea
 }  // namespace
 
 ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const std::filesystem::path& results_directory,
-                       const ResumeOptions& options)
+                       const ResumeOptions& options, std::vector<bool> is_selected)
     : graph_(graph),
       manifest_(manifest),
       choices_(merge_choices(options.choices, manifest.choices)),
       external_changes_(graph, manifest, choices_),
       results_(graph.get_object_count()),
       check_states_(graph.get_task_count()),
+      is_selected_(std::move(is_selected)),
       is_skipped_(graph.get_task_count()) {
+  is_selected_.resize(graph.get_task_count(), true);
   find_records(results_directory);
   compare_external_files();
   verify_results(results_directory);
   select_skipped_tasks();
-  compare_environments(options.environment);
-  if (!changed_variables_.empty()) select_skipped_tasks();
+  if (compare_environments(options.environment)) select_skipped_tasks();
+  collect_outside_changes();
+  const auto has_changed = [&](TaskIndex task) { return !is_skipped_[task] && is_new_or_changed(task); };
+  if (std::ranges::any_of(graph.get_topological_order(), has_changed) ||
+      std::ranges::count(results_, State::kOtherFingerprint, &Result::state) > 0)
+    definition_changes_ = list_definition_changes(graph, is_skipped_, manifest, results_directory);
 }
 
 void ResumePlan::select_skipped_tasks() {
@@ -46,11 +54,14 @@ void ResumePlan::select_skipped_tasks() {
 }
 
 void ResumePlan::find_records(const std::filesystem::path& results_directory) {
-  for (const TaskIndex task : graph_.get_checks())
+  const std::vector<bool> is_unneeded = find_unneeded_tasks(graph_, is_selected_);
+  for (const TaskIndex task : graph_.get_checks()) {
+    if (is_unneeded[task]) continue;
     check_states_[task] =
         manifest_.checks.contains(graph_.get_fingerprint(task)) ? State::kCurrent : State::kUnrecorded;
+  }
   for (ObjectIndex object = 0; object < results_.size(); ++object) {
-    if (!graph_.is_result(object)) continue;
+    if (!graph_.is_result(object) || is_unneeded[graph_.get_producer(object)]) continue;
     const std::string name = graph_.get_object_name(object);
     const auto entry = manifest_.results.find(name);
     const uint64_t fingerprint = graph_.get_fingerprint(graph_.get_producer(object));
@@ -70,29 +81,27 @@ void ResumePlan::find_records(const std::filesystem::path& results_directory) {
   }
 }
 
-void ResumePlan::for_each_current_state(absl::FunctionRef<void(TaskIndex, uint64_t, State&)> function) {
+void ResumePlan::for_each_record(State state, absl::FunctionRef<void(TaskIndex, uint64_t, State&)> function) {
   for (ObjectIndex object = 0; object < results_.size(); ++object) {
-    if (Result& result = results_[object]; result.state == State::kCurrent)
+    if (Result& result = results_[object]; result.state == state)
       function(graph_.get_producer(object), result.record->job.token, result.state);
   }
   for (const TaskIndex task : graph_.get_checks()) {
-    if (check_states_[task] == State::kCurrent)
+    if (check_states_[task] == state)
       function(task, manifest_.checks.at(graph_.get_fingerprint(task)).token, check_states_[task]);
   }
 }
 
 void ResumePlan::compare_external_files() {
-  for_each_current_state([&](TaskIndex task, uint64_t token, State& state) {
-    const ExternalChange* change = external_changes_.find_change(task, token);
-    if (change == nullptr) return;
-    state = State::kOtherExternalFile;
-    changed_files_.emplace(change->path, change->column);
+  for_each_record(State::kCurrent, [&](TaskIndex task, uint64_t token, State& state) {
+    if (external_changes_.find_change(task, token) != nullptr) state = State::kOtherExternalFile;
   });
 }
 
 // Comes last, so that only what would otherwise be kept needs a choice.
-void ResumePlan::compare_environments(const EnvironmentDigests& environment) {
-  for_each_current_state([&](TaskIndex, uint64_t token, State&) { changed_variables_by_token_.try_emplace(token); });
+bool ResumePlan::compare_environments(const EnvironmentDigests& environment) {
+  for_each_record(State::kCurrent,
+                  [&](TaskIndex, uint64_t token, State&) { changed_variables_by_token_.try_emplace(token); });
   for (const auto& [token, record] : manifest_.environments) {
     if (!environment.is_known() && changed_variables_by_token_.contains(token) &&
         record.index >= manifest_.get_environment(assumed_token_).index)
@@ -105,12 +114,25 @@ void ResumePlan::compare_environments(const EnvironmentDigests& environment) {
     std::erase_if(names,
                   [&](const auto& name) { return find_variable_choice(choices_, name) == VariableChoice::kIgnore; });
   }
-  std::set<uint64_t> outdated_tokens;
-  for_each_current_state([&](TaskIndex task, uint64_t token, State& state) {
-    const std::set<std::string>& names = changed_variables_by_token_.at(token);
-    if (names.empty() || !is_skipped_[task]) return;
+  bool has_marked = false;
+  for_each_record(State::kCurrent, [&](TaskIndex task, uint64_t token, State& state) {
+    if (changed_variables_by_token_.at(token).empty() || !is_skipped_[task]) return;
     state = State::kOtherEnvironment;
-    if (outdated_tokens.insert(token).second) changed_variables_.insert(names.begin(), names.end());
+    has_marked = true;
+  });
+  return has_marked;
+}
+
+// The outdated results of skipped tasks are not selected, so their changes do not matter.
+void ResumePlan::collect_outside_changes() {
+  std::set<uint64_t> tokens;
+  for_each_record(State::kOtherEnvironment, [&](TaskIndex task, uint64_t token, State&) {
+    const std::set<std::string>& names = changed_variables_by_token_.at(token);
+    if (!is_skipped_[task] && tokens.insert(token).second) changed_variables_.insert(names.begin(), names.end());
+  });
+  for_each_record(State::kOtherExternalFile, [&](TaskIndex task, uint64_t token, State&) {
+    const ExternalChange& change = *external_changes_.find_change(task, token);
+    if (!is_skipped_[task]) changed_files_.emplace(change.path, change.column);
   });
 }
 
@@ -154,6 +176,7 @@ std::optional<ObjectIndex> ResumePlan::find_required_output(TaskIndex task) cons
   const ResultRecord* previous = nullptr;
   std::optional<ObjectIndex> other_output;
   for (const ObjectIndex object : graph_.get_outputs(task)) {
+    if (!is_required(object)) continue;
     const auto& [record, modified_at_ns, state] = results_[object];
     if (state > State::kCurrent) return object;
     if (state == State::kCurrent) {
@@ -181,7 +204,8 @@ bool ResumePlan::mark_changed_ancestors() {
     }
     for (const ObjectIndex object : graph_.get_outputs(task)) {
       const State state = results_[object].state;
-      if (state == State::kOtherEnvironment || state == State::kOtherExternalFile) revision = UINT64_MAX;
+      if (!is_skipped_[task] && (state == State::kOtherEnvironment || state == State::kOtherExternalFile))
+        revision = UINT64_MAX;
     }
     for (const ObjectIndex input : graph_.get_inputs(task))
       revision = std::max(revision, revisions[graph_.get_producer(input)]);
@@ -219,7 +243,21 @@ bool ResumePlan::is_new_or_changed(TaskIndex task) const {
   return !graph_.get_settings(task).is_upload && !manifest_.digests.contains(graph_.get_fingerprint(task));
 }
 
+std::map<std::string, uint64_t> ResumePlan::count_definition_changes() const {
+  std::map<std::string, uint64_t> counts;
+  for (const auto& [task, changes] : definition_changes_) {
+    for (const std::string& change : changes) ++counts[change];
+  }
+  return counts;
+}
+
+std::string ResumePlan::describe_own_changes(TaskIndex task) const {
+  const auto entry = definition_changes_.find(task);
+  return entry == definition_changes_.end() ? "" : fmt::to_string(fmt::join(entry->second, ", "));
+}
+
 std::string ResumePlan::describe_change(TaskIndex task) const {
+  if (definition_changes_.contains(task)) return describe_own_changes(task);
   for (const ObjectIndex input : graph_.get_inputs(task)) {
     if (is_new_or_changed(graph_.get_producer(input)))
       return fmt::format("its input {} is new or changed", graph_.get_object_name(input));
@@ -239,8 +277,11 @@ std::string ResumePlan::describe_outside_change(State state, TaskIndex task, uin
 std::string ResumePlan::explain_task(TaskIndex task) const {
   constexpr std::string_view kChangedAncestor =
       "depends on outputs that have changed, or may change when their task runs again";
-  if (check_states_[task] == State::kUnrecorded)
-    return "it has no results, and has not succeeded with this command and these inputs";
+  const std::string changes = describe_own_changes(task);
+  if (check_states_[task] == State::kUnrecorded) {
+    return "it has no results, and has not succeeded with this command and these inputs" +
+           (changes.empty() ? "" : ": " + changes);
+  }
   if (check_states_[task] == State::kChangedAncestor) return fmt::format("its success {}", kChangedAncestor);
   if (check_states_[task] > State::kCurrent)
     return describe_outside_change(check_states_[task], task, manifest_.checks.at(graph_.get_fingerprint(task)).token);
@@ -269,7 +310,9 @@ std::string ResumePlan::explain_task(TaskIndex task) const {
       break;
   }
   return fmt::format("{}{} needs its output {}, which is not a result",
-                     is_new_or_changed(task) ? "it is new or changed, and " : "",
+                     !changes.empty()          ? changes + ", and "
+                     : is_new_or_changed(task) ? "it is new or changed, and "
+                                               : "",
                      graph_.get_task_name(find_remaining_consumer(object).value()), name);
 }
 

@@ -24,14 +24,19 @@ struct ResumeOptions {
 // So is everything that was made with another environment or from an earlier state of an external file.
 class ResumePlan {
  public:
-  // Reads every result. `graph` and `manifest` must outlive the plan.
+  // Reads every result. `graph` and `manifest` must outlive the plan. `is_selected` is empty or as in CompiledJob; the
+  // results of the other tasks are used where they are current, and never required.
   ResumePlan(const JobGraph& graph, const Manifest& manifest, const std::filesystem::path& results_directory,
-             const ResumeOptions& options);
+             const ResumeOptions& options, std::vector<bool> is_selected = {});
 
   // By task. False for [files] entries.
   const std::vector<bool>& get_skipped_tasks() const { return is_skipped_; }
   bool is_kept(ObjectIndex object) const {
     return is_skipped_[graph_.get_producer(object)] && results_[object].state == State::kCurrent;
+  }
+  // Whether the result `object` is requested, or read by a task that runs.
+  bool is_required(ObjectIndex object) const {
+    return is_selected_[graph_.get_producer(object)] || find_remaining_consumer(object);
   }
   // Requires is_kept(object).
   ObjectContent get_content(ObjectIndex object) const;
@@ -48,6 +53,8 @@ class ResumePlan {
   const std::set<std::string>& get_changed_variables() const { return changed_variables_; }
   // The column of each external file whose change has outdated a result or a check, by path.
   const std::map<std::string, std::string>& get_changed_files() const { return changed_files_; }
+  // Returns how many tasks that run have each of the changes of list_definition_changes.
+  std::map<std::string, uint64_t> count_definition_changes() const;
   // The token of the job whose environment replaced an unknown ResumeOptions::environment. 0: none.
   uint64_t get_assumed_token() const { return assumed_token_; }
 
@@ -72,10 +79,13 @@ class ResumePlan {
   };
 
   void find_records(const std::filesystem::path& results_directory);
-  // Calls function(task, token, state) for each current result and check, with the token of the job that made it.
-  void for_each_current_state(absl::FunctionRef<void(TaskIndex, uint64_t, State&)> function);
+  // Calls function(task, token, its state) for each result and check in `state`, with the token of the job that made
+  // it.
+  void for_each_record(State state, absl::FunctionRef<void(TaskIndex, uint64_t, State&)> function);
   void compare_external_files();
-  void compare_environments(const EnvironmentDigests& environment);
+  // Returns whether it has outdated anything.
+  bool compare_environments(const EnvironmentDigests& environment);
+  void collect_outside_changes();
   void select_skipped_tasks();
   void verify_results(const std::filesystem::path& results_directory);
   // Returns nothing for a task whose outputs may differ between runs without affecting its descendants.
@@ -84,6 +94,8 @@ class ResumePlan {
   std::optional<ObjectIndex> find_required_output(TaskIndex task) const;
   bool mark_changed_ancestors();
   bool is_new_or_changed(TaskIndex task) const;
+  // Returns an empty string if no change of the command or the variables of `task` is known.
+  std::string describe_own_changes(TaskIndex task) const;
   std::string describe_change(TaskIndex task) const;
   // `state` is kOtherEnvironment or kOtherExternalFile, and `token` that of the job that ran `task`.
   std::string describe_outside_change(State state, TaskIndex task, uint64_t token) const;
@@ -94,7 +106,9 @@ class ResumePlan {
   const ExternalChanges external_changes_;
   std::vector<Result> results_;      // By object.
   std::vector<State> check_states_;  // By task.
+  std::vector<bool> is_selected_;
   std::vector<bool> is_skipped_;
+  std::map<TaskIndex, std::vector<std::string>> definition_changes_;
   std::map<uint64_t, std::set<std::string>> changed_variables_by_token_;  // Without the ignored ones.
   std::set<std::string> changed_variables_;
   std::map<std::string, std::string> changed_files_;

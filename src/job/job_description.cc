@@ -41,7 +41,7 @@ JobSummary summarize_job(const JobGraph& graph) {
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
     const TaskSettings& settings = graph.get_settings(task);
     if (settings.is_upload) {
-      ++job.file_count;
+      job.file_count += !settings.is_skipped;
       continue;
     }
     ArraySummary& array = job.arrays[settings.array];

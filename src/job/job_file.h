@@ -22,6 +22,10 @@ struct CompiledJob {
   std::map<ObjectIndex, std::string> upload_paths;
   // Likely mistakes that do not make the job invalid, each of the form "FILE:LINE: cause".
   std::vector<std::string> warnings;
+  // Set by select_arrays: the graph before it, which has the same indexes, and for each task whether its results or its
+  // success are requested.
+  std::shared_ptr<const JobGraph> complete_graph;
+  std::vector<bool> is_selected;
 };
 
 struct CompileOptions {

@@ -40,9 +40,9 @@ struct TaskSettings {
   std::vector<uint64_t> retry_memory_bytes;  // The values of `memory` after the first. Non-decreasing.
   std::vector<ResourceCount> resources;      // Sorted by name. Every count is positive.
 
-  // The memory of an attempt after `out_of_memory_count` attempts of its task have run out of memory.
-  uint64_t get_memory_bytes(size_t out_of_memory_count) const {
-    const size_t step = std::min(out_of_memory_count, retry_memory_bytes.size());
+  // The value of a `memory` list with the index `step`, or its last one.
+  uint64_t get_memory_bytes(size_t step) const {
+    step = std::min(step, retry_memory_bytes.size());
     return step == 0 ? memory_bytes : retry_memory_bytes[step - 1];
   }
   // The wait after `failure_count` attempts of a task have failed. Requires failure_count > 0.
@@ -129,6 +129,13 @@ class JobGraph {
   // The tasks that have neither results nor consumers, so that only their success matters. Without uploads. Ascending.
   std::span<const TaskIndex> get_checks() const { return checks_; }
 
+  // These are lists, as in TaskTemplate.
+  std::string_view get_argument_list(TaskIndex task) const {
+    return data_.get_string(data_.get_template(task).arguments);
+  }
+  std::string_view get_environment_list(TaskIndex task) const {
+    return data_.get_string(data_.get_template(task).environment);
+  }
   // Calls function(name, value) for each variable of `task` that is an axis or a column of a table.
   void for_each_column(TaskIndex task, absl::FunctionRef<void(std::string_view, std::string_view)> function) const;
   size_t get_external_file_count() const { return data_.external_files.size(); }

@@ -99,6 +99,19 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
   return JobGraph::create(std::move(data));
 }
 
+std::vector<bool> find_unneeded_tasks(const JobGraph& graph, std::vector<bool> is_target,
+                                      const std::map<ObjectIndex, ObjectContent>& supplied_contents) {
+  std::vector<bool> is_unneeded = std::move(is_target);
+  is_unneeded.flip();
+  for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
+    if (is_unneeded[task]) continue;
+    for (const ObjectIndex input : graph.get_inputs(task)) {
+      if (!supplied_contents.contains(input)) is_unneeded[graph.get_producer(input)] = false;
+    }
+  }
+  return is_unneeded;
+}
+
 void add_kept_result_paths(const JobGraph& graph, const std::filesystem::path& results_directory,
                            std::map<ObjectIndex, std::string>* paths) {
   for (const UploadRecord& upload : graph.get_uploads()) {

@@ -25,6 +25,10 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> make_resumed_graph(
     const std::map<ObjectIndex, ObjectContent>& supplied_contents, std::vector<uint64_t> expected_digests = {},
     std::vector<int64_t> output_time_limits_ns = {});
 
+// Returns for each task whether the tasks in `is_target` can run without it, given `supplied_contents`.
+std::vector<bool> find_unneeded_tasks(const JobGraph& graph, std::vector<bool> is_target,
+                                      const std::map<ObjectIndex, ObjectContent>& supplied_contents = {});
+
 // Adds the path in `results_directory` of each supplied output of a skipped task of `graph`.
 void add_kept_result_paths(const JobGraph& graph, const std::filesystem::path& results_directory,
                            std::map<ObjectIndex, std::string>* paths);

@@ -32,6 +32,8 @@ def test_command_has_help_and_documented_options(command):
         ([], "subcommand"),
         (["sumbit", "job.toml"], "sumbit"),
         (["cluster", "halt"], "halt"),
+        (["submit", "--cpus", "2", "--array", "1-3", "--", "true"], "no option --cpus; for tasks, `cpus` is a key"),
+        (["submit", "--array", "1-3", "--nodes", "2", "--", "ls", "-l"], "argument --nodes;"),
         (["status"], "ID"),
         (["status", "x"], "ID = x"),
         (["worker"], "--directory"),

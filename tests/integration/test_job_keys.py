@@ -134,7 +134,7 @@ def test_lost_optional_input_is_never_omitted(start_cluster, results, tmp_path, 
     assert is_recovered or "task report failed: input producer/o has replica_count=0" in process.stderr
 
 
-def test_memory_grows_only_after_running_out_of_it(start_cluster, tmp_path):
+def test_memory_exceeds_connected_workers_only_after_running_out_of_it(start_cluster, tmp_path):
     cluster = start_cluster(worker_count=1, worker_arguments=["--memory=100M"])
     (cluster.directory / "samples.csv").write_text("sample,megabytes,threads\nS1,50,2\n")
     job_id = cluster.submit(f"""
@@ -155,7 +155,16 @@ def test_memory_grows_only_after_running_out_of_it(start_cluster, tmp_path):
     restart_scheduler(cluster)
     cluster.start_worker("--memory=1G", name="large")
     cluster.run("wait", job_id)
-    assert (tmp_path / "attempts").read_text().splitlines() == ["worker-0 2 50"] * 2 + ["large 2 400"] * 2
+    assert (tmp_path / "attempts").read_text().splitlines() == ["worker-0 2 50"] * 2 + ["large 2 400", "large 2 500"]
+
+
+def test_memory_grows_on_every_retry_while_a_worker_offers_it(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=1, worker_arguments=["--memory=100M"])
+    cluster.start_worker("--memory=1G", name="large")
+    command = f"echo $((HANDOFF_MEMORY >> 20)) >> {tmp_path}/attempts; test $HANDOFF_ATTEMPT = 4"
+    task = {"name": "t", "command": command, "memory": ["50M", "400M", "2G"], "retries": 3}
+    cluster.run("run", cluster.write_job([task]))
+    assert (tmp_path / "attempts").read_text().split() == ["50", "400", "400", "400"]
 
 
 def test_retry_delay_doubles(cluster, tmp_path):

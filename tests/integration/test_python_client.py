@@ -52,6 +52,16 @@ def test_submits_collects_and_resumes(client: Client, results: Path, tmp_path: P
     assert client.plan_resume(job, results)["join"] == "result join/all is missing"
 
 
+def test_runs_only_the_named_arrays(client: Client, results: Path) -> None:
+    job = Job("job")
+    for name in ("align/1", "call", "report"):
+        job.add_task(name, "echo > out/o", outputs="o", results="o", array=name.partition("/")[0])
+    assert client.validate_job(job, only=["align", "call"])["task_count"] == 2
+    client.run_job(job, results, only="align")
+    assert list(read_tree(results)) == ["align/1/o"]
+    assert list(client.plan_resume(job, results, only=["align", "call"])) == ["call"]
+
+
 def test_writes_sets_in_sorted_order_and_foreign_integers(tmp_path: Path) -> None:
     @numbers.Integral.register
     class ForeignInteger:

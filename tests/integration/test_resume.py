@@ -275,7 +275,7 @@ def test_dry_run_explains_each_task_and_changes_nothing(pipeline, tmp_path):
     assert list_reasons(JOB) == {}
     assert len(list_reasons(JOB, tmp_path / "new")) == 5 and not (tmp_path / "new").exists()
     assert list_reasons(JOB.replace("plain", "strict")) == {
-        "call": "result call/calls is outdated: its command, variables, files or list of inputs changed"
+        "call": "result call/calls is outdated: env.MODE has changed"
     }
     (pipeline.results / "merge/a/bam").write_text("?")
     pipeline.set_samples(a="A", b="B", c="C")

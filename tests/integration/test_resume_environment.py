@@ -102,6 +102,16 @@ def test_names_are_remembered_and_patterns_are_not(resume_locally, results):
     assert read_tree(results) == {"map/0/o": "hg38\n"}
 
 
+def test_outdated_result_that_only_does_not_need_requires_no_choice(resume_locally, results):
+    job = make_job().replace('index = { outputs = "o",', 'index = { outputs = "o", results = "o",')
+    resume_locally(job, REF="hg19")
+    resume_locally(job, "--only=map", "--rerun-env=*", REF="hg38")
+    assert read_tree(results) == {"index/o": "hg19\n", "map/0/o": "hg38\n"}
+    assert " 0 remain" in resume_locally(job, "--only=map", REF="hg38").stderr
+    resume_locally(job, REF="hg38")
+    assert read_tree(results) == {"index/o": "hg38\n", "map/0/o": "hg38\n"}
+
+
 def test_results_that_are_outdated_anyway_need_no_choice(resume_locally, results):
     resume_locally(make_job(), REF="hg19")
     resume_locally(make_job().replace("cp in", "cp -- in"), REF="hg38")

@@ -42,6 +42,7 @@ class RandomPipeline:
             "outputs": OUTPUTS,
             "results": self.results[task],
             "retries": 0,
+            "array": f"t{task}",
         }
 
     def select_tasks(self, omitted_task):
@@ -60,7 +61,8 @@ class RandomPipeline:
 
 
 @pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
-def test_finished_resume_has_no_stale_or_mixed_result(cluster, results, seed):
+@pytest.mark.parametrize("uses_only", [False, True])
+def test_finished_resume_has_no_stale_or_mixed_result(cluster, results, seed, uses_only):
     generator = random.Random(seed)
     pipeline = RandomPipeline(generator, cluster.directory)
     for _ in range(STEP_COUNT):
@@ -72,6 +74,15 @@ def test_finished_resume_has_no_stale_or_mixed_result(cluster, results, seed):
         tasks = pipeline.select_tasks(generator.choice([None, generator.randrange(1, TASK_COUNT)]))
         job = cluster.write_job([pipeline.make_task(task) for task in tasks])
         arguments = ["run", job, "--results", results, "--resume"]
+        if (
+            uses_only
+            and generator.random() < 0.6
+            and (candidates := [task for task in tasks if pipeline.results[task]])
+        ):
+            selected_tasks = generator.choices(candidates, k=2)
+            arguments += [f"--only=t{task}" for task in selected_tasks]
+        else:
+            selected_tasks = tasks
         if generator.random() < 0.3:
             marker = pipeline.get_failure_marker(generator.choice(tasks))
             marker.touch()
@@ -85,7 +96,7 @@ def test_finished_resume_has_no_stale_or_mixed_result(cluster, results, seed):
                 break
             assert "its outputs differ" in process.stderr
         assert process.returncode == 0
-        pipeline.check_results(tasks, results)
+        pipeline.check_results(selected_tasks, results)
         assert " and 0 remain" in cluster.run(*arguments).stderr
 
 
@@ -177,3 +188,51 @@ def test_resume_has_the_verdict_and_results_of_a_fresh_run(cluster, results, tmp
         assert read_tree(fresh_directory).items() <= read_tree(results).items()
         if expected_exit_code == 0:
             assert " and 0 remain" in cluster.run("run", job, "--results", results, "--resume").stderr
+
+
+EXTERNAL_JOB = """
+tables = ["samples.csv"]
+
+[tasks.align]
+for = ["sample"]
+outputs = ["o"]
+rerun = "@rerun"
+results = @results
+command = 'cat "$reads" > out/o'
+
+[tasks.call]
+inputs = ["align/o"]
+outputs = ["o"]
+results = ["o"]
+retries = 0
+command = 'test ! -e @marker; cat in/align/*/o > out/o'
+"""
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
+def test_resume_follows_replaced_external_files(cluster, results, tmp_path, seed):
+    generator = random.Random(seed)
+    marker = tmp_path / "fail"
+    settings = {"rerun": generator.choice(["consistent", "equivalent"]), "results": '["o"]' if seed % 2 else "[]"}
+    job = cluster.write_job(re.sub(r"@(\w+)", lambda match: settings.get(match[1], str(marker)), EXTERNAL_JOB))
+    paths = [tmp_path / f"reads-{index}" for index in range(4)]
+    for path in paths:
+        path.write_text(path.name)
+    for step in range(STEP_COUNT):
+        if generator.random() < 0.5:
+            # Some replacements restore an earlier size and time.
+            path, version = generator.choice(paths), generator.randrange(3)
+            path.write_text(f"{path.name}.{version}")
+            os.utime(path, (version + 1, version + 1))
+        used_paths = paths[: generator.choice([3, 4])]
+        rows = "".join(f"S{index},{path}\n" for index, path in enumerate(used_paths))
+        (cluster.directory / "samples.csv").write_text("sample,reads\n" + rows)
+        arguments = ["run", job, "--results", results, "--resume", *generator.choice([[], ["--only=call"]])]
+        if generator.random() < 0.3:
+            marker.touch()
+            cluster.run(*arguments, exit_code=None)
+            marker.unlink()
+            continue
+        cluster.run(*arguments)
+        assert (results / "call/o").read_text() == "".join(path.read_text() for path in used_paths), step
+        assert " and 0 remain" in cluster.run(*arguments).stderr

@@ -70,7 +70,8 @@ def test_peak_memory_does_not_depend_on_the_parent_of_the_worker(start_cluster):
 
 
 @pytest.mark.parametrize(("large_attempt", "expected_bytes"), [(1, 400 * MEBIBYTE), (2, 50 * MEBIBYTE)])
-def test_requested_memory_is_that_of_the_measured_attempt(cluster, large_attempt, expected_bytes):
+def test_requested_memory_is_that_of_the_measured_attempt(start_cluster, large_attempt, expected_bytes):
+    cluster = start_cluster(worker_arguments=[f"--memory={expected_bytes}"])
     code = "import time; data = b'x' * (100 << 20); time.sleep(999)"
     command = f'test $HANDOFF_ATTEMPT = {large_attempt}; {sys.executable} -c "{code}"'
     task = {"name": "t", "command": command, "memory": ["50MiB", "400MiB"], "retries": 1}

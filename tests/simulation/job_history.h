@@ -21,8 +21,7 @@ struct AttemptHistory {
   std::optional<ContentMap> outputs;  // Set once they are stored after a success.
   ContentMap journaled_puts;
   bool has_processes = true;
-  bool has_failed = false;  // By its own exit code.
-  bool lacks_memory = false;
+  bool has_failed = false;      // By its own exit code.
   bool has_used_retry = false;  // The journal counts its failure.
   TimeUs exit_time = 0;
   bool is_committed = false;

@@ -75,11 +75,11 @@ void PromiseChecker::check_inputs(const AttemptId& id) {
 
 void PromiseChecker::check_memory(const AttemptId& id, const pb::TaskSpec& spec) {
   const JobHistory& job = get_job(id.job);
-  const auto has_run_out = [](const AttemptHistory& attempt) { return attempt.lacks_memory && attempt.has_used_retry; };
-  const size_t count = std::ranges::count_if(job.attempts[id.task] | std::views::values, has_run_out);
+  // Every simulated worker offers every value of a list.
+  const size_t count =
+      std::ranges::count_if(job.attempts[id.task] | std::views::values, &AttemptHistory::has_used_retry);
   SIMULATION_EXPECT(spec.memory_bytes() == job.graph.get_settings(id.task).get_memory_bytes(count),
-                    "{} gets memory_bytes={} after out_of_memory_count={}", id, spec.memory_bytes(), count);
-  get_attempt(id).lacks_memory = spec.memory_bytes() < parse_task_command(spec).memory_bytes;
+                    "{} gets memory_bytes={} after failure_count={}", id, spec.memory_bytes(), count);
 }
 
 void PromiseChecker::check_single_execution(JobId job, TaskIndex task) {

@@ -88,6 +88,19 @@ bool handle_failure_cause(State& state, Job& job, TaskIndex task, WorkerEntry& w
   return false;
 }
 
+// Whether `task` has a further value of `memory`, which fits `last_worker` or a connected worker that is not draining.
+bool is_next_memory_offered(const State& state, const Job& job, TaskIndex task, const WorkerEntry& last_worker) {
+  const std::vector<uint64_t>& retry_memory_bytes = job.graph->get_settings(task).retry_memory_bytes;
+  const size_t step = job.get_row(task).next_memory_step;
+  if (step >= retry_memory_bytes.size()) return false;
+  Demand demand = job.get_demand(task);
+  demand.memory_bytes = retry_memory_bytes[step];
+  return last_worker.can_fit(demand) || std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
+           const WorkerEntry& worker = state.get_worker(index);
+           return worker.can_serve() && !worker.record.is_draining() && worker.can_fit(demand);
+         });
+}
+
 void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report,
                     uint64_t reserved_bytes) {
   const pb::AttemptExit& exit = report.exit();
@@ -98,7 +111,9 @@ void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
     // The cause is in the job file, so the failure uses up the retries.
     row.failure_count = job.graph->get_settings(task).retries + 1;
   }
-  row.out_of_memory_count += exit.outcome() == pb::OUTCOME_OUT_OF_MEMORY ? 1 : 0;
+  // A program such as the JVM enforces its own limit, so any failure may be a lack of memory.
+  if (exit.outcome() == pb::OUTCOME_OUT_OF_MEMORY || (uses_retry && is_next_memory_offered(state, job, task, worker)))
+    ++row.next_memory_step;
   // After a commit, the run time of that attempt stays, because estimates are derived from it.
   if (!row.has_committed()) record_usage(job, report, &row);
   const std::string cause =

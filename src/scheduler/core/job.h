@@ -186,7 +186,7 @@ struct Job {
   uint64_t get_size(ObjectIndex object) const { return journaled.objects[object].size_bytes; }
   Demand get_demand(TaskIndex task) const {
     const TaskSettings& settings = graph->get_settings(task);
-    return {settings.cpus, settings.get_memory_bytes(get_row(task).out_of_memory_count), settings.resources};
+    return {settings.cpus, settings.get_memory_bytes(get_row(task).next_memory_step), settings.resources};
   }
   bool is_deferred_rerun(TaskIndex task) const {
     return defers_reruns && get_row(task).has_committed() && !get_row(task).is_stale;

@@ -56,7 +56,7 @@ void encode_task_row(JobId job, TaskIndex task, const TaskRow& row, pb::TaskReco
   record->set_is_stale(row.is_stale);
   record->set_is_revoked(row.is_revoked);
   record->set_is_partial(row.is_partial);
-  record->set_out_of_memory_count(row.out_of_memory_count);
+  record->set_next_memory_step(row.next_memory_step);
   record->set_retry_at_unix_s(row.retry_at_unix_s);
   record->set_memory_step(row.memory_step);
   record->set_cpu_time_us(row.cpu_time_us);
@@ -89,7 +89,7 @@ bool JournaledJob::apply_task(const pb::TaskRecord& record) {
                           .rerun_count = record.rerun_count(),
                           .loss_count = record.loss_count(),
                           .retry_at_unix_s = record.retry_at_unix_s(),
-                          .out_of_memory_count = static_cast<uint16_t>(record.out_of_memory_count()),
+                          .next_memory_step = static_cast<uint16_t>(record.next_memory_step()),
                           .state = static_cast<TaskState>(record.state()),
                           .is_partial = record.is_partial(),
                           .is_stale = record.is_stale(),

@@ -38,15 +38,15 @@ struct TaskRow {
   uint32_t run_time_ms = 0;
   uint32_t failure_count = 0;
   uint32_t rerun_count = 0;
-  uint32_t loss_count = 0;           // Workers lost while the task was assigned to them.
-  uint32_t retry_at_unix_s = 0;      // The end of its retry_delay, rounded up. 0: none.
-  uint16_t out_of_memory_count = 0;  // Selects the value of a `memory` list.
+  uint32_t loss_count = 0;        // Workers lost while the task was assigned to them.
+  uint32_t retry_at_unix_s = 0;   // The end of its retry_delay, rounded up. 0: none.
+  uint16_t next_memory_step = 0;  // Selects the value of a `memory` list.
   TaskState state = TaskState::kPending;
   bool is_partial = false;  // Its attempts lack an omitted input, or read the output of such a task.
   bool is_stale = false;    // An input changed after the commit, so the outputs are invalid.
   bool is_revoked = false;  // The current attempt must not commit.
   // These and `run_time_ms` are of the committed attempt, or else of the last failed one.
-  uint16_t memory_step = 0;  // Its `out_of_memory_count` at its start.
+  uint16_t memory_step = 0;  // Its `next_memory_step` at its start.
   uint64_t cpu_time_us = 0;
   uint64_t peak_memory_bytes = 0;
   uint64_t output_bytes = 0;

@@ -6,7 +6,7 @@ namespace handoff {
 
 void record_usage(const Job& job, const pb::AttemptFinished& report, TaskRow* row) {
   row->run_time_ms = report.run_time_us() / kMillisecond;
-  row->memory_step = job.get_row(report.id().task()).out_of_memory_count;
+  row->memory_step = job.get_row(report.id().task()).next_memory_step;
   row->cpu_time_us = report.cpu_time_us();
   row->peak_memory_bytes = report.peak_memory_bytes();
   row->output_bytes = 0;

@@ -1,0 +1,145 @@
+#include "client/definition_log.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/compile.h>
+#include <fmt/format.h>
+
+#include "base/checksum.h"
+#include "base/file.h"
+#include "job/names.h"
+
+namespace handoff {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Starts each append. The newline before it ends a line that a crash has truncated.
+constexpr std::string_view kHeader = "\nhandoff-definitions\t1\n";
+constexpr size_t kDigestLength = 4;
+
+// Both fields are as in the file.
+struct Definition {
+  std::string labels;
+  std::string digests;
+
+  void add_part(std::string_view kind, std::string_view name, std::string_view value) {
+    labels.append("\t").append(kind).append(name);
+    fmt::format_to(std::back_inserter(digests), FMT_COMPILE("{:04x}"), hash_bytes(value).low & 0xffff);
+  }
+
+  void assign_task(const JobGraph& graph, TaskIndex task) {
+    labels.clear();
+    digests.clear();
+    add_part("the command or wrapper", "", graph.get_argument_list(task));
+    for (std::string_view list = graph.get_environment_list(task); !list.empty();) {
+      const std::string_view assignment = take_element(&list);
+      add_part("env.", assignment.substr(0, assignment.find('=')), assignment);
+    }
+    graph.for_each_column(task, [&](std::string_view name, std::string_view value) {
+      add_part("column ", absl::AsciiStrToLower({name.data(), name.size()}), value);
+    });
+  }
+
+  // Returns the digests by label.
+  std::map<std::string, std::string> parse_parts() const {
+    std::map<std::string, std::string> parts;
+    size_t offset = 0;
+    for (const absl::string_view label : absl::StrSplit(labels, '\t', absl::SkipEmpty())) {
+      parts[std::string(label)] = digests.substr(offset, kDigestLength);
+      offset += kDigestLength;
+    }
+    return parts;
+  }
+};
+
+// A line of the file, and the `parts` line that it follows.
+struct StoredDefinition {
+  absl::string_view labels;
+  absl::string_view digests;
+};
+
+fs::path get_log_path(const fs::path& results_directory) {
+  return results_directory / kMetadataDirectoryName / "definitions";
+}
+
+uint64_t hash_task_name(const JobGraph& graph, TaskIndex task) { return hash_bytes(graph.get_task_name(task)).low; }
+
+// Returns by the hash of each task's name its last definition that `manifest` has a record of.
+absl::flat_hash_map<uint64_t, StoredDefinition> parse_log(const std::string& text, const Manifest& manifest) {
+  absl::flat_hash_map<uint64_t, StoredDefinition> definitions;
+  absl::string_view labels;
+  size_t label_count = 0;
+  for (absl::string_view line : absl::StrSplit(text, '\n')) {
+    if (absl::ConsumePrefix(&line, "parts")) {
+      labels = line;
+      label_count = std::ranges::count(labels, '\t');
+      continue;
+    }
+    const std::vector<absl::string_view> fields = absl::StrSplit(line, '\t');
+    uint64_t name_hash = 0;
+    uint64_t fingerprint = 0;
+    if (fields.size() == 3 && fields[2].size() == label_count * kDigestLength &&
+        absl::SimpleHexAtoi(fields[0], &name_hash) && absl::SimpleHexAtoi(fields[1], &fingerprint) &&
+        (manifest.digests.contains(fingerprint) || manifest.checks.contains(fingerprint))) {
+      definitions[name_hash] = {labels, fields[2]};
+    }
+  }
+  return definitions;
+}
+
+std::vector<std::string> compare_definitions(const Definition& earlier, const Definition& present) {
+  std::vector<std::string> changes;
+  std::map<std::string, std::string> earlier_parts = earlier.parse_parts();
+  for (const auto& [label, digest] : present.parse_parts()) {
+    const auto part = earlier_parts.extract(label);
+    if (!part || part.mapped() != digest) changes.push_back(label + (part ? " has changed" : " is new"));
+  }
+  for (const auto& [label, digest] : earlier_parts) changes.push_back(label + " was removed");
+  return changes;
+}
+
+}  // namespace
+
+absl::Status append_definitions(const JobGraph& graph, const fs::path& results_directory) {
+  std::string text(kHeader);
+  std::string labels;
+  Definition definition;
+  for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
+    if (graph.get_settings(task).is_upload) continue;
+    definition.assign_task(graph, task);
+    if (definition.labels != labels) text += fmt::format("parts{}\n", labels = definition.labels);
+    fmt::format_to(std::back_inserter(text), FMT_COMPILE("{:x}\t{:x}\t{}\n"), hash_task_name(graph, task),
+                   graph.get_fingerprint(task), definition.digests);
+  }
+  const fs::path path = get_log_path(results_directory);
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(results_directory));
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_APPEND, kUserFileMode));
+  return add_context(write_all(file.get(), text), path.string());
+}
+
+std::map<TaskIndex, std::vector<std::string>> list_definition_changes(const JobGraph& graph,
+                                                                      const std::vector<bool>& is_skipped,
+                                                                      const Manifest& manifest,
+                                                                      const fs::path& results_directory) {
+  const std::string text = read_file(get_log_path(results_directory)).value_or("");
+  if (!text.starts_with(kHeader)) return {};
+  const auto definitions = parse_log(text, manifest);
+  std::map<TaskIndex, std::vector<std::string>> changes_by_task;
+  Definition present;
+  for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
+    if (is_skipped[task] || graph.get_settings(task).is_upload) continue;
+    const auto entry = definitions.find(hash_task_name(graph, task));
+    if (entry == definitions.end()) continue;
+    const auto [labels, digests] = entry->second;
+    present.assign_task(graph, task);
+    if (labels == present.labels && digests == present.digests) continue;
+    if (auto changes = compare_definitions({std::string(labels), std::string(digests)}, present); !changes.empty())
+      changes_by_task[task] = std::move(changes);
+  }
+  return changes_by_task;
+}
+
+}  // namespace handoff

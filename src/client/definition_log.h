@@ -1,0 +1,24 @@
+// Digests of the parts of each submitted task, by which a resume names what has changed a fingerprint. No decision
+// depends on them, so they are not synced, and damaged lines are ignored. docs/formats.md describes the file.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "client/manifest.h"
+#include "job/job_graph.h"
+
+namespace handoff {
+
+// Appends the tasks that `graph` runs.
+absl::Status append_definitions(const JobGraph& graph, const std::filesystem::path& results_directory);
+
+// For each task that `is_skipped` does not mark, compares the command, `env` and columns with those of its last run
+// that `manifest` records. Returns phrases such as "column note is new", for the tasks that have any.
+std::map<TaskIndex, std::vector<std::string>> list_definition_changes(const JobGraph& graph,
+                                                                      const std::vector<bool>& is_skipped,
+                                                                      const Manifest& manifest,
+                                                                      const std::filesystem::path& results_directory);
+
+}  // namespace handoff
