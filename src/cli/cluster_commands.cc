@@ -8,6 +8,7 @@
 #include "cli/printer.h"
 #include "client/result_directory.h"
 #include "client/scheduler_client.h"
+#include "dashboard/dashboard.h"
 
 namespace handoff {
 namespace {
@@ -69,6 +70,10 @@ CommandResult run_schedulers_command(const CommonArguments& common) {
   if (access.is_group()) {
     HANDOFF_ASSIGN_OR_RETURN(rows, query_members(TlsContext(access.secret), access));
     columns.push_back({"JOURNAL POSITION", "journal_position"});
+    columns.push_back({"DASHBOARD", "dashboard_url"});
+    for (pb::SchedulerStatus& row : rows) {
+      if (!row.dashboard_url().empty()) *row.mutable_dashboard_url() += "?token=" + derive_group_token(access.secret);
+    }
   } else {
     const absl::Status status = SchedulerClient(access).connect();
     if (absl::IsUnauthenticated(status)) return status;
@@ -76,6 +81,12 @@ CommandResult run_schedulers_command(const CommonArguments& common) {
     if (status.ok()) rows.back().set_state("leader");
   }
   print_output(common.print_json ? format_json(list_messages(rows)) : format_table(list_messages(rows), columns));
+  const auto count_members = [&](std::string_view state) {
+    return std::ranges::count(rows, state, &pb::SchedulerStatus::state);
+  };
+  if (count_members("leader") == 0 && count_members("unreachable") < std::ssize(rows)) {
+    print_notice("no member that answers is the leader; without a leader, work is paused");
+  }
   return kExitSuccess;
 }
 

@@ -1,10 +1,13 @@
 #include "dashboard/dashboard.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <google/protobuf/util/json_util.h>
+#include <openssl/hmac.h>
 
+#include "base/check.h"
 #include "base/file.h"
 #include "base/log.h"
 #include "base/random.h"
@@ -14,6 +17,8 @@ namespace handoff {
 namespace {
 
 constexpr uint16_t kDefaultPort = 7071;
+// Each member has its own default port, so that one machine can have a tunnel to all three.
+constexpr uint16_t kMemberPortStep = 10;
 constexpr size_t kTokenBytes = 16;
 constexpr TimeUs kStopCheckIntervalUs = 200 * kMillisecond;
 constexpr TimeUs kSampleTimeoutUs = 5 * kSecond;
@@ -23,7 +28,12 @@ constexpr char kPage[] =
     ;
 
 // The token outlives restarts, because Prometheus and bookmarks keep it.
-absl::StatusOr<std::string> load_or_create_token(const std::filesystem::path& path) {
+absl::StatusOr<std::string> load_or_create_token(const DashboardOptions& options) {
+  const std::filesystem::path path = options.state_directory / "dashboard-token";
+  if (options.group_token) {
+    HANDOFF_RETURN_IF_ERROR(replace_file_durably(path, *options.group_token + "\n"));
+    return *options.group_token;
+  }
   absl::StatusOr<std::string> token = read_file(path);
   if (absl::IsNotFound(token.status())) {
     token = generate_random_hex(kTokenBytes);
@@ -38,12 +48,14 @@ absl::StatusOr<std::string> load_or_create_token(const std::filesystem::path& pa
   return token;
 }
 
-// A fallback port is saved in `port_path` and preferred from then on, because bookmarks and tunnels keep it.
-absl::StatusOr<std::unique_ptr<HttpServer>> listen_on_loopback(const std::filesystem::path& port_path,
+// A fallback port is saved and preferred from then on, because bookmarks and tunnels keep it.
+absl::StatusOr<std::unique_ptr<HttpServer>> listen_on_loopback(const DashboardOptions& options,
                                                                const std::string& token,
                                                                const HttpServer::Handler& handler) {
+  const std::filesystem::path port_path = options.state_directory / "dashboard-port";
   uint32_t port = 0;
-  if (!absl::SimpleAtoi(read_file(port_path).value_or(""), &port)) port = kDefaultPort;
+  if (!absl::SimpleAtoi(read_file(port_path).value_or(""), &port))
+    port = kDefaultPort + kMemberPortStep * options.member_index;
   if (auto server = HttpServer::listen({"127.0.0.1", static_cast<uint16_t>(port)}, token, handler); server.ok())
     return server;
   HANDOFF_ASSIGN_OR_RETURN(auto server, HttpServer::listen({"127.0.0.1", 0}, token, handler));
@@ -51,23 +63,23 @@ absl::StatusOr<std::unique_ptr<HttpServer>> listen_on_loopback(const std::filesy
   return server;
 }
 
-absl::StatusOr<std::unique_ptr<HttpServer>> start_http_server(const std::string& http_address,
-                                                              const std::filesystem::path& state_directory,
-                                                              const std::string& token,
+absl::StatusOr<std::unique_ptr<HttpServer>> start_http_server(const DashboardOptions& options, const std::string& token,
                                                               const HttpServer::Handler& handler) {
-  if (http_address.empty()) return listen_on_loopback(state_directory / "dashboard-port", token, handler);
+  const std::string& http_address = options.http_address;
+  if (http_address.empty()) return listen_on_loopback(options, token, handler);
   HANDOFF_ASSIGN_OR_RETURN(const Address address, parse_address(http_address));
   auto server = HttpServer::listen(address, token, handler);
   HANDOFF_RETURN_IF_ERROR(add_context(server.status(), "the dashboard cannot listen on " + http_address));
   return server;
 }
 
+// The page also connects to the dashboards of the other members, whose addresses may change.
 HttpResponse make_page_response() {
   const std::string nonce = generate_random_hex(kTokenBytes);
   return {.content_type = "text/html; charset=utf-8",
           .body = absl::StrReplaceAll(kPage, {{"{nonce}", nonce}}),
           .content_security_policy = fmt::format("default-src 'none'; script-src 'nonce-{0}'; style-src 'nonce-{0}'; "
-                                                 "connect-src 'self'; img-src data:; frame-ancestors 'none'",
+                                                 "connect-src 'self' http:; img-src data:; frame-ancestors 'none'",
                                                  nonce)};
 }
 
@@ -82,18 +94,24 @@ HttpResponse make_json_response(const google::protobuf::Message& message) {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Dashboard>> Dashboard::start(const std::string& http_address,
-                                                            const std::filesystem::path& state_directory,
+std::string derive_group_token(std::string_view secret) {
+  constexpr unsigned char kLabel[] = "handoff dashboard token";
+  std::array<char, EVP_MAX_MD_SIZE> digest{};
+  HANDOFF_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(), kLabel, sizeof(kLabel) - 1,
+                     reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr,
+                "cannot compute an HMAC");
+  return absl::BytesToHexString({digest.data(), kTokenBytes});
+}
+
+absl::StatusOr<std::unique_ptr<Dashboard>> Dashboard::start(const DashboardOptions& options,
                                                             SampleRequester request_sample) {
-  HANDOFF_ASSIGN_OR_RETURN(const std::string token, load_or_create_token(state_directory / "dashboard-token"));
+  HANDOFF_ASSIGN_OR_RETURN(const std::string token, load_or_create_token(options));
   std::unique_ptr<Dashboard> dashboard(new Dashboard(std::move(request_sample)));
   const auto handler = std::bind_front(&Dashboard::handle_request, dashboard.get());
-  HANDOFF_ASSIGN_OR_RETURN(dashboard->server_, start_http_server(http_address, state_directory, token, handler));
+  HANDOFF_ASSIGN_OR_RETURN(dashboard->server_, start_http_server(options, token, handler));
 
-  Address address = dashboard->server_->get_address();
-  if (is_wildcard_host(address.host)) address.host = "localhost";
-  const std::filesystem::path url_path = state_directory / kUrlFileName;
-  const std::string url = fmt::format("http://{}/", format_address(address));
+  const std::filesystem::path url_path = options.state_directory / kUrlFileName;
+  const std::string url = dashboard->get_url("localhost");
   HANDOFF_RETURN_IF_ERROR(replace_file_durably(url_path, fmt::format("{}?token={}\n", url, token)));
   log_info("the dashboard is at {}; the URL with its token is in {}", url, url_path.string());
 
@@ -102,6 +120,12 @@ absl::StatusOr<std::unique_ptr<Dashboard>> Dashboard::start(const std::string& h
     self->run();
   });
   return dashboard;
+}
+
+std::string Dashboard::get_url(const std::string& own_host) const {
+  Address address = server_->get_address();
+  if (is_wildcard_host(address.host)) address.host = own_host;
+  return fmt::format("http://{}/", format_address(address));
 }
 
 void Dashboard::run() {

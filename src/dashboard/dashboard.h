@@ -14,6 +14,19 @@
 
 namespace handoff {
 
+struct DashboardOptions {
+  // HOST:PORT, or empty for loopback on the default port or, if that is taken, on a free one.
+  std::string http_address;
+  // Holds `dashboard-token`, `dashboard-port` and `dashboard-url`.
+  std::filesystem::path state_directory;
+  // For a member of a group: the group's token, and the member's index, which selects its default port.
+  std::optional<std::string> group_token;
+  size_t member_index = 0;
+};
+
+// Returns the token that all members of a group accept. It does not reveal `secret`.
+std::string derive_group_token(std::string_view secret);
+
 // Serves on its own thread until it is destroyed.
 class Dashboard {
  public:
@@ -22,11 +35,11 @@ class Dashboard {
   // Called on the dashboard's thread. The future may never become ready.
   using SampleRequester = std::function<std::future<Sample>()>;
 
-  // `http_address` is HOST:PORT, or empty for loopback on the default port or, if that is taken, on a free one.
-  // Reads or creates `dashboard-token` and `dashboard-port` in `state_directory`, and writes `dashboard-url` there.
-  static absl::StatusOr<std::unique_ptr<Dashboard>> start(const std::string& http_address,
-                                                          const std::filesystem::path& state_directory,
+  static absl::StatusOr<std::unique_ptr<Dashboard>> start(const DashboardOptions& options,
                                                           SampleRequester request_sample);
+
+  // Returns the URL without its token. `own_host` replaces a wildcard address.
+  std::string get_url(const std::string& own_host) const;
 
  private:
   explicit Dashboard(SampleRequester request_sample) : request_sample_(std::move(request_sample)) {}

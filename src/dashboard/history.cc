@@ -67,12 +67,15 @@ pb::DashboardView History::build_view(size_t range_index, TimeUs now_us) const {
   for (const Metric& metric : latest_.metrics) (*view.mutable_metrics())[std::string(metric.name)] = metric.value;
 
   *view.mutable_schedulers() = latest_.schedulers;
+  view.set_member_index(latest_.member_index);
   view.set_age_seconds(to_seconds(now_us - latest_.time_us));
   for (const pb::JobStatus* job : latest_.list_displayed_jobs()) {
     pb::JobView& job_view = *view.add_jobs();
     *job_view.mutable_status() = *job;
     if (estimators_.contains(job->id())) estimators_.at(job->id()).fill_view(job_view);
-    if (latest_.failures.contains(job->id())) *job_view.mutable_failures() = latest_.failures.at(job->id());
+    if (const auto entry = latest_.failures.find(job->id()); entry != latest_.failures.end()) {
+      job_view.mutable_failures()->Assign(entry->second.begin(), entry->second.end());
+    }
   }
   view.set_omitted_job_count(latest_.jobs.size() - view.jobs_size());
 

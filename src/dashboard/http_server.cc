@@ -99,6 +99,8 @@ void HttpServer::answer_request(evhttp_request* request) const {
   if (is_authorized(request)) {
     const char* path = evhttp_uri_get_path(evhttp_request_get_evhttp_uri(request));
     response = handler_(path == nullptr ? "" : path);
+    // The page of one member reads the views of the others. It is the token that grants access, and no cookie.
+    evhttp_add_header(headers, "Access-Control-Allow-Origin", "*");
   } else {
     evhttp_add_header(headers, "WWW-Authenticate", "Bearer");
   }

@@ -28,8 +28,9 @@ struct Sample {
   google::protobuf::RepeatedPtrField<pb::JobStatus> jobs;
   google::protobuf::RepeatedPtrField<pb::WorkerStatus> workers;
   std::vector<Metric> metrics;
-  std::map<JobId, google::protobuf::RepeatedPtrField<pb::AttemptReport>> failures;  // Of a few tasks per job.
-  google::protobuf::RepeatedPtrField<pb::SchedulerStatus> schedulers;               // Empty without a group.
+  std::map<JobId, std::vector<pb::TaskFailure>> failures;              // Of a few tasks per job.
+  google::protobuf::RepeatedPtrField<pb::SchedulerStatus> schedulers;  // Empty without a group.
+  size_t member_index = 0;                                             // This process's row of `schedulers`.
 };
 
 inline bool is_live(const pb::JobStatus& job) { return job.state() == "running" || job.state() == "collecting"; }

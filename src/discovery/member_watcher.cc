@@ -142,6 +142,7 @@ pb::SchedulerStatus describe_member(const Address& address, const pb::MemberStat
       status->is_current() && status->is_voter() && !status->is_stalled() && !status->is_cut_off();
   row.set_state(status->term() != 0 ? "leader" : can_take_over ? "follower" : "catching-up");
   row.set_journal_position(status->journal().position());
+  row.set_dashboard_url(status->dashboard_url());
   return row;
 }
 

@@ -80,13 +80,22 @@ void MemberService::handle_tick() {
   if (std::exchange(scheduler_progress_, progress) != progress) member_->handle_scheduler_progress();
   member_->set_worker_count(publisher_.count_workers());
   member_->handle_tick();
-  const pb::MemberStatus own_status = member_->get_status();
+  const pb::MemberStatus own_status = add_dashboard_url(member_->get_status());
   const std::lock_guard lock(mutex_);
   members_.clear();
   for (size_t index = 0; index < kGroupSize; ++index) {
     members_.push_back(describe_member(watcher_.get_access().schedulers[index],
                                        index == options_.index ? &own_status : watcher_.get_status(index)));
   }
+}
+
+void MemberService::set_dashboard_url(std::string url) {
+  asio::post(io_context_, [this, url = std::move(url)] { dashboard_url_ = url; });
+}
+
+pb::MemberStatus MemberService::add_dashboard_url(pb::MemberStatus status) const {
+  status.set_dashboard_url(dashboard_url_);
+  return status;
 }
 
 void MemberService::handle_peer_change(size_t index) {

@@ -41,12 +41,15 @@ class MemberService final : private MemberHost {
   void report_heartbeat() { ++heartbeat_count_; }
   // As this member sees them.
   std::vector<pb::SchedulerStatus> list_members() const;
+  // Adds the URL to this member's status.
+  void set_dashboard_url(std::string url);
 
  private:
   MemberService(MemberOptions options, EtcdProgram etcd_program, std::unique_ptr<JournalCopy> copy);
 
   void run();
   void handle_tick();
+  pb::MemberStatus add_dashboard_url(pb::MemberStatus status) const;
   void handle_peer_change(size_t index);
   void accept_connection(std::shared_ptr<Connection> connection);
   void handle_member_request(Connection* key, std::string_view frame);
@@ -56,7 +59,7 @@ class MemberService final : private MemberHost {
   uint64_t generate_id() override;
   std::unique_ptr<Consensus> start_consensus(const pb::Generation& generation, bool is_founder) override;
   void queue_copy_command(CopyCommand command) override { writer_.queue_command(std::move(command)); }
-  void publish_status(const pb::MemberStatus& status) override { publisher_.publish_status(status); }
+  void publish_status(const pb::MemberStatus& status) override { publisher_.publish_status(add_dashboard_url(status)); }
   void begin_term() override;
   void report_term_progress(const LeaderProgress& progress, bool is_checkpoint_requested) override;
   void end_term() override;
@@ -81,6 +84,7 @@ class MemberService final : private MemberHost {
   std::shared_ptr<Listener> listener_;
   std::map<Connection*, std::shared_ptr<Connection>> new_connections_;  // Until their MemberRequest.
   StatusPublisher publisher_;
+  std::string dashboard_url_;
   MemberWatcher watcher_;
   std::array<std::string, kGroupSize> logged_errors_;
   std::unique_ptr<Member> member_;

@@ -5,6 +5,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/utf8.h"
+
 namespace handoff {
 namespace {
 
@@ -36,6 +38,14 @@ std::string describe_fatal_signal(const pb::AttemptExit& exit) {
   return fmt::format("{}killed by signal {} (SIG{}, {}){}",
                      exit.signal() != 0 ? "" : fmt::format("exit code {}, as from a process ", exit.exit_code()),
                      signal_number, name, sigdescr_np(signal_number), get_signal_hint(signal_number));
+}
+
+std::string describe_exit(const pb::AttemptExit& exit) {
+  if (!exit.message().empty()) return replace_invalid_utf8(exit.message());
+  if (exit.outcome() == pb::OUTCOME_TIMEOUT) return "timeout";
+  if (exit.outcome() == pb::OUTCOME_OUT_OF_MEMORY) return "out of memory";
+  if (exit.signal() != 0) return fmt::format("killed by signal {}", exit.signal());
+  return fmt::format("exit code {}", exit.exit_code());
 }
 
 size_t count_long_log_bytes(const pb::AttemptExit& exit) {

@@ -15,6 +15,8 @@ inline constexpr size_t kLogTailBytes = 4 << 10;
 int get_fatal_signal(int exit_code, int signal_number);
 // Names the signal that has ended the command, and its usual cause. Empty if there is none.
 std::string describe_fatal_signal(const pb::AttemptExit& exit);
+// Returns the cause of a failure in a few words, as valid UTF-8.
+std::string describe_exit(const pb::AttemptExit& exit);
 
 // Returns the size of both logs if truncate_logs would change one, and otherwise 0.
 size_t count_long_log_bytes(const pb::AttemptExit& exit);

@@ -1,5 +1,6 @@
 #include "scheduler/scheduler.h"
 
+#include "scheduler/api/failures.h"
 #include "scheduler/api/queries.h"
 #include "scheduler/api/requests.h"
 #include "scheduler/core/core.h"
@@ -73,6 +74,11 @@ pb::ClientReply Scheduler::answer_query(const pb::ClientRequest& request) const 
   pb::ClientReply reply;
   handoff::answer_query(*core_, request, &reply);
   return reply;
+}
+
+std::vector<pb::TaskFailure> Scheduler::list_failures(uint32_t job_id) const {
+  const Job* job = core_->get_view().find_job(job_id);
+  return job == nullptr ? std::vector<pb::TaskFailure>() : select_failures(*job);
 }
 
 uint64_t Scheduler::get_cluster_id() const { return core_->get_view().get_cluster_id(); }

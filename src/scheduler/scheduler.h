@@ -62,6 +62,8 @@ class Scheduler {
 
   // Answers a read-only request at once, for the dashboard.
   pb::ClientReply answer_query(const pb::ClientRequest& request) const;
+  // Likewise for a few failed attempts of each array; see api/failures.h.
+  std::vector<pb::TaskFailure> list_failures(uint32_t job_id) const;
   uint64_t get_cluster_id() const;
   const SchedulerMetrics& get_metrics() const;
   // Recomputes the derived state and compares it with the incremental one. Linear in the whole state; for tests.

@@ -78,6 +78,7 @@ class LeaderSampler {
       if (result.wait_for(kSampleTimeout) == std::future_status::ready) sample = result.get();
     }
     sample.schedulers = {members.begin(), members.end()};
+    sample.member_index = own_index;
     return sample;
   }
 
@@ -121,7 +122,10 @@ absl::Status run_group_member(const ServerOptions& options, const Access& access
     sample.set_value(sampler.take_sample(*service, member.index));
     return sample.get_future();
   };
-  HANDOFF_ASSIGN_OR_RETURN(const auto dashboard, start_dashboard(options, request_sample));
+  const DashboardOptions dashboard_options{options.http_address, options.state_directory,
+                                           derive_group_token(access.secret), member.index};
+  HANDOFF_ASSIGN_OR_RETURN(const auto dashboard, start_dashboard(dashboard_options, request_sample));
+  if (dashboard) service->set_dashboard_url(dashboard->get_url(access.schedulers[member.index].host));
   while (true) {
     auto graphs = std::make_unique<GraphCache>(options.state_directory / "graphs");
     HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<Term> term,

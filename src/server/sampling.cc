@@ -60,22 +60,10 @@ std::vector<Metric> collect_metrics(const SchedulerMetrics& scheduler, const Eve
 // The bounds keep a sample short, because it is taken on the event loop.
 void add_failures(const Scheduler& scheduler, Sample& sample) {
   constexpr size_t kMaxJobCount = 20;
-  constexpr int kMaxReportCount = 3;
   for (const pb::JobStatus* job : sample.list_displayed_jobs()) {
-    if (job->task_counts().failed() == 0 || sample.failures.size() == kMaxJobCount) continue;
-    auto& reports = sample.failures[job->id()];
-    pb::ClientRequest request;
-    request.mutable_events()->set_job(job->id());
-    request.mutable_events()->set_state("task_failed");
-    request.mutable_events()->set_limit(kMaxReportCount);
-    for (const pb::ClientReply events = scheduler.answer_query(request); const pb::JobEvent& event : events.events()) {
-      request.mutable_task()->set_job(job->id());
-      request.mutable_task()->set_name(event.task());
-      pb::AttemptReport report = scheduler.answer_query(request).task().last_report();
-      report.clear_spec();
-      // A task that failed for a missing input has no failed attempt.
-      if (report.has_exit() && report.exit().outcome() != pb::OUTCOME_SUCCEEDED) reports.Add(std::move(report));
-    }
+    if (sample.failures.size() == kMaxJobCount) return;
+    std::vector<pb::TaskFailure> failures = scheduler.list_failures(job->id());
+    if (!failures.empty()) sample.failures[job->id()] = std::move(failures);
   }
 }
 
@@ -99,11 +87,9 @@ Dashboard::SampleRequester make_sample_requester(asio::io_context& io_context, c
   };
 }
 
-absl::StatusOr<std::unique_ptr<Dashboard>> start_dashboard(const ServerOptions& options,
+absl::StatusOr<std::unique_ptr<Dashboard>> start_dashboard(const DashboardOptions& options,
                                                            Dashboard::SampleRequester request_sample) {
-  if (options.http_address != "off") {
-    return Dashboard::start(options.http_address, options.state_directory, std::move(request_sample));
-  }
+  if (options.http_address != "off") return Dashboard::start(options, std::move(request_sample));
   HANDOFF_RETURN_IF_ERROR(remove_recursively(options.state_directory / Dashboard::kUrlFileName));
   return nullptr;
 }

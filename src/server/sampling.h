@@ -2,7 +2,6 @@
 
 #include "dashboard/dashboard.h"
 #include "server/event_loop.h"
-#include "server/server.h"
 
 namespace handoff {
 
@@ -11,7 +10,7 @@ Dashboard::SampleRequester make_sample_requester(asio::io_context& io_context, c
                                                  const EventLoop& loop);
 
 // Returns null with `--http off`.
-absl::StatusOr<std::unique_ptr<Dashboard>> start_dashboard(const ServerOptions& options,
+absl::StatusOr<std::unique_ptr<Dashboard>> start_dashboard(const DashboardOptions& options,
                                                            Dashboard::SampleRequester request_sample);
 
 }  // namespace handoff

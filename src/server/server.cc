@@ -38,8 +38,8 @@ absl::Status run_single_scheduler(const ServerOptions& options, const Access& ac
     return std::make_unique<LocalJournal>(graphs, std::move(segment), journal_options, std::move(notify));
   };
   loop.emplace(io_context, scheduler, open_journal, options.scheduler.lease_us, options.sync_each_record);
-  HANDOFF_ASSIGN_OR_RETURN(const auto dashboard,
-                           start_dashboard(options, make_sample_requester(io_context, scheduler, *loop)));
+  HANDOFF_ASSIGN_OR_RETURN(const auto dashboard, start_dashboard({options.http_address, options.state_directory},
+                                                                 make_sample_requester(io_context, scheduler, *loop)));
 
   signals.async_wait([&](const asio::error_code& error, int signal_number) {
     if (error) return;

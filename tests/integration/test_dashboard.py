@@ -199,20 +199,108 @@ def test_page_marks_data_of_an_absent_scheduler_as_stale(start_cluster, closed_a
     assert content.value_of_css_property("opacity") == "1"
 
 
-def test_page_of_a_follower_shows_the_members_and_that_of_the_next_leader_the_jobs(
-    group: Group, browser: webdriver.Chrome
-) -> None:
+def list_dashboard_urls(group: Group) -> list[str]:
+    return [row["dashboard_url"] for row in group.cluster.get_json("schedulers")]
+
+
+def test_members_share_a_token_and_are_listed_with_their_urls(group: Group) -> None:
+    urls = list_dashboard_urls(group)
+    assert urls == [(directory / "dashboard-url").read_text().strip() for directory in group.directories]
+    assert all(url in group.cluster.run("schedulers").stdout for url in urls)
+    token = (group.directories[0] / "dashboard-token").read_text().strip()
+    assert token not in group.cluster.access_file.read_text()
+    for url in map(urlsplit, urls):
+        assert fetch_path(url, "/metrics", Authorization=f"Bearer {token}")[0] == 200
+        assert fetch_path(url, "/metrics")[0] == 401
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_page_follows_the_leader(group: Group, browser: webdriver.Chrome, signal_number: int) -> None:
     leader, follower, _ = group.wait_for_all_members()
+    urls = list_dashboard_urls(group)
     group.cluster.submit([{"name": "cohort", "priority": 0}, {"name": "a", "command": "true"}])
-    browser.get((group.directories[follower] / "dashboard-url").read_text())
-    wait_for_text(browser, "#group", f"{group.addresses[leader]} leader")
-    assert "does not lead" in get_text(browser, "main") and "No jobs" not in get_text(browser, "main")
-    group.kill_members(leader)
-    browser.get((group.directories[group.wait_for_leader()] / "dashboard-url").read_text())
+    browser.get(urls[follower])
+    wait_for_text(browser, "main", "1. cohort running")
+    assert browser.current_url == urls[leader]
+    group.processes.pop(leader).send_signal(signal_number)
+    group.cluster.scheduler = group.processes[follower]
+    next_leader = group.wait_for_leader(excluded=leader)
+    wait_until(lambda: browser.current_url == urls[next_leader], "the browser opens the next leader's page")
     wait_for_text(browser, "main", "1. cohort running")
     wait_for_text(browser, "#group", f"{group.addresses[leader]} unreachable")
-    assert "does not lead" not in get_text(browser, "main")
-    save_screenshot(browser, "group")
+    save_screenshot(browser, "failover")
+
+
+def test_page_and_command_say_that_no_member_leads(group: Group, browser: webdriver.Chrome) -> None:
+    leader, follower, last_member = group.wait_for_all_members()
+    browser.get(list_dashboard_urls(group)[leader])
+    wait_for_text(browser, "#group", f"{group.addresses[last_member]} follower")
+    assert group.cluster.run("schedulers").stderr == ""
+    group.kill_members(leader, follower)
+    wait_for_text(browser, "#group", "No member leads and work is paused")
+    assert "leader" not in get_text(browser, "#schedulers")
+    save_screenshot(browser, "paused")
+    assert "work is paused" in group.cluster.run("schedulers").stderr
+    group.kill_members(last_member)
+    wait_for_text(browser, "#group", "This browser reaches no member's dashboard")
+    wait_for_text(browser, "#group", f"{group.addresses[last_member]} unknown")
+    save_screenshot(browser, "no-member")
+
+
+def test_page_names_the_tunnel_to_a_leader_that_it_cannot_reach(group: Group, browser: webdriver.Chrome) -> None:
+    leader, follower, _ = group.wait_for_all_members()
+    urls = list_dashboard_urls(group)
+    port = urlsplit(urls[leader]).port
+    browser.execute_cdp_cmd("Network.enable", {})
+    browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": [f"*:{port}/*"]})
+    browser.get(urls[follower])
+    wait_for_text(browser, "#group", f"{group.addresses[leader]} leads")
+    wait_for_text(browser, "#group", f"ssh -L {port}:127.0.0.1:{port} 127.0.0.1")
+    assert not browser.find_element(By.TAG_NAME, "main").is_displayed()
+    save_screenshot(browser, "tunnel")
+    browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": []})
+    wait_until(lambda: browser.current_url == urls[leader], "the browser opens the leader's page")
+
+
+def test_page_shows_failures_of_every_array_and_of_delayed_tasks(cluster: Cluster, browser: webdriver.Chrome) -> None:
+    colored_command = r"printf '\033[1;31mquota\033[0m \033]0;title\007exceeded\033(B\033[K' >&2; exit 7"
+    job_id = cluster.submit(f"""
+        [axes]
+        sample = 4
+        [tasks.align]
+        for = ["sample"]
+        retries = 0
+        command = "echo no index >&2; exit 3"
+        [tasks.call]
+        for = ["sample"]
+        retries = 0
+        command = "echo no model >&2; exit 4"
+        [tasks.download]
+        retry_delay = "1h"
+        command = {json.dumps(colored_command)}
+    """)
+    browser.get(get_url(cluster).geturl())
+    wait_for_text(browser, "#jobs .omissions", "Logs are shown for 6 of 8 failed tasks")
+    wait_for_text(browser, "#jobs .failures", "task download waits for its retry_delay of 1h")
+    logs = [element.text for element in browser.find_elements(By.CSS_SELECTOR, ".log")]
+    assert logs == ["no index"] * 3 + ["no model"] * 3 + ["quota exceeded"]
+    save_screenshot(browser, "failures")
+    cluster.run("cancel", job_id)
+    wait_until(lambda: "retry_delay" not in get_text(browser, "#jobs"), "the cancelled task no longer waits")
+
+
+def test_page_names_a_lost_worker_that_returned_with_an_empty_disk(start_cluster, browser) -> None:
+    cluster = start_cluster(worker_count=0, scheduler_arguments=["--lease", "2s"])
+    cluster.start_worker(name="steady")
+    worker = cluster.start_worker(name="wiped")
+    worker.process.kill()
+    worker.process.wait()
+    wait_until(lambda: cluster.get_json("workers")[1]["state"] == "lost", "the worker is lost")
+    shutil.rmtree(worker.directory)
+    cluster.start_worker(name="wiped")
+    browser.get(get_url(cluster).geturl())
+    wait_for_text(browser, "#lost-workers", "wiped (now active)")
+    assert {row["name"]: row["loss_count"] for row in cluster.get_json("workers")}["wiped"] == 1
 
 
 def test_page_lists_the_jobs_that_ended_last(cluster: Cluster, browser: webdriver.Chrome, tmp_path: Path) -> None:

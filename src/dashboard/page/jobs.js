@@ -3,6 +3,9 @@
 const ARRAY_TITLES = ["Array", "", "Finished", "Assigned", "Failed", "Mean time", "ETA"];
 
 const decodeBytes = (base64) => new TextDecoder().decode(Uint8Array.from(atob(base64), (byte) => byte.charCodeAt(0)));
+// Matches a terminal's control sequences: CSI (colors, cursor), OSC (titles, links) and the short ones.
+const ESCAPE_SEQUENCE = /\x1b(?:\[[0-?]*[ -/]*[@-~]|\][^\x07\x1b\n]*(?:\x07|\x1b\\)?|[ -/]*[0-~])/g;
+const decodeLog = (base64) => decodeBytes(base64).replace(ESCAPE_SEQUENCE, "").replace(/\r\n?/g, "\n");
 const createCommand = (text) => createElement("code", "", text);
 
 function createArrayRow(array, etaSeconds = -1) {
@@ -20,14 +23,14 @@ function createArrayRow(array, etaSeconds = -1) {
 
 const isErrorOf = (error, failure) => error.startsWith(`task ${failure.task_name} failed`);
 
-function createFailure({ task_name: name, exit }, error = `task ${name} failed`) {
+function createFailure({ task_name: name, message, exit }, error = message) {
   const logs = [["stderr", exit.stderr_tail], ["stdout", exit.stdout_tail]].filter(([, tail]) => tail);
   const failure = createElement(
     "div", "failure",
     createElement("p", "error", error),
     ...logs.flatMap(([stream, tail]) => [
       createElement("p", "muted", `End of ${stream}`),
-      createElement("div", "log", createElement("pre", "", decodeBytes(tail))),
+      createElement("div", "log", createElement("pre", "", decodeLog(tail))),
     ]),
     ...(logs.length ? [] : [createElement("p", "muted", "It printed nothing")]));
   return setAttribute(failure, "data-key", name);
@@ -76,7 +79,7 @@ function createJobCard(job) {
     createGroup("notes", status.notes.map((note) => createElement("p", "note", note))),
     createGroup("failures", failures.map((failure) => createFailure(failure, status.errors.find((error) => isErrorOf(error, failure))))),
     createGroup("errors", otherErrors.map((error) => createElement("p", "error", error))),
-    createGroup("omissions", listOmissions(status, taskCount, failures.length)));
+    createGroup("omissions", listOmissions(status, taskCount, failures.filter((failure) => failure.is_final).length)));
   // A job that ends well gets a new, collapsed card.
   card.open = !["finished", "cancelled"].includes(status.state);
   return setAttribute(card, "data-key", `${status.id} ${card.open}`);

@@ -2,6 +2,8 @@
 
 const POLL_INTERVAL_MS = 2000;
 const MAX_AGE_SECONDS = 8;
+const FETCH_TIMEOUT_MS = 10000;
+const NO_ANSWER = "it does not answer";
 const PAGE_SIZE = 10;
 const MAX_DEPARTED_WORKER_COUNT = 1000; // That the scheduler lists.
 const collator = new Intl.Collator("en", { numeric: true });
@@ -36,6 +38,7 @@ const workerColumns = [
 ];
 
 let view = null;
+let otherMemberView = null;
 let sampleTimeMs = 0;
 let fetchError = "";
 let order = { column: workerColumns[0], direction: 1 };
@@ -43,17 +46,8 @@ let visibleWorkerCount = PAGE_SIZE;
 
 const countWorkers = (...states) => view.workers.filter((worker) => states.includes(worker.status.state)).length;
 
-function renderSchedulers() {
-  findElement("group").hidden = view.schedulers.length === 0;
-  const rows = view.schedulers.map(({ address, state, journal_position: position }) =>
-    createRow(address, ["Address", "State", "Journal position"],
-      [address, createElement("span", state, state), state === "unreachable" ? "–" : formatCount(position)]));
-  patchChildren(findElement("schedulers"), rows);
-  // Only the leader runs a scheduler, and so only it has metrics.
-  const isFollower = view.schedulers.length > 0 && Object.keys(view.metrics).length === 0;
-  findElement("follower-note").hidden = !isFollower;
-  findElement("leader-view").hidden = isFollower;
-}
+const getAgeSeconds = () => (Date.now() - sampleTimeMs) / 1000;
+const isStale = () => Boolean(fetchError) || (view !== null && getAgeSeconds() > MAX_AGE_SECONDS);
 
 function renderTotals() {
   const createTile = (label, text, className = "") =>
@@ -72,6 +66,14 @@ function renderTotals() {
     createProblemTile("Failed attempts", view.metrics.failed_attempts_total),
     createProblemTile("Orphans found", sumValues(view.workers, (worker) => worker.status.orphan_count)),
   ]);
+}
+
+// A lost worker that has returned is active again, so the table's state filter does not find it.
+function renderLostWorkers() {
+  const lostWorkers = view.workers.map((worker) => worker.status).filter((status) => status.loss_count > 0);
+  const names = lostWorkers.slice(0, PAGE_SIZE).map(({ name, state }) => (state === "lost" ? name : `${name} (now ${state})`));
+  if (lostWorkers.length > PAGE_SIZE) names.push(`and ${formatCount(lostWorkers.length - PAGE_SIZE)} more; sort the workers by Losses`);
+  setText(findElement("lost-workers"), names.length ? `Lost at some time: ${names.join(", ")}` : "");
 }
 
 function renderJobs() {
@@ -112,14 +114,16 @@ function renderWorkers() {
 
 // Also runs on a timer, because a request to a stopped scheduler neither succeeds nor fails.
 function renderConnection() {
-  const ageSeconds = (Date.now() - sampleTimeMs) / 1000;
-  const isStale = Boolean(fetchError) || (view !== null && ageSeconds > MAX_AGE_SECONDS);
   const time = new Date(sampleTimeMs).toLocaleTimeString();
-  const age = view ? ` This page shows the state at ${time}, ${formatDuration(ageSeconds)} ago.` : "";
+  const age = view ? ` This page shows the state at ${time}, ${formatDuration(getAgeSeconds())} ago.` : "";
   const liveText = view ? `Updated ${time}` : "Loading";
-  document.body.classList.toggle("stale", isStale);
-  document.title = isStale ? "handoff (no data)" : "handoff";
-  setText(findElement("connection"), isStale ? `No data from the scheduler: ${fetchError || "it does not answer"}.${age}` : liveText);
+  document.body.classList.toggle("stale", isStale());
+  document.title = isStale() ? "handoff (no data)" : "handoff";
+  setText(findElement("connection"), isStale() ? `No data from the scheduler: ${fetchError || NO_ANSWER}.${age}` : liveText);
+  const isGroup = view?.schedulers.length > 0;
+  findElement("group").hidden = !isGroup;
+  document.querySelector("main").hidden = isGroup && !hasScheduler(view);
+  if (isGroup) renderGroup(view, isStale() ? otherMemberView : view);
 }
 
 function createColumnHeader(column, index) {
@@ -133,13 +137,17 @@ function createColumnHeader(column, index) {
   return header;
 }
 
+async function fetchView(url, timeoutMs) {
+  const response = await fetch(url + location.search, { signal: AbortSignal.timeout(timeoutMs) }).catch(() => null);
+  if (!response?.ok) throw new Error(response ? await response.text() : NO_ANSWER);
+  return response.json();
+}
+
 async function refreshView() {
   const range = findElement("range").value;
   let newView = null;
   try {
-    const response = await fetch(`view/${range}${location.search}`, { signal: AbortSignal.timeout(10000) });
-    if (!response.ok) throw new Error(await response.text());
-    newView = await response.json();
+    newView = await fetchView(`view/${range}`, FETCH_TIMEOUT_MS);
     fetchError = "";
   } catch (error) {
     fetchError = error.message.trim().replace(/\.$/, "");
@@ -148,11 +156,24 @@ async function refreshView() {
     view = newView;
     sampleTimeMs = Date.now() - 1000 * view.age_seconds;
     renderTotals();
-    renderSchedulers();
+    rememberDashboardUrls(view);
+    renderLostWorkers();
     renderJobs();
     renderWorkers();
   }
   renderConnection();
+}
+
+async function followLeader() {
+  const needsLeader = view?.schedulers.length > 0 && (isStale() || !hasScheduler(view));
+  otherMemberView = needsLeader ? await searchOtherMembers(view) : null;
+}
+
+async function repeatWhileVisible(action, intervalMs) {
+  for (;;) {
+    if (!view || !document.hidden) await action();
+    await new Promise((resolve) => setTimeout(resolve, intervalMs));
+  }
 }
 
 findElement("charts").append(...charts.map((chart) => chart.element));
@@ -164,8 +185,6 @@ findElement("show-more").onclick = () => {
   renderWorkers();
 };
 document.onvisibilitychange = () => document.hidden || refreshView();
-setInterval(() => document.hidden || renderConnection(), 1000);
-for (;;) {
-  if (!view || !document.hidden) await refreshView();
-  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-}
+repeatWhileVisible(refreshView, POLL_INTERVAL_MS);
+repeatWhileVisible(renderConnection, 1000);
+repeatWhileVisible(followLeader, 1000);

@@ -105,15 +105,20 @@ pb::JobStatus build_job_status(const Core& core, const Job& job) {
 }
 
 void list_workers(const CoreView& core, pb::ClientReply* reply) {
-  // A worker that is gone is hidden by a later one with its name.
+  // A worker that is gone is hidden by a later one with its name, which takes over its count of losses.
   absl::flat_hash_map<std::string_view, WorkerIndex> latest_indexes;
   for (WorkerIndex index = 0; index < core.get_worker_count(); ++index)
     latest_indexes[core.get_worker(index).get_name()] = index;
+  const auto is_hidden = [&](const WorkerEntry& worker) {
+    return worker.connection == 0 && latest_indexes.at(worker.get_name()) != worker.index;
+  };
+  absl::flat_hash_map<std::string_view, uint32_t> hidden_loss_counts;
   size_t departed_count = core.get_worker_count() - core.get_live_workers().size();
   for (WorkerIndex index = 0; index < core.get_worker_count(); ++index) {
     const WorkerEntry* worker = &core.get_worker(index);
+    if (is_hidden(*worker)) hidden_loss_counts[worker->get_name()] += worker->record.loss_count();
     if (!worker->is_live() && departed_count-- > kMaxDepartedWorkerCount) continue;
-    if (worker->connection == 0 && latest_indexes.at(worker->get_name()) != worker->index) continue;
+    if (is_hidden(*worker)) continue;
     pb::WorkerStatus& status = *reply->add_workers();
     status.set_name(worker->get_name());
     status.set_state(get_worker_state(*worker));
@@ -128,7 +133,7 @@ void list_workers(const CoreView& core, pb::ClientReply* reply) {
     status.set_attempt_count(worker->attempts.size());
     status.set_replica_count(worker->replicas.size());
     status.set_peak_bytes_stored(worker->peak_bytes_stored);
-    status.set_loss_count(worker->record.loss_count());
+    status.set_loss_count(worker->record.loss_count() + std::exchange(hidden_loss_counts[worker->get_name()], 0));
   }
 }
 

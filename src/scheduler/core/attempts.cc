@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "base/utf8.h"
+#include "protocol/attempt_exit.h"
 #include "scheduler/core/admission.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/commit.h"
@@ -41,14 +42,6 @@ void requeue_unstarted_task(State& state, Job& job, TaskIndex task) {
   TaskRow row = job.get_row(task);
   --row.attempt_count;
   requeue_task(state, job, task, row);
-}
-
-std::string describe_exit(const pb::AttemptExit& exit) {
-  if (!exit.message().empty()) return replace_invalid_utf8(exit.message());
-  if (exit.outcome() == pb::OUTCOME_TIMEOUT) return "timeout";
-  if (exit.outcome() == pb::OUTCOME_OUT_OF_MEMORY) return "out of memory";
-  if (exit.signal() != 0) return fmt::format("killed by signal {}", exit.signal());
-  return fmt::format("exit code {}", exit.exit_code());
 }
 
 void raise_min_disk_bytes(State& state, Job& job, TaskIndex task, uint64_t bytes) {
