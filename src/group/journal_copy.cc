@@ -185,7 +185,11 @@ absl::Status JournalCopy::add_chunk(const pb::LogOperation::Chunk& chunk) {
   if (replacement_) return install_replacement(bytes);
   HANDOFF_RETURN_IF_ERROR(wait_for_snapshot());
   // It only replaces records that are durable, so later records need not wait for it.
-  snapshot_write_ = std::async(std::launch::async, store_snapshot, directory_, *checkpoint_position_, std::move(bytes));
+  // The future keeps the function until the next snapshot, so the function frees the bytes itself.
+  snapshot_write_ =
+      std::async(std::launch::async, [this, position = *checkpoint_position_, bytes = std::move(bytes)]() mutable {
+        return store_snapshot(directory_, position, std::string(std::move(bytes)));
+      });
   checkpoint_position_.reset();
   return absl::OkStatus();
 }

@@ -103,10 +103,12 @@ absl::Status run_term(const ServerOptions& options, Term& term, std::unique_ptr<
   return status;
 }
 
-// jemalloc returns an arena's free pages to the kernel only while its threads allocate, and a follower's main thread
-// is idle. The index 4096 is MALLCTL_ARENAS_ALL.
+// jemalloc returns an arena's free pages to the kernel only while its threads allocate. The threads of a term are idle
+// or gone afterwards, and other threads free their blocks for some time. The index 4096 is MALLCTL_ARENAS_ALL.
 void release_free_memory() {
-  if (mallctl != nullptr) mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
+  if (mallctl == nullptr) return;
+  mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
+  mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
 }
 
 }  // namespace
@@ -128,13 +130,15 @@ absl::Status run_group_member(const ServerOptions& options, const Access& access
   if (dashboard) service->set_dashboard_url(dashboard->get_url(access.schedulers[member.index].host));
   while (true) {
     auto graphs = std::make_unique<GraphCache>(options.state_directory / "graphs");
-    HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<Term> term,
-                             service->wait_for_term([&] { graphs->update_entries(); }));
+    const auto run_idle_work = [&] {
+      graphs->update_entries();
+      release_free_memory();
+    };
+    HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<Term> term, service->wait_for_term(run_idle_work));
     if (!term) return absl::OkStatus();
     const PeriodicTimer heartbeat_timer(term->get_io_context(), MemberService::kHeartbeatIntervalUs,
                                         [&] { service->report_heartbeat(); });
     const absl::Status status = run_term(options, *term, std::move(graphs), sampler);
-    release_free_memory();
     // The end of the term fails the journal, and also a restore that reads the files while the next term changes them.
     if (term->has_ended()) continue;
     if (absl::IsFailedPrecondition(status)) {
