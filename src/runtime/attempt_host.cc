@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/log.h"
+#include "runtime/machine_limits.h"
 #include "worker/context.h"
 
 namespace handoff::worker {
@@ -60,7 +61,7 @@ void AttemptHost::run_periodic_work() {
   const uint64_t free_bytes =
       std::min(store_.get_free_space().measure_bytes(), UINT64_MAX / 2) + stager_.get_cache().get_idle_bytes();
   const TransferCounters counters = replicas_.get_data_port().get_counters();
-  loop_.post_event(StatisticsUpdated{counters.bytes_sent, counters.bytes_received, free_bytes, counters.cpu_us});
+  loop_.post_event(StatisticsUpdated{counters.bytes_sent, counters.bytes_received, free_bytes, read_busy_time_us()});
 }
 
 void AttemptHost::set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes) {

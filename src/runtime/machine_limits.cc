@@ -2,9 +2,13 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
+#include <fstream>
+#include <numeric>
 #include <optional>
 
 #include "base/file.h"
@@ -62,6 +66,16 @@ uint64_t read_memory_limit() {
     }
   }
   return limit_bytes;
+}
+
+uint64_t read_busy_time_us() {
+  std::ifstream stream("/proc/stat");
+  std::string label;
+  stream >> label;
+  std::array<uint64_t, 8> ticks{};  // user, nice, system, idle, iowait, irq, softirq and steal.
+  for (uint64_t& count : ticks) stream >> count;
+  const uint64_t busy_ticks = std::reduce(ticks.begin(), ticks.end()) - ticks[3] - ticks[4];
+  return busy_ticks * 1'000'000 / static_cast<uint64_t>(::sysconf(_SC_CLK_TCK) * ::sysconf(_SC_NPROCESSORS_ONLN));
 }
 
 }  // namespace handoff::worker

@@ -155,7 +155,7 @@ struct StatisticsUpdated {
   uint64_t bytes_sent = 0;
   uint64_t bytes_received = 0;
   uint64_t file_system_free_bytes = UINT64_MAX;
-  uint64_t transfer_cpu_us = 0;
+  uint64_t busy_us = 0;
 };
 
 // Optional. A periodic sync of a small file has started or returned.

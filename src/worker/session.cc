@@ -163,7 +163,7 @@ void Worker::send_frame() {
     heartbeat->set_bytes_sent(statistics_.bytes_sent);
     heartbeat->set_bytes_received(statistics_.bytes_received);
     heartbeat->set_orphan_count(orphan_count_);
-    heartbeat->set_transfer_cpu_us(statistics_.transfer_cpu_us);
+    heartbeat->set_busy_us(statistics_.busy_us);
     heartbeat->set_disk_limit_bytes(get_usable_disk_bytes());
   }
   if (session_state_ == SessionState::kWelcomed && !is_cleaning_) {

@@ -10,10 +10,8 @@ namespace handoff::simulation {
 namespace {
 
 void add_policy_option(CLI::App& command, PolicyKind& policy) {
-  const std::map<std::string, PolicyKind> policies = {{"default", PolicyKind::kDefault},
-                                                      {"greedy", PolicyKind::kGreedy},
-                                                      {"clairvoyant", PolicyKind::kClairvoyant},
-                                                      {"hostile", PolicyKind::kHostile}};
+  const std::map<std::string, PolicyKind> policies = {
+      {"default", PolicyKind::kDefault}, {"greedy", PolicyKind::kGreedy}, {"hostile", PolicyKind::kHostile}};
   command.add_option("--policy", policy, "What proposes commands to the core")
       ->transform(CLI::CheckedTransformer(policies));
 }

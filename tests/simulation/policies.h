@@ -13,8 +13,7 @@ std::unique_ptr<Policy> make_greedy_policy(const Commands& commands);
 // Proposes random commands, with valid and invalid arguments, and pauses between bursts of them.
 std::unique_ptr<Policy> make_hostile_policy(const Commands& commands, uint64_t seed);
 
-// Returns the factory for the scenario's policy. The clairvoyant one is the default policy with the true run times,
-// sizes, speeds and link rates of `world` in place of estimates. The factory must outlive its policies.
+// Returns the factory for the scenario's policy.
 PolicyFactory make_policy_factory(World& world);
 
 }  // namespace handoff::simulation

@@ -125,7 +125,7 @@ struct Fault {
 };
 
 // policies.h describes the others.
-enum class PolicyKind : uint8_t { kDefault, kGreedy, kClairvoyant, kHostile };
+enum class PolicyKind : uint8_t { kDefault, kGreedy, kHostile };
 
 struct Scenario {
   uint64_t seed = 0;

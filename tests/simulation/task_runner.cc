@@ -91,6 +91,7 @@ void TaskRunner::run_effect(const worker::StartAttempt& effect) {
   for (const ObjectContent& output : sandbox.outputs) io_seconds += output.size_bytes / hardware.write_bytes_per_second;
   const double io_us = io_seconds * kSecond, shared_us = hardware.has_cpu_costs() ? io_us : 0;
   sandbox.slowdown = machine.get_slowdown();
+  sandbox.cpu_us = shared_us * sandbox.slowdown;
   const double sleep_us = sandbox.command.sleep_us / (hardware.has_exact_sleeps ? machine.get_base_slowdown() : 1);
   sandbox.step_us = (sleep_us + io_us - shared_us) * sandbox.slowdown / (sandbox.command.put_count + 1);
   sandbox.start_time = world_.get_time();
@@ -176,7 +177,9 @@ void TaskRunner::exit_command(Sandbox& sandbox) {
   }
   const bool has_failed = sandbox.attempt.attempt <= sandbox.command.fail_attempts;
   end_processes(sandbox, has_failed ? 1 : 0);
-  host_.deliver_event(make_exit_event(sandbox.id, has_failed ? pb::OUTCOME_FAILED : pb::OUTCOME_SUCCEEDED));
+  worker::AttemptExited event = make_exit_event(sandbox.id, has_failed ? pb::OUTCOME_FAILED : pb::OUTCOME_SUCCEEDED);
+  event.cpu_time_us = static_cast<TimeUs>(sandbox.cpu_us);
+  host_.deliver_event(std::move(event));
 }
 
 void TaskRunner::end_processes(Sandbox& sandbox, std::optional<int> exit_code) {

@@ -51,6 +51,7 @@ class TaskRunner {
     std::vector<ObjectContent> outputs;
     TimeUs step_us = 0;
     double slowdown = 1;
+    double cpu_us = 0;
     double core_wait_us = 0;  // The time that it lost to other work on the cores.
     TimeUs start_time = 0;
     TimeUs start_leased_time = 0;

@@ -44,9 +44,9 @@ WorkerHost::WorkerHost(WorkerMachine& machine)
 void WorkerHost::update_statistics() {
   const uint64_t sent_bytes = world.network.get_sent_bytes(machine.node);
   const uint64_t received_bytes = world.network.get_received_bytes(machine.node);
-  const double cpu_us = world.network.get_transfer_cpu_us(machine.node) * machine.settings.slowdown;
+  const double busy_us = machine.cores.get_busy_us() / machine.settings.cpus;
   deliver_event(worker::StatisticsUpdated{
-      .bytes_sent = sent_bytes, .bytes_received = received_bytes, .transfer_cpu_us = static_cast<uint64_t>(cpu_us)});
+      .bytes_sent = sent_bytes, .bytes_received = received_bytes, .busy_us = static_cast<uint64_t>(busy_us)});
 }
 
 void WorkerHost::deliver_event(worker::Event event) {

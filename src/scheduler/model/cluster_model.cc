@@ -2,76 +2,103 @@
 
 #include <cmath>
 
+#include "plan/placement_problem.h"  // TUNE
+
 namespace handoff {
 namespace {
 
 // The order to download, the request to the source and the report each cross the network.
 constexpr double kTransferLatencySeconds = 0.004;
-// Of a worker whose tasks and transfers are both ready to run.
-constexpr double kTaskTimeShare = 0.5;
+// The CPU time of a longer task is reported too late to be told from that of the transfers.
+constexpr TimeUs kMaxSampledRunUs = 3 * kSecond;
 
 }  // namespace
 
-double ClusterModel::estimate_finish_seconds(const WorkerEntry& worker, const Load& load) const {
-  const double slowdown = get_slowdown(worker.index);
-  const double rate = get_link_rate(worker.index);
-  const double cpus = std::max(worker.cpus, 1U);
-  const double cpu_seconds =
-      load.slot_seconds + get_cpu_seconds_per_byte(worker) / slowdown * (load.incoming_bytes + load.outgoing_bytes);
-  const double link_seconds = load.incoming_bytes > 0 ? load.incoming_bytes / rate + kTransferLatencySeconds : 0;
-  // The last task runs alone for about half of its time.
-  const double compute_seconds = std::max(cpu_seconds / cpus + load.run_seconds * (1 - 1 / cpus) / 2, load.run_seconds);
-  const double export_seconds = load.exported_bytes / rate;
-  const double first_end_seconds = load.start_seconds + slowdown * load.run_seconds;
-  return std::max({load.start_seconds + slowdown * compute_seconds,
-                   std::max(link_seconds, load.arrival_seconds) + slowdown * load.run_seconds,
-                   export_seconds > kTransferLatencySeconds
-                       ? std::max(first_end_seconds, load.outgoing_bytes / rate) + export_seconds
-                       : 0});
+void ClusterModel::Traffic::add_sample(double new_seconds, double new_bytes) {
+  const double kMemoryBytes = std::max<double>(TUNE(MEMORY, 2e9), 16 * new_bytes);
+  const double memory = kMemoryBytes / (kMemoryBytes + new_bytes);
+  *this = {memory * (seconds + new_seconds), memory * (bytes + new_bytes)};
 }
 
-double ClusterModel::get_cpu_seconds_per_byte(const WorkerEntry& worker) const {
-  constexpr double kPriorBytes = 50e6;
-  const pb::Heartbeat& heartbeat = worker.last_heartbeat;
-  return (static_cast<double>(heartbeat.transfer_cpu_us()) / 1e6 + kPriorBytes * cpu_seconds_per_byte_) /
-         (static_cast<double>(heartbeat.bytes_sent() + heartbeat.bytes_received()) + kPriorBytes);
+double ClusterModel::Traffic::get_seconds_per_byte(double prior) const {
+  const double kPriorBytes = TUNE(PRIOR, 100e6);
+  return (std::max(seconds, 0.0) + kPriorBytes * prior) / (bytes + kPriorBytes);
 }
 
-double ClusterModel::estimate_busy_seconds(const WorkerEntry& worker, const Load& load) const {
-  // Sending and receiving share the CPUs and the disk, but not the link.
-  constexpr double kDuplexShare = 0.2;
-  constexpr double kPriorBytes = 50e6;
-  const Traffic& traffic = workers_[worker.index].traffic;
-  const double seconds_per_byte = (traffic.seconds + kPriorBytes * traffic_.seconds / (traffic_.bytes + kPriorBytes)) /
-                                  (traffic.bytes + kPriorBytes);
-  const double bytes =
-      load.incoming_bytes + load.outgoing_bytes + kDuplexShare * std::abs(load.incoming_bytes - load.outgoing_bytes);
-  const double compute_seconds = estimate_finish_seconds(worker, {load.slot_seconds});
-  return std::max(compute_seconds, kTaskTimeShare * compute_seconds + seconds_per_byte * bytes);
-}
-
-void ClusterModel::add_traffic_sample(const WorkerEntry& worker, double total_bytes, double seconds) {
+void ClusterModel::add_traffic_sample(const WorkerEntry& worker, std::array<double, 2> total_bytes, double seconds) {
   // With fewer transfers, its peers are the likelier limit.
-  constexpr double kSaturatingCount = 12;
-  constexpr double kMemoryBytes = 1e9;
+  constexpr double kSaturatingCount = 8;
   WorkerSamples& samples = workers_[worker.index];
-  const double saturation =
-      std::min(1.0, (worker.incoming.transfer_count + worker.outgoing.transfer_count) / kSaturatingCount);
-  const double weight = saturation * saturation;
-  const double bytes = weight * (total_bytes - std::exchange(samples.total_bytes, total_bytes));
-  seconds *= weight * (1 - kTaskTimeShare * std::min(1.0, 1.0 * worker.used_slots / std::max(worker.cpus, 1U)));
-  const double memory = kMemoryBytes / (kMemoryBytes + bytes);
-  for (Traffic* traffic : {&samples.traffic, &traffic_})
-    *traffic = {memory * (traffic->seconds + seconds), memory * (traffic->bytes + bytes)};
+  // While the CPUs are the limit, the link could carry several times as much.
+  seconds *= std::clamp<double>(samples.idle_share / TUNE(IDLE, 0.4), TUNE(MINLINK, 0.3), 1.0);
+  for (const int direction : {0, 1}) {
+    const double saturation = (direction == 0 ? worker.incoming : worker.outgoing).transfer_count / kSaturatingCount;
+    const double weight = std::pow(std::min(1.0, saturation), 4);
+    samples.link_traffic.add_sample(weight * seconds,
+                                    weight * (total_bytes[direction] - samples.total_bytes[direction]));
+  }
+  samples.total_bytes = total_bytes;
+  if (worker.last_heartbeat.sent_at_us() != samples.heartbeat.sent_at_us()) add_cpu_sample(worker);
 }
 
-double ClusterModel::get_slowdown(WorkerIndex worker) const {
-  return oracle_ != nullptr ? oracle_->get_slowdown(core_.get_worker(worker))
-                            : workers_[worker].slowdown / mean_slowdown_;
+void ClusterModel::add_store_sample(const TaskRow& row, TimeUs exited_at) {
+  // The delay of smaller outputs is mostly latency.
+  constexpr uint64_t kMinStoredBytes = 32 << 20;
+  if (row.output_bytes < kMinStoredBytes) return;
+  const TimeUs started_at = std::max(exited_at, std::exchange(workers_[row.worker].stored_at, core_.get_time()));
+  store_traffic_.add_sample(to_seconds(core_.get_time() - started_at), static_cast<double>(row.output_bytes));
+}
+
+void ClusterModel::add_task_costs(const WorkerEntry& worker, const TaskRow& row) {
+  WorkerSamples& samples = workers_[worker.index];
+  samples.task_costs.seconds += static_cast<double>(row.cpu_time_us) / kSecond;
+  samples.task_costs.bytes += get_share() * static_cast<double>(row.output_bytes);
+  samples.has_long_task |= row.run_time_ms * kMillisecond > kMaxSampledRunUs;
+}
+
+// The machine's CPU time that its tasks do not explain is the cost of the bytes. That includes the kernel's share.
+void ClusterModel::add_cpu_sample(const WorkerEntry& worker) {
+  // With less traffic, other programs on the machine would dominate the sample.
+  constexpr double kMinLinkShare = 0.1;
+  WorkerSamples& samples = workers_[worker.index];
+  const pb::Heartbeat& current = worker.last_heartbeat;
+  const pb::Heartbeat previous = std::exchange(samples.heartbeat, current);
+  const Traffic task_costs = std::exchange(samples.task_costs, {});
+  if (previous.busy_us() == 0 || current.busy_us() < previous.busy_us() || current.sent_at_us() < previous.sent_at_us())
+    return;
+  const double seconds = to_seconds(current.sent_at_us() - previous.sent_at_us());
+  const double busy_seconds = static_cast<double>(current.busy_us() - previous.busy_us()) / kSecond;
+  samples.idle_share = 1 - busy_seconds / seconds;
+  const auto is_long = [&](const Attempt& attempt) {
+    return attempt.started_at != 0 && core_.get_time() > attempt.started_at + kMaxSampledRunUs;
+  };
+  if (std::exchange(samples.has_long_task, false) || std::ranges::any_of(worker.attempts | std::views::values, is_long))
+    return;
+  const auto get_bytes = [](const pb::Heartbeat& heartbeat) {
+    return static_cast<double>(heartbeat.bytes_sent() + heartbeat.bytes_received());
+  };
+  const double bytes = get_bytes(current) - get_bytes(previous) + task_costs.bytes;
+  if (bytes <= kMinLinkShare * link_rate_ * seconds) return;
+  samples.cpu_traffic.add_sample(busy_seconds * worker.cpus - task_costs.seconds, bytes);
+}
+
+double ClusterModel::get_slowdown(WorkerIndex worker) const { return workers_[worker].slowdown / mean_slowdown_; }
+
+double ClusterModel::get_cpu_slowdown(WorkerIndex worker) const {
+  if (cpu_seconds_per_byte_ == 0) return get_slowdown(worker);
+  return workers_[worker].cpu_traffic.get_seconds_per_byte(cpu_seconds_per_byte_) / cpu_seconds_per_byte_;
+}
+
+double ClusterModel::get_sustained_rate(WorkerIndex worker) const {
+  if (sustained_seconds_per_byte_ == 0) return get_link_rate(worker);
+  const double factor =
+      sustained_seconds_per_byte_ / workers_[worker].link_traffic.get_seconds_per_byte(sustained_seconds_per_byte_);
+  const double typical_rate = std::max(link_rate_, 1 / sustained_seconds_per_byte_);
+  return typical_rate * (get_link_rate(worker) != link_rate_ ? get_link_rate(worker) / link_rate_
+                                                             : std::pow(factor, TUNE(SUSTAIN, 1)));
 }
 
 double ClusterModel::get_link_rate(WorkerIndex worker) const {
-  if (oracle_ != nullptr) return oracle_->get_link_rate(core_.get_worker(worker));
   // Throughputs also vary with the peers' loads, by about this factor. Only a larger difference is the link's own.
   constexpr double kNoiseFactor = 4.5;
   const double factor = get_throughput(worker) / link_rate_;
@@ -158,8 +185,8 @@ void ClusterModel::advance_time(double seconds) {
 
   std::vector<double> throughputs;
   double speed = 0;
-  double transfer_cpu_seconds = 0;
-  double transfer_bytes = 20e6;  // Keeps the handshakes of a few small transfers from counting as a cost per byte.
+  Traffic cpu_traffic;
+  Traffic link_traffic;
   const double recovery = std::min(1.0, seconds / kRecoverySeconds);
   for (const WorkerIndex index : live_workers) {
     const WorkerEntry& worker = core_.get_worker(index);
@@ -168,16 +195,17 @@ void ClusterModel::advance_time(double seconds) {
     if (samples.throughput > 0)
       throughputs.push_back(samples.throughput += (link_rate_ - samples.throughput) * recovery);
     speed += 1 / samples.slowdown;
-    transfer_cpu_seconds += static_cast<double>(worker.last_heartbeat.transfer_cpu_us()) / 1e6;
-    transfer_bytes += static_cast<double>(worker.last_heartbeat.bytes_sent() + worker.last_heartbeat.bytes_received());
+    cpu_traffic = {cpu_traffic.seconds + samples.cpu_traffic.seconds, cpu_traffic.bytes + samples.cpu_traffic.bytes};
+    link_traffic = {link_traffic.seconds + samples.link_traffic.seconds,
+                    link_traffic.bytes + samples.link_traffic.bytes};
   }
   mean_slowdown_ = static_cast<double>(live_workers.size()) / speed;
-  cpu_seconds_per_byte_ = transfer_cpu_seconds / transfer_bytes;
+  cpu_seconds_per_byte_ = cpu_traffic.get_seconds_per_byte(TUNE(CPUPRIOR, 1) * 1e-9);
+  sustained_seconds_per_byte_ = link_traffic.get_seconds_per_byte(1 / link_rate_ / TUNE(OPTIMISM, 1.5));
   const auto median = throughputs.begin() + std::ssize(throughputs) / 2;
   std::ranges::nth_element(throughputs, median);
   if (throughputs.size() >= std::min<size_t>(3, (live_workers.size() + 1) / 2)) link_rate_ = *median;
   if (throughputs.size() == 1 || throughputs.size() == 2) link_rate_ = std::max(link_rate_, *median);
-  if (oracle_ != nullptr) link_rate_ = get_link_rate(live_workers[0]);
 }
 
 }  // namespace handoff

@@ -1,21 +1,11 @@
-// What is known about the workers' speeds, links and losses, and the cost function that every decision uses.
+// What is known about the workers' speeds, links and losses.
 #pragma once
 
+#include "plan/placement_problem.h"  // TUNE
 #include "scheduler/core/view.h"
 #include "scheduler/model/job_model.h"
 
 namespace handoff {
-
-// Work for one worker: its present queue, some tasks, or both.
-struct Load {
-  double slot_seconds = 0;  // The run times, at a slowdown of 1, times the slots.
-  double run_seconds = 0;   // Of one of the tasks, at a slowdown of 1.
-  double incoming_bytes = 0;
-  double outgoing_bytes = 0;
-  double exported_bytes = 0;   // The tasks' outputs that other workers read. They follow `outgoing_bytes`.
-  double start_seconds = 0;    // No task starts earlier.
-  double arrival_seconds = 0;  // The sources' links deliver the last input no earlier.
-};
 
 // What one direction of a link has carried during one of its transfers.
 struct LinkSample {
@@ -26,26 +16,26 @@ struct LinkSample {
 
 class ClusterModel {
  public:
-  // `oracle` may be null, and must outlive the model.
-  ClusterModel(const CoreView& core, const Oracle* oracle) : core_(core), oracle_(oracle) {}
-
-  // The cost function: returns the seconds until `worker` has finished `load`. Its CPUs and its link work in parallel,
-  // and transfers take CPU time too.
-  double estimate_finish_seconds(const WorkerEntry& worker, const Load& load) const;
-  // The same for a long `load`, during which tasks and transfers compete. It uses the traffic that the worker has
-  // achieved under such a load, whatever limited it.
-  double estimate_busy_seconds(const WorkerEntry& worker, const Load& load) const;
+  explicit ClusterModel(const CoreView& core) : core_(core) {}
 
   // The factor on run times, which is 1 for a typical worker.
   double get_slowdown(WorkerIndex worker) const;
+  // The same for CPU time.
+  double get_cpu_slowdown(WorkerIndex worker) const;
+  double get_idle_share(WorkerIndex worker) const { return workers_[worker].idle_share; }
   // Bytes per second, each way.
   double get_link_rate(WorkerIndex worker) const;
+  // What the worker achieves with many transfers, whatever limits them.
+  double get_sustained_rate(WorkerIndex worker) const;
   double get_typical_link_rate() const { return link_rate_; }
   // From one worker to another, which may be less than their links carry.
   double get_pair_rate() const { return pair_share_ * link_rate_; }
   // At each end of a transfer.
   double get_cpu_seconds_per_byte() const { return cpu_seconds_per_byte_; }
-  double get_cpu_seconds_per_byte(const WorkerEntry& worker) const;
+  // To hash, sync and later read an output.
+  double get_cpu_seconds_per_output_byte() const { return get_share() * cpu_seconds_per_byte_; }
+  // The time of a worker's disk for saving an output.
+  double get_store_seconds_per_byte() const { return store_traffic_.get_seconds_per_byte(0); }
   // From the exit of a command until the scheduler hears of it.
   double get_report_seconds() const { return report_seconds_; }
   // The integral of a worker's loss rate over time.
@@ -56,16 +46,26 @@ class ClusterModel {
   void add_run_sample(WorkerIndex worker, RunTimeResidual residual, double report_seconds);
   // `pair_bytes` have gone from the one end to the other.
   void add_transfer_sample(const std::array<LinkSample, 2>& ends, double pair_bytes, double seconds);
-  // `total_bytes` is what the worker has ever sent and received, and `seconds` the time since the last call.
-  void add_traffic_sample(const WorkerEntry& worker, double total_bytes, double seconds);
+  // For a committed attempt.
+  void add_task_costs(const WorkerEntry& worker, const TaskRow& row);
+  // For a task whose outputs have just been saved.
+  void add_store_sample(const TaskRow& row, TimeUs exited_at);
+  // `total_bytes` is what the worker has ever received and sent, and `seconds` the time since the last call.
+  void add_traffic_sample(const WorkerEntry& worker, std::array<double, 2> total_bytes, double seconds);
   void add_loss() { ++recent_loss_count_; }
   // Linear in the workers.
   void advance_time(double seconds);
 
  private:
+  static double get_share() { return TUNE(OUTSHARE, 0.25); }
+
   struct Traffic {
     double seconds = 0;
     double bytes = 0;
+
+    // Older samples fade as further bytes pass.
+    void add_sample(double new_seconds, double new_bytes);
+    double get_seconds_per_byte(double prior) const;
   };
   struct WorkerSamples {
     double weighted_log_slowdown = 0;  // A sum, as is the next.
@@ -73,20 +73,27 @@ class ClusterModel {
     double slowdown = 1;
     double throughput = 0;   // 0: unknown.
     double link_weight = 0;  // Of the recent samples of that.
-    double total_bytes = 0;
-    Traffic traffic;
+    std::array<double, 2> total_bytes = {};
+    Traffic link_traffic;
+    Traffic cpu_traffic;
+    pb::Heartbeat heartbeat;  // The last one that was sampled.
+    Traffic task_costs;       // The CPU time and the outputs of the tasks since then.
+    double idle_share = 1;    // Of its CPUs, between its last two heartbeats.
+    bool has_long_task = false;
+    TimeUs stored_at = 0;  // When it last reported large outputs.
   };
 
+  void add_cpu_sample(const WorkerEntry& worker);
   double get_throughput(WorkerIndex worker) const {
     return workers_[worker].throughput > 0 ? workers_[worker].throughput : link_rate_;
   }
 
   CoreView core_;
-  const Oracle* oracle_;
   std::vector<WorkerSamples> workers_;
-  Traffic traffic_;
+  Traffic store_traffic_;
   double mean_slowdown_ = 1;
   double link_rate_ = 100e6;
+  double sustained_seconds_per_byte_ = 0;
   double max_throughput_ = 1;
   double pair_share_ = 1;
   double cpu_seconds_per_byte_ = 0;

@@ -9,8 +9,7 @@ constexpr double kMinRunSeconds = 1e-3;
 
 }  // namespace
 
-JobModel::JobModel(const Job& job, const Oracle* oracle)
-    : job_(job), oracle_(oracle), classes_(job.plan->class_count), bottom_levels_(job.tasks.size()) {
+JobModel::JobModel(const Job& job) : job_(job), classes_(job.plan->class_count), bottom_levels_(job.tasks.size()) {
   if (job.counts.attempt_count == 0) return;
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     if (job.get_row(task).has_committed() && !job.is_upload(task))
@@ -38,6 +37,7 @@ RunTimeResidual JobModel::add_sample(TaskIndex task, double seconds) {
   for (ClassSamples* samples : {&own, &overall_}) {
     ++samples->sample_count;
     samples->seconds += seconds;
+    samples->cpu_time += static_cast<double>(job_.get_row(task).cpu_time_us) / kSecond;
     samples->log_seconds += log_seconds;
     samples->squared_log_seconds += log_seconds * log_seconds;
     samples->object_bytes += object_bytes;
@@ -99,17 +99,16 @@ Priority JobModel::get_priority(TaskIndex task) const {
   return static_cast<Priority>(std::clamp<double>(latest_position, kMinPosition, rank)) * (Priority{1} << 32) + rank;
 }
 
+double JobModel::estimate_cpu_time(TaskIndex task) const {
+  const ClassSamples& samples = has_sample(task) ? get_class(task) : overall_;
+  return samples.cpu_time / std::max(samples.sample_count, 1U);
+}
+
 double JobModel::estimate_size(ObjectIndex object) const {
-  if (oracle_ != nullptr) return oracle_->get_size(job_, object);
   return handoff::estimate_size(job_, object).value_or(overall_.object_bytes / std::max(overall_.sample_count, 1U));
 }
 
 double JobModel::estimate_output_bytes(TaskIndex task) const {
-  if (oracle_ != nullptr) {
-    double bytes = 0;
-    for (const ObjectIndex output : job_.get_outputs(task)) bytes += oracle_->get_size(job_, output);
-    return bytes;
-  }
   const uint64_t hint_bytes = job_.graph->get_settings(task).disk_hint_bytes;
   if (!has_sample(task) && hint_bytes > 0) return static_cast<double>(hint_bytes);
   const ClassSamples& samples = has_sample(task) ? get_class(task) : overall_;

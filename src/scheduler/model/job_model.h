@@ -2,7 +2,6 @@
 #pragma once
 
 #include "scheduler/core/view.h"
-#include "scheduler/model/oracle.h"
 
 namespace handoff {
 
@@ -18,8 +17,8 @@ struct RunTimeResidual {
 // Run times, bottom levels and priorities change only in `refresh`, so that sums and ordered sets of them stay valid.
 class JobModel {
  public:
-  // `job` and `oracle`, which may be null, must outlive the model.
-  JobModel(const Job& job, const Oracle* oracle);
+  // `job` must outlive the model.
+  explicit JobModel(const Job& job);
 
   // `seconds` is for a worker whose slowdown is 1.
   RunTimeResidual add_sample(TaskIndex task, double seconds);
@@ -32,10 +31,10 @@ class JobModel {
   // Linear in the job.
   void refresh(TimeUs now, double cluster_cpus);
 
-  double get_run_seconds(TaskIndex task) const {
-    return oracle_ != nullptr ? oracle_->get_run_seconds(job_, task) : get_class(task).planned_seconds;
-  }
+  double get_run_seconds(TaskIndex task) const { return get_class(task).planned_seconds; }
   double get_cpu_seconds(TaskIndex task) const { return get_run_seconds(task) * job_.graph->get_settings(task).cpus; }
+  // The time for which the task's processes use a core, which is less than its run time if they wait.
+  double estimate_cpu_time(TaskIndex task) const;
   bool has_sample(TaskIndex task) const { return get_class(task).sample_count > 0; }
   // The longest path from the task's start to the job's end, in seconds.
   double get_bottom_level(TaskIndex task) const { return bottom_levels_[task]; }
@@ -50,7 +49,8 @@ class JobModel {
  private:
   struct ClassSamples {
     uint32_t sample_count = 0;
-    double seconds = 0;  // A sum, as are the next three.
+    double seconds = 0;  // A sum, as are the next four.
+    double cpu_time = 0;
     double log_seconds = 0;
     double squared_log_seconds = 0;
     double object_bytes = 0;  // Each task adds the mean of its outputs.
@@ -63,7 +63,6 @@ class JobModel {
   void check_estimate(const ClassSamples& samples);
 
   const Job& job_;
-  const Oracle* oracle_;
   std::vector<ClassSamples> classes_;
   ClassSamples overall_;  // Stands in for a class without samples.
   std::vector<float> bottom_levels_;

@@ -1,16 +1,14 @@
 #include "scheduler/policy/default_policy.h"
 
 #include "base/units.h"
-#include "scheduler/policy/balancing.h"
 #include "scheduler/policy/dispatch.h"
 #include "scheduler/policy/explain.h"
 #include "scheduler/policy/fetch_requests.h"
 #include "scheduler/policy/locality.h"
 #include "scheduler/policy/parts.h"
+#include "scheduler/policy/planner.h"
 #include "scheduler/policy/queues.h"
 #include "scheduler/policy/replication.h"
-#include "scheduler/policy/slow_workers.h"
-#include "scheduler/policy/stealing.h"
 #include "scheduler/policy/transfers.h"
 
 namespace handoff {
@@ -19,8 +17,7 @@ namespace {
 
 class DefaultPolicy : public Policy {
  public:
-  DefaultPolicy(const Commands& commands, const Oracle* oracle)
-      : state_(commands, oracle), replicator_(state_), balancer_(state_) {}
+  explicit DefaultPolicy(const Commands& commands) : state_(commands), replicator_(state_), planner_(state_) {}
 
   void handle_changes(std::span<const Change> changes, std::span<const WorkerIndex> loaded_workers) override {
     state_.workers.resize(state_.core.get_worker_count());
@@ -56,15 +53,11 @@ class DefaultPolicy : public Policy {
     refresh_jobs();
     place_tasks();
     review_deferred_tasks(is_tick);
-    if (is_tick) balancer_.handle_tick();
     dispatch_tasks(state_);
     start_transfers(state_);
-    if (state_.dispatch_workers.empty()) steal_tasks(state_, is_tick);
-    dispatch_tasks(state_);
-    start_transfers(state_);
+    if (state_.dispatch_workers.empty() && unplaced_tasks_.empty()) planner_.start_plan();
     return {!state_.idle_workers.empty(), !unplaced_tasks_.empty() || !refreshing_jobs_.empty() ||
-                                              !state_.dispatch_workers.empty() || !state_.transfer_workers.empty() ||
-                                              (!state_.touched_workers.empty() && state_.steal_credit > 0)};
+                                              !state_.dispatch_workers.empty() || !state_.transfer_workers.empty()};
   }
 
   WorkerIndex suggest_copy_target(Key object) const override {
@@ -88,7 +81,8 @@ class DefaultPolicy : public Policy {
   void add_job(JobId id) {
     const Job* core_job = state_.core.find_live_job(id);
     if (core_job == nullptr) return;
-    JobState& job = *(state_.jobs[id] = std::make_unique<JobState>(*core_job, state_.oracle));
+    JobState& job = *(state_.jobs[id] = std::make_unique<JobState>(*core_job));
+    job.started_at = state_.core.get_time();
     job.model.refresh(state_.core.get_time(), static_cast<double>(state_.usable_cpus));
     for (const TaskIndex task : core_job->plan->task_order) {
       update_task(job, task);
@@ -96,17 +90,12 @@ class DefaultPolicy : public Policy {
     }
   }
 
-  void update_open_seconds(JobState& job, TaskIndex task) {
-    const auto seconds =
-        static_cast<float>(job.job.get_row(task).state <= TaskState::kAssigned ? job.model.get_cpu_seconds(task) : 0);
-    const double difference = double{seconds} - std::exchange(job.tasks[task].open_seconds, seconds);
-    job.open_cpu_seconds += difference;
-    state_.open_cpu_seconds += difference;
-  }
-
   // Makes the task's stage agree with the core.
   void update_task(JobState& job, TaskIndex task) {
-    update_open_seconds(job, task);
+    count_open_task(state_, job, task);
+    const TaskRow& row = job.job.get_row(task);
+    if (row.state == TaskState::kDone && job.tasks[task].exited_at != 0 && job.job.can_rerun(task))
+      state_.cluster.add_store_sample(row, std::exchange(job.tasks[task].exited_at, 0));
     const Stage stage = job.tasks[task].stage;
     if (job.job.get_row(task).state == TaskState::kAssigned) return mark_assigned(state_, job, task);
     if (stage == Stage::kAssigned) {
@@ -139,6 +128,12 @@ class DefaultPolicy : public Policy {
       case Change::kTaskChanged:
         return update_task(job, index);
       case Change::kTaskCommitted: {
+        if (std::getenv("GANTT"))
+          fmt::print("G {} {:.4f} {:.4f} {} {} {}\n", change.worker,
+                     to_seconds(state_.core.get_time() - change.delay_us - change.duration_us),
+                     to_seconds(state_.core.get_time() - change.delay_us), job.job.graph->get_task_name(index),
+                     job.job.get_demand(index).cpus,
+                     state_.core.get_worker(change.worker).incoming.finished_bytes);  // TUNE
         const double seconds = to_seconds(change.duration_us) / state_.cluster.get_slowdown(change.worker);
         RunTimeResidual residual = job.model.add_sample(index, seconds);
         // A task that has shared its CPU with transfers says less about the worker.
@@ -146,6 +141,8 @@ class DefaultPolicy : public Policy {
         residual.precision /= 1 + static_cast<double>(worker.incoming.transfer_count + worker.outgoing.transfer_count) /
                                       std::max(worker.cpus, 1U);
         state_.cluster.add_run_sample(change.worker, residual, to_seconds(change.delay_us));
+        state_.cluster.add_task_costs(worker, job.job.get_row(index));
+        job.tasks[index].exited_at = state_.core.get_time() - change.delay_us;
         if (job.model.is_outdated()) state_.outdated_jobs.insert(job.job.get_id());
         return replicator_.handle_commit(job, index);
       }
@@ -196,6 +193,7 @@ class DefaultPolicy : public Policy {
       if (!job.model.is_refresh_due(state_.core.get_time()) || !refreshing_jobs_.insert(id).second) return false;
       job.model.refresh(state_.core.get_time(), static_cast<double>(state_.usable_cpus));
       job.next_refreshed_task = job.next_reviewed_group = 0;
+      job.has_new_work = true;
       return true;
     });
     absl::erase_if(refreshing_jobs_, [&](JobId id) {
@@ -210,7 +208,7 @@ class DefaultPolicy : public Policy {
     int64_t row_count = get_scan_row_count(state_.core.get_options());
     for (TaskIndex& task = job.next_refreshed_task; task < job.tasks.size(); ++task) {
       if (row_count <= 0) return false;
-      update_open_seconds(job, task);
+      count_open_task(state_, job, task);
       row_count -= refresh_task(state_, job, task) ? kRowsPerInput * (1 + std::ssize(job.job.get_inputs(task))) : 1;
     }
     return review_groups(state_, job, row_count);
@@ -245,16 +243,12 @@ class DefaultPolicy : public Policy {
     last_tick_at_ = now;
     if (state_.jobs.empty()) return;
     replicator_.handle_tick();
-    constexpr uint32_t kSpeedChecksPerTick = 64;
-    const uint32_t speed_check_period = 1 + state_.usable_worker_count / kSpeedChecksPerTick;
-    ++tick_count_;
     for (const WorkerIndex index : state_.core.get_live_workers()) {
       WorkerState& entry = state_.workers[index];
       const WorkerEntry& worker = state_.core.get_worker(index);
       if (entry.is_usable != state_.core.is_usable(worker)) update_worker(index);
-      state_.cluster.add_traffic_sample(worker, entry.incoming.carried_bytes + entry.outgoing.carried_bytes, seconds);
+      state_.cluster.add_traffic_sample(worker, {entry.incoming.carried_bytes, entry.outgoing.carried_bytes}, seconds);
       if (state_.has_starving_worker()) retract_waiting_attempts(state_, worker);
-      if (entry.is_usable && (index + tick_count_) % speed_check_period == 0) release_slow_worker(state_, worker);
       // The longer nothing has happened on a worker, the less often it is looked at.
       if (!entry.is_usable || 8 * (now - entry.reviewed_at) < std::min(now - entry.changed_at, 8 * kSecond)) continue;
       entry.reviewed_at = now;
@@ -266,13 +260,12 @@ class DefaultPolicy : public Policy {
 
   PolicyState state_;
   Replicator replicator_;
-  Balancer balancer_;
+  Planner planner_;
   absl::btree_set<JobId> changed_jobs_;     // They have deferred tasks, and one of their attempts has ended.
   absl::btree_set<JobId> refreshing_jobs_;  // apply_estimates has not finished.
   std::deque<Key> unplaced_tasks_;
   JobId last_reviewed_job_ = 0;
   uint64_t planned_cpus_ = 0;
-  uint64_t tick_count_ = 0;
   TimeUs last_tick_at_ = 0;
   bool has_new_worker_ = false;
   bool has_freed_space_ = false;
@@ -281,8 +274,8 @@ class DefaultPolicy : public Policy {
 }  // namespace
 }  // namespace policy
 
-std::unique_ptr<Policy> make_default_policy(const Commands& commands, const Oracle* oracle) {
-  return std::make_unique<policy::DefaultPolicy>(commands, oracle);
+std::unique_ptr<Policy> make_default_policy(const Commands& commands) {
+  return std::make_unique<policy::DefaultPolicy>(commands);
 }
 
 }  // namespace handoff

@@ -2,11 +2,9 @@
 #pragma once
 
 #include "scheduler/core/policy.h"
-#include "scheduler/model/oracle.h"
 
 namespace handoff {
 
-// `oracle` must outlive the policy.
-std::unique_ptr<Policy> make_default_policy(const Commands& commands, const Oracle* oracle = nullptr);
+std::unique_ptr<Policy> make_default_policy(const Commands& commands);
 
 }  // namespace handoff

@@ -1,10 +1,9 @@
 #include "scheduler/policy/dispatch.h"
 
-#include "scheduler/policy/loads.h"
 #include "scheduler/policy/locality.h"
 #include "scheduler/policy/parts.h"
+#include "scheduler/policy/problem_builder.h"
 #include "scheduler/policy/queues.h"
-#include "scheduler/policy/slow_workers.h"
 #include "scheduler/policy/space.h"
 
 namespace handoff::policy {
@@ -90,29 +89,16 @@ double estimate_slot_wait(PolicyState& state, const WorkerEntry& worker, uint32_
   return 0;
 }
 
-// Sends a critical task to an idle worker that would finish it sooner. Returns whether it did.
-bool move_to_faster_worker(PolicyState& state, JobState& job, TaskIndex task, const WorkerEntry& worker) {
-  constexpr double kMinSpeedup = 1.15;
-  if (!state.has_starving_worker() || !job.model.has_sample(task)) return false;
-  const WorkerEntry& other = state.core.get_worker(std::get<2>(*state.idle_workers.begin()));
-  const double slowdown = state.cluster.get_slowdown(worker.index);
-  const Demand demand = job.job.get_demand(task);
-  if (slowdown < kMinSpeedup * state.cluster.get_slowdown(other.index) || !other.can_fit(demand) ||
-      is_avoided(job.job, task, other) ||
-      other.used_slots + state.workers[other.index].queued_slots + other.count_slots(demand) > other.cpus ||
-      state.workers[other.index].blocked_since != 0 ||
-      !is_critical(state, job, task, job.model.get_bottom_level(task))) {
-    return false;
-  }
-  const double return_seconds =
-      (job.model.estimate_output_bytes(task) + static_cast<double>(state.workers[other.index].incoming.urgent_bytes)) /
-      state.cluster.get_link_rate(other.index);
-  if (kMinSpeedup * (estimate_task_seconds(state, job, task, other) + return_seconds) >
-      slowdown * job.model.get_run_seconds(task))
-    return false;
-  job.tasks[task].has_left_part = true;
-  move_task(state, job, task, other.index);
-  return true;
+// Whether the worker would end the task so late that a typical one, after all its other work, would be sooner.
+bool is_too_slow(const PolicyState& state, const JobState& job, TaskIndex task, const WorkerEntry& worker) {
+  const double run_seconds = job.model.get_run_seconds(task);
+  const auto is_late = [&](WorkerIndex index) {
+    return state.cluster.get_slowdown(index) * run_seconds > state.get_horizon_seconds() + 2 * run_seconds;
+  };
+  return is_late(worker.index) && std::ranges::any_of(state.core.get_live_workers(), [&](WorkerIndex index) {
+           return state.workers[index].is_usable && !is_late(index) &&
+                  state.core.get_worker(index).can_fit(job.job.get_demand(task));
+         });
 }
 
 // One step for one worker. Each function returns whether it has changed a queue.
@@ -205,7 +191,6 @@ class Dispatcher {
     if (has_other_job) return 0;
     if (candidate.queue != nullptr) {
       is_blocked_ = true;
-      entry_.blocked_seconds = wait_seconds;
       TimeUs& since = candidate.queue->overtaken_since;
       if (since == 0) since = state_.core.get_time();
       if (to_seconds(state_.core.get_time() - since) > kOvertakingFactor * wait_seconds) return wait_seconds;
@@ -245,7 +230,7 @@ class Dispatcher {
     const auto is_local = [&](ObjectIndex input) { return worker_.has_present_replica(job.job.get_key(input)); };
     if (has_enough_tasks && !entry_.waiters.empty() && !std::ranges::all_of(job.job.get_inputs(task), is_local))
       return false;
-    if (lacks_space_ || is_too_slow_for_part(state_, job, task, worker_)) return false;
+    if (lacks_space_ || is_too_slow(state_, job, task, worker_)) return false;
     if (job.job.is_throttled(task)) return defer_task(state_, job, task, Stage::kThrottled), true;
     if (!should_admit(state_, job, task)) return defer_task(state_, job, task, Stage::kNotAdmitted), true;
     // Its earlier tasks free space while the new part fills it.
@@ -259,16 +244,15 @@ class Dispatcher {
   }
 
   bool move_to_emptiest_worker(JobState& job, TaskIndex task) {
-    if (!worker_.attempts.empty() || worker_.incoming.transfer_count > 0 || job.tasks[task].steal_count > 2)
+    if (!worker_.attempts.empty() || worker_.incoming.transfer_count > 0 || job.tasks[task].move_count > 2)
       return false;
-    ++job.tasks[task].steal_count;
+    ++job.tasks[task].move_count;
     job.tasks[task].has_left_part = true;
     move_task(state_, job, task, find_emptiest_worker(state_, worker_, job, task));
     return true;
   }
 
   bool start_task(JobState& job, TaskIndex task, WorkerQueue& queue) {
-    if (move_to_faster_worker(state_, job, task, worker_)) return true;
     if (!should_admit(state_, job, task)) return defer_task(state_, job, task, Stage::kNotAdmitted), true;
     const Key key = job.job.get_key(task);
     if (job.model.estimate_output_bytes(task) > get_spare_bytes(state_, worker_) &&
@@ -316,11 +300,10 @@ class Dispatcher {
   bool lacks_space_ = false;
 };
 
-// Lists the worker as a thief or a victim.
+// Lists the worker as idle or blocked.
 void publish_load(PolicyState& state, const WorkerEntry& worker, bool is_blocked) {
   WorkerState& entry = state.workers[worker.index];
   is_blocked |= !entry.waiters.empty() && !entry.postponed_sources.empty() && worker.incoming.transfer_count == 0;
-  if (!is_blocked) entry.blocked_seconds = 0;
   if (!is_blocked || entry.blocked_since == 0) entry.blocked_since = is_blocked ? state.core.get_time() : 0;
   std::optional<IdleOrder> idle_order;
   const bool has_enough_tasks = worker.used_slots + entry.queued_slots >= worker.cpus;
@@ -331,22 +314,8 @@ void publish_load(PolicyState& state, const WorkerEntry& worker, bool is_blocked
   if (idle_order != entry.idle_order) {
     if (entry.idle_order) state.idle_workers.erase(*entry.idle_order);
     if (idle_order) state.idle_workers.insert(*idle_order);
-    if (idle_order && !has_enough_tasks && (!entry.idle_order || std::get<0>(*entry.idle_order)))
-      entry.no_steal_until = 0;
     entry.idle_order = idle_order;
   }
-  if (entry.listed_backlog_seconds > 0)
-    state.backlogged_workers.erase({std::exchange(entry.listed_backlog_seconds, 0), worker.index});
-  entry.busy_seconds = state.cluster.estimate_finish_seconds(
-      worker, {.slot_seconds = entry.queued_slot_seconds + entry.assigned_slot_seconds / 2,
-               .incoming_bytes = static_cast<double>(entry.incoming.urgent_bytes),
-               .outgoing_bytes = static_cast<double>(entry.outgoing.urgent_bytes),
-               .start_seconds = entry.blocked_seconds + 1e-6});
-  if (!entry.queues.empty()) {
-    entry.listed_backlog_seconds = static_cast<float>(entry.busy_seconds);
-    state.backlogged_workers.emplace(entry.listed_backlog_seconds, worker.index);
-  }
-  if (!std::exchange(entry.is_touched, true)) state.touched_workers.push_back(worker.index);
 }
 
 // Returns whether the worker has changed a queue.

@@ -1,33 +1,19 @@
 #include "scheduler/policy/explain.h"
 
 #include "base/units.h"
+#include "scheduler/policy/space.h"
 
 namespace handoff::policy {
 namespace {
 
 std::string format_seconds(double seconds) { return format_duration(to_microseconds(seconds)); }
 
-uint64_t count_absent_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
-  uint64_t bytes = 0;
-  for (const ObjectIndex input : job.get_inputs(task))
-    bytes += worker.has_present_replica(job.get_key(input)) ? 0 : job.get_size(input);
-  return bytes;
-}
-
-std::string describe_cost(const PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex index) {
+std::string describe_worker(const PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex index) {
   const WorkerEntry& worker = state.core.get_worker(index);
-  const WorkerState& entry = state.workers[index];
-  const uint64_t absent_bytes = count_absent_bytes(job.job, task, worker);
-  const Load load = {.slot_seconds = entry.queued_slot_seconds + entry.assigned_slot_seconds,
-                     .run_seconds = job.model.get_run_seconds(task),
-                     .incoming_bytes = static_cast<double>(entry.incoming.urgent_bytes +
-                                                           (index == job.tasks[task].home ? 0 : absent_bytes))};
-  return fmt::format(
-      "worker {} lacks {} of its inputs, downloads {}/s, needs {:.1f} times the typical run time, and would finish it "
-      "and its other tasks in about {}",
-      worker.get_name(), format_size(absent_bytes),
-      format_size(static_cast<uint64_t>(state.cluster.get_link_rate(index))), state.cluster.get_slowdown(index),
-      format_seconds(state.cluster.estimate_finish_seconds(worker, load)));
+  return fmt::format("worker {} lacks {} of its inputs, downloads {}/s, and needs {:.1f} times the typical run time",
+                     worker.get_name(), format_size(count_absent_bytes(job.job, task, worker)),
+                     format_size(static_cast<uint64_t>(state.cluster.get_link_rate(index))),
+                     state.cluster.get_slowdown(index));
 }
 
 }  // namespace
@@ -62,13 +48,15 @@ std::string explain_placement(const PolicyState& state, const JobState& job, Tas
   } else {
     text += entry.stage == Stage::kFetching ? ". It waits for downloads: " : ". It waits for a slot: ";
   }
-  text += describe_cost(state, job, task, home);
+  text += describe_worker(state, job, task, home);
+  if (entry.expected_end > state.core.get_time())
+    text += fmt::format(". It should finish in about {}", format_duration(entry.expected_end - state.core.get_time()));
   const auto other = std::ranges::find_if(state.idle_workers, [&](const IdleOrder& order) {
     return std::get<2>(order) != home && state.core.get_worker(std::get<2>(order)).can_fit(job.job.get_demand(task));
   });
   return text + (other == state.idle_workers.end()
                      ? ". No other worker is idle"
-                     : ". The idle " + describe_cost(state, job, task, std::get<2>(*other)));
+                     : ". The idle " + describe_worker(state, job, task, std::get<2>(*other)));
 }
 
 }  // namespace handoff::policy

@@ -1,9 +1,9 @@
 #include "scheduler/policy/locality.h"
 
+#include "plan/placement_problem.h"
 #include "scheduler/policy/fetch_requests.h"
 #include "scheduler/policy/parts.h"
 #include "scheduler/policy/queues.h"
-#include "scheduler/policy/slow_workers.h"
 
 namespace handoff::policy {
 namespace {
@@ -54,7 +54,8 @@ WorkerIndex find_better_home(PolicyState& state, const JobState& job, TaskIndex 
 }
 
 void revise_home(PolicyState& state, JobState& job, TaskIndex task) {
-  const WorkerIndex worker = find_better_home(state, job, task);
+  const WorkerIndex worker =
+      job.tasks[task].is_planned || TUNE(NOREVISE, 0) ? kNone : find_better_home(state, job, task);
   if (worker == kNone) return;
   job.tasks[task].has_left_part = true;
   move_task(state, job, task, worker);
@@ -69,8 +70,7 @@ void claim_for_holder(PolicyState& state, JobState& job, ObjectIndex object) {
   const WorkerEntry& holder = state.core.get_worker(job.job.objects[object].holders.front());
   if (state.get_home(job, task) != kNone || job.job.get_row(task).state != TaskState::kPending ||
       groups[task] != groups[consumers.back()] || !state.workers[holder.index].is_usable ||
-      !holder.can_fit(job.job.get_demand(task)) || !is_small_group(state, job, task) ||
-      is_too_slow_for_part(state, job, task, holder)) {
+      !holder.can_fit(job.job.get_demand(task)) || !is_small_group(state, job, task)) {
     return;
   }
   const auto bytes = static_cast<double>(job.job.get_size(object) * job.job.get_inputs(task).size());

@@ -5,8 +5,8 @@
 #include <queue>
 
 #include "plan/partition.h"
+#include "plan/placement_problem.h"
 #include "scheduler/policy/queues.h"
-#include "scheduler/policy/serial_split.h"
 #include "scheduler/policy/space.h"
 
 namespace handoff::policy {
@@ -160,18 +160,22 @@ void split_tasks(PolicyState& state, JobState& job, std::vector<TaskIndex> tasks
   constexpr size_t kMaxPartitionedTaskCount = 50000;
   constexpr double kLooseImbalance = 0.4;
   const JobPlan& plan = *job.job.plan;
-  const SerialSplit split = split_serially(plan, tasks, part_count);
-  part_count = split.part_count;
+  absl::flat_hash_map<uint32_t, std::pair<uint32_t, uint32_t>> depths;  // The task count, and the next index.
+  uint32_t width = 0;
+  for (const TaskIndex task : tasks) width = std::max(width, ++depths[plan.task_depths[task]].first);
+  part_count = std::min(part_count, width);
   const uint32_t first_part = job.parts.size();
   job.parts.resize(first_part + part_count,
                    {.peak_bytes = std::min(1.0, need.disk_count / part_count) * need.budget_bytes});
   for (uint32_t part = first_part; part + 1 < job.parts.size(); ++part)
     job.parts[part].has_next_part = need.disk_count > 1;
   job.claimed_groups[plan.task_groups[tasks[0]]].part_count += part_count - 1;
-  for (size_t index = 0; index < tasks.size(); ++index) {
-    job.tasks[tasks[index]].part = first_part + split.parts[index];
-    job.parts[first_part + split.parts[index]].tasks.push_back(tasks[index]);
+  for (const TaskIndex task : tasks) {
+    auto& [count, index] = depths[plan.task_depths[task]];
+    job.tasks[task].part = first_part + static_cast<uint32_t>((index++ + 0.5) * part_count / count);
+    job.parts[job.tasks[task].part].tasks.push_back(task);
   }
+  if (TUNE(NOPARTITION, 0)) return;
   // With more parts than workers, the disks hold only some of them, so they must stay in the serial order.
   if (part_count == 1 || part_count > state.usable_worker_count || tasks.size() > kMaxPartitionedTaskCount) return;
   auto request = std::make_shared<PartitionRequest>(
@@ -184,14 +188,17 @@ void split_tasks(PolicyState& state, JobState& job, std::vector<TaskIndex> tasks
         job.model.get_cpu_seconds(task),
         std::max(1.0, job.model.estimate_output_bytes(task) / std::max(job.job.graph->get_output_count(task), 1U))};
   }
+  ++job.partition_count;
   auto parts = std::make_shared<std::vector<uint32_t>>();
   state.commands.run_in_background(
       {[=, graph = job.job.graph, plan = job.job.plan] { *parts = partition_tasks(*graph, *plan, *request); },
        [=, &state, id = job.job.get_id(), plan = job.job.plan] {
          state.background_results.emplace_back([=, &state] {
            // A new plan has replaced the job's parts, so `first_part` no longer indexes them.
-           if (JobState* live_job = state.find_job(id); live_job != nullptr && live_job->job.plan == plan)
+           if (JobState* live_job = state.find_job(id); live_job != nullptr && live_job->job.plan == plan) {
+             --live_job->partition_count;
              apply_partition(state, *live_job, *request, *parts, first_part);
+           }
          });
        }});
 }
@@ -252,10 +259,6 @@ bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerE
     // The rounding is carried over, so that the shares add up to the workers.
     const double min_count = std::max(1.0, std::ceil(need.disk_count));
     double part_count = std::max(min_count, std::round(need.worker_share + job.part_count_remainder));
-    const auto estimate_seconds = [&](double count) {
-      return estimate_part_seconds(state, job, tasks, static_cast<uint32_t>(count), worker);
-    };
-    if (part_count > min_count && estimate_seconds(min_count) < estimate_seconds(part_count)) part_count = min_count;
     job.part_count_remainder = std::clamp(job.part_count_remainder + need.worker_share - part_count, -0.49, 0.49);
     split_tasks(state, job, std::move(tasks), static_cast<uint32_t>(part_count), need);
   }
@@ -266,6 +269,7 @@ bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerE
     state.last_claimed_part = job.job.get_key(job.tasks[task].part);
   }
   part.worker = worker.index;
+  job.has_new_work = true;
   for (const TaskIndex member : list_unclaimed_tasks(state, job, task)) {
     if (worker.can_fit(job.job.get_demand(member))) move_task(state, job, member, worker.index);
   }

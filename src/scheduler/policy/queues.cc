@@ -37,7 +37,10 @@ void count_placement(PolicyState& state, const TaskPlacement& entry, int sign) {
   double& slot_seconds = entry.stage == Stage::kAssigned ? worker.assigned_slot_seconds : worker.queued_slot_seconds;
   slot_seconds = std::max(0.0, slot_seconds + sign * double{entry.slot_seconds});
   state.queued_slot_seconds += worker.queued_slot_seconds;
-  if (entry.stage != Stage::kAssigned) worker.queued_slots += sign * int64_t{entry.slot_count};
+  if (entry.stage != Stage::kAssigned) {
+    worker.queued_slots += sign * int64_t{entry.slot_count};
+    state.queued_slots += sign * int64_t{entry.slot_count};
+  }
   worker.changed_at = state.core.get_time();
   state.request_dispatch(entry.home);
 }
@@ -65,6 +68,28 @@ void remove_waiter(PolicyState& state, const JobState& job, TaskIndex task) {
 }
 
 }  // namespace
+
+void count_open_task(PolicyState& state, JobState& job, TaskIndex task) {
+  TaskPlacement& entry = job.tasks[task];
+  const bool is_open = job.job.get_row(task).state <= TaskState::kAssigned;
+  const double old_seconds =
+      std::exchange(entry.open_seconds, static_cast<float>(is_open ? job.model.get_cpu_seconds(task) : 0));
+  job.open_cpu_seconds += entry.open_seconds - old_seconds;
+  state.open_cpu_seconds += entry.open_seconds - old_seconds;
+  const WorkerIndex old_home = std::exchange(entry.listed_home, is_open ? entry.home : kNone);
+  if (entry.listed_home != kNone) {
+    if (job.homes.empty()) state.placed_jobs.insert(job.job.get_id());
+    HomeTasks& tasks = job.homes[entry.listed_home];
+    tasks.cpu_seconds += entry.open_seconds;
+    if (old_home != entry.listed_home) tasks.ranks.insert(job.job.get_rank(task));
+  }
+  if (old_home == kNone) return;
+  const auto tasks = job.homes.find(old_home);
+  tasks->second.cpu_seconds -= old_seconds;
+  if (old_home != entry.listed_home) tasks->second.ranks.erase(job.job.get_rank(task));
+  if (tasks->second.ranks.empty()) job.homes.erase(tasks);
+  if (job.homes.empty()) state.placed_jobs.erase(job.job.get_id());
+}
 
 void dequeue_task(PolicyState& state, JobState& job, TaskIndex task) {
   TaskPlacement& entry = job.tasks[task];
@@ -98,6 +123,7 @@ void enqueue_task(PolicyState& state, JobState& job, TaskIndex task) {
   entry.kind = 2 * get_demand_kind(demand, entry.is_oversized) + (estimate_growth_bytes(job, task) > 0 ? 1 : 0);
   if (state.get_home(job, task) == kNone || !state.core.get_worker(entry.home).can_fit(demand)) {
     entry.home = kNone;
+    count_open_task(state, job, task);
     entry.stage = Stage::kShared;
     job.shared_queues[entry.kind].insert(entry.priority);
     state.has_new_shared_tasks = true;
@@ -109,6 +135,8 @@ void enqueue_task(PolicyState& state, JobState& job, TaskIndex task) {
   for (const ObjectIndex input : job.job.get_inputs(task)) {
     if (state.core.get_worker(entry.home).has_present_replica(job.job.get_key(input))) continue;
     ++entry.absent_count;
+    if (worker.waiters.empty() && state.core.get_worker(entry.home).incoming.transfer_count == 0)
+      worker.received_at = state.core.get_time();
     worker.waiters.emplace(job.job.get_key(input), task);
     request_fetch(state, job.job, input, entry.home, entry.priority, task);
   }
@@ -130,6 +158,7 @@ void mark_assigned(PolicyState& state, JobState& job, TaskIndex task) {
   if (entry.stage == Stage::kAssigned && entry.home == worker) return;
   dequeue_task(state, job, task);
   entry.has_left_part |= std::exchange(entry.home, worker) != worker;
+  count_open_task(state, job, task);
   enter_stage(state, job, task, Stage::kAssigned);
 }
 
@@ -152,6 +181,7 @@ void move_task(PolicyState& state, JobState& job, TaskIndex task, WorkerIndex ho
   if (stage <= Stage::kAssigned) dequeue_task(state, job, task);
   if (const WorkerIndex old_home = std::exchange(job.tasks[task].home, home); old_home != kNone && old_home != home)
     withdraw_requests(state, job, task, old_home);
+  count_open_task(state, job, task);
   if (is_queued && job.job.tasks[task].is_ready) enqueue_task(state, job, task);
   if (home != kNone && !job.job.tasks[task].is_ready) request_prefetches(state, job, task);
 }
@@ -190,6 +220,7 @@ void forget_job(PolicyState& state, JobId id) {
     }
   }
   if (job->listed_order) state.sharing_jobs.erase(*job->listed_order);
+  state.placed_jobs.erase(id);
   state.deferring_jobs.erase(id);
   state.outdated_jobs.erase(id);
   state.open_cpu_seconds = state.jobs.empty() ? 0 : state.open_cpu_seconds - job->open_cpu_seconds;

@@ -5,6 +5,8 @@
 
 namespace handoff::policy {
 
+// Makes the sums of the open tasks agree with the task's state, home and estimates.
+void count_open_task(PolicyState& state, JobState& job, TaskIndex task);
 // Puts the task in stage kNone.
 void dequeue_task(PolicyState& state, JobState& job, TaskIndex task);
 // Queues a ready task at its home and requests its inputs, or shares it if it has no home on which it fits.

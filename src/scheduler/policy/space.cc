@@ -1,7 +1,5 @@
 #include "scheduler/policy/space.h"
 
-#include "scheduler/policy/loads.h"
-
 namespace handoff::policy {
 namespace {
 
@@ -50,6 +48,13 @@ double get_spare_bytes(const PolicyState& state, const WorkerEntry& worker) {
          kHeadroomShare * static_cast<double>(worker.capacity_bytes);
 }
 
+uint64_t count_absent_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  uint64_t bytes = 0;
+  for (const ObjectIndex input : job.get_inputs(task))
+    bytes += worker.has_present_replica(job.get_key(input)) ? 0 : job.get_size(input);
+  return bytes;
+}
+
 double estimate_growth_bytes(const JobState& job, TaskIndex task) {
   double bytes = job.model.estimate_output_bytes(task);
   for (const ObjectIndex input : job.job.get_inputs(task)) {
@@ -85,7 +90,7 @@ WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, 
   }
   state.commands.count_lookups(state.core.get_live_workers().size());
   const double gained_bytes = static_cast<double>(best->get_free_bytes() - worker.get_free_bytes());
-  return gained_bytes > estimate_input_cost(state, job, task, *best).bytes ? best->index : worker.index;
+  return gained_bytes > static_cast<double>(count_absent_bytes(job.job, task, *best)) ? best->index : worker.index;
 }
 
 bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, const JobState& job, TaskIndex task) {

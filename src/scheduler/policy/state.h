@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -38,9 +39,12 @@ struct TaskPlacement {
   DemandKind kind = 0;
   uint32_t slot_count = 0;  // Its share of its home's sums, as is the next.
   float slot_seconds = 0;
-  float open_seconds = 0;  // Its share of PolicyState::open_cpu_seconds.
-  uint8_t steal_count = 0;
-  uint8_t balance_count = 0;
+  float open_seconds = 0;           // Its share of PolicyState::open_cpu_seconds.
+  WorkerIndex listed_home = kNone;  // Its key in JobState::homes.
+  TimeUs expected_end = 0;          // In the last plan that covered it.
+  TimeUs exited_at = 0;             // Set while its outputs are being saved.
+  uint8_t move_count = 0;
+  bool is_planned = false;  // A plan has chosen its home.
   Stage stage = Stage::kNone;
   bool has_left_part = false;  // Its consumers in that part may follow it.
   bool is_oversized = false;   // Some worker has too little memory for it.
@@ -61,14 +65,21 @@ struct GroupPlan {
   uint32_t part_count = 1;
 };
 
+// The open tasks of a job that have one worker as their home.
+struct HomeTasks {
+  absl::btree_set<uint32_t> ranks;
+  double cpu_seconds = 0;
+  TimeUs planned_at = 0;
+};
+
 // Lower goes first: the negated priority, the assigned CPUs and the id. So a small job never waits behind a large one.
 using JobOrder = std::tuple<int64_t, uint64_t, JobId>;
 
 struct JobState {
-  JobState(const Job& job, const Oracle* oracle)
+  explicit JobState(const Job& job)
       : job(job),
         negated_priority(-int64_t{job.graph->get_priority()}),
-        model(job, oracle),
+        model(job),
         tasks(job.tasks.size()),
         recompute_seconds(job.tasks.size()),
         is_precious(job.objects.size()) {}
@@ -77,6 +88,7 @@ struct JobState {
   const int64_t negated_priority;
   JobModel model;
   std::vector<TaskPlacement> tasks;
+  absl::btree_map<WorkerIndex, HomeTasks> homes;  // None is empty.
   std::vector<Part> parts;
   absl::btree_map<uint32_t, GroupPlan> claimed_groups;
   absl::btree_map<DemandKind, TaskQueue> shared_queues;  // None is empty, as in the next.
@@ -90,6 +102,12 @@ struct JobState {
   uint64_t request_count = 0;
   double open_cpu_seconds = 0;
   double part_count_remainder = 0;
+  uint32_t partition_count = 0;  // In progress.
+  TimeUs started_at = 0;
+  TimeUs planned_at = 0;
+  double plan_seconds = 0;    // The time that the last plan covers.
+  int futile_plan_count = 0;  // Plans in a row that moved no task.
+  bool has_new_work = false;  // Since the last plan, a part was claimed or the estimates have changed.
 
   // Returns the tasks that are claimed together with `task`. Some may have moved to other parts.
   std::span<const TaskIndex> get_part_tasks(TaskIndex task) const {
@@ -136,13 +154,14 @@ struct WorkerQueue {
   TimeUs overtaken_since = 0;  // Its head has lacked slots since then.
 };
 
-// Lower is a better thief: whether queued tasks will take its free slots, its slowdown and its index.
+// Lower is a better choice for a new task: whether queued tasks will take its free slots, its slowdown and its index.
 using IdleOrder = std::tuple<bool, float, WorkerIndex>;
 
 // A worker's requests from one source.
 struct SourceQueue {
   absl::btree_set<std::pair<Priority, Key>> unstarted_requests;
   LinkLoad load;  // Of the started ones.
+  int64_t requested_bytes = 0;
 };
 
 struct WorkerState {
@@ -152,21 +171,16 @@ struct WorkerState {
   double queued_slot_seconds = 0;
   double assigned_slot_seconds = 0;
   TimeUs blocked_since = 0;       // Since then it has had a free slot and a task that must not start.
-  double blocked_seconds = 0;     // How much longer that will last, if it is known.
   TimeUs no_lookahead_until = 0;  // It runs a task whose successor is critical.
   bool is_unpredictable = true;   // Its speed is unknown, or attempts have waited too long behind one.
   TimeUs changed_at = 0;          // Of its attempts, replicas or queues.
+  TimeUs received_at = 0;         // A download last advanced, or it began to wait for one.
   TimeUs reviewed_at = 0;
-  TimeUs no_steal_until = 0;            // After a search that found no steal.
-  uint64_t searched_slots = 0;          // `queued_slots` at that search.
   std::optional<IdleOrder> idle_order;  // Its key in PolicyState::idle_workers.
-  float listed_backlog_seconds = 0;     // Its key in PolicyState::backlogged_workers, if positive.
-  double busy_seconds = 0;              // Until its CPUs and its link have done what is known.
   bool is_usable = false;
   bool needs_dispatch = false;
   bool was_interrupted = false;  // The work budget ended its last pass over `open_sources`.
   bool needs_transfers = false;
-  bool is_touched = false;
   uint32_t cpus = 0;  // Its share of the sums of the usable workers, as is the next.
   uint64_t capacity_bytes = 0;
   uint32_t scan_count = 0;
@@ -187,8 +201,9 @@ struct WorkerState {
   uint32_t broadcast_count = 0;   // Of its started requests.
   LinkBacklog incoming;
   LinkBacklog outgoing;
-  std::array<WorkerIndex, 4> recent_peers = {kNone, kNone, kNone, kNone};
 
+  // Whether it has a free slot and no queued task for it.
+  bool is_starving() const { return idle_order && !std::get<0>(*idle_order); }
   LinkLoad get_source_load(WorkerIndex source) const {
     const auto queue = sources.find(source);
     return queue == sources.end() ? LinkLoad() : queue->second.load;
@@ -201,20 +216,20 @@ struct WorkerState {
 };
 
 struct PolicyState {
-  PolicyState(const Commands& commands, const Oracle* oracle)
-      : commands(commands), core(commands.get_view()), oracle(oracle), cluster(core, oracle) {}
+  explicit PolicyState(const Commands& commands) : commands(commands), core(commands.get_view()), cluster(core) {}
 
   Commands commands;
   const CoreView core;
-  const Oracle* oracle;
   ClusterModel cluster;
 
   absl::flat_hash_map<JobId, std::unique_ptr<JobState>> jobs;
   absl::btree_set<JobOrder> sharing_jobs;  // Those with shared tasks.
+  absl::btree_set<JobId> placed_jobs;      // Those with open tasks that have a home.
   absl::btree_set<JobId> deferring_jobs;
   absl::btree_set<JobId> outdated_jobs;
   double open_cpu_seconds = 0;
-  double queued_slot_seconds = 0;  // Of all workers.
+  uint64_t queued_slots = 0;  // Of all workers, as is the next.
+  double queued_slot_seconds = 0;
   bool has_new_shared_tasks = false;
   Key last_claimed_part = 0;  // With its job. Only parts of groups that need several disks count.
 
@@ -222,15 +237,9 @@ struct PolicyState {
   uint32_t usable_worker_count = 0;
   uint64_t usable_cpus = 0;
   double usable_capacity_bytes = 0;
-  int64_t requested_bytes = 0;
   absl::btree_set<IdleOrder> idle_workers;  // They have a free slot and nothing to start.
-  absl::btree_set<std::pair<float, WorkerIndex>, std::greater<>> backlogged_workers;
-  IdleOrder last_thief;
-  int64_t steal_credit = 0;  // The work that stealing may still do.
-  uint64_t credited_work_count = 0;
   std::deque<WorkerIndex> dispatch_workers;
   std::deque<WorkerIndex> transfer_workers;
-  std::deque<WorkerIndex> touched_workers;                // Dispatched since stealing last looked at them.
   std::vector<std::function<void()>> background_results;  // Applied in the next turn, after the core's changes.
   uint64_t random_count = 0;
 

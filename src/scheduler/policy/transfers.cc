@@ -98,6 +98,8 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
     return true;
   }
   if ((is_prefetch(request.priority) && entry.broadcast_count > 0 && !entry.waiters.empty()) ||
+      (is_prefetch(request.priority) && state.cluster.get_idle_share(worker.index) < TUNE(LAZY, -1) &&
+       worker.used_slots >= worker.cpus && entry.queued_slots > TUNE(LAZYQ, 0)) ||
       !find_space(state, job, key, worker, request, task)) {
     // A second copy must not block the inputs behind it. It will be requested again.
     if (request.task == kNone && !is_prefetch(request.priority)) return erase_request(state, worker.index, key), true;
@@ -167,6 +169,7 @@ void record_progress(PolicyState& state, const WorkerEntry& worker, const Change
     const auto bytes =
         static_cast<double>(request.remaining_bytes - std::min(request.remaining_bytes, remaining_bytes));
     request.remaining_bytes = remaining_bytes;
+    if (bytes > 0) state.workers[worker.index].received_at = now;
     state.workers[worker.index].incoming.carried_bytes += bytes;
     state.workers[request.source].outgoing.carried_bytes += bytes;
     // A download that keeps up with its relay says nothing about the two links, and ends when the relay does.
@@ -285,10 +288,7 @@ void handle_download_change(PolicyState& state, const Change& change) {
   const bool is_tracked = request->second.is_started && request->second.source == change.source;
   if (worker.has_present_replica(change.key)) {
     if (change.kind == Change::kDownloadAdvanced) return;
-    if (is_tracked) {
-      record_progress(state, worker, change, 0);
-      entry.recent_peers[state.draw_index(entry.recent_peers.size())] = change.source;
-    }
+    if (is_tracked) record_progress(state, worker, change, 0);
     finish_fetch(state, change.worker, change.key);
     shorten_relay_chain(state, worker, change.key);
   } else if (download == nullptr || download->source == kNone) {

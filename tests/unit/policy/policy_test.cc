@@ -164,11 +164,17 @@ TEST(PlacementTest, WorkersThatSpendTheirCpusOnTransfersKeepTheirParts) {
 }
 
 TEST(PlacementTest, WorkersWithHalfTheLinkRateReceiveLess) {
-  Scenario scenario = make_scenario(8, make_cohorts(1, 8 * kMegabyte, kMegabyte, 0, 16, 64));
-  for (const size_t index : {2, 5}) scenario.workers[index].link_bytes_per_second /= 2;
+  // The producers do not fit the slow workers, whose links therefore carry only downloads.
+  TaskLines tasks = make_cohorts(1, 8 * kMegabyte, kMegabyte, 0, 16, 64);
+  for (TaskLine& task : tasks) task.memory_bytes = task.name.starts_with("producer") ? 2000 * kMegabyte : 0;
+  Scenario scenario = make_scenario(8, tasks);
+  for (const size_t index : {2, 5}) {
+    scenario.workers[index].link_bytes_per_second /= 2;
+    scenario.workers[index].memory_bytes = 1000 * kMegabyte;
+  }
   const SimulationResult result = run_to_success(scenario);
-  // An even share is 896 MB.
-  for (const size_t index : {2, 5}) EXPECT_LT(result.workers[index].received_bytes, 600 * kMegabyte);
+  // An even share is 1,024 MB.
+  for (const size_t index : {2, 5}) EXPECT_LT(result.workers[index].received_bytes, 685 * kMegabyte);
 }
 
 TEST(PlacementTest, TasksThatNeedTheLargestMemoryDoNotBlockSlightlySmallerOnes) {

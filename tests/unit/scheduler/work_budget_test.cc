@@ -100,11 +100,15 @@ TEST_F(WorkBudgetTest, SpreadsMassLossOverSeveralTurns) {
 }
 
 TEST_F(WorkBudgetTest, ReleasesHoldsOfLargeComponentOverSeveralTurns) {
-  // The readers hold the outputs of `make`, which are hot. `unfit` keeps the job live.
+  // The readers hold the outputs of `make`, which are hot. `unfit` keeps the job live. The fixture's workers never
+  // finish a download, so the tasks fit only one.
+  connect_worker(kWorkerCount + 1, 2);
+  responsive_worker_ids_.insert(kWorkerCount + 1);
   constexpr uint32_t kReaderCount = 300;
-  std::string job_text = fmt::format(R"({{"name":"make","command":"true","outputs":[{}]}})", format_output_names());
+  std::string job_text =
+      fmt::format(R"({{"name":"make","command":"true","cpus":2,"outputs":[{}]}})", format_output_names());
   for (uint32_t index = 0; index < kReaderCount; ++index) {
-    job_text += "\n" + fmt::format(R"({{"name":"read{}","command":"true","inputs":["make/*"]}})", index);
+    job_text += "\n" + fmt::format(R"({{"name":"read{}","command":"true","cpus":2,"inputs":["make/*"]}})", index);
   }
   job_text +=
       "\n"

@@ -179,8 +179,7 @@ TEST_P(AdmissionTest, TaskThatExceedsEveryDiskFailsAlone) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Policies, AdmissionTest,
-                         testing::Values(PolicyKind::kDefault, PolicyKind::kGreedy, PolicyKind::kClairvoyant,
-                                         PolicyKind::kHostile));
+                         testing::Values(PolicyKind::kDefault, PolicyKind::kGreedy, PolicyKind::kHostile));
 
 }  // namespace
 }  // namespace handoff::simulation

@@ -1,0 +1,416 @@
+#include "plan/timeline.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstdlib>
+#include <queue>
+
+double tune(const char* name, double value) {  // TUNE
+  const char* text = std::getenv(name);
+  return text ? std::atof(text) : value;
+}
+
+namespace handoff {
+namespace {
+
+using Copy = PlacementProblem::Copy;
+using Object = PlacementProblem::Object;
+template <typename T>
+using MinHeap = std::priority_queue<T, std::vector<T>, std::greater<>>;
+
+// Returns the price of a second at `time`, which is in units of the horizon. Estimates are wrong by about a fifth, so
+// a worker that seems to end that much earlier still has a third of the price.
+double get_price(double time) {
+  double r = time;  // TUNE
+  for (int i = 1; i < TUNE(POWER, 5); ++i) r *= time;
+  return r;
+}
+// Returns the integral of the price up to `time`.
+double sum_prices(double time) { return get_price(time) * time / (TUNE(POWER, 5) + 1); }
+
+}  // namespace
+
+Timeline::Timeline(PlacementProblem& problem)
+    : problem_(problem),
+      readers_(problem.inputs.transpose(problem.objects.size())),
+      tasks_(problem.tasks.size()),
+      workers_(problem.workers.size()) {
+  IndexLists object_producers;
+  for (Object& object : problem.objects) {
+    if (object.producer != kNoIndex) object_producers.values.push_back(object.producer);
+    object_producers.finish_list();
+  }
+  outputs_ = object_producers.transpose(tasks_.size());
+  std::vector<uint32_t> last_consumers(tasks_.size(), kNoIndex);
+  for (uint32_t task = 0; task < tasks_.size(); ++task) {
+    TaskTimes& times = tasks_[task];
+    for (const uint32_t input : problem.inputs[task]) {
+      const Object& object = problem.objects[input];
+      times.input_bytes += object.bytes;
+      if (object.producer == kNoIndex) continue;
+      times.max_input_bytes = std::max(times.max_input_bytes, object.bytes);
+      if (std::exchange(last_consumers[object.producer], task) != task) producers_.values.push_back(object.producer);
+    }
+    producers_.finish_list();
+    times.first_worker = problem.tasks[task].worker;
+    mean_run_seconds_ += problem.tasks[task].run_seconds / static_cast<float>(tasks_.size());
+    count_task(task, 1);
+  }
+  consumers_ = producers_.transpose(tasks_.size());
+}
+
+Timeline::WorkerLoad& Timeline::change_load(uint32_t worker) {
+  if (!std::exchange(workers_[worker].has_new_load, true)) changed_workers_.push_back(worker);
+  return workers_[worker];
+}
+
+float Timeline::get_zone_factor(uint32_t source, uint32_t worker) const {
+  return source != kNoIndex && problem_.workers[source].zone != problem_.workers[worker].zone
+             ? problem_.cross_zone_factor
+             : 1;
+}
+
+// Adds or removes the transfer of a copy that has readers.
+void Timeline::count_copy(const Object& object, const Copy& copy, float sign) {
+  if (copy.worker == object.source || copy.absent_bytes == 0) return;
+  const float relayed_bytes = sign * copy.absent_bytes * object.relay_share;
+  const float direct_bytes = (sign * copy.absent_bytes - relayed_bytes) * get_zone_factor(object.source, copy.worker);
+  WorkerLoad& load = change_load(copy.worker);
+  load.incoming_bytes += double{direct_bytes} + relayed_bytes;
+  load.outgoing_bytes += relayed_bytes;
+  if (object.source != kNoIndex) change_load(object.source).outgoing_bytes += direct_bytes;
+}
+
+// Adds or removes the producer of an object, which makes it local for the readers on that worker.
+void Timeline::count_output(uint32_t index, float sign) {
+  Object& object = problem_.objects[index];
+  const uint32_t worker = problem_.tasks[object.producer].worker;
+  for (const Copy& copy : object.copies) {
+    if (copy.reader_count > 0) count_copy(object, copy, -1);
+  }
+  object.source = sign > 0 ? worker : kNoIndex;
+  workers_[worker].outgoing_bytes += sign * object.bytes * object.outside_copy_count;
+  for (const Copy& copy : object.copies) {
+    if (copy.reader_count == 0) continue;
+    count_copy(object, copy, 1);
+    if (copy.worker != worker) continue;
+    work_count_ += readers_[index].size();
+    for (const uint32_t reader : readers_[index]) {
+      if (problem_.tasks[reader].worker == worker) count_reader(reader, object, copy.absent_bytes, -sign);
+    }
+  }
+}
+
+void Timeline::count_reader(uint32_t task, const Object& object, float absent_bytes, float sign) {
+  const uint32_t worker = problem_.tasks[task].worker;
+  if (object.producer != kNoIndex) {
+    tasks_[task].unmade_bytes += sign * absent_bytes;
+  } else if (object.source != kNoIndex) {
+    absent_bytes *= std::max(get_zone_factor(object.source, worker),
+                             problem_.workers[worker].link_rate / problem_.workers[object.source].link_rate);
+  }
+  tasks_[task].absent_bytes += sign * absent_bytes;
+  workers_[worker].absent_bytes += sign * absent_bytes;
+}
+
+void Timeline::count_task(uint32_t task, int sign) {
+  const PlacementProblem::Task& entry = problem_.tasks[task];
+  const auto factor = static_cast<float>(sign);
+  WorkerLoad& load = change_load(entry.worker);
+  load.has_new_tasks = true;
+  load.slot_seconds += factor * entry.run_seconds * static_cast<float>(problem_.get_slot_count(task, entry.worker));
+  load.cpu_seconds += factor * entry.cpu_seconds;
+  load.store_seconds += factor * entry.output_bytes * problem_.store_seconds_per_byte;
+  load.absent_bytes -= tasks_[task].absent_bytes;
+  tasks_[task].absent_bytes = tasks_[task].unmade_bytes = 0;
+  for (const uint32_t input : problem_.inputs[task]) {
+    Object& object = problem_.objects[input];
+    auto copy = std::ranges::find(object.copies, entry.worker, &Copy::worker);
+    if (copy == object.copies.end()) copy = &object.copies.emplace_back(Copy{entry.worker, 0, object.bytes});
+    copy->reader_count += sign;
+    if (copy->reader_count == (sign > 0 ? 1 : 0)) count_copy(object, *copy, factor);
+    if (sign > 0 && object.source != entry.worker) count_reader(task, object, copy->absent_bytes, 1);
+    if (copy->reader_count > 0 || copy->absent_bytes < object.bytes) continue;
+    *copy = object.copies.back();
+    object.copies.pop_back();
+  }
+  for (const uint32_t output : outputs_[task]) count_output(output, factor);
+  work_count_ += 1 + problem_.inputs[task].size() + 2 * outputs_[task].size();
+}
+
+void Timeline::move_task(uint32_t task, uint32_t worker) {
+  const auto find_position = [&](std::vector<uint32_t>& tasks) {
+    return std::ranges::lower_bound(tasks, tasks_[task].position, {},
+                                    [&](uint32_t other) { return tasks_[other].position; });
+  };
+  count_task(task, -1);
+  std::vector<uint32_t>& old_tasks = workers_[std::exchange(problem_.tasks[task].worker, worker)].tasks;
+  old_tasks.erase(find_position(old_tasks));
+  workers_[worker].tasks.insert(find_position(workers_[worker].tasks), task);
+  count_task(task, 1);
+}
+
+void Timeline::reset_progress(uint32_t worker, Progress& progress) const {
+  progress.slot_free_times.assign(problem_.workers[worker].slot_count, 0);
+  progress.download_seconds = problem_.workers[worker].stall_seconds;
+  progress.store_seconds = 0;
+}
+
+// Returns the time at which the worker's link has carried the inputs of `task`, after those of its earlier tasks.
+float Timeline::advance_downloads(uint32_t task, Progress& progress) const {
+  const PlacementProblem::Task& entry = problem_.tasks[task];
+  const PlacementProblem::Worker& worker = problem_.workers[entry.worker];
+  const WorkerLoad& load = workers_[entry.worker];
+  const float bytes = tasks_[task].absent_bytes;
+  if (entry.is_assigned) return 0;
+  if (bytes < 1) return worker.start_seconds;
+  const auto unshared_bytes = static_cast<float>(bytes * std::min(1.0, load.incoming_bytes / (load.absent_bytes + 1)));
+  progress.download_seconds += unshared_bytes / worker.link_rate;
+  return std::max({worker.start_seconds, progress.download_seconds, bytes / worker.link_rate});
+}
+
+// Returns the time from the finish of the last producer of `task` until its inputs have arrived. The others have been
+// sent meanwhile, in part.
+float Timeline::get_exposed_seconds(uint32_t task) const {
+  const TaskTimes& times = tasks_[task];
+  const float link_rate = problem_.workers[problem_.tasks[task].worker].link_rate;
+  return std::max(std::clamp(times.unmade_bytes, 0.0F, times.max_input_bytes) / (link_rate * problem_.pair_share),
+                  times.unmade_bytes * TUNE(EXPOSED, 0.5) / link_rate);
+}
+
+// Takes the slots that are free first, and returns the time at which the task's outputs are saved.
+float Timeline::run_task(uint32_t task, float ready_seconds, Progress& progress) const {
+  const PlacementProblem::Task& entry = problem_.tasks[task];
+  const float run_seconds = entry.run_seconds * problem_.workers[entry.worker].slowdown;
+  std::vector<float>& slots = progress.slot_free_times;
+  const auto first = slots.end() - problem_.get_slot_count(task, entry.worker);
+  for (auto end = slots.end(); end != first; --end) std::ranges::pop_heap(slots.begin(), end, std::greater());
+  const float start = std::max(*first, ready_seconds);
+  for (auto slot = first; slot != slots.end(); ++slot) {
+    *slot = start + run_seconds;
+    std::ranges::push_heap(slots.begin(), slot + 1, std::greater());
+  }
+  const float store_seconds = entry.output_bytes * problem_.store_seconds_per_byte;
+  progress.store_seconds = std::max(progress.store_seconds, start) + store_seconds;
+  return std::max(start + run_seconds + store_seconds, progress.store_seconds);
+}
+
+// Runs the tasks as the dispatcher would: a free slot takes the first task whose inputs have arrived. Returns them in
+// the order of their starts.
+std::vector<uint32_t> Timeline::simulate_forward() {
+  using Event = std::pair<float, uint32_t>;
+  std::vector<Progress> progress(workers_.size());
+  std::vector<MinHeap<uint32_t>> runnable_tasks(workers_.size());
+  std::vector<float> arrivals(tasks_.size());
+  std::vector<uint32_t> open_counts(tasks_.size());
+  std::vector<uint32_t> order;
+  // An index below the task count is the arrival of that task's inputs. The others are free slots of workers.
+  MinHeap<Event> events;
+  const auto release_task = [&](uint32_t task) {
+    TaskTimes& times = tasks_[task];
+    const auto get_finish = [&](uint32_t producer) { return tasks_[producer].finish; };
+    times.ready = times.remote_ready = problem_.tasks[task].ready_seconds;
+    if (!producers_[task].empty()) times.last_producer = std::ranges::max(producers_[task], {}, get_finish);
+    for (const uint32_t producer : producers_[task]) {
+      times.ready = std::max(times.ready, get_finish(producer));
+      if (problem_.tasks[producer].worker != problem_.tasks[times.last_producer].worker)
+        times.remote_ready = std::max(times.remote_ready, get_finish(producer));
+    }
+    times.predicted_unmade_bytes = times.unmade_bytes;
+    events.emplace(arrivals[task] = std::max(arrivals[task], times.ready + get_exposed_seconds(task)), task);
+  };
+  for (uint32_t worker = 0; worker < workers_.size(); ++worker) reset_progress(worker, progress[worker]);
+  for (uint32_t task = 0; task < tasks_.size(); ++task) {
+    arrivals[task] = advance_downloads(task, progress[problem_.tasks[task].worker]);
+    open_counts[task] = producers_[task].size();
+    if (open_counts[task] == 0) release_task(task);
+  }
+  while (!events.empty()) {
+    const auto [now, index] = events.top();
+    events.pop();
+    const bool is_arrival = index < tasks_.size();
+    const uint32_t worker = is_arrival ? problem_.tasks[index].worker : index - tasks_.size();
+    MinHeap<uint32_t>& runnable = runnable_tasks[worker];
+    if (is_arrival) runnable.push(index);
+    if (!is_arrival) {
+      const uint32_t task = runnable.top();
+      runnable.pop();
+      order.push_back(task);
+      tasks_[task].predicted_finish = tasks_[task].finish = run_task(task, arrivals[task], progress[worker]);
+      for (const uint32_t consumer : consumers_[task]) {
+        if (--open_counts[consumer] == 0) release_task(consumer);
+      }
+    }
+    if (is_arrival ? runnable.size() == 1 : !runnable.empty())
+      events.emplace(std::max(now, progress[worker].slot_free_times.front()), tasks_.size() + worker);
+  }
+  return order;
+}
+
+// A delay of a task delays its consumers, and on other workers also the tasks that are queued behind them.
+void Timeline::simulate_backward(std::span<const uint32_t> order) {
+  std::vector<Progress> progress(workers_.size());
+  std::vector<float> remaining_seconds(tasks_.size());  // From the task's start.
+  for (uint32_t worker = 0; worker < workers_.size(); ++worker) reset_progress(worker, progress[worker]);
+  // Only the differences between the paths outside the problem matter, and only the near ones can be trusted.
+  float min_seconds = std::numeric_limits<float>::max();
+  float max_seconds = 0;
+  for (const uint32_t task : order) {
+    if (consumers_[task].empty()) min_seconds = std::min(min_seconds, problem_.tasks[task].tail_seconds);
+    max_seconds = std::max(max_seconds, problem_.tasks[task].tail_seconds);
+  }
+  const float offset_seconds = std::max(min_seconds, max_seconds - TUNE(EXT, 0.5) * end_seconds_);
+  for (const uint32_t task : std::views::reverse(order)) {
+    const uint32_t worker = problem_.tasks[task].worker;
+    float& tail = tasks_[task].tail = std::max(0.0F, problem_.tasks[task].tail_seconds - offset_seconds);
+    for (const uint32_t consumer : consumers_[task]) {
+      const PlacementProblem::Task& entry = problem_.tasks[consumer];
+      const float path_seconds = tasks_[consumer].tail + entry.run_seconds * problem_.workers[entry.worker].slowdown;
+      tail = std::max(tail, entry.worker == worker
+                                ? path_seconds
+                                : std::lerp(path_seconds, remaining_seconds[consumer], TUNE(QUEUED, 0.6)) +
+                                      get_exposed_seconds(consumer));
+    }
+    remaining_seconds[task] = run_task(task, tail, progress[worker]);
+  }
+}
+
+void Timeline::predict() {
+  const std::vector<uint32_t> order = simulate_forward();
+  work_count_ += 8 * tasks_.size() + 3 * producers_.values.size();
+  for (WorkerLoad& load : workers_) load.tasks.clear();
+  std::vector<uint32_t> stage_sizes(problem_.stage_count);
+  end_seconds_ = 1e-6;
+  for (uint32_t position = 0; const uint32_t task : order) {
+    tasks_[task].position = position++;
+    workers_[problem_.tasks[task].worker].tasks.push_back(task);
+    ++stage_sizes[problem_.tasks[task].stage];
+    end_seconds_ = std::max(end_seconds_, tasks_[task].finish);
+  }
+  float slot_count = 0;
+  float busy_slot_seconds = 0;
+  for (uint32_t worker = 0; worker < workers_.size(); ++worker) {
+    const auto count = static_cast<float>(problem_.workers[worker].slot_count);
+    slot_count += count;
+    busy_slot_seconds += count * get_busy_seconds(worker);
+    end_seconds_ = std::max(end_seconds_, get_busy_seconds(worker));
+    change_load(worker).has_new_tasks = true;
+  }
+  simulate_backward(order);
+  // Unclaimed tasks move the end away, but only so far: outputs take disk space until their consumers have run.
+  const float mean_seconds = busy_slot_seconds / slot_count;
+  horizon_seconds_ = std::max(mean_seconds + std::min(problem_.unclaimed_seconds, TUNE(FILL, 0.6) * mean_seconds),
+                              TUNE(ENDSHARE, 0.4) * end_seconds_);
+  // A task's weight is its own time, plus a share of the time of those that wait for its stage.
+  const float stage_weight = TUNE(STAGE, 0.2) * horizon_seconds_ * slot_count / static_cast<float>(workers_.size());
+  for (uint32_t task = 0; task < tasks_.size(); ++task) {
+    const PlacementProblem::Task& entry = problem_.tasks[task];
+    tasks_[task].weight =
+        entry.run_seconds * static_cast<float>(problem_.get_slot_count(task, tasks_[task].first_worker)) +
+        stage_weight / static_cast<float>(stage_sizes[entry.stage]);
+  }
+  evaluate_moves();
+  accept_moves();
+}
+
+// Runs the worker's tasks in their predicted order, with the predicted times of the other workers.
+void Timeline::simulate_worker(uint32_t index, WorkerCost& cost) {
+  const PlacementProblem::Worker& worker = problem_.workers[index];
+  reset_progress(index, progress_);
+  cost = {};
+  float stored_bytes = 0;
+  float peak_bytes = 0;
+  for (const uint32_t task : workers_[index].tasks) {
+    const PlacementProblem::Task& entry = problem_.tasks[task];
+    TaskTimes& times = tasks_[task];
+    const bool follows_producer = times.last_producer != kNoIndex &&
+                                  problem_.tasks[times.last_producer].worker == index &&
+                                  times.unmade_bytes <= times.predicted_unmade_bytes + times.input_bytes / 1024;
+    const float ready =
+        follows_producer ? std::max(times.remote_ready, tasks_[times.last_producer].finish) : times.ready;
+    times.finish =
+        run_task(task, std::max(ready + get_exposed_seconds(task), advance_downloads(task, progress_)), progress_);
+    float end_seconds = times.finish + times.tail + worker.later_seconds;
+    if (times.finish > worker.lifetime_seconds) end_seconds += horizon_seconds_;
+    cost.task_end_seconds = std::max(cost.task_end_seconds, end_seconds);
+    cost.task_cost += times.weight * get_price(end_seconds / horizon_seconds_);
+    if (entry.is_assigned) continue;
+    if (index != times.first_worker)
+      cost.task_cost +=
+          entry.margin * (times.weight + TUNE(BYTEMARGIN, 0.3) * (entry.released_bytes + entry.output_bytes) *
+                                             static_cast<float>(worker.slot_count) / worker.link_rate);
+    stored_bytes += entry.output_bytes;
+    peak_bytes = std::max(peak_bytes, stored_bytes + times.absent_bytes);
+    stored_bytes -= entry.released_bytes * std::max(0.0F, 1 - times.absent_bytes / (times.input_bytes + 1));
+  }
+  // A worker that lacks a whole disk of space is of no use until the horizon.
+  cost.task_cost += TUNE(DISK, 3) * std::max(0.0F, peak_bytes - worker.free_bytes) / worker.capacity_bytes *
+                    horizon_seconds_ * static_cast<float>(worker.slot_count);
+  work_count_ += workers_[index].tasks.size() * (worker.slot_count == 1 ? 1 : 2);
+}
+
+float Timeline::get_busy_seconds(uint32_t index) const {
+  const PlacementProblem::Worker& worker = problem_.workers[index];
+  const WorkerLoad& load = workers_[index];
+  const double outgoing_bytes = load.outgoing_bytes + worker.outgoing_bytes;
+  const double cpu_seconds = load.cpu_seconds + problem_.cpu_seconds_per_byte * (load.incoming_bytes + outgoing_bytes);
+  return static_cast<float>(
+      std::max(std::max(load.slot_seconds * worker.slowdown, cpu_seconds * worker.cpu_slowdown) / worker.slot_count,
+               std::max(std::max(load.incoming_bytes, outgoing_bytes) / worker.link_rate, load.store_seconds)));
+}
+
+void Timeline::price_worker(uint32_t index) {
+  const PlacementProblem::Worker& worker = problem_.workers[index];
+  WorkerLoad& load = workers_[index];
+  WorkerCost& cost = load.evaluated;
+  if (std::exchange(load.has_new_tasks, false)) simulate_worker(index, cost);
+  const double outgoing_bytes = load.outgoing_bytes + worker.outgoing_bytes;
+  const double cpu_seconds =
+      (load.cpu_seconds + problem_.cpu_seconds_per_byte * (load.incoming_bytes + outgoing_bytes)) / worker.slot_count;
+  const double incoming_seconds = load.incoming_bytes / worker.link_rate;
+  const double outgoing_seconds = outgoing_bytes / worker.link_rate;
+  // A task runs after the last transfer.
+  const double offset_seconds = worker.later_seconds + mean_run_seconds_;
+  double prices = 0;
+  for (const double seconds : {cpu_seconds * worker.cpu_slowdown, incoming_seconds, outgoing_seconds})
+    prices += sum_prices((seconds + offset_seconds) / horizon_seconds_);
+  // Busy time also displaces unclaimed tasks. Without any, it keeps a small price because estimates may be wrong.
+  const auto square = [](double value) { return value * value; };
+  const double busy_seconds =
+      std::sqrt(square(load.slot_seconds / worker.slot_count) + square(cpu_seconds) + square(load.store_seconds) +
+                square(incoming_seconds) + square(outgoing_seconds));
+  cost.total_cost =
+      cost.task_cost + worker.slot_count * (TUNE(RESOURCE, 3) * prices * horizon_seconds_ +
+                                            (worker.can_claim ? TUNE(CLAIM, 1) : TUNE(BUSY, 0.2)) * busy_seconds +
+                                            TUNE(BYTE, 0.1) * (incoming_seconds + outgoing_seconds));
+  cost.end_seconds = std::max(cost.task_end_seconds, get_busy_seconds(index) + worker.later_seconds);
+  work_count_ += 2;
+}
+
+double Timeline::evaluate_moves() {
+  double change = 0;
+  for (const uint32_t worker : changed_workers_) {
+    price_worker(worker);
+    change += workers_[worker].evaluated.total_cost - workers_[worker].accepted.total_cost;
+  }
+  return change;
+}
+
+void Timeline::accept_moves() {
+  for (const uint32_t worker : changed_workers_) {
+    workers_[worker].accepted = workers_[worker].evaluated;
+    workers_[worker].has_new_load = false;
+  }
+  changed_workers_.clear();
+}
+
+void Timeline::forget_moves() {
+  for (const uint32_t worker : changed_workers_) {
+    WorkerLoad& load = workers_[worker];
+    load.evaluated = load.accepted;
+    load.has_new_load = load.has_new_tasks = false;
+  }
+  changed_workers_.clear();
+}
+
+}  // namespace handoff

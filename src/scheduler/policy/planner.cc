@@ -1,0 +1,98 @@
+#include "scheduler/policy/planner.h"
+
+#include "scheduler/policy/queues.h"
+
+namespace handoff::policy {
+
+// A plan ages as its tasks run. News, or a worker that idles beside queued tasks, calls for one at once, as far as the
+// credit lasts. The pause then doubles with each plan that changes nothing.
+bool Planner::is_due(const JobState& job) const {
+  const double kPlansPerHorizon = TUNE(PLANS, 12);
+  if (job.partition_count > 0) return false;
+  const TimeUs age_us = state_.core.get_time() - job.planned_at;
+  if (to_seconds(age_us) * kPlansPerHorizon >= job.plan_seconds) return true;
+  if (state_.core.get_metrics().get_work_count() < paid_work_count_) return false;
+  return job.has_new_work || (!state_.idle_workers.empty() && state_.queued_slots > 0 &&
+                              to_seconds(age_us) >= std::min(0.002, job.plan_seconds / 1024) *
+                                                            std::pow(TUNE(BACKOFF, 3), job.futile_plan_count) +
+                                                        job.plan_seconds / TUNE(MAXPLANS, 1000));
+}
+
+void Planner::start_plan() {
+  constexpr size_t kMaxJobCount = 8;
+  const auto& ids = state_.placed_jobs;
+  // Describing a problem takes most of a turn's budget.
+  const uint64_t first_count = state_.core.get_metrics().get_work_count();
+  if (first_count - std::exchange(last_work_count_, first_count) > 2 * state_.core.get_options().work_budget) return;
+  if (is_planning_ || state_.core.get_time() < next_plan_at_ || state_.usable_worker_count < 2) return;
+  JobState* job = nullptr;
+  for (size_t count = std::min(ids.size(), kMaxJobCount); count > 0 && job == nullptr; --count) {
+    const auto next = ids.upper_bound(last_job_);
+    last_job_ = next == ids.end() ? *ids.begin() : *next;
+    if (is_due(*state_.find_job(last_job_))) job = state_.find_job(last_job_);
+  }
+  if (job == nullptr) return;
+  job->planned_at = state_.core.get_time();
+  if (std::exchange(job->has_new_work, false)) job->futile_plan_count = 0;
+  auto keys = std::make_shared<ProblemKeys>();
+  auto problem = std::make_shared<PlacementProblem>(build_problem(state_, *job, *keys));
+  if (std::getenv("PLANLOG2")) {
+    fmt::print("  cpu/GB={:.2f} store={:.2f} pair={:.0f} uncl={:.1f} |", problem->cpu_seconds_per_byte * 1e9,
+               problem->store_seconds_per_byte * 1e9, problem->pair_share * 100, problem->unclaimed_seconds);
+    for (auto& w : problem->workers) fmt::print(" {:.2f}/{:.2f}/{:.0f}", w.slowdown, w.cpu_slowdown, w.link_rate / 1e6);
+    fmt::print("\n");
+  }  // TUNE
+  const uint64_t build_count = state_.core.get_metrics().get_work_count() - first_count;
+  auto placement = std::make_shared<Placement>();
+  is_planning_ = true;
+  const auto finish_plan = [=, this, id = last_job_, plan = job->job.plan, start = job->planned_at] {
+    // Planning takes at most about half of a core.
+    const double kPausePerWorkUs = TUNE(PAUSE, 0.02);
+    is_planning_ = false;
+    // Beyond a reserve, urgent plans take time in proportion to the scheduler's other work.
+    const auto cost = static_cast<uint64_t>(static_cast<double>(placement->work_count) / TUNE(CREDIT, 150));
+    const uint64_t work_count = state_.core.get_metrics().get_work_count();
+    paid_work_count_ = std::max(paid_work_count_, work_count - std::min<uint64_t>(work_count, TUNE(RESERVE, 50000))) +
+                       cost + build_count;
+    next_plan_at_ =
+        start + kMillisecond + static_cast<TimeUs>(kPausePerWorkUs * static_cast<double>(placement->work_count));
+    if (JobState* live_job = state_.find_job(id); live_job != nullptr && live_job->job.plan == plan)
+      apply_placement(*live_job, *keys, *placement);
+  };
+  state_.commands.run_in_background({[=, seed = ++state_.random_count] {
+                                       if (!problem->tasks.empty())
+                                         *placement = improve_placement(std::move(*problem), seed);
+                                     },
+                                     [=, this] { state_.background_results.emplace_back(finish_plan); }});
+}
+
+void Planner::apply_placement(JobState& job, const ProblemKeys& keys, const Placement& placement) {
+  uint64_t move_count = 0;
+  for (size_t index = 0; index < keys.tasks.size(); ++index) {
+    const TaskIndex task = keys.tasks[index];
+    TaskPlacement& entry = job.tasks[task];
+    entry.expected_end = job.planned_at + to_microseconds(placement.finish_seconds[index]);
+    const WorkerIndex home = keys.workers[placement.workers[index]];
+    if (home == keys.homes[index] || entry.home != keys.homes[index] || !state_.workers[home].is_usable ||
+        job.job.get_row(task).state != TaskState::kPending)
+      continue;
+    // Moving a task that has no input yet wastes nothing.
+    if (job.job.tasks[task].missing_input_count < job.job.get_inputs(task).size() && entry.move_count < UINT8_MAX)
+      ++entry.move_count;
+    entry.has_left_part = entry.is_planned = true;
+    move_task(state_, job, task, home);
+    ++move_count;
+  }
+  state_.commands.count_stolen_tasks(move_count);
+  job.futile_plan_count = move_count > 0 ? 0 : job.futile_plan_count + 1;
+  // It takes several plans to cover a job whose problem leaves out workers.
+  job.plan_seconds =
+      std::min<double>(placement.end_seconds, TUNE(AGE, 4) * to_seconds(job.planned_at - job.started_at)) *
+      std::min(1.0, static_cast<double>(keys.workers.size()) / static_cast<double>(job.homes.size() + 1));
+  if (std::getenv("PLANLOG"))
+    fmt::print("t={:.3f} plan tasks={} workers={} end={:.3f} moves={} work={}\n", to_seconds(job.planned_at),
+               keys.tasks.size(), keys.workers.size(), to_seconds(job.planned_at) + placement.end_seconds, move_count,
+               placement.work_count);  // TUNE
+}
+
+}  // namespace handoff::policy

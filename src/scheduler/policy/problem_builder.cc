@@ -1,0 +1,364 @@
+#include "scheduler/policy/problem_builder.h"
+
+#include "scheduler/policy/locality.h"
+#include "scheduler/policy/space.h"
+
+namespace handoff::policy {
+namespace {
+
+// Returns the seconds for which the job's tasks at `worker` occupy it.
+double get_homed_seconds(const PolicyState& state, const JobState& job, WorkerIndex worker) {
+  const auto entry = job.homes.find(worker);
+  return entry == job.homes.end() ? 0
+                                  : entry->second.cpu_seconds * state.cluster.get_slowdown(worker) /
+                                        std::max(state.workers[worker].cpus, 1U);
+}
+
+// Returns the usable workers in the order in which they join the problem, with repetitions.
+std::vector<WorkerIndex> rank_workers(PolicyState& state, const JobState& job) {
+  constexpr size_t kInputSampleCount = 4;
+  constexpr size_t kPeerSampleCount = 48;
+  const TimeUs now = state.core.get_time();
+  std::vector<std::pair<double, WorkerIndex>> loads;
+  std::pair<double, WorkerIndex> first = {-1, kNone};
+  for (const WorkerIndex index : state.core.get_live_workers()) {
+    if (!state.workers[index].is_usable) continue;
+    const double seconds = get_homed_seconds(state, job, index);
+    loads.emplace_back(seconds + state.workers[index].queued_slot_seconds / state.workers[index].cpus, index);
+    if (const auto home = job.homes.find(index); home != job.homes.end())
+      first = std::max(first, {seconds * to_seconds(now - home->second.planned_at + 1), index});
+  }
+  state.commands.count_lookups(loads.size());
+  if (first.second == kNone) return {};
+  std::vector<WorkerIndex> workers = {first.second};
+  const JobPlan& plan = *job.job.plan;
+  const auto& ranks = job.homes.at(first.second).ranks;
+  for (const uint32_t rank : {*ranks.begin(), *ranks.rbegin()}) {
+    for (const ObjectIndex input : job.job.get_inputs(plan.task_order[rank]) | std::views::take(kInputSampleCount)) {
+      const auto& holders = job.job.objects[input].holders;
+      if (!holders.empty() && state.workers[holders.front()].is_usable) workers.push_back(holders.front());
+    }
+    const std::span<const TaskIndex> members = plan.get_group_tasks(plan.task_groups[plan.task_order[rank]]);
+    for (size_t index = 0; index < members.size(); index += 1 + members.size() / kPeerSampleCount) {
+      if (const WorkerIndex home = state.get_home(job, members[index]); home != kNone) workers.push_back(home);
+    }
+  }
+  std::ranges::sort(loads);
+  // Idle workers add little to a problem, so each busy one is followed by several from the other end.
+  for (size_t index = 0; index < loads.size(); ++index) {
+    workers.push_back(loads[index].second);
+    if (index % 4 == 3) workers.push_back(loads[loads.size() - 1 - index / 4].second);
+  }
+  // The first of those precede the peers, which may fill the problem.
+  if (loads.size() > 1) workers.insert(workers.begin() + 1, {loads[0].second, loads[1].second});
+  return workers;
+}
+
+class ProblemBuilder {
+ public:
+  ProblemBuilder(PolicyState& state, JobState& job, ProblemKeys& keys)
+      : state_(state),
+        job_(job),
+        core_job_(job.job),
+        keys_(keys),
+        worker_indexes_(state.workers.size(), kNoIndex),
+        link_rate_(state.cluster.get_typical_link_rate()) {}
+
+  PlacementProblem build_problem() && {
+    constexpr size_t kMaxWorkerCount = 256;
+    int64_t row_count = 10 * static_cast<int64_t>(state_.core.get_options().work_budget);
+    const auto max_worker_rows = row_count / 4;
+    for (const WorkerIndex worker : rank_workers(state_, job_)) {
+      if (row_count < max_worker_rows / 2 || keys_.workers.size() == kMaxWorkerCount) break;
+      if (worker_indexes_[worker] == kNoIndex) row_count -= add_worker(worker, max_worker_rows);
+    }
+    std::ranges::sort(ordered_tasks_);
+    for (const auto& [is_pending, priority] : ordered_tasks_) add_task(job_.model.get_task(priority));
+    for (const TaskIndex task : keys_.tasks) add_outside_copies(task);
+    add_other_work();
+    problem_.stage_count = std::max<size_t>(stages_.size(), 1);
+    problem_.cpu_seconds_per_byte = static_cast<float>(state_.cluster.get_cpu_seconds_per_byte());
+    problem_.store_seconds_per_byte = static_cast<float>(state_.cluster.get_store_seconds_per_byte());
+    problem_.pair_share = static_cast<float>(state_.cluster.get_pair_rate() / link_rate_);
+    state_.commands.count_lookups(problem_.tasks.size() + problem_.objects.size());
+    return std::move(problem_);
+  }
+
+ private:
+  uint32_t find_worker(WorkerIndex worker) const { return worker == kNone ? kNoIndex : worker_indexes_[worker]; }
+
+  // Adds the worker with its first tasks, and returns the rows that those take.
+  int64_t add_worker(WorkerIndex index, int64_t max_row_count) {
+    constexpr int64_t kRowsPerTask = 4;
+    const WorkerEntry& worker = state_.core.get_worker(index);
+    const WorkerState& entry = state_.workers[index];
+    worker_indexes_[index] = keys_.workers.size();
+    keys_.workers.push_back(index);
+    double later_seconds = 0;
+    int64_t row_count = 0;
+    if (const auto home = job_.homes.find(index); home != job_.homes.end()) {
+      home->second.planned_at = state_.core.get_time();
+      later_seconds = home->second.cpu_seconds;
+      for (auto rank = home->second.ranks.begin(); rank != home->second.ranks.end() && row_count < max_row_count;
+           ++rank) {
+        const TaskIndex task = core_job_.plan->task_order[*rank];
+        ordered_tasks_.emplace_back(job_.tasks[task].stage != Stage::kAssigned, job_.model.get_priority(task));
+        later_seconds -= job_.tasks[task].open_seconds;
+        row_count += kRowsPerTask + std::ssize(core_job_.get_inputs(task)) + core_job_.graph->get_output_count(task);
+      }
+    }
+    // As with run times, a wait so far predicts the rest.
+    constexpr double kWaitFactor = 2;
+    constexpr TimeUs kProgressIntervalUs = 500 * kMillisecond;
+    const TimeUs now = state_.core.get_time();
+    const double slowdown = state_.cluster.get_slowdown(index);
+    problem_.workers.push_back({
+        .slot_count = worker.cpus,
+        .slowdown = static_cast<float>(slowdown),
+        .cpu_slowdown = static_cast<float>(state_.cluster.get_cpu_slowdown(index)),
+        .link_rate = static_cast<float>(state_.cluster.get_sustained_rate(index)),
+        .start_seconds =
+            static_cast<float>(entry.blocked_since == 0 ? 0 : kWaitFactor * to_seconds(now - entry.blocked_since)),
+        .stall_seconds = static_cast<float>(
+            entry.waiters.empty()
+                ? 0
+                : kWaitFactor * std::max(0.0, to_seconds(now - entry.received_at - kProgressIntervalUs))),
+        .later_seconds = static_cast<float>(std::max(0.0, later_seconds) * slowdown / worker.cpus),
+        .free_bytes = static_cast<float>(std::max(0.0, get_spare_bytes(state_, worker))),
+        .capacity_bytes = static_cast<float>(worker.capacity_bytes + 1),
+        .outgoing_bytes = static_cast<float>(entry.outgoing.all_bytes),
+        .can_claim = !state_.sharing_jobs.empty() && !entry.is_starving(),
+    });
+    return row_count;
+  }
+
+  // Returns when the inputs of `task` that come from outside the problem will exist. Returns nothing if the task is
+  // beyond the next barrier, or waits for something that has no predictable end.
+  std::optional<double> estimate_ready_seconds(TaskIndex task) const {
+    if (job_.tasks[task].stage > Stage::kAssigned) return std::nullopt;
+    if (core_job_.tasks[task].missing_input_count == 0) {
+      return core_job_.tasks[task].is_ready ? std::optional(0) : std::nullopt;
+    }
+    const auto& groups = core_job_.plan->task_groups;
+    double seconds = 0;
+    for (const ObjectIndex input : core_job_.get_inputs(task)) {
+      const TaskIndex producer = core_job_.graph->get_producer(input);
+      if (core_job_.objects[input].is_available || task_indexes_.contains(producer)) continue;
+      if (core_job_.get_row(producer).state == TaskState::kSaving) {
+        seconds =
+            std::max(seconds, state_.cluster.get_store_seconds_per_byte() * job_.model.estimate_output_bytes(producer));
+        continue;
+      }
+      if (groups[producer] != groups[task] && job_.tasks[producer].stage != Stage::kAssigned) return std::nullopt;
+      seconds = std::max(seconds, job_.model.get_run_seconds(producer) / 2);
+      if (const WorkerIndex home = state_.get_home(job_, producer); home != kNone && worker_indexes_[home] == kNoIndex)
+        seconds = std::max(seconds, to_seconds(job_.tasks[producer].expected_end - state_.core.get_time()) / 2);
+    }
+    return seconds;
+  }
+
+  void add_task(TaskIndex task) {
+    const TaskPlacement& placement = job_.tasks[task];
+    const WorkerEntry& home = state_.core.get_worker(placement.home);
+    const bool is_assigned = placement.stage == Stage::kAssigned;
+    const std::optional<double> ready_seconds = is_assigned ? 0 : estimate_ready_seconds(task);
+    const auto attempt = home.attempts.find(core_job_.get_key(task));
+    if (!ready_seconds || is_assigned != (attempt != home.attempts.end()) || !home.can_fit(core_job_.get_demand(task)))
+      return;
+    const double output_bytes = job_.model.estimate_output_bytes(task);
+    PlacementProblem::Task entry = {
+        .worker = worker_indexes_[home.index],
+        .demand = find_demand(task),
+        .stage = stages_.try_emplace(core_job_.plan->task_classes[task], stages_.size()).first->second,
+        .avoided_worker = find_worker(core_job_.tasks[task].failed_worker),
+        .run_seconds =
+            static_cast<float>(is_assigned ? estimate_remaining_seconds(state_, home, attempt->first, attempt->second)
+                                           : job_.model.get_run_seconds(task)),
+        .cpu_seconds = static_cast<float>(job_.model.estimate_cpu_time(task) +
+                                          state_.cluster.get_cpu_seconds_per_output_byte() * output_bytes),
+        .ready_seconds = static_cast<float>(*ready_seconds),
+        .output_bytes = static_cast<float>(output_bytes),
+        .margin = TUNE(MARGIN, 0.02) * static_cast<float>((1 + placement.move_count) * (1 + placement.move_count)) +
+                  (job_.model.has_sample(task) ? 0 : TUNE(UNKNOWN, 0.6)),
+        .is_assigned = is_assigned,
+    };
+    if (is_assigned)
+      entry.cpu_seconds *= std::min(1.0F, entry.run_seconds / static_cast<float>(job_.model.get_run_seconds(task)));
+    for (const ObjectIndex input : is_assigned ? std::span<const ObjectIndex>() : core_job_.get_inputs(task)) {
+      const uint32_t object = find_object(input);
+      problem_.inputs.values.push_back(object);
+      if (core_job_.objects[input].reference_count == 1)
+        entry.released_bytes += problem_.objects[object].bytes;
+      else
+        entry.released_bytes += TUNE(RELEASE, 0.5) * problem_.objects[object].bytes /
+                                static_cast<float>(std::max(core_job_.objects[input].reference_count, 1U));
+    }
+    problem_.inputs.finish_list();
+    task_indexes_.emplace(task, keys_.tasks.size());
+    keys_.tasks.push_back(task);
+    keys_.homes.push_back(home.index);
+    problem_.tasks.push_back(entry);
+    if (placement.stage >= Stage::kFetching) own_slot_seconds_[home.index] += placement.slot_seconds;
+  }
+
+  uint32_t find_demand(TaskIndex task) {
+    const Demand demand = core_job_.get_demand(task);
+    const auto [entry, is_new] =
+        demands_.try_emplace(std::tuple(demand.cpus, demand.memory_bytes, demand.resources.data()), demands_.size());
+    if (!is_new) return entry->second;
+    for (const WorkerIndex index : keys_.workers) {
+      const WorkerEntry& worker = state_.core.get_worker(index);
+      uint64_t slot_count = worker.can_fit(demand) ? worker.count_slots(demand) : 0;
+      // The units of a resource limit how many such tasks run at a time.
+      for (const ResourceCount& resource : slot_count == 0 ? std::span<const ResourceCount>() : demand.resources) {
+        if (resource.count > 0)
+          slot_count = std::max(slot_count, worker.cpus * resource.count / worker.resources.at(resource.name));
+      }
+      problem_.slot_counts.push_back(std::min<uint64_t>(slot_count, worker.cpus));
+    }
+    return entry->second;
+  }
+
+  // Before any size is known, moving a task's outputs is assumed to take as long as the task.
+  double estimate_size(ObjectIndex object) const {
+    const double bytes = job_.model.estimate_size(object);
+    const TaskIndex producer = core_job_.graph->get_producer(object);
+    if (bytes > 0 || job_.model.has_sample(producer)) return bytes;
+    return job_.model.get_run_seconds(producer) * link_rate_ / core_job_.graph->get_output_count(producer);
+  }
+
+  uint32_t find_object(ObjectIndex index) {
+    const auto [entry, is_new] = object_indexes_.try_emplace(index, problem_.objects.size());
+    if (!is_new) return entry->second;
+    const Object& core_object = core_job_.objects[index];
+    PlacementProblem::Object& object = problem_.objects.emplace_back();
+    object.bytes = static_cast<float>(estimate_size(index));
+    // A source sends about two copies, and its receivers relay the others.
+    const auto copy_count = static_cast<float>(std::min(core_object.reference_count, state_.usable_worker_count));
+    object.relay_share = 1 - 2 / std::max(copy_count, 2.0F);
+    if (!core_job_.can_prefetch(index)) {
+      const auto producer = task_indexes_.find(core_job_.graph->get_producer(index));
+      if (producer != task_indexes_.end()) object.producer = producer->second;
+      return entry->second;
+    }
+    const Key key = core_job_.get_key(index);
+    for (const WorkerIndex holder : core_object.holders) {
+      const uint32_t worker = worker_indexes_[holder];
+      if (worker == kNoIndex) continue;
+      const Download* download =
+          core_object.holders.size() == 1 ? nullptr : state_.core.get_worker(holder).find_download(key);
+      // An object that is on its way costs less than any other, even before its first byte has been reported.
+      object.copies.push_back(
+          {worker, 0,
+           download == nullptr
+               ? 0
+               : TUNE(STARTED, 0.8) * std::max(0.0F, object.bytes - static_cast<float>(download->received_bytes))});
+      if (download == nullptr &&
+          (object.source == kNoIndex || problem_.workers[worker].link_rate > problem_.workers[object.source].link_rate))
+        object.source = worker;
+    }
+    if (core_object.present_count > 2) object.relay_share = 1;
+    return entry->second;
+  }
+
+  // Counts the bytes that `task` will send to consumers outside the problem. Those beyond the next barrier count too,
+  // because they would have to spread whatever the problem gathers on few workers.
+  void add_outside_copies(TaskIndex task) {
+    constexpr size_t kMaxSampleCount = 64;
+    constexpr size_t kMaxConsumerCount = 2;
+    const auto is_outside = [&](TaskIndex consumer) {
+      return core_job_.get_row(consumer).state == TaskState::kPending && !task_indexes_.contains(consumer);
+    };
+    float& tail_seconds = problem_.tasks[task_indexes_.at(task)].tail_seconds;
+    for (const TaskIndex consumer :
+         core_job_.plan->task_consumers[task] | std::views::take(kMaxSampleCount) | std::views::filter(is_outside))
+      tail_seconds = std::max(tail_seconds, static_cast<float>(job_.model.get_bottom_level(consumer)));
+    if (tail_seconds == 0) return;
+    for (const ObjectIndex output : core_job_.get_outputs(task)) {
+      const auto count = std::ranges::count_if(
+          core_job_.graph->get_consumers(output) | std::views::take(kMaxConsumerCount), is_outside);
+      if (count > 0)
+        problem_.objects[find_object(output)].outside_copy_count = TUNE(OUTSIDE, 0.7) * static_cast<float>(count);
+    }
+  }
+
+  // Returns for how long the unclaimed parts that have a ready task would occupy all workers.
+  double estimate_unclaimed_seconds() const {
+    constexpr size_t kMaxMemberCount = 4096;
+    if (state_.sharing_jobs.size() > (job_.shared_queues.empty() ? 0 : 1)) return std::numeric_limits<float>::max();
+    double seconds = 0;
+    size_t member_count = 0;
+    size_t shared_count = 0;
+    size_t covered_count = 0;
+    absl::flat_hash_set<TaskIndex> first_members;
+    for (const auto& [kind, queue] : job_.shared_queues) {
+      shared_count += queue.size();
+      for (auto next = queue.begin(); next != queue.end() && member_count < kMaxMemberCount; ++next) {
+        const std::span<const TaskIndex> members = job_.get_part_tasks(job_.model.get_task(*next));
+        if (!first_members.insert(members.front()).second) continue;
+        member_count += members.size();
+        for (const TaskIndex member : members | std::views::take(kMaxMemberCount)) {
+          if (state_.get_home(job_, member) == kNone) seconds += job_.tasks[member].open_seconds;
+          if (job_.tasks[member].stage == Stage::kShared) ++covered_count;
+        }
+      }
+    }
+    return seconds * static_cast<double>(shared_count) /
+           static_cast<double>(std::max<size_t>(covered_count, 1) * state_.usable_cpus);
+  }
+
+  // The workers' sums include the problem's own tasks and transfers, which the timeline counts by itself.
+  void add_other_work() {
+    double max_seconds = 0;
+    for (const WorkerIndex index : keys_.workers)
+      max_seconds = std::max(max_seconds, get_homed_seconds(state_, job_, index));
+    for (const WorkerIndex index : keys_.workers) {
+      const WorkerState& entry = state_.workers[index];
+      // Jobs share the workers, so another one delays this one by no more than its own work.
+      if (state_.jobs.size() > 1) {
+        const double seconds = entry.queued_slot_seconds + entry.assigned_slot_seconds - own_slot_seconds_[index];
+        problem_.workers[worker_indexes_[index]].start_seconds +=
+            static_cast<float>(std::clamp(seconds / entry.cpus, 0.0, max_seconds));
+      }
+      for (const auto& [source, queue] : entry.sources) {
+        if (worker_indexes_[source] != kNoIndex)
+          problem_.workers[worker_indexes_[source]].outgoing_bytes -= static_cast<float>(queue.requested_bytes);
+      }
+    }
+    problem_.unclaimed_seconds = static_cast<float>(estimate_unclaimed_seconds());
+  }
+
+  PolicyState& state_;
+  JobState& job_;
+  const Job& core_job_;
+  ProblemKeys& keys_;
+  PlacementProblem problem_;
+  std::vector<uint32_t> worker_indexes_;  // By WorkerIndex.
+  const double link_rate_;
+  std::vector<std::pair<bool, Priority>> ordered_tasks_;
+  absl::flat_hash_map<TaskIndex, uint32_t> task_indexes_;
+  absl::flat_hash_map<ObjectIndex, uint32_t> object_indexes_;
+  absl::flat_hash_map<uint32_t, uint32_t> stages_;  // By class.
+  absl::flat_hash_map<std::tuple<uint32_t, uint64_t, const ResourceCount*>, uint32_t> demands_;
+  absl::flat_hash_map<WorkerIndex, double> own_slot_seconds_;
+};
+
+}  // namespace
+
+PlacementProblem build_problem(PolicyState& state, JobState& job, ProblemKeys& keys) {
+  return ProblemBuilder(state, job, keys).build_problem();
+}
+
+double estimate_remaining_seconds(PolicyState& state, const WorkerEntry& worker, Key task, const Attempt& attempt) {
+  JobState& job = state.get_job(task);
+  const double run_seconds = job.model.get_run_seconds(get_index(task));
+  if (attempt.started_at == 0) return run_seconds;
+  const double elapsed_seconds =
+      to_seconds(state.core.get_time() - attempt.started_at) / state.cluster.get_slowdown(worker.index);
+  job.model.add_lower_bound(get_index(task), elapsed_seconds - state.cluster.get_report_seconds());
+  if (job.model.is_outdated()) state.outdated_jobs.insert(get_job_id(task));
+  // Run times have long tails: the longer an attempt has run, the longer it is likely to go on.
+  return std::max(run_seconds - elapsed_seconds, elapsed_seconds * 0.4);
+}
+
+}  // namespace handoff::policy
