@@ -382,7 +382,7 @@ void Timeline::price_worker(uint32_t index) {
   cost.total_cost =
       cost.task_cost + worker.slot_count * (TUNE(RESOURCE, 3) * prices * horizon_seconds_ +
                                             (worker.can_claim ? TUNE(CLAIM, 1) : TUNE(BUSY, 0.2)) * busy_seconds +
-                                            TUNE(BYTE, 0.1) * (incoming_seconds + outgoing_seconds));
+                                            TUNE(BYTE, 0.3) * (incoming_seconds + outgoing_seconds));
   cost.end_seconds = std::max(cost.task_end_seconds, get_busy_seconds(index) + worker.later_seconds);
   work_count_ += 2;
 }

@@ -178,7 +178,6 @@ void Network::send_chunk(NodeId source, NodeId target, uint64_t size_bytes, std:
                          Action on_arrival) {
   nodes_[source].sent_bytes += size_bytes;
   nodes_[target].received_bytes += size_bytes;
-  for (const NodeId node : {source, target}) nodes_[node].transfer_cpu_us += compute_cpu_us(source, target, size_bytes);
   const TimeUs send_us = get_transmission_time(source, size_bytes);
   const TimeUs passed_time = reserve_path(source, target, size_bytes);
   TimeUs& sent_time = nodes_[source].uplink_free_time;

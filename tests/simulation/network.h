@@ -88,7 +88,6 @@ class Network {
   uint64_t get_received_bytes(NodeId node) const { return nodes_[node].received_bytes; }
   uint64_t get_cross_zone_bytes() const { return cross_zone_bytes_; }
   // The CPU time, at full speed, that `node` has spent on transfers.
-  double get_transfer_cpu_us(NodeId node) const { return nodes_[node].transfer_cpu_us; }
   double get_link_rate(NodeId node) const;
   // The CPU time, at full speed, that each end spends on `size_bytes`.
   double compute_cpu_us(NodeId source, NodeId target, uint64_t size_bytes) const;
@@ -104,7 +103,6 @@ class Network {
     double bytes_per_second = 0;
     Degradation degradation;
     uint32_t zone = 0;
-    double transfer_cpu_us = 0;
     uint64_t sent_bytes = 0;
     uint64_t received_bytes = 0;
     TimeUs uplink_free_time = 0;
