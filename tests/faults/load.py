@@ -25,7 +25,7 @@ RESUME_COUNT = 8
 # The share of workloads whose tasks declare their sizes. The scheduler has to learn those of the others.
 DISK_HINT_RATE = 0.6
 INVALIDATION_KINDS = ("delete", "corrupt", "edit_command", "edit_file")
-METADATA_PATH = re.compile(r"\.handoff/(lock|manifest|collect-\d+\.log)")
+METADATA_PATH = re.compile(r"\.handoff/(definitions|lock|manifest|collect-\d+\.log)")
 
 Argument = str | int | Path
 
