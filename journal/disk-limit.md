@@ -119,6 +119,20 @@ priority delays it no more than before.
 No sampler can be exact. On Linux 7.3, a large `write` extends the file by 2 MiB at once. A process that polled the size
 without a pause, and killed the writer at the first byte, found 4 MiB or more afterwards in 27 of 30 runs.
 
+## The strict check on limits without a margin
+
+The history checker accepts a bounded excess below a limit of 32 MiB. With that allowance removed, the two cases without a hint of
+`test_task_that_needs_nearly_a_whole_disk_runs_after_sole_copies_have_moved` failed in 3 of 20 runs on 2 cores, each with 10,195,722
+bytes against 10,000,000. The task had 4 MB free and wrote 4.5 MB in one call, which ends at 4 MiB when it is killed at the first sample.
+So this is a defect of the system that no sampler can repair, and it is open.
+
+| Not built | Why |
+|---|---|
+| `RLIMIT_FSIZE` of the free space, only for such limits | It also fails an append to a longer file outside the sandbox, and does not bound two files |
+| seccomp with `SECCOMP_RET_TRACE`, which no signal interrupts | It is exact, but needs a tracer for every task and `no_new_privs`, for limits that are far below those in use |
+| A tmpfs per sandbox | It needs a mount, and moves the bytes from the disk to memory instead of bounding them |
+| fanotify's `FAN_PRE_ACCESS` | It needs root and Linux 6.14, and a mark on a whole mount |
+
 ## What remains
 
 A task writes several GB/s into the page cache, and on a busy CPU the monitor runs some milliseconds late. The largest excess

@@ -28,7 +28,7 @@ GROWTH_ALLOWANCES = {
 def separate_roles(history: History) -> dict[tuple[str, str], list[tuple[float, int]]]:
     """Returns history.usage with the leader's samples under SCHEDULER, and each follower's under its own name.
 
-    Only the leader answers probes. A sample between the answers of two members has no known role, and is omitted.
+    Only the leader answers probes. A member counts as the leader from its answer until another member's.
     """
     samples = defaultdict(list)
     for (name, resource), series in history.usage.items():
@@ -36,10 +36,9 @@ def separate_roles(history: History) -> dict[tuple[str, str], list[tuple[float, 
             samples[name, resource] = series
             continue
         for time, value in series:
-            index = bisect.bisect(history.answers, time, key=itemgetter("time"))
-            leaders = {answer["member"] for answer in history.answers[max(index - 1, 0) : index + 1]}
-            if len(leaders) == 1:
-                bisect.insort(samples[SCHEDULER if name in leaders else name, resource], (time, value))
+            index = max(bisect.bisect(history.answers, time, key=itemgetter("time")) - 1, 0)
+            is_leader = not history.answers or history.answers[index]["member"] == name
+            bisect.insort(samples[SCHEDULER if is_leader else name, resource], (time, value))
     return samples
 
 

@@ -441,6 +441,19 @@ def test_each_member_must_stay_level_in_its_role(script, leaking_member, failove
     assert script.find_violations(["levels"]) == expected_kinds
 
 
+@pytest.mark.parametrize("leaking_member", range(3))
+def test_samples_between_two_leaders_are_judged(script, leaking_member):
+    for time in range(1000):
+        if time <= 700 or time == 999:
+            script.add_record(
+                "answer", time, start=time, member=f"member-{time // 999}", last_job_id=1, live_job_ids=[]
+            )
+        for member in range(3):
+            descriptor_count = 60 if member == leaking_member and time > 700 else 20
+            script.add_record("usage", time, name=f"member-{member}", usage={"descriptor_count": descriptor_count})
+    assert script.find_violations(["levels"]) == {"growth"}
+
+
 @pytest.mark.parametrize(("job_entry", "expected_kinds"), [("2", set()), ("1", {"growth"})])
 def test_bytes_of_ended_jobs_must_not_accumulate(script, job_entry, expected_kinds):
     script.add_fault("kill scheduler 200 1000")  # It excuses each single scan.
