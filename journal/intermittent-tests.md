@@ -27,9 +27,20 @@ server now enforces that. The test is unchanged. It can now pass by either rule,
 The six failures in the middle all fell within three minutes at a load average of about 130, in which a turn with 14 ms of
 CPU time took 521 ms. With autogroups, Linux divides the CPUs among sessions, and all tests shared one with the builds.
 Each pytest process now has its own. Beside 20 busy loops on 4 cores, the hot-object test under TSan took 44 s with that
-and 79 s without. These tests still measure real leases, so a long enough stall of the machine fails them.
+and 79 s without.
 
-Its duration gave away a test that could not fail: `DeclaresNoWorkerLostWhileInputIsUnread` always took 12 s with a lease
+That only made the failures rarer. They had three causes:
+
+| Cause | Fix |
+|---|---|
+| A command gave up after 8 s without a leader, although the members were up and electing one. Users would see the same | It waits for up to 60 s while a majority of a generation, or every member, answers. `test_commands_outlast_a_slow_election` stops the survivors' etcd for 17 s |
+| Two tests had to release a link within 3.6 s of a scheduler's start, which no test can promise | That scheduler starts with a lease of 10 minutes, and the tests wait as long as before. `identity_test.cc` checks on a simulated clock that the scheduler waits a whole lease, where they checked a third and a quarter |
+| The timeout of 90 s for one command was a speed goal for a job of 5,000 tasks, or of 240 MB of logs under TSan | These two tests fail after 90 s in which no task has ended |
+
+Steady load reproduced none of them: under TSan beside 24 busy loops on 3 cores, the five tests other than the hot-object one passed
+before these fixes. The failures need a stall, so the fixes were checked with injected ones.
+
+A long duration gave away a test that could not fail: `DeclaresNoWorkerLostWhileInputIsUnread` always took 12 s with a lease
 of 300 ms, because its worker never sent Ready. It now takes 1.4 s, and fails without the check that it covers.
 
 ## Disk space and time

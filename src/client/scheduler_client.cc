@@ -16,6 +16,8 @@ constexpr TimeUs kSingleCallTimeoutUs = 10 * kSecond;
 // Longer, because a submit of a large graph is repeated from its first byte.
 constexpr TimeUs kSubmitTimeoutUs = 60 * kSecond;
 constexpr TimeUs kElectionTimeoutUs = 8 * kSecond;
+// Overloaded members may need many elections, and replace a generation that does not advance after up to 30 s.
+constexpr TimeUs kFailoverTimeoutUs = 60 * kSecond;
 // A vanished leader closes no connection, so a client that waits asks the members this often who leads.
 constexpr TimeUs kLeaderCheckIntervalUs = kSecond;
 // A group answers a submit only after it has copied the graph to a second member.
@@ -58,7 +60,8 @@ absl::Status SchedulerClient::connect_once() {
     access_ = reload_access(access_);
   }
   leader_ = {};
-  HANDOFF_ASSIGN_OR_RETURN(leader_, find_leader(tls_, access_, kElectionTimeoutUs));
+  can_group_elect_ = false;
+  HANDOFF_ASSIGN_OR_RETURN(leader_, find_leader(tls_, access_, kElectionTimeoutUs, &can_group_elect_));
   HANDOFF_ASSIGN_OR_RETURN(connection_,
                            BlockingConnection::connect(tls_, leader_.address, PeerRole::kClient, kConnectTimeoutUs));
   return absl::OkStatus();
@@ -70,6 +73,7 @@ absl::Status SchedulerClient::connect(TimeUs retry_duration_us) {
     const absl::Status status = connect_once();
     if (status.ok()) break;
     const TimeUs outage_us = get_time_us() - start_us;
+    if (can_group_elect_ && retry_duration_us > 0) retry_duration_us = std::max(retry_duration_us, kFailoverTimeoutUs);
     if (absl::IsUnauthenticated(status) || outage_us >= retry_duration_us) return describe_failure(status);
     sleep_before_retry(outage_us);
   }
@@ -128,8 +132,8 @@ absl::StatusOr<pb::ClientReply> SchedulerClient::call(pb::ClientRequest request)
   while (true) {
     absl::StatusOr<pb::ClientReply> reply = call_once(request, {}, kSingleCallTimeoutUs);
     // A term means that the last search found a leader, which has then failed.
-    const bool has_leader_failed = absl::IsUnavailable(reply.status()) && leader_.term != 0;
-    if (!has_leader_failed || get_time_us() - start_us > kElectionTimeoutUs) return reply;
+    const bool is_failover = absl::IsUnavailable(reply.status()) && (leader_.term != 0 || can_group_elect_);
+    if (!is_failover || get_time_us() - start_us > kFailoverTimeoutUs) return reply;
     sleep_before_retry(get_time_us() - start_us);
   }
 }

@@ -40,11 +40,11 @@ class SchedulerClient {
   // 0 before the first reply.
   uint64_t get_cluster_id() const { return cluster_id_; }
 
-  // Tries to connect for up to `retry_duration_us`, and at least once.
+  // Tries to connect at least once. A positive `retry_duration_us` is extended while a group can elect a leader.
   absl::Status connect(TimeUs retry_duration_us = 0);
 
   // Sends `request` once, and again if a group changes its leader meanwhile. Returns kUnavailable within seconds if
-  // no scheduler answers.
+  // no scheduler answers, or after a minute if a group that can elect a leader has none.
   absl::StatusOr<pb::ClientReply> call(pb::ClientRequest request);
 
   // Repeats `request`, followed by `payload`, until the scheduler answers or `stop` is requested.
@@ -66,7 +66,8 @@ class SchedulerClient {
 
   Access access_;
   TimeUs next_reload_us_ = get_time_us() + kAccessReloadIntervalUs;
-  Leader leader_;  // Of the last connection. A single scheduler has term=0.
+  Leader leader_;                 // Of the last connection. A single scheduler has term=0.
+  bool can_group_elect_ = false;  // At the last search, which found no leader.
   TlsContext tls_;
   ProgressObserver observer_;
   uint64_t cluster_id_ = 0;

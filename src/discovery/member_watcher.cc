@@ -146,13 +146,18 @@ pb::SchedulerStatus describe_member(const Address& address, const pb::MemberStat
   return row;
 }
 
-absl::StatusOr<Leader> find_leader(const TlsContext& tls, const Access& access, TimeUs timeout_us) {
+absl::StatusOr<Leader> find_leader(const TlsContext& tls, const Access& access, TimeUs timeout_us, bool* can_elect) {
   if (!access.is_group()) return Leader{access.schedulers.front()};
   BlockingWatcher blocking(tls, access);
   const MemberWatcher& watcher = blocking.watcher;
   blocking.wait_until([&] { return watcher.get_leader() || blocking.count_errors() == kGroupSize; }, timeout_us);
   if (std::optional<Leader> leader = watcher.get_leader()) return *std::move(leader);
   HANDOFF_RETURN_IF_ERROR(blocking.check_secret());
+  // An election takes a majority of a generation, and founding one takes every member.
+  const size_t generation_count = count_members([&](size_t index) {
+    return watcher.get_status(index) != nullptr && watcher.get_status(index)->has_generation();
+  });
+  if (can_elect != nullptr) *can_elect = 2 * generation_count > kGroupSize || blocking.count_answers() == kGroupSize;
   std::vector<std::string> states;
   for (size_t index = 0; index < kGroupSize; ++index) {
     const pb::SchedulerStatus row = describe_member(watcher.get_access().schedulers[index], watcher.get_status(index));

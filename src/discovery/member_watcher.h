@@ -66,8 +66,9 @@ class MemberWatcher {
 pb::SchedulerStatus describe_member(const Address& address, const pb::MemberStatus* status);
 
 // Waits up to `timeout_us` for a leader, and fails earlier if no member can be reached. Returns a single scheduler at
-// once, with term=0.
-absl::StatusOr<Leader> find_leader(const TlsContext& tls, const Access& access, TimeUs timeout_us);
+// once, with term=0. If there is no leader, `can_elect` receives whether enough members answer to elect one.
+absl::StatusOr<Leader> find_leader(const TlsContext& tls, const Access& access, TimeUs timeout_us,
+                                   bool* can_elect = nullptr);
 // Blocks, and returns one row per member. Fails only if they reject the secret. Requires access.is_group().
 absl::StatusOr<std::vector<pb::SchedulerStatus>> query_members(const TlsContext& tls, const Access& access);
 

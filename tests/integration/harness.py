@@ -179,6 +179,18 @@ class Cluster:
     def wait_for_task(self, job_id: int, name: str, state: str) -> None:
         wait_until(lambda: bool(self.get_tasks(job_id)[name]["state"] == state), f"task {name} has state={state}")
 
+    def wait_for_all_tasks(self, job_id: int) -> None:
+        """Returns once every task has ended. The timeout restarts with each one, so it does not bound a job's speed."""
+        ended_count, deadline = -1, 0.0
+        while True:
+            counts = self.get_status(job_id)["task_counts"]
+            if counts["waiting"] + counts["ready"] + counts["running"] == 0:
+                return
+            if counts["finished"] + counts["failed"] > ended_count:
+                ended_count, deadline = counts["finished"] + counts["failed"], time.monotonic() + TIMEOUT_SECONDS
+            assert time.monotonic() < deadline, f"no task of job {job_id} ended in {TIMEOUT_SECONDS} s: {counts}"
+            time.sleep(0.25)
+
     def check_cleanup(self) -> None:
         """Cancels the jobs that have not ended, then asserts that jobs/ of every live worker becomes empty."""
         if self.scheduler is None:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from group_harness import MEMBERS, Group
-from harness import make_wait_command, read_tree, run_handoff, wait_until
+from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, run_handoff, wait_until
 
 
 class GatedJob:
@@ -124,6 +124,21 @@ def test_member_rejoins_after_its_etcd_has_died(group):
     os.kill(process_ids[leader], signal.SIGKILL)
     wait_until(lambda: "caught up" in group.cluster.read_log(f"member-{leader}"))
     assert list_job_ids(group.cluster) == [job_id]
+
+
+def test_commands_outlast_a_slow_election(group):
+    leader, *followers = group.wait_for_all_members()
+    job_id = submit_job(group.cluster)
+    process_ids = list_etcd_processes(group)
+    for index in followers:
+        os.kill(process_ids[index], signal.SIGSTOP)
+    group.kill_members(leader)
+    commands = [group.cluster.spawn(name, name, job_id) for name in ("status", "tasks")]
+    commands.append(group.cluster.spawn("submit", "submit", "--array", "1", "--", "true"))
+    time.sleep(17)  # Two searches for a leader, of 8 s each.
+    for index in followers:
+        os.kill(process_ids[index], signal.SIGCONT)
+    assert [command.wait(TIMEOUT_SECONDS) for command in commands] == [0, 0, 0]
 
 
 def test_etcd_opens_no_network_socket_and_ends_with_its_member(group):

@@ -70,6 +70,20 @@ TEST_F(IdentityTest, CreatesNoJobUntilJournaledWorkersReport) {
   EXPECT_EQ(query_status(2).job_status().state(), "running");
 }
 
+TEST_F(IdentityTest, KeepsTheAttemptOfAWorkerThatReturnsALeaseAfterARestart) {
+  start_attempt();
+  connect_worker(2);
+  take_messages();
+  restart_scheduler();
+  connect_worker(2);
+  responsive_worker_ids_ = {2};
+  advance_time(options_.lease_us);
+  EXPECT_EQ(scheduler_->get_metrics().lost_worker_count, 0);
+  EXPECT_EQ(query_status(1).job_status().attempt_count(), 1);
+  advance_time(options_.lease_us);
+  EXPECT_EQ(scheduler_->get_metrics().lost_worker_count, 1);
+}
+
 TEST_F(IdentityTest, WaitsForSilentWorkersForAtMostTheLossTimeout) {
   start_attempt();
   restart_scheduler();
