@@ -37,7 +37,7 @@ function describeTunnel(address) {
   const { hostname, port } = new URL(dashboardUrls.get(address) || "about:blank");
   if (!/^(127\.|\[::1\])/.test(hostname)) return [];
   const host = address.replace(/:\d+$/, "").replace(/[[\]]/g, "");
-  return [createElement("p", "", createCommand(`ssh -L ${port}:${hostname}:${port} ${host}`))];
+  return [createElement("p", "", "From another machine, open a tunnel: ", createCommand(`ssh -L ${port}:${hostname}:${port} ${host}`))];
 }
 
 // Returns the class and the paragraphs of the notice below the table.
@@ -45,8 +45,8 @@ function describeGroup(members, reporter) {
   const createParagraph = (...children) => createElement("p", "", ...children);
   if (!reporter) {
     return ["note",
-      createParagraph("This browser reaches no member's dashboard, but another member may lead: ", createCommand("handoff schedulers"),
-        " tells. This page moves to the leader's dashboard as soon as it can reach it."),
+      createParagraph("This browser reaches no member's dashboard, but another member may lead; see ", createCommand("handoff schedulers"),
+        ". This page moves to the leader's dashboard as soon as it can reach it."),
       ...members.filter(({ state }) => state === "unknown").flatMap(({ address }) => describeTunnel(address))];
   }
   if (hasScheduler(reporter)) return [""];

@@ -5,8 +5,8 @@
 #include <map>
 #include <ranges>
 
-#include "protocol/attempt_exit.h"
 #include "base/units.h"
+#include "protocol/attempt_exit.h"
 
 namespace handoff {
 namespace {
@@ -38,8 +38,7 @@ std::vector<pb::TaskFailure> select_failures(const Job& job) {
   if (job.delayed_task_count == 0 && job.journaled.errors.empty()) return {};
   std::map<std::string_view, std::vector<pb::TaskFailure>> failures_by_array;
   for (const pb::AttemptReport& report : job.journaled.failure_reports.get_reports() | std::views::reverse) {
-    const std::string_view name = report.task_name();
-    const std::string_view array = name.substr(0, name.find('/'));
+    const std::string_view array = get_array_name(report);
     const auto entry = failures_by_array.find(array);
     const bool is_full = entry == failures_by_array.end() ? failures_by_array.size() == kMaxFailureCount
                                                           : entry->second.size() == kMaxFailureCountPerArray;
@@ -48,8 +47,8 @@ std::vector<pb::TaskFailure> select_failures(const Job& job) {
     pb::TaskFailure& failure = failures_by_array[array].emplace_back();
     failure.set_task_name(report.task_name());
     failure.set_is_final(consequence == "failed");
-    failure.set_message(fmt::format("task {} {}: attempt {} on worker {}: {}", name, consequence, report.attempt(),
-                                    report.worker(), describe_exit(report.exit())));
+    failure.set_message(fmt::format("task {} {}: attempt {} on worker {}: {}", report.task_name(), consequence,
+                                    report.attempt(), report.worker(), describe_exit(report.exit())));
     *failure.mutable_exit() = report.exit();
   }
   std::vector<pb::TaskFailure> selected;

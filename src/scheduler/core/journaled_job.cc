@@ -18,13 +18,28 @@ size_t get_report_bytes(const pb::AttemptReport& report) {
 
 }  // namespace
 
+std::string_view get_array_name(const pb::AttemptReport& report) {
+  return std::string_view(report.task_name()).substr(0, report.task_name().find('/'));
+}
+
 void ReportLog::add_report(const pb::AttemptReport& report) {
+  ++counts_by_array_[std::string(get_array_name(report))];
   size_bytes_ += get_report_bytes(reports_.emplace_back(report));
   trim_to(kMaxReportBytes);
 }
 
 void ReportLog::trim_to(size_t max_bytes) {
-  for (; size_bytes_ > max_bytes; reports_.pop_front()) size_bytes_ -= get_report_bytes(reports_.front());
+  constexpr size_t kMaxArrayCount = 100;
+  for (; size_bytes_ > max_bytes; reports_.pop_front()) {
+    const auto count = counts_by_array_.find(std::string(get_array_name(reports_.front())));
+    const bool has_spare_report = reports_.size() > counts_by_array_.size();
+    if (count->second == 1 && has_spare_report && counts_by_array_.size() <= kMaxArrayCount) {
+      reports_.push_back(std::move(reports_.front()));
+      continue;
+    }
+    size_bytes_ -= get_report_bytes(reports_.front());
+    if (--count->second == 0) counts_by_array_.erase(count);
+  }
 }
 
 const pb::AttemptReport* ReportLog::find_report(std::string_view task_name, uint32_t attempt) const {

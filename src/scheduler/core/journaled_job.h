@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <limits>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -70,7 +71,10 @@ struct ObjectRow {
 
 using ObjectRows = CopyOnWriteArray<ObjectRow>;
 
-// The most recent reports within a budget of bytes.
+// Returns the part of the task's name before the first slash.
+std::string_view get_array_name(const pb::AttemptReport& report);
+
+// The most recent reports within a budget of bytes. Unless there are many arrays, each keeps its last report.
 class ReportLog {
  public:
   void add_report(const pb::AttemptReport& report);
@@ -81,6 +85,7 @@ class ReportLog {
 
  private:
   std::deque<pb::AttemptReport> reports_;
+  std::map<std::string, size_t> counts_by_array_;
   size_t size_bytes_ = 0;
 };
 
