@@ -51,6 +51,8 @@ class PlacementSearch {
       placement.workers.push_back(problem_.tasks[task].worker);
       placement.finish_seconds.push_back(timeline_.get_finish_seconds(task));
     }
+    for (uint32_t worker = 0; worker < problem_.workers.size(); ++worker)
+ placement.link_shares.push_back(timeline_.get_link_share(worker));
     return placement;
   }
 

@@ -8,6 +8,7 @@ namespace handoff {
 struct Placement {
   std::vector<uint32_t> workers;  // By task, as is the next.
   std::vector<float> finish_seconds;
+  std::vector<float> link_shares;  // By worker: the share of its busy time for which it downloads.
   float end_seconds = 0;
   uint64_t work_count = 0;  // Each unit has taken about 10 ns.
 };

@@ -359,6 +359,11 @@ float Timeline::get_busy_seconds(uint32_t index) const {
                std::max(std::max(load.incoming_bytes, outgoing_bytes) / worker.link_rate, load.store_seconds)));
 }
 
+float Timeline::get_link_share(uint32_t worker) const {
+  return static_cast<float>(workers_[worker].incoming_bytes / problem_.workers[worker].link_rate /
+                            (get_busy_seconds(worker) + problem_.workers[worker].later_seconds + 1e-6));
+}
+
 void Timeline::price_worker(uint32_t index) {
   const PlacementProblem::Worker& worker = problem_.workers[index];
   WorkerLoad& load = workers_[index];
@@ -382,7 +387,7 @@ void Timeline::price_worker(uint32_t index) {
   cost.total_cost =
       cost.task_cost + worker.slot_count * (TUNE(RESOURCE, 3) * prices * horizon_seconds_ +
                                             (worker.can_claim ? TUNE(CLAIM, 1) : TUNE(BUSY, 0.2)) * busy_seconds +
-                                            TUNE(BYTE, 0.3) * (incoming_seconds + outgoing_seconds));
+                                            TUNE(BYTE, 0.7) * (incoming_seconds + outgoing_seconds));
   cost.end_seconds = std::max(cost.task_end_seconds, get_busy_seconds(index) + worker.later_seconds);
   work_count_ += 2;
 }

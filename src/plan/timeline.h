@@ -29,6 +29,8 @@ class Timeline {
   float get_worker_end_seconds(uint32_t worker) const { return workers_[worker].accepted.end_seconds; }
   // The time for which the worker's busiest resource is in use.
   float get_busy_seconds(uint32_t worker) const;
+  // The share of that for which its link is.
+  float get_link_share(uint32_t worker) const;
   float get_absent_bytes(uint32_t task) const { return tasks_[task].absent_bytes; }
   // In the order of their starts.
   std::span<const uint32_t> get_tasks(uint32_t worker) const { return workers_[worker].tasks; }

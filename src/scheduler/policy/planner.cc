@@ -83,6 +83,8 @@ void Planner::apply_placement(JobState& job, const ProblemKeys& keys, const Plac
     move_task(state_, job, task, home);
     ++move_count;
   }
+  for (size_t index = 0; index < placement.link_shares.size(); ++index)
+    state_.workers[keys.workers[index]].link_share = placement.link_shares[index];
   state_.commands.count_stolen_tasks(move_count);
   job.futile_plan_count = move_count > 0 ? 0 : job.futile_plan_count + 1;
   // It takes several plans to cover a job whose problem leaves out workers.

@@ -177,6 +177,7 @@ struct WorkerState {
   TimeUs received_at = 0;         // A download last advanced, or it began to wait for one.
   TimeUs reviewed_at = 0;
   std::optional<IdleOrder> idle_order;  // Its key in PolicyState::idle_workers.
+  float link_share = 0;  // In the last plan, of its busy time.
   bool is_usable = false;
   bool needs_dispatch = false;
   bool was_interrupted = false;  // The work budget ended its last pass over `open_sources`.
