@@ -100,8 +100,7 @@ void ReplicaHost::finish_download(const ObjectId& id) {
   asio::post(loop_.io_context, [this, id] {
     if (downloading_ids_.erase(id) == 0) return;
     offer_replica(id);
-    loop_.handle_event(DownloadVerified{id});
-    if (!store_.find_replica(id)) loop_.handle_event(ReplicaCorrupt{id});
+    loop_.handle_event(DownloadVerified{id, store_.find_replica(id).has_value()});
   });
 }
 

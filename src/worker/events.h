@@ -110,6 +110,7 @@ struct DownloadProgressed {
 // Every byte has arrived and the checksum matches. The replica is not synced yet.
 struct DownloadVerified {
   ObjectId id;
+  bool is_stored = true;  // False if the file could not get its final name.
 };
 
 // The partial replica stays; after CAUSE_CORRUPT it is empty.

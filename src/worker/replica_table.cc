@@ -230,7 +230,10 @@ void ReplicaTable::handle_event(const DownloadProgressed& event) {
 void ReplicaTable::handle_event(const DownloadVerified& event) {
   Replica* replica = find_value(replicas_, event.id);
   if (replica == nullptr || !replica->has_file || replica->state >= State::kSyncing) return;
-  if (replica->is_cache) {
+  if (!event.is_stored) {
+    release_file(event.id, *replica);
+    fail_download(event.id, *replica, pb::FetchFailed::CAUSE_LOCAL_DISK);
+  } else if (replica->is_cache) {
     set_state(event.id, *replica, State::kComplete);
     report_completion(event.id, *replica);
   } else {

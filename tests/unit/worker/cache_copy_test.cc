@@ -59,6 +59,13 @@ TEST_F(CacheCopyTest, FailedPromotionDropsTheCopy) {
   EXPECT_EQ(post_event(ReplicaSynced{kId, false}), (Lines{"DeleteReplicas 4", "replica_lost"}));
 }
 
+TEST_F(CacheCopyTest, CopyThatCannotBeStoredIsAFailedDownload) {
+  send_fetch_request(1, true);
+  post_event(DownloadVerified{.id = kId, .is_stored = false});
+  ASSERT_EQ(last_frame_.messages_size(), 1);
+  EXPECT_EQ(last_frame_.messages(0).fetch_failed().cause(), pb::FetchFailed::CAUSE_LOCAL_DISK);
+}
+
 TEST_F(CacheCopyTest, DeleteWaitsForPromotion) {
   download_cache_copy();
   send_sync_request();
