@@ -44,7 +44,9 @@ void AttemptTable::start_attempts() {
   const Config& config = context_.config;
   uint32_t free_cpus = config.cpus - used_cpus_;
   uint64_t free_memory_bytes = config.memory_bytes - used_memory_bytes_;
-  int64_t cpus_to_prepare = int64_t{free_cpus} + (was_last_attempt_short_ ? config.cpus : 0);
+  // Each CPU has one attempt prepared behind its running one, as far as their verified inputs can stay in memory.
+  int64_t cpus_to_prepare = int64_t{free_cpus} + config.cpus;
+  uint64_t waiting_input_bytes = 0;
   ResourceCounts claimed_counts = used_resource_counts_;
   bool is_blocked = false;
   bool waits_for_disk = false;
@@ -63,7 +65,9 @@ void AttemptTable::start_attempts() {
     const bool has_units = has_resources(attempt, claimed_counts);
     for (const auto& resource : attempt.assign->spec().resources()) claimed_counts[resource.name()] += resource.count();
     if (!has_units) continue;
+    if (cpus_to_prepare <= config.cpus) waiting_input_bytes += attempt.input_bytes;
     if (attempt.phase == Phase::kQueued) {
+      if (waiting_input_bytes > config.memory_bytes / 4) break;
       if (waits_for_disk) continue;
       if (!context_.has_disk_space(attempt.reserved_bytes)) {
         waits_for_disk = context_.may_gain_disk_space();

@@ -10,7 +10,7 @@
 namespace handoff::worker {
 namespace {
 
-// After an attempt shorter than this, sandboxes are prepared before their slots are free.
+// After an attempt shorter than this, a worker with a long queue holds its reports.
 constexpr TimeUs kShortAttemptUs = 200 * kMillisecond;
 
 }  // namespace
@@ -39,6 +39,7 @@ void AttemptTable::add_attempt(pb::Assign assign) {
   attempt.cpus = std::clamp(spec.cpus(), 1U, context_.config.cpus);
   attempt.memory_bytes = std::min(spec.memory_bytes(), context_.config.memory_bytes);
   attempt.reserved_bytes = assign.reserved_disk_bytes();
+  for (const pb::ObjectContent& content : assign.input_contents()) attempt.input_bytes += content.size_bytes();
   attempt.assign = std::make_shared<const pb::Assign>(std::move(assign));
   ++job_attempt_counts_[id.job];
   queue_.emplace(attempt.get_queue_key(), &attempt);

@@ -84,6 +84,7 @@ class AttemptTable {
     std::shared_ptr<const pb::Assign> assign;
     uint32_t cpus = 0;  // Clamped to the worker's capacity, as is memory_bytes.
     uint64_t memory_bytes = 0;
+    uint64_t input_bytes = 0;
     Phase phase = Phase::kQueued;
     bool is_admitted = false;  // It has had a sandbox.
     bool has_sandbox = false;

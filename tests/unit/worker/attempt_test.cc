@@ -34,8 +34,27 @@ TEST_F(AttemptTest, WideAttemptIsNotOvertaken) {
   start_task(1);
   EXPECT_EQ(assign_task(2, "cpus: 2"), Lines{"PrepareAttempt 2"});
   EXPECT_EQ(post_event(AttemptPrepared{2}), Lines{});
-  EXPECT_EQ(assign_task(3), Lines{});
+  EXPECT_EQ(assign_task(3), Lines{"PrepareAttempt 3"});
+  EXPECT_EQ(post_event(AttemptPrepared{3}), Lines{});
   EXPECT_THAT(post_exit(1, pb::OUTCOME_FAILED), testing::Contains("StartAttempt 2"));
+}
+
+TEST_F(AttemptTest, PreparesOneAttemptBehindEachRunningOne) {
+  for (TaskIndex task : {1, 2}) start_task(task);
+  for (TaskIndex task : {3, 4}) EXPECT_EQ(assign_task(task), Lines{fmt::format("PrepareAttempt {}", task)});
+  EXPECT_EQ(assign_task(5), Lines{});
+  EXPECT_EQ(post_event(AttemptPrepared{3}), Lines{});
+  EXPECT_EQ(post_exit(1, pb::OUTCOME_SUCCEEDED),
+            (Lines{"CollectOutputs 1", "StartAttempt 3", "PrepareAttempt 5", "attempt_started"}));
+}
+
+TEST_F(AttemptTest, InputsThatWouldLeaveMemoryAreVerifiedOnlyForAFreeSlot) {
+  for (TaskIndex task : {1, 2}) start_task(task);
+  send_fetch(4, 300);
+  post_event(DownloadVerified{{1, 4, 1}});
+  EXPECT_EQ(assign_task(3, "input_paths: 'x'", "input_objects: 4 input_contents { size_bytes: 300 checksum_low: 4 }"),
+            Lines{});
+  EXPECT_THAT(post_exit(1, pb::OUTCOME_SUCCEEDED), testing::Contains("PrepareAttempt 3"));
 }
 
 TEST_F(AttemptTest, BacklogDoesNotDelayStartReport) {
@@ -72,8 +91,8 @@ TEST_F(AttemptTest, LowerPriorityUsesSlotThatNoPreparationNeeds) {
 TEST_F(AttemptTest, HigherPriorityOvertakesQueuedAttempt) {
   start_task(1);
   start_task(2);
-  EXPECT_EQ(assign_task(3, "", "priority: -1"), Lines{});
-  EXPECT_EQ(assign_task(4), Lines{});
+  EXPECT_EQ(assign_task(3, "", "priority: -1"), Lines{"PrepareAttempt 3"});
+  EXPECT_EQ(assign_task(4), Lines{"PrepareAttempt 4"});
   post_exit(2, pb::OUTCOME_FAILED);
   EXPECT_EQ(post_event(AttemptPrepared{3}), Lines{});
   EXPECT_EQ(post_event(AttemptPrepared{4}), (Lines{"StartAttempt 4", "attempt_started"}));
