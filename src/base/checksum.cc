@@ -68,6 +68,12 @@ Checksum Hasher::get_checksum() const {
 }
 
 Checksum hash_bytes(std::string_view bytes) {
+  // Only the streaming interface has an AVX2 implementation.
+  if (constexpr size_t kMinStreamedBytes = 4096; bytes.size() >= kMinStreamedBytes) {
+    Hasher hasher;
+    hasher.add_bytes(bytes);
+    return hasher.get_checksum();
+  }
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return {hash.low64, hash.high64};
 }

@@ -57,7 +57,7 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
 void AttemptHost::run_periodic_work() {
   launcher_.collect_orphans();
   runner_.age_oom_kills();
-  asio::post(loop_.cleanup_pool, [this] { stager_.get_verifier().expire_verifications(get_time_us()); });
+  asio::post(loop_.cleanup_pool, [this] { store_.get_verifier().expire_verifications(get_time_us()); });
   const uint64_t free_bytes =
       std::min(store_.get_free_space().measure_bytes(), UINT64_MAX / 2) + stager_.get_cache().get_idle_bytes();
   const TransferCounters counters = replicas_.get_data_port().get_counters();
@@ -151,10 +151,15 @@ void AttemptHost::apply_effect(const StartAttempt& effect) {
                asio::post(loop_.io_context, [this, event = std::move(event)]() mutable {
                  resource_units_.release_units(event.sandbox);
                  Attempt& attempt = attempts_.at(event.sandbox);
+                 unpin_inputs(*attempt.sandbox);
                  attempt.pending_exit = std::move(event);
                  report_exit_if_due(attempt);
                });
              });
+}
+
+void AttemptHost::unpin_inputs(Sandbox& sandbox) {
+  if (std::exchange(sandbox.has_pinned_inputs, false)) replicas_.get_page_cache().unpin_inputs(sandbox.inputs);
 }
 
 void AttemptHost::report_exit_if_due(Attempt& attempt) {
@@ -267,15 +272,15 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
 
 void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   const std::shared_ptr<Sandbox> sandbox = attempts_.extract(effect.sandbox).mapped().sandbox;
-  replicas_.get_page_cache().unpin_inputs(sandbox->inputs);
+  unpin_inputs(*sandbox);
   sandbox->links.phase = Phase::kFinished;
   loop_.retry_until_success(loop_.cleanup_pool, [this, sandbox] {
+    sandbox->staged.files.clear();
     sandbox->staged.overlay.reset();
     if (sandbox->may_reuse_directory) TemporaryDirectories::recycle_directory(*sandbox);
     if (!sandbox->path.empty()) {
-      HANDOFF_RETURN_IF_ERROR(pool_.release_sandbox(sandbox->assign->id().job(), sandbox->path,
-                                                    sandbox->may_reuse_directory,
-                                                    sandbox->staged.method == StagingMethod::kCopies));
+      HANDOFF_RETURN_IF_ERROR(pool_.release_sandbox(sandbox->assign->id().job(), sandbox->staged.method, sandbox->path,
+                                                    sandbox->may_reuse_directory));
     }
     stager_.get_linker().release_links(sandbox->links);
     asio::post(loop_.io_context, [this, sandbox] {

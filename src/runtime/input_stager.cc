@@ -1,8 +1,5 @@
 #include "runtime/input_stager.h"
 
-#include <linux/fs.h>
-#include <sys/ioctl.h>
-
 #include <algorithm>
 #include <array>
 
@@ -15,10 +12,10 @@ namespace {
 
 // More files than this cost more to copy than an overlay costs to mount.
 constexpr int kMaxCopiedInputCount = 32;
+// Behind an overlay, an input up to this size is copied to its tmpfs.
+constexpr uint64_t kMaxTmpfsInputBytes = 64 << 10;
 // Where tasks see hard links, an input up to this size is copied instead.
 constexpr uint64_t kMaxSmallInputBytes = 256 << 10;
-// A reflink has its own page cache, so each costs a pass over the disk. A file with more readers is linked.
-constexpr uint64_t kMaxReflinkCount = 2;
 // Attempts are staged ahead of a free slot. After a longer wait, the pages of their inputs may have left memory.
 constexpr TimeUs kMaxUnverifiedWaitUs = kSecond;
 
@@ -31,35 +28,39 @@ bool needs_host_namespaces(const pb::TaskSpec& spec) {
   return spec.has_wrapper() || names_program(spec, kHostPrograms);
 }
 
-bool supports_reflinks(const std::string& scratch_path) {
-  const std::filesystem::path directory = std::filesystem::path(scratch_path).parent_path();
-  const absl::StatusOr<FileDescriptor> source = open_file(directory, O_RDWR | O_TMPFILE);
-  const absl::StatusOr<FileDescriptor> target = open_file(directory, O_RDWR | O_TMPFILE);
-  return source.ok() && target.ok() && ::ioctl(target->get(), FICLONE, source->get()) == 0;
-}
-
 }  // namespace
 
 // Stages the inputs of one attempt. Paths are relative to its working directory.
 class InputStager::Run {
  public:
-  Run(InputStager& stager, const std::string& sandbox_path, const DiskClaim& claim_disk, StagedInputs& staged)
-      : stager_(stager), working_directory_(sandbox_path + "/work/"), claim_disk_(claim_disk), staged_(staged) {}
+  Run(InputStager& stager, const std::string& sandbox_path, int input_count, const DiskClaim& claim_disk,
+      StagedInputs& staged)
+      : stager_(stager),
+        copies_small_files_(input_count <= kMaxCopiedInputCount),
+        working_directory_(sandbox_path + "/work/"),
+        claim_disk_(claim_disk),
+        staged_(staged) {}
 
   absl::Status stage_input(const ObjectId& id, const ObjectContent& content, const std::string& path,
                            bool is_irreplaceable) {
     modified_at_ns_ = content.modified_at_ns;
     HANDOFF_RETURN_IF_ERROR(make_parents(path));
-    HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<SharedFile> replica, stager_.cache_.get_replica(id));
+    HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<SharedFile> replica, stager_.store_.get_shared_file(id));
+    if (staged_.overlay && copies_small_files_ && !content.is_directory &&
+        take_unreserved_bytes(content.size_bytes, kMaxTmpfsInputBytes)) {
+      HANDOFF_ASSIGN_OR_RETURN(std::string bytes, read_shared_file(*replica));
+      staged_.overlay->add_small_file(path, replica->mode, std::move(bytes), modified_at_ns_);
+      return absl::OkStatus();
+    }
     bool is_private = staged_.method == StagingMethod::kCopies;
     bool needs_staged_copy = content.is_directory;
-    if (staged_.method == StagingMethod::kLinks || staged_.method == StagingMethod::kReflinks) {
+    if (staged_.method == StagingMethod::kLinks) {
       // A task can truncate a link before the worker learns of it.
       needs_staged_copy |=
           (is_irreplaceable || id.job == stager_.damaging_job_) && stager_.has_ample_disk(content.size_bytes);
       // A private copy costs no more than a staged one, unless the object has another reader.
-      const uint64_t private_copy_count = can_reflink(content) ? kMaxReflinkCount : needs_staged_copy ? 1 : 0;
-      is_private = stager_.cache_.record_use(id) < private_copy_count || take_unreserved_bytes(content.size_bytes);
+      is_private = (needs_staged_copy && !replica->has_been_copied.exchange(true)) ||
+                   take_unreserved_bytes(content.size_bytes, kMaxSmallInputBytes);
     }
     if (is_private) {
       HANDOFF_RETURN_IF_ERROR(claim_disk_(content.size_bytes));
@@ -77,13 +78,8 @@ class InputStager::Run {
   }
 
  private:
-  bool can_reflink(const ObjectContent& content) const {
-    return staged_.method == StagingMethod::kReflinks && !content.is_directory &&
-           content.size_bytes > kMaxSmallInputBytes;
-  }
-
-  bool take_unreserved_bytes(uint64_t size_bytes) {
-    if (size_bytes > std::min(kMaxSmallInputBytes, unreserved_bytes_)) return false;
+  bool take_unreserved_bytes(uint64_t size_bytes, uint64_t max_bytes) {
+    if (size_bytes > std::min(max_bytes, unreserved_bytes_)) return false;
     unreserved_bytes_ -= size_bytes;
     return true;
   }
@@ -124,8 +120,9 @@ class InputStager::Run {
                                         ? staged_.overlay->add_file(path, file->mode, size_bytes, modified_at_ns_)
                                         : working_directory_ + path;
     if (stager_.linker_.link_file(file, target_path, modified_at_ns_, staged_.links)) {
-      staged_.files.push_back({target_path, file->digest, file});
-      return stager_.verifier_.verify_file(file, target_path);
+      HANDOFF_ASSIGN_OR_RETURN(auto verification, stager_.store_.get_verifier().verify_file(file, target_path));
+      staged_.files.push_back({target_path, file->digest, file, std::move(verification)});
+      return absl::OkStatus();
     }
     HANDOFF_RETURN_IF_ERROR(claim_disk_(size_bytes));
     return copy_file(*file, target_path);
@@ -141,12 +138,11 @@ class InputStager::Run {
 
   absl::Status copy_file(SharedFile& file, const std::string& path) const {
     staged_.files.push_back({path, file.digest});
-    // A reflink forces the source to the disk, and is then read from there.
-    return copy_shared_file(file, path, modified_at_ns_,
-                            stager_.has_reflinks_ && file.digest.size_bytes > kMaxSmallInputBytes);
+    return copy_shared_file(file, path, modified_at_ns_);
   }
 
   InputStager& stager_;
+  const bool copies_small_files_;
   const std::string working_directory_;
   const DiskClaim& claim_disk_;
   StagedInputs& staged_;
@@ -156,21 +152,19 @@ class InputStager::Run {
 };
 
 InputStager::InputStager(ReplicaStore& store, const Options& options, const InputLinker::Callbacks& callbacks)
-    : options_(options),
+    : store_(store),
+      options_(options),
       on_replica_damaged_(callbacks.on_replica_damaged),
       overlay_kind_(options.allows_overlay ? find_overlay_kind(options.scratch_path) : nullptr),
-      has_reflinks_(supports_reflinks(options.scratch_path)),
-      cache_(store, verifier_, has_reflinks_),
-      linker_(store, verifier_.get_watcher(), options.max_lease_count,
+      cache_(store),
+      linker_(store, options.max_lease_count,
               {callbacks.on_invalidated,
                [this, report = callbacks.on_replica_damaged](const ObjectId& id) {
                  damaging_job_ = id.job;
                  report(id);
                },
                callbacks.claim_unreserved}) {
-  log_info("tasks get large inputs {}", overlay_kind_ != nullptr ? "through an overlay"
-                                        : has_reflinks_          ? "as reflinks"
-                                                                 : "as hard links");
+  log_info("tasks get large inputs {}", overlay_kind_ != nullptr ? "through an overlay" : "as hard links");
 }
 
 StagingMethod InputStager::choose_method(const pb::Assign& assign, DiskReservation& reservation) const {
@@ -188,8 +182,8 @@ StagingMethod InputStager::choose_method(const pb::Assign& assign, DiskReservati
        reservation.ensure_bytes(assign.reserved_disk_bytes() + file_bytes, /*is_optional=*/true).ok())) {
     return StagingMethod::kCopies;
   }
-  if (overlay_kind_ != nullptr && !needs_host_namespaces(assign.spec())) return StagingMethod::kOverlay;
-  return has_reflinks_ && has_ample_disk(file_bytes) ? StagingMethod::kReflinks : StagingMethod::kLinks;
+  return overlay_kind_ != nullptr && !needs_host_namespaces(assign.spec()) ? StagingMethod::kOverlay
+                                                                           : StagingMethod::kLinks;
 }
 
 absl::Status InputStager::stage_inputs(const pb::Assign& assign, const std::vector<ObjectId>& ids,
@@ -199,10 +193,8 @@ absl::Status InputStager::stage_inputs(const pb::Assign& assign, const std::vect
     staged.links.is_behind_overlay = true;
     staged.overlay = std::make_unique<Overlay>(*overlay_kind_, sandbox_path);
     HANDOFF_RETURN_IF_ERROR(staged.overlay->make_layers());
-    // A program outside the namespace then fails, instead of finding no inputs.
-    ::rmdir((staged.overlay->get_mount_path() + "/work/in").c_str());
   }
-  Run run(*this, sandbox_path, claim_disk, staged);
+  Run run(*this, sandbox_path, assign.input_contents_size(), claim_disk, staged);
   for (int index = 0; index < assign.input_contents_size(); ++index) {
     const std::string path = "in/" + assign.spec().input_paths(index);
     const bool is_irreplaceable =
@@ -217,12 +209,13 @@ absl::Status InputStager::stage_inputs(const pb::Assign& assign, const std::vect
   return absl::OkStatus();
 }
 
-absl::Status InputStager::renew_verification(const StagedInputs& staged) {
+absl::Status InputStager::renew_verification(StagedInputs& staged) {
+  const std::vector<StagedFile> files = std::exchange(staged.files, {});
   if (get_time_us() - staged.staged_at_us <= kMaxUnverifiedWaitUs) return absl::OkStatus();
-  for (const auto& [path, digest, linked_file] : staged.files) {
+  for (const auto& [path, digest, linked_file, verification] : files) {
     SharedFile copy{.path = path, .digest = digest};
     const absl::Status status =
-        linked_file ? verifier_.verify_file(linked_file, path) : check_digest(hash_file(path), copy);
+        linked_file ? store_.get_verifier().renew_verification(linked_file, path) : check_digest(hash_file(path), copy);
     if (status.ok()) continue;
     if (linked_file) on_replica_damaged_(linked_file->id);
     return status;

@@ -15,17 +15,17 @@
 namespace handoff::worker {
 
 enum class StagingMethod {
-  kCopies,    // Private copies and unpacked directories.
-  kOverlay,   // Links behind an overlay.
-  kReflinks,  // As kLinks, but a file's first readers get private copies that share its blocks.
-  kLinks,     // Hard links that the task sees.
+  kCopies,   // Private copies and unpacked directories.
+  kOverlay,  // Links behind an overlay.
+  kLinks,    // Hard links that the task sees.
 };
 
 // A regular file among the inputs of an attempt.
 struct StagedFile {
   std::string path;
   FileDigest digest;
-  std::shared_ptr<SharedFile> linked_file;  // Null for a private copy.
+  std::shared_ptr<SharedFile> linked_file;           // Null for a private copy.
+  std::shared_ptr<const Verification> verification;  // Held until the command starts.
 };
 
 // The inputs of one attempt.
@@ -62,7 +62,7 @@ class InputStager {
                             const DiskClaim& claim_disk, StagedInputs& staged, std::optional<ObjectId>& failed_input);
 
   // Verifies the inputs again if the attempt has waited since stage_inputs. To be called before its command starts.
-  absl::Status renew_verification(const StagedInputs& staged);
+  absl::Status renew_verification(StagedInputs& staged);
 
   // To be called once the attempt is no longer charged for its staged copies. No I/O.
   void release_copies(StagedInputs& staged);
@@ -71,7 +71,6 @@ class InputStager {
 
   InputLinker& get_linker() { return linker_; }
   InputCache& get_cache() { return cache_; }
-  FileVerifier& get_verifier() { return verifier_; }
 
  private:
   class Run;
@@ -79,11 +78,10 @@ class InputStager {
   // Whether the attempts on all CPUs can each afford an unreserved copy of this size.
   bool has_ample_disk(uint64_t size_bytes) const { return size_bytes <= free_disk_bytes_ / 2 / options_.cpus; }
 
+  ReplicaStore& store_;
   const Options options_;
   const std::function<void(const ObjectId&)> on_replica_damaged_;
   const OverlayKind* const overlay_kind_;
-  const bool has_reflinks_;
-  FileVerifier verifier_;
   InputCache cache_;
   InputLinker linker_;
   std::atomic<uint64_t> free_disk_bytes_ = 0;

@@ -35,9 +35,9 @@ constexpr std::string_view kLinkDirectory = ".handoff-inputs";
 // The paths are relative to SANDBOX/layers on the disk, so that none needs escaping, and ../layers is the tmpfs that
 // covers it. Without `volatile`, the unmount would sync the whole file system.
 constexpr const char* kPrivilegedOptions =
-    "lowerdir=../layers:data,upperdir=../view,workdir=work,volatile,xino=off,index=off,metacopy=on,redirect_dir=on";
+    "lowerdir=../layers:data,upperdir=../work,workdir=work,volatile,xino=off,index=off,metacopy=on,redirect_dir=on";
 constexpr const char* kUnprivilegedOptions =
-    "lowerdir=../layers::data,upperdir=../view,workdir=work,volatile,xino=off,index=off,userxattr";
+    "lowerdir=../layers::data,upperdir=../work,workdir=work,volatile,xino=off,index=off,userxattr";
 
 // The first needs Linux 5.10, and the others 6.16. The second is for the root of a user namespace.
 constexpr OverlayKind kOverlayKinds[] = {
@@ -52,7 +52,7 @@ absl::Status test_overlay(const OverlayKind& kind, const std::string& path) {
   const std::string data_path = overlay.add_file("x", 0600, 1, 0);
   HANDOFF_RETURN_IF_ERROR(write_file(data_path, "a"));
   HANDOFF_RETURN_IF_ERROR(overlay.mount_layers());
-  HANDOFF_ASSIGN_OR_RETURN(const std::string file_path, overlay.resolve_path(overlay.get_mount_path() + "/work/x"));
+  HANDOFF_ASSIGN_OR_RETURN(const std::string file_path, overlay.resolve_path(path + "/work/x"));
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(file_path, O_WRONLY | O_APPEND));
   HANDOFF_RETURN_IF_ERROR(write_all(file.get(), "b"));
   const bool is_copied = read_file(file_path).value_or("") == "ab" && read_file(data_path).value_or("") == "a";
@@ -100,10 +100,11 @@ class Overlay::Mounter {
     return true;
   }
 
-  bool write_text(const char* path, std::string_view text) {
-    if (!call_kernel(path, SYS_openat, AT_FDCWD, path, O_WRONLY | O_CLOEXEC)) return false;
+  bool write_text(const char* path, std::string_view text, mode_t mode = 0) {
+    if (!call_kernel(path, SYS_openat, AT_FDCWD, path, O_WRONLY | O_CLOEXEC | (mode != 0 ? O_CREAT : 0), mode))
+      return false;
     const int file = result_;
-    const bool is_written = call_kernel(path, SYS_write, file, text.data(), text.size());
+    const bool is_written = call_kernel(path, SYS_write, file, text.data(), text.size()) && result_ == std::ssize(text);
     ::syscall(SYS_close, file);
     return is_written;
   }
@@ -111,6 +112,7 @@ class Overlay::Mounter {
   bool create_file(const Entry& entry) {
     const char* path = entry.path.c_str();
     const OverlayKind& kind = overlay_.kind_;
+    if (S_ISREG(entry.mode) && entry.target.empty()) return write_text(path, entry.bytes, entry.mode & ALLPERMS);
     if (!call_kernel(path, SYS_mknodat, AT_FDCWD, path, entry.mode, 0)) return false;
     if (S_ISCHR(entry.mode)) return true;
     return call_kernel(path, SYS_truncate, path, entry.size_bytes) &&
@@ -145,10 +147,10 @@ class Overlay::Mounter {
     // The machine's later mounts, such as those of an automounter, still reach the task.
     return call_kernel("mount --make-rslave /", SYS_mount, nullptr, "/", nullptr, long{MS_REC | MS_SLAVE}, nullptr) &&
            open_path(layers, O_PATH, covered_directory_) &&
-           call_kernel("mount tmpfs", SYS_mount, "handoff", layers, "tmpfs", 0L, "mode=0700") &&
+           call_kernel("mount tmpfs", SYS_mount, "handoff", layers, "tmpfs", 0L, "mode=0755") &&
            call_kernel(layers, SYS_chdir, layers) && create_entries() &&
            call_kernel(layers, SYS_fchdir, covered_directory_.get()) &&
-           call_kernel("mount overlay", SYS_mount, "handoff", "../view", "overlay", 0L, overlay_.kind_.options) &&
+           call_kernel("mount overlay", SYS_mount, "handoff", "../work", "overlay", 0L, overlay_.kind_.options) &&
            open_path("/proc/self/ns/mnt", O_RDONLY, overlay_.mount_namespace_) &&
            open_path("/", O_PATH, overlay_.root_directory_);
   }
@@ -177,28 +179,28 @@ const OverlayKind* find_overlay_kind(const std::string& scratch_path) {
 }
 
 absl::Status Overlay::make_layers() const {
-  const std::string layers_path = sandbox_path_ + "/layers";
-  for (const std::string& path : {get_mount_path(), layers_path, layers_path + "/work", layers_path + "/data",
-                                  fmt::format("{}/data/{}", layers_path, kLinkDirectory)}) {
-    if (::mkdir(path.c_str(), 0700) != 0) return make_errno_status(errno, "cannot create " + path);
-  }
-  if (::rename((sandbox_path_ + "/work").c_str(), (get_mount_path() + "/work").c_str()) != 0) {
-    return make_errno_status(errno, "cannot move the working directory into " + get_mount_path());
+  for (const char* suffix : kLayerDirectories) {
+    const std::string path = sandbox_path_ + suffix;
+    if (::mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) return make_errno_status(errno, "cannot create " + path);
   }
   return absl::OkStatus();
 }
 
 void Overlay::add_directory(const std::string& path, int64_t modified_at_ns) {
-  entries_.push_back({"work/" + path, S_IFDIR | 0755, 0, modified_at_ns});
+  entries_.push_back({path, S_IFDIR | 0755, 0, modified_at_ns});
 }
 
 void Overlay::add_symbolic_link(const std::string& path, std::string target, int64_t modified_at_ns) {
-  entries_.push_back({"work/" + path, S_IFLNK, 0, modified_at_ns, std::move(target)});
+  entries_.push_back({path, S_IFLNK, 0, modified_at_ns, std::move(target)});
+}
+
+void Overlay::add_small_file(const std::string& path, mode_t mode, std::string bytes, int64_t modified_at_ns) {
+  entries_.push_back({path, S_IFREG | mode, bytes.size(), modified_at_ns, "", std::move(bytes)});
 }
 
 std::string Overlay::add_file(const std::string& path, mode_t mode, uint64_t size_bytes, int64_t modified_at_ns) {
-  entries_.push_back({"work/" + path, S_IFREG | mode, size_bytes, modified_at_ns,
-                      fmt::format("/{}/{}", kLinkDirectory, entries_.size())});
+  entries_.push_back(
+      {path, S_IFREG | mode, size_bytes, modified_at_ns, fmt::format("/{}/{}", kLinkDirectory, entries_.size())});
   return sandbox_path_ + "/layers/data" + entries_.back().target;
 }
 

@@ -1,7 +1,6 @@
 // An overlay file system that shows an attempt its inputs as private files. See journal/task-inputs.md.
 //
-// It covers SANDBOX/view in a mount namespace of the attempt's own, and that directory is also its upper layer. It
-// holds both work/ and TMPDIR, because rename(2) and link(2) fail between mounts.
+// It covers SANDBOX/work in a mount namespace of the attempt's own, and that directory is also its upper layer.
 //
 // Each input is a metadata-only file on a tmpfs, with the attempt's own link count and times. It redirects to a hard
 // link in SANDBOX/layers/data, which the kernel copies to the upper layer before the first change.
@@ -9,6 +8,7 @@
 
 #include <sys/stat.h>
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,6 +19,10 @@ namespace handoff::worker {
 
 struct OverlayKind;
 
+// The directories of a sandbox that an overlay needs. Each precedes its subdirectories.
+inline constexpr std::array kLayerDirectories = {"/layers", "/layers/work", "/layers/data",
+                                                 "/layers/data/.handoff-inputs"};
+
 // Returns the first kind of overlay that works in the directory `scratch_path`, which is created and removed, or null.
 const OverlayKind* find_overlay_kind(const std::string& scratch_path);
 
@@ -27,13 +31,13 @@ class Overlay {
  public:
   Overlay(const OverlayKind& kind, std::string sandbox_path) : kind_(kind), sandbox_path_(std::move(sandbox_path)) {}
 
-  std::string get_mount_path() const { return sandbox_path_ + "/view"; }
-
-  // Moves SANDBOX/work below get_mount_path().
+  // Creates SANDBOX/layers, unless an earlier attempt has left it.
   absl::Status make_layers() const;
   // These declare an entry at `path`, which is relative to work/. A directory must precede its entries.
   void add_directory(const std::string& path, int64_t modified_at_ns);
   void add_symbolic_link(const std::string& path, std::string target, int64_t modified_at_ns);
+  // The tmpfs holds the bytes, which for a small file costs less than a redirect.
+  void add_small_file(const std::string& path, mode_t mode, std::string bytes, int64_t modified_at_ns);
   // Returns the path at which the caller must create the file's bytes.
   std::string add_file(const std::string& path, mode_t mode, uint64_t size_bytes, int64_t modified_at_ns);
 
@@ -56,12 +60,13 @@ class Overlay {
     uint64_t size_bytes = 0;
     int64_t modified_at_ns = 0;
     std::string target;  // Of a symbolic link, or of a file's redirect.
+    std::string bytes;   // Of a file without a redirect.
   };
   class Mounter;
 
   const OverlayKind& kind_;
   const std::string sandbox_path_;
-  std::vector<Entry> entries_ = {{"work", S_IFDIR | 0755, 0, 0}};
+  std::vector<Entry> entries_;
   FileDescriptor user_namespace_;
   FileDescriptor mount_namespace_;
   FileDescriptor root_directory_;

@@ -149,7 +149,8 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
   const pb::TaskSpec& spec = sandbox.get_spec();
   sandbox.staged.method = stager.choose_method(*sandbox.assign, sandbox.reservation);
   const InputLayout layout = make_input_layout(*sandbox.assign, sandbox.staged.method);
-  HANDOFF_RETURN_IF_ERROR(pool.acquire_sandbox(sandbox.assign->id().job(), layout, sandbox.path));
+  HANDOFF_RETURN_IF_ERROR(
+      pool.acquire_sandbox(sandbox.assign->id().job(), sandbox.staged.method, layout, sandbox.path));
   const std::string output_directory = sandbox.get_working_directory() + "/out/";
   absl::flat_hash_set<std::string> created_paths;
   const int output_count = sandbox.get_declared_output_count();

@@ -28,8 +28,7 @@ struct Sandbox {
   ObjectId get_output_id(uint32_t index) const;
   int get_declared_output_count() const { return count_declared_outputs(get_spec()); }
 
-  std::string get_work_parent() const { return staged.overlay ? staged.overlay->get_mount_path() : path; }
-  std::string get_working_directory() const { return get_work_parent() + "/work"; }
+  std::string get_working_directory() const { return path + "/work"; }
   std::string get_stdout_path() const { return path + "/stdout"; }
   std::string get_stderr_path() const { return path + "/stderr"; }
   // Holds the lists. A wrapper may start a container that has only the working directory.
@@ -45,6 +44,7 @@ struct Sandbox {
   std::vector<ObjectId> inputs;
   std::string path;                       // Empty until the pool has provided it.
   std::string short_temporary_directory;  // See TemporaryDirectories.
+  bool has_pinned_inputs = true;          // In the PageCache.
   bool may_reuse_directory = false;
   TimeUs started_at_us = 0;
   std::atomic<uint64_t> reported_bytes = 0;     // In the last UsageMeasured, with the puts.

@@ -46,19 +46,27 @@ bool recycle_input_copy(int parent, const std::string& name) {
 // Empties a sandbox down to its reusable directories and files. A method fails if a task has changed a directory.
 class SandboxCleaner {
  public:
-  SandboxCleaner(off_t max_list_bytes, bool has_private_inputs)
-      : max_list_bytes_(max_list_bytes), has_private_inputs_(has_private_inputs) {}
+  SandboxCleaner(const std::string& path, StagingMethod method, off_t max_list_bytes)
+      : path_(path), method_(method), max_list_bytes_(max_list_bytes) {}
 
-  bool clean_sandbox(const std::string& path) {
-    return clean_directory(AT_FDCWD, path, path, Level::kRoot) && fixed_directory_count_ == 3;
+  bool clean_sandbox() {
+    const int required_count = method_ == StagingMethod::kOverlay ? 2 : 3;
+    return clean_directory(AT_FDCWD, path_, path_, Level::kRoot) && fixed_directory_count_ == required_count;
   }
+
   InputLayout take_input_layout() { return std::move(input_layout_); }
 
  private:
   enum class Level { kRoot, kWork, kInputs, kProducer, kTemporary, kLeaf };
 
   // Returns the level of a subdirectory that stays.
-  std::optional<Level> keep_directory(Level parent_level, const std::string& name) {
+  std::optional<Level> keep_directory(Level parent_level, const std::string& path, const std::string& name) {
+    if (method_ == StagingMethod::kOverlay) {
+      if (std::ranges::count(kLayerDirectories, std::string_view(path).substr(path_.size())) > 0) return Level::kLeaf;
+      // Such attributes would change what the next overlay shows.
+      if (name == "in" || ((name == "out" || name == "tmp") && Overlay::has_overlay_attributes(path)))
+        return std::nullopt;
+    }
     if (parent_level == Level::kInputs) {
       input_layout_.try_emplace(name);
       return Level::kProducer;
@@ -76,7 +84,7 @@ class SandboxCleaner {
       if (name == "inputs.tsv" || name == "outputs.tsv") return recycle_file(parent, name, max_list_bytes_);
       return (name == "stdout" || name == "stderr") && recycle_file(parent, name);
     }
-    if (parent_level != Level::kProducer || !has_private_inputs_) return false;
+    if (parent_level != Level::kProducer || method_ != StagingMethod::kCopies) return false;
     std::string& file_name = input_layout_.at(parent_path.substr(parent_path.rfind('/') + 1));
     if (!file_name.empty() || !recycle_input_copy(parent, name)) return false;
     file_name = name;
@@ -107,12 +115,13 @@ class SandboxCleaner {
     if (entry.d_type == DT_REG && keep_file(parent, parent_path, parent_level, name)) return true;
     if (entry.d_type != DT_DIR) return ::unlinkat(parent, entry.d_name, 0) == 0;
     const std::string path = parent_path + "/" + name;
-    const std::optional<Level> level = keep_directory(parent_level, name);
+    const std::optional<Level> level = keep_directory(parent_level, path, name);
     return level ? clean_directory(parent, name, path, *level) : remove_recursively(path).ok();
   }
 
+  const std::string& path_;
+  const StagingMethod method_;
   const off_t max_list_bytes_;
-  const bool has_private_inputs_;
   mode_t root_mode_ = 0;
   int fixed_directory_count_ = 0;
   InputLayout input_layout_;
@@ -151,10 +160,12 @@ absl::Status rename_directories(const std::string& directory, const InputLayout&
 
 }  // namespace
 
-std::optional<SandboxPool::IdleSandbox> SandboxPool::take_idle_sandbox(JobId job, size_t input_name_count) {
+std::optional<SandboxPool::IdleSandbox> SandboxPool::take_idle_sandbox(JobId job, bool has_overlay,
+                                                                       size_t input_name_count) {
   const auto get_distance = [&](const IdleSandbox& sandbox) {
     const size_t count = sandbox.input_layout.size();
-    if (sandbox.job != job || count > input_name_count + kMaxSurplusCount) return SIZE_MAX;
+    if (sandbox.job != job || sandbox.has_overlay != has_overlay || count > input_name_count + kMaxSurplusCount)
+      return SIZE_MAX;
     return std::max(count, input_name_count) - std::min(count, input_name_count);
   };
   const std::lock_guard lock(mutex_);
@@ -165,8 +176,10 @@ std::optional<SandboxPool::IdleSandbox> SandboxPool::take_idle_sandbox(JobId job
   return sandbox;
 }
 
-absl::Status SandboxPool::acquire_sandbox(JobId job, const InputLayout& input_layout, std::string& path) {
-  if (const std::optional<IdleSandbox> idle = take_idle_sandbox(job, input_layout.size())) {
+absl::Status SandboxPool::acquire_sandbox(JobId job, StagingMethod method, const InputLayout& input_layout,
+                                          std::string& path) {
+  const bool has_overlay = method == StagingMethod::kOverlay;
+  if (const std::optional<IdleSandbox> idle = take_idle_sandbox(job, has_overlay, input_layout.size())) {
     if (::access(idle->path.c_str(), F_OK) == 0) {
       path = idle->path;
       return rename_directories(path + "/work/in/", idle->input_layout, input_layout);
@@ -182,18 +195,18 @@ absl::Status SandboxPool::acquire_sandbox(JobId job, const InputLayout& input_la
   }
   // The tasks of a dead worker may have kept this name from being removed.
   HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
-  for (const char* suffix : {"", "/work", "/work/in", "/work/out"})
-    HANDOFF_RETURN_IF_ERROR(make_directory(path + suffix));
+  for (const char* suffix : {"", "/work", "/work/out"}) HANDOFF_RETURN_IF_ERROR(make_directory(path + suffix));
+  if (!has_overlay) HANDOFF_RETURN_IF_ERROR(make_directory(path + "/work/in"));
   return rename_directories(path + "/work/in/", {}, input_layout);
 }
 
-absl::Status SandboxPool::release_sandbox(JobId job, const std::string& path, bool may_reuse, bool has_private_inputs) {
+absl::Status SandboxPool::release_sandbox(JobId job, StagingMethod method, const std::string& path, bool may_reuse) {
   store_.get_free_space().measure_before_delete();
-  SandboxCleaner cleaner(keeps_list_pages_ ? kPageBytes : 0, has_private_inputs);
-  if (may_reuse && cleaner.clean_sandbox(path)) {
+  SandboxCleaner cleaner(path, method, keeps_list_pages_ ? kPageBytes : 0);
+  if (may_reuse && cleaner.clean_sandbox()) {
     const std::lock_guard lock(mutex_);
     if (static_cast<size_t>(std::ranges::count(idle_sandboxes_, job, &IdleSandbox::job)) < max_idle_count_) {
-      idle_sandboxes_.push_back({job, path, cleaner.take_input_layout()});
+      idle_sandboxes_.push_back({job, path, method == StagingMethod::kOverlay, cleaner.take_input_layout()});
       return absl::OkStatus();
     }
   }

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "store/replica_store.h"
+#include "runtime/input_stager.h"
 
 namespace handoff::worker {
 
@@ -25,12 +25,13 @@ class SandboxPool {
 
   // Provides a sandbox that has no files but empty logs and stale lists, and no directories but tmp, work/out and
   // work/in/NAME for each key of `input_layout`. The files that `input_layout` names may exist, empty and writable.
-  // Unless `path` stays empty, the caller must release it, also after an error.
-  absl::Status acquire_sandbox(JobId job, const InputLayout& input_layout, std::string& path);
+  // A sandbox for an overlay may have kLayerDirectories. It has no work/in, so that a program outside the overlay's
+  // namespace fails instead of finding no inputs. Unless `path` stays empty, the caller must release it, also after an
+  // error.
+  absl::Status acquire_sandbox(JobId job, StagingMethod method, const InputLayout& input_layout, std::string& path);
 
-  // Empties or removes the sandbox. `may_reuse` requires that no process can still use it, and `has_private_inputs`
-  // that no input is a link to a shared file.
-  absl::Status release_sandbox(JobId job, const std::string& path, bool may_reuse, bool has_private_inputs = false);
+  // Empties or removes the sandbox. `may_reuse` requires that no process or mount can still use it.
+  absl::Status release_sandbox(JobId job, StagingMethod method, const std::string& path, bool may_reuse);
 
   // To be called before the job's directory is removed. No I/O.
   void forget_job(JobId job);
@@ -42,10 +43,11 @@ class SandboxPool {
   struct IdleSandbox {
     JobId job = 0;
     std::string path;
+    bool has_overlay = false;
     InputLayout input_layout;
   };
 
-  std::optional<IdleSandbox> take_idle_sandbox(JobId job, size_t input_name_count);
+  std::optional<IdleSandbox> take_idle_sandbox(JobId job, bool has_overlay, size_t input_name_count);
 
   ReplicaStore& store_;
   const size_t max_idle_count_;  // Per job.

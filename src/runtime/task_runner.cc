@@ -127,7 +127,7 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   // A background writer cannot report its errors through the exit code.
   if (waiter.has_waited()) attribute_to_full_disk(sandbox, event.exit);
   const bool succeeded = event.exit.outcome() == pb::OUTCOME_SUCCEEDED;
-  sandbox.may_reuse_directory = !sandbox.staged.overlay && succeeded && !process_exit.may_have_left_processes &&
+  sandbox.may_reuse_directory = succeeded && !process_exit.may_have_left_processes &&
                                 get_time_us() - sandbox.started_at_us < kMaxRunTimeForReuseUs;
   if (!succeeded || std::ranges::any_of(waiter.get_fatal_signals(), is_termination_signal)) {
     attribute_to_worker_signal(sandbox, event.exit);

@@ -91,13 +91,16 @@ void WorkerHost::apply_effects() {
   const TimeUs now_us = get_time_us();
   std::vector<Effect> effects = worker_.take_effects(now_us);
   attempts_->set_free_disk_bytes(worker_.get_free_disk_bytes(), worker_.get_releasing_disk_bytes());
-  replicas_.get_page_cache().set_free_disk_bytes(worker_.get_free_disk_bytes());
   // The frame, which is last, reports the starts. It must leave before a command can kill this process.
   if (!effects.empty() && std::holds_alternative<SendFrame>(effects.back())) {
     const auto frame = effects.end() - 1;
     const auto is_start = [](const Effect& effect) { return std::holds_alternative<StartAttempt>(effect); };
     std::rotate(std::find_if(effects.begin(), frame, is_start), frame, effects.end());
   }
+  // On a busy CPU, the file threads would otherwise run before the next command has started.
+  std::ranges::stable_partition(effects, [](const Effect& effect) {
+    return !std::holds_alternative<CollectOutputs>(effect) && !std::holds_alternative<PrepareAttempt>(effect);
+  });
   for (Effect& effect : effects) {
     std::visit(
         [this](auto& value) {

@@ -1,7 +1,6 @@
 #include "store/change_watcher.h"
 
 #include <fcntl.h>
-#include <sys/inotify.h>
 #include <sys/stat.h>
 
 #include <optional>
@@ -28,7 +27,7 @@ std::unique_ptr<ChangeWatcher::Watch> ChangeWatcher::add_watch(const std::string
   const std::lock_guard lock(mutex_);
   if (!inotify_.is_open()) inotify_.reset(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   // Without IN_MASK_ADD, the kernel clears the mask of an existing watch for a moment.
-  const int id = ::inotify_add_watch(inotify_.get(), path.c_str(), IN_MODIFY | IN_CLOSE_WRITE | IN_MASK_ADD);
+  const int id = ::inotify_add_watch(inotify_.get(), path.c_str(), mask_ | IN_MASK_ADD);
   if (id < 0) return nullptr;
   read_events();
   Inode& entry = inodes_[id];

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <sys/inotify.h>
 
 #include <memory>
 #include <mutex>
@@ -31,6 +32,9 @@ class ChangeWatcher {
     const uint64_t event_count_;
   };
 
+  // The inotify events in `extra_mask` count as changes too.
+  explicit ChangeWatcher(uint32_t extra_mask = 0) : mask_(IN_MODIFY | IN_CLOSE_WRITE | extra_mask) {}
+
   // Returns null if the file is open for writing, its file system has no leases, or an inotify limit is reached.
   std::unique_ptr<Watch> add_watch(const std::string& path);
 
@@ -43,6 +47,7 @@ class ChangeWatcher {
   // Requires mutex_.
   void read_events();
 
+  const uint32_t mask_;
   std::mutex mutex_;
   FileDescriptor inotify_;                  // Opened on demand, because a user may have only 128 by default.
   absl::flat_hash_map<int, Inode> inodes_;  // By watch descriptor.

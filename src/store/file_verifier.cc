@@ -4,19 +4,23 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/file.h"
 
 namespace handoff::worker {
 
-// The kernel removes a page from all mappings when it evicts it, and a later read(2) does not map it again. So a page
-// that is still mapped is the one that was hashed. mincore(2) would also count one that came from the disk again.
+// With a mapping: the kernel removes a page from all mappings when it evicts it, and a later read(2) does not map it
+// again. So a page that is still mapped is the one that was hashed.
+// Without one: a page returns from the disk only when a process reads it, and the watch also reports reads. So if no
+// attempt has had the file, a page that is still cached is the one that was hashed.
 struct Verification {
   ~Verification() {
-    if (address != MAP_FAILED) ::munmap(address, size_bytes);
+    if (is_mapped()) ::munmap(address, size_bytes);
   }
+  bool is_mapped() const { return address != MAP_FAILED; }
 
-  TimeUs started_at_us = 0;
+  TimeUs started_at_us = get_time_us();
   std::unique_ptr<ChangeWatcher::Watch> watch;
   void* address = MAP_FAILED;
   size_t size_bytes = 0;
@@ -24,8 +28,25 @@ struct Verification {
 
 namespace {
 
-// A quarter of the default vm.max_map_count.
-constexpr size_t kMaxVerificationCount = 16384;
+// Each takes an inotify watch and may take a mapping, and the kernel limits both.
+constexpr size_t kMaxVerificationCount = 8192;
+
+uint64_t count_pages(uint64_t size_bytes) { return (size_bytes + ::getpagesize() - 1) / ::getpagesize(); }
+
+// The result of cachestat(2), which glibc 2.36 does not declare.
+struct PageCounts {
+  uint64_t cached = 0, dirty = 0, writeback = 0, evicted = 0, recently_evicted = 0;
+};
+
+// Returns nothing before Linux 6.5.
+std::optional<PageCounts> read_page_counts(const std::string& path) {
+  constexpr long kCachestatNumber = 451;
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const uint64_t whole_file[2] = {};
+  PageCounts counts;
+  if (::syscall(kCachestatNumber, file.get(), whole_file, &counts, 0) != 0) return std::nullopt;
+  return counts;
+}
 
 }  // namespace
 
@@ -37,51 +58,94 @@ absl::Status check_digest(const absl::StatusOr<FileDigest>& digest, SharedFile& 
 
 FileVerifier::FileVerifier() : page_map_(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)) {}
 
-absl::Status FileVerifier::verify_file(const std::shared_ptr<SharedFile>& file, const std::string& link_path) {
+void FileVerifier::record_hash(const std::shared_ptr<SharedFile>& file, HashedOn hashed_on) {
   const std::lock_guard lock(file->mutex);
-  if (const Verification* last = file->verification.get();
-      last != nullptr && get_time_us() - last->started_at_us < kVerificationLifetimeUs && are_pages_mapped(*last) &&
-      last->watch->is_unchanged(link_path)) {
-    return absl::OkStatus();
+  const PageCounts counts = read_page_counts(file->path).value_or(PageCounts{});
+  // A page that is still dirty cannot have come back from the disk since it was written.
+  const uint64_t hashed_page_count = hashed_on == HashedOn::kWrite ? counts.dirty : counts.cached;
+  if (file->has_reader || hashed_page_count < count_pages(file->digest.size_bytes)) return;
+  keep_verification(file, begin_verification(access_watcher_, *file, file->path));
+}
+
+absl::StatusOr<std::shared_ptr<const Verification>> FileVerifier::verify_file(const std::shared_ptr<SharedFile>& file,
+                                                                              const std::string& link_path) {
+  const std::lock_guard lock(file->mutex);
+  const bool is_shared = std::exchange(file->has_reader, true);
+  const Verification* const last = file->verification.get();
+  // An earlier reader may have loaded pages through a mapping of its own, which raises no inotify event.
+  if (last == nullptr || (is_shared && !last->is_mapped()) ||
+      get_time_us() - last->started_at_us >= kVerificationLifetimeUs || !is_valid(*last, link_path)) {
+    HANDOFF_RETURN_IF_ERROR(hash_link(file, link_path, is_shared));
   }
+  return file->verification;
+}
+
+absl::Status FileVerifier::renew_verification(const std::shared_ptr<SharedFile>& file, const std::string& link_path) {
+  const std::lock_guard lock(file->mutex);
+  if (file->verification != nullptr && is_valid(*file->verification, link_path)) return absl::OkStatus();
   file->verification = nullptr;
+  return check_digest(hash_file(link_path), *file);
+}
+
+absl::Status FileVerifier::hash_link(const std::shared_ptr<SharedFile>& file, const std::string& link_path,
+                                     bool is_shared) {
+  file->verification = nullptr;
+  const uint64_t size_bytes = file->digest.size_bytes;
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_file(link_path, O_RDONLY | O_NONBLOCK));
-  // Most files have one reader, and do not pay for a mapping.
-  std::shared_ptr<const Verification> verification;
-  if (std::exchange(file->is_reused, true) && get_time_us() >= file->next_mapping_at_us) {
-    verification = begin_verification(descriptor.get(), link_path, file->digest.size_bytes);
+  if (size_bytes < kMinWatchedBytes) return check_digest(hash_file(descriptor.get()), *file);
+
+  // A mapping costs as much as a hash, so the first reader makes none. Loading pages through one costs more still.
+  const std::optional<PageCounts> counts = read_page_counts(link_path);
+  std::shared_ptr<Verification> verification;
+  if (is_shared && get_time_us() >= file->next_mapping_at_us &&
+      (!counts || counts->cached >= count_pages(size_bytes) / 2)) {
+    verification = begin_verification(change_watcher_, *file, link_path);
+  }
+  if (verification != nullptr) {
+    verification->address = ::mmap(nullptr, size_bytes, PROT_READ, MAP_SHARED | MAP_POPULATE, descriptor.get(), 0);
   }
   HANDOFF_RETURN_IF_ERROR(check_digest(hash_file(descriptor.get()), *file));
-  if (verification == nullptr) return absl::OkStatus();
-  if (!are_pages_mapped(*verification)) {
+  if (verification == nullptr) {
+    // This serves renew_verification only.
+    if (counts && !is_shared) keep_verification(file, begin_verification(access_watcher_, *file, link_path));
+  } else if (verification->is_mapped() && are_pages_mapped(*verification)) {
+    keep_verification(file, std::move(verification));
+  } else {
     // The file does not fit in memory, so that the mapping has cost a second pass.
     file->next_mapping_at_us = get_time_us() + kVerificationLifetimeUs;
-    return absl::OkStatus();
   }
-  file->verification = std::move(verification);
-  const std::lock_guard files_lock(mutex_);
-  verified_files_.insert(file);
   return absl::OkStatus();
 }
 
-std::shared_ptr<const Verification> FileVerifier::begin_verification(int descriptor, const std::string& link_path,
-                                                                     uint64_t size_bytes) {
+std::shared_ptr<Verification> FileVerifier::begin_verification(ChangeWatcher& watcher, const SharedFile& file,
+                                                               const std::string& link_path) {
   if (const std::lock_guard lock(mutex_); verified_files_.size() >= kMaxVerificationCount) return nullptr;
   const auto verification = std::make_shared<Verification>();
-  verification->started_at_us = get_time_us();
-  verification->watch = watcher_.add_watch(link_path);
-  if (verification->watch == nullptr) return nullptr;
-  verification->size_bytes = size_bytes;
-  verification->address = ::mmap(nullptr, size_bytes, PROT_READ, MAP_SHARED | MAP_POPULATE, descriptor, 0);
-  return verification->address == MAP_FAILED ? nullptr : verification;
+  verification->size_bytes = file.digest.size_bytes;
+  verification->watch = watcher.add_watch(link_path);
+  return verification->watch != nullptr ? verification : nullptr;
+}
+
+void FileVerifier::keep_verification(const std::shared_ptr<SharedFile>& file,
+                                     std::shared_ptr<const Verification> verification) {
+  if (verification == nullptr || file->is_deleted) return;
+  file->verification = std::move(verification);
+  const std::lock_guard lock(mutex_);
+  verified_files_.insert(file);
+}
+
+bool FileVerifier::is_valid(const Verification& verification, const std::string& link_path) const {
+  const bool is_in_memory = verification.is_mapped() ? are_pages_mapped(verification)
+                                                     : read_page_counts(link_path).value_or(PageCounts{}).cached >=
+                                                           count_pages(verification.size_bytes);
+  return is_in_memory && verification.watch->is_unchanged(link_path);
 }
 
 bool FileVerifier::are_pages_mapped(const Verification& verification) const {
   constexpr uint64_t kPresentBit = uint64_t{1} << 63;
   constexpr size_t kEntriesPerRead = 4096;
-  const auto page_bytes = static_cast<size_t>(::getpagesize());
-  const size_t first_page = reinterpret_cast<uintptr_t>(verification.address) / page_bytes;
-  const size_t end_page = first_page + (verification.size_bytes + page_bytes - 1) / page_bytes;
+  const size_t first_page = count_pages(reinterpret_cast<uintptr_t>(verification.address));
+  const size_t end_page = first_page + count_pages(verification.size_bytes);
   std::vector<uint64_t> entries;
   for (size_t page = first_page; page < end_page; page += entries.size()) {
     entries.resize(std::min(end_page - page, kEntriesPerRead));
@@ -97,22 +161,27 @@ bool FileVerifier::are_pages_mapped(const Verification& verification) const {
 void FileVerifier::expire_verifications(TimeUs now_us) {
   std::vector<std::shared_ptr<const Verification>> expired;  // Unmapped after the locks are released.
   const std::lock_guard files_lock(mutex_);
-  std::vector<std::shared_ptr<SharedFile>> files(verified_files_.begin(), verified_files_.end());
-  for (const std::shared_ptr<SharedFile>& file : files) {
+  absl::erase_if(verified_files_, [&](const std::shared_ptr<SharedFile>& file) {
     // The mutex is held while the file is being hashed.
     const std::unique_lock lock(file->mutex, std::try_to_lock);
-    if (!lock || (file->verification && now_us - file->verification->started_at_us < kVerificationLifetimeUs)) continue;
+    if (!lock || file->verification.use_count() > 1) return false;
+    if (file->verification && now_us - file->verification->started_at_us < kVerificationLifetimeUs) return false;
     expired.push_back(std::move(file->verification));
-    verified_files_.erase(file);
-  }
+    return true;
+  });
 }
 
-void FileVerifier::forget_file(const std::shared_ptr<SharedFile>& file) {
+void FileVerifier::forget_verification(const std::shared_ptr<SharedFile>& file) {
   const std::lock_guard lock(file->mutex);
-  file->next_mapping_at_us = INT64_MAX;
   file->verification = nullptr;
   const std::lock_guard files_lock(mutex_);
   verified_files_.erase(file);
+}
+
+void FileVerifier::forget_deleted_file(const std::shared_ptr<SharedFile>& file) {
+  if (file == nullptr) return;
+  file->is_deleted = true;
+  forget_verification(file);
 }
 
 }  // namespace handoff::worker

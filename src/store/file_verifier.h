@@ -1,4 +1,4 @@
-// Verifies the files that attempts share, and reuses a verification while it holds. See journal/task-inputs.md.
+// Verifies the files that attempts read, once each time that their bytes enter memory. See journal/task-inputs.md.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -14,7 +14,10 @@
 namespace handoff::worker {
 
 inline constexpr TimeUs kVerificationLifetimeUs = 60 * kSecond;
+// Hashing a smaller file costs no more than proving that it has stayed in memory.
+inline constexpr uint64_t kMinWatchedBytes = 512 << 10;
 
+// Evidence that the cached pages of a file are still the ones that were hashed.
 struct Verification;
 
 // A replica, or a file of a staged copy of one.
@@ -25,9 +28,11 @@ struct SharedFile {
   FileDigest digest;
   mode_t mode = 0;
   std::atomic<bool> is_damaged = false;  // Its bytes may have changed.
+  std::atomic<bool> is_deleted = false;
+  std::atomic<bool> has_been_copied = false;  // For an attempt, instead of being linked.
 
-  std::mutex mutex;        // Guards the rest, which belongs to the FileVerifier.
-  bool is_reused = false;  // It has had a reader, so more are likely.
+  std::mutex mutex;         // Guards the rest, which belongs to the FileVerifier.
+  bool has_reader = false;  // It has been verified for an attempt.
   TimeUs next_mapping_at_us = 0;
   std::shared_ptr<const Verification> verification;
 };
@@ -35,28 +40,47 @@ struct SharedFile {
 // Returns kDataLoss, and marks the file as damaged, if `digest` is not the expected one.
 absl::Status check_digest(const absl::StatusOr<FileDigest>& digest, SharedFile& file);
 
-// A verification holds for kVerificationLifetimeUs, while the file is unchanged and none of its pages has left memory.
-// Thread-safe. It must outlive the files.
+// Thread-safe. It must outlive the files and their verifications.
 class FileVerifier {
  public:
+  // Whether the bytes were hashed as they were read from the file, or as they were written to it.
+  enum class HashedOn { kRead, kWrite };
+
   FileVerifier();
 
-  // Verifies `link_path`, which is a hard link to the file.
-  absl::Status verify_file(const std::shared_ptr<SharedFile>& file, const std::string& link_path);
+  // Records that the caller has just hashed a new file, so that its first reader needs no second pass.
+  void record_hash(const std::shared_ptr<SharedFile>& file, HashedOn hashed_on);
+
+  // Verifies `link_path`, a hard link to the file, for a new reader. The file is hashed unless that was done within
+  // kVerificationLifetimeUs, it is unchanged, and none of its pages has left memory since. The result may be null, and
+  // does not expire while the caller holds it.
+  absl::StatusOr<std::shared_ptr<const Verification>> verify_file(const std::shared_ptr<SharedFile>& file,
+                                                                  const std::string& link_path);
+  // Repeats verify_file for a reader that has waited, and ignores the age of the last hash.
+  absl::Status renew_verification(const std::shared_ptr<SharedFile>& file, const std::string& link_path);
 
   // Frees the mappings and watches of the verifications that are too old at `now_us`.
   void expire_verifications(TimeUs now_us);
-  // Frees those of one file, whose blocks a mapping would keep allocated after its deletion.
-  void forget_file(const std::shared_ptr<SharedFile>& file);
+  // Frees those of one file, because a mapping keeps its pages cached.
+  void forget_verification(const std::shared_ptr<SharedFile>& file);
+  // Also prevents later ones, because a mapping keeps the file's blocks allocated. `file` may be null.
+  void forget_deleted_file(const std::shared_ptr<SharedFile>& file);
 
-  ChangeWatcher& get_watcher() { return watcher_; }
+  ChangeWatcher& get_watcher() { return change_watcher_; }
 
  private:
-  std::shared_ptr<const Verification> begin_verification(int descriptor, const std::string& link_path,
-                                                         uint64_t size_bytes);
+  // These three require the file's mutex.
+  absl::Status hash_link(const std::shared_ptr<SharedFile>& file, const std::string& link_path, bool is_shared);
+  void keep_verification(const std::shared_ptr<SharedFile>& file, std::shared_ptr<const Verification> verification);
+  bool is_valid(const Verification& verification, const std::string& link_path) const;
+
+  // Returns null if the file is small or cannot be watched.
+  std::shared_ptr<Verification> begin_verification(ChangeWatcher& watcher, const SharedFile& file,
+                                                   const std::string& link_path);
   bool are_pages_mapped(const Verification& verification) const;
 
-  ChangeWatcher watcher_;
+  ChangeWatcher change_watcher_;
+  ChangeWatcher access_watcher_{IN_ACCESS | IN_ONESHOT};
   const FileDescriptor page_map_;
   std::mutex mutex_;
   absl::flat_hash_set<std::shared_ptr<SharedFile>> verified_files_;

@@ -12,27 +12,52 @@
 namespace handoff::worker {
 namespace {
 
-std::shared_ptr<SharedFile> make_shared_file(const ObjectId& id, uint64_t replica_serial, std::string path,
-                                             const FileDigest& digest, mode_t mode) {
-  auto file = std::make_shared<SharedFile>();
-  file->id = id;
-  file->replica_serial = replica_serial;
-  file->path = std::move(path);
-  file->digest = digest;
-  file->mode = mode & ALLPERMS;
-  file->is_reused = replica_serial == 0;
+// A reflink forces the source to the disk, and is then read from there.
+constexpr uint64_t kMinReflinkBytes = 1 << 20;
+
+// The files of a staged copy have several readers by design.
+std::shared_ptr<SharedFile> make_staged_file(const ObjectId& id, std::string path, const FileDigest& digest,
+                                             mode_t mode) {
+  auto file = std::make_shared<SharedFile>(id, 0, std::move(path), digest, mode & ALLPERMS);
+  file->has_reader = true;
   return file;
+}
+
+absl::Status fill_copy(StagedCopy& copy, SharedFile& replica, const ObjectContent& content) {
+  if (!content.is_directory) {
+    copy.entries.push_back(
+        {"", S_IFREG | kReplicaMode, "", make_staged_file(copy.id, copy.path, replica.digest, kReplicaMode)});
+    return copy_shared_file(replica, copy.path, content.modified_at_ns);
+  }
+  HANDOFF_ASSIGN_OR_RETURN(UnpackedArchive archive, unpack_shared_file(replica, copy.path, content.modified_at_ns));
+  copy.entries.push_back({.mode = S_IFDIR | 0755});
+  for (UnpackedEntry& entry : archive.entries) {
+    const std::string suffix = "/" + entry.relative_path;
+    copy.entries.push_back(
+        {suffix, entry.mode, std::move(entry.link_target),
+         S_ISREG(entry.mode) ? make_staged_file(copy.id, copy.path + suffix, entry.digest, entry.mode) : nullptr});
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
 
-absl::Status copy_shared_file(SharedFile& file, const std::string& path, int64_t modified_at_ns, bool tries_reflink) {
+absl::StatusOr<std::string> read_shared_file(SharedFile& file) {
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor source, open_replica(file.path));
+  std::string bytes(file.digest.size_bytes, '\0');
+  HANDOFF_ASSIGN_OR_RETURN(const size_t size_bytes, read_all(source.get(), bytes));
+  HANDOFF_RETURN_IF_ERROR(check_digest(FileDigest{size_bytes, hash_bytes(bytes)}, file));
+  return bytes;
+}
+
+absl::Status copy_shared_file(SharedFile& file, const std::string& path, int64_t modified_at_ns) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor source, open_replica(file.path));
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor target, open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW));
   // `path` may be an empty file that a reused sandbox has kept.
   if (::fchmod(target.get(), file.mode) != 0) return make_errno_status(errno, "chmod " + path);
   // A reflink shares blocks but no cached pages, so that a verification of the source does not cover it.
-  const bool is_reflink = tries_reflink && ::ioctl(target.get(), FICLONE, source.get()) == 0;
+  const bool is_reflink =
+      file.digest.size_bytes >= kMinReflinkBytes && ::ioctl(target.get(), FICLONE, source.get()) == 0;
   HANDOFF_RETURN_IF_ERROR(
       check_digest(is_reflink ? hash_file(target.get()) : copy_and_hash_file(source.get(), target.get()), file));
   set_modification_time(target.get(), modified_at_ns);
@@ -46,41 +71,18 @@ absl::StatusOr<UnpackedArchive> unpack_shared_file(SharedFile& file, const std::
   return archive;
 }
 
-InputCache::InputCache(ReplicaStore& store, FileVerifier& verifier, bool has_reflinks)
-    : store_(store), verifier_(verifier), has_reflinks_(has_reflinks) {
+InputCache::InputCache(ReplicaStore& store) : store_(store) {
   store_.set_deletion_handler([this](const ObjectId& id) { forget_object(id); });
 }
 
 InputCache::~InputCache() { store_.set_deletion_handler(nullptr); }
 
-absl::StatusOr<std::shared_ptr<SharedFile>> InputCache::get_replica(const ObjectId& id) {
-  std::unique_lock lock(mutex_);
-  // The store forgets a replica before it calls forget_object, so no entry is added after that call.
-  std::optional<ReplicaFile> replica = store_.find_replica(id);
-  if (!replica) return absl::NotFoundError(fmt::format("object={} has no complete replica", id.object));
-  std::shared_ptr<SharedFile>& entry = objects_[id].replica;
-  if (entry != nullptr && entry->replica_serial == replica->serial) return entry;
-  const auto file = make_shared_file(id, replica->serial, std::move(replica->path), replica->digest, kReplicaMode);
-  const std::shared_ptr<SharedFile> replaced_file = std::exchange(entry, file);
-  lock.unlock();
-  if (replaced_file != nullptr) verifier_.forget_file(replaced_file);
-  return file;
-}
-
-uint64_t InputCache::record_use(const ObjectId& id) {
-  const std::lock_guard lock(mutex_);
-  const auto object = objects_.find(id);
-  return object == objects_.end() ? 0 : object->second.use_count++;
-}
-
 void InputCache::forget_object(const ObjectId& id) {
   std::unique_lock lock(mutex_);
-  const auto object = objects_.extract(id);
-  if (!object) return;
+  if (staging_mutexes_.erase(id) == 0) return;
   for (StagedCopy& copy : copies_) copy.is_obsolete |= copy.id == id;
   lock.unlock();
-  verifier_.forget_file(object.mapped().replica);
-  if (object.mapped().staging_mutex != nullptr) remove_surplus_copies();
+  remove_surplus_copies();
 }
 
 StagedCopy* InputCache::acquire_intact_copy(const ObjectId& id) {
@@ -96,12 +98,11 @@ StagedCopy* InputCache::acquire_intact_copy(const ObjectId& id) {
 }
 
 absl::StatusOr<StagedCopy*> InputCache::acquire_copy(const ObjectId& id, const ObjectContent& content) {
-  HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<SharedFile> replica, get_replica(id));
   std::unique_lock lock(mutex_);
-  const auto object = objects_.find(id);
-  if (object == objects_.end()) return absl::NotFoundError(fmt::format("{} was deleted", replica->path));
-  if (object->second.staging_mutex == nullptr) object->second.staging_mutex = std::make_shared<std::mutex>();
-  const std::shared_ptr<std::mutex> staging_mutex = object->second.staging_mutex;
+  // The store forgets a replica before it calls forget_object, so no mutex is added after that call.
+  HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<SharedFile> replica, store_.get_shared_file(id));
+  const std::shared_ptr<std::mutex> staging_mutex =
+      staging_mutexes_.try_emplace(id, std::make_shared<std::mutex>()).first->second;
   lock.unlock();
   const std::lock_guard staging_lock(*staging_mutex);
   lock.lock();
@@ -111,7 +112,7 @@ absl::StatusOr<StagedCopy*> InputCache::acquire_copy(const ObjectId& id, const O
   copy.path = std::filesystem::path(replica->path).replace_filename(fmt::format("staged-{}", ++last_serial_));
   copy.size_bytes = content.size_bytes;
   copy.user_count = 1;
-  copy.is_obsolete = !objects_.contains(id);
+  copy.is_obsolete = !staging_mutexes_.contains(id);
   lock.unlock();
   remove_surplus_copies();
   const absl::Status status = fill_copy(copy, *replica, content);
@@ -122,23 +123,6 @@ absl::StatusOr<StagedCopy*> InputCache::acquire_copy(const ObjectId& id, const O
   lock.unlock();
   remove_surplus_copies();
   return status;
-}
-
-absl::Status InputCache::fill_copy(StagedCopy& copy, SharedFile& replica, const ObjectContent& content) const {
-  if (!content.is_directory) {
-    copy.entries.push_back(
-        {"", S_IFREG | kReplicaMode, "", make_shared_file(copy.id, 0, copy.path, replica.digest, kReplicaMode)});
-    return copy_shared_file(replica, copy.path, content.modified_at_ns, has_reflinks_);
-  }
-  HANDOFF_ASSIGN_OR_RETURN(UnpackedArchive archive, unpack_shared_file(replica, copy.path, content.modified_at_ns));
-  copy.entries.push_back({.mode = S_IFDIR | 0755});
-  for (UnpackedEntry& entry : archive.entries) {
-    const std::string suffix = "/" + entry.relative_path;
-    copy.entries.push_back(
-        {suffix, entry.mode, std::move(entry.link_target),
-         S_ISREG(entry.mode) ? make_shared_file(copy.id, 0, copy.path + suffix, entry.digest, entry.mode) : nullptr});
-  }
-  return absl::OkStatus();
 }
 
 void InputCache::release_copy(StagedCopy& copy) {
@@ -177,9 +161,7 @@ void InputCache::remove_surplus_copies() {
       if (copy == copies_.end()) return;
       removed.splice(removed.end(), copies_, copy);
     }
-    for (const InputEntry& entry : removed.front().entries) {
-      if (entry.file != nullptr) verifier_.forget_file(entry.file);
-    }
+    for (const InputEntry& entry : removed.front().entries) store_.get_verifier().forget_deleted_file(entry.file);
     // The periodic scan and the removal of the job directory retry a failure.
     remove_recursively(removed.front().path).IgnoreError();
   }

@@ -1,4 +1,4 @@
-// What the attempts that read one object on a worker share: its verification, and its staged copy.
+// The unpacked directories and the copies of replicas that the attempts on a worker share.
 #pragma once
 
 #include <list>
@@ -31,21 +31,18 @@ struct StagedCopy {
   bool is_obsolete = false;
 };
 
+// Returns the verified bytes of a small file.
+absl::StatusOr<std::string> read_shared_file(SharedFile& file);
 // These create `path`, verify it and set its modification time. After an error, the caller removes it.
-absl::Status copy_shared_file(SharedFile& file, const std::string& path, int64_t modified_at_ns, bool tries_reflink);
+absl::Status copy_shared_file(SharedFile& file, const std::string& path, int64_t modified_at_ns);
 absl::StatusOr<UnpackedArchive> unpack_shared_file(SharedFile& file, const std::string& path, int64_t modified_at_ns);
 
 // Each user of a staged copy is charged for it. An idle copy is charged to nobody, and stays only while the unused part
 // of the disk limit exceeds it. Thread-safe.
 class InputCache {
  public:
-  InputCache(ReplicaStore& store, FileVerifier& verifier, bool has_reflinks);
+  explicit InputCache(ReplicaStore& store);
   ~InputCache();
-
-  // Returns the replica's present file. No I/O.
-  absl::StatusOr<std::shared_ptr<SharedFile>> get_replica(const ObjectId& id);
-  // Returns how often the object has been passed to this function before. Requires a successful get_replica. No I/O.
-  uint64_t record_use(const ObjectId& id);
 
   // Returns the object's staged copy, which is made if there is no intact one. Each success needs one release_copy.
   absl::StatusOr<StagedCopy*> acquire_copy(const ObjectId& id, const ObjectContent& content);
@@ -61,26 +58,18 @@ class InputCache {
   bool contains_path(const std::string& path) const;
 
  private:
-  struct Object {
-    std::shared_ptr<SharedFile> replica;
-    uint64_t use_count = 0;
-    std::shared_ptr<std::mutex> staging_mutex;  // Held while a copy is being made.
-  };
-
   void forget_object(const ObjectId& id);
-  absl::Status fill_copy(StagedCopy& copy, SharedFile& replica, const ObjectContent& content) const;
   // These require mutex_.
   StagedCopy* acquire_intact_copy(const ObjectId& id);
   std::list<StagedCopy>::iterator find_surplus_copy();
   uint64_t sum_idle_bytes() const;
 
   ReplicaStore& store_;
-  FileVerifier& verifier_;
-  const bool has_reflinks_;
+
   std::mutex removal_mutex_;  // Precedes mutex_.
   mutable std::mutex mutex_;
-  absl::flat_hash_map<ObjectId, Object> objects_;
-  std::list<StagedCopy> copies_;  // The least recently acquired first.
+  absl::flat_hash_map<ObjectId, std::shared_ptr<std::mutex>> staging_mutexes_;  // Held while a copy is being made.
+  std::list<StagedCopy> copies_;                                                // The least recently acquired first.
   uint64_t free_disk_bytes_ = 0;
   uint64_t last_serial_ = 0;
 };

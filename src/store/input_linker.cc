@@ -94,7 +94,8 @@ bool InputLinker::link_file(const std::shared_ptr<SharedFile>& file, const std::
   if (inode && lease != nullptr && acquire_lease(*lease, path, *inode)) {
     lease->users.push_back(&links);
     lease->modified_at_ns = read_modification_time(*lease);
-  } else if (std::unique_ptr<ChangeWatcher::Watch> watch = inode ? watcher_.add_watch(path) : nullptr) {
+  } else if (std::unique_ptr<ChangeWatcher::Watch> watch =
+                 inode ? store_.get_verifier().get_watcher().add_watch(path) : nullptr) {
     links.watched_links.push_back({file, path, std::move(watch)});
   } else {
     ::unlink(path.c_str());

@@ -51,8 +51,8 @@ class InputLinker {
     DiskClaim claim_unreserved;  // Precedes the copy of a replica that has a blocked writer.
   };
 
-  InputLinker(ReplicaStore& store, ChangeWatcher& watcher, size_t max_lease_count, Callbacks callbacks)
-      : store_(store), watcher_(watcher), max_lease_count_(max_lease_count), callbacks_(std::move(callbacks)) {}
+  InputLinker(ReplicaStore& store, size_t max_lease_count, Callbacks callbacks)
+      : store_(store), max_lease_count_(max_lease_count), callbacks_(std::move(callbacks)) {}
 
   // Creates `path` as a link to the file, which the caller verifies afterwards. Returns false, and leaves `path`
   // absent, if a change of the file could go unnoticed.
@@ -78,7 +78,6 @@ class InputLinker {
   void invalidate_user(InputLinks& user) const;
 
   ReplicaStore& store_;
-  ChangeWatcher& watcher_;
   const size_t max_lease_count_;
   const Callbacks callbacks_;
   std::mutex mutex_;

@@ -116,6 +116,11 @@ void ReplicaStore::register_replica(const ObjectId& id, const FileDigest& digest
   entries_[id] = {digest, ++last_serial_, true, is_cache};
 }
 
+void ReplicaStore::record_hash(const ObjectId& id, uint64_t size_bytes, FileVerifier::HashedOn hashed_on) {
+  if (size_bytes < kMinWatchedBytes) return;
+  if (const auto file = get_shared_file(id); file.ok()) verifier_.record_hash(*file, hashed_on);
+}
+
 absl::StatusOr<DirectoryState> ReplicaStore::reclaim_replicas() {
   set_directory_flags(jobs_directory_);
   DirectoryState state;
@@ -222,6 +227,7 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
     if (rename_file(path, replica_path).ok()) {
       if (::fcntl(file.get(), F_GETLEASE) == F_RDLCK) {
         register_replica(id, digest);
+        record_hash(id, digest.size_bytes, FileVerifier::HashedOn::kRead);
         return digest;
       }
       // A writer arrived during the hashing, and gets this inode as soon as the lease ends.
@@ -232,6 +238,7 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
   HANDOFF_ASSIGN_OR_RETURN(digest, copy_to_file(file.get(), get_path({id})));
   HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path({id, digest})));
   register_replica(id, digest);
+  record_hash(id, digest.size_bytes, FileVerifier::HashedOn::kWrite);
   return digest;
 }
 
@@ -248,6 +255,7 @@ absl::Status ReplicaStore::finish_download(const ObjectId& id) {
   lock.unlock();
   HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path({id, entry.digest, entry.is_cache})));
   register_replica(id, entry.digest, entry.is_cache);
+  record_hash(id, entry.digest.size_bytes, FileVerifier::HashedOn::kWrite);
   return absl::OkStatus();
 }
 
@@ -258,6 +266,28 @@ std::optional<ReplicaFile> ReplicaStore::find_replica(const ObjectId& id) const 
   const Entry entry = found->second;
   lock.unlock();
   return ReplicaFile{get_path({id, entry.digest, entry.is_cache}), entry.digest, entry.serial, entry.is_cache};
+}
+
+absl::StatusOr<std::shared_ptr<SharedFile>> ReplicaStore::get_shared_file(const ObjectId& id) {
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_.find(id);
+  if (found == entries_.end() || !found->second.is_complete) {
+    return absl::NotFoundError(fmt::format("object={} has no complete replica", id.object));
+  }
+  Entry& entry = found->second;
+  if (entry.shared_file == nullptr) {
+    entry.shared_file = std::make_shared<SharedFile>(id, entry.serial, get_path({id, entry.digest, entry.is_cache}),
+                                                     entry.digest, kReplicaMode);
+  }
+  return entry.shared_file;
+}
+
+void ReplicaStore::drop_cached_pages(const ObjectId& id) {
+  const absl::StatusOr<std::shared_ptr<SharedFile>> file = get_shared_file(id);
+  if (!file.ok()) return;
+  verifier_.forget_verification(*file);
+  if (const auto opened = open_replica((*file)->path); opened.ok())
+    ::posix_fadvise(opened->get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
 std::vector<absl::Status> ReplicaStore::sync_replicas(std::span<const ObjectId> ids) {
@@ -337,13 +367,16 @@ absl::Status ReplicaStore::replace_file(const ObjectId& id, uint64_t serial, int
   if (digest != replica->digest) return absl::DataLossError(fmt::format("{} fails its checksum", replica->path));
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor copy, open_file(copy_path, O_RDONLY));
   HANDOFF_RETURN_IF_ERROR(sync_file(copy.get()));
+  std::shared_ptr<SharedFile> old_file;
   {
     const std::lock_guard lock(mutex_);
     const auto entry = entries_.find(id);
     if (entry == entries_.end() || entry->second.serial != serial) return absl::OkStatus();
     HANDOFF_RETURN_IF_ERROR(rename_file(copy_path, replica->path));
     entry->second.serial = ++last_serial_;
+    old_file = std::move(entry->second.shared_file);
   }
+  verifier_.forget_deleted_file(old_file);
   return sync_directory(get_job_path(id.job));
 }
 
@@ -355,6 +388,7 @@ void ReplicaStore::set_deletion_handler(std::function<void(const ObjectId&)> han
 absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
   ReplicaName name{id};
   bool may_have_marker = false;
+  std::shared_ptr<SharedFile> file;
   std::function<void(const ObjectId&)> handler;
   {
     const std::lock_guard lock(mutex_);
@@ -362,11 +396,13 @@ absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
     if (const auto entry = entries_.extract(id)) {
       if (entry.mapped().is_complete) name = {id, entry.mapped().digest, entry.mapped().is_cache};
       may_have_marker = entry.mapped().may_have_marker;
+      file = entry.mapped().shared_file;
       orphans_.erase(id);
     } else if (const auto orphan = orphans_.extract(id)) {
       name = orphan.mapped();
     }
   }
+  verifier_.forget_deleted_file(file);
   if (handler) handler(id);
   const std::string path = get_path(name);
   free_space_.measure_before_delete();

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "store/file_verifier.h"
 #include "store/free_space.h"
 #include "store/replica_name.h"
 #include "worker/config.h"
@@ -38,7 +39,9 @@ class ReplicaStore {
   // other file, including cache copies that were not promoted. The result has no identity.
   absl::StatusOr<DirectoryState> reclaim_replicas();
 
+  const std::string& get_jobs_directory() const { return jobs_directory_; }
   FreeSpace& get_free_space() { return free_space_; }
+  FileVerifier& get_verifier() { return verifier_; }
 
   // Returns jobs/JOB, which is created if it is missing.
   absl::StatusOr<std::string> make_job_directory(JobId job);
@@ -60,6 +63,10 @@ class ReplicaStore {
 
   // Returns a complete replica. No I/O.
   std::optional<ReplicaFile> find_replica(const ObjectId& id) const;
+  // Returns the present inode of a complete replica, for the attempts that read it. No I/O.
+  absl::StatusOr<std::shared_ptr<SharedFile>> get_shared_file(const ObjectId& id);
+  // Drops a replica's clean pages from the page cache.
+  void drop_cached_pages(const ObjectId& id);
 
   // Makes the replicas and their directory entries durable, and returns one status for each.
   std::vector<absl::Status> sync_replicas(std::span<const ObjectId> ids);
@@ -88,12 +95,14 @@ class ReplicaStore {
     uint64_t serial = 0;
     bool is_complete = false;
     bool is_cache = false;
-    bool may_have_marker = false;  // Of a promotion.
+    bool may_have_marker = false;             // Of a promotion.
+    std::shared_ptr<SharedFile> shared_file;  // Created on demand.
   };
 
   std::string get_job_path(JobId job) const;
   std::string get_path(const ReplicaName& name) const;
   void register_replica(const ObjectId& id, const FileDigest& digest, bool is_cache = false);
+  void record_hash(const ObjectId& id, uint64_t size_bytes, FileVerifier::HashedOn hashed_on);
   absl::Status reclaim_job(JobId job, std::vector<StoredReplica>& replicas);
   // Returns true if the entry of jobs/ existed and belonged to no known job.
   bool remove_unknown_job(const std::string& name);
@@ -101,6 +110,7 @@ class ReplicaStore {
 
   const std::string jobs_directory_;
   FreeSpace free_space_{jobs_directory_};
+  FileVerifier verifier_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<ObjectId, Entry> entries_;
   absl::flat_hash_map<ObjectId, ReplicaName> orphans_;

@@ -372,3 +372,24 @@ def test_link_to_a_descriptor_in_an_overlay_is_an_error_of_the_task(start_worker
     job_file = cluster.write_job([producer, make_task("t", "ln -s /dev/stdout out/x", ["p/x"])])
     assert "/dev/stdout" in cluster.run("run", job_file, "--results", results, exit_code=1).stderr
     assert cluster.get_tasks(1)["t"]["attempt_count"] == 1
+
+
+@pytest.mark.parametrize("mode", WITH_OVERLAY)
+def test_reused_sandbox_shows_nothing_of_earlier_attempts(start_worker, run_tasks, mode):
+    changes = [
+        "true",
+        "echo changed > in/p/x; touch in/p/new",
+        "rm -r in",
+        "rmdir out; mv in/p/d out; rm out/x",
+        'rmdir "$TMPDIR"; mv in/p/d "$TMPDIR"',
+        'mv in/p/x "$TMPDIR"',
+        "true",
+    ]
+    producer = "mkdir out/d; head -c 2MB /dev/zero > out/x; echo a > out/d/x"
+    tasks = [{"name": "p", "command": producer, "outputs": ["x", "d"]}]
+    show = 'state=$(find in/p out -mindepth 1 | sort; ls; ls -A "$TMPDIR"/; wc -c < in/p/x)'
+    for index, change in enumerate(changes):
+        inputs = ["p/*", f"t{index - 1}/x"] if index else ["p/*"]
+        tasks.append(make_task(f"t{index}", f"{show}; {change}; echo $state > out/x", inputs))
+    outputs = run_tasks(start_worker(mode, cpus=1), tasks)
+    assert set(outputs.values()) == {"in/p/d in/p/d/x in/p/x in out 2000000\n"}

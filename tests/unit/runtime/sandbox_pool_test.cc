@@ -15,12 +15,12 @@ TEST(SandboxPoolTest, OpenLogKeepsItsBytesWhenItsSandboxIsReused) {
   ReplicaStore store(directory / "jobs");
   SandboxPool pool(store, 1);
   std::string path;
-  ASSERT_TRUE(pool.acquire_sandbox(1, {}, path).ok());
+  ASSERT_TRUE(pool.acquire_sandbox(1, StagingMethod::kCopies, {}, path).ok());
   std::ofstream(path + "/stdout") << "first";
   std::ifstream reader(path + "/stdout");
-  ASSERT_TRUE(pool.release_sandbox(1, path, true).ok());
+  ASSERT_TRUE(pool.release_sandbox(1, StagingMethod::kCopies, path, true).ok());
   std::string next_path;
-  ASSERT_TRUE(pool.acquire_sandbox(1, {}, next_path).ok());
+  ASSERT_TRUE(pool.acquire_sandbox(1, StagingMethod::kCopies, {}, next_path).ok());
   ASSERT_EQ(next_path, path);
   std::ofstream(path + "/stdout", std::ios::app) << "second";
   std::string text;
@@ -37,14 +37,16 @@ TEST(SandboxPoolTest, RecyclesOnlyInputCopiesThatNothingElseReferences) {
   SandboxPool pool(store, 1);
   const InputLayout layout = {{"linked", "x"}, {"open", "x"}, {"renamed", "x"}, {"unneeded", "x"}};
   std::string path;
-  ASSERT_TRUE(pool.acquire_sandbox(1, layout, path).ok());
+  ASSERT_TRUE(pool.acquire_sandbox(1, StagingMethod::kCopies, layout, path).ok());
   const fs::path inputs = path + "/work/in";
   for (const auto& [name, file_name] : layout)
     ASSERT_TRUE(write_file(inputs / name / file_name, name, kReplicaMode).ok());
   fs::create_hard_link(inputs / "linked/x", directory / "link");
   std::ifstream reader(inputs / "open/x");
-  ASSERT_TRUE(pool.release_sandbox(1, path, /*may_reuse=*/true, /*has_private_inputs=*/true).ok());
-  ASSERT_TRUE(pool.acquire_sandbox(1, {{"linked", "x"}, {"open", "x"}, {"new", "y"}, {"unneeded", ""}}, path).ok());
+  ASSERT_TRUE(pool.release_sandbox(1, StagingMethod::kCopies, path, /*may_reuse=*/true).ok());
+  ASSERT_TRUE(pool.acquire_sandbox(1, StagingMethod::kCopies,
+                                   {{"linked", "x"}, {"open", "x"}, {"new", "y"}, {"unneeded", ""}}, path)
+                  .ok());
 
   std::vector<std::string> entries;
   for (const auto& entry : fs::recursive_directory_iterator(inputs)) entries.push_back(fs::relative(entry, inputs));

@@ -33,7 +33,9 @@ class InputCacheTest : public StoreTest {
  protected:
   void SetUp() override { std::signal(SIGIO, SIG_IGN); }
 
-  absl::Status verify_replica() { return verifier_.verify_file(get_value(cache_.get_replica(id_)), path_); }
+  absl::Status verify_replica() {
+    return store_.get_verifier().verify_file(get_value(store_.get_shared_file(id_)), path_).status();
+  }
 
   // Returns how often `count` verifications read the replica.
   uint64_t count_passes(int count) {
@@ -44,17 +46,85 @@ class InputCacheTest : public StoreTest {
 
   StagedCopy* acquire_copy() { return get_value(cache_.acquire_copy(id_, {kFileBytes})); }
 
-  FileVerifier verifier_;
-  InputCache cache_{store_, verifier_, false};
-  const ObjectId id_ = add_replica(1, generate_bytes(kFileBytes, 1));
-  const std::string path_ = get_replica_path(id_);
+  InputCache cache_{store_};
+  ObjectId id_ = add_replica(1, generate_bytes(kFileBytes, 1));
+  std::string path_ = get_replica_path(id_);
 };
 
+// The first reader of a new replica relies on the hash that stored it.
+class FirstReaderTest : public InputCacheTest {
+ protected:
+  void SetUp() override {
+    InputCacheTest::SetUp();
+    constexpr long kCachestatNumber = 451;
+    if (::syscall(kCachestatNumber, -1, nullptr, nullptr, 0) != 0 && errno != EBADF) GTEST_SKIP() << "no cachestat(2)";
+  }
+
+  void evict_pages() const {
+    const FileDescriptor file = get_value(open_file(path_, O_RDONLY));
+    ASSERT_OK(sync_file(file.get()));
+    ASSERT_EQ(::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
+  }
+};
+
+TEST_F(FirstReaderTest, OutputIsNotHashedAgain) {
+  EXPECT_OK(store_.sync_replicas({&id_, 1}).front());
+  EXPECT_EQ(count_passes(1), 0);
+  EXPECT_EQ(find_mapping(path_), nullptr);
+  EXPECT_EQ(count_passes(1), 1);
+}
+
+TEST_F(FirstReaderTest, DownloadIsNotHashedAgain) {
+  id_ = add_cache_copy(2, generate_bytes(kFileBytes, 2));
+  path_ = get_replica_path(id_);
+  EXPECT_EQ(count_passes(1), 0);
+}
+
+TEST_F(FirstReaderTest, DownloadThatMayHaveComeFromTheDiskIsHashed) {
+  id_ = {1, 2, 1};
+  const std::string bytes = generate_bytes(kFileBytes, 2);
+  path_ = store_.begin_download(id_, {kFileBytes, hash_bytes(bytes)});
+  ASSERT_OK(write_file(path_, bytes));
+  evict_pages();
+  get_value(hash_file(path_));
+  ASSERT_OK(store_.finish_download(id_));
+  path_ = get_replica_path(id_);
+  EXPECT_EQ(count_passes(1), 1);
+}
+
+TEST_F(FirstReaderTest, EvictedReplicaIsHashed) {
+  evict_pages();
+  EXPECT_EQ(count_passes(1), 1);
+  EXPECT_EQ(count_passes(10), 1);
+  store_.drop_cached_pages(id_);
+  EXPECT_EQ(find_mapping(path_), nullptr);
+  EXPECT_EQ(count_passes(1), 1);
+}
+
+TEST_F(FirstReaderTest, ReplicaThatAnotherReadHasLoadedFromTheDiskIsHashed) {
+  evict_pages();
+  get_value(hash_file(path_));
+  EXPECT_EQ(count_passes(1), 1);
+}
+
+TEST_F(FirstReaderTest, RenewalHashesOnlyAfterAnEviction) {
+  const std::shared_ptr<SharedFile> file = get_value(store_.get_shared_file(id_));
+  const auto verification = get_value(store_.get_verifier().verify_file(file, path_));
+  store_.get_verifier().expire_verifications(get_time_us() + 2 * kVerificationLifetimeUs);
+  const uint64_t read_bytes = get_read_bytes();
+  EXPECT_OK(store_.get_verifier().renew_verification(file, path_));
+  EXPECT_LT(get_read_bytes() - read_bytes, kFileBytes);
+  evict_pages();
+  EXPECT_OK(store_.get_verifier().renew_verification(file, path_));
+  EXPECT_GE(get_read_bytes() - read_bytes, kFileBytes);
+}
+
 TEST_F(InputCacheTest, VerificationLastsOneMinute) {
-  EXPECT_EQ(count_passes(10), 2);
-  verifier_.expire_verifications(get_time_us() + 50 * kSecond);
+  count_passes(1);
+  EXPECT_EQ(count_passes(10), 1);
+  store_.get_verifier().expire_verifications(get_time_us() + 50 * kSecond);
   EXPECT_EQ(count_passes(10), 0);
-  verifier_.expire_verifications(get_time_us() + 60 * kSecond);
+  store_.get_verifier().expire_verifications(get_time_us() + 60 * kSecond);
   EXPECT_EQ(find_mapping(path_), nullptr);
   EXPECT_EQ(count_passes(10), 1);
 }
@@ -78,7 +148,7 @@ TEST_F(InputCacheTest, VerificationEndsWithWriteThatKeepsSizeAndTime) {
 TEST_F(InputCacheTest, RejectsCorruptReplica) {
   ASSERT_OK(write_file(path_, generate_bytes(kFileBytes, 2)));
   EXPECT_TRUE(absl::IsDataLoss(verify_replica()));
-  EXPECT_TRUE(absl::IsDataLoss(copy_shared_file(*get_value(cache_.get_replica(id_)), directory_ / "copy", 0, false)));
+  EXPECT_TRUE(absl::IsDataLoss(copy_shared_file(*get_value(store_.get_shared_file(id_)), directory_ / "copy", 0)));
   EXPECT_TRUE(absl::IsDataLoss(cache_.acquire_copy(id_, {kFileBytes}).status()));
   EXPECT_EQ(list_job_files().size(), 1);
 }
@@ -107,7 +177,7 @@ TEST_F(InputCacheTest, IdleCopyStaysOnlyWhileDiskHasRoom) {
 TEST_F(InputCacheTest, DamagedCopyIsReplaced) {
   StagedCopy* const copy = acquire_copy();
   ASSERT_OK(write_file(copy->path, "changed"));
-  EXPECT_TRUE(absl::IsDataLoss(verifier_.verify_file(copy->entries[0].file, copy->path)));
+  EXPECT_TRUE(absl::IsDataLoss(store_.get_verifier().verify_file(copy->entries[0].file, copy->path).status()));
   EXPECT_TRUE(get_value(read_file(acquire_copy()->path)) == read_replica(id_));
 }
 

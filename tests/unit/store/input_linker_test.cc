@@ -5,7 +5,6 @@
 #include <csignal>
 #include <future>
 
-#include "store/input_cache.h"
 #include "store_fixture.h"
 
 namespace handoff::worker {
@@ -22,7 +21,7 @@ class InputLinkerTest : public StoreTest {
   void link_input(const ObjectId& id, SandboxId sandbox, InputLinks::Phase phase) {
     links_[sandbox].sandbox = sandbox;
     links_[sandbox].phase = phase;
-    ASSERT_TRUE(linker_.link_file(get_value(cache_.get_replica(id)), get_input_path(sandbox), 0, links_[sandbox]));
+    ASSERT_TRUE(linker_.link_file(get_value(store_.get_shared_file(id)), get_input_path(sandbox), 0, links_[sandbox]));
   }
 
   void overwrite_input(SandboxId sandbox) {
@@ -34,14 +33,11 @@ class InputLinkerTest : public StoreTest {
   fs::path get_input_path(SandboxId sandbox) const { return directory_ / std::to_string(sandbox); }
 
   const std::string bytes_ = generate_bytes(1 << 20, 1);
-  FileVerifier verifier_;
-  InputCache cache_{store_, verifier_, false};
   std::map<SandboxId, InputLinks> links_;
   std::vector<SandboxId> invalidated_;
   std::vector<ObjectId> damaged_ids_;
   uint64_t free_bytes_ = UINT64_MAX;
   InputLinker linker_{store_,
-                      verifier_.get_watcher(),
                       1,
                       {[this](SandboxId sandbox) { invalidated_.push_back(sandbox); },
                        [this](const ObjectId& id) { damaged_ids_.push_back(id); },
