@@ -171,6 +171,8 @@ def test_passes_text_exactly(client: Client, results: Path, tmp_path: Path) -> N
         ("memory", ["8G", "4G"]),
         ("resources", {"gpu": -1}),
         ("retry_delay", "soon"),
+        ("background", "ignore"),
+        ("background_timeout", "soon"),
         ("copy_inputs", "yes"),
     ],
 )
