@@ -5,6 +5,7 @@
 
 #include "base/file_time.h"
 #include "base/log.h"
+#include "base/parallel.h"
 #include "protocol/task_spec.h"
 
 namespace handoff::worker {
@@ -120,8 +121,7 @@ class InputStager::Run {
                                         ? staged_.overlay->add_file(path, file->mode, size_bytes, modified_at_ns_)
                                         : working_directory_ + path;
     if (stager_.linker_.link_file(file, target_path, modified_at_ns_, staged_.links)) {
-      HANDOFF_ASSIGN_OR_RETURN(auto verification, stager_.store_.get_verifier().verify_file(file, target_path));
-      staged_.files.push_back({target_path, file->digest, file, std::move(verification)});
+      staged_.files.push_back({target_path, file->digest, file});
       return absl::OkStatus();
     }
     HANDOFF_RETURN_IF_ERROR(claim_disk_(size_bytes));
@@ -205,8 +205,30 @@ absl::Status InputStager::stage_inputs(const pb::Assign& assign, const std::vect
     failed_input = ids[index];
     return add_context(status, "input " + path);
   }
+  const absl::Status status = verify_links(staged.files, failed_input);
   staged.staged_at_us = get_time_us();
-  return absl::OkStatus();
+  return status;
+}
+
+absl::Status InputStager::verify_links(std::vector<StagedFile>& files, std::optional<ObjectId>& failed_input) {
+  // Further threads hash on idle CPUs, or while another one waits for the disk.
+  constexpr uint64_t kBytesPerThread = 16 << 20;
+  constexpr uint64_t kMaxThreadCount = 8;
+  uint64_t linked_bytes = 0;
+  for (const StagedFile& file : files) linked_bytes += file.linked_file ? file.digest.size_bytes : 0;
+  const size_t thread_count = std::min({linked_bytes / kBytesPerThread, uint64_t{options_.cpus} + 1, kMaxThreadCount});
+  std::vector<absl::Status> statuses(files.size());
+  run_in_parallel(files.size(), thread_count, [&](size_t index) {
+    StagedFile& file = files[index];
+    if (file.linked_file == nullptr) return;
+    const auto verification = store_.get_verifier().verify_file(file.linked_file, file.path);
+    file.verification = verification.value_or(nullptr);
+    statuses[index] = verification.status();
+  });
+  const auto error = std::ranges::find_if_not(statuses, &absl::Status::ok);
+  if (error == statuses.end()) return absl::OkStatus();
+  failed_input = files[error - statuses.begin()].linked_file->id;
+  return add_context(*error, "cannot verify an input");
 }
 
 absl::Status InputStager::renew_verification(StagedInputs& staged) {

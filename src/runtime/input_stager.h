@@ -75,6 +75,8 @@ class InputStager {
  private:
   class Run;
 
+  absl::Status verify_links(std::vector<StagedFile>& files, std::optional<ObjectId>& failed_input);
+
   // Whether the attempts on all CPUs can each afford an unreserved copy of this size.
   bool has_ample_disk(uint64_t size_bytes) const { return size_bytes <= free_disk_bytes_ / 2 / options_.cpus; }
 
