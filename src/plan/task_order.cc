@@ -55,6 +55,7 @@ std::vector<uint32_t> order_groups(const DependencyGraph& dependencies, const Ta
 // 2. a missing ancestor of the shallowest target, which is a task that has some of its inputs;
 // 3. the latest ready task that is expanding;
 // 4. the root with the longest path to a sink.
+// Tasks that become ready together keep the order of the job file.
 class GroupSequencer {
  public:
   GroupSequencer(const DependencyGraph& dependencies, const TaskGroups& groups)
@@ -125,12 +126,13 @@ class GroupSequencer {
     order_.push_back(task);
     for (TaskIndex consumer : dependencies_.consumers[task]) {
       TaskState& state = states_[consumer];
-      if (state.group != states_[task].group) continue;
-      if (--state.missing_count == 0) {
-        (state.is_expanding ? deferred_tasks_ : eager_tasks_).push_back(consumer);
-      } else if (!state.is_target && !state.is_expanding) {
+      if (state.group == states_[task].group && --state.missing_count > 0 && !state.is_target && !state.is_expanding)
         add_target(consumer);
-      }
+    }
+    for (TaskIndex consumer : dependencies_.consumers[task] | std::views::reverse) {
+      const TaskState& state = states_[consumer];
+      if (state.group == states_[task].group && state.missing_count == 0)
+        (state.is_expanding ? deferred_tasks_ : eager_tasks_).push_back(consumer);
     }
   }
 

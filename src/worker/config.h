@@ -1,6 +1,7 @@
 // The settings and the initial state of the worker's state machine.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -26,6 +27,9 @@ struct Config {
   TimeUs time_limit_us = 0;    // Drain in time to exit this long after the start. 0: never.
   ResourceCounts resource_counts;
   std::string environment;  // Hello.environment.
+
+  // The duration of the drain that ends at `time_limit_us`.
+  TimeUs get_final_drain_us() const { return std::min(drain_timeout_us, time_limit_us / 2); }
 };
 
 struct StoredReplica {

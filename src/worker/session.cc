@@ -52,6 +52,10 @@ void Worker::dispatch_event(const Connected& event) {
   }
   hello->set_name(context_.config.name);
   hello->set_data_address(event.data_address);
+  if (const Config& config = context_.config; config.time_limit_us > 0) {
+    const TimeUs kill_us = started_at_us_ + config.time_limit_us - config.get_final_drain_us() / 2;
+    hello->set_lifetime_us(std::max<TimeUs>(1, kill_us - context_.now_us));
+  }
   hello->set_cpus(context_.config.cpus);
   hello->set_memory_bytes(context_.config.memory_bytes);
   for (const auto& [name, count] : context_.config.resource_counts) {

@@ -229,8 +229,7 @@ TimeUs Worker::get_drain_start() const {
   TimeUs start_us = kNever;
   if (config.idle_timeout_us > 0 && attempts_.is_empty()) start_us = last_busy_us_ + config.idle_timeout_us;
   if (config.time_limit_us > 0) {
-    const TimeUs duration_us = std::min(config.drain_timeout_us, config.time_limit_us / 2);
-    start_us = std::min(start_us, started_at_us_ + config.time_limit_us - duration_us);
+    start_us = std::min(start_us, started_at_us_ + config.time_limit_us - config.get_final_drain_us());
   }
   return start_us;
 }

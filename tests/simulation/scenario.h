@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -30,6 +31,8 @@ struct WorkerSettings {
   Degradation degradation;
   uint64_t machine_id = 0;
   uint32_t zone = 0;
+  TimeUs time_limit_us = 0;  // The worker does not return after it.
+  std::map<std::string, uint32_t> resource_counts;
   bool reports_exit = true;  // Whether its supervisor survives a crash of the worker process and sends WorkerExited.
 };
 

@@ -16,7 +16,9 @@ worker::Config make_config(const WorkerMachine& machine, uint64_t incarnation) {
           .cpus = machine.settings.cpus,
           .memory_bytes = machine.settings.memory_bytes,
           .disk_limit_bytes = machine.settings.disk_limit_bytes,
-          .drain_timeout_us = machine.world.scenario.drain_timeout_us};
+          .drain_timeout_us = machine.world.scenario.drain_timeout_us,
+          .time_limit_us = machine.settings.time_limit_us,
+          .resource_counts = machine.settings.resource_counts};
 }
 
 worker::DirectoryState read_directory(const WorkerDisk& disk) {
@@ -37,6 +39,10 @@ WorkerHost::WorkerHost(WorkerMachine& machine)
       runner(*this),
       state_machine_(make_config(machine, incarnation), read_directory(machine.disk), world.get_time()) {
   schedule_effects(world.get_time());
+  if (machine.settings.time_limit_us > 0) {
+    ++requested_drain_count;
+    machine.restart_delay_after_drain_us = world.scenario.deadline;
+  }
   if (!world.scenario.hardware.has_cpu_costs()) return;
   process->schedule_periodic_action(kStatisticsIntervalUs, [this] { update_statistics(); });
 }

@@ -42,7 +42,7 @@ class WorkerHost {
   const uint64_t incarnation;
   ReplicaStore store;
   TaskRunner runner;
-  int64_t requested_drain_count = 0;  // Drain faults that reached this process.
+  int64_t requested_drain_count = 0;  // Its time limit, and the drain faults that reached this process.
 
  private:
   void run_effects();

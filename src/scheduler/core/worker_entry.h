@@ -160,7 +160,8 @@ struct WorkerEntry {
   bool is_changed = false;             // It is listed in State::changed_workers.
   pb::Heartbeat last_heartbeat;
   uint64_t peak_bytes_stored = 0;
-  TimeUs drain_deadline = 0;  // 0: running attempts may take any time.
+  TimeUs drain_deadline = 0;           // 0: running attempts may take any time.
+  std::optional<TimeUs> lifetime_end;  // When its --time-limit ends the running attempts.
   WorkerHealth health;
   TimeUs digest_due_at = 0;
   bool is_digest_pending = false;

@@ -11,12 +11,18 @@ namespace {
 
 struct Candidate {
   JobOrder job_order;
+  bool is_plain = true;  // It needs no resource, so that other workers can run it too.
   Priority priority = 0;
   JobState* job = nullptr;
   TaskIndex task = 0;
   WorkerQueue* queue = nullptr;  // Null: the task is shared.
 };
 using Candidates = absl::InlinedVector<Candidate, 8>;
+
+Candidate make_candidate(JobState& job, Priority priority, WorkerQueue* queue) {
+  const TaskIndex task = job.model.get_task(priority);
+  return {job.get_order(), job.job.graph->get_settings(task).resources.empty(), priority, &job, task, queue};
+}
 
 // Returns the heads of the worker's own queues and of the shared ones, the most urgent first.
 Candidates list_candidates(PolicyState& state, WorkerState& worker, bool includes_shared) {
@@ -26,8 +32,7 @@ Candidates list_candidates(PolicyState& state, WorkerState& worker, bool include
   for (auto& [key, queue] : worker.queues) {
     if (queue.runnable.empty()) continue;
     JobState* job = state.find_job(std::get<1>(key));
-    candidates.push_back(
-        {job->get_order(), *queue.runnable.begin(), job, job->model.get_task(*queue.runnable.begin()), &queue});
+    candidates.push_back(make_candidate(*job, *queue.runnable.begin(), &queue));
     if (candidates.size() == kMaxQueueCount) break;
   }
   const size_t own_count = candidates.size();
@@ -36,7 +41,7 @@ Candidates list_candidates(PolicyState& state, WorkerState& worker, bool include
   const auto add_shared_heads = [&](JobState* job) {
     const auto& groups = job->job.plan->task_groups;
     for (const auto& [kind, queue] : job->shared_queues) {
-      Candidate head = {job->get_order(), *queue.begin(), job, job->model.get_task(*queue.begin())};
+      Candidate head = make_candidate(*job, *queue.begin(), nullptr);
       // The other parts of its own group are for other workers, and so are urgent parts while others have less to do.
       for (const Candidate& own : std::span(candidates).first(own_count)) {
         if (own.job == job &&
@@ -51,8 +56,9 @@ Candidates list_candidates(PolicyState& state, WorkerState& worker, bool include
       add_shared_heads(state.find_job(std::get<2>(order)));
   }
   state.commands.count_lookups(1 + candidates.size());
-  std::ranges::sort(candidates, {},
-                    [](const Candidate& entry) { return std::tuple(entry.job_order, entry.priority, entry.task); });
+  std::ranges::sort(candidates, {}, [](const Candidate& entry) {
+    return std::tuple(entry.job_order, entry.is_plain, entry.priority, entry.task);
+  });
   return candidates;
 }
 
@@ -89,17 +95,30 @@ double estimate_slot_wait(PolicyState& state, const WorkerEntry& worker, uint32_
   return 0;
 }
 
-// Whether the worker would end the task so late that a typical one, after all its other work, would be sooner.
-bool is_too_slow(const PolicyState& state, const JobState& job, TaskIndex task, const WorkerEntry& worker) {
-  const double run_seconds = job.model.get_run_seconds(task);
-  const auto is_late = [&](WorkerIndex index) {
-    return state.cluster.get_slowdown(index) * run_seconds > state.get_horizon_seconds() + 2 * run_seconds;
-  };
-  return is_late(worker.index) && std::ranges::any_of(state.core.get_live_workers(), [&](WorkerIndex index) {
-           return state.workers[index].is_usable && !is_late(index) &&
-                  state.core.get_worker(index).can_fit(job.job.get_demand(task));
+// Whether `is_unsuited` holds for the worker, but not for some other one on which the task fits.
+template <typename Predicate>
+bool has_better_worker(const PolicyState& state, const Demand& demand, WorkerIndex worker, Predicate is_unsuited) {
+  return is_unsuited(worker) && std::ranges::any_of(state.core.get_live_workers(), [&](WorkerIndex index) {
+           return state.workers[index].is_usable && !is_unsuited(index) && state.core.get_worker(index).can_fit(demand);
          });
 }
+
+// Whether the worker would end the task so late that a typical one, after all its other work, would be sooner.
+bool is_too_slow(const PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex worker) {
+  const double run_seconds = job.model.get_run_seconds(task);
+  return has_better_worker(state, job.job.get_demand(task), worker, [&](WorkerIndex index) {
+    return state.cluster.get_slowdown(index) * run_seconds > state.get_horizon_seconds() + 2 * run_seconds;
+  });
+}
+
+// Whether the worker's time limit would end the task, and another worker's would not.
+bool exceeds_lifetime(const PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex worker) {
+  return has_better_worker(state, job.job.get_demand(task), worker, [&](WorkerIndex index) {
+    return state.cluster.get_slowdown(index) * job.model.get_run_seconds(task) > state.get_lifetime_seconds(index);
+  });
+}
+
+bool is_plain_worker(const WorkerEntry& worker) { return worker.resources.empty() && !worker.lifetime_end; }
 
 // One step for one worker. Each function returns whether it has changed a queue.
 class Dispatcher {
@@ -125,6 +144,10 @@ class Dispatcher {
       const Demand demand = job.job.get_demand(task);
       if (!worker_.can_fit(demand)) {
         if (handle_unfit_task(job, task, demand)) return true;
+        continue;
+      }
+      if (exceeds_lifetime(state_, job, task, worker_.index)) {
+        if (candidate.queue != nullptr) return move_task(state_, job, task, kNone), true;
         continue;
       }
       if (!worker_.has_resources(demand, worker_.used_resources)) {
@@ -224,13 +247,25 @@ class Dispatcher {
     return wide == candidates.end() ? nullptr : &*wide;
   }
 
+  // A worker that has resources or a time limit is the last to be offered a task that any worker can run.
+  bool should_yield_to_plain_worker(const Demand& demand) const {
+    constexpr size_t kMaxWorkerCount = 16;
+    return !is_plain_worker(worker_) &&
+           std::ranges::any_of(state_.dispatch_workers | std::views::take(kMaxWorkerCount), [&](WorkerIndex index) {
+             const WorkerEntry& other = state_.core.get_worker(index);
+             return is_plain_worker(other) && other.can_fit(demand) &&
+                    other.used_slots + state_.workers[index].queued_slots < other.cpus;
+           });
+  }
+
   bool claim_task(JobState& job, TaskIndex task) {
     constexpr double kOvercommitFactor = 1.4;
     const bool has_enough_tasks = entry_.queued_slots > 0 && worker_.used_slots + entry_.queued_slots >= worker_.cpus;
     const auto is_local = [&](ObjectIndex input) { return worker_.has_present_replica(job.job.get_key(input)); };
     if (has_enough_tasks && !entry_.waiters.empty() && !std::ranges::all_of(job.job.get_inputs(task), is_local))
       return false;
-    if (lacks_space_ || is_too_slow(state_, job, task, worker_)) return false;
+    if (lacks_space_ || is_too_slow(state_, job, task, worker_.index)) return false;
+    if (should_yield_to_plain_worker(job.job.get_demand(task))) return state_.request_dispatch(worker_.index), false;
     if (job.job.is_throttled(task)) return defer_task(state_, job, task, Stage::kThrottled), true;
     if (!should_admit(state_, job, task)) return defer_task(state_, job, task, Stage::kNotAdmitted), true;
     // Its earlier tasks free space while the new part fills it.
@@ -340,6 +375,9 @@ void dispatch_tasks(PolicyState& state) {
         const IdleOrder order = *next;
         if (budget.is_spent()) {
           state.request_dispatch(std::get<2>(order));
+        } else if (!is_plain_worker(state.core.get_worker(std::get<2>(order)))) {
+          state.request_dispatch(std::get<2>(order));
+          ++failure_count;
         } else {
           failure_count += step_worker(state, std::get<2>(order)) ? 0 : 1;
         }

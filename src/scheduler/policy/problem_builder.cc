@@ -124,6 +124,7 @@ class ProblemBuilder {
                 ? 0
                 : kWaitFactor * std::max(0.0, to_seconds(now - entry.received_at - kProgressIntervalUs))),
         .later_seconds = static_cast<float>(std::max(0.0, later_seconds) * slowdown / worker.cpus),
+        .lifetime_seconds = static_cast<float>(state_.get_lifetime_seconds(index)),
         .free_bytes = static_cast<float>(std::max(0.0, get_spare_bytes(state_, worker))),
         .capacity_bytes = static_cast<float>(worker.capacity_bytes + 1),
         .outgoing_bytes = static_cast<float>(entry.outgoing.all_bytes),

@@ -177,7 +177,7 @@ struct WorkerState {
   TimeUs received_at = 0;         // A download last advanced, or it began to wait for one.
   TimeUs reviewed_at = 0;
   std::optional<IdleOrder> idle_order;  // Its key in PolicyState::idle_workers.
-  float link_share = 0;  // In the last plan, of its busy time.
+  float link_share = 0;                 // In the last plan, of its busy time.
   bool is_usable = false;
   bool needs_dispatch = false;
   bool was_interrupted = false;  // The work budget ended its last pass over `open_sources`.
@@ -254,6 +254,10 @@ struct PolicyState {
   WorkerIndex get_home(const JobState& job, TaskIndex task) const {
     const WorkerIndex home = job.tasks[task].home;
     return home != kNone && workers[home].is_usable ? home : kNone;
+  }
+  double get_lifetime_seconds(WorkerIndex worker) const {
+    const std::optional<TimeUs>& end = core.get_worker(worker).lifetime_end;
+    return end ? to_seconds(*end - core.get_time()) : std::numeric_limits<double>::infinity();
   }
   // The time that all open tasks need if no CPU idles.
   double get_horizon_seconds() const {

@@ -21,6 +21,7 @@ struct TaskLine {
   int cpus = 1;
   uint64_t memory_bytes = 0;
   std::string rerun = "consistent";
+  bool needs_gpu = false;
 };
 using TaskLines = std::vector<TaskLine>;
 
@@ -34,9 +35,10 @@ JobScenario compile_job(const TaskLines& tasks, TimeUs submit_time = 50 * kMilli
       command.push_back(fmt::format("{}:{}", outputs.back(), size_bytes));
     }
     const std::string memory = task.memory_bytes == 0 ? "" : fmt::format(R"("memory":{},)", task.memory_bytes);
-    text += fmt::format(R"({{"name":"{}","command":{},"inputs":{},"outputs":{},"cpus":{},{}"rerun":"{}"}})"
+    const char* resources = task.needs_gpu ? R"("resources":{"gpu":1},)" : "";
+    text += fmt::format(R"({{"name":"{}","command":{},"inputs":{},"outputs":{},"cpus":{},{}{}"rerun":"{}"}})"
                         "\n",
-                        task.name, command, task.inputs, outputs, task.cpus, memory, task.rerun);
+                        task.name, command, task.inputs, outputs, task.cpus, memory, resources, task.rerun);
   }
   return {.graph = compile_json_lines(text).value().graph, .source = text, .submit_time = submit_time};
 }
@@ -185,6 +187,54 @@ TEST(PlacementTest, TasksThatNeedTheLargestMemoryDoNotBlockSlightlySmallerOnes) 
   scenario.workers[0].memory_bytes = 32ULL << 30;
   // Each worker can run 10 tasks.
   EXPECT_LT(measure_seconds(scenario), 13);
+}
+
+TEST(DispatchTest, KeepsOrderOfJobFileWithoutSamples) {
+  TaskLines tasks;
+  for (int sample = 0; sample < 4; ++sample) {
+    const std::string name = fmt::format("align-{}", sample);
+    tasks.push_back({.name = name, .sleep_ms = 100});
+    for (int interval = 0; const int seconds : {12, 2, 2, 1, 1, 1, 1, 1, 1, 1, 1})
+      tasks.push_back({fmt::format("call-{}-{}", sample, interval++), {name + "/o0"}, {100}, 1000 * seconds});
+  }
+  Scenario scenario = make_scenario(4, tasks);
+  for (WorkerSettings& worker : scenario.workers) worker.cpus = 2;
+  EXPECT_LT(measure_seconds(scenario), 13);
+}
+
+TEST(DispatchTest, StartsNoTaskThatTimeLimitWouldEnd) {
+  for (const bool has_successors : {false, true}) {
+    TaskLines tasks = make_independent_tasks(12, 10'000);
+    for (size_t index = 6; has_successors && index < tasks.size(); ++index)
+      tasks[index].inputs = {tasks[index - 6].name + "/o0"};
+    Scenario scenario = make_scenario(4, tasks);
+    scenario.drain_timeout_us = 2 * kSecond;
+    scenario.workers[0].time_limit_us = scenario.workers[1].time_limit_us = 28 * kSecond;
+    // Each of those two workers has time for two tasks.
+    const pb::JobStatus status = run_to_success(scenario).job_statuses.at(0);
+    EXPECT_EQ(status.attempt_count(), tasks.size()) << "has_successors=" << has_successors;
+    EXPECT_LT(status.elapsed_seconds(), 41) << "has_successors=" << has_successors;
+  }
+}
+
+TEST(DispatchTest, PlainTasksLeaveGpuWorkerFree) {
+  struct TestCase {
+    std::string_view name;
+    uint32_t plain_cpus;
+    std::vector<std::string> gpu_inputs;
+  };
+  for (const auto& [name, plain_cpus, gpu_inputs] :
+       {TestCase{"ready at once", 2, {}}, TestCase{"ready later", 3, {"prepare/o0"}}}) {
+    for (const size_t gpu_worker : {0, 1}) {
+      TaskLines tasks = make_independent_tasks(2, 5000);
+      if (!gpu_inputs.empty()) tasks.push_back({.name = "prepare", .sleep_ms = 100});
+      tasks.push_back({.name = "train", .inputs = gpu_inputs, .sleep_ms = 5000, .needs_gpu = true});
+      Scenario scenario = make_scenario(2, tasks);
+      scenario.workers[gpu_worker].resource_counts = {{"gpu", 1}};
+      scenario.workers[1 - gpu_worker].cpus = plain_cpus;
+      EXPECT_LT(measure_seconds(scenario), 6) << name << ", gpu_worker=" << gpu_worker;
+    }
+  }
 }
 
 TEST(FairnessTest, SmallJobDoesNotWaitBehindLargeJob) {
