@@ -213,6 +213,11 @@ void EmulatedWorker::apply_effect(const worker::SyncReplica& effect) {
   deliver_event(worker::ReplicaSynced{effect.id});
 }
 
+void EmulatedWorker::apply_effect(const worker::RenameReplica& effect) {
+  if (const auto entry = replica_sizes_.extract(effect.old_id)) replica_sizes_[effect.id] = entry.mapped();
+  deliver_event(worker::ReplicaRenamed{effect.old_id, effect.id});
+}
+
 void EmulatedWorker::apply_effect(const worker::DeleteReplicas& effect) {
   for (const ObjectId& id : effect.ids) {
     downloads_.erase(id);

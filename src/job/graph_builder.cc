@@ -76,6 +76,7 @@ void GraphBuilder::set_job_keys(const JobKeys& keys) {
   }
   data_.job.priority = keys.priority;
   data_.job.max_failed_tasks = keys.max_failed_tasks;
+  if (keys.hold_on_failure_ms > 0) data_.hold_on_failure_ms = {keys.hold_on_failure_ms};
 }
 
 void GraphBuilder::add_warning(std::string_view location, std::string_view message) {

@@ -46,6 +46,10 @@ void for_each_array(Data& data, uint32_t version, const Function& function) {
   function(data.output_time_limits_ns);
   if (version == 2) return;
   function(data.external_files);
+  function(data.hold_on_failure_ms);
+  function(data.held_job_token);
+  function(data.outdated_held_tasks);
+  function(data.delivered_results);
 }
 
 // Returns the stored size of an element. An earlier version has a prefix of the fields.
@@ -112,6 +116,7 @@ class GraphValidator {
                   "time limits");
     require_valid(data_.is_input_optional.empty() || data_.is_input_optional.size() == data_.input_objects.size(),
                   "input flags");
+    require_valid(data_.hold_on_failure_ms.empty() || data_.hold_on_failure_ms[0] <= kMaxHoldMs, "hold_on_failure");
     require_valid(data_.input_objects.size() <= kMaxInputCount, "input count");
     require_valid(!find_text_problem(get_string(data_.job.name)), "job name");
     for (const ArrayRecord& array : data_.arrays)

@@ -129,6 +129,11 @@ struct GraphData {
   std::vector<int64_t> output_time_limits_ns;  // Empty, or one per task.
   // Version 2 of the stored format ends here.
   std::vector<ExternalFileRecord> external_files;
+  std::vector<uint64_t> hold_on_failure_ms;  // Empty, or one element.
+  // These three describe a takeover; see HeldJobTakeover.
+  std::string held_job_token;
+  std::vector<TaskIndex> outdated_held_tasks;   // Sorted.
+  std::vector<UploadRecord> delivered_results;  // Sorted by object.
 
   std::string_view get_string(StringId id) const {
     return {string_bytes.data() + string_offsets[id], string_bytes.data() + string_offsets[id + 1]};

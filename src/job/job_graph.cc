@@ -316,6 +316,12 @@ const UploadRecord* JobGraph::find_upload(ObjectIndex object) const {
   return upload != data_.uploads.end() && upload->object == object ? &*upload : nullptr;
 }
 
+std::optional<ObjectContent> JobGraph::find_delivered_content(ObjectIndex object) const {
+  const auto result = std::ranges::lower_bound(data_.delivered_results, object, {}, &UploadRecord::object);
+  if (result == data_.delivered_results.end() || result->object != object) return std::nullopt;
+  return ObjectContent{result->size_bytes, result->checksum, result->is_directory != 0};
+}
+
 ObjectContent JobGraph::get_upload_content(ObjectIndex object) const {
   const UploadRecord* upload = find_upload(object);
   HANDOFF_CHECK(upload != nullptr, "object={} is not an upload with consumers", object);

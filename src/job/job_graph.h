@@ -74,6 +74,14 @@ class JobGraph {
   int32_t get_priority() const { return data_.job.priority; }
   // The job fails as soon as this many tasks have failed by their own commands. 0: no limit.
   uint32_t get_max_failed_tasks() const { return data_.job.max_failed_tasks; }
+  // How long the job is held instead of failing. 0: it fails at once.
+  uint64_t get_hold_on_failure_ms() const { return data_.hold_on_failure_ms.empty() ? 0 : data_.hold_on_failure_ms[0]; }
+  // These three return the fields of a HeldJobTakeover. The last two take logarithmic time.
+  const std::string& get_held_job_token() const { return data_.held_job_token; }
+  bool is_outdated_in_held_job(TaskIndex task) const {
+    return std::ranges::binary_search(data_.outdated_held_tasks, task);
+  }
+  std::optional<ObjectContent> find_delivered_content(ObjectIndex object) const;
 
   uint32_t get_task_count() const { return data_.tasks.size(); }
   uint32_t get_object_count() const { return producers_.size(); }

@@ -333,10 +333,16 @@ void parse_tables(const Value& value, std::string_view key, JobKeys* keys) {
     keys->tables.push_back(attribute_errors({key, keys->tables.size()}, [&] { return parse_table(table); }));
 }
 
+void parse_hold_duration(const Value& value, std::string_view key, JobKeys* keys) {
+  keys->hold_on_failure_ms = parse_milliseconds(value, key);
+  if (keys->hold_on_failure_ms > kMaxHoldMs) reject_key({key}, "\"hold_on_failure\" must be at most 365 days");
+}
+
 const KeyParser<JobKeys> kJobParsers[] = {
     {"name", HANDOFF_KEY_PARSER(keys->name = parse_string(value, {key}))},
     {"priority", HANDOFF_KEY_PARSER(keys->priority = parse_integer(value, key, -kMaxPriority, kMaxPriority))},
     {"max_failed_tasks", HANDOFF_KEY_PARSER(keys->max_failed_tasks = parse_integer(value, key, 0, INT32_MAX))},
+    {"hold_on_failure", parse_hold_duration},
     {"files", parse_files},
     {"env", HANDOFF_KEY_PARSER(parse_environment(value, key, &keys->environment))},
     {"tables", parse_tables, JobFormat::kToml},
@@ -404,8 +410,9 @@ JobKeys parse_job_keys(const Value& object, JobFormat format) {
 }
 
 bool is_job_line(const Value& object) {
-  return !object.HasMember("command") && (object.HasMember("files") || object.HasMember("env") ||
-                                          object.HasMember("priority") || object.HasMember("max_failed_tasks"));
+  return !object.HasMember("command") &&
+         (object.HasMember("files") || object.HasMember("env") || object.HasMember("priority") ||
+          object.HasMember("max_failed_tasks") || object.HasMember("hold_on_failure"));
 }
 
 }  // namespace handoff

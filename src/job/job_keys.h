@@ -56,6 +56,7 @@ struct JobKeys {
   std::optional<std::string_view> name;
   int32_t priority = 0;
   uint32_t max_failed_tasks = 0;
+  uint64_t hold_on_failure_ms = 0;
   std::vector<std::pair<std::string_view, std::string_view>> files;  // Name and path.
   std::vector<TableKeys> tables;                                     // TOML only.
   std::string environment;                                           // A list, sorted by name.

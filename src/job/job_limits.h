@@ -13,6 +13,7 @@ inline constexpr uint64_t kMaxTomlKeyDepth = 32;
 inline constexpr uint64_t kMaxSheetBytes = 64 << 20;
 inline constexpr uint64_t kMaxSheetColumnCount = 1000;
 
+inline constexpr uint64_t kMaxHoldMs = uint64_t{365} * 24 * 3600 * 1000;
 inline constexpr uint64_t kMaxTaskCount = 5'000'000;
 inline constexpr uint64_t kMaxObjectCount = 50'000'000;
 inline constexpr uint64_t kMaxInputCount = 200'000'000;

@@ -120,6 +120,15 @@ void add_kept_result_paths(const JobGraph& graph, const std::filesystem::path& r
   }
 }
 
+absl::StatusOr<std::shared_ptr<const JobGraph>> add_takeover(const JobGraph& graph, HeldJobTakeover takeover) {
+  GraphData data = graph.get_data();
+  data.held_job_token = std::move(takeover.token);
+  data.outdated_held_tasks = std::move(takeover.outdated_tasks);
+  for (const auto& [object, content] : takeover.delivered_results)
+    data.delivered_results.push_back({content.size_bytes, content.checksum, object, content.is_directory});
+  return JobGraph::create(std::move(data));
+}
+
 absl::StatusOr<std::shared_ptr<const JobGraph>> replace_results(const JobGraph& graph,
                                                                 const std::vector<bool>& is_result) {
   GraphData data = graph.get_data();

@@ -33,6 +33,17 @@ std::vector<bool> find_unneeded_tasks(const JobGraph& graph, std::vector<bool> i
 void add_kept_result_paths(const JobGraph& graph, const std::filesystem::path& results_directory,
                            std::map<ObjectIndex, std::string>* paths);
 
+// What a resumed job may take over from a held one. The scheduler compares the fingerprints.
+struct HeldJobTakeover {
+  std::string token;                      // Of the held job. The scheduler ignores a job that is no longer held.
+  std::vector<TaskIndex> outdated_tasks;  // Ascending. They run even if their fingerprints are unchanged.
+  // The results that the results directory has although their producers are not skipped. A task that is adopted with
+  // these bytes does not deliver them again.
+  std::map<ObjectIndex, ObjectContent> delivered_results;
+};
+
+absl::StatusOr<std::shared_ptr<const JobGraph>> add_takeover(const JobGraph& graph, HeldJobTakeover takeover);
+
 // Returns `graph` with exactly the objects in `is_result` as its results.
 absl::StatusOr<std::shared_ptr<const JobGraph>> replace_results(const JobGraph& graph,
                                                                 const std::vector<bool>& is_result);

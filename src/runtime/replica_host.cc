@@ -112,6 +112,17 @@ void ReplicaHost::apply_effect(const SyncReplica& effect) {
   asio::post(promotion_pool_, [this, id = effect.id, report_status] { report_status(store_.promote_replica(id)); });
 }
 
+void ReplicaHost::apply_effect(const RenameReplica& effect) {
+  const auto report_status = [this, effect](const absl::Status& status) {
+    if (!status.ok()) log_warning("cannot take over a replica of a held job: {}", get_message(status));
+    loop_.post_event(ReplicaRenamed{effect.old_id, effect.id, status.ok()});
+  };
+  asio::post(loop_.download_pool, [this, effect, report_status] {
+    const absl::Status status = store_.rename_replica(effect.old_id, effect.id);
+    status.ok() ? publish_replicas({effect.id}, report_status) : report_status(status);
+  });
+}
+
 void ReplicaHost::apply_effect(const VerifyReplica& effect) {
   asio::post(loop_.background_pool, [this, effect] { report_if_corrupt(effect.id, effect.token); });
 }

@@ -47,6 +47,7 @@ class ReplicaHost {
   void apply_effect(const StartDownload& effect);
   void apply_effect(const OfferSources& effect) { data_port_->offer_sources(effect.id, effect.addresses); }
   void apply_effect(const SyncReplica& effect);
+  void apply_effect(const RenameReplica& effect);
   void apply_effect(const VerifyReplica& effect);
   void apply_effect(const DeleteReplicas& effect);
 

@@ -259,6 +259,15 @@ absl::Status ReplicaStore::finish_download(const ObjectId& id) {
   return absl::OkStatus();
 }
 
+absl::Status ReplicaStore::rename_replica(const ObjectId& old_id, const ObjectId& id) {
+  const std::optional<ReplicaFile> replica = find_replica(old_id);
+  if (!replica) return absl::NotFoundError("the replica is not complete");
+  HANDOFF_RETURN_IF_ERROR(make_job_directory(id.job).status());
+  HANDOFF_RETURN_IF_ERROR(rename_file(replica->path, get_path({id, replica->digest})));
+  register_replica(id, replica->digest);
+  return delete_replica(old_id);
+}
+
 std::optional<ReplicaFile> ReplicaStore::find_replica(const ObjectId& id) const {
   std::unique_lock lock(mutex_);
   const auto found = entries_.find(id);

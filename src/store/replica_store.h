@@ -61,6 +61,9 @@ class ReplicaStore {
   // Gives a verified download its final name.
   absl::Status finish_download(const ObjectId& id);
 
+  // Moves a complete replica to `id`, which may be of another job.
+  absl::Status rename_replica(const ObjectId& old_id, const ObjectId& id);
+
   // Returns a complete replica. No I/O.
   std::optional<ReplicaFile> find_replica(const ObjectId& id) const;
   // Returns the present inode of a complete replica, for the attempts that read it. No I/O.

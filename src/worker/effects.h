@@ -112,6 +112,12 @@ struct SyncReplica {
   ObjectId id;
 };
 
+// Gives a complete, durable replica another id, without copying it, and makes that durable. Answer: ReplicaRenamed.
+struct RenameReplica {
+  ObjectId old_id;
+  ObjectId id;
+};
+
 // Rehashes a complete replica. Answer: ReplicaCorrupt, or nothing if it is intact.
 struct VerifyReplica {
   ObjectId id;
@@ -147,6 +153,6 @@ struct Exit {
 using Effect =
     std::variant<Connect, Disconnect, SendFrame, SaveIdentity, SetLease, PrepareAttempt, StartAttempt, KillAttempt,
                  GrantDisk, AcknowledgePut, CollectOutputs, RemoveSandbox, StartDownload, SyncReplica, VerifyReplica,
-                 DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit, OfferSources>;
+                 DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit, OfferSources, RenameReplica>;
 
 }  // namespace handoff::worker

@@ -125,6 +125,13 @@ struct ReplicaSynced {
   bool succeeded = true;
 };
 
+// After a failure, the file may have either id.
+struct ReplicaRenamed {
+  ObjectId old_id;
+  ObjectId id;
+  bool succeeded = true;
+};
+
 // A complete replica is missing, unreadable, or fails its checksum. The state machine deletes and reports it.
 struct ReplicaCorrupt {
   ObjectId id;
@@ -167,10 +174,11 @@ struct DiskProbed {
 // SIGTERM, SIGINT or SIGHUP.
 struct DrainRequested {};
 
-using Event = std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited,
-                           PutStored, OutputsStored, OutputsFailed, UsageMeasured, MemoryMeasured, DiskRequested,
-                           SharedInputWritten, SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed,
-                           ReplicaSynced, ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted, JobDirectoryRemoved,
-                           DiskScanned, StatisticsUpdated, DiskProbed, DrainRequested, BackgroundProcessesChanged>;
+using Event =
+    std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited, PutStored,
+                 OutputsStored, OutputsFailed, UsageMeasured, MemoryMeasured, DiskRequested, SharedInputWritten,
+                 SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaRenamed,
+                 ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted, JobDirectoryRemoved, DiskScanned,
+                 StatisticsUpdated, DiskProbed, DrainRequested, BackgroundProcessesChanged>;
 
 }  // namespace handoff::worker

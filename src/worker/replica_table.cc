@@ -67,6 +67,20 @@ void ReplicaTable::release_file(const ObjectId& id, Replica& replica) {
   replica.received_bytes = 0;
 }
 
+void ReplicaTable::rename_replica(const ObjectId& old_id, const ObjectId& id) {
+  const Replica* replica = find_value(replicas_, old_id);
+  if (replica == nullptr || replica->state != State::kComplete || replica->is_cache || replicas_.contains(id) ||
+      deletions_.contains(id) || context_.is_removing_directory(id.job)) {
+    return;
+  }
+  replicas_.emplace(id, Replica{.content = replica->content, .state = State::kComplete, .has_file = true});
+  replicas_.erase(old_id);
+  pin_replica(id);
+  pin_replica(old_id);
+  delete_file(old_id, 0);
+  context_.effects.emplace_back(RenameReplica{old_id, id});
+}
+
 void ReplicaTable::remove_replica(const ObjectId& id) {
   const auto entry = replicas_.find(id);
   if (entry == replicas_.end()) return;
@@ -260,6 +274,12 @@ void ReplicaTable::handle_event(const ReplicaSynced& event) {
   set_state(event.id, *replica, State::kComplete);
   replica->is_cache = replica->is_promoting = false;
   send_owed_reports(event.id, *replica);
+}
+
+void ReplicaTable::handle_event(const ReplicaRenamed& event) {
+  unpin_replica(event.old_id);
+  unpin_replica(event.id);
+  if (!event.succeeded) drop_corrupt_replica({event.id});
 }
 
 void ReplicaTable::handle_event(const ReplicasDeleted& event) {

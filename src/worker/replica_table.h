@@ -28,6 +28,8 @@ class ReplicaTable {
   void pin_replica(const ObjectId& id) { ++pin_counts_[id]; }
   void unpin_replica(const ObjectId& id);
 
+  // Does nothing unless `old_id` is durable and `id` is free. The old id counts as a pending delete meanwhile.
+  void rename_replica(const ObjectId& old_id, const ObjectId& id);
   // Unknown ids are ignored.
   void remove_replica(const ObjectId& id);
   void remove_job(JobId job);
@@ -43,6 +45,7 @@ class ReplicaTable {
   void handle_event(const DownloadVerified& event);
   void handle_event(const DownloadFailed& event);
   void handle_event(const ReplicaSynced& event);
+  void handle_event(const ReplicaRenamed& event);
   void handle_event(const ReplicasDeleted& event);
   void handle_event(const ReplicaUnreadable& event) { verify_replica(event.id); }
   // Returns the owner that has to report the loss, or 0.

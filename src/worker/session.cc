@@ -109,6 +109,10 @@ void Worker::handle_welcome(const pb::Welcome& welcome, uint64_t session_epoch) 
   is_cleaning_ = true;
   context_.reports.Clear();
   if (run_state_ == RunState::kDraining) report_drain();
+  for (const pb::ReplicaRename& rename : welcome.renames()) {
+    use_job(rename.new_id().job());
+    replicas_.rename_replica(from_proto(rename.old_id()), from_proto(rename.new_id()));
+  }
   const std::set<JobId> live_jobs(welcome.live_jobs().begin(), welcome.live_jobs().end());
   for (const auto& [job, state] : context_.jobs) {
     if (!live_jobs.contains(job)) drop_job(job);

@@ -140,6 +140,8 @@ void Worker::handle_message(pb::SchedulerMessage& message) {
     case pb::SchedulerMessage::kDropJob:
       identity_.job_tokens.erase(message.drop_job().job());
       return drop_job(message.drop_job().job());
+    case pb::SchedulerMessage::kDropAttempts:
+      return attempts_.forget_job(message.drop_attempts().job());
     case pb::SchedulerMessage::kVerifyReplica:
       return replicas_.verify_replica(from_proto(message.verify_replica().id()));
     case pb::SchedulerMessage::kOfferSources: {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "job/resumed_graph.h"
 #include "simulation/worker_host.h"
 
 namespace handoff::simulation {
@@ -63,8 +64,8 @@ JobClient::ProcessState::ProcessState(World& world, double repeat_probability)
       collector(world, process, repeat_probability),
       canceller(world, process, repeat_probability) {}
 
-JobClient::JobClient(World& world, uint32_t job_index)
-    : world_(world), job_index_(job_index), scenario_(world.scenario.jobs[job_index]) {
+JobClient::JobClient(World& world, uint32_t job_index, const JobClient* predecessor)
+    : world_(world), job_index_(job_index), scenario_(world.scenario.jobs[job_index]), predecessor_(predecessor) {
   restart_process(0);
 }
 
@@ -78,7 +79,25 @@ void JobClient::restart_process(TimeUs delay_us) {
                                    [this] { submit_job(); });
 }
 
+bool JobClient::prepare_takeover() {
+  if (world_.takeover_graphs.contains(job_index_)) return true;
+  if (!predecessor_->hold_time_ && !predecessor_->final_status_) return false;
+  if (world_.get_time() < predecessor_->hold_time_.value_or(predecessor_->end_time_) + scenario_.submit_time)
+    return false;
+  HeldJobTakeover takeover{.token = make_submit_token(predecessor_->job_index_)};
+  for (ObjectIndex object = 0; object < scenario_.graph->get_object_count(); ++object) {
+    const auto result = predecessor_->results_.find(scenario_.graph->get_object_name(object));
+    // The others count as deleted by the user.
+    if (result != predecessor_->results_.end() && world_.random.draw_bool(0.9))
+      takeover.delivered_results[object] = result->second;
+  }
+  world_.takeover_graphs[job_index_] = add_takeover(*scenario_.graph, std::move(takeover)).value();
+  return true;
+}
+
 void JobClient::submit_job() {
+  if (predecessor_ && !prepare_takeover())
+    return state_->process->schedule_action(10 * kPollIntervalUs, [this] { submit_job(); });
   if (final_status_ && job_ == 0) return;  // It was refused.
   pb::ClientRequest request;
   request.mutable_submit()->set_token(make_submit_token(job_index_));
@@ -103,7 +122,8 @@ bool JobClient::record_status(const pb::ClientReply& reply) {
   SIMULATION_EXPECT(job_ == 0 || job_ == status.id(), "one submit token has job={} and job={}", job_, status.id());
   job_ = status.id();
   world_.observer->observe_job_status(job_index_, status);
-  if (status.state() == "running" || status.state() == "collecting") return true;
+  if (status.state() == "held" && !hold_time_) hold_time_ = world_.get_time();
+  if (status.state() == "running" || status.state() == "collecting" || status.state() == "held") return true;
   if (!final_status_) {
     final_status_ = status;
     end_time_ = world_.get_time();
@@ -164,7 +184,7 @@ void JobClient::request_results() {
                         "the scheduler lists {}, which the collector skips", from_proto(location.id()));
       download_result(location, 0);
     }
-    state_->process->schedule_action(kPollIntervalUs, [this] { request_results(); });
+    state_->process->schedule_action(hold_time_ ? kSecond : kPollIntervalUs, [this] { request_results(); });
   });
 }
 
@@ -181,6 +201,7 @@ void JobClient::download_result(const pb::ObjectLocation& location, int address_
     if (!failure && *is_corrupt) to_proto(id, state_->next_collect_request.add_corrupt());
     if (failure || *is_corrupt) return download_result(location, address_index + 1);
     world_.observer->observe_result(id, content);
+    if (!hold_time_) results_[location.path()] = content;
     to_proto(id, state_->next_collect_request.add_delivered());
   };
   Transfer::start_transfer(

@@ -39,7 +39,8 @@ class SchedulerClient {
 
 class JobClient {
  public:
-  JobClient(World& world, uint32_t job_index);
+  // `predecessor` is the client of JobScenario::predecessor_index, or null.
+  JobClient(World& world, uint32_t job_index, const JobClient* predecessor);
 
   // Ends the process, and starts another one after `delay_us`. That one submits again, with the same token.
   void restart_process(TimeUs delay_us);
@@ -62,6 +63,8 @@ class JobClient {
     pb::CollectRequest next_collect_request;
   };
 
+  // Returns false until the job may be submitted.
+  bool prepare_takeover();
   void submit_job();
   // Returns whether the job is still live.
   bool record_status(const pb::ClientReply& reply);
@@ -74,7 +77,10 @@ class JobClient {
   World& world_;
   const uint32_t job_index_;
   const JobScenario& scenario_;
+  const JobClient* const predecessor_;
   std::unique_ptr<ProcessState> state_;
+  std::map<std::string, ObjectContent> results_;  // The results directory, by name.
+  std::optional<TimeUs> hold_time_;
   JobId job_ = 0;
   std::optional<pb::JobStatus> final_status_;
   TimeUs end_time_ = 0;

@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "simulation/fault_injector.h"
+#include "simulation/hold_scenario.h"
 #include "simulation/random_scenario.h"
 #include "simulation/simulation.h"
 
@@ -24,7 +25,7 @@ constexpr rlim_t kMaxCpuSecondsPerSeed = 300;
 // In memory that the processes share.
 struct Totals {
   std::atomic<uint64_t> history_hash, step_count, fault_count, finished_count, failed_count, disk_failure_count,
-      cancelled_count, attempt_count, rerun_count;
+      cancelled_count, attempt_count, rerun_count, adopted_task_count;
 };
 
 void print_scenario(const Scenario& scenario) {
@@ -48,6 +49,7 @@ int run_seed(uint64_t seed, const FaultModeOptions& options, Totals& totals) {
   Scenario scenario = generate_random_scenario(seed);
   scenario.is_traced = options.is_traced;
   scenario.policy = options.policy;
+  if (options.holds_jobs) add_held_jobs(scenario);
   if (options.is_traced) {
     std::setvbuf(stdout, nullptr, _IOLBF, 0);  // An abort must not lose the end of the trace.
     print_scenario(scenario);
@@ -63,6 +65,7 @@ int run_seed(uint64_t seed, const FaultModeOptions& options, Totals& totals) {
     totals.cancelled_count += status.state() == "cancelled";
     totals.attempt_count += status.attempt_count();
     totals.rerun_count += status.rerun_count();
+    totals.adopted_task_count += status.adopted_task_count();
   }
   if (result.violation.empty()) return 0;
   fmt::print("seed {} failed: {} [fault_count={} step_count={}]\n", seed, result.violation, scenario.faults.size(),
@@ -114,10 +117,11 @@ int run_fault_mode(const FaultModeOptions& options) {
   fmt::print(
       "seed_count={} failure_count={} step_count={} fault_count={} finished_jobs={} failed_jobs={} disk_failures={} "
       "cancelled_jobs={} "
-      "attempt_count={} rerun_count={} history_hash={:016x}\n",
+      "attempt_count={} rerun_count={} adopted_task_count={} history_hash={:016x}\n",
       started_count, failure_count, totals.step_count.load(), totals.fault_count.load(), totals.finished_count.load(),
       totals.failed_count.load(), totals.disk_failure_count.load(), totals.cancelled_count.load(),
-      totals.attempt_count.load(), totals.rerun_count.load(), totals.history_hash.load());
+      totals.attempt_count.load(), totals.rerun_count.load(), totals.adopted_task_count.load(),
+      totals.history_hash.load());
   if (failure_count > 0 && !options.is_traced) fmt::print("Replay: handoff_simulator faults --seed SEED --trace\n");
   return failure_count > 0 ? 1 : 0;
 }

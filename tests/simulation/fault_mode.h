@@ -13,6 +13,7 @@ struct FaultModeOptions {
   uint32_t process_count = 1;
   uint64_t max_failure_count = 20;
   PolicyKind policy = PolicyKind::kDefault;
+  bool holds_jobs = false;  // See hold_scenario.h.
   bool is_traced = false;
 };
 

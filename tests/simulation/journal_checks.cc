@@ -77,6 +77,12 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
                       "promise 2: {} has two different puts of object={}", id, object);
   } else if (record.has_event() && record.event().event().kind() == "disks_full") {
     check_dropped_copies(get_job(record.event().job()));
+  } else if (record.has_event() && record.event().event().kind() == "held") {
+    apply_hold(get_job(record.event().job()));
+  } else if (record.has_takeover()) {
+    apply_takeover_record(record.takeover());
+  } else if (record.has_error()) {
+    apply_error_record(record.error());
   } else if (record.has_job_ended()) {
     check_job_end(get_job(record.job_ended().id()), record.job_ended());
   }
@@ -114,10 +120,14 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   const bool is_oversized = static_cast<TaskState>(record.state()) == TaskState::kFailed && may_be_oversized(job, task);
   SIMULATION_EXPECT(job.is_live() && job.journaled.apply_task(record), "invalid record: {}", record.ShortDebugString());
   const TaskRow row = job.journaled.tasks[task];
-  if (row.committed_attempt != 0 && row.committed_attempt != previous.committed_attempt) {
+  SIMULATION_EXPECT(!job.hold_time || !is_open(row.state), "the held job={} reopens task={}", record.job(), task);
+  const bool is_closed_by_hold = is_open(previous.state) && !is_open(row.state) && is_held_in_turn(job);
+  if (row.committed_attempt != 0 && previous.attempt_count == 0 && !job.graph.get_settings(task).is_upload) {
+    apply_adoption(job, task);
+  } else if (row.committed_attempt != 0 && row.committed_attempt != previous.committed_attempt) {
     check_commit(job, task, previous);
     job.reopened_objects.clear();
-  } else if (previous.state == TaskState::kAssigned && !previous.is_revoked &&
+  } else if (previous.state == TaskState::kAssigned && !previous.is_revoked && !is_closed_by_hold &&
              (row.state != TaskState::kAssigned || row.is_revoked)) {
     check_discarded_attempt(job, task, previous.attempt_count);
   }
@@ -130,7 +140,7 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
     attempt->has_used_retry = true;
   if (row.state == TaskState::kAssigned) check_retry_delay(job, task);
   for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_release_if_unneeded(input, turn_time_);
-  if (row.state == TaskState::kFailed && !is_oversized) {
+  if (row.state == TaskState::kFailed && !is_oversized && !(is_closed_by_hold && row.is_cancelled())) {
     batch_end_checks_.push_back([this, &job, task] { check_failure(job, task); });
   }
   const bool is_reopened = row.state == TaskState::kPending && previous.state == TaskState::kDone;
@@ -297,10 +307,35 @@ void PromiseChecker::apply_delivery_record(const pb::DeliveryRecord& record) {
   const ObjectIndex object = record.object();
   const auto delivery = job.journaled.objects.get_mutable(object).delivery = static_cast<Delivery>(record.delivery());
   job.record_release_if_unneeded(object, turn_time_);
+  if (delivery == Delivery::kAbandoned && may_be_unrecoverable(job, object)) job.unrecoverable_results.insert(object);
   SIMULATION_EXPECT(delivery != Delivery::kDelivered || job.collected_results.contains(object),
                     "job={} object={} is delivered, but the collector does not have it", record.job(), object);
-  SIMULATION_EXPECT(delivery != Delivery::kAbandoned || may_be_unrecoverable(job, object),
+  SIMULATION_EXPECT(delivery != Delivery::kAbandoned || is_held_in_turn(job) || may_be_unrecoverable(job, object),
                     "promise 3: the result job={} object={} is abandoned without a cause", record.job(), object);
+}
+
+void PromiseChecker::apply_error_record(const pb::ErrorRecord& record) {
+  JobHistory& job = get_job(record.job());
+  job.journaled.add_error(record.message());
+  if (job.journaled.errors.size() > 1 || !is_disk_space_error(record.message())) return;
+  const std::string fit = describe_fit(job);
+  SIMULATION_EXPECT(fit.empty(), "admission: job={} fails for space, but {}", record.job(), fit);
+}
+
+void PromiseChecker::check_failure_cause(const JobHistory& job) const {
+  const std::vector<std::string>& errors = job.journaled.errors;
+  SIMULATION_EXPECT(!errors.empty(), "promise 3: job={} fails without an error message", job.journaled.id);
+  const auto has_failed = [](const TaskRow& row) { return row.state == TaskState::kFailed && !row.is_cancelled(); };
+  const auto is_abandoned = [&](ObjectIndex object) {
+    return job.journaled.objects[object].delivery == Delivery::kAbandoned;
+  };
+  const bool has_lost_submitter = errors[0].find("were not uploaded") != std::string::npos &&
+                                  !job.scenario.has_kept_results &&
+                                  get_longest_client_outage(world_.scenario, turn_time_) >= kUploadTimeoutUs;
+  const bool has_cause = has_lost_submitter || std::ranges::any_of(job.journaled.tasks, has_failed) ||
+                         std::ranges::any_of(job.unrecoverable_results, is_abandoned) ||
+                         (job.scenario.may_exceed_disks && is_disk_space_error(errors[0]));
+  SIMULATION_EXPECT(has_cause, "job={} fails without a cause: {}", job.journaled.id, fmt::join(errors, "; "));
 }
 
 void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status) {
@@ -313,22 +348,14 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
     return;
   }
   if (status.state() == "failed") {
-    const auto is_abandoned = [&](size_t object) {
-      return job.journaled.objects[object].delivery == Delivery::kAbandoned;
-    };
-    const bool has_lost_submitter =
-        !status.errors().empty() && status.errors(0).find("were not uploaded") != std::string::npos &&
-        !job.scenario.has_kept_results && get_longest_client_outage(world_.scenario, turn_time_) >= kUploadTimeoutUs;
-    const std::string fit = has_failed_for_disk_space(status) ? describe_fit(job) : "";
-    SIMULATION_EXPECT(fit.empty(), "admission: job={} fails for space, but {}", status.id(), fit);
-    const bool has_cause =
-        has_lost_submitter || std::ranges::count(job.journaled.tasks, TaskState::kFailed, &TaskRow::state) > 0 ||
-        std::ranges::any_of(std::views::iota(size_t{0}, job.journaled.objects.size()), is_abandoned) ||
-        (job.scenario.may_exceed_disks && has_failed_for_disk_space(status));
-    SIMULATION_EXPECT(has_cause, "job={} fails without a cause: {}", status.id(), fmt::join(status.errors(), "; "));
-    SIMULATION_EXPECT(!status.errors().empty(), "promise 3: job={} fails without an error message", status.id());
+    SIMULATION_EXPECT(job.hold_time || job.graph.get_hold_on_failure_ms() == 0, "job={} fails without being held",
+                      status.id());
+    SIMULATION_EXPECT(std::ranges::equal(status.errors(), job.journaled.errors),
+                      "job={} ends with other errors than the journal has", status.id());
+    job.hold_time ? check_hold_end(job) : check_failure_cause(job);
     return;
   }
+  SIMULATION_EXPECT(!job.hold_time, "the held job={} ends as {}", status.id(), status.state());
   for (TaskIndex task = 0; task < job.graph.get_task_count(); ++task) {
     if (job.graph.get_settings(task).is_upload) continue;
     const TaskRow& row = job.journaled.tasks[task];
@@ -348,9 +375,10 @@ void PromiseChecker::check_delete_order(const ObjectId& id, const ObjectContent&
   const JobHistory& job = get_job(id.job);
   const TaskRow& producer = job.journaled.tasks[job.graph.get_producer(id.object)];
   if (!job.is_live() || !producer.has_committed() || producer.is_stale || job.get_content(id.object) != content) return;
-  SIMULATION_EXPECT(
-      !job.is_needed(id.object) || replicas_.has_listed_copy(id.job, id.object, content, /*accepts_cache=*/is_cache),
-      "promise 3: the scheduler deletes {}, the last {}copy of a needed object", id, is_cache ? "" : "durable ");
+  SIMULATION_EXPECT(!(job.is_needed(id.object) || must_keep_for_takeover(job, id.object)) ||
+                        replicas_.has_listed_copy(id.job, id.object, content, /*accepts_cache=*/is_cache),
+                    "promise 3: the scheduler deletes {}, the last {}copy of a needed object", id,
+                    is_cache ? "" : "durable ");
 }
 
 }  // namespace handoff::simulation

@@ -42,8 +42,9 @@ void PromiseChecker::observe_attempt_start(uint32_t worker, const pb::Assign& as
   const AttemptId id = from_proto(assign.id());
   JobHistory& job = get_job(id.job);
   const TaskRow& row = job.journaled.tasks[id.task];
-  SIMULATION_EXPECT(!job.is_live() || (row.state == TaskState::kAssigned && row.attempt_count == id.attempt),
-                    "promise 5: w{} starts {}, which the journal does not assign", worker, id);
+  SIMULATION_EXPECT(
+      !job.is_live() || job.hold_time || (row.state == TaskState::kAssigned && row.attempt_count == id.attempt),
+      "promise 5: w{} starts {}, which the journal does not assign", worker, id);
   const auto [entry, is_new] =
       job.attempts[id.task].try_emplace(id.attempt, AttemptHistory{worker, replicas_.get_worker_id(worker)});
   SIMULATION_EXPECT(is_new, "promise 5: w{} starts {} for the second time", worker, id);
@@ -141,7 +142,8 @@ void PromiseChecker::observe_delete(uint32_t worker, const ObjectId& id) {
 void PromiseChecker::observe_job_status(uint32_t job_index, const pb::JobStatus& status) {
   const JobHistory& job = get_job(status.id());
   SIMULATION_EXPECT(&job.scenario == &world_.scenario.jobs[job_index], "job={} has another submit token", status.id());
-  SIMULATION_EXPECT(status.state() == "running" || status.state() == "collecting" || !job.is_live(),
+  SIMULATION_EXPECT(status.state() == "running" || status.state() == "collecting" ||
+                        (status.state() == "held" ? job.hold_time.has_value() : !job.is_live()),
                     "a client sees job={} as {} before that is journaled", status.id(), status.state());
 }
 

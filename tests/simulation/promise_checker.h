@@ -67,6 +67,9 @@ class PromiseChecker : public Observer {
   void check_retry_delay(const JobHistory& job, TaskIndex task) const;
   void check_discarded_attempt(JobHistory& job, TaskIndex task, uint32_t attempt_number);
   void check_failure(JobHistory& job, TaskIndex task);
+  void apply_error_record(const pb::ErrorRecord& record);
+  // Call when the job fails or becomes held.
+  void check_failure_cause(const JobHistory& job) const;
   void check_job_end(JobHistory& job, const pb::JobStatus& status);
   void check_delete_order(const ObjectId& id, const ObjectContent& content, bool is_cache);
   std::optional<uint32_t> find_healthy_holder(const JobHistory& job, ObjectIndex object) const;
@@ -74,6 +77,16 @@ class PromiseChecker : public Observer {
   bool is_rerun_unneeded(const JobHistory& job, TaskIndex task) const;
   bool may_be_unrecoverable(const JobHistory& job, ObjectIndex object) const;
   size_t count_faults(std::initializer_list<FaultKind> kinds) const;
+
+  // hold_checks.cc.
+  bool is_held_in_turn(const JobHistory& job) const;
+  void apply_hold(JobHistory& job);
+  void check_hold_end(const JobHistory& job) const;
+  void apply_takeover_record(const pb::TakeoverRecord& record);
+  // Call after the record with which `task` commits without an attempt.
+  void apply_adoption(JobHistory& job, TaskIndex task);
+  // Whether a failed task reads `object`, and no job can lack its space.
+  bool must_keep_for_takeover(const JobHistory& job, ObjectIndex object) const;
 
   // admission_checks.cc.
   // Returns why the job must not fail for space, or an empty string if it may.

@@ -91,7 +91,11 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
       listing.fetches.clear();
       listing.cache_ids = listing.last_inventory_cache_ids;  // A refused Hello changes nothing.
       std::set<ObjectId> kept_ids;
-      for (const pb::ObjectId& id : message.welcome().kept_replicas()) kept_ids.insert(from_proto(id));
+      for (const pb::ObjectId& id : message.welcome().kept_replicas())
+        kept_ids.insert(get_renamed_id(listing, from_proto(id)));
+      std::map<ObjectId, ObjectContent> inventory;
+      for (const auto& [id, content] : listing.last_inventory) inventory[get_renamed_id(listing, id)] = content;
+      listing.last_inventory = std::move(inventory);
       std::erase_if(listing.replicas, [&](const auto& entry) { return !listing.last_inventory.contains(entry.first); });
       for (const auto& [id, content] : listing.last_inventory) {
         if (kept_ids.contains(id) && is_saved_(id)) list_replica(worker_id, id, content);
@@ -106,6 +110,27 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
       }
     }
   }
+}
+
+void ReplicaHistory::rename_object(JobId job, ObjectIndex object, const ObjectContent& content,
+                                   const ObjectId& new_id) {
+  renames_[{job, object}] = {new_id, content};
+  for (Listing& listing : listings_ | std::views::values) {
+    for (const ObjectId& id : listing.find_ids(job, object, content)) {
+      if (listing.cache_ids.contains(id)) continue;
+      listing.replicas.erase(id);
+      listing.replicas[new_id] = content;
+      if (listing.reported_losses.contains(id)) listing.reported_losses.insert(new_id);
+    }
+  }
+}
+
+ObjectId ReplicaHistory::get_renamed_id(const Listing& listing, const ObjectId& id) const {
+  const auto rename = renames_.find({id.job, id.object});
+  const bool is_renamed = rename != renames_.end() && listing.last_inventory.contains(id) &&
+                          listing.last_inventory.at(id) == rename->second.second &&
+                          !listing.last_inventory_cache_ids.contains(id);
+  return is_renamed ? rename->second.first : id;
 }
 
 void ReplicaHistory::unlist_worker(uint64_t worker_id) {

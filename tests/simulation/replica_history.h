@@ -33,6 +33,8 @@ class ReplicaHistory {
   void apply_losses(uint64_t worker_id);
   // Calls `on_delete` after unlisting each replica that the frame deletes.
   void apply_orders(uint64_t worker_id, const pb::SchedulerFrame& frame, const DeleteHandler& on_delete);
+  // From now on, the durable replicas of the object that have `content` count as `new_id`.
+  void rename_object(JobId job, ObjectIndex object, const ObjectContent& content, const ObjectId& new_id);
   void unlist_worker(uint64_t worker_id);
   // Its replicas stay listed until the turn ends.
   void record_loss(uint64_t worker_id) { listings_[worker_id].is_lost = true; }
@@ -91,10 +93,14 @@ class ReplicaHistory {
     bool has_had_corruption = false;
   };
 
+  // Returns the id that a replica of the last inventory has after the takeovers so far.
+  ObjectId get_renamed_id(const Listing& listing, const ObjectId& id) const;
+
   const World& world_;
   const ReplicaPredicate is_saved_;
   std::map<uint64_t, Listing> listings_;  // By worker_id.
   std::vector<WorkerHistory> workers_;
+  std::map<std::pair<JobId, ObjectIndex>, std::pair<ObjectId, ObjectContent>> renames_;
 };
 
 }  // namespace handoff::simulation

@@ -141,6 +141,19 @@ void ReplicaStore::finish_sync(const ObjectId& id) {
   host_.deliver_event(worker::ReplicaSynced{id, file.is_synced});
 }
 
+void ReplicaStore::run_effect(const worker::RenameReplica& effect) {
+  host_.process->schedule_action(host_.machine.draw_disk_duration(world_.scenario.hardware.delete_us), [this, effect] {
+    const bool succeeded = disk_.files.contains(effect.old_id) && world_.get_time() >= host_.machine.failing_disk_until;
+    if (succeeded) {
+      const ReplicaFile file = disk_.files.at(effect.old_id);
+      remove_file(effect.old_id);
+      create_file(effect.id, file.content) = file;
+      stored_bytes_ += file.stored_bytes;
+    }
+    host_.deliver_event(worker::ReplicaRenamed{effect.old_id, effect.id, succeeded});
+  });
+}
+
 void ReplicaStore::run_effect(const worker::VerifyReplica& effect) {
   const auto entry = disk_.files.find(effect.id);
   if (entry != disk_.files.end() && !entry->second.is_corrupt) return;

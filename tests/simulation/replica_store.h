@@ -24,6 +24,7 @@ class ReplicaStore {
   void run_effect(const worker::StartDownload& effect);
   void run_effect(const worker::OfferSources&) {}  // A simulated download has one source.
   void run_effect(const worker::SyncReplica& effect);
+  void run_effect(const worker::RenameReplica& effect);
   void run_effect(const worker::VerifyReplica& effect);
   void run_effect(const worker::DeleteReplicas& effect);
   void run_effect(const worker::RemoveJobDirectory& effect);

@@ -82,10 +82,13 @@ struct JobScenario {
   bool may_exceed_disks = false;   // A failure for lack of disk space is legitimate.
   bool has_minimal_disks = false;  // The job fits unless there is a loss.
   bool has_kept_results = false;   // In place of [files]. The client serves uploads until the job ends.
+  // The job takes over from this one, and is submitted `submit_time` after that has become held or has ended.
+  std::optional<uint32_t> predecessor_index;
 };
 
+inline bool is_disk_space_error(const std::string& error) { return error.starts_with("the job does not fit"); }
 inline bool has_failed_for_disk_space(const pb::JobStatus& status) {
-  return !status.errors().empty() && status.errors(0).starts_with("the job does not fit");
+  return !status.errors().empty() && is_disk_space_error(status.errors(0));
 }
 
 enum class FaultKind : uint8_t {

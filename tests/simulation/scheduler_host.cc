@@ -216,7 +216,9 @@ void SchedulerHost::receive_client_request(ConnectionId connection, const std::s
 
 void SchedulerHost::store_graph(ConnectionId connection, const std::string& token) {
   process_->schedule_action(world_.draw_duration(scenario_.hardware.background_work_us), [this, connection, token] {
-    const auto graph = graphs_[token] = scenario_.jobs[parse_submit_token(token)].graph;
+    const uint32_t index = parse_submit_token(token);
+    const auto graph = graphs_[token] =
+        scenario_.jobs[index].predecessor_index ? world_.takeover_graphs.at(index) : scenario_.jobs[index].graph;
     ++graph_reference_counts_[token];
     decltype(prepare_job(graph)) job;
     cpu_time_.background_seconds += measure_cpu_time([&] { job = prepare_job(graph); });

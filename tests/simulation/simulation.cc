@@ -18,7 +18,10 @@ class Simulation {
     if (scenario.is_checked) world_.observer = std::make_unique<PromiseChecker>(world_);
     scheduler_.schedule_start(0);
     for (const auto& machine : world_.workers) machine->schedule_start(machine->settings.start_time);
-    for (uint32_t index = 0; index < scenario.jobs.size(); ++index) clients_.emplace_back(world_, index);
+    for (uint32_t index = 0; index < scenario.jobs.size(); ++index) {
+      const std::optional<uint32_t> predecessor = scenario.jobs[index].predecessor_index;
+      clients_.emplace_back(world_, index, predecessor ? &clients_[*predecessor] : nullptr);
+    }
   }
 
   SimulationResult run_scenario() {

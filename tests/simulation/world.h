@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -38,6 +39,7 @@ struct World {
   Network network;
   std::vector<std::unique_ptr<WorkerMachine>> workers;
   std::unique_ptr<Observer> observer;
+  std::map<uint32_t, std::shared_ptr<const JobGraph>> takeover_graphs;  // By job index; submitted instead of its graph.
   TaskTimeline timeline;
   uint64_t history_hash = 0;  // Equal in two runs only if they behaved identically.
 };

@@ -15,7 +15,7 @@ constexpr int kMaxListedCount = 10;
 const char* get_task_state(const Job& job, TaskIndex task) {
   const TaskState state = job.get_row(task).state;
   if (state == TaskState::kDone) return "finished";
-  if (state == TaskState::kFailed) return "failed";
+  if (state == TaskState::kFailed) return job.get_row(task).is_cancelled() ? "cancelled" : "failed";
   if (!job.is_live()) return "cancelled";
   if (state != TaskState::kPending) return "running";
   return job.tasks[task].is_ready ? "ready" : "waiting";
@@ -56,6 +56,7 @@ void describe_object(const CoreView& core, const Job& job, ObjectIndex object, p
     if (is_open(job.get_row(consumer).state)) status->add_needed_by(job.graph->get_task_name(consumer));
   }
   if (status->needed_by().empty() && job.objects[object].hold_count > 0) status->add_needed_by("(possible reruns)");
+  if (status->needed_by().empty() && is_kept_for_takeover(job, object)) status->add_needed_by("(hold_on_failure)");
 }
 
 // Calls `add_entry` for one page of the indexes below `count` that pass the request's filters.

@@ -133,7 +133,7 @@ bool RequestHandler::try_answer(ConnectionId connection, const PendingRequest& p
   const bool is_due = view_.get_time() >= pending.deadline;
   pb::ClientReply reply;
   const Job* job = find_requested_job(view_, pending.job, &reply);
-  if (job != nullptr && job->is_live()) {
+  if (job != nullptr && job->is_live() && !job->is_held()) {
     const bool is_collector = pending.request.has_collect() && core_.attach_collector(collect);
     const bool is_batch_due = view_.get_time() >= pending.received_at + kCollectIntervalUs ||
                               job->counts.open_task_count == 0 ||

@@ -1,5 +1,7 @@
 #include "scheduler/api/status.h"
 
+#include <absl/time/time.h>
+
 #include "base/units.h"
 
 namespace handoff {
@@ -100,7 +102,21 @@ std::string describe_unfit_task(const CoreView& core, const Job& job, TaskIndex 
 
 pb::JobStatus build_job_status(const Core& core, const Job& job) {
   pb::JobStatus status = core.get_view().summarize_job(job);
-  if (job.is_live()) add_notes(core.get_view(), core.get_policy(), job, &status);
+  if (status.state() == "held") {
+    status.add_notes(fmt::format(
+        "it holds {} of outputs until {}: correct the job and run it with --resume and the same --results, or free "
+        "them with `handoff cancel {}`",
+        format_size(status.bytes_stored()),
+        absl::FormatTime("%Y-%m-%d %H:%M:%S UTC", absl::FromUnixMillis(status.held_until_unix_ms()),
+                         absl::UTCTimeZone()),
+        job.get_id()));
+  } else if (job.is_live()) {
+    add_notes(core.get_view(), core.get_policy(), job, &status);
+  } else if (status.state() == "failed" && status.held_until_unix_ms() == 0) {
+    status.add_notes(
+        "the outputs that are not results were deleted; with hold_on_failure = \"24h\" in the job, a cluster keeps "
+        "them for --resume");
+  }
   return status;
 }
 

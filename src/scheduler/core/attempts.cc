@@ -204,6 +204,16 @@ void unregister_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& wor
   state.notify_load(worker);
 }
 
+bool unregister_job_attempts(State& state, Job& job, WorkerEntry& worker) {
+  const size_t attempt_count = worker.attempts.size();
+  for (auto attempt = worker.attempts.lower_bound(job.get_key(0));
+       attempt != worker.attempts.end() && get_job_id(attempt->first) == job.get_id();
+       attempt = worker.attempts.lower_bound(job.get_key(0))) {
+    unregister_attempt(state, job, get_index(attempt->first), worker);
+  }
+  return worker.attempts.size() < attempt_count;
+}
+
 void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes) {
   TaskRow row = job.get_row(task);
   row.state = TaskState::kAssigned;

@@ -9,6 +9,8 @@ namespace handoff {
 void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes);
 // Enters the assigned `task` in the tables of `worker`.
 void register_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes);
+// Unregisters all attempts of `job` on `worker`, and returns whether there were any.
+bool unregister_job_attempts(State& state, Job& job, WorkerEntry& worker);
 void unregister_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker);
 // After a reconnect: repeats the attempt's revocation, or retracts it if the worker lacks an input.
 void resume_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker);

@@ -190,6 +190,10 @@ void finish_saving(State& state, Job& job, TaskIndex task) {
   for (const ObjectIndex output : job.get_outputs(task) | std::views::reverse) {
     if (!is_saved(state, job, output)) return;
   }
+  mark_saved(state, job, task);
+}
+
+void mark_saved(State& state, Job& job, TaskIndex task) {
   TaskRow row = job.get_row(task);
   row.state = TaskState::kDone;
   job.tasks[task].has_stale_ancestor = job.counts.stale_task_count > 0 && has_outdated_producer(job, task);

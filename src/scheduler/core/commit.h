@@ -11,5 +11,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
 bool changes_outputs(const Job& job, TaskIndex task, const pb::AttemptFinished& report);
 // Ends the state kSaving of `task` once its needed outputs have their durable copies.
 void finish_saving(State& state, Job& job, TaskIndex task);
+// Moves `task` from kSaving to kDone, whatever copies its outputs have.
+void mark_saved(State& state, Job& job, TaskIndex task);
 
 }  // namespace handoff

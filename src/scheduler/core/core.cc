@@ -113,12 +113,13 @@ void Core::handle_slow_tick() {
   }
   review_retained_objects(state_);
   expire_missing_objects(state_);
+  expire_held_jobs(state_);
   check_drains(state_);
   for (const JobId id : std::vector(state_.uploading_jobs.begin(), state_.uploading_jobs.end())) {
     Job& job = *state_.find_live_job(id);
     if (const std::optional<std::string> error = check_submitter(state_, job)) {
       add_job_error(state_, job, *error);
-      end_job(state_, job, "failed");
+      fail_job(state_, job);
     }
   }
   std::ranges::copy(std::exchange(lists.unjudged_losses, {}), std::back_inserter(lists.lost_objects));
@@ -181,7 +182,8 @@ void Core::drain_worker(WorkerIndex worker, std::optional<uint64_t> kill_after_m
 
 void Core::request_uploads(ConnectionId connection, const pb::UploadRequest& request, pb::ClientReply* reply) {
   notify_policy();  // It suggests the targets.
-  if (Job* job = state_.find_live_job(request.job())) handle_upload(state_, *job, connection, request, reply);
+  Job* job = state_.find_live_job(request.job());
+  if (job != nullptr && !job->is_held()) handle_upload(state_, *job, connection, request, reply);
 }
 
 void Core::confirm_deliveries(const pb::CollectRequest& request) {

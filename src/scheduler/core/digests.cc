@@ -32,6 +32,12 @@ bool matches_expected_digest(const Job& job, TaskIndex task, const pb::AttemptFi
          expected_digest == compute_digest(job, task, get_content);
 }
 
+uint64_t compute_committed_digest(const Job& job, TaskIndex task) {
+  const ObjectIndex first_output = job.graph->get_first_output(task);
+  return compute_digest(job, task,
+                        [&](uint32_t index) { return job.get_object_row(first_output + index).get_content(); });
+}
+
 void record_environment(State& state, Job& job, const WorkerEntry& worker) {
   if (!job.environment_hashes.insert(worker.environment_hash).second) return;
   EnvironmentDigests environment = EnvironmentDigests::parse_text(job.journaled.environment);
@@ -69,10 +75,8 @@ void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* re
     if (reply->task_digests_size() == kMaxDigestsPerReply) return reply->clear_locations();
     const TaskIndex task = stack.back();
     stack.pop_back();
-    const ObjectIndex first_output = job.graph->get_first_output(task);
     reply->add_task_fingerprints(job.get_fingerprint(task));
-    reply->add_task_digests(compute_digest(
-        job, task, [&](uint32_t index) { return job.journaled.objects[first_output + index].get_content(); }));
+    reply->add_task_digests(compute_committed_digest(job, task));
     for (const ObjectIndex input : job.get_inputs(task)) push_producer(input);
   }
 }

@@ -22,4 +22,7 @@ void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* re
 // Call after the outputs of `task` have changed, so that add_ancestor_digests reaches it again.
 void invalidate_sent_digests(Job& job, TaskIndex task);
 
+// Returns the digest of the outputs that `task` has committed.
+uint64_t compute_committed_digest(const Job& job, TaskIndex task);
+
 }  // namespace handoff

@@ -6,6 +6,32 @@
 #include "scheduler/core/tasks.h"
 
 namespace handoff {
+namespace {
+
+// Copies the objects that `worker` keeps only for a takeover to its peers, as far as that evicts nothing. Returns
+// whether a copy is under way.
+bool copy_kept_objects(State& state, const WorkerEntry& worker) {
+  bool is_copying = false;
+  for (const Key key : worker.list_replicas()) {
+    Job& job = state.get_job(key);
+    const ObjectIndex object = get_index(key);
+    const auto has_space = [&](WorkerIndex index) {
+      const WorkerEntry& peer = state.get_worker(index);
+      const ReplicaState replica_state = peer.get_replica_state(key);
+      return state.is_usable(peer) && replica_state != ReplicaState::kDurable &&
+             (replica_state != ReplicaState::kAbsent || peer.get_free_bytes() >= job.get_size(object));
+    };
+    if (job.objects[object].is_needed() || !is_kept_for_takeover(job, object) ||
+        has_required_copies(state, job, object) || std::ranges::none_of(state.live_workers, has_space)) {
+      continue;
+    }
+    if (!worker.is_window_open(worker.outgoing)) return true;
+    is_copying |= add_durable_copy(state, job, object, worker.index);
+  }
+  return is_copying;
+}
+
+}  // namespace
 
 void start_drain(State& state, WorkerEntry& worker, std::optional<uint64_t> kill_after_ms) {
   if (kill_after_ms) {
@@ -33,7 +59,7 @@ void check_drains(State& state) {
     const auto is_redundant = [&](const auto& entry) {
       return can_drop_replica(state, state.get_job(entry.first), get_index(entry.first), worker);
     };
-    if (!worker.attempts.empty() || state.may_have_unprocessed_loss() ||
+    if (copy_kept_objects(state, worker) || !worker.attempts.empty() || state.may_have_unprocessed_loss() ||
         !std::ranges::all_of(worker.replicas, is_redundant)) {
       continue;
     }

@@ -59,6 +59,9 @@ absl::Status check_job(const State& state, const Job& job) {
   derive_job_tables(expected);
   HANDOFF_REQUIRE(job.counts == expected.counts, "open_task_count={}", job.counts.open_task_count);
   HANDOFF_RETURN_IF_ERROR(check_objects(state, job, expected));
+  HANDOFF_REQUIRE(job.is_held() == state.held_jobs.contains(job.get_id()) &&
+                      (!job.is_held() || job.counts.open_task_count + job.counts.pending_result_count == 0),
+                  "is_held={} open_task_count={}", job.is_held(), job.counts.open_task_count);
   HANDOFF_RETURN_IF_ERROR(check_needed_objects(state, job));
   HANDOFF_REQUIRE(is_booking_consistent(job), "held_bytes={}", job.booking.held_bytes);
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {

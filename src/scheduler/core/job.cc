@@ -86,13 +86,15 @@ void count_task(Job& job, TaskIndex task, int sign) {
     return;
   }
   add(job.counts.tasks_by_state[static_cast<int>(row.state)], 1);
+  add(job.counts.cancelled_task_count, row.is_cancelled() ? 1 : 0);
+  add(job.components[job.tasks[task].component].unsuccessful_count, row.is_unsuccessful() ? 1 : 0);
   add(job.counts.stale_task_count, row.is_stale ? 1 : 0);
   add(job.counts.open_stale_task_count, row.is_stale && is_open(row.state) ? 1 : 0);
   add(job.counts.attempt_count, row.attempt_count);
   add(job.counts.rerun_count, row.rerun_count);
   ArrayProgress& array = job.arrays[job.graph->get_settings(task).array];
   add(array.task_count, 1);
-  add(array.failed_count, row.state == TaskState::kFailed ? 1 : 0);
+  add(array.failed_count, row.state == TaskState::kFailed && !row.is_cancelled() ? 1 : 0);
   add(array.running_count, row.state == TaskState::kAssigned ? 1 : 0);
   if (row.state == TaskState::kDone) {
     add(array.finished_count, 1);

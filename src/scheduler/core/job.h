@@ -50,7 +50,8 @@ struct Object {
 
 // Tasks that are connected through objects that can be recomputed. None of them reruns once `open_count` is zero.
 struct Component {
-  uint32_t open_count = 0;  // Open tasks and undelivered results.
+  uint32_t open_count = 0;          // Open tasks and undelivered results.
+  uint32_t unsuccessful_count = 0;  // Tasks with TaskRow::is_unsuccessful.
   bool has_holds = false;
   TaskIndex first_task = kNone;  // Whose holds are not released. The others follow in Job::next_component_task.
 };
@@ -65,8 +66,9 @@ struct ArrayProgress {
 
 // Counts that follow from the task rows and the object rows.
 struct JobCounts {
-  uint32_t tasks_by_state[5] = {};  // Without uploads.
-  uint32_t open_task_count = 0;     // With uploads.
+  uint32_t tasks_by_state[5] = {};    // Without uploads.
+  uint32_t cancelled_task_count = 0;  // The part of the failed ones with TaskRow::is_cancelled.
+  uint32_t open_task_count = 0;       // With uploads.
   uint32_t open_upload_count = 0;
   uint32_t open_kept_result_count = 0;  // The part of `open_upload_count` that is not from [files].
   uint32_t result_count = 0;
@@ -167,6 +169,7 @@ struct Job {
   JobId get_id() const { return journaled.id; }
   Key get_key(uint32_t index) const { return make_key(journaled.id, index); }
   bool is_live() const { return !journaled.final_status.has_value(); }
+  bool is_held() const { return totals.held_until_unix_ms() != 0; }
   const TaskRow& get_row(TaskIndex task) const { return journaled.tasks[task]; }
   const ObjectRow& get_object_row(ObjectIndex object) const { return journaled.objects[object]; }
   uint32_t get_rank(TaskIndex task) const { return plan->task_ranks[task]; }

@@ -6,9 +6,11 @@
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/commit.h"
+#include "scheduler/core/held_jobs.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retry_delays.h"
+#include "scheduler/core/takeover.h"
 #include "scheduler/core/tasks.h"
 #include "scheduler/core/usage.h"
 
@@ -84,6 +86,7 @@ void activate_job(State& state, Job& job) {
   book_job(state, job, 1);
   if (job.booking.copy_count != state.admission.copy_count) state.admission.outdated_profiles.insert(id);
   if (job.counts.open_upload_count > 0) state.uploading_jobs.insert(id);
+  if (job.is_held()) state.held_jobs.insert(id);
   if (!job.totals.missing_objects().empty()) state.jobs_with_waits.insert(id);
   state.worklists.changed_jobs.insert(id);
   state.notify_change({Change::kJobStarted, job.get_key(0)});
@@ -93,6 +96,13 @@ void activate_job(State& state, Job& job) {
     state.saving_tasks.insert(job.get_key(task));
     finish_saving(state, job, task);
   }
+}
+
+Job* find_held_job(const State& state, const std::string& token) {
+  const auto entry = state.jobs_by_token.find(token);
+  return entry != state.jobs_by_token.end() && state.held_jobs.contains(entry->second)
+             ? state.find_live_job(entry->second)
+             : nullptr;
 }
 
 // Attempts that have started continue until the job ends.
@@ -171,6 +181,10 @@ absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::sh
   add_job_event(state, *job, "submitted", kNone,
                 fmt::format("{} tasks", job->counts.open_task_count - job->counts.open_upload_count));
   activate_job(state, *job);
+  if (Job* held_job = find_held_job(state, job->graph->get_held_job_token())) {
+    take_over_job(state, *job, *held_job);
+    end_job(state, *held_job, "failed");
+  }
   for (const ObjectIndex object : list_unsaved_uploads(*job)) {
     job->uploads.unplaced.emplace(job->get_rank(job->graph->get_producer(object)), object);
   }
@@ -209,13 +223,17 @@ pb::JobStatus summarize_job(const State& state, const Job& job) {
   status.set_name(job.graph->get_name());
   status.set_priority(job.graph->get_priority());
   status.set_state(job.counts.open_task_count > 0 && !job.is_stopped ? "running" : "collecting");
+  if (job.is_held()) status.set_state("held");
+  status.set_held_until_unix_ms(job.totals.held_until_unix_ms());
   pb::TaskCounts& counts = *status.mutable_task_counts();
   counts.set_waiting(count_tasks(TaskState::kPending) - job.ready_task_count);
   counts.set_ready(job.ready_task_count);
   counts.set_running(count_tasks(TaskState::kAssigned) + count_tasks(TaskState::kSaving));
   counts.set_finished(count_tasks(TaskState::kDone));
-  counts.set_failed(count_tasks(TaskState::kFailed));
-  status.set_attempt_count(job.counts.attempt_count);
+  counts.set_failed(count_tasks(TaskState::kFailed) - job.counts.cancelled_task_count);
+  counts.set_cancelled(job.counts.cancelled_task_count);
+  status.set_adopted_task_count(journaled.takeover.task_count());
+  status.set_attempt_count(job.counts.attempt_count - journaled.takeover.task_count());
   status.set_rerun_count(job.counts.rerun_count);
   status.set_bytes_written(job.totals.bytes_written());
   *status.mutable_unreproduced_fingerprints() = job.totals.unreproduced_fingerprints();
@@ -229,7 +247,10 @@ pb::JobStatus summarize_job(const State& state, const Job& job) {
   status.set_delivered_result_count(job.counts.delivered_result_count);
   status.set_uncollected_result_count(job.collectable_results.size());
   status.set_submitted_at_unix_ms(journaled.submitted_at_unix_ms);
-  status.set_elapsed_seconds(static_cast<double>(std::max<int64_t>(0, state.unix_ms - journaled.submitted_at_unix_ms)) /
+  const int64_t end_unix_ms =
+      job.is_held() ? job.totals.held_until_unix_ms() - static_cast<int64_t>(job.graph->get_hold_on_failure_ms())
+                    : state.unix_ms;
+  status.set_elapsed_seconds(static_cast<double>(std::max<int64_t>(0, end_unix_ms - journaled.submitted_at_unix_ms)) /
                              1000);
   for (const std::string& error : journaled.errors) status.add_errors(error);
   for (uint32_t index = 0; index < job.arrays.size() && status.arrays_size() < int{kMaxArrayCount}; ++index) {
@@ -253,7 +274,7 @@ void end_job(State& state, Job& job, const char* final_state) {
   status.set_state(final_state);
   status.set_bytes_stored(0);
   pb::TaskCounts& counts = *status.mutable_task_counts();
-  counts.set_cancelled(counts.waiting() + counts.ready() + counts.running());
+  counts.set_cancelled(counts.cancelled() + counts.waiting() + counts.ready() + counts.running());
   counts.set_waiting(0);
   counts.set_ready(0);
   counts.set_running(0);
@@ -263,11 +284,7 @@ void end_job(State& state, Job& job, const char* final_state) {
 
   for (const WorkerIndex index : state.live_workers) {
     WorkerEntry& worker = state.get_worker(index);
-    for (auto attempt = worker.attempts.lower_bound(job.get_key(0));
-         attempt != worker.attempts.end() && get_job_id(attempt->first) == id;
-         attempt = worker.attempts.lower_bound(job.get_key(0))) {
-      unregister_attempt(state, job, get_index(attempt->first), worker);
-    }
+    unregister_job_attempts(state, job, worker);
     state.outbox.add_message(worker)->mutable_drop_job()->set_job(id);
   }
   forget_job_replicas(state, job);
@@ -277,6 +294,7 @@ void end_job(State& state, Job& job, const char* final_state) {
   state.saving_tasks.erase(state.saving_tasks.lower_bound(job.get_key(0)),
                            state.saving_tasks.upper_bound(job.get_key(kNone)));
   state.uploading_jobs.erase(id);
+  state.held_jobs.erase(id);
   state.worklists.changed_jobs.insert(id);
   state.stall = {};
   state.notify_change({Change::kJobEnded, job.get_key(0)});
@@ -284,15 +302,27 @@ void end_job(State& state, Job& job, const char* final_state) {
   limit_retention(state);
 }
 
+void fail_job(State& state, Job& job) {
+  if (job.graph->get_hold_on_failure_ms() == 0) return end_job(state, job, "failed");
+  hold_job(state, job);
+}
+
+void expire_held_jobs(State& state) {
+  for (const JobId id : std::vector(state.held_jobs.begin(), state.held_jobs.end())) {
+    Job& job = *state.find_live_job(id);
+    if (state.unix_ms >= job.totals.held_until_unix_ms()) end_job(state, job, "failed");
+  }
+}
+
 void end_completed_jobs(State& state, const absl::btree_set<JobId>& ids) {
   for (const JobId id : ids) {
     Job* job = state.find_live_job(id);
-    if (job == nullptr) continue;
+    if (job == nullptr || job->is_held()) continue;
     const uint32_t max_failed_tasks = job->graph->get_max_failed_tasks();
     if (job->counts.open_task_count == 0 && job->counts.pending_result_count == 0) {
       const bool has_failed =
           !job->journaled.errors.empty() || job->counts.tasks_by_state[static_cast<int>(TaskState::kFailed)] > 0;
-      end_job(state, *job, has_failed ? "failed" : "finished");
+      has_failed ? fail_job(state, *job) : end_job(state, *job, "finished");
     } else if (max_failed_tasks != 0 && job->exhausted_task_count >= max_failed_tasks) {
       if (may_have_collectable_results(state, *job)) {
         stop_tasks(state, *job);
@@ -302,7 +332,7 @@ void end_completed_jobs(State& state, const absl::btree_set<JobId>& ids) {
       add_job_error(state, *job,
                     fmt::format("the job was stopped: {} tasks failed and max_failed_tasks={}",
                                 job->exhausted_task_count, max_failed_tasks));
-      end_job(state, *job, "failed");
+      fail_job(state, *job);
     }
   }
 }

@@ -60,6 +60,8 @@ JobId get_record_job(const pb::JournalRecord& record) {
       return record.usage().job();
     case pb::JournalRecord::kEnvironment:
       return record.environment().job();
+    case pb::JournalRecord::kTakeover:
+      return record.takeover().job();
     case pb::JournalRecord::kJobEnded:
       return record.job_ended().id();
     case pb::JournalRecord::kGraphReleased:
@@ -74,6 +76,7 @@ void apply_job_end(State& state, std::shared_ptr<Job>& job, const pb::JobStatus&
   auto ended = std::make_shared<Job>(Job{.journaled = std::move(job->journaled), .graph = job->graph});
   ended->journaled.final_status = status;
   job->journaled.objects = std::exchange(ended->journaled.objects, {});
+  job->journaled.takeover = std::exchange(ended->journaled.takeover, {});
   state.live_jobs.erase(status.id());
   state.ended_jobs.push_back(status.id());
   state.retained_task_count += ended->journaled.tasks.size();
@@ -105,6 +108,11 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
     case pb::JournalRecord::kEnvironment:
       job.environment = record.environment().digests();
       return true;
+    case pb::JournalRecord::kTakeover:
+      job.takeover = record.takeover();
+      return job.takeover.objects_size() == job.takeover.held_objects_size() &&
+             std::ranges::all_of(job.takeover.objects(),
+                                 [&](ObjectIndex object) { return object < job.objects.size(); });
     case pb::JournalRecord::kError:
       job.add_error(record.error().message());
       return true;
@@ -218,6 +226,7 @@ void encode_job(const Job& job, std::string* snapshot) {
     record->set_job(journaled.id);
     record->set_digests(journaled.environment);
   }
+  if (journaled.takeover.job() != 0) *batch.add_records()->mutable_takeover() = journaled.takeover;
   for (const std::string& message : journaled.errors) {
     pb::ErrorRecord* record = batch.add_records()->mutable_error();
     record->set_job(journaled.id);

@@ -54,6 +54,10 @@ struct TaskRow {
 
   // Whether consumers may have seen the outputs.
   bool has_committed() const { return committed_attempt != 0 && state != TaskState::kSaving; }
+  // Whether it was open when its job became held.
+  bool is_cancelled() const { return state == TaskState::kFailed && is_revoked; }
+  // Whether a job that takes over from this one runs it again.
+  bool is_unsuccessful() const { return state == TaskState::kFailed || (state == TaskState::kDone && is_partial); }
   // Whether optional consumers run without the outputs. This is final, and never true for outputs that were lost.
   bool has_omitted_outputs() const { return state == TaskState::kFailed && committed_attempt == 0; }
 };
@@ -96,7 +100,8 @@ struct JournaledJob {
   std::vector<TaskRow> tasks;  // Empty once the graph is released.
   ObjectRows objects;          // Empty once the job has ended.
   pb::JobTotals totals;
-  std::string environment;  // EnvironmentRecord.digests.
+  pb::TakeoverRecord takeover;  // Empty once the job has ended.
+  std::string environment;      // EnvironmentRecord.digests.
   std::vector<std::string> errors;
   std::deque<pb::JobEvent> events;
   ReportLog failure_reports;

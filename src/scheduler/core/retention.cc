@@ -96,6 +96,18 @@ bool is_pinned_for_rollback(const Job& job, ObjectIndex object) {
          job.tasks[job.graph->get_producer(object)].rollback_count > max_rollback_count;
 }
 
+bool is_kept_for_takeover(const Job& job, ObjectIndex object) {
+  const TaskRow& row = job.get_row(job.graph->get_producer(object));
+  if (job.graph->get_hold_on_failure_ms() == 0 || !row.has_committed() || row.is_stale || row.is_partial) return false;
+  const auto may_run_again = [&](TaskIndex consumer) {
+    return job.get_row(consumer).is_unsuccessful() ||
+           (!job.can_recompute(object) && job.can_rerun(consumer) &&
+            job.components[job.tasks[consumer].component].unsuccessful_count > 0);
+  };
+  return job.get_object_row(object).delivery == Delivery::kAbandoned ||
+         std::ranges::any_of(job.graph->get_consumers(object), may_run_again);
+}
+
 bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
   const Key key = job.get_key(object);
   const Replica& replica = worker.replicas.at(key);
@@ -126,7 +138,10 @@ void collect_garbage(State& state, Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   if (entry.reference_count > 0) return;
   const bool is_retained = is_retained_for_rollback(state, job, object);
-  if (entry.hold_count == 0 && !is_retained) return delete_all_replicas(state, job, object, DeleteReason::kUnneeded);
+  if (entry.hold_count == 0 && !is_retained) {
+    if (!is_kept_for_takeover(job, object)) return delete_all_replicas(state, job, object, DeleteReason::kUnneeded);
+    delete_incomplete_replicas(state, job, object);
+  }
   if (entry.holders.size() == 1)
     state.get_worker(entry.holders[0]).replicas.at(job.get_key(object)).is_only_copy = false;
   if (is_retained) {
@@ -135,7 +150,8 @@ void collect_garbage(State& state, Job& job, ObjectIndex object) {
   }
   for (size_t index = entry.holders.size(); index-- > 0 && entry.present_count > kHeldCopyCount;) {
     WorkerEntry& worker = state.get_worker(entry.holders[index]);
-    if (count_safe_copies(state, job, object, worker.index) > 0 && can_drop_replica(state, job, object, worker)) {
+    if (count_safe_copies(state, job, object, worker.index) >= get_required_copy_count(job, object) &&
+        can_drop_replica(state, job, object, worker)) {
       delete_replica(state, job, object, worker, DeleteReason::kEvicted);
     }
   }

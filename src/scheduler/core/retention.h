@@ -8,12 +8,15 @@ namespace handoff {
 // Whether `object` stays even without a reference. Recomputing an output of a nondeterministic task can restart the
 // rollback that needs it, without end.
 bool is_pinned_for_rollback(const Job& job, ObjectIndex object);
+// Whether the job has hold_on_failure, and one that takes over from it may need `object`. Such an object is not
+// garbage, but it may be evicted.
+bool is_kept_for_takeover(const Job& job, ObjectIndex object);
 // The one rule for deleting a replica of an object that is not garbage. Drains and every eviction ask it.
 bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
 // Whether the object has its durable copies, or as many as the workers can give it.
 bool has_required_copies(const State& state, const Job& job, ObjectIndex object);
 
-// Deletes the replicas of `object` if nothing needs it, and all but two if only reruns may.
+// Deletes the replicas of `object` if nothing needs it, and all but two if only reruns or a takeover may.
 void collect_garbage(State& state, Job& job, ObjectIndex object);
 // Has the objects that were kept for a rollback collected, unless it still needs them.
 void review_retained_objects(State& state);

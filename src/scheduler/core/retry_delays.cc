@@ -39,8 +39,8 @@ void expire_retry_delays(State& state) {
   }
 }
 
-void forget_retry_delays(State& state, const Job& job) {
-  if (job.delayed_task_count == 0) return;
+void forget_retry_delays(State& state, Job& job) {
+  if (std::exchange(job.delayed_task_count, 0) == 0) return;
   absl::erase_if(state.delayed_tasks, [&](const auto& entry) { return get_job_id(entry.second) == job.get_id(); });
 }
 

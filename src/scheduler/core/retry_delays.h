@@ -10,6 +10,6 @@ void start_retry_delay(State& state, Job& job, TaskIndex task, TaskRow* row);
 // After a restart: continues the journaled delay of `task`. A wrong wall clock can at most start it anew.
 void restore_retry_delay(State& state, Job& job, TaskIndex task);
 void expire_retry_delays(State& state);
-void forget_retry_delays(State& state, const Job& job);
+void forget_retry_delays(State& state, Job& job);
 
 }  // namespace handoff

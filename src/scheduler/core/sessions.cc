@@ -10,6 +10,7 @@
 #include "scheduler/core/journal.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
+#include "scheduler/core/takeover.h"
 #include "scheduler/core/uploads.h"
 
 namespace handoff {
@@ -321,8 +322,9 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   welcome.set_heartbeat_interval_us(state.options.lease_us / 10);
   for (const Job* job : state.list_live_jobs()) welcome.add_live_jobs(job->get_id());
   reconcile_attempts(state, worker, hello, is_restarted, &welcome);
-  reconcile_replicas(state, worker, hello);
-  list_kept_replicas(state, worker, hello, &welcome);
+  const std::optional<pb::Hello> renamed = rename_held_replicas(state, hello, &welcome);
+  reconcile_replicas(state, worker, renamed ? *renamed : hello);
+  list_kept_replicas(state, worker, renamed ? *renamed : hello, &welcome);
   set_silent(state, worker, false);
   set_session(state, worker, SessionState::kConnecting);
   measure_pool(state);

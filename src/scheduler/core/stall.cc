@@ -287,7 +287,7 @@ void fail_for_space(State& state, Job& job) {
                             "with disk limits of {} in all and {} at most. Raise --disk-limit or add workers",
                             need, state.live_workers.size(), format_size(used_bytes), format_size(capacity_bytes),
                             format_size(state.admission.largest_disk_bytes)));
-  end_job(state, job, "failed");
+  fail_job(state, job);
 }
 
 // Returns whether the job had redundant copies, and has now stopped protecting them.

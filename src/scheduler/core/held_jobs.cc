@@ -1,0 +1,49 @@
+#include "scheduler/core/held_jobs.h"
+
+#include "base/units.h"
+#include "scheduler/core/attempts.h"
+#include "scheduler/core/commit.h"
+#include "scheduler/core/journal.h"
+#include "scheduler/core/replicas.h"
+#include "scheduler/core/retry_delays.h"
+#include "scheduler/core/tasks.h"
+
+namespace handoff {
+namespace {
+
+// A task whose earlier commit is still valid counts as finished.
+void close_task(State& state, Job& job, TaskIndex task) {
+  TaskRow row = job.get_row(task);
+  if (row.state == TaskState::kSaving) return mark_saved(state, job, task);
+  row.is_revoked = !row.has_committed() || row.is_stale;
+  row.state = row.is_revoked ? TaskState::kFailed : TaskState::kDone;
+  update_task(state, job, task, row);
+}
+
+}  // namespace
+
+void hold_job(State& state, Job& job) {
+  for (const WorkerIndex index : state.live_workers) {
+    WorkerEntry& worker = state.get_worker(index);
+    if (unregister_job_attempts(state, job, worker))
+      state.outbox.add_message(worker)->mutable_drop_attempts()->set_job(job.get_id());
+  }
+  forget_retry_delays(state, job);
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    if (is_open(job.get_row(task).state)) close_task(state, job, task);
+    for (const ObjectIndex output : job.get_outputs(task)) {
+      if (job.is_pending_result(output)) set_delivery(state, job, output, Delivery::kAbandoned);
+      delete_incomplete_replicas(state, job, output);
+    }
+  }
+  const auto duration_ms = static_cast<int64_t>(job.graph->get_hold_on_failure_ms());
+  state.change_totals(job).set_held_until_unix_ms(state.unix_ms + duration_ms);
+  state.held_jobs.insert(job.get_id());
+  state.worklists.changed_jobs.insert(job.get_id());
+  state.stall = {};
+  const std::string duration = format_duration(duration_ms * kMillisecond);
+  add_job_event(state, job, "held", kNone, "for " + duration);
+  state.log_line(fmt::format("job {} failed and is held for {}", job.get_id(), duration));
+}
+
+}  // namespace handoff

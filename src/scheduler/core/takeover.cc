@@ -1,0 +1,262 @@
+#include "scheduler/core/takeover.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/units.h"
+#include "scheduler/core/booking.h"
+#include "scheduler/core/digests.h"
+#include "scheduler/core/journal.h"
+#include "scheduler/core/replicas.h"
+#include "scheduler/core/retention.h"
+#include "scheduler/core/sessions.h"
+#include "scheduler/core/tasks.h"
+
+namespace handoff {
+namespace {
+
+// An adopted commit, like an upload, counts as the task's first attempt.
+constexpr uint32_t kAdoptedAttempt = 1;
+
+// Returns the output of `source` that corresponds to `output`.
+ObjectIndex find_held_output(const Job& job, ObjectIndex output, const Job& held_job, TaskIndex source) {
+  return held_job.graph->get_first_output(source) + output -
+         job.graph->get_first_output(job.graph->get_producer(output));
+}
+
+// Whether the results directory has every result of `task`, with the bytes that `source` committed.
+bool has_delivered_results(const Job& job, TaskIndex task, const Job& held_job, TaskIndex source) {
+  return std::ranges::all_of(job.get_outputs(task), [&](ObjectIndex output) {
+    const ObjectRow& held_row = held_job.get_object_row(find_held_output(job, output, held_job, source));
+    return !job.graph->is_result(output) || job.graph->find_delivered_content(output) == held_row.get_content();
+  });
+}
+
+// Finds for each task of a new job its source: the task of the held job whose commit it adopts, or kNone.
+class SourceFinder {
+ public:
+  SourceFinder(const State& state, const Job& job, const Job& held_job)
+      : state_(state), job_(job), held_job_(held_job), sources_(job.tasks.size(), kNone) {}
+
+  std::vector<TaskIndex> find_sources() && {
+    match_fingerprints();
+    do {
+      for (const TaskIndex task : job_.graph->get_topological_order()) {
+        if (sources_[task] != kNone && !has_same_inputs(task)) sources_[task] = kNone;
+      }
+    } while (exclude_lost_irreplaceable_tasks());
+    return std::move(sources_);
+  }
+
+ private:
+  void match_fingerprints() {
+    absl::flat_hash_map<uint64_t, TaskIndex> held_tasks;
+    for (TaskIndex task = 0; task < held_job_.tasks.size(); ++task) {
+      const TaskRow& row = held_job_.get_row(task);
+      if (!held_job_.is_upload(task) && row.has_committed() && !row.is_partial && held_job_.is_current(task))
+        held_tasks.emplace(held_job_.graph->get_fingerprint(task), task);
+    }
+    for (TaskIndex task = 0; task < sources_.size(); ++task) {
+      const auto entry = held_tasks.find(job_.graph->get_fingerprint(task));
+      if (entry == held_tasks.end() || job_.is_upload(task) || job_.graph->is_outdated_in_held_job(task)) continue;
+      const TaskIndex source = entry->second;
+      const uint64_t expected_digest = job_.graph->get_expected_digest(task);
+      if (job_.graph->get_settings(task).rerun == held_job_.graph->get_settings(source).rerun &&
+          job_.graph->get_output_count(task) == held_job_.graph->get_output_count(source) &&
+          (expected_digest == 0 || expected_digest == compute_committed_digest(held_job_, source))) {
+        sources_[task] = source;
+      }
+    }
+  }
+
+  // Whether each input of `task` is an adopted output, or an upload with the bytes that its source has read.
+  bool has_same_inputs(TaskIndex task) const {
+    const auto is_same = [&](ObjectIndex input, ObjectIndex held_input) {
+      const TaskIndex producer = job_.graph->get_producer(input);
+      if (!job_.is_upload(producer)) return sources_[producer] == held_job_.graph->get_producer(held_input);
+      return job_.get_object_row(input).get_content() == held_job_.get_object_row(held_input).get_content();
+    };
+    return std::ranges::equal(job_.graph->get_inputs(task), held_job_.graph->get_inputs(sources_[task]), is_same);
+  }
+
+  // A task with rerun=never runs anew unless each output that the new job needs, or holds for a possible rerun, still
+  // has its copies. Returns whether it excluded any.
+  bool exclude_lost_irreplaceable_tasks() {
+    std::vector<bool> is_open_component(job_.components.size());
+    for (TaskIndex task = 0; task < sources_.size(); ++task) {
+      if (!job_.is_upload(task) &&
+          (sources_[task] == kNone || !has_delivered_results(job_, task, held_job_, sources_[task])))
+        is_open_component[job_.tasks[task].component] = true;
+    }
+    const auto may_run = [&](TaskIndex task) {
+      return sources_[task] == kNone || (job_.can_rerun(task) && is_open_component[job_.tasks[task].component]);
+    };
+    bool has_excluded = false;
+    for (const TaskIndex task : job_.graph->get_topological_order() | std::views::reverse) {
+      const TaskIndex source = sources_[task];
+      if (source == kNone || job_.can_rerun(task)) continue;
+      const bool is_delivered = has_delivered_results(job_, task, held_job_, source);
+      const auto is_lost = [&](ObjectIndex output) {
+        return ((job_.graph->is_result(output) && !is_delivered) ||
+                std::ranges::any_of(job_.graph->get_consumers(output), may_run)) &&
+               !has_required_copies(state_, held_job_, find_held_output(job_, output, held_job_, source));
+      };
+      if (std::ranges::none_of(job_.get_outputs(task), is_lost)) continue;
+      sources_[task] = kNone;
+      has_excluded = true;
+    }
+    return has_excluded;
+  }
+
+  const State& state_;
+  const Job& job_;
+  const Job& held_job_;
+  std::vector<TaskIndex> sources_;
+};
+
+// Keeps `outputs` newer than the inputs of `task`, if a file among those has been touched since `source` ran.
+void raise_modification_times(const Job& job, TaskIndex task, const Job& held_job, TaskIndex source,
+                              std::vector<ObjectRow>& outputs) {
+  int64_t touched_at_ns = 0;
+  const std::span<const ObjectIndex> inputs = job.graph->get_inputs(task);
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const int64_t time_ns = job.get_object_row(inputs[index]).modified_at_ns;
+    if (time_ns > held_job.get_object_row(held_job.graph->get_inputs(source)[index]).modified_at_ns)
+      touched_at_ns = std::max(touched_at_ns, time_ns);
+  }
+  if (touched_at_ns == 0 || outputs.empty()) return;
+  const int64_t oldest_ns = std::ranges::min(outputs, {}, &ObjectRow::modified_at_ns).modified_at_ns;
+  for (ObjectRow& output : outputs)
+    output.modified_at_ns += std::max<int64_t>(0, touched_at_ns + kOutputTimeStepNs - oldest_ns);
+}
+
+void adopt_commit(State& state, Job& job, TaskIndex task, const Job& held_job, TaskIndex source) {
+  std::vector<ObjectRow> outputs = copy_output_rows(held_job, source);
+  std::vector<uint64_t> sizes;
+  for (ObjectRow& output : outputs) {
+    output.attempt = kAdoptedAttempt;
+    output.delivery = Delivery::kPending;
+    sizes.push_back(output.size_bytes);
+  }
+  raise_modification_times(job, task, held_job, source, outputs);
+  const TaskRow& held_row = held_job.get_row(source);
+  learn_sizes(state, job, task, sizes, 0);
+  update_task(state, job, task,
+              {.attempt_count = kAdoptedAttempt,
+               .committed_attempt = kAdoptedAttempt,
+               .worker = held_row.worker,
+               .run_time_ms = held_row.run_time_ms,
+               .state = TaskState::kDone,
+               .cpu_time_us = held_row.cpu_time_us,
+               .peak_memory_bytes = held_row.peak_memory_bytes,
+               .output_bytes = held_row.output_bytes},
+              outputs);
+  const bool is_delivered = has_delivered_results(job, task, held_job, source);
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    if (is_delivered && job.graph->is_result(output)) set_delivery(state, job, output, Delivery::kDelivered);
+    if (job.objects[output].reference_count > 0) state.worklists.lost_objects.push_back(job.get_key(output));
+  }
+}
+
+// Returns the object of `job` that each kept object of `held_job` becomes. An upload takes any with its bytes.
+absl::btree_map<ObjectIndex, ObjectIndex> map_objects(const Job& job, const Job& held_job,
+                                                      const std::vector<TaskIndex>& sources) {
+  absl::btree_map<ObjectIndex, ObjectIndex> objects;
+  for (ObjectIndex object = 0; object < job.objects.size(); ++object) {
+    const TaskIndex source = sources[job.graph->get_producer(object)];
+    if (source == kNone) continue;
+    const ObjectIndex held_object = find_held_output(job, object, held_job, source);
+    // A worker that is lost now may return with a replica.
+    if (!held_job.objects[held_object].holders.empty() || is_kept_for_takeover(held_job, held_object))
+      objects.emplace(held_object, object);
+  }
+  absl::btree_multimap<uint64_t, ObjectIndex> uploads;  // By the low half of the checksum.
+  for (const UploadRecord& upload : job.graph->get_uploads()) {
+    if (!job.graph->get_consumers(upload.object).empty()) uploads.emplace(upload.checksum.low, upload.object);
+  }
+  for (ObjectIndex held_object = 0; held_object < held_job.objects.size() && !uploads.empty(); ++held_object) {
+    const ObjectContent content = held_job.get_object_row(held_object).get_content();
+    if (held_job.objects[held_object].holders.empty()) continue;
+    const auto upload = uploads.find(content.checksum.low);
+    if (upload != uploads.end() && job.get_object_row(upload->second).get_content() == content &&
+        objects.emplace(held_object, upload->second).second) {
+      uploads.erase(upload);
+    }
+  }
+  return objects;
+}
+
+// Lists the durable replicas under their new ids. Their holders repeat the handshake, whose Welcome renames them. So
+// a worker that is disconnected now, or a scheduler restart before the rename, needs no other code.
+void adopt_replicas(State& state, Job& job, ObjectIndex object, const Job& held_job, ObjectIndex held_object) {
+  for (const WorkerIndex index : absl::InlinedVector<WorkerIndex, 4>(held_job.objects[held_object].holders)) {
+    WorkerEntry& worker = state.get_worker(index);
+    if (worker.get_replica_state(held_job.get_key(held_object)) != ReplicaState::kDurable) continue;
+    disconnect_worker(state, worker);
+    add_replica(state, job, object, worker, kAdoptedAttempt, /*is_durable=*/true);
+    record_environment(state, job, worker);
+  }
+  state.worklists.released_objects.push_back(job.get_key(object));
+  state.worklists.unsecured_objects.push_back(job.get_key(object));
+}
+
+// Returns the id that `entry` has in `job`, if that job has taken it over.
+std::optional<ObjectId> find_new_id(const Job& job, const pb::InventoryEntry& entry) {
+  const pb::TakeoverRecord& takeover = job.journaled.takeover;
+  const auto held_object = std::ranges::lower_bound(takeover.held_objects(), entry.id().object());
+  if (held_object == takeover.held_objects().end() || *held_object != entry.id().object()) return std::nullopt;
+  const ObjectIndex object = takeover.objects(static_cast<int>(held_object - takeover.held_objects().begin()));
+  const ObjectRow& row = job.get_object_row(object);
+  if (row.attempt != kAdoptedAttempt || row.checksum != from_proto(entry.content()).checksum) return std::nullopt;
+  return ObjectId{job.get_id(), object, kAdoptedAttempt};
+}
+
+}  // namespace
+
+void take_over_job(State& state, Job& job, const Job& held_job) {
+  const std::vector<TaskIndex> sources = SourceFinder(state, job, held_job).find_sources();
+  const absl::btree_map<ObjectIndex, ObjectIndex> objects = map_objects(job, held_job, sources);
+  const size_t task_count = sources.size() - std::ranges::count(sources, kNone);
+  commit_record(state, [&](pb::JournalRecord& record) {
+    pb::TakeoverRecord& takeover = *record.mutable_takeover();
+    takeover.set_job(job.get_id());
+    takeover.set_held_job(held_job.get_id());
+    takeover.set_task_count(task_count);
+    for (const auto& [held_object, object] : objects) {
+      takeover.add_held_objects(held_object);
+      takeover.add_objects(object);
+    }
+  });
+  for (const TaskIndex task : job.graph->get_topological_order()) {
+    if (sources[task] != kNone) adopt_commit(state, job, task, held_job, sources[task]);
+  }
+  for (const auto& [held_object, object] : objects) adopt_replicas(state, job, object, held_job, held_object);
+  const std::string message = fmt::format("job {} took over {} finished tasks and {} of outputs from job {}",
+                                          job.get_id(), task_count, format_size(job.bytes_stored), held_job.get_id());
+  add_job_event(state, job, "takeover", kNone, message);
+  add_job_event(state, held_job, "takeover", kNone, message);
+  state.log_line(message);
+}
+
+std::optional<pb::Hello> rename_held_replicas(const State& state, const pb::Hello& hello, pb::Welcome* welcome) {
+  absl::flat_hash_map<JobId, const Job*> successors;
+  for (const auto& [id, job] : state.live_jobs) {
+    if (job->journaled.takeover.held_job() != 0) successors[job->journaled.takeover.held_job()] = job;
+  }
+  const auto has_successor = [&](const pb::InventoryEntry& entry) { return successors.contains(entry.id().job()); };
+  if (std::ranges::none_of(hello.replicas(), has_successor)) return std::nullopt;
+  absl::flat_hash_set<ObjectId> used_ids;
+  for (const pb::InventoryEntry& entry : hello.replicas()) used_ids.insert(from_proto(entry.id()));
+  pb::Hello renamed = hello;
+  for (pb::InventoryEntry& entry : *renamed.mutable_replicas()) {
+    if (entry.is_cache() || !has_successor(entry)) continue;
+    const std::optional<ObjectId> id = find_new_id(*successors.at(entry.id().job()), entry);
+    if (!id || !used_ids.insert(*id).second) continue;
+    pb::ReplicaRename& rename = *welcome->add_renames();
+    *rename.mutable_old_id() = entry.id();
+    to_proto(*id, rename.mutable_new_id());
+    to_proto(*id, entry.mutable_id());
+  }
+  return renamed;
+}
+
+}  // namespace handoff

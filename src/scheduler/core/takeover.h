@@ -1,0 +1,18 @@
+// A new job takes over from a held one. It adopts the commits of the tasks that are unchanged, as if it had run them
+// itself, so a lost output is recomputed and rolled back like any other. The holders rename their replicas.
+#pragma once
+
+#include <optional>
+
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+// Requires that no task of `job` has been assigned. The caller ends `held_job` in the same turn.
+void take_over_job(State& state, Job& job, const Job& held_job);
+
+// Returns `hello` with the ids that the replicas of former held jobs have in the jobs that took them over, and adds
+// those renames to `welcome`. Returns nothing if there are none.
+std::optional<pb::Hello> rename_held_replicas(const State& state, const pb::Hello& hello, pb::Welcome* welcome);
+
+}  // namespace handoff
