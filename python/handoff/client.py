@@ -27,7 +27,7 @@ class JobStatus:
 
     id: int
     name: str
-    state: Literal["running", "collecting", "finished", "failed", "cancelled"]
+    state: Literal["running", "collecting", "held", "finished", "failed", "cancelled"]
     task_counts: Mapping[str, int]
     attempt_count: int
     rerun_count: int
@@ -47,14 +47,16 @@ class InvalidJobError(HandoffError):
 
 
 class JobFailedError(HandoffError):
-    """The job ended with the state `failed` or `cancelled`."""
+    """The job has the state `failed`, `held` or `cancelled`."""
 
     def __init__(self, status: JobStatus) -> None:
         super().__init__(status)
         self.status = status
 
     def __str__(self) -> str:
-        return "\n".join([f"job {self.status.id} has state={self.status.state}", *self.status.errors])
+        return "\n".join(
+            [f"job {self.status.id} has state={self.status.state}", *self.status.errors, *self.status.notes]
+        )
 
 
 def _parse_status(text: str) -> JobStatus:
@@ -225,7 +227,7 @@ class Client:
 
     def _finish_job(self, *arguments: str, timeout_seconds: float | None = None) -> JobStatus:
         process = self._run_process(*arguments, "--json", timeout_seconds=timeout_seconds)
-        if process.stdout and (status := _parse_status(process.stdout)).state in ("failed", "cancelled"):
+        if process.stdout and (status := _parse_status(process.stdout)).state in ("held", "failed", "cancelled"):
             raise JobFailedError(status)
         return _parse_status(self._check_exit_code(process))
 

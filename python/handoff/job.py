@@ -82,9 +82,16 @@ class Job:
         *,
         priority: int = 0,
         max_failed_tasks: int | None = None,
+        hold_on_failure: str | float | None = None,
         env: Mapping[str, str] | None = None,
     ) -> None:
-        keys = {"name": name, "priority": priority, "max_failed_tasks": max_failed_tasks, "env": env}
+        keys = {
+            "name": name,
+            "priority": priority,
+            "max_failed_tasks": max_failed_tasks,
+            "hold_on_failure": hold_on_failure,
+            "env": env,
+        }
         self._keys = _convert_arguments(f"job {name!r}", keys)
         self._files: dict[str, str] = {}
         self._task_lines: list[bytes] = []

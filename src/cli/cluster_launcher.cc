@@ -85,7 +85,9 @@ class Launcher {
     pb::ClientRequest request;
     request.mutable_jobs();
     const absl::StatusOr<pb::ClientReply> reply = client_.call(request);
-    if (!reply.ok() || !std::ranges::all_of(reply->jobs(), has_job_ended)) return;
+    if (!reply.ok() || !std::ranges::all_of(reply->jobs(), has_job_ended) ||
+        std::ranges::any_of(reply->jobs(), is_job_held))
+      return;
     for (const auto& [id, log_path] : children_) {
       if (!scheduler_ids_.contains(id)) kill(id, SIGTERM);
     }

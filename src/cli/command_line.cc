@@ -273,7 +273,8 @@ class CommandLine {
   void add_inspection_commands() {
     add_command_on_job("status", "Show a job's state, counters, errors and what it waits for",
                        [this] { return run_status_command(common_, job_id_); });
-    add_listing(Listing::kJobs, "jobs", "List the jobs", {"running", "collecting", "finished", "failed", "cancelled"});
+    add_listing(Listing::kJobs, "jobs", "List the jobs",
+                {"running", "collecting", "held", "finished", "failed", "cancelled"});
     add_listing(Listing::kTasks, "tasks", "List a job's tasks",
                 {"waiting", "ready", "running", "finished", "failed", "cancelled"});
     add_listing(Listing::kObjects, "objects", "List a job's objects, their holders and who still needs them",

@@ -10,6 +10,7 @@
 #include "cli/printer.h"
 #include "cli/process.h"
 #include "cli/progress.h"
+#include "client/held_job.h"
 #include "client/result_directory.h"
 #include "client/result_times.h"
 #include "client/resume.h"
@@ -129,16 +130,36 @@ absl::StatusOr<EnvironmentDigests> fetch_environment(const CommonArguments& comm
   }
 }
 
+// Returns kUnavailable for any failure to ask the scheduler.
+absl::StatusOr<std::optional<HeldJob>> fetch_held_job(const CommonArguments& common, const JobArguments& arguments,
+                                                      const JobGraph& graph, const Manifest& manifest) {
+  if (arguments.local_worker_count > 0 || manifest.directory_id == 0) return std::nullopt;
+  HANDOFF_ASSIGN_OR_RETURN(const auto client,
+                           connect_to_scheduler(common, arguments.is_dry_run ? 0 : kFirstConnectDurationUs));
+  absl::StatusOr<std::optional<HeldJob>> held_job = find_held_job(*client, graph, manifest);
+  return held_job.ok() ? held_job : absl::UnavailableError(held_job.status().message());
+}
+
 // Plans the resume of `job` and prints a summary. Returns kUnavailable for any failure to ask the scheduler. A dry run
 // needs neither the scheduler nor a choice for each changed variable.
 absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobArguments& arguments,
                                       const CompiledJob& job, Manifest* manifest) {
   ResumeOptions options{.choices = arguments.variable_choices, .explains_tasks = arguments.is_dry_run};
   HANDOFF_RETURN_IF_ERROR(update_manifest(arguments.results_directory, manifest));
-  if (!manifest->environments.empty()) {
+  const absl::StatusOr<std::optional<HeldJob>> held_job = fetch_held_job(common, arguments, *job.graph, *manifest);
+  if (!arguments.is_dry_run) HANDOFF_RETURN_IF_ERROR(held_job.status());
+  options.held_job = held_job.value_or(std::nullopt);
+  if (!manifest->environments.empty() || options.held_job) {
     const absl::StatusOr<EnvironmentDigests> environment = fetch_environment(common, arguments);
     if (!environment.ok() && !arguments.is_dry_run) return absl::UnavailableError(environment.status().message());
     options.environment = environment.value_or(EnvironmentDigests());
+  }
+  if (options.held_job && options.held_job->environment.is_known() && !options.environment.is_known() &&
+      !arguments.is_dry_run) {
+    return absl::FailedPreconditionError(fmt::format(
+        "job {0} is held, but no worker is connected, so its outputs cannot be checked against the workers' "
+        "environment. Start the workers first, or discard those outputs with `handoff cancel {0}`",
+        options.held_job->id));
   }
   const std::jthread notice = schedule_notice("computing the checksums of the results");
   HANDOFF_ASSIGN_OR_RETURN(ResumedJob resumed, plan_resume(job, arguments.results_directory, manifest, options));
@@ -146,6 +167,12 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
   const absl::Status choice_status = check_variables_chosen(resumed);
   if (!arguments.is_dry_run) HANDOFF_RETURN_IF_ERROR(choice_status);
   print_resume_plan(resumed, arguments.results_directory);
+  if (options.held_job && arguments.is_dry_run) {
+    print_notice(
+        fmt::format("job {} is held: of the tasks that remain, those that it has finished and that are unchanged would "
+                    "be taken over",
+                    options.held_job->id));
+  }
   if (!choice_status.ok()) print_notice(fmt::format("the resume would be refused: {}", get_message(choice_status)));
   return resumed;
 }
@@ -258,6 +285,10 @@ absl::StatusOr<pb::JobStatus> submit_prepared_job(JobSession& session, const Pre
   if (prepared.is_attached()) return attach_to_job(session, prepared);
   absl::StatusOr<pb::JobStatus> status = session.submit_job(prepared.resumed.job, prepared.token, prepared.claim.get());
   if (!status.ok() || prepared.claim == nullptr) return status;
+  if (!prepared.resumed.job.graph->get_held_job_token().empty()) {
+    print_notice(fmt::format("took over {} finished tasks from the held job; their outputs stay on the workers",
+                             status->adopted_task_count()));
+  }
   const absl::Status binding_status = bind_submitted_job(session, prepared, *status);
   if (!binding_status.ok()) session.cancel_incomplete_job(session.get_client());
   HANDOFF_RETURN_IF_ERROR(binding_status);
@@ -318,6 +349,9 @@ CommandResult run_compiled_job(const CommonArguments& common, const JobArguments
   }
   std::unique_ptr<TemporaryCluster> cluster;
   if (arguments.local_worker_count > 0) {
+    if (graph.get_hold_on_failure_ms() > 0)
+      print_notice(
+          "--local cannot hold a failed job, because its cluster ends with this command; hold_on_failure is ignored");
     HANDOFF_ASSIGN_OR_RETURN(cluster, start_cluster_for(graph, arguments.local_worker_count));
   }
   HANDOFF_ASSIGN_OR_RETURN(const Access access, cluster != nullptr ? cluster->get_access() : load_access(common));

@@ -130,7 +130,13 @@ absl::Status JobSession::report_failures(JobId id) {
   return absl::OkStatus();
 }
 
-int JobSession::report_end(const pb::JobStatus& status) {
+int JobSession::report_end(pb::JobStatus status) {
+  if (cluster_ != nullptr && is_job_held(status)) {  // Its outputs go with the temporary cluster.
+    status.set_state("failed");
+    status.clear_held_until_unix_ms();
+    status.clear_bytes_stored();
+    status.clear_notes();
+  }
   // `handoff logs` cannot be used once a temporary cluster is gone.
   if (cluster_ != nullptr && status.task_counts().failed() > 0) {
     const absl::Status error = report_failures(status.id());

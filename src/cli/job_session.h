@@ -44,7 +44,7 @@ class JobSession {
   absl::StatusOr<pb::JobStatus> wait_for_end(JobId id);
   absl::Status report_failures(JobId id);
   // These return the exit code.
-  int report_end(const pb::JobStatus& status);
+  int report_end(pb::JobStatus status);
   int handle_interrupt(int signal_number);
 
   const CommonArguments& common_;

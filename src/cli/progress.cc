@@ -89,6 +89,7 @@ void ProgressDisplay::show_summary(const pb::JobStatus& status) {
   show_notice(fmt::format("job {} {} after {}: {}; {} written, {} transferred", status.id(), status.state(),
                           format_elapsed_time(status), format_counts(status), format_size(status.bytes_written()),
                           format_size(status.bytes_transferred())));
+  for (const std::string& note : status.notes()) show_notice(fmt::format("job {}: {}", status.id(), note));
 }
 
 void ProgressDisplay::show_status(const pb::JobStatus& status) {

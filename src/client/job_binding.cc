@@ -82,10 +82,6 @@ absl::StatusOr<std::vector<Element>> fetch_listing(
   return elements;
 }
 
-absl::StatusOr<std::vector<std::string>> list_result_paths(SchedulerClient& client, JobId job) {
-  return fetch_listing<std::string>(client, job, &pb::ClientRequest::mutable_results, &pb::ClientReply::result_paths);
-}
-
 // For a job that was submitted without a results directory.
 absl::Status record_external_files(SchedulerClient& client, JobKey job, const fs::path& directory, Manifest* manifest) {
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::ExternalFile> files,
@@ -104,6 +100,10 @@ absl::StatusOr<std::unique_ptr<ResultClaim>> claim_result_paths(SchedulerClient&
 }
 
 }  // namespace
+
+absl::StatusOr<std::vector<std::string>> list_result_paths(SchedulerClient& client, JobId job) {
+  return fetch_listing<std::string>(client, job, &pb::ClientRequest::mutable_results, &pb::ClientReply::result_paths);
+}
 
 pb::ClientRequest JobBinding::make_collect_request() const {
   pb::ClientRequest request;

@@ -28,6 +28,9 @@ struct JobBinding {
 // paths of `claim` to its directory.
 absl::Status check_legacy_jobs(SchedulerClient& client, const ResultClaim& claim, const Manifest& manifest);
 
+// Returns TASK/OUTPUT for each result of `job`, or nothing once it has ended.
+absl::StatusOr<std::vector<std::string>> list_result_paths(SchedulerClient& client, JobId job);
+
 // Binds the job of `status`, which has `claim`.
 absl::StatusOr<JobBinding> bind_claimed_job(SchedulerClient& client, const pb::JobStatus& status,
                                             std::shared_ptr<ResultClaim> claim,

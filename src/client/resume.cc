@@ -38,6 +38,21 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> select_results(const CompiledJob
   return replace_results(*job.complete_graph, is_result);
 }
 
+// The intact results of the tasks that run count as kept. The job delivers one again only if it cannot adopt those
+// bytes.
+absl::Status plan_takeover(const HeldJob& held_job, const JobGraph& graph, const ResumePlan& plan,
+                           const Manifest& manifest, ResumedJob& resumed) {
+  HeldJobTakeover takeover{held_job.token, plan.get_outdated_held_tasks()};
+  for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
+    if (!resumed.job.graph->is_result(object) || !plan.is_intact(object)) continue;
+    takeover.delivered_results[object] = plan.get_content(object);
+    resumed.kept_results.push_back(graph.get_object_name(object));
+    resumed.kept_indexes.push_back(manifest.results.at(resumed.kept_results.back()).index);
+  }
+  HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph, add_takeover(*resumed.job.graph, std::move(takeover)));
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status check_results_absent(const JobGraph& graph, const std::filesystem::path& results_directory) {
@@ -88,6 +103,7 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
                            make_resumed_graph(*selected, plan.get_skipped_tasks(), supplied_contents,
                                               plan.list_expected_digests(), std::move(times.limits_ns)));
   add_kept_result_paths(*resumed.job.graph, results_directory, &resumed.job.upload_paths);
+  if (options.held_job) HANDOFF_RETURN_IF_ERROR(plan_takeover(*options.held_job, graph, plan, *manifest, resumed));
   return resumed;
 }
 

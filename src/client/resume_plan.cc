@@ -37,6 +37,7 @@ ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const st
   select_skipped_tasks();
   if (compare_environments(options.environment)) select_skipped_tasks();
   collect_outside_changes();
+  if (options.held_job) compare_held_job(*options.held_job, options.environment);
   const auto has_changed = [&](TaskIndex task) { return !is_skipped_[task] && is_new_or_changed(task); };
   if (std::ranges::any_of(graph.get_topological_order(), has_changed) ||
       std::ranges::count(results_, State::kOtherFingerprint, &Result::state) > 0)
@@ -109,11 +110,8 @@ bool ResumePlan::compare_environments(const EnvironmentDigests& environment) {
   }
   const EnvironmentDigests& present =
       assumed_token_ == 0 ? environment : manifest_.get_environment(assumed_token_).digests;
-  for (auto& [token, names] : changed_variables_by_token_) {
-    names = manifest_.get_environment(token).digests.list_changes(present);
-    std::erase_if(names,
-                  [&](const auto& name) { return find_variable_choice(choices_, name) == VariableChoice::kIgnore; });
-  }
+  for (auto& [token, names] : changed_variables_by_token_)
+    names = list_variable_changes(manifest_.get_environment(token).digests, present);
   bool has_marked = false;
   for_each_record(State::kCurrent, [&](TaskIndex task, uint64_t token, State& state) {
     if (changed_variables_by_token_.at(token).empty() || !is_skipped_[task]) return;
@@ -134,6 +132,25 @@ void ResumePlan::collect_outside_changes() {
     const ExternalChange& change = *external_changes_.find_change(task, token);
     if (!is_skipped_[task]) changed_files_.emplace(change.path, change.column);
   });
+}
+
+std::set<std::string> ResumePlan::list_variable_changes(const EnvironmentDigests& earlier,
+                                                        const EnvironmentDigests& present) const {
+  std::set<std::string> names = earlier.list_changes(present);
+  std::erase_if(names,
+                [&](const auto& name) { return find_variable_choice(choices_, name) == VariableChoice::kIgnore; });
+  return names;
+}
+
+void ResumePlan::compare_held_job(const HeldJob& held_job, const EnvironmentDigests& environment) {
+  const std::set<std::string> names = list_variable_changes(held_job.environment, environment);
+  changed_variables_.insert(names.begin(), names.end());
+  const uint64_t token = shorten_token(held_job.token);
+  for (TaskIndex task = 0; task < graph_.get_task_count(); ++task) {
+    const ExternalChange* change = is_skipped_[task] ? nullptr : external_changes_.find_change(task, token);
+    if (change != nullptr) changed_files_.emplace(change->path, change->column);
+    if (change != nullptr || !names.empty()) outdated_held_tasks_.push_back(task);
+  }
 }
 
 void ResumePlan::verify_results(const std::filesystem::path& results_directory) {

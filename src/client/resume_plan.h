@@ -11,9 +11,16 @@
 
 namespace handoff {
 
+struct HeldJob {
+  JobId id = 0;
+  std::string token;
+  EnvironmentDigests environment;  // Of the workers that have run its tasks.
+};
+
 struct ResumeOptions {
-  EnvironmentDigests environment;  // Of the present workers. If it is unknown, that of the latest results is assumed.
-  VariableChoices choices;         // They override those of the manifest.
+  std::optional<HeldJob> held_job;  // To be taken over.
+  EnvironmentDigests environment;   // Of the present workers. If it is unknown, that of the latest results is assumed.
+  VariableChoices choices;          // They override those of the manifest.
   bool explains_tasks = false;
 };
 
@@ -38,7 +45,11 @@ class ResumePlan {
   bool is_required(ObjectIndex object) const {
     return is_selected_[graph_.get_producer(object)] || find_remaining_consumer(object);
   }
-  // Requires is_kept(object).
+  // Whether the result has the recorded bytes and fingerprint, even if its producer runs or an ancestor may change.
+  bool is_intact(ObjectIndex object) const {
+    return results_[object].state == State::kCurrent || results_[object].state == State::kChangedAncestor;
+  }
+  // Requires is_intact(object).
   ObjectContent get_content(ObjectIndex object) const;
   // Returns a task that runs and reads `object`, if there is one.
   std::optional<TaskIndex> find_remaining_consumer(ObjectIndex object) const;
@@ -47,6 +58,9 @@ class ResumePlan {
   std::vector<uint64_t> list_expected_digests() const;
   // Returns why `task`, which is not skipped, runs.
   std::string explain_task(TaskIndex task) const;
+  // Returns the tasks that must not be adopted from the held job, because something outside their fingerprints has
+  // changed.
+  const std::vector<TaskIndex>& get_outdated_held_tasks() const { return outdated_held_tasks_; }
   // Those of the options and of the manifest.
   const VariableChoices& get_choices() const { return choices_; }
   // The inherited variables whose changes alone have outdated a result or a check. They may lack a choice.
@@ -87,6 +101,10 @@ class ResumePlan {
   bool compare_environments(const EnvironmentDigests& environment);
   void collect_outside_changes();
   void select_skipped_tasks();
+  void compare_held_job(const HeldJob& held_job, const EnvironmentDigests& environment);
+  // Without the variables that are ignored.
+  std::set<std::string> list_variable_changes(const EnvironmentDigests& earlier,
+                                              const EnvironmentDigests& present) const;
   void verify_results(const std::filesystem::path& results_directory);
   // Returns nothing for a task whose outputs may differ between runs without affecting its descendants.
   std::optional<DigestRecord> find_digest(TaskIndex task) const;
@@ -109,6 +127,7 @@ class ResumePlan {
   std::vector<bool> is_selected_;
   std::vector<bool> is_skipped_;
   std::map<TaskIndex, std::vector<std::string>> definition_changes_;
+  std::vector<TaskIndex> outdated_held_tasks_;
   std::map<uint64_t, std::set<std::string>> changed_variables_by_token_;  // Without the ignored ones.
   std::set<std::string> changed_variables_;
   std::map<std::string, std::string> changed_files_;

@@ -31,8 +31,11 @@ void sleep_before_retry(TimeUs outage_us) {
 
 }  // namespace
 
+bool is_job_held(const pb::JobStatus& status) { return status.state() == "held"; }
+
 bool has_job_ended(const pb::JobStatus& status) {
-  return status.state() == "finished" || status.state() == "failed" || status.state() == "cancelled";
+  return is_job_held(status) || status.state() == "finished" || status.state() == "failed" ||
+         status.state() == "cancelled";
 }
 
 SchedulerClient::SchedulerClient(const Access& access, ProgressObserver observer)

@@ -24,6 +24,8 @@ inline constexpr uint32_t kLongPollMs = 500;
 // Covers a scheduler that was started just before the submit.
 inline constexpr TimeUs kFirstConnectDurationUs = 10 * kSecond;
 
+bool is_job_held(const pb::JobStatus& status);
+// Also true for a held job, which has failed as far as a client is concerned.
 bool has_job_ended(const pb::JobStatus& status);
 
 // Connects on first use. Once a reply has named the cluster id, a reply with another one is kFailedPrecondition,

@@ -33,6 +33,8 @@ struct Sample {
   size_t member_index = 0;                                             // This process's row of `schedulers`.
 };
 
-inline bool is_live(const pb::JobStatus& job) { return job.state() == "running" || job.state() == "collecting"; }
+inline bool is_live(const pb::JobStatus& job) {
+  return job.state() == "running" || job.state() == "collecting" || job.state() == "held";
+}
 
 }  // namespace handoff

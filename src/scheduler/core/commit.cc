@@ -101,6 +101,7 @@ void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry&
     if (is_syncing) state.notify_change({Change::kObjectAvailable, key});
   }
   if (!job.can_recompute(output) || !worker.keeps_replicas()) state.worklists.unsecured_objects.push_back(key);
+  if (worker.is_silent) state.worklists.lost_objects.push_back(key);  // A report that was held back commits there.
   if (job.objects[output].reference_count == 0) state.worklists.released_objects.push_back(key);
 }
 

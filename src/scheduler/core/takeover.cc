@@ -192,7 +192,7 @@ void adopt_replicas(State& state, Job& job, ObjectIndex object, const Job& held_
     WorkerEntry& worker = state.get_worker(index);
     if (worker.get_replica_state(held_job.get_key(held_object)) != ReplicaState::kDurable) continue;
     disconnect_worker(state, worker);
-    add_replica(state, job, object, worker, kAdoptedAttempt, /*is_durable=*/true);
+    add_replica(state, job, object, worker, kAdoptedAttempt, ReplicaState::kDurable);
     record_environment(state, job, worker);
   }
   state.worklists.released_objects.push_back(job.get_key(object));
