@@ -118,8 +118,10 @@ void ReplicaHost::apply_effect(const RenameReplica& effect) {
     loop_.post_event(ReplicaRenamed{effect.old_id, effect.id, status.ok()});
   };
   asio::post(loop_.download_pool, [this, effect, report_status] {
-    const absl::Status status = store_.rename_replica(effect.old_id, effect.id);
-    status.ok() ? publish_replicas({effect.id}, report_status) : report_status(status);
+    const absl::Status status = store_.rename_replica(effect.old_id, effect.id, effect.is_cache);
+    if (status.ok() && !effect.is_cache) return publish_replicas({effect.id}, report_status);
+    offer_replica(effect.id);
+    report_status(status);
   });
 }
 

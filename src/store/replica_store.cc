@@ -259,12 +259,12 @@ absl::Status ReplicaStore::finish_download(const ObjectId& id) {
   return absl::OkStatus();
 }
 
-absl::Status ReplicaStore::rename_replica(const ObjectId& old_id, const ObjectId& id) {
+absl::Status ReplicaStore::rename_replica(const ObjectId& old_id, const ObjectId& id, bool is_cache) {
   const std::optional<ReplicaFile> replica = find_replica(old_id);
   if (!replica) return absl::NotFoundError("the replica is not complete");
   HANDOFF_RETURN_IF_ERROR(make_job_directory(id.job).status());
-  HANDOFF_RETURN_IF_ERROR(rename_file(replica->path, get_path({id, replica->digest})));
-  register_replica(id, replica->digest);
+  HANDOFF_RETURN_IF_ERROR(rename_file(replica->path, get_path({id, replica->digest, is_cache})));
+  register_replica(id, replica->digest, is_cache);
   return delete_replica(old_id);
 }
 

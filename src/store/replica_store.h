@@ -62,7 +62,7 @@ class ReplicaStore {
   absl::Status finish_download(const ObjectId& id);
 
   // Moves a complete replica to `id`, which may be of another job.
-  absl::Status rename_replica(const ObjectId& old_id, const ObjectId& id);
+  absl::Status rename_replica(const ObjectId& old_id, const ObjectId& id, bool is_cache);
 
   // Returns a complete replica. No I/O.
   std::optional<ReplicaFile> find_replica(const ObjectId& id) const;

@@ -112,10 +112,11 @@ struct SyncReplica {
   ObjectId id;
 };
 
-// Gives a complete, durable replica another id, without copying it, and makes that durable. Answer: ReplicaRenamed.
+// Gives a complete replica another id, without copying it. Answer: ReplicaRenamed.
 struct RenameReplica {
   ObjectId old_id;
   ObjectId id;
+  bool is_cache = false;  // Otherwise the new name is synced before the answer.
 };
 
 // Rehashes a complete replica. Answer: ReplicaCorrupt, or nothing if it is intact.

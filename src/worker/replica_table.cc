@@ -69,16 +69,18 @@ void ReplicaTable::release_file(const ObjectId& id, Replica& replica) {
 
 void ReplicaTable::rename_replica(const ObjectId& old_id, const ObjectId& id) {
   const Replica* replica = find_value(replicas_, old_id);
-  if (replica == nullptr || replica->state != State::kComplete || replica->is_cache || replicas_.contains(id) ||
+  if (replica == nullptr || replica->state != State::kComplete || replica->is_promoting || replicas_.contains(id) ||
       deletions_.contains(id) || context_.is_removing_directory(id.job)) {
     return;
   }
-  replicas_.emplace(id, Replica{.content = replica->content, .state = State::kComplete, .has_file = true});
+  const bool is_cache = replica->is_cache;
+  replicas_.emplace(
+      id, Replica{.content = replica->content, .state = State::kComplete, .has_file = true, .is_cache = is_cache});
   replicas_.erase(old_id);
   pin_replica(id);
   pin_replica(old_id);
   delete_file(old_id, 0);
-  context_.effects.emplace_back(RenameReplica{old_id, id});
+  context_.effects.emplace_back(RenameReplica{old_id, id, is_cache});
 }
 
 void ReplicaTable::remove_replica(const ObjectId& id) {

@@ -28,7 +28,7 @@ class ReplicaTable {
   void pin_replica(const ObjectId& id) { ++pin_counts_[id]; }
   void unpin_replica(const ObjectId& id);
 
-  // Does nothing unless `old_id` is durable and `id` is free. The old id counts as a pending delete meanwhile.
+  // Does nothing unless `old_id` is complete and `id` is free. The old id counts as a pending delete meanwhile.
   void rename_replica(const ObjectId& old_id, const ObjectId& id);
   // Unknown ids are ignored.
   void remove_replica(const ObjectId& id);

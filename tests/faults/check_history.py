@@ -7,11 +7,13 @@ import argparse
 import itertools
 import json
 import math
+import re
 import sys
 from collections import Counter
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
+from check_hold import check_hold, check_takeover
 from check_resume import check_resume, list_unreproduced_tasks
 from check_storage import (
     CLEANUP_SECONDS,
@@ -33,8 +35,22 @@ from reruns import RerunJudge
 RESUME_SECONDS = 1
 
 
+def has_used_retries(job: Job, error: str) -> bool:
+    """Returns whether `error` is that of a task whose command has failed more often than it may."""
+    match = re.match(r"task (\S+) failed: attempt ", error)
+    return (
+        match is not None
+        and sum(bool(attempt.exit_code) for attempt in job.attempts[match[1]]) > job.tasks[match[1]]["retries"]
+    )
+
+
 def is_failure_justified(history: History, job: Job, errors: list[str]) -> bool:
-    """A job may fail for an input whose holders were all lost, and a resume for a nondeterministic task."""
+    """A job may fail for an input whose holders were all lost, and a resume for a nondeterministic task.
+
+    Only the workloads with hold_on_failure have commands that keep failing.
+    """
+    if job.is_held() and errors and all(has_used_retries(job, error) for error in errors):
+        return True
     missing_inputs = MISSING_INPUT_ERROR.findall("\n".join(errors))
     lost_inputs = [name for name in missing_inputs if not job.can_recompute(name)]
     unreproduced_tasks = list_unreproduced_tasks(job)
@@ -147,6 +163,8 @@ JOB_CHECKS = (
     check_attempts,
     check_processes,
     check_resume,
+    check_hold,
+    check_takeover,
     check_second_copies,
     check_durable_copies,
     check_deletes,

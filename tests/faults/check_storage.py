@@ -157,7 +157,7 @@ def check_returns(history: History) -> Iterator[Violation]:
 
 def list_end_times(history: History) -> dict[str, float]:
     """Returns the times at which clients saw the jobs end, by entry of jobs/."""
-    return {str(job.outcome["id"]): job.outcome["time"] for job in history.jobs.values() if job.outcome}
+    return {str(job.outcome["id"]): job.end_time for job in history.jobs.values() if job.outcome}
 
 
 def check_scans(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:

@@ -1,6 +1,7 @@
 """A local cluster whose links pass through proxies, and which records its faults and its workers' directories."""
 
 import contextlib
+import json
 import math
 import os
 import signal
@@ -14,7 +15,7 @@ from check_history import check_history
 from check_storage import CLEANUP_SECONDS
 from harness import TIMEOUT_SECONDS, Argument, Cluster, Worker, reserve_port, wait_until
 from history import SCHEDULER, Attempt, History, load_history
-from load import record_outcome, record_submit
+from load import read_results, record_outcome, record_submit
 from logged_task import Record, read_object
 from monitor import Scanner, measure_process
 from proxy import Proxy
@@ -141,6 +142,18 @@ class FaultCluster(Cluster):
         job_id = int(self.run("submit", workload.write_job(self.directory), *arguments).stdout)
         self._submitted[workload.name] = (job_id, self.get_results_directory(workload))
         return job_id
+
+    def resume_workload(self, workload: Workload, expected_state: str = "finished") -> Record:
+        """Like submit_workload and finish_workload, with `run --resume`."""
+        directory = self.get_results_directory(workload)
+        workload.job_name = f"{workload.name}.{len(self.get_json('jobs'))}"
+        resume = {"results": read_results(workload, directory), "lineages": workload.compute_lineages()}
+        record_submit(self.history_directory, workload, resume)
+        arguments: list[Argument] = [workload.write_job(self.directory), "--results", directory, "--resume", "--json"]
+        status: Record = json.loads(self.run("run", *arguments, exit_code=int(expected_state != "finished")).stdout)
+        record_outcome(self.history_directory, workload, status, directory)
+        assert status["state"] == expected_state, status
+        return status
 
     def get_results_directory(self, workload: Workload) -> Path:
         return self.directory / f"{workload.name}.results"

@@ -93,6 +93,10 @@ class Job:
     attempts: dict[str, list[Attempt]] = field(default_factory=lambda: defaultdict(list))  # By number.
     is_cancelled: bool = False
     outcome: Record | None = None
+    end_time: float = math.inf  # By then it had ended. A held job ends only after its outcome.
+
+    def is_held(self) -> bool:
+        return self.outcome is not None and self.outcome["state"] == "held"
 
     def list_attempts(self) -> list[Attempt]:
         return [attempt for attempts in self.attempts.values() for attempt in attempts]
@@ -225,6 +229,15 @@ def _select_own_attempts(versions: dict[str, int], job_id: int) -> dict[str, int
     return {task: value % JOB_STRIDE for task, value in versions.items() if value // JOB_STRIDE in (0, job_id)}
 
 
+def _add_end_times(history: History) -> None:
+    for job in history.jobs.values():
+        if job.outcome:
+            job.end_time = job.outcome["held_until" if job.is_held() else "time"]
+            if job.previous and job.previous.is_held():
+                takeover_time = min([job.outcome["time"], *(attempt.start for attempt in job.list_attempts())])
+                job.previous.end_time = min(job.previous.end_time, takeover_time)
+
+
 def _add_monitor_records(history: History, records: list[Record]) -> None:
     for record in records:
         if record["kind"] == "scan":
@@ -271,6 +284,7 @@ def load_history(directory: Path, lease: float, clock_tolerance: float = 0) -> H
         records += [json.loads(line) for line in content.split(b"\n")[:-1]]  # The last line may be in progress.
     records.sort(key=itemgetter("time"))
     _add_task_records(_add_client_records(history, records), records)
+    _add_end_times(history)
     _add_monitor_records(history, records)
     _add_replicas(history)
     for path in sorted(directory.rglob("*.faults")):

@@ -53,14 +53,18 @@ def record_client_event(history_directory: Path, kind: str, workload: Workload, 
 
 
 def record_submit(history_directory: Path, workload: Workload, resume: Record | None = None) -> None:
-    keys = ("inputs", "results", "rerun", "disk")
+    keys = ("inputs", "results", "rerun", "disk", "retries")
     tasks = {task["name"]: {key: task.get(key) for key in keys} for task in workload.tasks}
+    for name, lineage in workload.compute_lineages().items():
+        tasks.get(name.rpartition("/")[0], {})["lineage"] = lineage
     record_client_event(history_directory, "submit", workload, workload=workload.name, tasks=tasks, resume=resume)
 
 
 def record_outcome(history_directory: Path, workload: Workload, status: Record, results_directory: Path) -> None:
     """Records the job's state as the client saw it, and the header of each result that exists."""
     outcome = {key: status[key] for key in ("id", "state", "errors")}
+    if status["state"] == "held":
+        outcome["held_until"] = status["held_until_unix_ms"] / 1000
     outcome["results"] = read_results(workload, results_directory)
     outcome["stray_files"] = list_stray_files(workload, results_directory)
     record_client_event(history_directory, "outcome", workload, **outcome)

@@ -21,6 +21,7 @@ class Workload:
         self.job_name = name  # Each resume is a job with its own name.
         self.is_resumable = is_resumable
         self.priority = 0
+        self.hold_seconds = 0  # hold_on_failure.
         self.tasks: list[Record] = []
         self._file_sizes: dict[str, int] = {}
         self._revisions: Counter[str] = Counter()  # By task name or files/NAME.
@@ -63,9 +64,10 @@ class Workload:
         for task in self.tasks:
             task["disk"] = compute_disk_bytes(json.loads(task["command"][-1]))
 
-    def edit_command(self, task: Record) -> None:
+    def edit_command(self, task: Record, **changes: Any) -> None:
+        """`changes` are new values for arguments of add_task."""
         self._revisions[task["name"]] += 1
-        spec = json.loads(task["command"][-1]) | {"revision": self._revisions[task["name"]]}
+        spec = json.loads(task["command"][-1]) | changes | {"revision": self._revisions[task["name"]]}
         task["command"][-1] = json.dumps(spec)
 
     def edit_file(self, input_name: str) -> None:
@@ -90,7 +92,8 @@ class Workload:
             lineage = compute_lineage(f"files/{name}", self._revisions[f"files/{name}"], [])
             header = logged_task.make_header(self.name, f"files/{name}", size, lineage=lineage)
             logged_task.write_object(str(directory / files[name]), header)
-        lines = [{"name": self.job_name, "priority": self.priority, "files": files}, *self.tasks]
+        hold = {"hold_on_failure": self.hold_seconds} if self.hold_seconds else {}
+        lines = [{"name": self.job_name, "priority": self.priority, "files": files, **hold}, *self.tasks]
         path = directory / f"{self.name}.jsonl"
         path.write_text("".join(json.dumps(line) + "\n" for line in lines))
         return path

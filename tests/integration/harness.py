@@ -197,7 +197,7 @@ class Cluster:
             return
         assert self.scheduler.poll() is None, self.read_log("scheduler")
         for job in self.get_json("jobs"):
-            if job["state"] in ("running", "collecting"):
+            if job["state"] in ("running", "collecting", "held"):
                 self.run("cancel", job["id"])
         workers = self.workers.values()
         wait_until(

@@ -197,8 +197,9 @@ std::string PromiseChecker::describe_fit(const JobHistory& job) const {
   const std::vector<bool> is_remaining = find_remaining_tasks(job, is_stored);
   const uint64_t remaining_bytes = demand.compute_peak_bytes(is_remaining, is_stored) + other_saved_bytes;
   const uint64_t whole_bytes = demand.compute_peak_bytes() + other_upload_bytes;
+  // Like a loss, a takeover leaves outputs that the serial order would not have made yet.
   const uint64_t peak_bytes =
-      replicas_.count_affected_workers() > 0 ? remaining_bytes : std::min(remaining_bytes, whole_bytes);
+      replicas_.count_affected_workers() > 0 || job.held_job ? remaining_bytes : std::min(remaining_bytes, whole_bytes);
   if (peak_factor * peak_bytes > disk_limit_bytes) return "";
   return fmt::format("{} times its {} peak_bytes={} fits disk_limit_bytes={}", peak_factor,
                      peak_bytes == remaining_bytes ? "remaining" : "whole", peak_bytes, disk_limit_bytes);

@@ -16,7 +16,8 @@ PromiseChecker::PromiseChecker(World& world)
                   JobHistory& job = get_job(id.job);
                   const TaskIndex producer = job.graph.get_producer(id.object);
                   const TaskRow& row = job.journaled.tasks[producer];
-                  return row.state != TaskState::kAssigned || row.attempt_count != id.attempt;
+                  const bool is_dropped = job.hold_time && row.committed_attempt != id.attempt;
+                  return (row.state != TaskState::kAssigned && !is_dropped) || row.attempt_count != id.attempt;
                 }),
       contact_times_(world.workers.size()),
       lease_deadlines_(world.workers.size()),

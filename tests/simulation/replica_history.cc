@@ -89,12 +89,16 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
       listing.has_sent_hello = listing.is_lost = listing.may_be_unreachable = false;
       listing.disconnect_time.reset();
       listing.fetches.clear();
-      listing.cache_ids = listing.last_inventory_cache_ids;  // A refused Hello changes nothing.
+      listing.cache_ids.clear();  // A refused Hello changes nothing.
       std::set<ObjectId> kept_ids;
       for (const pb::ObjectId& id : message.welcome().kept_replicas())
         kept_ids.insert(get_renamed_id(listing, from_proto(id)));
       std::map<ObjectId, ObjectContent> inventory;
-      for (const auto& [id, content] : listing.last_inventory) inventory[get_renamed_id(listing, id)] = content;
+      for (const auto& [id, content] : listing.last_inventory) {
+        const ObjectId new_id = get_renamed_id(listing, id);
+        if (inventory.emplace(new_id, content).second) listing.cache_ids.insert(new_id);
+        if (!listing.last_inventory_cache_ids.contains(id)) listing.cache_ids.erase(new_id);
+      }
       listing.last_inventory = std::move(inventory);
       std::erase_if(listing.replicas, [&](const auto& entry) { return !listing.last_inventory.contains(entry.first); });
       for (const auto& [id, content] : listing.last_inventory) {
@@ -117,7 +121,9 @@ void ReplicaHistory::rename_object(JobId job, ObjectIndex object, const ObjectCo
   renames_[{job, object}] = {new_id, content};
   for (Listing& listing : listings_ | std::views::values) {
     for (const ObjectId& id : listing.find_ids(job, object, content)) {
-      if (listing.cache_ids.contains(id)) continue;
+      const bool is_cache = listing.cache_ids.contains(id);
+      if (is_cache && !listing.replicas.contains(new_id)) listing.cache_ids.insert(new_id);
+      if (!is_cache) listing.cache_ids.erase(new_id);
       listing.replicas.erase(id);
       listing.replicas[new_id] = content;
       if (listing.reported_losses.contains(id)) listing.reported_losses.insert(new_id);
@@ -128,8 +134,7 @@ void ReplicaHistory::rename_object(JobId job, ObjectIndex object, const ObjectCo
 ObjectId ReplicaHistory::get_renamed_id(const Listing& listing, const ObjectId& id) const {
   const auto rename = renames_.find({id.job, id.object});
   const bool is_renamed = rename != renames_.end() && listing.last_inventory.contains(id) &&
-                          listing.last_inventory.at(id) == rename->second.second &&
-                          !listing.last_inventory_cache_ids.contains(id);
+                          listing.last_inventory.at(id) == rename->second.second;
   return is_renamed ? rename->second.first : id;
 }
 

@@ -33,7 +33,7 @@ class ReplicaHistory {
   void apply_losses(uint64_t worker_id);
   // Calls `on_delete` after unlisting each replica that the frame deletes.
   void apply_orders(uint64_t worker_id, const pb::SchedulerFrame& frame, const DeleteHandler& on_delete);
-  // From now on, the durable replicas of the object that have `content` count as `new_id`.
+  // From now on, the replicas of the object that have `content` count as `new_id`.
   void rename_object(JobId job, ObjectIndex object, const ObjectContent& content, const ObjectId& new_id);
   void unlist_worker(uint64_t worker_id);
   // Its replicas stay listed until the turn ends.

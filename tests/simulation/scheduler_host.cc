@@ -243,6 +243,19 @@ void SchedulerHost::handle_event(const std::function<void()>& handler) {
   });
 }
 
+// The scheduler acknowledges each heartbeat until it closes the connection, and ignores the frames after that.
+void SchedulerHost::forget_ignored_frames(const Effects& effects) {
+  for (const OutgoingFrame& closing : effects.frames) {
+    if (!closing.close) continue;
+    auto ack_count = std::ranges::count(effects.heartbeat_acks, closing.connection, &OutgoingFrame::connection);
+    std::erase_if(turn_.received_frames, [&](const ReceivedFrame& received) {
+      if (received.connection != closing.connection) return false;
+      ack_count -= received.frame.messages(0).has_heartbeat() ? 1 : 0;
+      return ack_count < 0;
+    });
+  }
+}
+
 void SchedulerHost::end_turn() {
   Effects effects;
   turn_cpu_seconds_ += measure_cpu_time([&] { effects = scheduler_->take_effects(); });
@@ -251,6 +264,7 @@ void SchedulerHost::end_turn() {
   SIMULATION_EXPECT(effects.fatal_error.empty(), "the scheduler stops: {}", effects.fatal_error);
   for (const std::string& line : effects.log_lines) SIMULATION_TRACE(world_, kName, "log: {}", line);
   for (BackgroundWork& work : effects.background_work) start_background_work(std::move(work));
+  forget_ignored_frames(effects);
   for (OutgoingFrame& frame : effects.heartbeat_acks) send_frame(std::move(frame));
   if (!effects.journal_batch.empty()) {
     SIMULATION_EXPECT(effects.journal_position == ++written_position_, "journal_position={} is not the expected {}",

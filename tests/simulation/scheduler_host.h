@@ -67,6 +67,7 @@ class SchedulerHost {
   void store_graph(ConnectionId connection, const std::string& token);
   // Runs `handler`, and ends the turn now or after further events.
   void handle_event(const std::function<void()>& handler);
+  void forget_ignored_frames(const Effects& effects);
   void end_turn();
   void start_background_work(BackgroundWork work);
   void start_snapshot();

@@ -6,6 +6,16 @@
 #include "scheduler/core/tasks.h"
 
 namespace handoff {
+namespace {
+
+// A guessed reservation takes a share of what is free, and shows no need for space.
+bool is_half_empty(const WorkerEntry& worker) {
+  uint64_t used_bytes = worker.used_bytes;
+  for (const auto& [key, attempt] : worker.attempts) used_bytes -= attempt.is_guessed ? attempt.reserved_bytes : 0;
+  return used_bytes < worker.capacity_bytes / 2;
+}
+
+}  // namespace
 
 Job* Commands::find_task_job(Key task) const {
   Job* job = state_.find_live_job(get_job_id(task));
@@ -80,6 +90,9 @@ bool Commands::evict_replica(Key object, WorkerIndex worker_index) {
     return false;
   }
   if (!can_drop_replica(state_, job, get_index(object), *worker)) return false;
+  if (job.objects[get_index(object)].reference_count == 0 && is_kept_for_takeover(job, get_index(object)) &&
+      is_half_empty(*worker))
+    return false;
   if (!state_.stall.evicted_replicas.emplace(object, worker_index).second) return false;
   delete_replica(state_, job, get_index(object), *worker, DeleteReason::kEvicted);
   ++state_.metrics.eviction_count;

@@ -4,6 +4,7 @@
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/commit.h"
 #include "scheduler/core/journal.h"
+#include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retry_delays.h"
 #include "scheduler/core/tasks.h"
@@ -13,8 +14,9 @@ namespace {
 
 // A task whose earlier commit is still valid counts as finished.
 void close_task(State& state, Job& job, TaskIndex task) {
+  if (job.is_upload(task)) return mark_saved(state, job, task);
+  if (job.get_row(task).state == TaskState::kSaving) discard_unsaved_outputs(state, job, task);
   TaskRow row = job.get_row(task);
-  if (row.state == TaskState::kSaving) return mark_saved(state, job, task);
   row.is_revoked = !row.has_committed() || row.is_stale;
   row.state = row.is_revoked ? TaskState::kFailed : TaskState::kDone;
   update_task(state, job, task, row);

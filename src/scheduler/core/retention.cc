@@ -138,8 +138,9 @@ void collect_garbage(State& state, Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   if (entry.reference_count > 0) return;
   const bool is_retained = is_retained_for_rollback(state, job, object);
+  const bool is_kept = is_kept_for_takeover(job, object);
   if (entry.hold_count == 0 && !is_retained) {
-    if (!is_kept_for_takeover(job, object)) return delete_all_replicas(state, job, object, DeleteReason::kUnneeded);
+    if (!is_kept) return delete_all_replicas(state, job, object, DeleteReason::kUnneeded);
     delete_incomplete_replicas(state, job, object);
   }
   if (entry.holders.size() == 1)
@@ -148,10 +149,10 @@ void collect_garbage(State& state, Job& job, ObjectIndex object) {
     state.worklists.retained_objects.insert(job.get_key(object));
     return;
   }
+  if (is_kept) return;
   for (size_t index = entry.holders.size(); index-- > 0 && entry.present_count > kHeldCopyCount;) {
     WorkerEntry& worker = state.get_worker(entry.holders[index]);
-    if (count_safe_copies(state, job, object, worker.index) >= get_required_copy_count(job, object) &&
-        can_drop_replica(state, job, object, worker)) {
+    if (count_safe_copies(state, job, object, worker.index) > 0 && can_drop_replica(state, job, object, worker)) {
       delete_replica(state, job, object, worker, DeleteReason::kEvicted);
     }
   }

@@ -16,7 +16,7 @@ bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, co
 // Whether the object has its durable copies, or as many as the workers can give it.
 bool has_required_copies(const State& state, const Job& job, ObjectIndex object);
 
-// Deletes the replicas of `object` if nothing needs it, and all but two if only reruns or a takeover may.
+// Deletes the replicas of `object` if nothing needs it, and all but two if only reruns may.
 void collect_garbage(State& state, Job& job, ObjectIndex object);
 // Has the objects that were kept for a rollback collected, unless it still needs them.
 void review_retained_objects(State& state);

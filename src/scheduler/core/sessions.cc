@@ -385,6 +385,12 @@ void handle_replica_lost(State& state, WorkerEntry& worker, const pb::ReplicaLos
   for (const WorkerIndex index : state.live_workers) state.get_worker(index).health.failed_sources.erase(worker.index);
 }
 
+void repeat_handshake(State& state, WorkerEntry& worker) {
+  // Like a Welcome, the close waits for the journal.
+  worker.is_ready_pending |= state.is_source(worker);
+  disconnect_worker(state, worker);
+}
+
 void disconnect_worker(State& state, WorkerEntry& worker) {
   if (worker.connection == 0) return;
   state.workers_by_connection.erase(worker.connection);

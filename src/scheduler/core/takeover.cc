@@ -185,14 +185,14 @@ absl::btree_map<ObjectIndex, ObjectIndex> map_objects(const Job& job, const Job&
   return objects;
 }
 
-// Lists the durable replicas under their new ids. Their holders repeat the handshake, whose Welcome renames them. So
+// Lists the replicas under their new ids. Their holders repeat the handshake, whose Welcome renames them. So
 // a worker that is disconnected now, or a scheduler restart before the rename, needs no other code.
 void adopt_replicas(State& state, Job& job, ObjectIndex object, const Job& held_job, ObjectIndex held_object) {
   for (const WorkerIndex index : absl::InlinedVector<WorkerIndex, 4>(held_job.objects[held_object].holders)) {
     WorkerEntry& worker = state.get_worker(index);
-    if (worker.get_replica_state(held_job.get_key(held_object)) != ReplicaState::kDurable) continue;
-    disconnect_worker(state, worker);
-    add_replica(state, job, object, worker, kAdoptedAttempt, ReplicaState::kDurable);
+    if (!worker.has_present_replica(held_job.get_key(held_object))) continue;
+    repeat_handshake(state, worker);
+    add_replica(state, job, object, worker, kAdoptedAttempt, worker.get_replica_state(held_job.get_key(held_object)));
     record_environment(state, job, worker);
   }
   state.worklists.released_objects.push_back(job.get_key(object));
@@ -247,8 +247,11 @@ std::optional<pb::Hello> rename_held_replicas(const State& state, const pb::Hell
   absl::flat_hash_set<ObjectId> used_ids;
   for (const pb::InventoryEntry& entry : hello.replicas()) used_ids.insert(from_proto(entry.id()));
   pb::Hello renamed = hello;
+  // Of two equal replicas, the durable one gets the new id.
+  std::stable_partition(renamed.mutable_replicas()->pointer_begin(), renamed.mutable_replicas()->pointer_end(),
+                        [](const pb::InventoryEntry* entry) { return !entry->is_cache(); });
   for (pb::InventoryEntry& entry : *renamed.mutable_replicas()) {
-    if (entry.is_cache() || !has_successor(entry)) continue;
+    if (!has_successor(entry)) continue;
     const std::optional<ObjectId> id = find_new_id(*successors.at(entry.id().job()), entry);
     if (!id || !used_ids.insert(*id).second) continue;
     pb::ReplicaRename& rename = *welcome->add_renames();

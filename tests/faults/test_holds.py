@@ -1,0 +1,95 @@
+"""Faults around the takeover of a held job, judged by the history checker."""
+
+import copy
+
+import pytest
+from check_history import check_history
+from fault_cluster import pin_task
+from harness import wait_until
+from workload import Workload
+
+SIZE_BYTES = 200_000
+
+
+@pytest.fixture
+def held_workload(cluster):
+    """Each worker holds one output of a nondeterministic task. `split` has another output, which `count` has read."""
+    for shape, name in enumerate(("first", "second")):
+        cluster.add_worker(name, shape=shape)
+    workload = Workload("job", is_resumable=True)
+    workload.hold_seconds = 3600
+    left, right = workload.add_task("split", (), {"left": SIZE_BYTES, "right": 1000}, is_random=True, **pin_task(0))
+    count = workload.add_task("count", [right], **pin_task(1))
+    align = workload.add_task("align", (), {"x": 2 * SIZE_BYTES}, is_random=True, **pin_task(1))
+    workload.add_task("mark", [left], failure_count=9, retries=0, is_result=True, **pin_task(0))
+    workload.add_task("call", ["mark/x", *count, *align], is_result=True, **pin_task(1))
+    cluster.resume_workload(workload, "held")
+    workload.edit_command(workload.tasks[3], failure_count=0)
+    return workload
+
+
+def list_resumed_tasks(cluster):
+    return sorted(attempt.task for attempt in cluster.load_history().jobs["job.1"].list_attempts())
+
+
+def test_takeover_after_a_restart_runs_only_the_unfinished_tasks(cluster, held_workload):
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    cluster.wait_for_workers(["first", "second"])
+    cluster.resume_workload(held_workload)
+    assert list_resumed_tasks(cluster) == ["call", "mark"]
+    cluster.check_promises()
+
+
+def test_rerun_of_a_lost_output_rolls_back_the_adopted_tasks(cluster, held_workload):
+    cluster.kill_worker("first")
+    cluster.wait_for_workers(["first"], "lost")
+    cluster.add_worker("replacement", shape=0)
+    cluster.resume_workload(held_workload)
+    assert list_resumed_tasks(cluster) == ["call", "count", "mark", "split"]
+    cluster.check_promises()
+
+
+def test_holder_that_misses_the_takeover_renames_its_replicas_later(cluster, held_workload):
+    cluster.kill_worker("second")
+    cluster.wait_for_workers(["second"], "lost")
+    path = held_workload.write_job(cluster.directory)
+    job_id = int(
+        cluster.run("submit", path, "--results", cluster.get_results_directory(held_workload), "--resume").stdout
+    )
+    cluster.wait_for_task(job_id, "mark", "finished")
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    cluster.add_worker("second", shape=1)
+    cluster.run("wait", job_id)
+    assert len(cluster.list_attempts("align")) == 1
+    wait_until(lambda: not cluster.workers["second"].list_job_entries(), "jobs/ is empty")
+
+
+def test_checker_finds_what_a_hold_must_not_do(cluster, held_workload):
+    cluster.resume_workload(held_workload)
+    history = cluster.finish_history()
+    assert not check_history(history)
+
+    def find_messages(plant_violation):
+        changed = copy.deepcopy(history)
+        plant_violation(changed, *changed.jobs.values())
+        return "\n".join(violation.message for violation in check_history(changed))
+
+    def repeat_held_task(history, held_job, job):
+        job.attempts["align"] = held_job.attempts["align"]
+
+    def run_while_held(history, held_job, job):
+        held_job.attempts["align"][0].activity_times.append(held_job.outcome["time"] + 10)
+
+    def keep_held_files(history, held_job, job):
+        scan = history.scans["first"][-1]
+        history.scans["first"] += [scan | {"time": job.end_time + 31, "jobs": {"1": 1}}, scan]
+
+    def hold_without_failure(history, held_job, job):
+        held_job.attempts["mark"][0].exit_code = 0
+
+    assert "align ran, although the held job had its outputs" in find_messages(repeat_held_task)
+    assert "while its job was held" in find_messages(run_while_held)
+    assert "first kept 1 bytes in jobs/1" in find_messages(keep_held_files)
+    assert "state=held" in find_messages(hold_without_failure)
