@@ -46,8 +46,9 @@ def find_tasks_to_run(history: History, job: Job, held_job: Job) -> set[str]:
 
 def check_takeover(history: History, job: Job) -> Iterator[Violation]:
     held_job = job.previous
-    if job.outcome and held_job and held_job.outcome and held_job.is_held():
-        if job.outcome["time"] < held_job.outcome["held_until"] and not history.has_tight_disks:
-            ran_tasks = {attempt.task for attempt in job.list_attempts()}
-            for task in sorted(ran_tasks - find_tasks_to_run(history, job, held_job)):
-                yield Violation("needless_rerun", f"{task} ran, although the held job had its outputs")
+    if not (job.outcome and held_job and held_job.outcome and held_job.is_held()) or history.has_tight_disks:
+        return
+    if job.outcome["time"] < held_job.outcome["held_until"]:
+        ran_tasks = {attempt.task for attempt in job.list_attempts()}
+        for task in sorted(ran_tasks - find_tasks_to_run(history, job, held_job)):
+            yield Violation("needless_rerun", f"{task} ran, although the held job had its outputs")

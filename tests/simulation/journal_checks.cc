@@ -133,7 +133,8 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   }
   if (row.has_committed()) get_attempt({record.job(), task, row.committed_attempt}).is_committed = true;
   if (row.state == previous.state) return;
-  if (previous.state == TaskState::kSaving && job.get_rerun_mode(task) != RerunMode::kNever)
+  const bool is_discarded_by_hold = row.state == TaskState::kPending && is_held_in_turn(job);
+  if (previous.state == TaskState::kSaving && job.get_rerun_mode(task) != RerunMode::kNever && !is_discarded_by_hold)
     check_end_of_sync(job, task);
   if (AttemptHistory* attempt = job.find_attempt(task, row.attempt_count);
       attempt && row.failure_count > previous.failure_count)
