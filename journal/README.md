@@ -24,6 +24,8 @@ describes the present.
 
 | Entry | Subject |
 |---|---|
+| [held-jobs](held-jobs.md) | Keeping a failed job's outputs, and handing them to the corrected job |
+| [checked-deletes](checked-deletes.md) | Asserting promise 3 at every delete, and two restored checks |
 | [journal-design](journal-design.md) | What the scheduler's journal syncs, and how it recognizes damage |
 | [consensus](consensus.md) | The replicated journal, and the choice of etcd |
 | [graph-format](graph-format.md) | The stored form of a job's graph |

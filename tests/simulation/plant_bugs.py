@@ -39,11 +39,11 @@ def find_failure(copy: Path, seed_count: int, process_count: int) -> str | None:
     if build.returncode != 0:
         sys.exit(build.stdout)
     options = [f"--count={seed_count}", f"--processes={process_count}", "--max-failures=1"]
-    for policy in ("hostile", "default"):
-        command = [f"{copy}/build/handoff_simulator", "faults", f"--policy={policy}", *options]
+    for mode in ("--policy=hostile", "--policy=default", "--hold"):
+        command = [f"{copy}/build/handoff_simulator", "faults", mode, *options]
         output = subprocess.run(command, capture_output=True, text=True).stdout
         if failures := re.findall(r"^seed (\d+) failed: (.*?)(?: \(at .*)?$", output, re.MULTILINE):
-            return "{} policy, seed {}: {}".format(policy, *min(failures, key=lambda failure: int(failure[0])))
+            return "{}, seed {}: {}".format(mode, *min(failures, key=lambda failure: int(failure[0])))
     return None
 
 

@@ -12,7 +12,10 @@ constexpr TimeUs kProgressIntervalUs = 200 * kMillisecond;  // As in src/transfe
 }  // namespace
 
 ReplicaStore::ReplicaStore(WorkerHost& host) : host_(host), world_(host.world), disk_(host.machine.disk) {
-  for (const auto& [id, file] : disk_.files) stored_bytes_ += file.stored_bytes;
+  for (const auto& [id, file] : disk_.files) {
+    stored_bytes_ += file.stored_bytes;
+    if (file.is_synced && !file.is_corrupt) world_.observer->observe_sync(id, file.content);  // By the start.
+  }
   admitted_bytes_ = stored_bytes_;
 }
 
@@ -149,6 +152,7 @@ void ReplicaStore::run_effect(const worker::RenameReplica& effect) {
       remove_file(effect.old_id);
       create_file(effect.id, file.content) = file;
       stored_bytes_ += file.stored_bytes;
+      if (file.is_synced) world_.observer->observe_sync(effect.id, file.content);
     }
     host_.deliver_event(worker::ReplicaRenamed{effect.old_id, effect.id, succeeded});
   });

@@ -14,6 +14,7 @@
 #include "scheduler/core/retry_delays.h"
 #include "scheduler/core/sessions.h"
 #include "scheduler/core/stall.h"
+#include "scheduler/core/takeover.h"
 #include "scheduler/core/tasks.h"
 #include "scheduler/core/uploads.h"
 
@@ -93,6 +94,7 @@ void Core::handle_tick() {
   postpone_missing_deadlines(state_);
   revise_large_orders(state_);
   expire_retry_delays(state_);
+  end_holder_waits(state_);
   state_.last_tick_at = state_.now;
   has_ticked_ = true;
   if (state_.now - state_.last_slow_tick_at < std::min(state_.options.lease_us / 20, 250 * kMillisecond)) return;

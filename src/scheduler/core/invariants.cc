@@ -75,7 +75,7 @@ absl::Status check_job(const State& state, const Job& job) {
                     "task={}", task);
     HANDOFF_REQUIRE(entry.missing_input_count == missing_count, "task={}", task);
     HANDOFF_REQUIRE(entry.is_ready == (missing_count == 0 && !entry.is_delayed && row.state == TaskState::kPending &&
-                                       !job.is_stopped && !job.is_deferred_rerun(task)),
+                                       !job.is_stopped && !job.awaits_holders && !job.is_deferred_rerun(task)),
                     "task={}", task);
     HANDOFF_REQUIRE(entry.has_stale_ancestor == expected.tasks[task].has_stale_ancestor, "task={}", task);
     HANDOFF_REQUIRE(

@@ -164,7 +164,8 @@ struct Job {
   bool is_short_of_space = false;
   bool has_failed_search = false;  // Since its last attempt started, a stall found no space for one of its tasks.
   bool is_stopped = false;  // By max_failed_tasks. No task is ready, and the job ends once its results are collected.
-  bool defers_reruns = false;  // During the grace period, a worker may yet report the outputs that seem lost.
+  bool awaits_holders = false;  // After a takeover, no task is ready until they have reconnected.
+  bool defers_reruns = false;   // During the grace period, a worker may yet report the outputs that seem lost.
 
   JobId get_id() const { return journaled.id; }
   Key get_key(uint32_t index) const { return make_key(journaled.id, index); }

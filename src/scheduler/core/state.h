@@ -94,6 +94,7 @@ struct State {
   absl::btree_set<Key> saving_tasks;  // Without the uploads that have no copy yet.
   absl::btree_set<JobId> uploading_jobs;
   absl::btree_set<JobId> held_jobs;
+  absl::btree_map<JobId, TimeUs> holder_deadlines;        // Of the jobs with Job::awaits_holders.
   absl::btree_set<std::pair<TimeUs, Key>> delayed_tasks;  // By the end of their retry_delay.
   absl::btree_map<Key, TimeUs> missing_objects;           // Lost and impossible to recompute, with the end of the wait.
   absl::btree_set<JobId> jobs_with_waits;                 // Their totals list such waits.

@@ -199,6 +199,11 @@ void adopt_replicas(State& state, Job& job, ObjectIndex object, const Job& held_
   state.worklists.unsecured_objects.push_back(job.get_key(object));
 }
 
+void set_holder_wait(State& state, Job& job, bool awaits_holders) {
+  job.awaits_holders = awaits_holders;
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) update_readiness(state, job, task);
+}
+
 // Returns the id that `entry` has in `job`, if that job has taken it over.
 std::optional<ObjectId> find_new_id(const Job& job, const pb::InventoryEntry& entry) {
   const pb::TakeoverRecord& takeover = job.journaled.takeover;
@@ -230,11 +235,31 @@ void take_over_job(State& state, Job& job, const Job& held_job) {
     if (sources[task] != kNone) adopt_commit(state, job, task, held_job, sources[task]);
   }
   for (const auto& [held_object, object] : objects) adopt_replicas(state, job, object, held_job, held_object);
+  state.holder_deadlines[job.get_id()] = state.now + state.options.lease_us / 8;
+  set_holder_wait(state, job, true);
   const std::string message = fmt::format("job {} took over {} finished tasks and {} of outputs from job {}",
                                           job.get_id(), task_count, format_size(job.bytes_stored), held_job.get_id());
   add_job_event(state, job, "takeover", kNone, message);
   add_job_event(state, held_job, "takeover", kNone, message);
   state.log_line(message);
+}
+
+void end_holder_waits(State& state) {
+  absl::erase_if(state.holder_deadlines, [&](const auto& entry) {
+    Job* job = state.find_live_job(entry.first);
+    if (job == nullptr) return true;
+    const auto is_awaited = [&](WorkerIndex index) {
+      return index < job->replica_counts.size() && job->replica_counts[index] > 0 &&
+             !state.get_worker(index).can_serve();
+    };
+    if (state.now < entry.second && std::ranges::any_of(state.live_workers, is_awaited)) return false;
+    // The policy can use their holders only now.
+    for (const ObjectIndex object : job->journaled.takeover.objects()) {
+      if (job->objects[object].is_available) state.notify_change({Change::kObjectAvailable, job->get_key(object)});
+    }
+    set_holder_wait(state, *job, false);
+    return true;
+  });
 }
 
 std::optional<pb::Hello> rename_held_replicas(const State& state, const pb::Hello& hello, pb::Welcome* welcome) {

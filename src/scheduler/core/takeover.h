@@ -10,6 +10,9 @@ namespace handoff {
 
 // Requires that no task of `job` has been assigned. The caller ends `held_job` in the same turn.
 void take_over_job(State& state, Job& job, const Job& held_job);
+// Lets the tasks of such jobs start once the holders are back, or after an eighth of a lease. Otherwise the first
+// worker to reconnect would get them all, and download their inputs.
+void end_holder_waits(State& state);
 
 // Returns `hello` with the ids that the replicas of former held jobs have in the jobs that took them over, and adds
 // those renames to `welcome`. Returns nothing if there are none.

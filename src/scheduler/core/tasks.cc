@@ -44,7 +44,7 @@ bool refresh_readiness(Job& job, TaskIndex task) {
   // Once per task and not per omitted input, which would take quadratic time for a large gather.
   if (entry.missing_input_count == 0 && std::exchange(entry.has_new_omission, false)) reduce_inputs(job, task);
   const bool is_ready = entry.missing_input_count == 0 && !entry.is_delayed &&
-                        job.get_row(task).state == TaskState::kPending && !job.is_stopped &&
+                        job.get_row(task).state == TaskState::kPending && !job.is_stopped && !job.awaits_holders &&
                         !job.is_deferred_rerun(task);
   if (std::exchange(entry.is_ready, is_ready) == is_ready) return false;
   job.ready_task_count += is_ready ? 1 : -1;
