@@ -112,10 +112,6 @@ pb::JobStatus build_job_status(const Core& core, const Job& job) {
         job.get_id()));
   } else if (job.is_live()) {
     add_notes(core.get_view(), core.get_policy(), job, &status);
-  } else if (status.state() == "failed" && status.held_until_unix_ms() == 0) {
-    status.add_notes(
-        "the outputs that are not results were deleted; with hold_on_failure = \"24h\" in the job, a cluster keeps "
-        "them for --resume");
   }
   return status;
 }

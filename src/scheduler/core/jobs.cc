@@ -273,6 +273,11 @@ void end_job(State& state, Job& job, const char* final_state) {
   pb::JobStatus status = summarize_job(state, job);
   status.set_state(final_state);
   status.set_bytes_stored(0);
+  if (status.state() == "failed" && !job.is_held()) {
+    status.add_notes(
+        "the outputs that are not results were deleted; with hold_on_failure = \"24h\" in the job, a cluster keeps "
+        "them for --resume");
+  }
   pb::TaskCounts& counts = *status.mutable_task_counts();
   counts.set_cancelled(counts.cancelled() + counts.waiting() + counts.ready() + counts.running());
   counts.set_waiting(0);

@@ -1,0 +1,48 @@
+# Held jobs
+
+A germline pipeline with a typo in its duplicate-marking step ran 278 of 279 tasks again after the correction, because a failed
+job deletes everything. `hold_on_failure` keeps the outputs. The question was how little machinery can hand them to another job
+without weakening a promise.
+
+## What a held job is
+
+| Option | Verdict |
+|---|---|
+| Failed tasks keep their references | Rejected. The outputs would be booked, so a job that fits could fail, and a lost one would be recomputed for nobody |
+| An ended job with a list of replicas | Rejected. Every table of a worker assumes a live job, so eviction, drains and the handshake would each need a second path |
+| A live job without open tasks, whose kept outputs are unreferenced and merely not collected | Chosen. Giving way for space, restarts, failovers and the absence of reruns all follow from existing code |
+
+## How the outputs change hands
+
+| Option | Verdict |
+|---|---|
+| The client marks the tasks as skipped, as for kept results | Rejected. A skipped task has no inputs, so an output that is lost after the takeover could not be recomputed |
+| The job keeps its number and gets a new graph | Rejected. Object indexes change with the graph, so the replicas need new names anyway |
+| The scheduler translates ids, and the files stay in the old directory | Rejected. Every message would need it, and the old job's directory would outlive that job |
+| The new job copies the rows of unchanged tasks, and the workers rename their files | Chosen. An adopted task is an ordinary commit, so recovery and rollback already keep two attempts apart |
+
+A message of its own for the rename would still need the handshake for workers that are away, or for a crash after the journal
+record. So the takeover closes its holders' connections, and only the handshake renames. That interrupts the downloads of other
+jobs on those workers once.
+
+Results needed one more step. `align` may deliver `stats` beside a BAM file that is no result. The delivered file is deleted from
+the worker, so the new job would have rerun `align` to deliver it again. The client therefore sends the checksums of the results
+that it has, and a task that is adopted with those bytes counts as delivered.
+
+## What the first version got wrong
+
+| Found by | Fault | Fix |
+|---|---|---|
+| 1 of 3,000 seeds | A `rerun = "never"` task was adopted without its output, which only a rollback then needed | It is adopted only with two copies of all that its open component may need |
+| 10 of 86 hostile seeds | The policy evicted held outputs from nearly empty disks | The core refuses that below half of a disk |
+| 1 of 6,000 seeds | The close waits for a slow journal, so healthy holders counted as silent and other jobs' tasks reran | They get the timeout of a handshake |
+| 9 of 6,000 seeds | The hold counted outputs as saved that were still being synced | They are discarded |
+| Reading a trace | Cache copies were dropped, so a reference would have been broadcast again | They are renamed too |
+| 24 chains of 20 MB on real processes | The first worker to reconnect claimed every task: 267, 267 and 305 of 458 MiB moved, on 3 workers | No task is ready until the holders are back. Then 0 B moved in two runs on 4 workers. With a gather at the end 153 MiB moved, and 114 MiB in a fresh run |
+
+In 2 of 20,000 seeds the new job failed for space although a fresh one would have fitted, because the adopted outputs were out of
+its serial order. Deleting them would break promise 3. So a takeover counts like a loss: the job must finish if its remaining
+tasks fit beside the outputs that it needs. `cancel` before the resume gives a fresh start.
+
+The variant-calling example with a typo in `merge` and then one in `call` ran no alignment twice, and its results were identical to
+those of a fresh run.
