@@ -38,7 +38,8 @@ That only made the failures rarer. They had three causes:
 | The timeout of 90 s for one command was a speed goal for a job of 5,000 tasks, or of 240 MB of logs under TSan | These two tests fail after 90 s in which no task has ended |
 
 Steady load reproduced none of them: under TSan beside 24 busy loops on 3 cores, the five tests other than the hot-object one passed
-before these fixes. The failures need a stall, so the fixes were checked with injected ones.
+before these fixes. The failures need a stall, so the first two fixes were checked with injected ones: the stopped etcd, and
+a pause of 6 s before the release. Each failed without its fix. Afterwards all six passed once under TSan beside 18 such loops.
 
 A long duration gave away a test that could not fail: `DeclaresNoWorkerLostWhileInputIsUnread` always took 12 s with a lease
 of 300 ms, because its worker never sent Ready. It now takes 1.4 s, and fails without the check that it covers.
