@@ -74,6 +74,7 @@ describes the present.
 | [resume-uploads](resume-uploads.md) | Uploading kept results as they are needed |
 | [failure-diagnosis](failure-diagnosis.md) | The logs and inputs of a failed attempt |
 | [dashboard-eta](dashboard-eta.md) | Estimating when a job ends |
+| [dashboard-failover](dashboard-failover.md) | One token for a group, following its leader, and a log that never blocks |
 | [private-files](private-files.md) | File modes, and cleanup under Slurm |
 
 ## Measurements
