@@ -129,8 +129,8 @@ def measure_overload(setup: Setup) -> Figures:
 
 
 def measure_latency(setup: Setup) -> Figures:
-    """Put-to-acknowledgement latency at 30,000 updates per second or more, with a 5 ms fsync."""
-    setup.start_cluster("--fsync-delay", "5ms", task_ms=round(450 * setup.scale))
+    """Put-to-acknowledgement latency at about 39,000 updates per second, with a 5 ms fsync."""
+    setup.start_cluster("--fsync-delay", "5ms", task_ms=round(410 * setup.scale))
     setup.submit_job()
     return measure_window(setup.cluster, warmup_seconds=10, seconds=30)
 
