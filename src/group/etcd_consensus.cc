@@ -21,6 +21,11 @@ constexpr std::string_view kClientSocketName = "client:0";
 constexpr TimeUs kPollIntervalUs = 50 * kMillisecond;
 constexpr TimeUs kCallTimeoutUs = 5 * kSecond;
 constexpr size_t kQuotedLogBytes = 600;
+// etcd keeps the last 5,000 entries of its Raft log in memory, and up to --snapshot-count more, whatever their size.
+constexpr size_t kRetainedRaftEntryCount = 5500;
+constexpr size_t kTargetRaftEntryBytes = 16 << 10;
+// Each costs the leader's etcd about 0.3 ms of CPU time.
+constexpr size_t kMaxPaddingEntriesPerPoll = 25;
 
 // etcd requires the form HOST:PORT, and takes it as a path relative to its working directory. So the same URL leads to
 // etcd itself on one member and to a tunnel on the others, and etcd knows no network address.
@@ -107,6 +112,7 @@ void EtcdConsensus::poll_process() {
   }
   channel_->expire_calls();
   if (is_polling_) return;
+  pad_raft_log();
   if (!channel_->is_open()) {
     if (channel_->has_calls()) return;
     channel_ = GrpcChannel::connect(io_context_, get_socket_path(kClientSocketName));
@@ -120,6 +126,17 @@ void EtcdConsensus::poll_process() {
     if (status.ok()) state_.election_count = status->raft_term();
     state_.observed_at_us = start_us;
   });
+}
+
+// Small Raft entries that change nothing push the large ones out of etcd's memory. Only the leader proposes them.
+void EtcdConsensus::pad_raft_log() {
+  const size_t count = std::min(padding_entry_count_, kMaxPaddingEntriesPerPoll);
+  padding_entry_count_ -= count;
+  etcd::DeleteRequest request;
+  request.set_key("absent");
+  for (size_t index = 0; index < count && state_.is_leader; ++index) {
+    call_for_status("KV/DeleteRange", request, [](const absl::Status&) {});
+  }
 }
 
 template <typename Response>
@@ -185,6 +202,8 @@ void EtcdConsensus::watch_log(Revision first_revision, WatchCallbacks callbacks)
     }
     if (response.created()) callbacks.on_start(response.header().revision());
     for (const auto& event : response.events()) {
+      const size_t count = event.key_value().value().size() / kTargetRaftEntryBytes;
+      padding_entry_count_ = std::min(padding_entry_count_ + count, kRetainedRaftEntryCount);
       callbacks.on_entry(event.key_value().mod_revision(), event.key_value().value());
     }
   };

@@ -50,6 +50,7 @@ class EtcdConsensus final : public Consensus {
   std::vector<std::string> make_arguments() const;
   std::string get_socket_path(std::string_view name) const;
   void poll_process();
+  void pad_raft_log();
 
   template <typename Response>
   void call(const std::string& method, const google::protobuf::MessageLite& request,
@@ -68,6 +69,7 @@ class EtcdConsensus final : public Consensus {
   std::shared_ptr<GrpcChannel> channel_;
   std::optional<int32_t> watch_call_;
   State state_;
+  size_t padding_entry_count_ = 0;  // That pad_raft_log has yet to propose.
   bool is_polling_ = false;
   PeriodicTimer poll_timer_;
 };

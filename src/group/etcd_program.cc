@@ -58,7 +58,7 @@ std::vector<std::string> make_common_etcd_arguments() {
       // The check would delay each admission by 5 s. A removal is always that of a participant that has stopped.
       "--strict-reconfig-check=false",
       // These three bound the memory and the disk space of etcd's own log.
-      "--snapshot-count=2000",
+      "--snapshot-count=500",
       "--max-snapshots=1",
       "--max-wals=1",
       fmt::format("--max-request-bytes={}", 256 << 20),
