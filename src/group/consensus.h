@@ -23,7 +23,7 @@ class Consensus {
   struct State {
     bool is_voter = false;
     bool is_leader = false;
-    // Increases with each election, which may drop the pending calls without an error until their timeout.
+    // Increases with each election, possibly later than is_leader changes. An election may drop the pending calls.
     uint64_t election_count = 0;
     TimeUs observed_at_us = 0;
     absl::Status failure;  // Not OK: the participant has stopped.

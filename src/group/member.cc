@@ -40,6 +40,7 @@ void Member::handle_tick() {
   if (membership_) {
     follow_log();
     reconfigure_consensus();
+    check_election();
     seek_term();
     transfer_leadership_if_unable();
     transfer_leadership_if_isolated();
@@ -147,6 +148,7 @@ void Member::advance_log() {
   if (std::optional<std::string> entry = log_->take_entry(host_.get_time())) {
     const auto finish_append = [this, log_count = log_count_](const absl::Status& status) {
       if (!log_ || log_count != log_count_) return;
+      membership_->commit_deadline_us.reset();
       status.ok() ? log_->handle_commit() : end_term(get_message(status));
       advance_log();
     };

@@ -76,7 +76,8 @@ class Member {
     TimeUs last_entry_at_us = 0;
     TimeUs deadlock_us = 0;  // For how long no entry has arrived although all three members are responsive.
     TimeUs term_changed_at_us = 0;
-    uint64_t term_election_count = 0;  // Of the consensus, when log_ was created.
+    uint64_t election_count = 0;
+    std::optional<TimeUs> commit_deadline_us;  // After an election, the term ends unless an entry commits by then.
     std::array<uint64_t, kGroupSize> admitted_incarnations{};
     std::array<uint64_t, kGroupSize> served_checkpoint_requests{};  // In this term.
     bool is_admitting = false;
@@ -107,6 +108,7 @@ class Member {
   bool is_scheduler_hung() const;
   bool can_lead() const { return is_current() && !is_disk_hung() && !is_scheduler_hung(); }
   size_t count_contacts() const;
+  void check_election();
   void seek_term();
   void end_term(std::string_view reason);
   void transfer_leadership_if_unable();

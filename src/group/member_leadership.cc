@@ -9,6 +9,8 @@ namespace {
 
 // After a term has started or ended, a participant may briefly still regard itself as the leader.
 constexpr TimeUs kTermChangeDelayUs = 200 * kMillisecond;
+// An idle leader appends an entry every 250 ms.
+constexpr TimeUs kCommitAfterElectionUs = 500 * kMillisecond;
 // A transfer that has failed is repeated after this time.
 constexpr TimeUs kTransferIntervalUs = 200 * kMillisecond;
 // With an election or a transfer, and a restore, each of these two must fit into the 5 s of a failover.
@@ -31,10 +33,20 @@ size_t Member::count_contacts() const {
   return count;
 }
 
+// An election may drop the pending entry, and the append would fail only after its timeout.
+void Member::check_election() {
+  const Consensus::State state = membership_->consensus->get_state();
+  if (std::exchange(membership_->election_count, state.election_count) != state.election_count) {
+    membership_->commit_deadline_us = host_.get_time() + (state.is_leader ? kCommitAfterElectionUs : 0);
+  }
+  if (membership_->commit_deadline_us && host_.get_time() >= *membership_->commit_deadline_us) {
+    end_term("the members have held an election");
+  }
+}
+
 // Any current member could lead safely. The leader of the consensus has the shortest path to a commit.
 void Member::seek_term() {
   const Consensus::State state = membership_->consensus->get_state();
-  if (state.election_count != membership_->term_election_count) end_term("the members have held an election");
   if (log_ || !can_lead() || !state.is_leader) return;
   // A current member has reserved the number itself.
   const auto has_reserved_number = [this](const Peer& peer) {
@@ -44,7 +56,7 @@ void Member::seek_term() {
   if (state.observed_at_us < membership_->term_changed_at_us + kTermChangeDelayUs) return;
   log_.emplace(membership_->received_revision + 1);
   ++log_count_;
-  membership_->term_election_count = state.election_count;
+  membership_->commit_deadline_us.reset();
   membership_->served_checkpoint_requests = {};
 }
 

@@ -94,6 +94,18 @@ TEST_P(GroupScenarioTest, LeaderWithHungDiskLeadsOnlyWhileItReachesBothFollowers
   simulation_.run_for(20 * kSecond);
 }
 
+TEST_P(GroupScenarioTest, ReelectedLeaderKeepsItsTermUnlessTheElectionDropsAnEntry) {
+  constexpr uint64_t kElectionCount = 20;
+  const size_t leader = wait_for_all_members()[0];
+  GroupWorld& world = simulation_.get_world();
+  const uint64_t earlier_term_count = world.term_count;
+  for (uint64_t count = 0; count < kElectionCount; ++count) {
+    ASSERT_TRUE(world.generations.begin()->second.elect_leader(leader));
+    simulation_.run_for(3 * kSecond);
+  }
+  EXPECT_LT(world.term_count - earlier_term_count, kElectionCount / 2);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, GroupScenarioTest, testing::Range<uint64_t>(0, 3));
 
 }  // namespace
