@@ -2,6 +2,7 @@
 
 #include <sys/prctl.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "base/file.h"
@@ -15,6 +16,9 @@ absl::StatusOr<pid_t> spawn_program(std::string program, std::vector<std::string
   std::vector<char*> argument_pointers = {program.data()};
   for (std::string& argument : arguments) argument_pointers.push_back(argument.data());
   argument_pointers.push_back(nullptr);
+  std::vector<std::string> variables = options.environment.value_or(std::vector<std::string>());
+  std::vector<char*> variable_pointers(variables.size() + 1);
+  std::ranges::transform(variables, variable_pointers.begin(), [](std::string& variable) { return variable.data(); });
 
   const pid_t parent_id = getpid();
   const pid_t child_id = fork();
@@ -32,9 +36,8 @@ absl::StatusOr<pid_t> spawn_program(std::string program, std::vector<std::string
   dup2(log.get(), STDOUT_FILENO);
   dup2(log.get(), STDERR_FILENO);
   closefrom(STDERR_FILENO + 1);
-  char* empty_environment[] = {nullptr};
   if (options.working_directory.empty() || chdir(options.working_directory.c_str()) == 0) {
-    execve(program.c_str(), argument_pointers.data(), options.inherits_environment ? environ : empty_environment);
+    execve(program.c_str(), argument_pointers.data(), options.environment ? variable_pointers.data() : environ);
   }
   _exit(127);
 }

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,8 +19,8 @@ enum class ChildLifetime {
 struct ChildOptions {
   std::filesystem::path log_path;  // stdout and stderr are appended to it.
   ChildLifetime lifetime = ChildLifetime::kBoundToParent;
-  std::filesystem::path working_directory;  // Empty: that of this process.
-  bool inherits_environment = true;
+  std::filesystem::path working_directory;              // Empty: that of this process.
+  std::optional<std::vector<std::string>> environment;  // NAME=VALUE. Absent: that of this process.
 };
 
 // Starts `program`, which inherits no descriptor. The child exits with code 127 if it cannot execute it.

@@ -23,7 +23,7 @@ constexpr TimeUs kCallTimeoutUs = 5 * kSecond;
 constexpr size_t kQuotedLogBytes = 600;
 // etcd keeps the last 5,000 entries of its Raft log in memory, and up to --snapshot-count more, whatever their size.
 constexpr size_t kRetainedRaftEntryCount = 5500;
-constexpr size_t kTargetRaftEntryBytes = 16 << 10;
+constexpr size_t kMaxUnpaddedBytes = 32 << 20;
 // Each costs the leader's etcd about 0.3 ms of CPU time.
 constexpr size_t kMaxPaddingEntriesPerPoll = 25;
 
@@ -65,8 +65,8 @@ absl::Status EtcdConsensus::start_process() {
     HANDOFF_RETURN_IF_ERROR(tunnels_->listen(index, get_socket_path(get_peer_socket_name(index))));
   }
   HANDOFF_RETURN_IF_ERROR(write_file(log_path_, "", 0600));
-  // ETCD_* variables would configure it.
-  const ChildOptions child{.log_path = log_path_, .working_directory = directory_, .inherits_environment = false};
+  const ChildOptions child{
+      .log_path = log_path_, .working_directory = directory_, .environment = make_etcd_environment()};
   HANDOFF_ASSIGN_OR_RETURN(process_id_, spawn_program(options_.program, make_arguments(), child));
   return absl::OkStatus();
 }
@@ -130,6 +130,10 @@ void EtcdConsensus::poll_process() {
 
 // Small Raft entries that change nothing push the large ones out of etcd's memory. Only the leader proposes them.
 void EtcdConsensus::pad_raft_log() {
+  if (unpadded_bytes_ > kMaxUnpaddedBytes) {
+    unpadded_bytes_ = 0;
+    padding_entry_count_ = kRetainedRaftEntryCount;
+  }
   const size_t count = std::min(padding_entry_count_, kMaxPaddingEntriesPerPoll);
   padding_entry_count_ -= count;
   etcd::DeleteRequest request;
@@ -202,8 +206,7 @@ void EtcdConsensus::watch_log(Revision first_revision, WatchCallbacks callbacks)
     }
     if (response.created()) callbacks.on_start(response.header().revision());
     for (const auto& event : response.events()) {
-      const size_t count = event.key_value().value().size() / kTargetRaftEntryBytes;
-      padding_entry_count_ = std::min(padding_entry_count_ + count, kRetainedRaftEntryCount);
+      unpadded_bytes_ += event.key_value().value().size();
       callbacks.on_entry(event.key_value().mod_revision(), event.key_value().value());
     }
   };

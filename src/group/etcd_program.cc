@@ -34,8 +34,9 @@ absl::StatusOr<EtcdProgram> find_etcd_program(const std::filesystem::path& log_p
   std::vector<std::string> arguments = make_common_etcd_arguments();
   arguments.emplace_back("--version");
   HANDOFF_RETURN_IF_ERROR(write_file(log_path, ""));
-  HANDOFF_ASSIGN_OR_RETURN(const pid_t process_id,
-                           spawn_program(path, arguments, {.log_path = log_path, .inherits_environment = false}));
+  HANDOFF_ASSIGN_OR_RETURN(
+      const pid_t process_id,
+      spawn_program(path, arguments, {.log_path = log_path, .environment = make_etcd_environment()}));
   TEMP_FAILURE_RETRY(waitpid(process_id, nullptr, 0));
   HANDOFF_ASSIGN_OR_RETURN(const std::string output, read_file(log_path));
   const std::string first_line = output.substr(0, output.find('\n'));
@@ -46,6 +47,9 @@ absl::StatusOr<EtcdProgram> find_etcd_program(const std::filesystem::path& log_p
   }
   return EtcdProgram{std::move(path), fmt::format("{}.{}", words[2], words[3])};
 }
+
+// Inherited ETCD_* variables would configure etcd. Before Go 1.16, freed memory stays resident without this setting.
+std::vector<std::string> make_etcd_environment() { return {"GODEBUG=madvdontneed=1"}; }
 
 std::vector<std::string> make_common_etcd_arguments() {
   return {

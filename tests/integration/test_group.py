@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import time
 import urllib.request
 from pathlib import Path
@@ -257,6 +258,27 @@ def test_snapshots_and_graphs_do_not_accumulate(stopped_cluster):
             ),
             f"{directory} has one snapshot and one segment",
         )
+
+
+def read_etcd_heap_bytes(state_directory):
+    """Unlike the resident memory, which Go returns over minutes, this falls with each garbage collection."""
+    descriptor = os.open(state_directory / "group-etcd", os.O_PATH)  # The path may be too long for a socket address.
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(f"/proc/self/fd/{descriptor}/client:0")
+        os.close(descriptor)
+        connection.sendall(b"GET /metrics HTTP/1.0\r\n\r\n")
+        with connection.makefile() as lines:
+            return next(float(line.split()[1]) for line in lines if line.startswith("go_memstats_heap_alloc_bytes "))
+
+
+def test_memory_of_etcd_follows_the_live_log(group):
+    tasks = [{"name": f"task-{index}", "command": f"true {index} {'x' * 50_000}"} for index in range(500)]
+    job_file = group.cluster.write_job(tasks)
+    for _ in range(8):
+        group.cluster.run("cancel", int(group.cluster.run("submit", job_file).stdout))
+    sent_bytes = 8 * job_file.stat().st_size
+    for directory in group.directories:
+        wait_until(lambda path=directory: read_etcd_heap_bytes(path) < sent_bytes / 2, f"etcd frees {sent_bytes=}")
 
 
 def test_dashboard_and_metrics_of_each_member_show_the_group(group):
