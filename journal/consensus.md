@@ -10,7 +10,7 @@ Only the first option was built. The others were judged from their properties, n
 
 | Option | For | Against |
 |---|---|---|
-| **etcd 3.4 as a child process** | Maintained, in Debian and conda-forge; has learners, pre-vote and leadership transfer | A second program, up to 1.2 GB of memory, and a local hop for each entry |
+| **etcd 3.4 as a child process** | Maintained, in Debian and conda-forge; has learners, pre-vote and leadership transfer | A second program, [its memory](group-liveness.md#the-memory-of-etcd), and a local hop for each entry |
 | Debian's libraft 0.15, linked in | One program | Its upstream is unmaintained, and its fork has since fixed bugs that fault tests found |
 | Our own Raft | Could use the journal as its log | Elections and membership changes are where such code fails, and they are not this product's idea |
 
