@@ -46,6 +46,9 @@ class ReplicaHost {
 
   void apply_effect(const StartDownload& effect);
   void apply_effect(const OfferSources& effect) { data_port_->offer_sources(effect.id, effect.addresses); }
+  void apply_effect(const JoinSwarm& effect) {
+    data_port_->join_swarm(effect.id, effect.origin_address, effect.own_address);
+  }
   void apply_effect(const SyncReplica& effect);
   void apply_effect(const RenameReplica& effect);
   void apply_effect(const VerifyReplica& effect);

@@ -20,6 +20,15 @@ void BlockAssembler::add_chunk(uint64_t offset, std::string_view bytes) {
   if (offset < size_bytes_) emit_blocks(flush_threshold_bytes_);
 }
 
+void BlockAssembler::read_bytes(uint64_t offset, const std::function<void(std::string_view)>& read) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = blocks_.find(offset / kMaxBlockBytes);
+  if (entry == blocks_.end() || offset < entry->second.get_offset()) return;
+  const DiskBlock& block = entry->second;
+  if (offset - block.get_offset() < block.get_bytes().size())
+    read(block.get_bytes().substr(offset - block.get_offset()));
+}
+
 void BlockAssembler::flush_block() {
   const std::lock_guard lock(mutex_);
   emit_blocks(1);

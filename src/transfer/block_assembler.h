@@ -18,6 +18,9 @@ class BlockAssembler {
 
   // Chunks must arrive once, and in order within each aligned range of kMaxBlockBytes. No effect after close().
   void add_chunk(uint64_t offset, std::string_view bytes);
+  // Calls `read` with some of the bytes from `offset` on, if they have arrived and were not passed on. `read` must
+  // neither block nor call the assembler.
+  void read_bytes(uint64_t offset, const std::function<void(std::string_view)>& read);
   // Passes on the next block even if it is not full.
   void flush_block();
   // From now on passes on the next block as soon as it has `size_bytes`.

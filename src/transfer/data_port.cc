@@ -55,6 +55,7 @@ class ThreadedDataPort final : public DataPort {
     timers_.emplace_back(first_context, interval_us, [this] {
       const std::lock_guard lock(state_.mutex);
       downloads_.report_progress();
+      state_.swarms.expire_swarms(get_time_us());
       state_.replicas.wake_all_waiters();  // Frees those of streams that have ended.
     });
     options.max_idle_connection_count /= options.network_thread_count;
@@ -104,7 +105,12 @@ class ThreadedDataPort final : public DataPort {
 
   void offer_sources(const ObjectId& id, const std::vector<std::string>& addresses) override {
     const std::lock_guard lock(state_.mutex);
-    downloads_.offer_sources(id, addresses);
+    downloads_.offer_sources(id, [&](RangeFetcher& fetcher) { fetcher.add_sources(addresses); });
+  }
+
+  void join_swarm(const ObjectId& id, const std::string& origin_address, const std::string& own_address) override {
+    const std::lock_guard lock(state_.mutex);
+    downloads_.offer_sources(id, [&](RangeFetcher& fetcher) { fetcher.join_swarm(origin_address, own_address); });
   }
 
   void remove_replicas(std::vector<ObjectId> ids, std::function<void()> on_removed) override {

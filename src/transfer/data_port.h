@@ -94,6 +94,10 @@ class DataPort {
   // not reported: the download's own source replaces what they did not deliver, or what failed the checksum.
   virtual void offer_sources(const ObjectId& id, const std::vector<std::string>& addresses) = 0;
 
+  // Lets a download from a peer take each range from the member of `origin_address`'s swarm that has claimed it, and
+  // claim ranges under `own_address`. Failures are handled as for offer_sources.
+  virtual void join_swarm(const ObjectId& id, const std::string& origin_address, const std::string& own_address) = 0;
+
   // Stops the transfers of these replicas, complete or partial, without a callback, and forgets them. Unknown ids are
   // ignored. `on_removed` runs on any thread once the port has closed their files and will not create them:
   // unlink a partial replica only after it.

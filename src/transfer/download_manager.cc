@@ -54,12 +54,12 @@ void DownloadManager::start_download(Download request) {
   if (!partial.request.source_address.empty()) request_bytes(partial);
 }
 
-void DownloadManager::offer_sources(const ObjectId& id, const std::vector<std::string>& addresses) {
+void DownloadManager::offer_sources(const ObjectId& id, const std::function<void(RangeFetcher&)>& add_sources) {
   const auto position = partials_.find(id);
   if (position == partials_.end() || !position->second.fetcher || position->second.refuses_offers) return;
   PartialReplica& partial = position->second;
   partial.has_accepted_offer = true;
-  partial.fetcher->add_sources(addresses);
+  add_sources(*partial.fetcher);
   partial.fetcher->request_ranges(port_.replicas.find_replica(id)->readable_bytes);
 }
 
@@ -130,12 +130,13 @@ DownloadManager::PartialReplica* DownloadManager::find_partial(const ObjectId& i
   return position != partials_.end() && position->second.disk.get() == &disk ? &position->second : nullptr;
 }
 
-void DownloadManager::mark_relayed(const ObjectId& id) {
+std::shared_ptr<BlockAssembler> DownloadManager::mark_relayed(const ObjectId& id) {
   const PartialReplica& partial = partials_.at(id);
   partial.disk->is_relayed = true;
-  if (partial.stream == nullptr) return;
+  if (partial.stream == nullptr) return nullptr;
   partial.stream->assembler->set_flush_threshold(
       std::max(kMaxChunkBytes, partial.request.content.size_bytes / kMaxRelayedBlockCount));
+  return partial.stream->assembler;
 }
 
 void DownloadManager::write_block(const ObjectId& id, DiskState& disk, const DiskBlock& block) {

@@ -24,13 +24,15 @@ class DownloadManager {
   explicit DownloadManager(PortState& port) : port_(port) {}
 
   void start_download(Download request);
-  void offer_sources(const ObjectId& id, const std::vector<std::string>& addresses);
+  // Calls `add_sources` if the download accepts sources other than its own.
+  void offer_sources(const ObjectId& id, const std::function<void(RangeFetcher&)>& add_sources);
   // Forgets a download, running or failed, without a callback. `token` is released once the file is closed.
   void remove_download(const ObjectId& id, std::shared_ptr<void> token = nullptr);
   // Call once per progress interval.
   void report_progress();
-  // Makes a download's bytes readable soon after they arrive, and keeps them in the page cache.
-  void mark_relayed(const ObjectId& id);
+  // Makes a download's bytes readable soon after they arrive, and keeps them in the page cache. Returns the
+  // assembler with those that are not written yet, or null.
+  std::shared_ptr<BlockAssembler> mark_relayed(const ObjectId& id);
 
   struct Push {
     std::shared_ptr<IncomingStream> stream;  // Null unless the replica's download expects a push.

@@ -25,8 +25,7 @@ absl::StatusOr<size_t> FileSender::send_bytes(const std::shared_ptr<const FileLo
   if (block_) {
     const std::string_view remainder = block_->get_bytes().substr(offset_ - block_->get_offset());
     const size_t sent_bytes = std::min(size_bytes, remainder.size());
-    queue_chunks(connection_, stream_, remainder.substr(0, sent_bytes));
-    offset_ += sent_bytes;
+    send_bytes(remainder.substr(0, sent_bytes));
     if (sent_bytes == remainder.size()) block_.reset();
     return sent_bytes;
   }

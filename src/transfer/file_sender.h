@@ -19,6 +19,12 @@ class FileSender {
   absl::StatusOr<size_t> send_bytes(const std::shared_ptr<const FileLocation>& location, uint64_t end_offset,
                                     size_t max_bytes);
 
+  // Queues the next bytes from memory instead. Requires that no read is in progress.
+  void send_bytes(std::string_view bytes) {
+    queue_chunks(connection_, stream_, bytes);
+    offset_ += bytes.size();
+  }
+
   uint64_t get_offset() const { return offset_; }
   // Call once per `interval_us`. Returns how long the read in progress has taken, or 0.
   TimeUs add_interval(TimeUs interval_us);

@@ -8,6 +8,7 @@
 
 #include "transfer/peer_pool.h"
 #include "transfer/replica_table.h"
+#include "transfer/swarm_table.h"
 
 namespace handoff {
 
@@ -42,6 +43,7 @@ struct PortState {
   // Guards the rest, the DownloadManager and the calls of `callbacks`. No I/O or copy of data happens under it.
   std::mutex mutex;
   ReplicaTable replicas;
+  SwarmTable swarms;
   size_t fetcher_count = 0;  // Downloads that are receiving from a peer.
   std::map<std::string, PeerLoad> peer_loads;
   std::map<AttemptId, std::array<std::filesystem::path, 2>> log_paths;  // stdout and stderr.

@@ -1,5 +1,6 @@
 #include "transfer/range_fetcher.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <asio/post.hpp>
@@ -7,8 +8,9 @@
 namespace handoff {
 namespace {
 
-constexpr uint64_t kRangeBytes = 2 * kMaxBlockBytes;
 constexpr size_t kMaxWindowCount = 4;
+// A member that has this many ranges in transit from the origin leaves the next ones to the others.
+constexpr size_t kMaxClaimCount = 2;
 constexpr int kProgressIntervalsPerOffer = 3;
 
 }  // namespace
@@ -37,6 +39,11 @@ void RangeFetcher::add_sources(const std::vector<std::string>& addresses) {
   for (const std::string& address : addresses) find_or_add_source(address).usable_until_us = until_us;
 }
 
+void RangeFetcher::join_swarm(const std::string& origin_address, const std::string& own_address) {
+  if (!is_claiming_) origin_ = &find_or_add_source(origin_address);
+  own_address_ = own_address;
+}
+
 size_t RangeFetcher::select_connection_set(const Source& source) const {
   const std::vector<ConnectionSet>& sets = port_.connection_sets;
   const size_t first_index = std::hash<std::string>()(source.address) % sets.size();
@@ -56,6 +63,8 @@ size_t RangeFetcher::select_connection_set(const Source& source) const {
 }
 
 void RangeFetcher::request_ranges(uint64_t written_bytes) {
+  written_bytes_ = written_bytes;
+  if (is_claiming_ || is_in_swarm()) return claim_ranges();
   std::vector<Source*> sources = {&primary_source_};
   for (auto& [address, source] : sources_) {
     if (&source != &primary_source_ && !source.has_failed && get_time_us() < source.usable_until_us) {
@@ -67,13 +76,59 @@ void RangeFetcher::request_ranges(uint64_t written_bytes) {
   const uint64_t window_bytes =
       std::max(std::min(sources.size(), kMaxWindowCount) * kReceiveWindowBytes, 2 * thread_share * kRangeBytes);
   const uint64_t range_bytes = size_bytes <= kReceiveWindowBytes ? kReceiveWindowBytes : kRangeBytes;
-  while (!has_requested_all_) {
-    const uint64_t end_offset = std::min(next_offset_ - next_offset_ % range_bytes + range_bytes, size_bytes);
-    if (end_offset > written_bytes + window_bytes) return;
-    request_range(*std::ranges::min(sources, {}, &Source::open_range_count), next_offset_, end_offset);
-    next_offset_ = end_offset;
-    has_requested_all_ = end_offset == size_bytes;
+  while (!has_requested_all_ && get_range_end(range_bytes) <= written_bytes + window_bytes) {
+    request_next_range(*std::ranges::min(sources, {}, &Source::open_range_count), range_bytes);
   }
+}
+
+void RangeFetcher::claim_ranges() {
+  const uint64_t end_offset =
+      std::min(written_bytes_ + kMaxWindowCount * kReceiveWindowBytes, request_.content.size_bytes);
+  if (has_requested_all_ || next_offset_ >= end_offset || std::exchange(is_claiming_, true)) return;
+  pb::DataMessage message;
+  pb::ClaimRanges& claim = *message.mutable_claim_ranges();
+  claim.set_job(request_.id.job);
+  claim.set_object(request_.id.object);
+  claim.set_address(own_address_);
+  claim.set_offset(next_offset_);
+  claim.set_end_offset(end_offset);
+  claim.set_max_count(kMaxClaimCount - std::min(kMaxClaimCount, origin_->open_range_count));
+  const ConnectionSet& set = port_.connection_sets[select_connection_set(*origin_)];
+  asio::post(set.io_context, [self = shared_from_this(), &set, address = origin_->address, message] {
+    const auto lines = std::make_shared<std::string>();
+    const absl::StatusOr<StreamId> stream = set.peers->open_stream(
+        address, message,
+        {.on_bytes =
+             [lines](std::string_view bytes) {
+               lines->append(bytes);
+               return absl::OkStatus();
+             },
+         .on_end = [self, lines](const absl::Status& status) { self->finish_claim(*lines, status); }});
+    if (!stream.ok()) self->finish_claim("", stream.status());
+  });
+}
+
+void RangeFetcher::finish_claim(const std::string& owner_lines, const absl::Status& status) {
+  const std::lock_guard lock(port_.mutex);
+  if (!std::exchange(is_claiming_, false)) return;
+  origin_->has_failed |= !status.ok();
+  for (const auto line : absl::StrSplit(owner_lines, '\n', absl::SkipEmpty())) {
+    Source& owner = line == own_address_ ? *origin_ : find_or_add_source(std::string(line));
+    if (!has_requested_all_) request_next_range(owner.has_failed ? primary_source_ : owner, kRangeBytes);
+  }
+  // Otherwise the end of one of its own ranges prompts the next claim.
+  if (!owner_lines.empty() || origin_->open_range_count < kMaxClaimCount || !is_in_swarm())
+    request_ranges(written_bytes_);
+}
+
+uint64_t RangeFetcher::get_range_end(uint64_t range_bytes) const {
+  return std::min(next_offset_ - next_offset_ % range_bytes + range_bytes, request_.content.size_bytes);
+}
+
+void RangeFetcher::request_next_range(Source& source, uint64_t range_bytes) {
+  const uint64_t end_offset = get_range_end(range_bytes);
+  request_range(source, std::exchange(next_offset_, end_offset), end_offset);
+  has_requested_all_ = end_offset == request_.content.size_bytes;
 }
 
 void RangeFetcher::request_range(Source& source, uint64_t offset, uint64_t end_offset) {
@@ -83,10 +138,11 @@ void RangeFetcher::request_range(Source& source, uint64_t offset, uint64_t end_o
   ++set.open_range_count;
   ++source.open_range_count;
   ++source.load.open_range_counts[range->set_index];
-  asio::post(set.io_context, [this, self = shared_from_this(), range, &set] {
+  asio::post(set.io_context, [this, self = shared_from_this(), range, &set,
+                              never_waits = &source != &primary_source_ && !is_in_swarm()] {
     pb::DataMessage message = make_read_request(request_.id, request_.content, range->offset);
     message.mutable_read_replica()->set_end_offset(range->end_offset);
-    message.mutable_read_replica()->set_never_waits(&range->source != &primary_source_);
+    message.mutable_read_replica()->set_never_waits(never_waits);
     const absl::StatusOr<StreamId> stream = set.peers->open_stream(
         range->source.address, std::move(message),
         {.on_bytes = [self, range](std::string_view bytes) { return self->receive_bytes(*range, bytes); },
@@ -132,15 +188,22 @@ void RangeFetcher::end_range(const Range& range, absl::Status status) {
   release_range(range);
   if (!status.ok() && &range.source != &primary_source_) {
     range.source.usable_until_us = 0;
-    range.source.has_failed |= !absl::IsNotFound(status);
+    range.source.has_failed |= !absl::IsNotFound(status) || is_in_swarm();
     request_range(primary_source_, range.offset, range.end_offset);
   } else if (!status.ok() || (has_requested_all_ && open_ranges_.empty())) {
     on_end_(status);
+  } else if (&range.source == origin_) {
+    port_.replicas.wake_waiters(request_.id);
+    request_ranges(written_bytes_);
   }
 }
 
 void RangeFetcher::abandon_stalled_source() {
-  if (open_ranges_.empty()) return;
+  if (open_ranges_.empty()) {
+    if (!std::exchange(is_claiming_, false)) return;
+    origin_->has_failed = true;
+    return request_ranges(written_bytes_);
+  }
   Source& source = open_ranges_.begin()->second->source;
   if (&source == &primary_source_) return;
   source.has_failed = true;
@@ -151,6 +214,7 @@ void RangeFetcher::abandon_stalled_source() {
 
 void RangeFetcher::stop_requests() {
   --port_.fetcher_count;
+  is_claiming_ = false;
   for (const auto& [end_offset, range] : std::exchange(open_ranges_, {})) {
     release_range(*range);
     cancel_range(range);

@@ -13,8 +13,8 @@ namespace handoff {
 inline constexpr uint64_t kReceiveWindowBytes = 8 << 20;
 
 // Requests an object in consecutive ranges, no further ahead of the disk than a window. Each range takes the source
-// with the fewest open ranges, and the least loaded connection to it. Only the primary source, which is that of the
-// request, may make a range wait or fail the download. Calls require the port's mutex.
+// with the fewest open ranges, or in a swarm its owner, and the least loaded connection to it. Only the primary source,
+// which is that of the request, may stall or fail the download. Calls require the port's mutex.
 class RangeFetcher : public std::enable_shared_from_this<RangeFetcher> {
  public:
   // `on_end` runs under the mutex after the last range or the first error, and must call stop_requests.
@@ -25,6 +25,8 @@ class RangeFetcher : public std::enable_shared_from_this<RangeFetcher> {
   void request_ranges(uint64_t written_bytes);
   // See DataPort::offer_sources.
   void add_sources(const std::vector<std::string>& addresses);
+  // See DataPort::join_swarm.
+  void join_swarm(const std::string& origin_address, const std::string& own_address);
   // Stops using the source of the first open range, unless it is the primary one.
   void abandon_stalled_source();
   // Cancels the open ranges, without a callback. Call exactly once.
@@ -49,12 +51,17 @@ class RangeFetcher : public std::enable_shared_from_this<RangeFetcher> {
 
   Source& find_or_add_source(const std::string& address);
   size_t select_connection_set(const Source& source) const;
+  uint64_t get_range_end(uint64_t range_bytes) const;
+  void request_next_range(Source& source, uint64_t range_bytes);
   void request_range(Source& source, uint64_t offset, uint64_t end_offset);
+  bool is_in_swarm() const { return origin_ != nullptr && !origin_->has_failed; }
+  void claim_ranges();
   void release_range(const Range& range);
   void cancel_range(const std::shared_ptr<Range>& range);
   // These run on the range's thread, without the mutex.
   absl::Status receive_bytes(Range& range, std::string_view bytes);
   void end_range(const Range& range, absl::Status status);
+  void finish_claim(const std::string& owner_lines, const absl::Status& status);
 
   PortState& port_;
   const Download request_;
@@ -62,6 +69,10 @@ class RangeFetcher : public std::enable_shared_from_this<RangeFetcher> {
   const std::function<void(const absl::Status&)> on_end_;
   std::map<std::string, Source> sources_;
   Source& primary_source_;
+  Source* origin_ = nullptr;  // Of the swarm.
+  std::string own_address_;
+  bool is_claiming_ = false;  // A claim is unanswered, and its answer is expected.
+  uint64_t written_bytes_ = 0;
   uint64_t next_offset_;
   bool has_requested_all_ = false;
   std::map<uint64_t, std::shared_ptr<Range>> open_ranges_;  // By end offset.

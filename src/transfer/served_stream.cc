@@ -51,11 +51,23 @@ class ReplicaStream final : public PortStream {
       return *step;
     }
     const ServedReplica replica = *port_.replicas.find_replica(replica_id_);
+    std::shared_ptr<BlockAssembler> assembler;
+    if (!replica.is_complete && replica.readable_bytes <= sender_.get_offset()) {
+      port_.replicas.add_waiter(replica_id_, context_.wake);
+      assembler = context_.downloads.mark_relayed(replica_id_);
+    }
     lock.unlock();
 
     absl::StatusOr<size_t> sent_bytes = 0;
     if (const uint64_t end_offset = std::min(replica.readable_bytes, end_offset_); sender_.get_offset() < end_offset) {
       sent_bytes = sender_.send_bytes(replica.location, end_offset, max_bytes);
+    } else if (assembler) {
+      // A range that this port has claimed arrives before the earlier ones, and the swarm needs it at once.
+      assembler->read_bytes(sender_.get_offset(), [&](std::string_view bytes) {
+        bytes = bytes.substr(0, std::min<uint64_t>(max_bytes, end_offset_ - sender_.get_offset()));
+        sender_.send_bytes(bytes);
+        sent_bytes = bytes.size();
+      });
     }
     if (!sent_bytes.ok()) return {.end = report_read_error(replica, sent_bytes.status())};
     port_.bytes_sent += *sent_bytes;
@@ -76,7 +88,7 @@ class ReplicaStream final : public PortStream {
   }
 
  private:
-  // Returns nullopt if the replica is complete or has further bytes. Requires the port's mutex.
+  // Returns nullopt if the replica is complete, has further bytes or is getting them. Requires the port's mutex.
   std::optional<StreamStep> check_replica() {
     const TimeUs wait_us = never_waits_ ? 0 : port_.options.replica_wait_us;
     if (sender_.get_offset() > end_offset_ || end_offset_ > content_.size_bytes) {
@@ -98,9 +110,7 @@ class ReplicaStream final : public PortStream {
     const bool can_send = replica->is_complete || replica->readable_bytes > sender_.get_offset();
     if (!can_send && !replica->is_available()) return wait_or_fail(wait_us, make_not_found_error());
     blocked_since_us_.reset();
-    if (can_send) return std::nullopt;
-    context_.downloads.mark_relayed(replica_id_);
-    return StreamStep{};
+    return std::nullopt;
   }
 
   bool select_replica() {
@@ -136,6 +146,25 @@ class ReplicaStream final : public PortStream {
   const bool never_waits_;
   FileSender sender_;
   std::optional<uint32_t> corruption_count_;  // The replica's, from when it was selected.
+};
+
+class ClaimStream final : public PortStream {
+ public:
+  ClaimStream(StreamContext context, pb::ClaimRanges request)
+      : PortStream(std::move(context)), request_(std::move(request)) {}
+
+  StreamStep advance(size_t) override {
+    std::unique_lock lock(port_.mutex);
+    const std::string lines = port_.swarms.claim_ranges(request_, get_time_us());
+    lock.unlock();
+    queue_chunks(context_.connection, context_.id, lines);
+    return {.end = absl::OkStatus()};
+  }
+
+  absl::Status check_timeout(TimeUs) override { return absl::OkStatus(); }
+
+ private:
+  const pb::ClaimRanges request_;
 };
 
 class LogFileStream final : public PortStream {
@@ -277,6 +306,8 @@ std::unique_ptr<ServedStream> ServedStream::create(StreamContext context, const 
   switch (request.kind_case()) {
     case pb::DataMessage::kReadReplica:
       return std::make_unique<ReplicaStream>(std::move(context), request.read_replica());
+    case pb::DataMessage::kClaimRanges:
+      return std::make_unique<ClaimStream>(std::move(context), request.claim_ranges());
     case pb::DataMessage::kReadLog:
       return std::make_unique<LogFileStream>(std::move(context), request.read_log());
     case pb::DataMessage::kPushReplica:

@@ -1,4 +1,4 @@
-// The serving side of the three kinds of stream: replica reads, log reads and pushes.
+// The serving side of the four kinds of stream: replica reads, claims of ranges, log reads and pushes.
 #pragma once
 
 #include <memory>

@@ -106,6 +106,13 @@ struct OfferSources {
   std::vector<std::string> addresses;
 };
 
+// As in pb::JoinSwarm. The host may ignore it. No answer.
+struct JoinSwarm {
+  ObjectId id;
+  std::string origin_address;
+  std::string own_address;
+};
+
 // Makes a verified download durable. One that was stored as a cache copy is also verified again, from the disk.
 // Answer: ReplicaSynced.
 struct SyncReplica {
@@ -154,6 +161,6 @@ struct Exit {
 using Effect =
     std::variant<Connect, Disconnect, SendFrame, SaveIdentity, SetLease, PrepareAttempt, StartAttempt, KillAttempt,
                  GrantDisk, AcknowledgePut, CollectOutputs, RemoveSandbox, StartDownload, SyncReplica, VerifyReplica,
-                 DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit, OfferSources, RenameReplica>;
+                 DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit, OfferSources, RenameReplica, JoinSwarm>;
 
 }  // namespace handoff::worker

@@ -150,6 +150,11 @@ void Worker::handle_message(pb::SchedulerMessage& message) {
           OfferSources{from_proto(offer.id()), {offer.addresses().begin(), offer.addresses().end()}});
       return;
     }
+    case pb::SchedulerMessage::kJoinSwarm: {
+      const pb::JoinSwarm& join = message.join_swarm();
+      context_.effects.emplace_back(JoinSwarm{from_proto(join.id()), join.origin_address(), join.own_address()});
+      return;
+    }
     case pb::SchedulerMessage::kSyncReplica:
       return replicas_.handle_sync_request(from_proto(message.sync_replica().id()));
     case pb::SchedulerMessage::kCheckDigest:

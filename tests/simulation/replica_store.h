@@ -23,6 +23,7 @@ class ReplicaStore {
 
   void run_effect(const worker::StartDownload& effect);
   void run_effect(const worker::OfferSources&) {}  // A simulated download has one source.
+  void run_effect(const worker::JoinSwarm&) {}
   void run_effect(const worker::SyncReplica& effect);
   void run_effect(const worker::RenameReplica& effect);
   void run_effect(const worker::VerifyReplica& effect);

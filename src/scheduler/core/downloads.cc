@@ -45,6 +45,31 @@ void start_relay(State& state, Job& job, ObjectIndex object) {
   if (source != nullptr) start_download(state, job, object, *relay, source->index, !job.can_recompute(object));
 }
 
+// A chain of relays runs at the rate of its slowest pair, and a swarm spreads the bytes over all pairs. Returns whether
+// the download belongs to one. See journal/swarms.md.
+bool offer_swarm(State& state, WorkerEntry& worker, const pb::ObjectId& id, const Download& download) {
+  constexpr uint64_t kMinSizeBytes = 64 << 20;
+  // Each member sends its ranges to all others, so more members would need a larger window.
+  constexpr size_t kMaxMemberCount = 16;
+  const Key key = get_key(id);
+  const Job& job = state.get_job(key);
+  const auto first_holders = job.objects[id.object()].holders | std::views::take(1 + kMaxMemberCount);
+  if (job.get_size(id.object()) < kMinSizeBytes || std::ranges::count(first_holders, worker.index) == 0) return false;
+  const WorkerEntry* origin = &state.get_worker(download.source);
+  while (const Download* relayed = origin->find_download(key)) {
+    if (relayed->source >= state.workers.size()) return false;
+    origin = &state.get_worker(relayed->source);
+  }
+  const bool is_alone = origin->index == download.source &&
+                        origin->replicas.at(key).upload_count + worker.replicas.at(key).upload_count == 1;
+  if (is_alone || worker.health.failed_sources.contains(origin->index)) return false;
+  pb::JoinSwarm* join = state.outbox.add_message(worker)->mutable_join_swarm();
+  *join->mutable_id() = id;
+  join->set_origin_address(origin->data_address);
+  join->set_own_address(worker.data_address);
+  return true;
+}
+
 // A download that lags far behind its source is limited by the path between the two. Other holders can share the load.
 void offer_sources(State& state, WorkerEntry& worker, const pb::ObjectId& id, const Download& download) {
   constexpr uint64_t kMinLeadBytes = 32 << 20;
@@ -84,7 +109,7 @@ void handle_fetch_progress(State& state, WorkerEntry& worker, const pb::FetchPro
   const bool has_advanced =
       std::exchange(download->received_bytes, message.received_bytes()) < message.received_bytes();
   if (download->source != kClientSource) {
-    offer_sources(state, worker, message.id(), *download);
+    if (!offer_swarm(state, worker, message.id(), *download)) offer_sources(state, worker, message.id(), *download);
     return notify_transfer(state, Change::kDownloadAdvanced, key, worker, *download);
   }
   if (has_advanced) state.get_job(key).uploads.last_progress_at = state.now;

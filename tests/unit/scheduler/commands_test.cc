@@ -70,8 +70,10 @@ class CommandsTest : public SchedulerTest {
     identify_download(kReceiver, message.mutable_fetch_progress())->set_received_bytes(received_bytes);
     send_message(kReceiver + 1, message);
     std::vector<std::string> addresses;
-    for (const pb::SchedulerMessage& order : take_messages())
+    for (const pb::SchedulerMessage& order : take_messages()) {
       std::ranges::copy(order.offer_sources().addresses(), std::back_inserter(addresses));
+      if (order.has_join_swarm()) addresses.push_back("swarm of " + order.join_swarm().origin_address());
+    }
     return addresses;
   }
 
@@ -147,6 +149,18 @@ TEST_F(CommandsTest, OnlyALaggingDownloadIsOfferedTheOtherHolders) {
   ASSERT_TRUE(start_fetch(kReceiver, kHolder));
   EXPECT_EQ(report_progress(1), std::vector{get_worker(kRelay).data_address});
   EXPECT_TRUE(report_progress(kObjectBytes - 1).empty());
+}
+
+TEST_F(CommandsTest, DownloadsThatDescendFromOneHolderFormASwarm) {
+  const std::vector expected_addresses = {"swarm of " + get_worker(kHolder).data_address};
+  ASSERT_TRUE(start_fetch(kReceiver, kHolder));
+  EXPECT_TRUE(report_progress(1).empty());
+  ASSERT_TRUE(start_fetch(kRelay, kReceiver));
+  EXPECT_EQ(report_progress(2), expected_addresses);
+  advance_time(kSecond);
+  ASSERT_TRUE(start_fetch(kRelay, kHolder));
+  ASSERT_TRUE(start_fetch(kReceiver, kRelay));
+  EXPECT_EQ(report_progress(3), expected_addresses);
 }
 
 }  // namespace
