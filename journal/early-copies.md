@@ -1,0 +1,51 @@
+# Early copies
+
+## Problem
+
+No byte of an output left its worker before the output was synced and journaled. Fleet (8 machines with 8 cores, 100 GB) had
+taken 17 to 27% less time with `--no-sync`, and we took that for the cost of this wait. An aligner writes about 1.2 GB, eight
+end together, and the disk takes 1.1 to 1.5 GB/s, so a sync takes seconds.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Workers fetch on a hint, outside the core's directory | Not built. The core would neither reserve the space nor count the streams |
+| A provisional report while the attempt stays assigned | Not built. The producer's replica would be listed and also covered by the attempt's reservation, so the digest, the booking and every delete would need an exception |
+| Commit at once into `saving`, with the replicas in `syncing` | **Chosen.** Both states existed, for `rerun = "never"` and for promotions, as did the discard of unsaved outputs. The journal's format is unchanged |
+
+The chosen design also frees the slot and the reservation, and tells the policy the sizes, before the sync. If the producer is
+lost and complete copies exist, they are synced instead and nothing reruns.
+
+- **Only first attempts.** A rerun's commit rolls consumers back, which cannot be undone. A failed sync is reported as a lost
+  replica, which blames no disk; the second attempt syncs first and does.
+- **A restart discards.** An output has its final name before its sync, and a restarted worker lists it as durable. Without
+  the discard, the simulator saved a file that a power loss had damaged, at seed 1787.
+- **A delay, not a size.** The first version reported all outputs of 16 MiB early. With a 5 ms sync a slot was then free just
+  before the task's consumers were ready, and a worker that was 10 times slower claimed new work instead: 12.8 to 14.6 s
+  against 12.6 s in the simulator. Waiting 50 ms first leaves fast disks as they were, and needs no guess of their speed.
+
+## Measurements
+
+All with 0.3.0's placement. In the simulator, with the eight-core preset, fleet fell from 73.6 to 61.5 s as the mean of 8 seeds,
+and took 60.0 s with free syncs. Joint took 26.6 and 26.9 s.
+
+On real machines the gain is far smaller. Seconds, alternating on each seed:
+
+| Seed | 11 | 12 | 13 | 14 | 15 | 16 | 17 | 18 | Median |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.3.0 | 65.6 | 49.9 | 43.3 | 42.2 | 41.6 | 44.1 | 40.7 | 48.4 | 43.7 |
+| Early copies | 47.7 | 56.2 | 40.5 | 41.3 | 44.2 | 45.1 | 38.0 | 43.2 | 43.7 |
+| `--no-sync` | 45.9 | 39.5 | 39.9 | 35.7 | 44.6 | 34.3 | 36.1 | 46.4 | 39.7 |
+
+The first run was the machines' first job, and seeds 11 to 13 used the size threshold, and 0.3.0 for `--no-sync`. The last merge
+ended after 17.7 to 22.9 s instead of 20.3 to 34.7 s (seeds 12 to 16), but the job then waits for its links. Joint on one-core machines did
+not change: 30.5, 28.0 and 28.0 s against 29.5, 27.9 and 27.5 s.
+
+## Where the rest is
+
+| Guess | Finding |
+|---|---|
+| `--no-sync` saves the disk writes | **Wrong.** The kernel writes 11.7 to 12.6 GB per worker in the background anyway, against 13.8 GB |
+| Disk writes slow a virtual machine's network | **Wrong.** Plain TCP carried 214 MB/s beside 1.1 GB/s of writes and deletes, and 211 and 194 MB/s without |
+| The journal | A record takes about 1 ms |
