@@ -45,6 +45,7 @@ describes the present.
 | [task-inputs](task-inputs.md) | Copies, overlays and links for inputs |
 | [task-overhead](task-overhead.md) | The worker's cost per task |
 | [output-syncing](output-syncing.md) | Making many small outputs durable |
+| [early-copies](early-copies.md) | Sending outputs while they are being synced |
 | [disk-limit](disk-limit.md) | Enforcing `--disk-limit` without privileges |
 | [page-cache](page-cache.md) | Virtual machines on which fresh memory is costly |
 | [cpu-bound-workers](cpu-bound-workers.md) | Where the time goes on one-core workers |
@@ -55,6 +56,8 @@ describes the present.
 | Entry | Subject |
 |---|---|
 | [transfer-design](transfer-design.md) | The data port and its relays |
+| [swarms](swarms.md) | A broadcast that no slow pair of machines limits |
+| [transfer-cost](transfer-cost.md) | The CPU time of a transferred byte, and the record layer |
 | [tls-design](tls-design.md) | Authentication and framing |
 | [tls-against-sendfile](tls-against-sendfile.md) | What encryption costs against `sendfile` |
 | [cipher-speed](cipher-speed.md) | AES-GCM with vector instructions |

@@ -9,6 +9,8 @@ namespace handoff {
 namespace {
 
 constexpr size_t kMaxWindowCount = 4;
+// Covers a claim and two hops for each range. A port's downloads share it, so that it bounds their memory.
+constexpr uint64_t kSwarmWindowBytes = 64 << 20;
 // A member that has this many ranges in transit from the origin leaves the next ones to the others.
 constexpr size_t kMaxClaimCount = 2;
 constexpr int kProgressIntervalsPerOffer = 3;
@@ -82,8 +84,9 @@ void RangeFetcher::request_ranges(uint64_t written_bytes) {
 }
 
 void RangeFetcher::claim_ranges() {
-  const uint64_t end_offset =
-      std::min(written_bytes_ + kMaxWindowCount * kReceiveWindowBytes, request_.content.size_bytes);
+  const uint64_t window_bytes =
+      std::max(kMaxWindowCount * kReceiveWindowBytes, kSwarmWindowBytes / port_.fetcher_count);
+  const uint64_t end_offset = std::min(written_bytes_ + window_bytes, request_.content.size_bytes);
   if (has_requested_all_ || next_offset_ >= end_offset || std::exchange(is_claiming_, true)) return;
   pb::DataMessage message;
   pb::ClaimRanges& claim = *message.mutable_claim_ranges();

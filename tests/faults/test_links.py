@@ -120,3 +120,29 @@ def test_worker_that_no_client_or_peer_reaches_blocks_no_job(cluster, workload, 
     cluster.finish_workload(workload)
     cluster.end_fault("blocked")
     cluster.check_promises()
+
+
+@pytest.mark.parametrize("fault", ["kill", "hold"])
+def test_swarm_outlives_a_member(cluster, workload, fault):
+    members = [f"member-{shape}" for shape in range(1, 4)]
+    cluster.add_worker("origin")
+    origin_link = cluster.data_links["origin"].to_client
+    origin_link.bytes_per_second = 20 * MEGABYTE
+    outputs = workload.add_task("producer", outputs={"x": 70 * MEGABYTE}, **pin_task(0))
+    for shape, name in enumerate(members, 1):
+        cluster.add_worker(name, shape=shape)
+        workload.add_task(f"consumer-{shape}", outputs, is_result=True, retries=0, **pin_task(shape))
+    cluster.submit_workload(workload)
+    # In a chain or a tree of relays, some receiver serves nobody.
+    links = [cluster.data_links[name].to_client for name in members]
+    wait_until(lambda: all(link.byte_count > MEGABYTE for link in links), "every member serves its ranges")
+    origin_link.release()
+    if fault == "kill":
+        cluster.kill_worker(members[0])
+        cluster.wait_for_start("consumer-3")
+        cluster.add_worker(members[0], shape=1)
+    else:
+        with cluster.partition_worker(members[0]):
+            cluster.wait_for_start("consumer-3")
+    assert cluster.finish_workload(workload)["rerun_count"] == 0
+    cluster.check_promises()
