@@ -26,3 +26,5 @@ OpenSSL 3.0, which Debian 12 has, does not use VAES or VPCLMULQDQ, and reaches 2
 
 On joint the network thread of a one-core worker took 1.8 to 1.9 s in three runs, and 2.5 s in one without the provider.
 That is 3% of the makespan, and less than the difference between runs. The library adds 13 MB to the program.
+
+In 0.4.0 a record layer that calls the library directly replaced the provider: see [transfer-cost.md](transfer-cost.md).
