@@ -17,3 +17,27 @@ require that a lost object for which something waits is being recovered.
 The checker ignored every delete of a replica that the same turn reported as lost. It cannot see the order of events within a turn,
 but it need not: after the report, the scheduler can name that replica only in a new `Fetch`. So only a delete that follows such a
 `Fetch` is exempt.
+
+## Irreplaceable objects on minimal disks
+
+The checker excused the loss of a `rerun = "never"` output once its job had had the event `disks_full`, even on disks on which the
+job must finish. Without that excuse 200,000 seeds still passed, but only because they rarely get there. A directed case failed at
+once: each sample is downloaded, which cannot be repeated, and then reduced to a tenth. The downloads are held for reruns of the
+reduction, do not fit, and are dropped. The reduced files have one copy, so the loss of either worker fails the job.
+
+Two promises meet here: the job fits, so it must finish, and one worker's loss must not destroy what cannot be replaced. Failing for
+space would break the first. Both hold if the protection moves downstream, so a job now **mirrors** before it drops anything: each
+referenced object gets two copies, and an object is deleted only when all that derives from it has them. That needs one copy of
+the working set on each of two disks, which is what minimal disks offer.
+
+| Version | Failing fault times in the directed test | Failures in 3,000 seeds biased to this case |
+|---|---|---|
+| Copies are dropped at once | 47 of 198 | 11 |
+| Each job mirrors first | 0 | 8 |
+| No job drops its copies until every stalled job mirrors | 0 | 5 |
+
+The bias was two workers, minimal disks, exact hints, 30% of the tasks with `rerun = "never"`, and all faults on one worker. Four of
+the remaining five still reach `disks_full`, because several jobs share the disks or only one worker is left at that time, and then
+lose a worker. In the fifth, a worker's data port is blocked, its only peer is excluded for failing downloads, and outputs count as
+saved with one copy before that worker is lost. Each of these jobs fails with an error that names the lost input. The checker is
+not relaxed for them.

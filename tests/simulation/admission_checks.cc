@@ -159,8 +159,7 @@ void PromiseChecker::check_unadmitted_attempt(JobHistory& job, TaskIndex task, c
                     held_bytes, disk_limit_bytes);
 }
 
-void PromiseChecker::check_dropped_copies(JobHistory& job) {
-  job.has_dropped_copies = true;
+void PromiseChecker::check_space_shortage(const JobHistory& job) const {
   const uint64_t demand_bytes = sum_over_live_jobs(count_redundant_demand_bytes);
   const uint64_t disk_limit_bytes = get_smallest_disk(world_.scenario);
   SIMULATION_EXPECT(demand_bytes > disk_limit_bytes,

@@ -76,7 +76,10 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
     SIMULATION_EXPECT(get_attempt(id).journaled_puts.try_emplace(object, content).first->second == content,
                       "promise 2: {} has two different puts of object={}", id, object);
   } else if (record.has_event() && record.event().event().kind() == "disks_full") {
-    check_dropped_copies(get_job(record.event().job()));
+    get_job(record.event().job()).has_dropped_copies = true;
+    check_space_shortage(get_job(record.event().job()));
+  } else if (record.has_event() && record.event().event().kind() == "mirroring") {
+    check_space_shortage(get_job(record.event().job()));
   } else if (record.has_event() && record.event().event().kind() == "held") {
     apply_hold(get_job(record.event().job()));
   } else if (record.has_takeover()) {

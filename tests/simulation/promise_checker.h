@@ -98,8 +98,8 @@ class PromiseChecker : public Observer {
   bool has_event(const JobHistory& job, TaskIndex task, std::string_view text) const;
   // Whether `task` may fail alone for space.
   bool may_be_oversized(const JobHistory& job, TaskIndex task) const;
-  // Call when the job gives up its second copies, and what it holds for reruns.
-  void check_dropped_copies(JobHistory& job);
+  // Call when the job gives up its second copies, or what it holds for reruns.
+  void check_space_shortage(const JobHistory& job) const;
   // Call when admission discards the outputs of `attempt`.
   void check_unadmitted_attempt(JobHistory& job, TaskIndex task, const AttemptHistory& attempt);
   // Returns, by task, whether it has yet to run or rerun. Adds the existing objects that those read to `is_stored`.

@@ -212,7 +212,12 @@ struct Job {
     return objects[object].is_available ||
            (objects[object].present_count > 0 && is_syncing(graph->get_producer(object)));
   }
-  bool needs_two_copies(ObjectIndex object) const { return !can_recompute(object) && !is_short_of_space; }
+  // It has lacked the space for the irreplaceable inputs of its possible reruns. Instead it keeps two copies of every
+  // referenced object, so that the loss of one worker causes no rerun.
+  bool mirrors_outputs() const { return totals.mirrors_outputs() && !is_short_of_space; }
+  bool needs_two_copies(ObjectIndex object) const {
+    return (!can_recompute(object) || totals.mirrors_outputs()) && !is_short_of_space;
+  }
   // The results that --resume kept are restored by another upload.
   bool can_recompute_outputs(TaskIndex task) const { return can_rerun(task) || is_skipped(task); }
   bool can_recompute(ObjectIndex object) const { return can_recompute_outputs(graph->get_producer(object)); }

@@ -52,6 +52,34 @@ bool is_retained_for_rollback(State& state, const Job& job, ObjectIndex object) 
   return false;
 }
 
+// Whether the job mirrors its outputs, and the loss of one worker could still cause a rerun that reads the unreferenced
+// `object`, because something referenced that derives from it lacks its second copy.
+bool is_retained_for_mirror(const State& state, const Job& job, ObjectIndex object) {
+  if (!job.mirrors_outputs()) return false;
+  absl::flat_hash_set<TaskIndex> visited_tasks;
+  for (std::vector<ObjectIndex> stack = {object}; !stack.empty();) {
+    const ObjectIndex next = stack.back();
+    stack.pop_back();
+    for (const TaskIndex consumer : job.graph->get_consumers(next)) {
+      if (!job.can_rerun(consumer) || job.get_row(consumer).state != TaskState::kDone ||
+          !visited_tasks.insert(consumer).second)
+        continue;
+      for (const ObjectIndex output : job.get_outputs(consumer)) {
+        if (has_required_copies(state, job, output)) continue;
+        if (job.objects[output].reference_count > 0) return true;
+        stack.push_back(output);
+      }
+    }
+  }
+  return false;
+}
+
+// Whether an unreferenced object must keep its durable copies for a rerun.
+bool is_required_for_rerun(const State& state, const Job& job, ObjectIndex object) {
+  return job.mirrors_outputs() ? is_retained_for_mirror(state, job, object)
+                               : job.objects[object].hold_count > 0 && job.needs_two_copies(object);
+}
+
 bool has_copy_on_machine(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
   return worker.machine_id != 0 && std::ranges::any_of(job.objects[object].holders, [&](WorkerIndex index) {
            const WorkerEntry& holder = state.get_worker(index);
@@ -120,7 +148,7 @@ bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, co
     return true;
   if (entry.reference_count == 0) {
     if (state.may_have_unprocessed_loss()) return false;
-    if (!is_pinned_for_rollback(job, object) && (entry.hold_count == 0 || !job.needs_two_copies(object))) return true;
+    if (!is_pinned_for_rollback(job, object) && !is_required_for_rerun(state, job, object)) return true;
   }
   const uint32_t safe_count = count_safe_copies(state, job, object, worker.index);
   if (safe_count >= get_required_copy_count(job, object)) return true;
@@ -137,7 +165,7 @@ void collect_garbage(State& state, Job& job, ObjectIndex object) {
   constexpr size_t kHeldCopyCount = 2;
   const Object& entry = job.objects[object];
   if (entry.reference_count > 0) return;
-  const bool is_retained = is_retained_for_rollback(state, job, object);
+  const bool is_retained = is_retained_for_rollback(state, job, object) || is_retained_for_mirror(state, job, object);
   const bool is_kept = is_kept_for_takeover(job, object);
   if (entry.hold_count == 0 && !is_retained) {
     if (!is_kept) return delete_all_replicas(state, job, object, DeleteReason::kUnneeded);
@@ -161,7 +189,9 @@ void collect_garbage(State& state, Job& job, ObjectIndex object) {
 void review_retained_objects(State& state) {
   absl::erase_if(state.worklists.retained_objects, [&](Key key) {
     const Job* job = state.find_live_job(get_job_id(key));
-    if (job != nullptr && is_retained_for_rollback(state, *job, get_index(key))) return false;
+    if (job != nullptr &&
+        (is_retained_for_rollback(state, *job, get_index(key)) || is_retained_for_mirror(state, *job, get_index(key))))
+      return false;
     state.worklists.released_objects.push_back(key);
     return true;
   });
@@ -296,6 +326,7 @@ void secure_object(State& state, Job& job, ObjectIndex object) {
   if (job.is_pending_result(object)) delete_abandoned_downloads(state, job, object);
   const Object& entry = job.objects[object];
   if (entry.present_count == 0 || (job.can_recompute(object) ? entry.reference_count == 0 : !entry.is_needed())) return;
+  if (entry.reference_count == 0 && job.mirrors_outputs() && !is_retained_for_mirror(state, job, object)) return;
   // An object that cannot be recomputed does not wait for a holder that has stopped responding.
   uint32_t copy_count = 0;
   for (const WorkerIndex index : entry.holders) {

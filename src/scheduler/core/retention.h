@@ -18,7 +18,7 @@ bool has_required_copies(const State& state, const Job& job, ObjectIndex object)
 
 // Deletes the replicas of `object` if nothing needs it, and all but two if only reruns may.
 void collect_garbage(State& state, Job& job, ObjectIndex object);
-// Has the objects that were kept for a rollback collected, unless it still needs them.
+// Has the objects that were kept for a rollback or for a second copy collected, unless they are still needed.
 void review_retained_objects(State& state);
 // Evicts replicas, except those of the sorted `kept_keys`, until `bytes` are free. Evicts none if that is impossible.
 bool make_space(State& state, WorkerEntry& worker, uint64_t bytes, std::span<const Key> kept_keys = {});

@@ -195,7 +195,8 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
     } else if (listed_state == ReplicaState::kCache && !entry.is_cache()) {
       replace_cache_copy(state, *job, object, worker, entry.id().attempt());
     }
-    if (entry.is_cache() || !job->can_rerun(producer)) state.worklists.unsecured_objects.push_back(key);
+    if (entry.is_cache() || !job->can_rerun(producer) || job->mirrors_outputs())
+      state.worklists.unsecured_objects.push_back(key);
   }
 }
 

@@ -290,8 +290,30 @@ void fail_for_space(State& state, Job& job) {
   fail_job(state, job);
 }
 
+// Returns whether the job stores irreplaceable objects only for reruns, and now mirrors its outputs instead.
+bool start_mirroring(State& state, Job& job) {
+  const auto objects = std::views::iota(ObjectIndex{0}, job.graph->get_object_count());
+  const auto is_held = [&](ObjectIndex object) {
+    const Object& entry = job.objects[object];
+    return entry.reference_count == 0 && entry.hold_count > 0 && entry.present_count > 0 && !job.can_recompute(object);
+  };
+  if (job.totals.mirrors_outputs() || job.is_short_of_space || state.admission.copy_count == 1 ||
+      std::ranges::none_of(objects, is_held))
+    return false;
+  add_job_event(state, job, "mirroring", kNone,
+                "the disks are full, so from now on every needed output has two copies, and input files and outputs "
+                "with rerun=never stay only until the outputs that derive from them have those");
+  state.change_totals(job).set_mirrors_outputs(true);
+  job.has_failed_search = false;
+  for (const ObjectIndex object : objects) {
+    if (job.objects[object].reference_count > 0 && job.objects[object].present_count > 0)
+      state.worklists.unsecured_objects.push_back(job.get_key(object));
+  }
+  return true;
+}
+
 // Returns whether the job had redundant copies, and has now stopped protecting them.
-bool give_up_redundancy(State& state, Job& job) {
+bool drop_redundancy(State& state, Job& job) {
   if (!has_redundancy(state, job)) return false;
   add_job_event(state, job, "disks_full", kNone,
                 "the disks are full, so from now on input files, outputs with rerun=never and outputs that change "
@@ -300,20 +322,21 @@ bool give_up_redundancy(State& state, Job& job) {
   return job.is_short_of_space = true;
 }
 
-// The last resort. An oversized task fails first, and then the job that frees the most for the others.
-void give_up_space(State& state) {
-  const auto get_order = [&](Job& job) {
-    return std::pair(is_oversized(state, job, get_front_task(job)), job.booking.held_bytes);
-  };
-  Job* victim = nullptr;
-  bool has_freed_space = false;
-  for (Job* job : list_stalled_jobs(state)) {
-    if (!waits_for_space(state, *job)) continue;
-    has_freed_space |= give_up_redundancy(state, *job);
-    if (victim == nullptr || get_order(*job) > get_order(*victim)) victim = job;
-  }
+// The last resort, one step per call: the jobs mirror their outputs, then they drop their redundant copies, and then
+// one fails. That is an oversized task first, and otherwise the job that frees the most for the others.
+void release_space(State& state) {
+  std::vector<Job*> jobs = list_stalled_jobs(state);
+  std::erase_if(jobs, [&](Job* job) { return !waits_for_space(state, *job); });
   state.stall = {};
-  if (victim != nullptr && !has_freed_space) fail_for_space(state, *victim);
+  for (const auto release_copies : {start_mirroring, drop_redundancy}) {
+    bool has_released = false;
+    for (Job* job : jobs) has_released |= release_copies(state, *job);
+    if (has_released) return;
+  }
+  const auto get_order = [&](const Job* job) {
+    return std::pair(is_oversized(state, *job, get_front_task(*job)), job->booking.held_bytes);
+  };
+  if (!jobs.empty()) fail_for_space(state, *std::ranges::max(jobs, {}, get_order));
 }
 
 }  // namespace
@@ -339,7 +362,7 @@ void resolve_stall(State& state) {
   // A search that has failed is repeated rarely, because it moves objects back and forth.
   stall.next_search_at = state.now + state.options.lease_us / 2;
   if (stall.exhausted_at == 0) stall.exhausted_at = state.now;
-  if (state.now - stall.exhausted_at >= *timeout_us) give_up_space(state);
+  if (state.now - stall.exhausted_at >= *timeout_us) release_space(state);
 }
 
 }  // namespace handoff

@@ -29,7 +29,7 @@ struct Worklists {
   std::deque<Key> unsecured_objects;      // May lack a durable copy.
   absl::btree_set<Key> copy_retries;      // Unsecured, and found no source or no worker with disk space.
   absl::btree_set<Key> unjudged_losses;   // Lost and impossible to recompute, unless a silent worker returns.
-  absl::btree_set<Key> retained_objects;  // Unreferenced, and kept for a rollback.
+  absl::btree_set<Key> retained_objects;  // Unreferenced, and kept for a rollback or a second copy.
   absl::btree_set<Key> unneeded_reruns;   // Assigned, and not cancelled until can_discard_rerun.
   absl::btree_set<Key> held_attempts;     // Those with a held_report.
   absl::btree_set<JobId> changed_jobs;    // May have ended.

@@ -15,12 +15,12 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
   std::string add_task(const std::vector<std::string>& inputs, uint64_t size_bytes, bool has_hint = false,
                        int failure_count = 0) {
     const std::string name = fmt::format("t{}", task_count_++);
-    job_text_ += fmt::format(R"({{"name":"{0}","inputs":[{1}],"outputs":["o"]{2},)"
+    job_text_ += fmt::format(R"({{"name":"{0}","inputs":[{1}],"outputs":["o"]{2},"rerun":"{6}",)"
                              R"("command":["task","{0}","--sleep-ms","200","--fail-attempts","{4}",)"
                              R"("--random-outputs","{5}","o:{3}"]}})"
                              "\n",
                              name, fmt::join(inputs, ","), has_hint ? fmt::format(R"(,"disk":{})", size_bytes) : "",
-                             size_bytes, failure_count, has_random_outputs_ ? 1 : 0);
+                             size_bytes, failure_count, has_random_outputs_ ? 1 : 0, rerun_mode_);
     return fmt::format(R"("{}/o")", name);
   }
 
@@ -55,7 +55,9 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
     return {.graph = compile_json_lines(text).value().graph, .submit_time = submit_time, .may_exceed_disks = true};
   }
 
-  bool has_random_outputs_ = false;  // For the tasks that are added next.
+  // For the tasks that are added next.
+  bool has_random_outputs_ = false;
+  std::string rerun_mode_ = "consistent";
 
  private:
   std::string job_text_;
@@ -168,6 +170,32 @@ TEST_P(AdmissionTest, GridWithLargeSamplesGoesBySample) {
 TEST_P(AdmissionTest, GridWithLargeCallsGoesByRegion) {
   add_sample_region_grid(1000, kMegabyte / 2);
   EXPECT_EQ(run_job(2, 16 * kMegabyte).state(), "finished");
+}
+
+// The downloads do not fit beside each other, so they cannot stay for the reruns of their consumers.
+TEST_P(AdmissionTest, JobWithIrreplaceableInputsSurvivesALossOnMinimalDisks) {
+  for (const int sample_count : {3, 6}) {
+    std::vector<std::string> summaries;
+    for (int sample = 0; sample < sample_count; ++sample) {
+      rerun_mode_ = "never";
+      const std::string download = add_task({}, 10 * kMegabyte, true);
+      rerun_mode_ = "consistent";
+      summaries.push_back(add_task({add_task({download}, kMegabyte, true)}, kMegabyte, true));
+    }
+    std::string output = add_task(summaries, 1, true);
+    for (int count = 0; count < 10; ++count) output = add_task({output}, 1, true);
+    JobScenario job = take_job(0, 0);
+    job.has_minimal_disks = true;
+    for (TimeUs time = 0; time < 14 * kSecond; time += 430 * kMillisecond) {
+      const SimulationResult result = run_simulation(
+          {.policy = GetParam(),
+           .workers = std::vector<WorkerSettings>(2, {.disk_limit_bytes = (10 + sample_count) * kMegabyte}),
+           .jobs = {job},
+           .faults = {{time, FaultKind::kEmptyDisk, static_cast<uint32_t>(time / kMillisecond / 430 % 2), kSecond}},
+           .deadline = 1000 * kSecond});
+      EXPECT_EQ(result.violation, "") << "sample_count=" << sample_count << " time_us=" << time;
+    }
+  }
 }
 
 TEST_P(AdmissionTest, TaskThatExceedsEveryDiskFailsAlone) {
