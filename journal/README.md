@@ -25,7 +25,7 @@ describes the present.
 | Entry | Subject |
 |---|---|
 | [held-jobs](held-jobs.md) | Keeping a failed job's outputs, and handing them to the corrected job |
-| [checked-deletes](checked-deletes.md) | Asserting promise 3 at every delete, and two restored checks |
+| [checked-deletes](checked-deletes.md) | Asserting promise 3 at every delete, and protecting irreplaceable data on full disks |
 | [journal-design](journal-design.md) | What the scheduler's journal syncs, and how it recognizes damage |
 | [consensus](consensus.md) | The replicated journal, and the choice of etcd |
 | [group-liveness](group-liveness.md) | Answering whenever two members are healthy; the memory of etcd; the latency of a group |

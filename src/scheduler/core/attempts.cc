@@ -131,9 +131,9 @@ bool has_partial_inputs(const Job& job, TaskIndex task) {
          (job.reduced_inputs.contains(task) || std::ranges::any_of(job.get_inputs(task), is_partial));
 }
 
-enum class Verdict : uint8_t { kCommit, kHold, kNotStarted, kDiscard, kNoSpace, kUnreproduced, kFailure };
+enum class Verdict : uint8_t { kCommit, kDefer, kNotStarted, kDiscard, kNoSpace, kUnreproduced, kFailure };
 
-Verdict judge_report(const State& state, const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
+Verdict validate_report(const State& state, const Job& job, TaskIndex task, const pb::AttemptFinished& report) {
   const TaskRow& row = job.get_row(task);
   const pb::Outcome outcome = report.exit().outcome();
   if (outcome == pb::OUTCOME_NOT_STARTED) return Verdict::kNotStarted;
@@ -144,7 +144,7 @@ Verdict judge_report(const State& state, const Job& job, TaskIndex task, const p
   if (row.has_committed() && !row.is_stale && (!is_complete || changes_outputs(job, task, report))) {
     if (can_discard_rerun(state, job, task)) return Verdict::kDiscard;
     if (job.silent_replica_count > 0 || state.may_have_unprocessed_loss() || is_rerun_unneeded(job, task))
-      return Verdict::kHold;
+      return Verdict::kDefer;
   }
   if (!is_complete) return Verdict::kFailure;
   return matches_expected_digest(job, task, report) ? Verdict::kCommit : Verdict::kUnreproduced;
@@ -200,7 +200,7 @@ void unregister_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& wor
   job.assigned_cpus -= job.graph->get_settings(task).cpus;
   job.background_processes.erase(task);
   --state.activity_count;
-  if (attempt.held_report != nullptr) state.worklists.held_attempts.erase(job.get_key(task));
+  if (attempt.deferred_report != nullptr) state.worklists.deferred_attempts.erase(job.get_key(task));
   state.notify_load(worker);
 }
 
@@ -281,7 +281,7 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
   for (const pb::ObjectContent& output : report.outputs()) sizes.push_back(output.size_bytes());
   const uint64_t output_bytes = std::reduce(sizes.begin(), sizes.end());
   const uint64_t reserved_bytes = attempt->reserved_bytes;
-  Verdict verdict = judge_report(state, job, task, report);
+  Verdict verdict = validate_report(state, job, task, report);
   if (verdict == Verdict::kCommit) {
     learn_sizes(state, job, task, sizes, report.peak_disk_bytes());
     if (attempt->is_guessed) rebuild_profiles(state);
@@ -290,14 +290,14 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
         output_bytes > std::max(job.tasks[task].min_disk_bytes, job.graph->get_settings(task).disk_hint_bytes);
     if (is_unexpected && !is_commit_admitted(state, job, task, output_bytes)) verdict = Verdict::kNoSpace;
   }
-  if (verdict == Verdict::kHold) {
-    attempt->held_report = std::make_shared<const pb::AttemptFinished>(report);
+  if (verdict == Verdict::kDefer) {
+    attempt->deferred_report = std::make_shared<const pb::AttemptFinished>(report);
     worker.used_slots -= std::exchange(attempt->slot_count, 0);
-    state.worklists.held_attempts.insert(job.get_key(task));
+    state.worklists.deferred_attempts.insert(job.get_key(task));
     return state.notify_load(worker);
   }
   // The failure takes effect with the next report, so that the logs are durable before the job can end.
-  if (verdict == Verdict::kFailure && report.full_log_bytes() > 0 && attempt->held_report == nullptr &&
+  if (verdict == Verdict::kFailure && report.full_log_bytes() > 0 && attempt->deferred_report == nullptr &&
       state.log_rate_limiter.try_acquire_bytes(state.now, report.full_log_bytes())) {
     *state.outbox.add_message(worker)->mutable_request_logs()->mutable_id() = report.id();
     return;
@@ -334,11 +334,12 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
   }
 }
 
-void release_held_reports(State& state) {
-  for (const Key key : std::vector(state.worklists.held_attempts.begin(), state.worklists.held_attempts.end())) {
+void review_deferred_reports(State& state) {
+  for (const Key key :
+       std::vector(state.worklists.deferred_attempts.begin(), state.worklists.deferred_attempts.end())) {
     WorkerEntry& worker = state.get_worker(state.get_job(key).get_row(get_index(key)).worker);
     if (worker.session != SessionState::kActive) continue;
-    const std::shared_ptr<const pb::AttemptFinished> report = worker.attempts.at(key).held_report;
+    const std::shared_ptr<const pb::AttemptFinished> report = worker.attempts.at(key).deferred_report;
     handle_attempt_finished(state, worker, *report);
   }
 }
@@ -354,7 +355,7 @@ void lose_attempt(State& state, WorkerEntry& worker, Key attempt_key, bool count
   const TaskIndex task = get_index(attempt_key);
   const Attempt& attempt = worker.attempts.at(attempt_key);
   TaskRow row = job.get_row(task);
-  row.loss_count += counts_against_task && attempt.started_at != 0 && attempt.held_report == nullptr ? 1 : 0;
+  row.loss_count += counts_against_task && attempt.started_at != 0 && attempt.deferred_report == nullptr ? 1 : 0;
   unregister_attempt(state, job, task, worker);
   add_job_event(state, job, "worker_lost", task,
                 fmt::format("attempt {} was lost with worker {}", row.attempt_count, worker.get_name()));

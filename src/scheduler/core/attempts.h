@@ -20,7 +20,7 @@ void handle_attempt_started(State& state, WorkerEntry& worker, const pb::Attempt
 void handle_put(State& state, WorkerEntry& worker, const pb::Put& put);
 void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::AttemptFinished& report);
 // Handles the held reports that no longer wait for a silent worker.
-void release_held_reports(State& state);
+void review_deferred_reports(State& state);
 // Ends an attempt that the worker never received.
 void withdraw_attempt(State& state, WorkerEntry& worker, Key attempt_key);
 // Ends an attempt whose worker is gone. `counts_against_task` counts the loss against the task if it had started.

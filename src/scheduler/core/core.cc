@@ -109,7 +109,7 @@ void Core::handle_slow_tick() {
   for (const Key key : std::vector(state_.saving_tasks.begin(), state_.saving_tasks.end())) {
     finish_saving(state_, state_.get_job(key), get_index(key));
   }
-  release_held_reports(state_);
+  review_deferred_reports(state_);
   for (const Key key : std::exchange(lists.unneeded_reruns, {})) {
     if (Job* job = state_.find_live_job(get_job_id(key))) cancel_unneeded_rerun(state_, *job, get_index(key));
   }
@@ -124,12 +124,12 @@ void Core::handle_slow_tick() {
       fail_job(state_, job);
     }
   }
-  std::ranges::copy(std::exchange(lists.unjudged_losses, {}), std::back_inserter(lists.lost_objects));
-  std::ranges::copy(std::exchange(lists.copy_retries, {}), std::back_inserter(lists.unsecured_objects));
+  std::ranges::copy(std::exchange(lists.unconfirmed_losses, {}), std::back_inserter(lists.lost_objects));
+  std::ranges::copy(std::exchange(lists.copy_retries, {}), std::back_inserter(lists.underreplicated_objects));
   for (const WorkerIndex index : state_.live_workers) {
     WorkerEntry& worker = state_.get_worker(index);
     if (!worker.is_window_open(worker.outgoing) && state_.is_source(worker)) continue;
-    std::ranges::copy(std::exchange(worker.waiting_copies, {}), std::back_inserter(lists.unsecured_objects));
+    std::ranges::copy(std::exchange(worker.waiting_copies, {}), std::back_inserter(lists.underreplicated_objects));
   }
 }
 
@@ -234,7 +234,7 @@ Effects Core::take_effects() {
       !(lists.lost_objects.empty() && lists.released_objects.empty() && lists.finished_components.empty());
   Effects effects = state_.outbox.take_effects();
   effects.has_starving_workers = turn_result_.has_idle_workers;
-  effects.has_deferred_work = turn_result_.has_deferred_work || !lists.unsecured_objects.empty() ||
+  effects.has_deferred_work = turn_result_.has_deferred_work || !lists.underreplicated_objects.empty() ||
                               !state_.admission.rebuilding_profiles.empty() ||
                               (has_listed_work && !state_.is_in_grace_period());
   return effects;

@@ -26,9 +26,10 @@ void handle_new_copy(State& state, Job& job, ObjectIndex object, const WorkerEnt
   const Key key = job.get_key(object);
   // The usual cache copy has a durable source, and its object needs nothing more.
   const WorkerEntry& first_holder = state.get_worker(job.objects[object].holders.front());
-  const bool is_secured = job.can_recompute(object) && !job.mirrors_outputs() && state.is_safe_holder(first_holder) &&
-                          first_holder.get_replica_state(key) == ReplicaState::kDurable;
-  if (!is_secured) state.worklists.unsecured_objects.push_back(key);
+  const bool is_replicated = job.can_recompute(object) && !job.mirrors_outputs() &&
+                             state.is_safe_holder(first_holder) &&
+                             first_holder.get_replica_state(key) == ReplicaState::kDurable;
+  if (!is_replicated) state.worklists.underreplicated_objects.push_back(key);
   if (worker.get_replica_state(key) != ReplicaState::kDurable) return;
   finish_saving(state, job, job.graph->get_producer(object));
   for (const WorkerIndex holder : job.objects[object].holders | std::views::take(2)) {

@@ -43,7 +43,7 @@ void start_drain(State& state, WorkerEntry& worker, std::optional<uint64_t> kill
   state.log_line(fmt::format("worker {} is draining", worker.get_name()));
   update_worker_record(state, worker, [](pb::WorkerRecord& record) { record.set_is_draining(true); });
   state.notify_change({Change::kWorkerChanged, 0, worker.index});
-  for (const Key key : worker.list_replicas()) state.worklists.unsecured_objects.push_back(key);
+  for (const Key key : worker.list_replicas()) state.worklists.underreplicated_objects.push_back(key);
 }
 
 void check_drains(State& state) {

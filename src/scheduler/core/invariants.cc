@@ -46,7 +46,7 @@ absl::Status check_needed_objects(const State& state, const Job& job) {
     if (!job.is_pending_result(object) && std::ranges::none_of(job.graph->get_consumers(object), is_waiting)) continue;
     const Key key = job.get_key(object);
     HANDOFF_REQUIRE(
-        queued_keys.contains(key) || lists.unjudged_losses.contains(key) || state.missing_objects.contains(key),
+        queued_keys.contains(key) || lists.unconfirmed_losses.contains(key) || state.missing_objects.contains(key),
         "promise 3: object={} is needed and lost", object);
   }
   return absl::OkStatus();

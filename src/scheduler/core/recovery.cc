@@ -57,7 +57,7 @@ void recover_object(State& state, Job& job, ObjectIndex object) {
   // Only a silent worker's loss, not its silence, may fail a task or discard one that cannot rerun.
   const bool is_speculative = job.silent_replica_count > 0 && row.committed_attempt != 0 && !row.is_stale;
   if (is_speculative && (row.state == TaskState::kFailed || !job.can_rerun(producer))) {
-    state.worklists.unjudged_losses.insert(job.get_key(object));
+    state.worklists.unconfirmed_losses.insert(job.get_key(object));
     return;
   }
   if (row.state == TaskState::kFailed) {
@@ -104,7 +104,7 @@ void process_object_worklists(State& state) {
     process_worklist(state, lists.finished_components, release_holds);
     process_worklist(state, lists.released_objects, release_object);
   }
-  process_worklist(state, lists.unsecured_objects, secure_object);
+  process_worklist(state, lists.underreplicated_objects, replicate_object);
 }
 
 void review_inputs(State& state, const Job& job, TaskIndex task) {

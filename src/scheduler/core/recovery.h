@@ -5,7 +5,7 @@
 
 namespace handoff {
 
-// Works through the lost objects, then the released ones and the unsecured ones, a bounded number per call.
+// Works through the lost objects, then the released ones and the underreplicated ones, a bounded number per call.
 void process_object_worklists(State& state);
 // Sets Job::defers_reruns for every live job.
 void set_rerun_deferral(State& state, bool defers_reruns);

@@ -58,7 +58,7 @@ void detach_download(State& state, WorkerEntry& worker, Key key) {
   count_transfer(state, holder, holder.outgoing, size_bytes, -1);
   // The second one makes up for an entry that turns out to need no copy.
   for (int count = 0; count < 2 && !holder.waiting_copies.empty(); ++count, holder.waiting_copies.pop_front()) {
-    state.worklists.unsecured_objects.push_back(holder.waiting_copies.front());
+    state.worklists.underreplicated_objects.push_back(holder.waiting_copies.front());
   }
 }
 
@@ -227,7 +227,7 @@ void start_download(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
 void interrupt_download(State& state, WorkerEntry& worker, Key key) {
   detach_download(state, worker, key);
   state.notify_change({Change::kDownloadInterrupted, key, worker.index});
-  state.worklists.unsecured_objects.push_back(key);
+  state.worklists.underreplicated_objects.push_back(key);
   interrupt_children(state, state.get_job(key), get_index(key), worker);
 }
 
@@ -249,7 +249,7 @@ void forget_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
   ++state.metrics.location_update_count;
   state.notify_load(worker);
   if (!entry.is_needed() && entry.holders.empty()) return;
-  (entry.present_count == 0 ? state.worklists.lost_objects : state.worklists.unsecured_objects).push_back(key);
+  (entry.present_count == 0 ? state.worklists.lost_objects : state.worklists.underreplicated_objects).push_back(key);
   if (!replica.is_present()) return state.notify_change({Change::kDownloadInterrupted, key, worker.index});
   if (!worker.input_user_counts.contains(key)) return;
   for (const Key attempt_key : worker.list_attempts()) {
@@ -312,7 +312,7 @@ void set_silent(State& state, WorkerEntry& worker, bool is_silent) {
     count_present_replica(state.get_job(key), get_index(key), worker, 1);
     update_availability(state, state.get_job(key), get_index(key));
     (is_silent ? state.worklists.lost_objects : state.worklists.released_objects).push_back(key);
-    state.worklists.unsecured_objects.push_back(key);
+    state.worklists.underreplicated_objects.push_back(key);
   }
 }
 

@@ -322,7 +322,7 @@ bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex ex
   return true;
 }
 
-void secure_object(State& state, Job& job, ObjectIndex object) {
+void replicate_object(State& state, Job& job, ObjectIndex object) {
   if (job.is_pending_result(object)) delete_abandoned_downloads(state, job, object);
   const Object& entry = job.objects[object];
   if (entry.present_count == 0 || (job.can_recompute(object) ? entry.reference_count == 0 : !entry.is_needed())) return;

@@ -35,6 +35,6 @@ WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object);
 // Returns whether that is under way.
 bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex excluded = kNone);
 // Orders the durable copies that `object` lacks.
-void secure_object(State& state, Job& job, ObjectIndex object);
+void replicate_object(State& state, Job& job, ObjectIndex object);
 
 }  // namespace handoff

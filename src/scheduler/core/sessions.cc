@@ -196,7 +196,7 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
       replace_cache_copy(state, *job, object, worker, entry.id().attempt());
     }
     if (entry.is_cache() || !job->can_rerun(producer) || job->mirrors_outputs())
-      state.worklists.unsecured_objects.push_back(key);
+      state.worklists.underreplicated_objects.push_back(key);
   }
 }
 
@@ -236,10 +236,10 @@ void extend_loss_deadline(State& state) {
 void check_silence(State& state, WorkerEntry& worker) {
   const TimeUs silence_us = state.now - worker.last_heard_at;
   if (state.is_responsive(worker)) return;
-  if (std::exchange(worker.secured_for_silence_at, state.now) < worker.last_heard_at) {
+  if (std::exchange(worker.silence_handled_at, state.now) < worker.last_heard_at) {
     state.notify_change({Change::kWorkerChanged, 0, worker.index});
     for (const Key key : worker.list_replicas()) {
-      if (!state.get_job(key).can_recompute(get_index(key))) state.worklists.unsecured_objects.push_back(key);
+      if (!state.get_job(key).can_recompute(get_index(key))) state.worklists.underreplicated_objects.push_back(key);
     }
   }
   // A Welcome waits for the journal, and a slow journal is not the worker's fault.
@@ -403,7 +403,7 @@ void disconnect_worker(State& state, WorkerEntry& worker) {
   for (const Key key : worker.list_replicas()) {
     if (worker.get_replica_state(key) != ReplicaState::kSyncing) continue;
     set_replica_state(state, state.get_job(key), get_index(key), worker, ReplicaState::kCache);
-    state.worklists.unsecured_objects.push_back(key);
+    state.worklists.underreplicated_objects.push_back(key);
   }
 }
 

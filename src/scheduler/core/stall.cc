@@ -21,7 +21,7 @@ constexpr size_t kMaxWorkerCount = 4;
 
 bool is_cluster_idle(const State& state) {
   return state.activity_count == 0 && !state.may_have_unprocessed_loss() && state.worklists.released_objects.empty() &&
-         state.worklists.unsecured_objects.empty();
+         state.worklists.underreplicated_objects.empty();
 }
 
 TaskIndex get_front_task(const Job& job) { return job.plan->task_order[job.booking.front_rank]; }
@@ -307,7 +307,7 @@ bool start_mirroring(State& state, Job& job) {
   job.has_failed_search = false;
   for (const ObjectIndex object : objects) {
     if (job.objects[object].reference_count > 0 && job.objects[object].present_count > 0)
-      state.worklists.unsecured_objects.push_back(job.get_key(object));
+      state.worklists.underreplicated_objects.push_back(job.get_key(object));
   }
   return true;
 }

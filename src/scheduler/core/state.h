@@ -23,16 +23,16 @@ namespace handoff {
 
 // Work that handlers defer to the end of the turn. This bounds recursion and slices long cascades.
 struct Worklists {
-  std::deque<Key> lost_objects;           // May be needed and have no replica.
-  std::deque<Key> released_objects;       // May have replicas to delete, or a rerun to cancel.
-  std::deque<Key> finished_components;    // May be able to release their holds.
-  std::deque<Key> unsecured_objects;      // May lack a durable copy.
-  absl::btree_set<Key> copy_retries;      // Unsecured, and found no source or no worker with disk space.
-  absl::btree_set<Key> unjudged_losses;   // Lost and impossible to recompute, unless a silent worker returns.
-  absl::btree_set<Key> retained_objects;  // Unreferenced, and kept for a rollback or a second copy.
-  absl::btree_set<Key> unneeded_reruns;   // Assigned, and not cancelled until can_discard_rerun.
-  absl::btree_set<Key> held_attempts;     // Those with a held_report.
-  absl::btree_set<JobId> changed_jobs;    // May have ended.
+  std::deque<Key> lost_objects;             // May be needed and have no replica.
+  std::deque<Key> released_objects;         // May have replicas to delete, or a rerun to cancel.
+  std::deque<Key> finished_components;      // May be able to release their holds.
+  std::deque<Key> underreplicated_objects;  // May lack a durable copy.
+  absl::btree_set<Key> copy_retries;        // Underreplicated, and found no source or no worker with disk space.
+  absl::btree_set<Key> unconfirmed_losses;  // Lost and impossible to recompute, unless a silent worker returns.
+  absl::btree_set<Key> retained_objects;    // Unreferenced, and kept for a rollback or a second copy.
+  absl::btree_set<Key> unneeded_reruns;     // Assigned, and not cancelled until can_discard_rerun.
+  absl::btree_set<Key> deferred_attempts;   // Those with a deferred_report.
+  absl::btree_set<JobId> changed_jobs;      // May have ended.
   absl::btree_set<JobId> changed_totals;
 };
 

@@ -196,7 +196,7 @@ void adopt_replicas(State& state, Job& job, ObjectIndex object, const Job& held_
     record_environment(state, job, worker);
   }
   state.worklists.released_objects.push_back(job.get_key(object));
-  state.worklists.unsecured_objects.push_back(job.get_key(object));
+  state.worklists.underreplicated_objects.push_back(job.get_key(object));
 }
 
 void set_holder_wait(State& state, Job& job, bool awaits_holders) {

@@ -17,7 +17,7 @@ void change_reference(State& state, Job& job, ObjectIndex object, bool is_added)
   if (entry.reference_count != (is_added ? 1 : 0)) return;
   book_object(state, job, object);
   if (!is_added) state.worklists.released_objects.push_back(job.get_key(object));
-  if (is_added && entry.present_count > 0) state.worklists.unsecured_objects.push_back(job.get_key(object));
+  if (is_added && entry.present_count > 0) state.worklists.underreplicated_objects.push_back(job.get_key(object));
 }
 
 void change_open_count(State& state, Job& job, TaskIndex task, bool is_added) {

@@ -77,7 +77,7 @@ struct Attempt {
   bool is_guessed = false;  // No size was known for its reservation.
   bool is_retracted = false;
   // The report of a speculative rerun that failed or wrote other bytes. It waits for the verdict on the silent worker.
-  std::shared_ptr<const pb::AttemptFinished> held_report;
+  std::shared_ptr<const pb::AttemptFinished> deferred_report;
 };
 
 enum class SessionState : uint8_t {
@@ -153,11 +153,11 @@ struct WorkerEntry {
   ConnectionId connection = 0;
   pb::SchedulerFrame* frame = nullptr;  // Owned by the Outbox.
   TimeUs last_heard_at = 0;
-  TimeUs secured_for_silence_at = -1;  // Before last_heard_at, unless its present silence has been handled.
-  TimeUs no_loss_before = 0;           // Until then, another incarnation is expected to take over its replicas.
-  bool is_ready_pending = false;       // Since its last Hello, even if that connection has closed.
-  bool is_silent = false;              // For 0.7 leases. Its needed outputs are recomputed speculatively.
-  bool is_changed = false;             // It is listed in State::changed_workers.
+  TimeUs silence_handled_at = -1;  // Before last_heard_at, unless its present silence has been handled.
+  TimeUs no_loss_before = 0;       // Until then, another incarnation is expected to take over its replicas.
+  bool is_ready_pending = false;   // Since its last Hello, even if that connection has closed.
+  bool is_silent = false;          // For 0.7 leases. Its needed outputs are recomputed speculatively.
+  bool is_changed = false;         // It is listed in State::changed_workers.
   pb::Heartbeat last_heartbeat;
   uint64_t peak_bytes_stored = 0;
   TimeUs drain_deadline = 0;           // 0: running attempts may take any time.
