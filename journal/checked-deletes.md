@@ -10,7 +10,7 @@ require that a lost object for which something waits is being recovered.
 | Found in 100,000 seeds of each policy | Fault |
 |---|---|
 | By the handshake's check | After a restart, a worker reported a cache copy and a rerun's durable copy of the same bytes. `Welcome` kept the first and deleted the second |
-| By the invariant | A report that was held back committed on a worker that had meanwhile fallen silent. Its outputs were not recomputed until that worker was lost |
+| By the invariant | A deferred report committed on a worker that had meanwhile fallen silent. Its outputs were not recomputed until that worker was lost |
 
 ## A delete beside a loss report
 

@@ -19,7 +19,7 @@ bool has_all_inputs(const Job& job, TaskIndex task, const WorkerEntry& worker);
 void handle_attempt_started(State& state, WorkerEntry& worker, const pb::AttemptStarted& message);
 void handle_put(State& state, WorkerEntry& worker, const pb::Put& put);
 void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::AttemptFinished& report);
-// Handles the held reports that no longer wait for a silent worker.
+// Handles the deferred reports that no longer wait for a silent worker.
 void review_deferred_reports(State& state);
 // Ends an attempt that the worker never received.
 void withdraw_attempt(State& state, WorkerEntry& worker, Key attempt_key);
