@@ -97,7 +97,7 @@ void AttemptHost::apply_effect(PrepareAttempt effect) {
   sandbox->assign = std::move(effect.assign);
   sandbox->inputs = std::move(effect.inputs);
   attempts_[effect.sandbox].sandbox = sandbox;
-  replicas_.get_page_cache().pin_inputs(sandbox->inputs);
+  replicas_.get_page_cache().record_event(PageCache::Event::kPinned, sandbox->inputs);
   asio::post(loop_.file_pool, [this, sandbox] { prepare_sandbox(*sandbox); });
 }
 
@@ -159,7 +159,8 @@ void AttemptHost::apply_effect(const StartAttempt& effect) {
 }
 
 void AttemptHost::unpin_inputs(Sandbox& sandbox) {
-  if (std::exchange(sandbox.has_pinned_inputs, false)) replicas_.get_page_cache().unpin_inputs(sandbox.inputs);
+  if (std::exchange(sandbox.has_pinned_inputs, false))
+    replicas_.get_page_cache().record_event(PageCache::Event::kUnpinned, sandbox.inputs);
 }
 
 void AttemptHost::report_exit_if_due(Attempt& attempt) {

@@ -46,7 +46,8 @@ class InputStager::Run {
                            bool is_irreplaceable) {
     modified_at_ns_ = content.modified_at_ns;
     HANDOFF_RETURN_IF_ERROR(make_parents(path));
-    HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<SharedFile> replica, stager_.store_.get_shared_file(id));
+    const std::shared_ptr<SharedFile> replica = stager_.store_.find_replica(id);
+    if (!replica) return absl::NotFoundError("the replica is not complete");
     if (staged_.overlay && copies_small_files_ && !content.is_directory &&
         take_unreserved_bytes(content.size_bytes, kMaxTmpfsInputBytes)) {
       HANDOFF_ASSIGN_OR_RETURN(std::string bytes, read_shared_file(*replica));

@@ -33,64 +33,39 @@ PageCache::PageCache(asio::thread_pool& pool, ReplicaStore& store, bool skip_syn
       disk_load_(get_disk_stat_path(store.get_jobs_directory())),
       limiter_(kLimitBytes) {}
 
-void PageCache::record_synced(std::span<const ObjectId> ids) {
-  update_limiter(ids, [this](const ObjectId& id, uint64_t size_bytes) { limiter_.record_use(id, size_bytes, true); });
-}
-
-void PageCache::record_downloaded(const ObjectId& id) {
-  // A download that has bypassed the cache must not displace the replicas that are in it.
-  update_limiter({&id, 1}, [this](const ObjectId& id, uint64_t size_bytes) {
-    limiter_.record_use(id, size_bytes, !bypasses_cache_);
-  });
-}
-
-void PageCache::record_served(const ObjectId& id) {
-  update_limiter({&id, 1},
-                 [this](const ObjectId& id, uint64_t size_bytes) { limiter_.record_use(id, size_bytes, false); });
-}
-
-void PageCache::pin_inputs(std::span<const ObjectId> ids) {
-  update_limiter(ids, [this](const ObjectId& id, uint64_t) { limiter_.pin_replica(id); });
-}
-
-void PageCache::unpin_inputs(std::span<const ObjectId> ids) {
-  update_limiter(ids, [this](const ObjectId& id, uint64_t size_bytes) {
-    limiter_.unpin_replica(id);
-    limiter_.record_use(id, size_bytes, true);
-  });
-}
-
-void PageCache::record_deleted(std::span<const ObjectId> ids) {
-  if (!has_seen_large_replica_) return;
-  asio::post(pool_, [this, ids = std::vector(ids.begin(), ids.end())] {
-    for (const ObjectId& id : ids) limiter_.forget_replica(id);
-    if (limiter_.is_empty()) set_cache_bypass_(bypasses_cache_ = false);
-  });
-}
-
-void PageCache::update_limiter(std::span<const ObjectId> ids, std::function<void(const ObjectId&, uint64_t)> update) {
-  const auto is_large = [this](const ObjectId& id) { return find_large_replica(id).has_value(); };
-  if (!is_enabled_ || std::ranges::none_of(ids, is_large)) return;
+void PageCache::record_event(Event event, std::span<const ObjectId> ids) {
+  const auto is_large = [this](const ObjectId& id) { return get_evictable_bytes(id) > 0; };
+  if (!is_enabled_ || !(event == Event::kDeleted ? has_seen_large_replica_.load() : std::ranges::any_of(ids, is_large)))
+    return;
   has_seen_large_replica_ = true;
-  asio::post(pool_, [this, ids = std::vector(ids.begin(), ids.end()), update = std::move(update)] {
-    // A replica that is found here is forgotten after this update, if it is deleted.
-    for (const ObjectId& id : ids) {
-      if (const std::optional<ReplicaFile> replica = find_large_replica(id)) update(id, replica->digest.size_bytes);
-    }
-    const std::vector<ObjectId> evicted_ids = limiter_.take_evictions();
-    if (evicted_ids.empty()) return;
-    // While the disk is busy, these replicas are left to the kernel.
-    bypasses_cache_ = disk_load_.measure_busy_fraction(get_time_us()) <= kMaxDiskBusyFraction;
+  asio::post(pool_, [this, event, ids = std::vector(ids.begin(), ids.end())] {
+    for (const ObjectId& id : ids) update_limiter(event, id);
+    evict_replicas();
     set_cache_bypass_(bypasses_cache_);
-    if (!bypasses_cache_) return;
-    for (const ObjectId& id : evicted_ids) store_.drop_cached_pages(id);
   });
 }
 
-std::optional<ReplicaFile> PageCache::find_large_replica(const ObjectId& id) const {
-  std::optional<ReplicaFile> replica = store_.find_replica(id);
-  if (replica && replica->digest.size_bytes < kMinReplicaBytes) return std::nullopt;
-  return replica;
+void PageCache::update_limiter(Event event, const ObjectId& id) {
+  const uint64_t size_bytes = get_evictable_bytes(id);
+  if (event == Event::kDeleted || size_bytes == 0) return limiter_.forget_replica(id);
+  if (event == Event::kPinned) return limiter_.pin_replica(id);
+  if (event == Event::kUnpinned) limiter_.unpin_replica(id);
+  // A download that has bypassed the cache must not displace the replicas that are in it.
+  limiter_.record_use(id, size_bytes, event != Event::kServed && !(event == Event::kDownloaded && bypasses_cache_));
+}
+
+void PageCache::evict_replicas() {
+  if (limiter_.is_empty()) bypasses_cache_ = false;
+  for (const ObjectId& id : limiter_.take_evictions()) {
+    // While the disk is busy, the replica is left to the kernel.
+    bypasses_cache_ = disk_load_.measure_busy_fraction(get_time_us()) <= kMaxDiskBusyFraction;
+    if (bypasses_cache_) store_.drop_cached_pages(id);
+  }
+}
+
+uint64_t PageCache::get_evictable_bytes(const ObjectId& id) const {
+  const std::shared_ptr<SharedFile> replica = store_.find_replica(id);
+  return replica && replica->digest.size_bytes >= kMinReplicaBytes ? replica->digest.size_bytes : 0;
 }
 
 }  // namespace handoff::worker

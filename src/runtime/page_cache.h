@@ -3,7 +3,6 @@
 
 #include <asio/thread_pool.hpp>
 #include <atomic>
-#include <cmath>
 #include <span>
 
 #include "runtime/disk_load.h"
@@ -19,23 +18,21 @@ namespace handoff::worker {
 // Thread-safe and non-blocking: the work runs on `pool`, which must have one thread. Affects speed only.
 class PageCache {
  public:
+  // The inputs of an attempt stay in the cache from kPinned until kUnpinned.
+  enum class Event { kSynced, kDownloaded, kServed, kPinned, kUnpinned, kDeleted };
+
   // Dirty pages cannot be dropped, so the cache of a worker that skips syncs is left to the kernel.
   // `set_cache_bypass` runs on `pool`, and tells whether transfers should avoid the cache.
   PageCache(asio::thread_pool& pool, ReplicaStore& store, bool skip_sync, std::function<void(bool)> set_cache_bypass);
 
-  void record_synced(std::span<const ObjectId> ids);
-  void record_downloaded(const ObjectId& id);
-  void record_served(const ObjectId& id);
-  // Keeps the inputs of an attempt in the cache. Each call needs one unpin_inputs with the same ids.
-  void pin_inputs(std::span<const ObjectId> ids);
-  void unpin_inputs(std::span<const ObjectId> ids);
-  // Call after the store has deleted the replicas.
-  void record_deleted(std::span<const ObjectId> ids);
+  // Call it with kDeleted after the store has deleted the replicas.
+  void record_event(Event event, std::span<const ObjectId> ids);
 
  private:
-  // Calls `update(id, size_bytes)` on the pool for each large replica, and then drops what exceeds the limit.
-  void update_limiter(std::span<const ObjectId> ids, std::function<void(const ObjectId&, uint64_t)> update);
-  std::optional<ReplicaFile> find_large_replica(const ObjectId& id) const;
+  void update_limiter(Event event, const ObjectId& id);
+  void evict_replicas();
+  // Returns 0 for a replica that is absent or too small to evict.
+  uint64_t get_evictable_bytes(const ObjectId& id) const;
 
   asio::thread_pool& pool_;
   ReplicaStore& store_;

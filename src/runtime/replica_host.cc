@@ -20,15 +20,18 @@ absl::Status ReplicaHost::open_data_port(const TlsContext& tls, const DataPortOp
           [this](const ObjectId& id, uint64_t, uint64_t bytes) {
             loop_.post_event(DownloadProgressed{id, bytes});
           },
-      .on_replica_served = [this](const ObjectId& id) { page_cache_.record_served(id); },
+      .on_replica_served =
+          [this](const ObjectId& id) {
+            page_cache_.record_event(PageCache::Event::kServed, {&id, 1});
+          },
       .on_replica_unreadable = [this](const ObjectId& id) { loop_.post_event(ReplicaUnreadable{id}); }};
   HANDOFF_ASSIGN_OR_RETURN(data_port_, DataPort::start(tls, options, std::move(callbacks)));
   return absl::OkStatus();
 }
 
 void ReplicaHost::offer_replica(const ObjectId& id) {
-  if (std::optional<ReplicaFile> file = store_.find_replica(id)) {
-    data_port_->add_replica(id, {file->digest.size_bytes, file->digest.checksum}, std::move(file->path));
+  if (const std::shared_ptr<SharedFile> file = store_.find_replica(id)) {
+    data_port_->add_replica(id, {file->digest.size_bytes, file->digest.checksum}, file->path);
   }
 }
 
@@ -62,12 +65,12 @@ void ReplicaHost::publish_outputs(const std::vector<ObjectId>& ids, const Output
 void ReplicaHost::finish_publication(const std::vector<ObjectId>& ids, const absl::Status& status) {
   if (!status.ok()) return discard_replicas(ids);
   for (const ObjectId& id : ids) offer_replica(id);
-  page_cache_.record_synced(ids);
+  page_cache_.record_event(PageCache::Event::kSynced, ids);
 }
 
 void ReplicaHost::report_sync(std::span<const ObjectId> ids, const absl::Status& status) {
   if (!status.ok()) log_warning("cannot sync a replica: {}", get_message(status));
-  page_cache_.record_synced(ids);
+  page_cache_.record_event(PageCache::Event::kSynced, ids);
   for (const ObjectId& id : ids) loop_.post_event(ReplicaSynced{id, status.ok()});
 }
 
@@ -96,16 +99,16 @@ void ReplicaHost::apply_effect(const StartDownload& effect) {
 
 void ReplicaHost::finish_download(const ObjectId& id) {
   if (absl::Status status = store_.finish_download(id); !status.ok()) log_warning("{}", get_message(status));
-  page_cache_.record_downloaded(id);
+  page_cache_.record_event(PageCache::Event::kDownloaded, {&id, 1});
   asio::post(loop_.io_context, [this, id] {
     if (downloading_ids_.erase(id) == 0) return;
     offer_replica(id);
-    loop_.handle_event(DownloadVerified{id, store_.find_replica(id).has_value()});
+    loop_.handle_event(DownloadVerified{id, store_.find_replica(id) != nullptr});
   });
 }
 
 void ReplicaHost::apply_effect(const SyncReplica& effect) {
-  const std::optional<ReplicaFile> replica = store_.find_replica(effect.id);
+  const std::shared_ptr<SharedFile> replica = store_.find_replica(effect.id);
   if (!replica) return loop_.post_event(ReplicaSynced{effect.id, false});
   const auto report_status = [this, id = effect.id](const absl::Status& status) { report_sync({&id, 1}, status); };
   if (!replica->is_cache) return sync_queue_.sync_replicas({effect.id}, report_status);
@@ -147,7 +150,7 @@ absl::Status ReplicaHost::delete_files(std::vector<ObjectId>& remaining_ids) {
     (status.ok() ? event.ids : remaining_ids).push_back(id);
     first_error.Update(status);
   }
-  page_cache_.record_deleted(event.ids);
+  page_cache_.record_event(PageCache::Event::kDeleted, event.ids);
   if (!event.ids.empty()) loop_.post_event(std::move(event));
   return first_error;
 }

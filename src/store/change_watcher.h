@@ -12,13 +12,13 @@
 
 namespace handoff::worker {
 
+// The kernel removes a watch at its first event, so a file is unchanged while its watch exists.
 // Thread-safe. It must outlive its watches.
 class ChangeWatcher {
  public:
   class Watch {
    public:
-    Watch(ChangeWatcher& watcher, int id, ino_t inode, uint64_t event_count)
-        : watcher_(watcher), id_(id), inode_(inode), event_count_(event_count) {}
+    Watch(ChangeWatcher& watcher, int id) : watcher_(watcher), id_(id) {}
     Watch(const Watch&) = delete;
     ~Watch();
 
@@ -28,29 +28,23 @@ class ChangeWatcher {
    private:
     ChangeWatcher& watcher_;
     const int id_;
-    const ino_t inode_;
-    const uint64_t event_count_;
   };
 
   // The inotify events in `extra_mask` count as changes too.
-  explicit ChangeWatcher(uint32_t extra_mask = 0) : mask_(IN_MODIFY | IN_CLOSE_WRITE | extra_mask) {}
+  explicit ChangeWatcher(uint32_t extra_mask = 0) : mask_(IN_MODIFY | IN_CLOSE_WRITE | IN_ONESHOT | extra_mask) {}
 
   // Returns null if the file is open for writing, its file system has no leases, or an inotify limit is reached.
   std::unique_ptr<Watch> add_watch(const std::string& path);
 
  private:
-  struct Inode {
-    size_t watch_count = 0;
-    uint64_t event_count = 0;
-  };
-
-  // Requires mutex_.
-  void read_events();
+  // These require mutex_. Adding a watch to an inode that has one returns its descriptor.
+  int add_kernel_watch(const std::string& path);
+  void remove_kernel_watch(int id);
 
   const uint32_t mask_;
   std::mutex mutex_;
-  FileDescriptor inotify_;                  // Opened on demand, because a user may have only 128 by default.
-  absl::flat_hash_map<int, Inode> inodes_;  // By watch descriptor.
+  FileDescriptor inotify_;                         // Opened on demand, because a user may have only 128 by default.
+  absl::flat_hash_map<int, size_t> watch_counts_;  // By watch descriptor.
 };
 
 }  // namespace handoff::worker

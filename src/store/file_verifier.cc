@@ -28,6 +28,8 @@ struct Verification {
 
 namespace {
 
+// Hashing a smaller file costs no more than proving that it has stayed in memory.
+constexpr uint64_t kMinWatchedBytes = 512 << 10;
 // Each takes an inotify watch and may take a mapping, and the kernel limits both.
 constexpr size_t kMaxVerificationCount = 8192;
 
@@ -59,6 +61,7 @@ absl::Status check_digest(const absl::StatusOr<FileDigest>& digest, SharedFile& 
 FileVerifier::FileVerifier() : page_map_(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)) {}
 
 void FileVerifier::record_hash(const std::shared_ptr<SharedFile>& file, HashedOn hashed_on) {
+  if (file->digest.size_bytes < kMinWatchedBytes) return;
   const std::lock_guard lock(file->mutex);
   const PageCounts counts = read_page_counts(file->path).value_or(PageCounts{});
   // A page that is still dirty cannot have come back from the disk since it was written.

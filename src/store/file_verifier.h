@@ -14,8 +14,6 @@
 namespace handoff::worker {
 
 inline constexpr TimeUs kVerificationLifetimeUs = 60 * kSecond;
-// Hashing a smaller file costs no more than proving that it has stayed in memory.
-inline constexpr uint64_t kMinWatchedBytes = 512 << 10;
 
 // Evidence that the cached pages of a file are still the ones that were hashed.
 struct Verification;
@@ -23,10 +21,11 @@ struct Verification;
 // A replica, or a file of a staged copy of one.
 struct SharedFile {
   ObjectId id;
-  uint64_t replica_serial = 0;  // 0 in a staged copy.
   std::string path;
   FileDigest digest;
   mode_t mode = 0;
+  bool is_replica = false;
+  bool is_cache = false;                 // Stored as a cache copy, whether or not it has been promoted since.
   std::atomic<bool> is_damaged = false;  // Its bytes may have changed.
   std::atomic<bool> is_deleted = false;
   std::atomic<bool> has_been_copied = false;  // For an attempt, instead of being linked.
@@ -74,13 +73,13 @@ class FileVerifier {
   void keep_verification(const std::shared_ptr<SharedFile>& file, std::shared_ptr<const Verification> verification);
   bool is_valid(const Verification& verification, const std::string& link_path) const;
 
-  // Returns null if the file is small or cannot be watched.
+  // Returns null if the file cannot be watched.
   std::shared_ptr<Verification> begin_verification(ChangeWatcher& watcher, const SharedFile& file,
                                                    const std::string& link_path);
   bool are_pages_mapped(const Verification& verification) const;
 
   ChangeWatcher change_watcher_;
-  ChangeWatcher access_watcher_{IN_ACCESS | IN_ONESHOT};
+  ChangeWatcher access_watcher_{IN_ACCESS};
   const FileDescriptor page_map_;
   std::mutex mutex_;
   absl::flat_hash_set<std::shared_ptr<SharedFile>> verified_files_;

@@ -18,7 +18,7 @@ constexpr uint64_t kMinReflinkBytes = 1 << 20;
 // The files of a staged copy have several readers by design.
 std::shared_ptr<SharedFile> make_staged_file(const ObjectId& id, std::string path, const FileDigest& digest,
                                              mode_t mode) {
-  auto file = std::make_shared<SharedFile>(id, 0, std::move(path), digest, mode & ALLPERMS);
+  auto file = std::make_shared<SharedFile>(id, std::move(path), digest, mode & ALLPERMS);
   file->has_reader = true;
   return file;
 }
@@ -100,7 +100,8 @@ StagedCopy* InputCache::acquire_intact_copy(const ObjectId& id) {
 absl::StatusOr<StagedCopy*> InputCache::acquire_copy(const ObjectId& id, const ObjectContent& content) {
   std::unique_lock lock(mutex_);
   // The store forgets a replica before it calls forget_object, so no mutex is added after that call.
-  HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<SharedFile> replica, store_.get_shared_file(id));
+  const std::shared_ptr<SharedFile> replica = store_.find_replica(id);
+  if (!replica) return absl::NotFoundError("the replica was deleted");
   const std::shared_ptr<std::mutex> staging_mutex =
       staging_mutexes_.try_emplace(id, std::make_shared<std::mutex>()).first->second;
   lock.unlock();

@@ -166,7 +166,7 @@ void InputLinker::check_attributes(LeasedFile& lease, const InputLinks* caller) 
 
 void InputLinker::mark_damaged(SharedFile& file) const {
   file.is_damaged = true;
-  if (file.replica_serial != 0) callbacks_.on_replica_damaged(file.id);
+  if (file.is_replica) callbacks_.on_replica_damaged(file.id);
 }
 
 void InputLinker::invalidate_user(InputLinks& user) const {
@@ -181,9 +181,9 @@ void InputLinker::break_lease_if_pending(LeasedFile& lease) {
   SharedFile& file = *lease.file;
   file.is_damaged = true;
   absl::Status status;
-  if (file.replica_serial != 0) {
+  if (file.is_replica) {
     status = callbacks_.claim_unreserved(file.digest.size_bytes);
-    if (status.ok()) status = store_.replace_file(file.id, file.replica_serial, lease.descriptor.get());
+    if (status.ok()) status = store_.replace_file(lease.file, lease.descriptor.get());
     if (!status.ok()) log_warning("cannot copy an input that a task opened for writing: {}", get_message(status));
     if (absl::IsDataLoss(status)) mark_damaged(file);
   }

@@ -27,7 +27,7 @@ bool is_linked(int descriptor) {
 }  // namespace
 
 bool ReplicaLog::encode_record(const ObjectId& id, std::string& records) {
-  const std::optional<ReplicaFile> replica = store_.find_replica(id);
+  const std::shared_ptr<SharedFile> replica = store_.find_replica(id);
   if (!replica || replica->digest.size_bytes > kMaxLoggedBytes) return false;
   const std::string header = fmt::format("{}/{}\n", id.job, format_replica_name({id, replica->digest}));
   const uint64_t record_bytes = header.size() + replica->digest.size_bytes;

@@ -111,14 +111,17 @@ std::string ReplicaStore::get_path(const ReplicaName& name) const {
   return fmt::format("{}/{}/{}", jobs_directory_, name.id.job, format_replica_name(name));
 }
 
-void ReplicaStore::register_replica(const ObjectId& id, const FileDigest& digest, bool is_cache) {
-  const std::lock_guard lock(mutex_);
-  entries_[id] = {digest, ++last_serial_, true, is_cache};
+std::shared_ptr<SharedFile> ReplicaStore::make_file(const ReplicaName& name) const {
+  return std::make_shared<SharedFile>(name.id, get_path(name), *name.digest, kReplicaMode, /*is_replica=*/true,
+                                      name.is_cache);
 }
 
-void ReplicaStore::record_hash(const ObjectId& id, uint64_t size_bytes, FileVerifier::HashedOn hashed_on) {
-  if (size_bytes < kMinWatchedBytes) return;
-  if (const auto file = get_shared_file(id); file.ok()) verifier_.record_hash(*file, hashed_on);
+std::shared_ptr<SharedFile> ReplicaStore::register_replica(const ObjectId& id, const FileDigest& digest,
+                                                           bool is_cache) {
+  std::shared_ptr<SharedFile> file = make_file({id, digest, is_cache});
+  const std::lock_guard lock(mutex_);
+  entries_[id] = {digest, is_cache, file};
+  return file;
 }
 
 absl::StatusOr<DirectoryState> ReplicaStore::reclaim_replicas() {
@@ -226,8 +229,7 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
     const std::string replica_path = get_path({id, digest});
     if (rename_file(path, replica_path).ok()) {
       if (::fcntl(file.get(), F_GETLEASE) == F_RDLCK) {
-        register_replica(id, digest);
-        record_hash(id, digest.size_bytes, FileVerifier::HashedOn::kRead);
+        verifier_.record_hash(register_replica(id, digest), FileVerifier::HashedOn::kRead);
         return digest;
       }
       // A writer arrived during the hashing, and gets this inode as soon as the lease ends.
@@ -237,8 +239,7 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
   if (claim_disk) HANDOFF_RETURN_IF_ERROR(claim_disk(status.st_size));
   HANDOFF_ASSIGN_OR_RETURN(digest, copy_to_file(file.get(), get_path({id})));
   HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path({id, digest})));
-  register_replica(id, digest);
-  record_hash(id, digest.size_bytes, FileVerifier::HashedOn::kWrite);
+  verifier_.record_hash(register_replica(id, digest), FileVerifier::HashedOn::kWrite);
   return digest;
 }
 
@@ -254,13 +255,12 @@ absl::Status ReplicaStore::finish_download(const ObjectId& id) {
   const Entry entry = entries_.at(id);
   lock.unlock();
   HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path({id, entry.digest, entry.is_cache})));
-  register_replica(id, entry.digest, entry.is_cache);
-  record_hash(id, entry.digest.size_bytes, FileVerifier::HashedOn::kWrite);
+  verifier_.record_hash(register_replica(id, entry.digest, entry.is_cache), FileVerifier::HashedOn::kWrite);
   return absl::OkStatus();
 }
 
 absl::Status ReplicaStore::rename_replica(const ObjectId& old_id, const ObjectId& id, bool is_cache) {
-  const std::optional<ReplicaFile> replica = find_replica(old_id);
+  const std::shared_ptr<SharedFile> replica = find_replica(old_id);
   if (!replica) return absl::NotFoundError("the replica is not complete");
   HANDOFF_RETURN_IF_ERROR(make_job_directory(id.job).status());
   HANDOFF_RETURN_IF_ERROR(rename_file(replica->path, get_path({id, replica->digest, is_cache})));
@@ -268,35 +268,17 @@ absl::Status ReplicaStore::rename_replica(const ObjectId& old_id, const ObjectId
   return delete_replica(old_id);
 }
 
-std::optional<ReplicaFile> ReplicaStore::find_replica(const ObjectId& id) const {
-  std::unique_lock lock(mutex_);
-  const auto found = entries_.find(id);
-  if (found == entries_.end() || !found->second.is_complete) return std::nullopt;
-  const Entry entry = found->second;
-  lock.unlock();
-  return ReplicaFile{get_path({id, entry.digest, entry.is_cache}), entry.digest, entry.serial, entry.is_cache};
-}
-
-absl::StatusOr<std::shared_ptr<SharedFile>> ReplicaStore::get_shared_file(const ObjectId& id) {
+std::shared_ptr<SharedFile> ReplicaStore::find_replica(const ObjectId& id) const {
   const std::lock_guard lock(mutex_);
-  const auto found = entries_.find(id);
-  if (found == entries_.end() || !found->second.is_complete) {
-    return absl::NotFoundError(fmt::format("object={} has no complete replica", id.object));
-  }
-  Entry& entry = found->second;
-  if (entry.shared_file == nullptr) {
-    entry.shared_file = std::make_shared<SharedFile>(id, entry.serial, get_path({id, entry.digest, entry.is_cache}),
-                                                     entry.digest, kReplicaMode);
-  }
-  return entry.shared_file;
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? nullptr : entry->second.file;
 }
 
 void ReplicaStore::drop_cached_pages(const ObjectId& id) {
-  const absl::StatusOr<std::shared_ptr<SharedFile>> file = get_shared_file(id);
-  if (!file.ok()) return;
-  verifier_.forget_verification(*file);
-  if (const auto opened = open_replica((*file)->path); opened.ok())
-    ::posix_fadvise(opened->get(), 0, 0, POSIX_FADV_DONTNEED);
+  const std::shared_ptr<SharedFile> replica = find_replica(id);
+  if (!replica) return;
+  verifier_.forget_verification(replica);
+  if (const auto file = open_replica(replica->path); file.ok()) ::posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
 std::vector<absl::Status> ReplicaStore::sync_replicas(std::span<const ObjectId> ids) {
@@ -306,7 +288,7 @@ std::vector<absl::Status> ReplicaStore::sync_replicas(std::span<const ObjectId> 
     std::vector<absl::StatusOr<FileDescriptor>> files;
     for (const ObjectId& id :
          ids.subspan(statuses.size(), std::min(ids.size() - statuses.size(), kMaxOpenFilesPerSync))) {
-      const std::optional<ReplicaFile> replica = find_replica(id);
+      const std::shared_ptr<SharedFile> replica = find_replica(id);
       files.push_back(replica ? open_replica(replica->path) : absl::NotFoundError("the replica is not complete"));
       if (files.back().ok()) ::sync_file_range(files.back()->get(), 0, 0, SYNC_FILE_RANGE_WRITE);
     }
@@ -335,7 +317,7 @@ absl::Status ReplicaStore::sync_job_directory(JobId job) {
 }
 
 absl::Status ReplicaStore::promote_replica(const ObjectId& id) {
-  const std::optional<ReplicaFile> replica = find_replica(id);
+  const std::shared_ptr<SharedFile> replica = find_replica(id);
   if (!replica) return absl::NotFoundError("the replica is not complete");
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_replica(replica->path));
   HANDOFF_RETURN_IF_ERROR(sync_file(file.get()));
@@ -344,7 +326,7 @@ absl::Status ReplicaStore::promote_replica(const ObjectId& id) {
     const std::lock_guard lock(mutex_);
     Entry& entry = entries_.at(id);
     // A task may have written to the old inode after replace_file, which verifies and syncs the new one.
-    if (digest != replica->digest && entry.serial == replica->serial) {
+    if (digest != replica->digest && entry.file == replica) {
       return absl::DataLossError(fmt::format("{} fails its checksum", replica->path));
     }
     entry.may_have_marker = true;
@@ -354,7 +336,7 @@ absl::Status ReplicaStore::promote_replica(const ObjectId& id) {
 }
 
 bool ReplicaStore::is_corrupt(const ObjectId& id) const {
-  const std::optional<ReplicaFile> replica = find_replica(id);
+  const std::shared_ptr<SharedFile> replica = find_replica(id);
   if (!replica) return false;
   const absl::StatusOr<FileDescriptor> file = open_replica(replica->path);
   const absl::StatusOr<FileDigest> digest = file.ok() ? hash_file(file->get()) : file.status();
@@ -362,30 +344,27 @@ bool ReplicaStore::is_corrupt(const ObjectId& id) const {
   const int error_number = get_errno(digest.status());
   if (error_number == EMFILE || error_number == ENFILE || error_number == ENOMEM) return false;
   // A task may have written to the inode after the replica had left it.
-  const std::optional<ReplicaFile> current = find_replica(id);
-  return current && current->serial == replica->serial;
+  return find_replica(id) == replica;
 }
 
-absl::Status ReplicaStore::replace_file(const ObjectId& id, uint64_t serial, int descriptor) {
-  const std::optional<ReplicaFile> replica = find_replica(id);
-  if (!replica || replica->serial != serial) return absl::OkStatus();
+absl::Status ReplicaStore::replace_file(const std::shared_ptr<SharedFile>& file, int descriptor) {
+  const ObjectId& id = file->id;
+  if (find_replica(id) != file) return absl::OkStatus();
   // The copy has a name of its own, because the replica may be deleted and downloaded again meanwhile.
-  const std::string copy_path = fmt::format("{}.{}{}", replica->path, serial, kCopySuffix);
+  const std::string copy_path = fmt::format("{}.{}{}", file->path, generate_random_hex(4), kCopySuffix);
   const absl::Cleanup remove_copy = [&] { ::unlink(copy_path.c_str()); };
   HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest, copy_to_file(descriptor, copy_path));
-  if (digest != replica->digest) return absl::DataLossError(fmt::format("{} fails its checksum", replica->path));
+  if (digest != file->digest) return absl::DataLossError(fmt::format("{} fails its checksum", file->path));
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor copy, open_file(copy_path, O_RDONLY));
   HANDOFF_RETURN_IF_ERROR(sync_file(copy.get()));
-  std::shared_ptr<SharedFile> old_file;
   {
     const std::lock_guard lock(mutex_);
     const auto entry = entries_.find(id);
-    if (entry == entries_.end() || entry->second.serial != serial) return absl::OkStatus();
-    HANDOFF_RETURN_IF_ERROR(rename_file(copy_path, replica->path));
-    entry->second.serial = ++last_serial_;
-    old_file = std::move(entry->second.shared_file);
+    if (entry == entries_.end() || entry->second.file != file) return absl::OkStatus();
+    HANDOFF_RETURN_IF_ERROR(rename_file(copy_path, file->path));
+    entry->second.file = make_file({id, file->digest, file->is_cache});
   }
-  verifier_.forget_deleted_file(old_file);
+  verifier_.forget_deleted_file(file);
   return sync_directory(get_job_path(id.job));
 }
 
@@ -403,9 +382,9 @@ absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
     const std::lock_guard lock(mutex_);
     handler = deletion_handler_;
     if (const auto entry = entries_.extract(id)) {
-      if (entry.mapped().is_complete) name = {id, entry.mapped().digest, entry.mapped().is_cache};
+      file = entry.mapped().file;
+      if (file) name = {id, file->digest, file->is_cache};
       may_have_marker = entry.mapped().may_have_marker;
-      file = entry.mapped().shared_file;
       orphans_.erase(id);
     } else if (const auto orphan = orphans_.extract(id)) {
       name = orphan.mapped();

@@ -23,13 +23,6 @@ namespace handoff::worker {
 // Replicas are executable, so that a task can run an input.
 inline constexpr mode_t kReplicaMode = 0755;
 
-struct ReplicaFile {
-  std::string path;
-  FileDigest digest;
-  uint64_t serial = 0;    // Identifies the inode: it changes when the file is replaced.
-  bool is_cache = false;  // Stored as a cache copy, whether or not it has been promoted since.
-};
-
 // Thread-safe. The calls block on the disk unless they say otherwise. New replicas are not synced.
 class ReplicaStore {
  public:
@@ -64,10 +57,8 @@ class ReplicaStore {
   // Moves a complete replica to `id`, which may be of another job.
   absl::Status rename_replica(const ObjectId& old_id, const ObjectId& id, bool is_cache);
 
-  // Returns a complete replica. No I/O.
-  std::optional<ReplicaFile> find_replica(const ObjectId& id) const;
-  // Returns the present inode of a complete replica, for the attempts that read it. No I/O.
-  absl::StatusOr<std::shared_ptr<SharedFile>> get_shared_file(const ObjectId& id);
+  // Returns a complete replica, or null. The result identifies the inode: replace_file changes it. No I/O.
+  std::shared_ptr<SharedFile> find_replica(const ObjectId& id) const;
   // Drops a replica's clean pages from the page cache.
   void drop_cached_pages(const ObjectId& id);
 
@@ -81,8 +72,8 @@ class ReplicaStore {
   // Rehashes a replica. False if it is intact, unknown, or cannot be checked for lack of memory or descriptors.
   bool is_corrupt(const ObjectId& id) const;
 
-  // Moves the replica to a new inode with the bytes of `descriptor`. No effect unless its file has this serial.
-  absl::Status replace_file(const ObjectId& id, uint64_t serial, int descriptor);
+  // Moves the replica to a new inode with the bytes of `descriptor`. No effect unless `file` is its present one.
+  absl::Status replace_file(const std::shared_ptr<SharedFile>& file, int descriptor);
 
   // Deletes a replica that is complete, partial, or an orphan of the last scan. An absent one is not an error.
   absl::Status delete_replica(const ObjectId& id);
@@ -95,17 +86,15 @@ class ReplicaStore {
  private:
   struct Entry {
     FileDigest digest;
-    uint64_t serial = 0;
-    bool is_complete = false;
     bool is_cache = false;
-    bool may_have_marker = false;             // Of a promotion.
-    std::shared_ptr<SharedFile> shared_file;  // Created on demand.
+    std::shared_ptr<SharedFile> file;  // Null for a partial replica.
+    bool may_have_marker = false;      // Of a promotion.
   };
 
   std::string get_job_path(JobId job) const;
   std::string get_path(const ReplicaName& name) const;
-  void register_replica(const ObjectId& id, const FileDigest& digest, bool is_cache = false);
-  void record_hash(const ObjectId& id, uint64_t size_bytes, FileVerifier::HashedOn hashed_on);
+  std::shared_ptr<SharedFile> make_file(const ReplicaName& name) const;
+  std::shared_ptr<SharedFile> register_replica(const ObjectId& id, const FileDigest& digest, bool is_cache = false);
   absl::Status reclaim_job(JobId job, std::vector<StoredReplica>& replicas);
   // Returns true if the entry of jobs/ existed and belonged to no known job.
   bool remove_unknown_job(const std::string& name);
@@ -118,7 +107,6 @@ class ReplicaStore {
   absl::flat_hash_map<ObjectId, Entry> entries_;
   absl::flat_hash_map<ObjectId, ReplicaName> orphans_;
   std::map<JobId, bool> is_job_durable_;  // For each known job: whether its entry in jobs/ is synced.
-  uint64_t last_serial_ = 0;
   std::function<void(const ObjectId&)> deletion_handler_;
 };
 

@@ -33,9 +33,7 @@ class InputCacheTest : public StoreTest {
  protected:
   void SetUp() override { std::signal(SIGIO, SIG_IGN); }
 
-  absl::Status verify_replica() {
-    return store_.get_verifier().verify_file(get_value(store_.get_shared_file(id_)), path_).status();
-  }
+  absl::Status verify_replica() { return store_.get_verifier().verify_file(store_.find_replica(id_), path_).status(); }
 
   // Returns how often `count` verifications read the replica.
   uint64_t count_passes(int count) {
@@ -108,7 +106,7 @@ TEST_F(FirstReaderTest, ReplicaThatAnotherReadHasLoadedFromTheDiskIsHashed) {
 }
 
 TEST_F(FirstReaderTest, RenewalHashesOnlyAfterAnEviction) {
-  const std::shared_ptr<SharedFile> file = get_value(store_.get_shared_file(id_));
+  const std::shared_ptr<SharedFile> file = store_.find_replica(id_);
   const auto verification = get_value(store_.get_verifier().verify_file(file, path_));
   store_.get_verifier().expire_verifications(get_time_us() + 2 * kVerificationLifetimeUs);
   const uint64_t read_bytes = get_read_bytes();
@@ -148,7 +146,7 @@ TEST_F(InputCacheTest, VerificationEndsWithWriteThatKeepsSizeAndTime) {
 TEST_F(InputCacheTest, RejectsCorruptReplica) {
   ASSERT_OK(write_file(path_, generate_bytes(kFileBytes, 2)));
   EXPECT_TRUE(absl::IsDataLoss(verify_replica()));
-  EXPECT_TRUE(absl::IsDataLoss(copy_shared_file(*get_value(store_.get_shared_file(id_)), directory_ / "copy", 0)));
+  EXPECT_TRUE(absl::IsDataLoss(copy_shared_file(*store_.find_replica(id_), directory_ / "copy", 0)));
   EXPECT_TRUE(absl::IsDataLoss(cache_.acquire_copy(id_, {kFileBytes}).status()));
   EXPECT_EQ(list_job_files().size(), 1);
 }

@@ -21,7 +21,7 @@ class InputLinkerTest : public StoreTest {
   void link_input(const ObjectId& id, SandboxId sandbox, InputLinks::Phase phase) {
     links_[sandbox].sandbox = sandbox;
     links_[sandbox].phase = phase;
-    ASSERT_TRUE(linker_.link_file(get_value(store_.get_shared_file(id)), get_input_path(sandbox), 0, links_[sandbox]));
+    ASSERT_TRUE(linker_.link_file(store_.find_replica(id), get_input_path(sandbox), 0, links_[sandbox]));
   }
 
   void overwrite_input(SandboxId sandbox) {

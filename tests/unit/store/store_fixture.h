@@ -24,7 +24,7 @@ class StoreTest : public testing::Test {
     return id;
   }
 
-  std::string get_replica_path(const ObjectId& id) const { return store_.find_replica(id).value().path; }
+  std::string get_replica_path(const ObjectId& id) const { return store_.find_replica(id)->path; }
   std::string read_replica(const ObjectId& id) const { return get_value(read_file(get_replica_path(id))); }
   std::vector<std::string> list_job_files() const { return get_value(list_directory(directory_ / "jobs/1")); }
 
