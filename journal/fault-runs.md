@@ -292,6 +292,32 @@ one-task jobs at a time) had 177 faults and 6,988 attempts, and broke no promise
 check of the members' memory. In its second half, former leaders had 57 to 58 MB and the other followers 45 to 53 MB. So at this
 small scale much of the difference remains, and its cause is not known.
 
+#### The rest of it
+
+Three members were started on a soak's state directories, with 1,000 ended jobs, and the leader was paused again and again. The
+guess was a leak per term. There was none: a follower had 39 to 42 MB before its first term, and 43 to 46 MB after one, two or
+three. So the "growth" was a constant step, plus the share of former leaders among the samples. jemalloc's statistics, printed
+per arena from a debugger, showed what a follower held:
+
+| Memory | MB | Cause | Change |
+|---|---|---|---|
+| Free pages of the thread that writes the journal copy | 5 to 7.5 | Each snapshot is assembled in a string that doubles, and free pages decay only while their thread allocates | A follower purges every 250 ms |
+| Free pages of the term's threads | Up to 1.2 | The single purge ran before the term and the dashboard's last sample were freed | The same |
+| The last snapshot | 2.5 | `std::async` keeps its arguments until the future is read, at the next snapshot | It is freed after the write |
+| Pages of the program that only a leader runs | 1.0 | | None; bounded |
+| The allocator's tables for the term's threads, partly used pages and larger connection buffers | About 2.4 | | None; bounded |
+
+The first and the third row also step up whenever the snapshot passes a power of two. With the purge alone, a follower had 37 MB
+before a term and 40 to 42 MB after one. `dirty_decay_ms:0` gave 1 MB less, but would make the leader fault in every freed page
+again. `narenas:1` and `tcache:false` left 4 MB and 2 MB of the step, and lowered nothing. jemalloc's heap profiler aborts in the
+static program.
+
+The soak test with three schedulers then passed on an otherwise idle machine with 8 cores. The limits of the check are unchanged.
+
+| Run | Faults of workers, of members | Jobs | Attempts | Followers, MB | Leader, MB | Violations |
+|---|--:|--:|--:|---|---|--:|
+| 1,800 s, seed 2001, with these changes | 687, 94 | 7,645 | 38,448 | 43.6 to 42.7, 43.4 to 46.2, 42.9 to 41.5 | 67.7 to 65.6 | 0 |
+
 ## Known limits of the check
 
 - A feature counts during a fault on any machine, not only on one that takes part in it.

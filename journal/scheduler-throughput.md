@@ -182,3 +182,32 @@ runs on the quiet machine was not examined.
 
 The loop is now busy for 99% of a `throughput` run, so the waits for full disks are gone. The latency and the longest turns
 became worse, and those turns are CPU time. The cause was not traced.
+
+## The latency of 0.3.0
+
+The p99 from a put to its acknowledgement was 18 to 22 ms in 0.2.0, and 49 to 86 ms in 0.3.0. The guess, in the section above, was
+longer turns. A trace of every turn's phases refuted it: in 30 s with a p99 of 59 ms, no turn took over 20 ms of CPU time, and the
+backlog was always empty. But 598 of 3,385 turns ended with deferred work, which the loop took for saturation. It then read and
+flushed sockets only every 50 ms, at a load of 30%. The rewrite had sliced more of placement, and so deferred work more often. Now
+only a backlog counts as saturation.
+
+Both builds alternated on an idle machine with 32 cores and seeds 1 to 3. Its host was busy during the first two.
+
+| | Before | After |
+|---|---|---|
+| `latency`, p99, ms | 49, 45, 32 | 26, 27, 19 |
+| `throughput`, updates/s | 205,000, 232,000, 298,000 | 209,000, 242,000, 265,000 |
+| `control`, µs per task | 62, 59, 43 | 51, 55, 53 |
+
+None of these further changes was kept. Except for the last, they ran in turn on a machine with 8 cores, on seeds 1 to 3.
+
+| Change | p99 with 0.3.0's placement, ms | With the planner, ms | Cost |
+|---|---|---|---|
+| None | 24, 23, 23 | 22, 20, 22 | |
+| Also send durable frames between the backlog and placement | 24, 23, 22 | | |
+| Pace turns by 8 instead of 10 ms | 21, 38, 26, run later | 22, 21, 21 | `control`: 58 to 59 µs per task against 55 to 57 |
+| Pace them by 6 ms | 20, 16, 17, together with the second row | 20, 21, 21 | 57 to 68 µs |
+| A quarter of the work budget, on a busy machine | 31 against 28 | | `throughput`: 125,000 updates/s against 147,000 |
+
+With the planner, workers starve more often, so the pace is 2 ms in most turns anyway. The long turns are now those that build a
+placement problem, at about 10 ms each.
