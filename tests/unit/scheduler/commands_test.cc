@@ -151,6 +151,35 @@ TEST_F(CommandsTest, OnlyALaggingDownloadIsOfferedTheOtherHolders) {
   EXPECT_TRUE(report_progress(kObjectBytes - 1).empty());
 }
 
+TEST_F(CommandsTest, EarlyCopyStartsNoConsumerAndIsDeletedWhenItsAttemptIsSuperseded) {
+  const auto job = compile_json_lines(R"({"name":"first","command":"true","outputs":["x","y"]}
+{"name":"second","command":"true","inputs":["first/x"],"outputs":["z"]}
+{"name":"reader","command":"true","inputs":["second/z"]}
+{"name":"wide","command":"true","inputs":["first/y"],"cpus":8})");
+  submit_job(job.value().graph);
+  const Key early_object = make_key(2, 2);
+  ASSERT_EQ(commands_->assign_task(make_key(2, 0), kHolder), Refusal::kNone);
+  send_attempt_succeeded(kHolder + 1, {2, 0, 1}, {10, 10});
+  ASSERT_EQ(commands_->assign_task(make_key(2, 1), kHolder), Refusal::kNone);
+  send_attempt_succeeded(kHolder + 1, {2, 1, 1}, {10}, /*is_syncing=*/true);
+  ASSERT_TRUE(commands_->start_fetch(early_object, kReceiver, kHolder, /*is_durable=*/false));
+  pb::WorkerMessage message;
+  to_proto(ObjectId{2, 2, 1}, message.mutable_fetch_finished()->mutable_id());
+  message.mutable_fetch_finished()->set_fetch_id(get_worker(kReceiver).downloads.at(early_object).fetch_id);
+  message.mutable_fetch_finished()->set_is_cache(true);
+  send_message(kReceiver + 1, message);
+  ASSERT_TRUE(get_worker(kReceiver).has_present_replica(early_object));
+  EXPECT_EQ(commands_->assign_task(make_key(2, 2), kReceiver), Refusal::kInvalid);
+
+  send_replica_lost(kHolder + 1, {2, 1, 1});
+  take_messages();
+  ASSERT_EQ(commands_->assign_task(make_key(2, 0), kHolder), Refusal::kNone);
+  send_attempt_succeeded(kHolder + 1, {2, 0, 2}, {20, 10});
+  EXPECT_EQ(std::ranges::count_if(take_messages(), &pb::SchedulerMessage::has_delete_replicas), 1);
+  EXPECT_FALSE(get_worker(kReceiver).has_present_replica(early_object));
+  EXPECT_EQ(commands_->assign_task(make_key(2, 1), kHolder), Refusal::kNone);
+}
+
 TEST_F(CommandsTest, DownloadsThatDescendFromOneHolderFormASwarm) {
   const std::vector expected_addresses = {"swarm of " + get_worker(kHolder).data_address};
   ASSERT_TRUE(start_fetch(kReceiver, kHolder));

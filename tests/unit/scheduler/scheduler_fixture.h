@@ -65,8 +65,10 @@ class SchedulerTest : public testing::Test {
     send_message(worker_id, message);
   }
 
-  void send_attempt_succeeded(uint64_t worker_id, const AttemptId& id, const std::vector<uint64_t>& output_sizes) {
+  void send_attempt_succeeded(uint64_t worker_id, const AttemptId& id, const std::vector<uint64_t>& output_sizes,
+                              bool is_syncing = false) {
     pb::WorkerMessage message;
+    message.mutable_attempt_finished()->set_is_syncing(is_syncing);
     to_proto(id, message.mutable_attempt_finished()->mutable_id());
     message.mutable_attempt_finished()->mutable_exit()->set_outcome(pb::OUTCOME_SUCCEEDED);
     for (const uint64_t size : output_sizes) message.mutable_attempt_finished()->add_outputs()->set_size_bytes(size);

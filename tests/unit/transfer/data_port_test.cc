@@ -222,7 +222,8 @@ TEST(DataPortTest, RemovalClosesTheFileAndEndsRelayedStreams) {
   push.send_bytes(object.bytes.substr(0, 100'000));
   child.download_object(object, relay.get_address());
   child.wait_for_progress(100'000);
-  EXPECT_EQ(count_descriptors_of(relay.get_path(object)), 1);
+  // A relay may pass on bytes before it has written them.
+  wait_until([&] { return count_descriptors_of(relay.get_path(object)) == 1; });
   relay.remove_object(object);
   EXPECT_EQ(count_descriptors_of(relay.get_path(object)), 0);
   EXPECT_EQ(child.take_event(), "CAUSE_NOT_FOUND 1");
