@@ -209,6 +209,14 @@ void EmulatedWorker::finish_download(const ObjectId& id) {
   deliver_event(worker::DownloadVerified{id});
 }
 
+void EmulatedWorker::apply_effect(const worker::StartProbe& effect) {
+  worker::ProbeFinished event;
+  event.result.set_source(effect.probe.source());
+  event.result.set_received_bytes(effect.probe.size_bytes());
+  event.result.set_duration_us(kMillisecond);
+  deliver_event(event);
+}
+
 void EmulatedWorker::apply_effect(const worker::SyncReplica& effect) {
   deliver_event(worker::ReplicaSynced{effect.id});
 }

@@ -50,6 +50,7 @@ class EmulatedWorker {
   void apply_effect(const worker::StartDownload& effect);
   void apply_effect(const worker::OfferSources&) {}
   void apply_effect(const worker::JoinSwarm&) {}
+  void apply_effect(const worker::StartProbe& effect);
   void apply_effect(const worker::SyncReplica& effect);
   void apply_effect(const worker::RenameReplica& effect);
   void apply_effect(const worker::DeleteReplicas& effect);

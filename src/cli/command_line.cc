@@ -425,6 +425,7 @@ class CommandLine {
 
     add_text(command, "--directory", "DIR", worker_.directory, "Required. Job data lies under DIR/jobs");
     add_text(command, "--name", "TEXT", worker_.name, "Default: the host name");
+    add_text(command, "--zone", "NAME", worker_.zone, "Its rack or site (default: learned from transfer rates)");
     command->add_option("--cpus", worker_.cpus, "CPUs for tasks (default: all that the process may use)");
     add_size(command, "--memory", worker_.memory_bytes, "Memory for tasks (default: all that the process may use)");
     command->add_option("--resource", worker_.resources, "Units of a counted resource, such as gpu=2. Repeatable")

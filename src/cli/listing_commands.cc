@@ -30,7 +30,7 @@ std::vector<Column> get_columns(Listing listing) {
               {"CPUS", "cpus"},           {"TASKS", "attempt_count"},
               {"STORED", "bytes_stored"}, {"LIMIT", "disk_limit_bytes"},
               {"SENT", "bytes_sent"},     {"RECEIVED", "bytes_received"},
-              {"ADDRESS", "address"}};
+              {"ADDRESS", "address"},     {"ZONE", "zone"}};
     case Listing::kTasks:
       return {{"NAME", "name"},          {"STATE", "state"},   {"ATTEMPTS", "attempt_count"},
               {"RERUNS", "rerun_count"}, {"WORKER", "worker"}, {"RUN TIME", "run_seconds"}};

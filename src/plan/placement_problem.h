@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <bitset>
 #include <limits>
 #include <vector>
 
@@ -63,6 +64,7 @@ struct PlacementProblem {
     uint32_t source = kNoIndex;    // The worker that sends it. With a producer, that task's worker.
     float outside_copy_count = 0;  // Workers outside the problem that will download it.
     float relay_share = 0;         // Of each copy, the share that other receivers send in place of the source.
+    std::bitset<64> holder_zones;  // By zone, modulo the size: a worker there has the object or is downloading it.
     absl::InlinedVector<Copy, 2> copies;
   };
 

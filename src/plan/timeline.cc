@@ -64,17 +64,18 @@ Timeline::WorkerLoad& Timeline::change_load(uint32_t worker) {
   return workers_[worker];
 }
 
-float Timeline::get_zone_factor(uint32_t source, uint32_t worker) const {
-  return source != kNoIndex && problem_.workers[source].zone != problem_.workers[worker].zone
-             ? problem_.cross_zone_factor
-             : 1;
+float Timeline::get_zone_factor(const Object& object, uint32_t worker) const {
+  const uint32_t zone = problem_.workers[worker].zone;
+  const bool is_crossing = object.source != kNoIndex && problem_.workers[object.source].zone != zone &&
+                           !object.holder_zones[zone % object.holder_zones.size()];
+  return is_crossing ? problem_.cross_zone_factor : 1;
 }
 
 // Adds or removes the transfer of a copy that has readers.
 void Timeline::count_copy(const Object& object, const Copy& copy, float sign) {
   if (copy.worker == object.source || copy.absent_bytes == 0) return;
   const float relayed_bytes = sign * copy.absent_bytes * object.relay_share;
-  const float direct_bytes = (sign * copy.absent_bytes - relayed_bytes) * get_zone_factor(object.source, copy.worker);
+  const float direct_bytes = (sign * copy.absent_bytes - relayed_bytes) * get_zone_factor(object, copy.worker);
   WorkerLoad& load = change_load(copy.worker);
   load.incoming_bytes += double{direct_bytes} + relayed_bytes;
   load.outgoing_bytes += relayed_bytes;
@@ -106,7 +107,7 @@ void Timeline::count_reader(uint32_t task, const Object& object, float absent_by
   if (object.producer != kNoIndex) {
     tasks_[task].unmade_bytes += sign * absent_bytes;
   } else if (object.source != kNoIndex) {
-    absent_bytes *= std::max(get_zone_factor(object.source, worker),
+    absent_bytes *= std::max(get_zone_factor(object, worker),
                              problem_.workers[worker].link_rate / problem_.workers[object.source].link_rate);
   }
   tasks_[task].absent_bytes += sign * absent_bytes;

@@ -84,7 +84,7 @@ class Timeline {
   };
 
   WorkerLoad& change_load(uint32_t worker);
-  float get_zone_factor(uint32_t source, uint32_t worker) const;
+  float get_zone_factor(const PlacementProblem::Object& object, uint32_t worker) const;
   void count_copy(const PlacementProblem::Object& object, const PlacementProblem::Copy& copy, float sign);
   void count_output(uint32_t object, float sign);
   void count_reader(uint32_t task, const PlacementProblem::Object& object, float absent_bytes, float sign);

@@ -49,6 +49,9 @@ class ReplicaHost {
   void apply_effect(const JoinSwarm& effect) {
     data_port_->join_swarm(effect.id, effect.origin_address, effect.own_address);
   }
+  void apply_effect(const StartProbe& effect) {
+    data_port_->start_probe(effect.probe, [this](const auto& result) { loop_.post_event(ProbeFinished{result}); });
+  }
   void apply_effect(const SyncReplica& effect);
   void apply_effect(const RenameReplica& effect);
   void apply_effect(const VerifyReplica& effect);

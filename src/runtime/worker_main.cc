@@ -60,7 +60,8 @@ Config make_config(const WorkerOptions& options, const WorkerResources& resource
           .drain_timeout_us = options.drain_timeout_us,
           .idle_timeout_us = options.idle_timeout_us,
           .time_limit_us = options.time_limit_us,
-          .environment = EnvironmentDigests::hash_own_environment().format_text()};
+          .environment = EnvironmentDigests::hash_own_environment().format_text(),
+          .zone = options.zone};
 }
 
 // Blocks signals instead of handling or ignoring them, so that a task only has to clear its mask. Returns a signalfd.

@@ -15,6 +15,7 @@ struct WorkerOptions {
   std::filesystem::path access_path;
   std::filesystem::path directory;
   std::string name;                    // Empty: the host name.
+  std::string zone;                    // Empty: the scheduler learns it.
   uint32_t cpus = 0;                   // 0: the CPUs that the process may use.
   uint64_t memory_bytes = 0;           // 0: the memory that the process may use.
   std::vector<std::string> resources;  // NAME=COUNT.

@@ -3,12 +3,14 @@
 #include <signal.h>
 
 #include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
 #include <sstream>
 #include <thread>
 
 #include "net/listener.h"
 #include "net/periodic_timer.h"
 #include "transfer/port_session.h"
+#include "transfer/rate_probe.h"
 
 namespace handoff {
 namespace {
@@ -111,6 +113,12 @@ class ThreadedDataPort final : public DataPort {
   void join_swarm(const ObjectId& id, const std::string& origin_address, const std::string& own_address) override {
     const std::lock_guard lock(state_.mutex);
     downloads_.offer_sources(id, [&](RangeFetcher& fetcher) { fetcher.join_swarm(origin_address, own_address); });
+  }
+
+  void start_probe(const pb::Probe& probe, std::function<void(const pb::ProbeFinished&)> on_done) override {
+    ConnectionSet& connections = state_.connection_sets[probe.source() % state_.connection_sets.size()];
+    asio::post(connections.io_context,
+               [&connections, probe, on_done = std::move(on_done)] { measure_rate(connections, probe, on_done); });
   }
 
   void remove_replicas(std::vector<ObjectId> ids, std::function<void()> on_removed) override {

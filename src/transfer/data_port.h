@@ -98,6 +98,9 @@ class DataPort {
   // claim ranges under `own_address`. Failures are handled as for offer_sources.
   virtual void join_swarm(const ObjectId& id, const std::string& origin_address, const std::string& own_address) = 0;
 
+  // Measures the rate from a peer. `on_done` runs on a network thread.
+  virtual void start_probe(const pb::Probe& probe, std::function<void(const pb::ProbeFinished&)> on_done) = 0;
+
   // Stops the transfers of these replicas, complete or partial, without a callback, and forgets them. Unknown ids are
   // ignored. `on_removed` runs on any thread once the port has closed their files and will not create them:
   // unlink a partial replica only after it.

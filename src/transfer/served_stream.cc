@@ -300,6 +300,24 @@ class PushStream final : public PortStream {
   uint64_t send_limit_ = 0;
 };
 
+class ZeroStream final : public PortStream {
+ public:
+  ZeroStream(StreamContext context, uint64_t size_bytes)
+      : PortStream(std::move(context)), remaining_bytes_(size_bytes) {}
+
+  StreamStep advance(size_t max_bytes) override {
+    const size_t size_bytes = std::min(max_bytes, remaining_bytes_);
+    queue_chunks(context_.connection, context_.id, std::string(size_bytes, '\0'));
+    remaining_bytes_ -= size_bytes;
+    return {size_bytes, remaining_bytes_ == 0 ? std::optional(absl::OkStatus()) : std::nullopt};
+  }
+
+  absl::Status check_timeout(TimeUs) override { return absl::OkStatus(); }
+
+ private:
+  uint64_t remaining_bytes_;
+};
+
 }  // namespace
 
 std::unique_ptr<ServedStream> ServedStream::create(StreamContext context, const pb::DataMessage& request) {
@@ -312,6 +330,8 @@ std::unique_ptr<ServedStream> ServedStream::create(StreamContext context, const 
       return std::make_unique<LogFileStream>(std::move(context), request.read_log());
     case pb::DataMessage::kPushReplica:
       return std::make_unique<PushStream>(std::move(context), request.push_replica());
+    case pb::DataMessage::kReadZeros:
+      return std::make_unique<ZeroStream>(std::move(context), request.read_zeros());
     default:
       return nullptr;
   }

@@ -1,4 +1,4 @@
-// The serving side of the four kinds of stream: replica reads, claims of ranges, log reads and pushes.
+// The serving side of each kind of stream: replica reads, claims of ranges, log reads, pushes and probes.
 #pragma once
 
 #include <memory>

@@ -27,6 +27,7 @@ struct Config {
   TimeUs time_limit_us = 0;    // Drain in time to exit this long after the start. 0: never.
   ResourceCounts resource_counts;
   std::string environment;  // Hello.environment.
+  std::string zone;
 
   // The duration of the drain that ends at `time_limit_us`.
   TimeUs get_final_drain_us() const { return std::min(drain_timeout_us, time_limit_us / 2); }

@@ -113,6 +113,11 @@ struct JoinSwarm {
   std::string own_address;
 };
 
+// Measures the rate from a peer. Answer: ProbeFinished.
+struct StartProbe {
+  pb::Probe probe;
+};
+
 // Makes a verified download durable. One that was stored as a cache copy is also verified again, from the disk.
 // Answer: ReplicaSynced.
 struct SyncReplica {
@@ -158,9 +163,9 @@ struct Exit {
   std::string message;
 };
 
-using Effect =
-    std::variant<Connect, Disconnect, SendFrame, SaveIdentity, SetLease, PrepareAttempt, StartAttempt, KillAttempt,
-                 GrantDisk, AcknowledgePut, CollectOutputs, RemoveSandbox, StartDownload, SyncReplica, VerifyReplica,
-                 DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit, OfferSources, RenameReplica, JoinSwarm>;
+using Effect = std::variant<Connect, Disconnect, SendFrame, SaveIdentity, SetLease, PrepareAttempt, StartAttempt,
+                            KillAttempt, GrantDisk, AcknowledgePut, CollectOutputs, RemoveSandbox, StartDownload,
+                            SyncReplica, VerifyReplica, DeleteReplicas, RemoveJobDirectory, ScanDisk, Log, Exit,
+                            OfferSources, RenameReplica, JoinSwarm, StartProbe>;
 
 }  // namespace handoff::worker

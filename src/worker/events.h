@@ -120,6 +120,10 @@ struct DownloadFailed {
   pb::FetchFailed::Cause cause = pb::FetchFailed::CAUSE_UNREACHABLE;
 };
 
+struct ProbeFinished {
+  pb::ProbeFinished result;
+};
+
 struct ReplicaSynced {
   ObjectId id;
   bool succeeded = true;
@@ -179,6 +183,6 @@ using Event =
                  OutputsStored, OutputsFailed, UsageMeasured, MemoryMeasured, DiskRequested, SharedInputWritten,
                  SandboxRemoved, DownloadProgressed, DownloadVerified, DownloadFailed, ReplicaSynced, ReplicaRenamed,
                  ReplicaCorrupt, ReplicaUnreadable, ReplicasDeleted, JobDirectoryRemoved, DiskScanned,
-                 StatisticsUpdated, DiskProbed, DrainRequested, BackgroundProcessesChanged>;
+                 StatisticsUpdated, DiskProbed, DrainRequested, BackgroundProcessesChanged, ProbeFinished>;
 
 }  // namespace handoff::worker

@@ -155,6 +155,9 @@ void Worker::handle_message(pb::SchedulerMessage& message) {
       context_.effects.emplace_back(JoinSwarm{from_proto(join.id()), join.origin_address(), join.own_address()});
       return;
     }
+    case pb::SchedulerMessage::kProbe:
+      context_.effects.emplace_back(StartProbe{message.probe()});
+      return;
     case pb::SchedulerMessage::kSyncReplica:
       return replicas_.handle_sync_request(from_proto(message.sync_replica().id()));
     case pb::SchedulerMessage::kCheckDigest:

@@ -52,6 +52,7 @@ class Worker {
   void dispatch_event(JobDirectoryRemoved event);
   void dispatch_event(const DiskScanned& event);
   void dispatch_event(DrainRequested event);
+  void dispatch_event(const ProbeFinished& event) { *context_.add_report()->mutable_probe_finished() = event.result; }
   void handle_message(pb::SchedulerMessage& message);
   void use_job(JobId job);
   void drop_job(JobId job);

@@ -325,3 +325,11 @@ def test_puts_during_a_scheduler_outage_return_after_it(start_cluster, tmp_path)
     cluster.scheduler.send_signal(signal.SIGCONT)
     cluster.run("wait", job_id)
     assert cluster.get_status(job_id)["attempt_count"] == 16
+
+
+def test_workers_lists_the_stated_zone(start_cluster):
+    cluster = start_cluster(worker_count=0)
+    cluster.start_worker("--zone", "rack-7", name="stated")
+    cluster.start_worker(name="other")
+    assert {row["name"]: row["zone"] for row in cluster.get_json("workers")} == {"stated": "rack-7", "other": ""}
+    assert "rack-7" in cluster.run("workers").stdout

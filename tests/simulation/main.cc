@@ -83,6 +83,8 @@ void add_zone_options(CLI::App& command, PerformanceOptions& options) {
       ->allow_extra_args(false)
       ->take_all()
       ->check(CLI::PositiveNumber);
+  command.add_flag("--stated-zones", options.has_stated_zones, "The workers have --zone");
+  command.add_option("--submit-s", options.submit_seconds, "Time before the submit, in which zones can be learned");
   command.add_option("--cross-zone-pair-rate", settings.pair_bytes_per_second, "Replaces --pair-rate between zones")
       ->transform(size);
   command

@@ -165,7 +165,6 @@ TimeUs Network::reserve_path(NodeId source, NodeId target, uint64_t size_bytes) 
   };
   if (!is_cross_zone(source, target))
     return reserve_time(pair_free_times_, {source, target}, hardware_.pair_bytes_per_second);
-  cross_zone_bytes_ += size_bytes;
   const CrossZoneSettings& settings = hardware_.cross_zone;
   const double pair_rate =
       settings.pair_bytes_per_second > 0 ? settings.pair_bytes_per_second : hardware_.pair_bytes_per_second;
@@ -174,10 +173,14 @@ TimeUs Network::reserve_path(NodeId source, NodeId target, uint64_t size_bytes) 
       reserve_time(zone_free_times_, {nodes_[source].zone, nodes_[target].zone}, settings.shared_bytes_per_second));
 }
 
-void Network::send_chunk(NodeId source, NodeId target, uint64_t size_bytes, std::shared_ptr<Process> receiver,
-                         Action on_arrival) {
+void Network::count_bytes(NodeId source, NodeId target, uint64_t size_bytes) {
   nodes_[source].sent_bytes += size_bytes;
   nodes_[target].received_bytes += size_bytes;
+  if (is_cross_zone(source, target)) cross_zone_bytes_ += size_bytes;
+}
+
+void Network::send_chunk(NodeId source, NodeId target, uint64_t size_bytes, std::shared_ptr<Process> receiver,
+                         Action on_arrival) {
   const TimeUs send_us = get_transmission_time(source, size_bytes);
   const TimeUs passed_time = reserve_path(source, target, size_bytes);
   TimeUs& sent_time = nodes_[source].uplink_free_time;

@@ -92,6 +92,7 @@ class Network {
   // The CPU time, at full speed, that each end spends on `size_bytes`.
   double compute_cpu_us(NodeId source, NodeId target, uint64_t size_bytes) const;
   TimeUs draw_latency(NodeId source, NodeId target);
+  void count_bytes(NodeId source, NodeId target, uint64_t size_bytes);
   // Queues a chunk on the uplink of `source`, and then on the downlink of `target`. Transfers that keep a bounded
   // number of chunks queued therefore share each link evenly.
   void send_chunk(NodeId source, NodeId target, uint64_t size_bytes, std::shared_ptr<Process> receiver,

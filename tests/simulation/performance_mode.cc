@@ -72,11 +72,13 @@ void add_permanent_losses(const PerformanceOptions& options, Scenario& scenario)
 }
 
 Scenario build_scenario(const PerformanceOptions& options, std::shared_ptr<const JobGraph> graph) {
-  const JobScenario job = {.graph = std::move(graph), .submit_time = 50 * kMillisecond, .may_exceed_disks = true};
+  const JobScenario job = {
+      .graph = std::move(graph), .submit_time = convert_seconds(options.submit_seconds), .may_exceed_disks = true};
   Scenario scenario{.seed = options.seed,
                     .policy = options.policy,
                     .scheduler_options = options.scheduler,
                     .hardware = options.hardware,
+                    .has_stated_zones = options.has_stated_zones,
                     .jobs = std::vector(options.job_count, job),
                     .event_batching_probability = 1,
                     .max_batching_delay_us = 200,
@@ -122,6 +124,7 @@ void apply_preset(MachinePreset preset, PerformanceOptions& options) {
     hardware.sync_bytes_per_second = 700e6;
   }
   if (preset == MachinePreset::kOneCore || preset == MachinePreset::kEightCore) return;
+  options.submit_seconds = 2;
   hardware.speed_drift = 0.15;
   hardware.start_cpu_us = 6000;
   if (preset == MachinePreset::kOneCoreZones) {

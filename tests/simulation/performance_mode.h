@@ -18,7 +18,9 @@ struct PerformanceOptions {
   uint32_t workers_per_machine = 1;  // Affects only Hello.machine_id.
   WorkerSettings worker;
   std::vector<double> zone_shares = {1};  // The zones' relative sizes.
-  bool has_minimal_disks = false;         // Overrides worker.disk_limit_bytes.
+  bool has_stated_zones = false;
+  double submit_seconds = 0.05;    // After the start of the workers.
+  bool has_minimal_disks = false;  // Overrides worker.disk_limit_bytes.
   HardwareSettings hardware;
   SchedulerOptions scheduler;
   PolicyKind policy = PolicyKind::kDefault;

@@ -140,6 +140,7 @@ struct Scenario {
   TimeUs drain_timeout_us = 60 * kSecond;
   HardwareSettings hardware;
   std::vector<WorkerSettings> workers;
+  bool has_stated_zones = false;  // Whether the workers have --zone.
   std::vector<JobScenario> jobs;
   std::vector<Fault> faults;
 

@@ -12,6 +12,8 @@ constexpr TimeUs kSilenceTimeoutUs = 5 * kSecond;
 constexpr TimeUs kUnknownReplicaTimeoutUs = 3 * kSecond;
 
 constexpr uint32_t kWindowChunkCount = 2;
+constexpr uint32_t kProbeWindowChunkCount = 4;
+constexpr uint64_t kProbeChunkBytes = 256 << 10;
 
 }  // namespace
 
@@ -44,8 +46,11 @@ void Transfer::send_chunks() {
   if (source.kind == SourceState::kServing) {
     last_contact_time_ = now;
     if (request_.offset == request_.size_bytes) return finish_transfer(std::nullopt);
-    while (chunks_in_transit_ < kWindowChunkCount && sent_offset_ < source.available_bytes) {
-      const uint64_t size_bytes = std::min(world_.scenario.hardware.chunk_bytes, source.available_bytes - sent_offset_);
+    while (chunks_in_transit_ < (request_.probe_end_time ? kProbeWindowChunkCount : kWindowChunkCount) &&
+           sent_offset_ < source.available_bytes) {
+      const uint64_t size_bytes =
+          std::min(request_.probe_end_time ? kProbeChunkBytes : world_.scenario.hardware.chunk_bytes,
+                   source.available_bytes - sent_offset_);
       sent_offset_ += size_bytes;
       ++chunks_in_transit_;
       send_chunk(size_bytes, source.is_corrupt);
@@ -66,6 +71,7 @@ void Transfer::send_chunks() {
 
 void Transfer::send_chunk(uint64_t size_bytes, bool is_corrupt) {
   spend_cpu_time(request_.source, size_bytes, [=, this, self = shared_from_this()] {
+    if (!request_.probe_end_time) world_.network.count_bytes(request_.source, request_.target, size_bytes);
     world_.network.send_chunk(request_.source, request_.target, size_bytes, request_.receiver, [=, this] {
       spend_cpu_time(request_.target, size_bytes, [=] { self->receive_chunk(size_bytes, is_corrupt); });
     });
@@ -85,7 +91,8 @@ void Transfer::receive_chunk(uint64_t size_bytes, bool is_corrupt) {
   request_.offset += size_bytes;
   last_progress_time_ = last_contact_time_ = world_.get_time();
   request_.on_chunk(size_bytes, is_corrupt);
-  if (request_.offset == request_.size_bytes) return finish_transfer(std::nullopt);
+  if (request_.offset == request_.size_bytes || world_.get_time() >= request_.probe_end_time.value_or(INT64_MAX))
+    return finish_transfer(std::nullopt);
   send_chunks();
 }
 

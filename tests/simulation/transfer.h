@@ -31,6 +31,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     std::function<SourceState()> get_source_state;
     std::function<void(uint64_t size_bytes, bool is_corrupt)> on_chunk;
     std::function<void(std::optional<pb::FetchFailed::Cause> failure)> on_end;
+    // Set for a probe, which ends with the first chunk after that time. The network's counters omit its bytes.
+    std::optional<TimeUs> probe_end_time;
   };
 
   static std::shared_ptr<Transfer> start_transfer(World& world, Request request);

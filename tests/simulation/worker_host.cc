@@ -18,7 +18,8 @@ worker::Config make_config(const WorkerMachine& machine, uint64_t incarnation) {
           .disk_limit_bytes = machine.settings.disk_limit_bytes,
           .drain_timeout_us = machine.world.scenario.drain_timeout_us,
           .time_limit_us = machine.settings.time_limit_us,
-          .resource_counts = machine.settings.resource_counts};
+          .resource_counts = machine.settings.resource_counts,
+          .zone = machine.world.scenario.has_stated_zones ? fmt::format("z{}", machine.settings.zone) : ""};
 }
 
 worker::DirectoryState read_directory(const WorkerDisk& disk) {
@@ -194,6 +195,30 @@ void WorkerHost::run_effect(const worker::SetLease& effect) {
   lease_update_time_ = world.get_time();
   lease_deadline_ = effect.deadline_us;
   world.observer->observe_lease(machine.index, lease_deadline_);
+}
+
+void WorkerHost::run_effect(const worker::StartProbe& effect) {
+  const WorkerMachine& source = world.get_worker(effect.probe.source_address());
+  const uint64_t size_bytes = effect.probe.size_bytes();
+  const auto event = std::make_shared<worker::ProbeFinished>();
+  event->result.set_source(effect.probe.source());
+  const auto get_source_state = [this, &source, size_bytes] {
+    const bool is_serving = source.get_host() && world.network.can_reach_data_port(machine.node, source.node);
+    return SourceState{is_serving ? SourceState::kServing : SourceState::kSilent, size_bytes};
+  };
+  Transfer::start_transfer(world,
+                           {.source = source.node,
+                            .target = machine.node,
+                            .receiver = process,
+                            .size_bytes = size_bytes,
+                            .get_source_state = get_source_state,
+                            .on_chunk =
+                                [this, event, start_time = world.get_time()](uint64_t bytes, bool) {
+                                  event->result.set_received_bytes(event->result.received_bytes() + bytes);
+                                  event->result.set_duration_us(world.get_time() - start_time);
+                                },
+                            .on_end = [this, event](auto) { deliver_event(*event); },
+                            .probe_end_time = world.get_time() + static_cast<TimeUs>(effect.probe.max_duration_us())});
 }
 
 void WorkerHost::run_effect(const worker::Log&) {}

@@ -54,6 +54,7 @@ class WorkerHost {
   void run_effect(const worker::SendFrame& effect);
   void run_effect(const worker::SaveIdentity& effect);
   void run_effect(const worker::SetLease& effect);
+  void run_effect(const worker::StartProbe& effect);
   void run_effect(const worker::Log& effect);
   void run_effect(const worker::Exit& effect);
 

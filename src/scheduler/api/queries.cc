@@ -277,7 +277,7 @@ void answer_query(const Core& core, const pb::ClientRequest& request, pb::Client
       }
       break;
     case pb::ClientRequest::kWorkers:
-      list_workers(view, reply);
+      list_workers(view, core.get_policy(), reply);
       break;
     case pb::ClientRequest::kEnvironment:
       reply->set_environment(merge_worker_environments(view));

@@ -96,7 +96,7 @@ void RequestHandler::handle_drain(const pb::DrainWorkerRequest& request, pb::Cli
     if (view_.get_worker(index).get_name() == request.name()) core_.drain_worker(index, kill_after_ms);
   }
   pb::ClientReply all;
-  list_workers(view_, &all);
+  list_workers(view_, core_.get_policy(), &all);
   for (const pb::WorkerStatus& worker : all.workers()) {
     if (worker.name() == request.name()) *reply->add_workers() = worker;
   }

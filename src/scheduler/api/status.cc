@@ -116,7 +116,7 @@ pb::JobStatus build_job_status(const Core& core, const Job& job) {
   return status;
 }
 
-void list_workers(const CoreView& core, pb::ClientReply* reply) {
+void list_workers(const CoreView& core, const Policy& policy, pb::ClientReply* reply) {
   // A worker that is gone is hidden by a later one with its name, which takes over its count of losses.
   absl::flat_hash_map<std::string_view, WorkerIndex> latest_indexes;
   for (WorkerIndex index = 0; index < core.get_worker_count(); ++index)
@@ -139,6 +139,7 @@ void list_workers(const CoreView& core, pb::ClientReply* reply) {
     status.set_bytes_received(std::max(worker->last_heartbeat.bytes_received(), worker->incoming.finished_bytes));
     status.set_orphan_count(worker->last_heartbeat.orphan_count());
     status.set_address(worker->data_address);
+    status.set_zone(policy.describe_zone(*worker));
     status.set_cpus(worker->cpus);
     status.set_memory_bytes(worker->memory_bytes);
     status.set_disk_limit_bytes(worker->capacity_bytes);

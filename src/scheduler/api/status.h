@@ -6,7 +6,7 @@
 namespace handoff {
 
 pb::JobStatus build_job_status(const Core& core, const Job& job);
-void list_workers(const CoreView& core, pb::ClientReply* reply);
+void list_workers(const CoreView& core, const Policy& policy, pb::ClientReply* reply);
 // Says that no active worker fits `task`, with the numbers. Empty if one does.
 std::string describe_unfit_task(const CoreView& core, const Job& job, TaskIndex task);
 

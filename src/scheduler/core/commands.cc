@@ -80,6 +80,19 @@ bool Commands::start_fetch(Key object, WorkerIndex worker_index, WorkerIndex sou
   return true;
 }
 
+bool Commands::start_probe(WorkerIndex worker_index, WorkerIndex source_index, uint64_t size_bytes,
+                           TimeUs max_duration_us) {
+  WorkerEntry* worker = find_worker(worker_index);
+  const WorkerEntry* source = find_worker(source_index);
+  if (worker == nullptr || source == nullptr || !worker->can_serve() || !source->can_serve()) return false;
+  pb::Probe& probe = *state_.outbox.add_message(*worker)->mutable_probe();
+  probe.set_source(source_index);
+  probe.set_source_address(source->data_address);
+  probe.set_size_bytes(size_bytes);
+  probe.set_max_duration_us(max_duration_us);
+  return true;
+}
+
 bool Commands::evict_replica(Key object, WorkerIndex worker_index) {
   WorkerEntry* worker = find_worker(worker_index);
   if (worker == nullptr || is_paused() || !worker->can_serve() || !worker->replicas.contains(object)) return false;

@@ -30,6 +30,8 @@ class Commands {
   bool retract_task(Key task);
   // Starts a download, or gives one another source. A copy that is not durable costs no sync.
   bool start_fetch(Key object, WorkerIndex worker, WorkerIndex source, bool is_durable);
+  // Measures the rate from `source` to `worker`. The result is a Change, unless the worker loses its connection.
+  bool start_probe(WorkerIndex worker, WorkerIndex source, uint64_t size_bytes, TimeUs max_duration_us);
   // Deletes a replica, complete or not. This and the next succeed once per replica between two starts of attempts.
   bool evict_replica(Key object, WorkerIndex worker);
   // Works towards a further durable copy of a stored object, after which the one on `worker` may be evicted.

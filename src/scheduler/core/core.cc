@@ -43,6 +43,11 @@ void handle_worker_message(State& state, WorkerEntry& worker, const pb::WorkerMe
       return handle_fetch_progress(state, worker, message.fetch_progress());
     case pb::WorkerMessage::kReplicaLost:
       return handle_replica_lost(state, worker, message.replica_lost());
+    case pb::WorkerMessage::kProbeFinished: {
+      const pb::ProbeFinished& probe = message.probe_finished();
+      return state.notify_change({Change::kProbeFinished, 0, worker.index, probe.source(), probe.received_bytes(),
+                                  static_cast<TimeUs>(probe.duration_us())});
+    }
     case pb::WorkerMessage::kDigestResult:
       return handle_digest_result(state, worker, message.digest_result());
     case pb::WorkerMessage::kDrainRequest:
@@ -58,6 +63,9 @@ Core::Core(const SchedulerOptions& options, const PolicyFactory& make_policy) {
   state_.options = options;
   policy_ = make_policy(Commands(state_));
   state_.suggest_copy_target = [this](Key object) { return policy_->suggest_copy_target(object); };
+  state_.is_cross_zone = [this](WorkerIndex source, WorkerIndex worker) {
+    return policy_->is_cross_zone(source, worker);
+  };
 }
 
 absl::Status Core::restore_snapshot(std::string_view snapshot, uint64_t journal_position) {

@@ -63,7 +63,10 @@ bool offer_swarm(State& state, WorkerEntry& worker, const pb::ObjectId& id, cons
   }
   const bool is_alone = origin->index == download.source &&
                         origin->replicas.at(key).upload_count + worker.replicas.at(key).upload_count == 1;
-  if (is_alone || worker.health.failed_sources.contains(origin->index)) return false;
+  // A member receives from all others, so in another zone it would repeat each crossing.
+  if (is_alone || state.is_cross_zone(origin->index, worker.index) ||
+      worker.health.failed_sources.contains(origin->index))
+    return false;
   pb::JoinSwarm* join = state.outbox.add_message(worker)->mutable_join_swarm();
   *join->mutable_id() = id;
   join->set_origin_address(origin->data_address);
@@ -91,8 +94,10 @@ void offer_sources(State& state, WorkerEntry& worker, const pb::ObjectId& id, co
     // All that is relayed has to leave a complete replica first, so its link is left to those transfers.
     const bool feeds_relays =
         holder.has_present_replica(key) && holder.replicas.at(key).upload_count > 0 && download.depth > 0;
-    if (holder.index != download.source && !feeds_relays && is_ahead(holder) && state.is_source(holder) &&
-        !holder.is_silent && !worker.health.failed_sources.contains(holder.index)) {
+    const bool adds_crossing =
+        state.is_cross_zone(holder.index, worker.index) && !state.is_cross_zone(download.source, worker.index);
+    if (holder.index != download.source && !adds_crossing && !feeds_relays && is_ahead(holder) &&
+        state.is_source(holder) && !holder.is_silent && !worker.health.failed_sources.contains(holder.index)) {
       offer.add_addresses(holder.data_address);
     }
   }

@@ -25,6 +25,9 @@ class Policy {
 
   // Returns a worker on which a copy of the object would also be useful, or kNone. The core may ignore it.
   virtual WorkerIndex suggest_copy_target(Key /*object*/) const { return kNone; }
+  virtual bool is_cross_zone(WorkerIndex /*source*/, WorkerIndex /*worker*/) const { return false; }
+  // Returns the name of the worker's zone, for people.
+  virtual std::string describe_zone(const WorkerEntry& worker) const { return worker.zone_name; }
   // Says why a ready task waits, or why an assigned one is where it is.
   virtual std::string explain_task(const Job& /*job*/, TaskIndex /*task*/) const { return {}; }
   // Returns the ready tasks that fit no connected worker: their count, and one of them.

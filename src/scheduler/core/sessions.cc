@@ -305,6 +305,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   worker.is_ready_pending = true;
   worker.data_address = hello.data_address();
   worker.machine_id = hello.machine_id();
+  worker.zone_name = hello.zone();
   worker.environment = hello.environment();
   worker.environment_hash = hash_bytes(worker.environment).low;
   worker.lifetime_end = hello.lifetime_us() > 0 ? std::optional(state.now + hello.lifetime_us()) : std::nullopt;

@@ -81,6 +81,7 @@ struct State {
   std::vector<WorkerIndex> changed_workers;  // Their free slots, free space or transfers have changed.
   // Returns a worker on which a copy of the object would also be useful, or kNone.
   std::function<WorkerIndex(Key)> suggest_copy_target;
+  std::function<bool(WorkerIndex source, WorkerIndex worker)> is_cross_zone;
 
   // An ended job is never modified, only replaced, because a snapshot on another thread may share it.
   absl::btree_map<JobId, std::shared_ptr<Job>> jobs;

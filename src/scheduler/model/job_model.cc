@@ -89,11 +89,10 @@ void JobModel::refresh(TimeUs now, double cluster_cpus) {
                                 kPausePerEdgeUs * static_cast<double>(plan.task_consumers.values.size()));
 }
 
-Priority JobModel::get_priority(TaskIndex task) const {
+Priority JobModel::get_priority(TaskIndex task, uint32_t rank) const {
   // A path takes longer than the sum of its mean run times, because it waits and because its longest branch counts.
   constexpr double kPathMargin = 4;
   constexpr double kMinPosition = -(1 << 28);
-  const uint32_t rank = job_.get_rank(task);
   const double latest_position =
       static_cast<double>(job_.tasks.size()) - kPathMargin * bottom_levels_[task] * tasks_per_second_;
   return static_cast<Priority>(std::clamp<double>(latest_position, kMinPosition, rank)) * (Priority{1} << 32) + rank;

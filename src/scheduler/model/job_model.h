@@ -39,7 +39,9 @@ class JobModel {
   // The longest path from the task's start to the job's end, in seconds.
   double get_bottom_level(TaskIndex task) const { return bottom_levels_[task]; }
   // The serial order, which needs little disk space, except that long paths start early enough to end with the job.
-  Priority get_priority(TaskIndex task) const;
+  Priority get_priority(TaskIndex task) const { return get_priority(task, job_.get_rank(task)); }
+  // The same for a task that is like `task` and has `rank`.
+  Priority get_priority(TaskIndex task, uint32_t rank) const;
   TaskIndex get_task(Priority priority) const { return job_.plan->task_order[static_cast<uint32_t>(priority)]; }
 
   double estimate_size(ObjectIndex object) const;

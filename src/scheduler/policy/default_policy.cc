@@ -10,6 +10,7 @@
 #include "scheduler/policy/queues.h"
 #include "scheduler/policy/replication.h"
 #include "scheduler/policy/transfers.h"
+#include "scheduler/policy/zone_survey.h"
 
 namespace handoff {
 namespace policy {
@@ -29,6 +30,7 @@ class DefaultPolicy : public Policy {
     for (const Change& change : changes) {
       if (change.kind == Change::kWorkerChanged) update_worker(change.worker);
       if (change.kind == Change::kWorkerLost) state_.cluster.add_loss();
+      zone_survey_.handle_change(change);
     }
     for (const Change& change : changes) {
       if (change.kind == Change::kJobStarted) add_job(get_job_id(change.key));
@@ -44,6 +46,8 @@ class DefaultPolicy : public Policy {
 
   TurnResult take_turn(bool is_tick) override {
     if (is_tick) handle_tick();
+    zone_survey_.advance_survey();
+    if (zone_survey_.should_delay_tasks()) return {true, false};
     // After a restart, the first workers to reconnect would claim every part.
     const bool awaits_workers =
         state_.core.get_awaited_worker_count() > 0 &&
@@ -64,6 +68,12 @@ class DefaultPolicy : public Policy {
     const JobState* job = state_.find_job(get_job_id(object));
     return job == nullptr ? kNone : replicator_.find_consumer_home(*job, get_index(object));
   }
+
+  bool is_cross_zone(WorkerIndex source, WorkerIndex worker) const override {
+    return state_.zones.get_cost_factor(source, worker) > 1;
+  }
+
+  std::string describe_zone(const WorkerEntry& worker) const override { return state_.zones.describe_zone(worker); }
 
   std::string explain_task(const Job& job, TaskIndex task) const override {
     const JobState* entry = state_.find_job(job.get_id());
@@ -161,6 +171,7 @@ class DefaultPolicy : public Policy {
     const WorkerEntry& worker = state_.core.get_worker(index);
     WorkerState& entry = state_.workers[index];
     const bool is_usable = state_.core.is_usable(worker);
+    state_.zones.update_worker(worker, is_usable);
     state_.usable_worker_count += int{is_usable} - int{std::exchange(entry.is_usable, is_usable)};
     state_.usable_cpus -= std::exchange(entry.cpus, is_usable ? worker.cpus : 0);
     state_.usable_cpus += entry.cpus;
@@ -259,6 +270,7 @@ class DefaultPolicy : public Policy {
   }
 
   PolicyState state_;
+  ZoneSurvey zone_survey_{state_};
   Replicator replicator_;
   Planner planner_;
   absl::btree_set<JobId> changed_jobs_;     // They have deferred tasks, and one of their attempts has ended.

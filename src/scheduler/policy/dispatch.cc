@@ -25,9 +25,10 @@ Candidate make_candidate(JobState& job, Priority priority, WorkerQueue* queue) {
 }
 
 // Returns the heads of the worker's own queues and of the shared ones, the most urgent first.
-Candidates list_candidates(PolicyState& state, WorkerState& worker, bool includes_shared) {
+Candidates list_candidates(PolicyState& state, WorkerIndex index, bool includes_shared) {
   constexpr size_t kMaxQueueCount = 16;
   constexpr double kMaxBacklogRatio = 1.2;  // To the mean.
+  WorkerState& worker = state.workers[index];
   Candidates candidates;
   for (auto& [key, queue] : worker.queues) {
     if (queue.runnable.empty()) continue;
@@ -41,11 +42,12 @@ Candidates list_candidates(PolicyState& state, WorkerState& worker, bool include
   const auto add_shared_heads = [&](JobState* job) {
     const auto& groups = job->job.plan->task_groups;
     for (const auto& [kind, queue] : job->shared_queues) {
-      Candidate head = make_candidate(*job, *queue.begin(), nullptr);
-      // The other parts of its own group are for other workers, and so are urgent parts while others have less to do.
+      const std::optional<Priority> zone_head = find_zone_head(state, *job, queue, index);
+      Candidate head = make_candidate(*job, zone_head.value_or(*queue.begin()), nullptr);
+      // Parts of its own group or of another zone are for other workers, as are urgent ones while they have less to do.
       for (const Candidate& own : std::span(candidates).first(own_count)) {
-        if (own.job == job &&
-            (groups[own.task] == groups[head.task] || (is_overloaded && job->get_part_tasks(head.task).size() > 1)))
+        if (own.job == job && (!zone_head || groups[own.task] == groups[head.task] ||
+                               (is_overloaded && job->get_part_tasks(head.task).size() > 1)))
           head.priority = std::max(head.priority, own.priority + 1);
       }
       candidates.push_back(head);
@@ -136,7 +138,7 @@ class Dispatcher {
     const bool is_ahead = worker_.used_slots >= worker_.cpus;
     // Set once a task that needs several slots waits for them: only tasks that end by then may overtake it.
     std::optional<double> max_run_seconds;
-    const Candidates candidates = list_candidates(state_, entry_, !is_ahead || !state_.has_starving_worker());
+    const Candidates candidates = list_candidates(state_, worker_.index, !is_ahead || !state_.has_starving_worker());
     for (const Candidate& candidate : candidates) {
       JobState& job = *candidate.job;
       const TaskIndex task = candidate.task;

@@ -31,6 +31,7 @@ void count_request(PolicyState& state, WorkerIndex index, Key key, const FetchRe
 
 SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
   constexpr size_t kSampleCount = 4;
+  constexpr size_t kMaxScannedCount = 256;
   constexpr double kRelayDelaySeconds = 0.01;
   constexpr double kFailedSourceSeconds = 60;
   const Key key = job.get_key(object);
@@ -38,12 +39,21 @@ SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex objec
   const Download* download = worker.find_download(key);
   const auto bytes = static_cast<double>(job.get_size(object) - (download == nullptr ? 0 : download->received_bytes));
   SourceChoice best;
+  double best_cost = 0;
   // Among many holders it tries the latest ones, which have sent the least, and some random ones. A download with a
   // slow relay may also bypass it.
   absl::InlinedVector<WorkerIndex, 2 * kSampleCount + 1> candidates(
       holders.rbegin(), holders.rbegin() + std::min<ptrdiff_t>(std::ssize(holders), 2 * kSampleCount));
   for (size_t index = kSampleCount; holders.size() > 2 * kSampleCount && index < candidates.size(); ++index)
     candidates[index] = holders[state.draw_index(holders.size())];
+  const auto is_in_zone = [&](WorkerIndex index) {
+    return index != worker.index && state.zones.get_cost_factor(index, worker.index) == 1;
+  };
+  if (std::ranges::none_of(candidates, is_in_zone)) {
+    const auto latest_holders = holders | std::views::reverse | std::views::take(kMaxScannedCount);
+    if (const auto holder = std::ranges::find_if(latest_holders, is_in_zone); holder != latest_holders.end())
+      candidates.push_back(*holder);
+  }
   if (download != nullptr && download->source < state.workers.size()) {
     const Download* relay = state.core.get_worker(download->source).find_download(key);
     if (relay != nullptr && relay->source < state.workers.size()) candidates.push_back(relay->source);
@@ -58,6 +68,8 @@ SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex objec
     const auto pair_bytes = static_cast<double>(state.workers[worker.index].get_source_load(index).active_bytes);
     double seconds = std::max((bytes + pair_bytes) / state.cluster.get_pair_rate() + shared_bytes / rate / 8,
                               (bytes + shared_bytes) / rate);
+    const double crossing_seconds = seconds * (state.zones.get_cost_factor(index, worker.index) - 1);
+    seconds += crossing_seconds;
     if (holders.size() > 1 && !holder.has_present_replica(key)) {
       const auto& requests = state.workers[holder.index].requests;
       const auto relay = requests.find(key);
@@ -66,8 +78,12 @@ SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex objec
       seconds = std::max(seconds, relay_seconds) + kRelayDelaySeconds;
     }
     if (worker.health.failed_sources.contains(holder.index)) seconds += kFailedSourceSeconds;
-    if ((best.source == kNone || seconds < best.seconds) && state.core.can_download(key, worker, holder))
+    // A crossing delays the other crossings too. So a relay in the own zone wins, although it ends no sooner.
+    const double cost = seconds + crossing_seconds;
+    if ((best.source == kNone || cost < best_cost) && state.core.can_download(key, worker, holder)) {
       best = {holder.index, seconds};
+      best_cost = cost;
+    }
   }
   state.commands.count_lookups(candidates.size());
   return best;

@@ -239,7 +239,33 @@ bool review_group(PolicyState& state, JobState& job, uint32_t group, const Group
   return true;
 }
 
+// Whether the zone of `worker` has about a worker for each part of the group.
+bool can_zone_hold_group(const PolicyState& state, WorkerIndex worker, const GroupPlan& plan) {
+  constexpr double kMinWorkersPerPart = 0.7;
+  return state.zones.get_zone_size(worker) >= kMinWorkersPerPart * plan.part_count;
+}
+
 }  // namespace
+
+std::optional<Priority> find_zone_head(PolicyState& state, const JobState& job, const TaskQueue& queue,
+                                       WorkerIndex worker) {
+  constexpr int kMaxGroupCount = 32;
+  if (state.zones.get_zone_size(worker) == state.usable_worker_count) return *queue.begin();
+  auto next = queue.begin();
+  for (int count = 0; count < kMaxGroupCount && next != queue.end(); ++count) {
+    state.commands.count_lookups(2);
+    const TaskIndex task = job.model.get_task(*next);
+    const uint32_t group = job.job.plan->task_groups[task];
+    const auto plan = job.claimed_groups.find(group);
+    if (plan == job.claimed_groups.end() || plan->second.zone_worker == kNone ||
+        state.zones.get_zone(plan->second.zone_worker) == state.zones.get_zone(worker) ||
+        !can_zone_hold_group(state, worker, plan->second))
+      return *next;
+    const uint32_t last_rank = job.job.get_rank(job.job.plan->get_group_tasks(group).back());
+    next = queue.upper_bound(std::max(*next, job.model.get_priority(task, last_rank)));
+  }
+  return std::nullopt;
+}
 
 bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerEntry& worker, double max_bytes) {
   const JobPlan& plan = *job.job.plan;
@@ -269,6 +295,10 @@ bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerE
     state.last_claimed_part = job.job.get_key(job.tasks[task].part);
   }
   part.worker = worker.index;
+  if (const auto entry = job.claimed_groups.find(group); entry != job.claimed_groups.end() &&
+                                                         entry->second.zone_worker == kNone &&
+                                                         can_zone_hold_group(state, worker.index, entry->second))
+    entry->second.zone_worker = worker.index;
   job.has_new_work = true;
   for (const TaskIndex member : list_unclaimed_tasks(state, job, task)) {
     if (worker.can_fit(job.job.get_demand(member))) move_task(state, job, member, worker.index);

@@ -5,6 +5,9 @@
 
 namespace handoff::policy {
 
+// Returns the first task in `queue` whose group is not meant for another zone than that of `worker`.
+std::optional<Priority> find_zone_head(PolicyState& state, const JobState& job, const TaskQueue& queue,
+                                       WorkerIndex worker);
 // Makes `worker` the home of `task` and of the other tasks of its part that have none. Returns false, and may only have
 // split the part, if the part needs more than `max_bytes` of disk space.
 bool claim_part(PolicyState& state, JobState& job, TaskIndex task, const WorkerEntry& worker, double max_bytes);

@@ -76,6 +76,7 @@ class ProblemBuilder {
     for (const auto& [is_pending, priority] : ordered_tasks_) add_task(job_.model.get_task(priority));
     for (const TaskIndex task : keys_.tasks) add_outside_copies(task);
     add_other_work();
+    problem_.cross_zone_factor = static_cast<float>(state_.zones.get_cross_zone_factor());
     problem_.stage_count = std::max<size_t>(stages_.size(), 1);
     problem_.cpu_seconds_per_byte = static_cast<float>(state_.cluster.get_cpu_seconds_per_byte());
     problem_.store_seconds_per_byte = static_cast<float>(state_.cluster.get_store_seconds_per_byte());
@@ -114,6 +115,7 @@ class ProblemBuilder {
     const double slowdown = state_.cluster.get_slowdown(index);
     problem_.workers.push_back({
         .slot_count = worker.cpus,
+        .zone = state_.zones.get_zone(index),
         .slowdown = static_cast<float>(slowdown),
         .cpu_slowdown = static_cast<float>(state_.cluster.get_cpu_slowdown(index)),
         .link_rate = static_cast<float>(state_.cluster.get_sustained_rate(index)),
@@ -244,6 +246,7 @@ class ProblemBuilder {
     }
     const Key key = core_job_.get_key(index);
     for (const WorkerIndex holder : core_object.holders) {
+      object.holder_zones.set(state_.zones.get_zone(holder) % object.holder_zones.size());
       const uint32_t worker = worker_indexes_[holder];
       if (worker == kNoIndex) continue;
       const Download* download =

@@ -11,6 +11,7 @@
 #include "scheduler/core/commands.h"
 #include "scheduler/model/cluster_model.h"
 #include "scheduler/model/job_model.h"
+#include "scheduler/model/zone_model.h"
 
 namespace handoff::policy {
 
@@ -63,6 +64,7 @@ struct GroupPlan {
   double output_bytes = 0;
   uint32_t worker_count = 0;
   uint32_t part_count = 1;
+  WorkerIndex zone_worker = kNone;  // Its parts are for the zone of this worker. kNone: for any.
 };
 
 // The open tasks of a job that have one worker as their home.
@@ -222,6 +224,7 @@ struct PolicyState {
   Commands commands;
   const CoreView core;
   ClusterModel cluster;
+  ZoneModel zones;
 
   absl::flat_hash_map<JobId, std::unique_ptr<JobState>> jobs;
   absl::btree_set<JobOrder> sharing_jobs;  // Those with shared tasks.

@@ -464,5 +464,51 @@ TEST(BroadcastTest, RelaysWithLongDelaysDoNotFormLongChain) {
   EXPECT_LT(measure_seconds(scenario), 20 + 3.5);
 }
 
+// Two zones, of which the second has every other worker. The job comes after the survey, or at `submit_time`.
+Scenario make_zone_scenario(size_t worker_count, const TaskLines& tasks, const CrossZoneSettings& settings,
+                            TimeUs submit_time = 2 * kSecond) {
+  Scenario scenario = make_scenario(worker_count, tasks);
+  scenario.hardware.cross_zone = settings;
+  scenario.jobs[0].submit_time = submit_time;
+  for (size_t index = 1; index < worker_count; index += 2) scenario.workers[index].zone = 1;
+  return scenario;
+}
+
+TEST(ZoneTest, GroupsStayWithinLearnedOrStatedZones) {
+  struct TestCase {
+    std::string_view name;
+    CrossZoneSettings settings;
+    TimeUs submit_time = 2 * kSecond;
+    bool has_stated_zones = false;
+  };
+  const TestCase test_cases[] = {
+      {"slow pairs", {.pair_bytes_per_second = 30e6}},
+      {"job during the survey", {.pair_bytes_per_second = 30e6}, 200 * kMillisecond},
+      {"shared link that only several pairs fill", {.shared_bytes_per_second = 75e6}},
+      {"stated", {}, 50 * kMillisecond, true},
+  };
+  for (const auto& [name, settings, submit_time, has_stated_zones] : test_cases) {
+    SCOPED_TRACE(name);
+    Scenario scenario = make_zone_scenario(8, make_cohorts(2, kMegabyte, 100, 500, 16, 8), settings, submit_time);
+    scenario.has_stated_zones = has_stated_zones;
+    const SimulationResult result = run_to_success(scenario);
+    EXPECT_LT(result.cross_zone_bytes, result.job_statuses.at(0).bytes_transferred() / 10);
+  }
+}
+
+TEST(ZoneTest, BroadcastCrossesOnce) {
+  TaskLines tasks = make_independent_tasks(200, 1000, {"shared/o0"});
+  tasks.push_back({"shared", {}, {100 * kMegabyte}});
+  const SimulationResult result = run_to_success(make_zone_scenario(24, tasks, {.pair_bytes_per_second = 30e6}));
+  EXPECT_EQ(result.job_statuses.at(0).bytes_transferred(), 23 * 100 * kMegabyte);
+  EXPECT_LT(result.cross_zone_bytes, 110 * kMegabyte);
+}
+
+TEST(ZoneTest, SilentWorkerDelaysTasksOnlyBriefly) {
+  Scenario scenario = make_zone_scenario(8, {{"task"}}, {}, 300 * kMillisecond);
+  scenario.faults = {{0, FaultKind::kBlockedDataPort, 7, 600 * kSecond}};
+  EXPECT_LT(measure_seconds(scenario), 2.5);
+}
+
 }  // namespace
 }  // namespace handoff::simulation

@@ -40,6 +40,27 @@ TEST(DataPortTest, DownloadsObjectsWithEveryCombinationOfPlaintextSwitches) {
   }
 }
 
+TEST(DataPortTest, ProbeEndsWithItsSizeItsDurationOrAFailure) {
+  TestPort source, target;
+  const auto run_probe = [&](const std::string& address, uint64_t size_bytes, TimeUs max_duration_us) {
+    pb::Probe probe;
+    probe.set_source(5);
+    probe.set_source_address(address);
+    probe.set_size_bytes(size_bytes);
+    probe.set_max_duration_us(max_duration_us);
+    const auto result = std::make_shared<std::promise<pb::ProbeFinished>>();
+    target->start_probe(probe, [result](const pb::ProbeFinished& finished) { result->set_value(finished); });
+    return result->get_future().get();
+  };
+  const pb::ProbeFinished result = run_probe(source.get_address(), 1'000'000, kTestTimeoutUs);
+  EXPECT_EQ(result.source(), 5);
+  EXPECT_EQ(result.received_bytes(), 1'000'000 - kMaxChunkBytes);
+  EXPECT_GT(result.duration_us(), 0);
+  EXPECT_GE(run_probe(source.get_address(), UINT64_MAX, 20 * kMillisecond).duration_us(), 20 * kMillisecond);
+  EXPECT_EQ(run_probe("", 1'000'000, kTestTimeoutUs).received_bytes(), 0);
+  EXPECT_EQ(source->get_counters().bytes_sent, 0);
+}
+
 TEST(DataPortTest, SelectsReplicaByChecksumAndNotByAttempt) {
   TestPort source(make_short_wait_options()), target;
   TestObject object(1, 1000);
