@@ -21,6 +21,18 @@ before its first tick, and an etcd leader without a majority steps down, so that
 | The scheduler thread hangs | A timeout for a turn, which would abandon a long restore on each member in turn; or no timer and no CPU time for 1.5 s | The second. Followers now parse graphs on that thread, so it never waits for the parser. An endless loop is not detected |
 | An election drops the pending entry, and the append waits for 5 s | End the term at each election; or only if nothing commits for 0.5 s | The second. The first was tried: etcd reports its leader before its Raft term, so some new terms ended at once |
 
+The fixed member passed 2,100 further seeds. Each rule was then removed by itself:
+
+| Removed | Failing seeds of 204 | Fixed sequences that fail |
+|---|---|---|
+| The timeout counts only while all are in contact | 4 | The paused follower |
+| Detection of a hung disk | 43 | Both with a hung disk; `test_failover.py` fails too |
+| Detection of a hung scheduler thread | 9 | The hung thread |
+| A cut-off member is no `follower` | 128 | Two |
+| The term ends after an election | 4 | The re-election |
+| A term waits for a second reservation of its generation's number | 0 | The interrupted founding |
+| The proof of a status's age | **0** | None: counting ticks already covers a pause. `member_test.cc` tests the rule |
+
 On real processes, 56 random pairs of overlapping faults of 1 to 15 s (a stopped scheduler, etcd or both; a hung sync or
 scheduler thread; blocked links; SIGKILL) were followed by a submit as soon as two members were healthy. The slowest took 2.1 s.
 With a follower that had missed a submit of 72 MiB and had to fetch up to three such graphs through the tests' Python proxies,

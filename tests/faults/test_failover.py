@@ -27,12 +27,16 @@ def start_ticking_task(cluster, gate):
     return job_id, ticks
 
 
+def start_group_with_ticking_task(cluster, gate):
+    cluster.start_scheduler("--lease=10m")  # So neither a lapse nor a timeout can be what moves the worker.
+    cluster.add_worker("worker")
+    return start_ticking_task(cluster, gate)
+
+
 @pytest.mark.parametrize("kind", ["hang", "both", "inbound", "outbound", "members"])
 def test_worker_and_client_leave_a_silent_leader_before_the_lease_lapses(group_cluster, gate, kind):
     cluster = group_cluster
-    cluster.start_scheduler("--lease=10m")  # So neither a lapse nor a timeout can be what moves the worker.
-    cluster.add_worker("worker")
-    job_id, ticks = start_ticking_task(cluster, gate)
+    job_id, ticks = start_group_with_ticking_task(cluster, gate)
     waiter = cluster.spawn("wait", "wait", job_id)
     leader, *_ = cluster.group.wait_for_all_members()
     with cluster.break_member(kind, leader):
@@ -47,9 +51,7 @@ def test_worker_and_client_leave_a_silent_leader_before_the_lease_lapses(group_c
 @pytest.mark.parametrize("direction", ["to_server", "to_client"])
 def test_leader_that_reaches_no_worker_transfers_the_leadership(group_cluster, gate, direction):
     cluster = group_cluster
-    cluster.start_scheduler("--lease=10m")
-    cluster.add_worker("worker")
-    job_id, ticks = start_ticking_task(cluster, gate)
+    job_id, ticks = start_group_with_ticking_task(cluster, gate)
     leader, *_ = cluster.group.wait_for_all_members()
     getattr(cluster.public_links[leader], direction).is_held = True
     gate.touch()
@@ -183,9 +185,7 @@ def test_elected_member_with_hung_disk_transfers_the_leadership(group_cluster, i
 
 def test_leader_with_hung_scheduler_thread_transfers_the_leadership(group_cluster, inject_errors, gate):
     cluster = group_cluster
-    cluster.start_scheduler("--lease=10m")
-    cluster.add_worker("worker")
-    job_id, ticks = start_ticking_task(cluster, gate)
+    job_id, ticks = start_group_with_ticking_task(cluster, gate)
     leader, *_ = cluster.group.wait_for_all_members()
     process_id = cluster.group.processes[leader].pid
     tracer = inject_errors(process_id, "/epoll_p?wait", "delay_enter=600s", is_main_thread_only=True)

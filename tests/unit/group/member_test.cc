@@ -10,12 +10,13 @@ namespace {
 // Member 0 with an empty journal. Its peers exist only as the statuses that a test sends.
 class MemberTest : public testing::Test, public MemberHost {
  protected:
-  void send_waiting_statuses(uint64_t seen_incarnation) {
+  void send_waiting_statuses(uint64_t seen_incarnation, TimeUs age_us = 0) {
     for (const size_t index : {1, 2}) {
       pb::MemberStatus status;
       status.set_incarnation(index);
       status.mutable_journal()->set_position(10 * index);
       for (const uint64_t incarnation : {seen_incarnation, 1UL, 2UL}) status.add_seen_incarnations(incarnation);
+      status.mutable_seen_times_us()->Resize(kGroupSize, get_time() - age_us);
       member_.handle_peer_status(index, status);
     }
     member_.handle_tick();
@@ -44,6 +45,14 @@ TEST_F(MemberTest, ComparesOnlyStatusesThatAreLaterThanItsOwnIncarnation) {
   EXPECT_EQ(member_.get_generation_id(), 0);
   send_waiting_statuses(incarnation);
   EXPECT_EQ(member_.get_status().generation().base().position(), 20);
+}
+
+TEST_F(MemberTest, IgnoresStatusesThatHaveWaitedInABuffer) {
+  const uint64_t incarnation = member_.get_status().incarnation();
+  send_waiting_statuses(incarnation, 2 * kSecond);
+  EXPECT_EQ(member_.get_generation_id(), 0);
+  send_waiting_statuses(incarnation, kSecond / 2);
+  EXPECT_NE(member_.get_generation_id(), 0);
 }
 
 }  // namespace
