@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from group_harness import MEMBERS, Group
-from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, run_handoff, wait_until
+from harness import BINARY, TIMEOUT_SECONDS, make_wait_command, read_tree, run_handoff, wait_until
 
 
 class GatedJob:
@@ -272,6 +272,8 @@ def read_etcd_heap_bytes(state_directory):
 
 
 def test_memory_of_etcd_follows_the_live_log(group):
+    if b"<jemalloc>" not in BINARY.read_bytes():
+        pytest.skip("with a sanitizer, the same etcd gets the same 200 MB in a minute")
     tasks = [{"name": f"task-{index}", "command": f"true {index} {'x' * 50_000}"} for index in range(500)]
     job_file = group.cluster.write_job(tasks)
     for _ in range(8):
