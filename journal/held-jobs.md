@@ -46,3 +46,6 @@ tasks fit beside the outputs that it needs. `cancel` before the resume gives a f
 
 The variant-calling example with a typo in `merge` and then one in `call` ran no alignment twice, and its results were identical to
 those of a fresh run.
+
+A job of 10,000 finished tasks with 50,000 small outputs on two workers resumed and finished in 8.7 s on a busy machine, in one run.
+A worker starts no task while it renames, and its running tasks pause if that takes longer than a lease.
