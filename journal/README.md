@@ -44,6 +44,7 @@ describes the present.
 | [temporary-directory](temporary-directory.md) | A `TMPDIR` that containers have and that sockets fit in |
 | [task-inputs](task-inputs.md) | Copies, overlays and links for inputs |
 | [task-overhead](task-overhead.md) | The worker's cost per task |
+| [empty-slots](empty-slots.md) | The time between two tasks |
 | [output-syncing](output-syncing.md) | Making many small outputs durable |
 | [early-copies](early-copies.md) | Sending outputs while they are being synced |
 | [disk-limit](disk-limit.md) | Enforcing `--disk-limit` without privileges |

@@ -159,3 +159,63 @@ reproduce that: the workers still read 4.4 GB, and joint took 33.4 and 28.9 s.
   job, workers were busy for 22.6 against 21.9 s. That difference is steal time, whose cause we did not find.
 - On one quiet machine, fleet took 4.7, 5.8 and 4.4 s against 4.6, 5.0 and 4.3 s, as means of two runs with seeds 101 to 103. Repeats
   of the second seed moved 0.42 to 0.44 bytes per byte against 0.40, which points to placement.
+
+## Without a probe
+
+In 0.4.0 two conditions replace the probe and the check for busy CPUs. The kernel's `page_reporting_order` says whether the host
+takes free pages back, and the disk's busy time whether reading again is affordable. The limit is 128 MiB per CPU. A replica that
+was evicted four times is left to the kernel.
+
+### Which rule
+
+Mean busy seconds on joint, on 16 one-core machines. Rows of one block alternated. The machines drifted between blocks.
+
+| Variant | Mean busy |
+|---|---|
+| 0.3.0's rule | 27.6 (the first run of the block), 25.6 |
+| **Always 128 MiB, with the changes of [task-inputs.md](task-inputs.md) and [empty-slots.md](empty-slots.md)** | 24.9, 23.9 |
+| The same, with a first read of 4 KiB, so that readahead reaches large folios sooner. **No gain** | 24.3, 24.9 |
+| That with 400 MiB | 25.3, 26.2 |
+| That with 32 MiB and 16 KiB | 25.8, 24.3 |
+| 32 MiB and huge pages, see below | 25.2, 26.5 |
+| | |
+| With the timeline planner: no evictions while the disk is 50% busy. The cache peaked at 1.3 to 1.6 GB | 21.6, 21.9, 20.5 |
+| **The same with 90%**, and 0.9 to 1.0 GB | 21.1, 18.4, 21.3 |
+| 0.3.0 | 23.0, 21.8, 23.7 |
+
+| Workload | Variant | Seconds | Mean busy |
+|---|---|---|---|
+| compute | 0.3.0's rule, which seldom evicts here because the CPU is idle | 67.5 | 28.0 |
+| | **Evictions**, and attempts staged in advance | 59.5 | 26.2 |
+| | Staged in advance, no evictions, and nice 10 for the file threads | 71.1 | 33.2 |
+| half of full | **128 MiB** | 180 | 162 |
+| | 2,000 MiB, which halves the disk reads | 182 | 171 |
+| fleet, 8 x 8 cores | No evictions | 64.5, 38.5, 39.9 | 106, 98, 90 |
+| | 128 MiB up to 50% | 41.0, 40.4, 49.6 | 129, 88, 86 |
+| | 128 MiB up to 90% | 40.3, 71.9, 50.3 | 105, 87, 83 |
+| | **1 GiB up to 90%** | 43.0, 44.6, 47.5 | 96, 77, 75 |
+| joint on one machine | No evictions | 3.7 to 4.0 | |
+| | 128 MiB up to 50% | 3.3 to 3.9 | |
+
+Fleet's placement varied too much between runs to rank these by time. The new rule was not measured on a machine with free page
+reporting and a slow disk, or with a host that supplies pages cheaply, where the probe would have declined to evict.
+
+### Huge pages: failed
+
+A loop dropped 15 files of 1 to 20 MB, verified them and read them once more. Busy seconds per GB, as the median of 8 machines:
+
+| Verification | |
+|---|--:|
+| Without the drop | 0.24 |
+| `read` | 0.43 |
+| `POSIX_FADV_WILLNEED`, then `read` | 1.18 |
+| `MADV_HUGEPAGE` and `MADV_POPULATE_READ` on a mapping, then `read` | 0.31 |
+| The same, but hashing the mapping | 0.25 |
+
+So I expected to save 1.5 s per worker on joint. The kernel's work did fall: mapping, readahead, unmapping and eviction took
+1.0 s instead of 1.6 s, and the tasks' reads 0.44 s instead of 0.69 s. But the first access to the pages took 1.0 s more. The loop
+reuses its huge pages at once. A worker leaves them free for a while, and only blocks of that size are reported to the host.
+Small folios come from fragments that stay cheap. Joint was busy for 23.2 and 24.5 s, against 22.3 and 23.0 s for 0.3.0, and
+hashing the mapping took 24.8 s twice. Loading through a mapping without huge pages was the worst, at 25.5 and 26.2 s.
+
+Next-use hints from the scheduler were not built. Every larger cache cost more than it saved, so a hint could keep few replicas.

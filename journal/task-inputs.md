@@ -100,3 +100,48 @@ that stored it. The builds also differ in how they start processes and reuse san
 - The overlay first covered only the working directory, so a rename from `TMPDIR` to `out/` would have crossed a mount.
 - Attempts are staged before a slot is free, so a verification could be hours old when the command started. After a wait of
   more than a second, it is now renewed. For an input with one reader that is a second pass.
+
+## Third design: one hash each time that a byte enters memory
+
+### Problem
+
+The first reader of a replica hashed it again, although the worker had just hashed it as an output or a download. A second
+reader of an evicted replica loaded it through `MAP_POPULATE`, which reads single pages.
+
+### Measurements
+
+CPU seconds per GB, for files of 6 MB in the page cache of ext4, on the 32-core machine:
+
+| Step | |
+|---|---|
+| `read` and XXH3 | 0.08, 0.13 |
+| Map, check the page map and unmap | 0.12, 0.14 |
+| XXH3 of the mapping | 0.06, 0.09 |
+
+**My first plan was to keep a mapping from the first hash on.** That proof costs as much as the pass that it saves, and it makes
+the worker's resident memory as large as the page cache.
+
+### Choice
+
+A page returns from the disk only when a process reads it. So the store adds a one-shot inotify watch for reads and writes
+after the first hash. If that watch still exists, and `cachestat` counts every page, the pages are the ones that were hashed.
+
+- A download is hashed before it is written, so its pages must all still be dirty when it ends.
+- A read through a mapping raises no event. So the proof serves only the first attempt, and later ones use the mapping as before.
+  A program outside the worker that maps an evicted replica within that minute goes unnoticed.
+- The data port's reads end the proof too, because inotify does not name the reader.
+- A file that is not cached is read, and only its next reader maps it.
+- The inputs of one attempt are verified on up to 8 threads. This was not measured by itself.
+
+The first two rows in [page-cache.md](page-cache.md#which-rule) show the gain on joint, together with that entry's. It is small there,
+because those machines evict most replicas before their first reader.
+
+### Reflinks
+
+They were a fourth method, for the first two readers of a file where there is no overlay. It is removed, and every copy of at
+least 1 MiB tries a reflink instead. On XFS and Btrfs such a worker now behaves as on ext4: `gunzip` fails on a hard link and
+succeeds in the retry. That costs an attempt, and saves those readers a pass over the disk. No test had covered the method, and
+the change was not timed.
+
+The other guards stay. Without leases, a write would destroy a replica that may be irreplaceable. Without inotify, a gather
+beyond the descriptor limit would copy its inputs. Without the page map, every task would hash its reference.

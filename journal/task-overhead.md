@@ -91,3 +91,36 @@ Three successive series of six runs in rotating order, `control --workers 8`, wi
 | First | 1.15 (1.10 to 1.37), 22.1 | 1.13 (1.06 to 1.47), 22.4 | 1.12 (1.02 to 1.28), 21.6 |
 | Second | 1.78 (1.54 to 2.02), 37.7 | 1.92 (1.62 to 2.77), 44.2 | 1.31 (1.20 to 1.45), 27.1 |
 | Third | 2.24 (1.01 to 2.92), 48.7 | 2.86 (2.36 to 3.82), 70.5 | 1.84 (1.63 to 2.20), 39.4 |
+
+## Cheaper overlays, in 0.4.0
+
+With objects of 1 kB to 1 MB and a shared reference, nearly every attempt gets an overlay, and 0.3.0 used 40 to 55% more CPU time
+than 0.2.0. A profile showed `mkdir` first, then the mount, the removal of the directories and the unmount.
+
+1. The overlay covers `work/` itself, so its sandbox returns to the pool with the directories of the layers. One whose `out/` or
+   `TMPDIR` has received attributes of the overlay is not reused, because a redirect would show up in the next attempt.
+2. An input of up to 64 KiB is written to the overlay's tmpfs, which needs no link, lease or redirect.
+
+Microseconds of CPU time per task on a four-core virtual machine, as medians of three alternating runs of 801 tasks, with a
+reference of 2 MB. The children are the tasks and the process that mounts the overlay.
+
+| Variant | Worker's threads | Children |
+|---|--:|--:|
+| 0.2.0 | 3,670 | 2,960 |
+| Before | 5,930 | 3,960 |
+| 1, and no second hash | 4,250 | 4,690 |
+| 1 and 2, up to 256 KiB | 4,000 | 5,370 |
+| **1 and 2, up to 64 KiB** | 3,580 | 4,350 |
+
+The final code, as medians of five alternating runs. Each cell has the worker's threads, and the total with the children.
+
+| Objects, reference | 0.2.0 | 0.3.0 | 0.4.0 |
+|---|---|---|---|
+| 1 kB to 1 MB, 20 MB | 3,150; 6,770 | 5,580; 10,400 | 3,730; 8,690 |
+| 1 kB to 1 MB, 2 MB | 3,530; 6,480 | 5,320; 8,940 | 3,510; 7,620 |
+| 1 to 20 kB, 2 MB | 2,800; 5,220 | 3,300; 5,290 | 2,920; 5,380 |
+| 1 to 20 kB, 1 MB (control) | 2,300; 3,950 | 2,530; 3,980 | 2,830; 4,490 |
+
+**The goal of 0.2.0's cost is missed.** What remains is the price of ordinary files, where 0.2.0 gave hard links. The kernel creates
+and removes six inodes for each mount, and control copies its reference for each task, at 0.4 ms per task in the mean. A mount
+that outlives its attempt would avoid the former, but overlayfs leaves changes to the layers of a mounted overlay undefined.

@@ -156,7 +156,7 @@ InputStager::InputStager(ReplicaStore& store, const Options& options, const Inpu
     : store_(store),
       options_(options),
       on_replica_damaged_(callbacks.on_replica_damaged),
-      overlay_kind_(options.allows_overlay ? find_overlay_kind(options.scratch_path) : nullptr),
+      overlay_kind_(find_overlay_kind(options.scratch_path)),
       cache_(store),
       linker_(store, options.max_lease_count,
               {callbacks.on_invalidated,

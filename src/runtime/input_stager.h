@@ -47,7 +47,6 @@ class InputStager {
     uint32_t cpus = 1;
     size_t max_lease_count = 0;
     uint64_t unreserved_bytes = 0;  // What every attempt may copy beyond the scheduler's reservation.
-    bool allows_overlay = true;
   };
 
   InputStager(ReplicaStore& store, const Options& options, const InputLinker::Callbacks& callbacks);

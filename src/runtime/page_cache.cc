@@ -8,10 +8,10 @@
 namespace handoff::worker {
 namespace {
 
-constexpr uint64_t kLimitBytes = 128 << 20;
+constexpr uint64_t kLimitBytesPerCpu = 128 << 20;
 // Reading a smaller replica again costs mostly the latency of the disk.
 constexpr uint64_t kMinReplicaBytes = 1 << 20;
-constexpr double kMaxDiskBusyFraction = 0.5;
+constexpr double kMaxDiskBusyFraction = 0.9;
 
 // Whether the kernel reports free pages to a hypervisor. Until a driver requests that, the order is out of range.
 bool has_free_page_reporting() {
@@ -24,14 +24,14 @@ bool has_free_page_reporting() {
 
 }  // namespace
 
-PageCache::PageCache(asio::thread_pool& pool, ReplicaStore& store, bool skip_sync,
+PageCache::PageCache(asio::thread_pool& pool, ReplicaStore& store, uint32_t cpus, bool skip_sync,
                      std::function<void(bool)> set_cache_bypass)
     : pool_(pool),
       store_(store),
       is_enabled_(!skip_sync && has_free_page_reporting()),
       set_cache_bypass_(std::move(set_cache_bypass)),
       disk_load_(get_disk_stat_path(store.get_jobs_directory())),
-      limiter_(kLimitBytes) {}
+      limiter_(cpus * kLimitBytesPerCpu) {}
 
 void PageCache::record_event(Event event, std::span<const ObjectId> ids) {
   const auto is_large = [this](const ObjectId& id) { return get_evictable_bytes(id) > 0; };

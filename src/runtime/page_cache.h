@@ -23,7 +23,8 @@ class PageCache {
 
   // Dirty pages cannot be dropped, so the cache of a worker that skips syncs is left to the kernel.
   // `set_cache_bypass` runs on `pool`, and tells whether transfers should avoid the cache.
-  PageCache(asio::thread_pool& pool, ReplicaStore& store, bool skip_sync, std::function<void(bool)> set_cache_bypass);
+  PageCache(asio::thread_pool& pool, ReplicaStore& store, uint32_t cpus, bool skip_sync,
+            std::function<void(bool)> set_cache_bypass);
 
   // Call it with kDeleted after the store has deleted the replicas.
   void record_event(Event event, std::span<const ObjectId> ids);

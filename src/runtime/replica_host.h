@@ -17,10 +17,10 @@ namespace handoff::worker {
 // To be used on the event loop's thread, except where noted.
 class ReplicaHost {
  public:
-  ReplicaHost(EventLoop& loop, ReplicaStore& store, bool skip_sync, uint64_t log_capacity_bytes)
+  ReplicaHost(EventLoop& loop, ReplicaStore& store, uint32_t cpus, bool skip_sync, uint64_t log_capacity_bytes)
       : loop_(loop),
         store_(store),
-        page_cache_(loop.background_pool, store, skip_sync,
+        page_cache_(loop.background_pool, store, cpus, skip_sync,
                     [this](bool bypasses_cache) { data_port_->set_cache_bypass(bypasses_cache); }),
         sync_queue_(store, skip_sync, log_capacity_bytes) {}
 

@@ -89,20 +89,21 @@ absl::StatusOr<FileDigest> hash_from_disk(int descriptor) {
   return FileDigest{size_bytes, hasher.get_checksum()};
 }
 
-}  // namespace
-
-absl::StatusOr<FileDescriptor> open_replica(const std::string& path) {
-  absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY | O_NONBLOCK);
-  if (get_errno(file.status()) != EACCES || ::chmod(path.c_str(), kReplicaMode) != 0) return file;
-  return open_file(path, O_RDONLY | O_NONBLOCK);
-}
-
+// Copies the whole file at `descriptor` to `path`, which is absent after a failure.
 absl::StatusOr<FileDigest> copy_to_file(int descriptor, const std::string& path) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor target, open_file(path, O_WRONLY | O_CREAT | O_TRUNC, kReplicaMode));
   ::lseek(descriptor, 0, SEEK_SET);
   absl::StatusOr<FileDigest> digest = copy_and_hash_file(descriptor, target.get());
   if (!digest.ok()) ::unlink(path.c_str());
   return digest;
+}
+
+}  // namespace
+
+absl::StatusOr<FileDescriptor> open_replica(const std::string& path) {
+  absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY | O_NONBLOCK);
+  if (get_errno(file.status()) != EACCES || ::chmod(path.c_str(), kReplicaMode) != 0) return file;
+  return open_file(path, O_RDONLY | O_NONBLOCK);
 }
 
 std::string ReplicaStore::get_job_path(JobId job) const { return fmt::format("{}/{}", jobs_directory_, job); }

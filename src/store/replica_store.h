@@ -113,7 +113,4 @@ class ReplicaStore {
 // Opens a replica for reading, after restoring its mode if a task has changed that.
 absl::StatusOr<FileDescriptor> open_replica(const std::string& path);
 
-// Copies the whole file at `descriptor` to `path`, which is absent after a failure.
-absl::StatusOr<FileDigest> copy_to_file(int descriptor, const std::string& path);
-
 }  // namespace handoff::worker
