@@ -98,7 +98,7 @@ class WorkerTest : public testing::Test {
         "Connect",       "Disconnect",  "SendFrame",     "SaveIdentity",   "SetLease",           "PrepareAttempt",
         "StartAttempt",  "KillAttempt", "GrantDisk",     "AcknowledgePut", "CollectOutputs",     "RemoveSandbox",
         "StartDownload", "SyncReplica", "VerifyReplica", "DeleteReplicas", "RemoveJobDirectory", "ScanDisk",
-        "Log",           "Exit",        "OfferSources",  "RenameReplica",  "JoinSwarm"};
+        "Log",           "Exit",        "OfferSources",  "RenameReplica",  "JoinSwarm",          "StartProbe"};
     static_assert(std::size(kNames) == std::variant_size_v<Effect>);
     Lines lines;
     for (const Effect& effect : worker_->take_effects(now_us_)) {
