@@ -239,6 +239,17 @@ bool review_group(PolicyState& state, JobState& job, uint32_t group, const Group
   return true;
 }
 
+// Returns the last of the consecutive ranks from `task` on that belong to its group. Tasks behind a barrier come later.
+uint32_t find_last_adjacent_rank(const Job& job, TaskIndex task) {
+  const std::span<const TaskIndex> members = job.plan->get_group_tasks(job.plan->task_groups[task]);
+  const auto get_rank = [&](TaskIndex member) { return job.get_rank(member); };
+  const std::span later(std::ranges::lower_bound(members, get_rank(task), {}, get_rank), members.end());
+  const auto is_adjacent = [&](const TaskIndex& member) {
+    return get_rank(member) == get_rank(task) + (&member - later.data());
+  };
+  return get_rank(*std::prev(std::ranges::partition_point(later, is_adjacent)));
+}
+
 // Whether the zone of `worker` has about a worker for each part of the group.
 bool can_zone_hold_group(const PolicyState& state, WorkerIndex worker, const GroupPlan& plan) {
   constexpr double kMinWorkersPerPart = 0.7;
@@ -261,8 +272,7 @@ std::optional<Priority> find_zone_head(PolicyState& state, const JobState& job, 
         state.zones.get_zone(plan->second.zone_worker) == state.zones.get_zone(worker) ||
         !can_zone_hold_group(state, worker, plan->second))
       return *next;
-    const uint32_t last_rank = job.job.get_rank(job.job.plan->get_group_tasks(group).back());
-    next = queue.upper_bound(std::max(*next, job.model.get_priority(task, last_rank)));
+    next = queue.upper_bound(std::max(*next, job.model.get_priority(task, find_last_adjacent_rank(job.job, task))));
   }
   return std::nullopt;
 }

@@ -496,6 +496,19 @@ TEST(ZoneTest, GroupsStayWithinLearnedOrStatedZones) {
   }
 }
 
+TEST(ZoneTest, GroupsThatContinueBehindABarrierStayWithinZones) {
+  TaskLines tasks = make_cohorts(2, kMegabyte, 100, 500, 16, 8);
+  TaskLine barrier = {"barrier"};
+  for (const TaskLine& task : TaskLines(tasks)) {
+    if (!task.name.starts_with("consumer")) continue;
+    barrier.inputs.push_back(task.name + "/o0");
+    tasks.push_back({"after-" + task.name, {"barrier/o0", task.name + "/o0"}});
+  }
+  tasks.push_back(barrier);
+  const SimulationResult result = run_to_success(make_zone_scenario(8, tasks, {.pair_bytes_per_second = 30e6}));
+  EXPECT_LT(result.cross_zone_bytes, result.job_statuses.at(0).bytes_transferred() / 10);
+}
+
 TEST(ZoneTest, BroadcastCrossesOnce) {
   TaskLines tasks = make_independent_tasks(200, 1000, {"shared/o0"});
   tasks.push_back({"shared", {}, {100 * kMegabyte}});
