@@ -497,7 +497,7 @@ TEST(ZoneTest, GroupsStayWithinLearnedOrStatedZones) {
 }
 
 TEST(ZoneTest, GroupsThatContinueBehindABarrierStayWithinZones) {
-  TaskLines tasks = make_cohorts(2, kMegabyte, 100, 500, 16, 8);
+  TaskLines tasks = make_cohorts(2, kMegabyte, 100, 500, 32, 8);
   TaskLine barrier = {"barrier"};
   for (const TaskLine& task : TaskLines(tasks)) {
     if (!task.name.starts_with("consumer")) continue;
