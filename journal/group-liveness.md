@@ -73,4 +73,7 @@ So the group adds 2 to 3 ms to the median, and the long tail arises in the event
 - Chunks of 32 KiB for snapshots. Their entries committed in 3.1 instead of 4.4 ms, and p99 did not fall.
 - `GOMAXPROCS` of 2 or 4 for etcd.
 
+The `latency` benchmark then gave a p99 of 31, 70, 33, 32, 29 ms with three schedulers, and 27 and 29 ms with one. These runs
+were not traced.
+
 A member writes a submitted graph on the thread that syncs its records, so those wait for that write. That is unchanged.
