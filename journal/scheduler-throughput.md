@@ -211,3 +211,14 @@ None of these further changes was kept. Except for the last, they ran in turn on
 
 With the planner, workers starve more often, so the pace is 2 ms in most turns anyway. The long turns are now those that build a
 placement problem, at about 10 ms each.
+
+Three members ran on machines with 4 cores each, and the emulator on a fourth. 0.3.0 had a p99 of 47 to 245 ms per 5 s on such
+machines; it was not run again. The rows used different machines or ran minutes apart, so their differences may be noise.
+
+| Build | Updates/s | p99 over 30 s, ms | p99 per 5 s afterwards, ms |
+|---|---|---|---|
+| The change above and the extra send, with 0.3.0's placement | 38,000, 39,000 | 29, 31 | 17 to 36 |
+| With the planner and the changes to etcd's memory | 42,000 | 34 | 30 to 39 |
+| Also with zones; three jobs in turn on one group | 40,000, 42,000, 41,000 | 37, 46, 53 | 33 to 54 |
+
+In the last row the median rose from 15 to 24 ms from job to job, while a commit took 6.5 to 9.2 ms. That was not traced.
