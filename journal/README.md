@@ -58,6 +58,7 @@ describes the present.
 |---|---|
 | [transfer-design](transfer-design.md) | The data port and its relays |
 | [swarms](swarms.md) | A broadcast that no slow pair of machines limits |
+| [zones](zones.md) | Finding racks and sites with probes, and keeping exchanges within them |
 | [transfer-cost](transfer-cost.md) | The CPU time of a transferred byte, and the record layer |
 | [tls-design](tls-design.md) | Authentication and framing |
 | [tls-against-sendfile](tls-against-sendfile.md) | What encryption costs against `sendfile` |
