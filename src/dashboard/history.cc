@@ -23,7 +23,6 @@ float round_to_three_digits(double value) {
 
 void History::add_sample(Sample sample) {
   update_workers(sample);
-  update_estimators(sample);
   latest_ = std::move(sample);
   ++sample_count_;
 }
@@ -52,15 +51,6 @@ void History::update_workers(const Sample& sample) {
   }
 }
 
-void History::update_estimators(const Sample& sample) {
-  auto previous_estimators = std::exchange(estimators_, {});
-  for (const pb::JobStatus& job : sample.jobs) {
-    if (job.state() != "running") continue;
-    estimators_.insert(previous_estimators.extract(job.id()));
-    estimators_[job.id()].add_sample(to_seconds(sample.time_us), job);
-  }
-}
-
 pb::DashboardView History::build_view(size_t range_index, TimeUs now_us) const {
   pb::DashboardView view;
   if (sample_count_ == 0) return view;
@@ -72,7 +62,6 @@ pb::DashboardView History::build_view(size_t range_index, TimeUs now_us) const {
   for (const pb::JobStatus* job : latest_.list_displayed_jobs()) {
     pb::JobView& job_view = *view.add_jobs();
     *job_view.mutable_status() = *job;
-    if (estimators_.contains(job->id())) estimators_.at(job->id()).fill_view(job_view);
     if (const auto entry = latest_.failures.find(job->id()); entry != latest_.failures.end()) {
       job_view.mutable_failures()->Assign(entry->second.begin(), entry->second.end());
     }

@@ -1,4 +1,4 @@
-// What the dashboard derives from successive samples: series per worker, and ETAs.
+// What the dashboard derives from successive samples: series per worker.
 #pragma once
 
 #include <array>
@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "dashboard/dashboard.pb.h"
-#include "dashboard/eta_estimator.h"
 #include "dashboard/sample.h"
 
 namespace handoff {
@@ -40,12 +39,10 @@ class History {
   };
 
   void update_workers(const Sample& sample);
-  void update_estimators(const Sample& sample);
 
   Sample latest_;
   uint64_t sample_count_ = 0;
   std::multimap<std::string, WorkerSeries> workers_;  // Names need not be unique.
-  std::map<JobId, EtaEstimator> estimators_;          // Of the running jobs.
 };
 
 }  // namespace handoff

@@ -94,7 +94,9 @@ class Simulation {
     next_status_time_ = world_.get_time() + scenario_.status_interval_us;
     const pb::JobStatus status =
         send_query([&](auto& request) { request.mutable_status()->set_job(job); }).job_status();
-    fmt::print("time_s={:.1f} {} rerun_count={} moved_gb={:.1f} stored_gb={:.1f} {}\n", world_.get_time() / 1e6,
+    result_.sampled_statuses.push_back(status);
+    fmt::print("time_s={:.1f} eta_s={:.1f}{} {} rerun_count={} moved_gb={:.1f} stored_gb={:.1f} {}\n",
+               world_.get_time() / 1e6, status.eta_seconds(), status.is_eta_lower_bound() ? "+" : "",
                status.task_counts().ShortDebugString(), status.rerun_count(), status.bytes_transferred() / 1e9,
                count_stored_bytes() / 1e9, fmt::join(status.notes(), "; "));
     std::fflush(stdout);

@@ -29,6 +29,7 @@ struct SimulationResult {
   uint64_t cross_zone_bytes = 0;
   uint64_t peak_cluster_bytes = 0;  // Sampled.
   std::vector<pb::JobStatus> job_statuses;
+  std::vector<pb::JobStatus> sampled_statuses;  // One per Scenario::status_interval_us.
   std::vector<WorkerResult> workers;
   TaskTimeline timeline;
   SchedulerCpuTime scheduler_cpu;

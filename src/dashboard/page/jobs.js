@@ -8,7 +8,7 @@ const ESCAPE_SEQUENCE = /\x1b(?:\[[0-?]*[ -/]*[@-~]|\][^\x07\x1b\n]*(?:\x07|\x1b
 const decodeLog = (base64) => decodeBytes(base64).replace(ESCAPE_SEQUENCE, "").replace(/\r\n?/g, "\n");
 const createCommand = (text) => createElement("code", "", text);
 
-function createArrayRow(array, etaSeconds = -1) {
+function createArrayRow(array) {
   const isDone = Number(array.finished) + Number(array.failed) === Number(array.task_count);
   return createRow(array.name, ARRAY_TITLES, [
     array.name,
@@ -17,7 +17,7 @@ function createArrayRow(array, etaSeconds = -1) {
     formatCount(array.running),
     createElement("span", Number(array.failed) ? "failed" : "", formatCount(array.failed)),
     Number(array.finished) ? formatDuration(array.mean_run_seconds) : "–",
-    isDone ? "done" : etaSeconds > 0 ? formatDuration(etaSeconds) : "–",
+    isDone ? "done" : array.eta_seconds > 0 ? formatDuration(array.eta_seconds) : "–",
   ]);
 }
 
@@ -54,7 +54,8 @@ function listOmissions(status, taskCount, failureCount) {
 function createJobCard(job) {
   const { status, failures } = job;
   const taskCount = sumValues(Object.values(status.task_counts), Number);
-  const eta = job.eta_seconds > 0 ? `${job.is_eta_lower_bound ? "at least " : ""}${formatDuration(job.eta_seconds)}` : "–";
+  const etaPrefix = status.is_eta_lower_bound ? "at least " : "";
+  const eta = status.eta_seconds > 0 ? etaPrefix + formatDuration(status.eta_seconds) : "–";
   const facts = [
     `${formatCount(status.task_counts.finished)} / ${formatCount(taskCount)} tasks`,
     formatDuration(status.elapsed_seconds),
@@ -75,7 +76,7 @@ function createJobCard(job) {
     createElement(
       "table", "",
       createElement("thead", "", createElement("tr", "", ...ARRAY_TITLES.map((title) => createElement("th", "", title)))),
-      createElement("tbody", "", ...status.arrays.map((array, index) => createArrayRow(array, job.array_eta_seconds[index])))),
+      createElement("tbody", "", ...status.arrays.map(createArrayRow))),
     createGroup("notes", status.notes.map((note) => createElement("p", "note", note))),
     createGroup("failures", failures.map((failure) => createFailure(failure, status.errors.find((error) => isErrorOf(error, failure))))),
     createGroup("errors", otherErrors.map((error) => createElement("p", "error", error))),

@@ -112,6 +112,7 @@ pb::JobStatus build_job_status(const Core& core, const Job& job) {
         job.get_id()));
   } else if (job.is_live()) {
     add_notes(core.get_view(), core.get_policy(), job, &status);
+    core.get_policy().add_etas(job, &status);
   }
   return status;
 }

@@ -36,6 +36,7 @@ class JobModel {
   // The time for which the task's processes use a core, which is less than its run time if they wait.
   double estimate_cpu_time(TaskIndex task) const;
   bool has_sample(TaskIndex task) const { return get_class(task).sample_count > 0; }
+  bool has_any_sample() const { return overall_.sample_count > 0; }
   // The longest path from the task's start to the job's end, in seconds.
   double get_bottom_level(TaskIndex task) const { return bottom_levels_[task]; }
   // The serial order, which needs little disk space, except that long paths start early enough to end with the job.

@@ -4,6 +4,7 @@
 #include "scheduler/policy/dispatch.h"
 #include "scheduler/policy/explain.h"
 #include "scheduler/policy/fetch_requests.h"
+#include "scheduler/policy/forecaster.h"
 #include "scheduler/policy/locality.h"
 #include "scheduler/policy/parts.h"
 #include "scheduler/policy/planner.h"
@@ -78,6 +79,10 @@ class DefaultPolicy : public Policy {
   std::string explain_task(const Job& job, TaskIndex task) const override {
     const JobState* entry = state_.find_job(job.get_id());
     return entry == nullptr ? "" : explain_placement(state_, *entry, task);
+  }
+
+  void add_etas(const Job& job, pb::JobStatus* status) const override {
+    if (const JobState* entry = state_.find_job(job.get_id())) policy::add_etas(state_, *entry, status);
   }
 
   std::pair<size_t, TaskIndex> count_unfit_tasks(const Job& job) const override {
@@ -254,6 +259,7 @@ class DefaultPolicy : public Policy {
     last_tick_at_ = now;
     if (state_.jobs.empty()) return;
     replicator_.handle_tick();
+    start_forecast(state_);
     for (const WorkerIndex index : state_.core.get_live_workers()) {
       WorkerState& entry = state_.workers[index];
       const WorkerEntry& worker = state_.core.get_worker(index);

@@ -16,9 +16,7 @@ std::string describe_worker(const PolicyState& state, const JobState& job, TaskI
                      state.cluster.get_slowdown(index));
 }
 
-}  // namespace
-
-std::string explain_placement(const PolicyState& state, const JobState& job, TaskIndex task) {
+std::string describe_placement(const PolicyState& state, const JobState& job, TaskIndex task) {
   const TaskPlacement& entry = job.tasks[task];
   const WorkerIndex home = state.get_home(job, task);
   switch (entry.stage) {
@@ -49,14 +47,25 @@ std::string explain_placement(const PolicyState& state, const JobState& job, Tas
     text += entry.stage == Stage::kFetching ? ". It waits for downloads: " : ". It waits for a slot: ";
   }
   text += describe_worker(state, job, task, home);
-  if (entry.expected_end > state.core.get_time())
-    text += fmt::format(". It should finish in about {}", format_duration(entry.expected_end - state.core.get_time()));
   const auto other = std::ranges::find_if(state.idle_workers, [&](const IdleOrder& order) {
     return std::get<2>(order) != home && state.core.get_worker(std::get<2>(order)).can_fit(job.job.get_demand(task));
   });
   return text + (other == state.idle_workers.end()
                      ? ". No other worker is idle"
                      : ". The idle " + describe_worker(state, job, task, std::get<2>(*other)));
+}
+
+}  // namespace
+
+std::string explain_placement(const PolicyState& state, const JobState& job, TaskIndex task) {
+  std::string text = describe_placement(state, job, task);
+  const Forecast& forecast = job.forecast;
+  if (forecast.task_seconds.empty() || !job.model.has_sample(task) ||
+      job.job.get_row(task).state > TaskState::kAssigned)
+    return text;
+  const double seconds = forecast.task_seconds[task] - to_seconds(state.core.get_time() - forecast.made_at);
+  if (seconds <= 0) return text;
+  return fmt::format("{}{} should finish in about {}", text, text.empty() ? "it" : ". It", format_seconds(seconds));
 }
 
 }  // namespace handoff::policy

@@ -74,6 +74,15 @@ struct HomeTasks {
   TimeUs planned_at = 0;
 };
 
+// When the open tasks of a job are expected to end, in seconds after `made_at`.
+struct Forecast {
+  TimeUs made_at = 0;
+  std::vector<float> task_seconds;                        // Empty before the first forecast.
+  absl::flat_hash_map<std::string, float> array_seconds;  // By name.
+  float job_seconds = 0;
+  bool is_lower_bound = false;  // Some class of tasks has no sample, and counts as taking no time.
+};
+
 // Lower goes first: the negated priority, the assigned CPUs and the id. So a small job never waits behind a large one.
 using JobOrder = std::tuple<int64_t, uint64_t, JobId>;
 
@@ -105,6 +114,8 @@ struct JobState {
   double open_cpu_seconds = 0;
   double part_count_remainder = 0;
   uint32_t partition_count = 0;  // In progress.
+  Forecast forecast;
+  TimeUs next_forecast_at = 0;
   TimeUs started_at = 0;
   TimeUs planned_at = 0;
   double plan_seconds = 0;    // The time that the last plan covers.
@@ -246,6 +257,8 @@ struct PolicyState {
   std::deque<WorkerIndex> transfer_workers;
   std::vector<std::function<void()>> background_results;  // Applied in the next turn, after the core's changes.
   uint64_t random_count = 0;
+  JobId last_forecast_job = 0;
+  bool is_forecasting = false;
 
   // Returns null if the job has ended.
   JobState* find_job(JobId id) const {

@@ -237,6 +237,41 @@ TEST(DispatchTest, PlainTasksLeaveGpuWorkerFree) {
   }
 }
 
+TEST(ForecastTest, EtaIsCloseToRemainingTime) {
+  TaskLines narrow_step = make_independent_tasks(40, 1000);
+  for (int index = 0; index < 40; ++index) {
+    narrow_step.push_back({.name = fmt::format("train-{}", index),
+                           .inputs = {narrow_step[index].name + "/o0"},
+                           .sleep_ms = 2000,
+                           .needs_gpu = true});
+  }
+  for (const TaskLines& tasks : {narrow_step, make_independent_tasks(100, 12'000)}) {
+    Scenario scenario = make_scenario(4, tasks);
+    for (WorkerSettings& worker : scenario.workers) worker.cpus = 4;
+    scenario.workers[0].resource_counts = {{"gpu", 1}};
+    scenario.status_interval_us = 15 * kSecond;
+    const SimulationResult result = run_to_success(scenario);
+    ASSERT_GE(result.sampled_statuses.size(), 5);
+    EXPECT_EQ(result.sampled_statuses[0].eta_seconds(), 0);
+    for (const pb::JobStatus& status : result.sampled_statuses | std::views::drop(1)) {
+      EXPECT_NEAR(status.eta_seconds(), result.job_statuses.at(0).elapsed_seconds() - status.elapsed_seconds(), 2);
+      EXPECT_FALSE(status.is_eta_lower_bound());
+    }
+  }
+}
+
+TEST(ForecastTest, StepWithoutSampleMakesEtaLowerBound) {
+  TaskLines tasks = make_independent_tasks(40, 1000);
+  TaskLine gather = {.name = "gather"};
+  for (const TaskLine& task : tasks) gather.inputs.push_back(task.name + "/o0");
+  tasks.push_back(gather);
+  Scenario scenario = make_scenario(2, tasks);
+  scenario.status_interval_us = 1500 * kMillisecond;
+  const pb::JobStatus status = run_to_success(scenario).sampled_statuses.at(1);
+  EXPECT_NEAR(status.eta_seconds(), 18.5, 1.5);
+  EXPECT_TRUE(status.is_eta_lower_bound());
+}
+
 TEST(FairnessTest, SmallJobDoesNotWaitBehindLargeJob) {
   Scenario scenario = make_scenario(4, make_cohorts(64, kMegabyte, kMegabyte, 100));
   scenario.jobs.push_back(compile_job(make_independent_tasks(4, 100), 2 * kSecond));
