@@ -34,6 +34,21 @@ void assign_classes(const JobGraph& graph, const DependencyGraph& dependencies, 
   plan->class_count = classes.size();
 }
 
+void index_axis_values(const JobGraph& graph, JobPlan* plan) {
+  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, uint32_t> indexes;
+  for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
+    size_t axis_count = graph.get_data().get_axis_values(task).size();
+    // The axes precede the other columns.
+    graph.for_each_column(task, [&](std::string_view name, std::string_view value) {
+      if (axis_count == 0) return;
+      --axis_count;
+      plan->task_axis_values.values.push_back(indexes.try_emplace({name, value}, indexes.size()).first->second);
+    });
+    plan->task_axis_values.finish_list();
+  }
+  plan->axis_value_count = indexes.size();
+}
+
 // Numbers the groups by their first task in the order.
 void assign_groups(const TaskGroups& groups, JobPlan* plan) {
   std::vector<uint32_t> groups_by_rank;
@@ -63,6 +78,7 @@ JobPlan build_job_plan(const JobGraph& graph) {
   set_order(order_kept_results(graph, choose_serial_order(graph, dependencies, order_tasks(dependencies, groups))),
             groups, &plan);
   assign_classes(graph, dependencies, &plan);
+  index_axis_values(graph, &plan);
   plan.is_hot_object = std::move(groups.is_hot_object);
   plan.task_consumers = std::move(dependencies.consumers);
   plan.task_depths = std::move(dependencies.depths);

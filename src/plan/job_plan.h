@@ -1,5 +1,5 @@
-// The structure that placement derives from a job's graph at submit. It depends on no name, and on file order only in
-// ties.
+// The structure that placement derives from a job's graph at submit. It depends on no task name, and on file order only
+// in ties.
 #pragma once
 
 #include <cstdint>
@@ -32,6 +32,9 @@ struct JobPlan {
   // in the graph. Class indexes are dense.
   std::vector<uint32_t> task_classes;
   uint32_t class_count = 0;
+  // By task, a dense index for each pair of an axis and its value, such as one sample or one interval.
+  IndexLists task_axis_values;
+  uint32_t axis_value_count = 0;
 
   // Read by so many tasks that a copy on every worker costs little per task.
   std::vector<bool> is_hot_object;

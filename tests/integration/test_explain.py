@@ -101,9 +101,21 @@ def test_explain_gives_the_costs_of_a_queued_task(start_cluster, tmp_path):
     )
     text = cluster.run("explain", job_id, queued["name"]).stdout
     assert "it is placed on worker worker-0" in text
-    assert re.search(
-        r"It waits for a slot: worker worker-0 lacks 0 B .* would finish it .* No other worker is idle", text
-    )
+    assert re.search(r"It waits for a slot: worker worker-0 lacks 0 B .* No other worker is idle", text)
+
+
+def test_explain_and_status_predict_the_end_of_a_limited_array(start_cluster):
+    cluster = start_cluster(worker_count=1, cpus=4)
+    job_id = cluster.submit(f"""
+[axes]
+index = {[str(index) for index in range(600)]}
+[tasks.step]
+for = ["index"]
+command = "sleep 1"
+max_concurrent = 1
+""")
+    assert wait_until(lambda: cluster.get_status(job_id)["eta_seconds"]) > 500
+    assert re.search(r"should finish in about \d+ ?m", cluster.run("explain", job_id, "step/599").stdout)
 
 
 def test_explain_says_why_task_was_rerun(start_cluster):

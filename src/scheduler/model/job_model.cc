@@ -2,6 +2,9 @@
 
 #include <cmath>
 
+#include "plan/placement_problem.h"
+#include "scheduler/model/run_time_regression.h"
+
 namespace handoff {
 namespace {
 
@@ -9,7 +12,12 @@ constexpr double kMinRunSeconds = 1e-3;
 
 }  // namespace
 
-JobModel::JobModel(const Job& job) : job_(job), classes_(job.plan->class_count), bottom_levels_(job.tasks.size()) {
+JobModel::JobModel(const Job& job)
+    : job_(job),
+      classes_(job.plan->class_count),
+      log_seconds_(job.tasks.size(), NAN),
+      run_seconds_(job.tasks.size(), 1),
+      bottom_levels_(job.tasks.size()) {
   if (job.counts.attempt_count == 0) return;
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     if (job.get_row(task).has_committed() && !job.is_upload(task))
@@ -17,17 +25,21 @@ JobModel::JobModel(const Job& job) : job_(job), classes_(job.plan->class_count),
   }
 }
 
-RunTimeResidual JobModel::add_sample(TaskIndex task, double seconds) {
+double JobModel::ClassSamples::get_variance() const {
   // Counts as one sample, so that two similar run times do not make a class look exact.
   constexpr double kPriorVariance = 0.25;
+  return (squared_log_seconds - log_seconds * log_seconds / sample_count + kPriorVariance) /
+         std::max(sample_count - 1, 1U);
+}
+
+RunTimeResidual JobModel::add_sample(TaskIndex task, double seconds) {
   seconds = std::max(seconds, kMinRunSeconds);
   const double log_seconds = std::log(seconds);
+  log_seconds_[task] = static_cast<float>(log_seconds);
   ClassSamples& own = classes_[job_.plan->task_classes[task]];
   RunTimeResidual residual;
-  if (const double count = own.sample_count; count > 1) {
-    const double mean = own.log_seconds / count;
-    residual = {log_seconds - mean, (count - 1) / (own.squared_log_seconds - count * mean * mean + kPriorVariance)};
-  }
+  if (own.sample_count > 1)
+    residual = {log_seconds - own.log_seconds / own.sample_count, TUNE(PREC, 1) / own.get_variance()};
   double object_bytes = 0;
   bool has_hot_output = false;
   for (const ObjectIndex output : job_.get_outputs(task)) {
@@ -44,12 +56,14 @@ RunTimeResidual JobModel::add_sample(TaskIndex task, double seconds) {
     if (has_hot_output) break;  // A reference says nothing about the other tasks.
   }
   is_outdated_ |= std::has_single_bit(own.sample_count) && own.sample_count <= 16;
+  is_outdated_ |= overall_.sample_count >= next_sample_count_;
   check_estimate(own);
   return residual;
 }
 
 void JobModel::add_lower_bound(TaskIndex task, double seconds) {
   ClassSamples& samples = classes_[job_.plan->task_classes[task]];
+  if (TUNE(OVER, 1) && seconds > run_seconds_[task]) log_seconds_[task] = static_cast<float>(std::log(1.4 * seconds));
   if (seconds <= samples.min_seconds) return;
   samples.min_seconds = seconds;
   check_estimate(samples);
@@ -69,11 +83,37 @@ void JobModel::check_estimate(const ClassSamples& samples) {
       std::abs(compute_run_seconds(samples) - samples.planned_seconds) > kTolerance * samples.planned_seconds;
 }
 
+void JobModel::estimate_run_times() {
+  const std::vector<uint32_t>& task_classes = job_.plan->task_classes;
+  std::vector<float> residuals = log_seconds_;
+  for (TaskIndex task = 0; task < residuals.size(); ++task) {
+    const ClassSamples& samples = get_class(task);
+    residuals[task] -= samples.sample_count == 0 ? NAN : static_cast<float>(samples.log_seconds / samples.sample_count);
+  }
+  run_seconds_ = predict_residuals(job_, residuals);
+  // The factors of a class's samples have the mean 1, so that the estimates add up to the samples.
+  std::vector<std::pair<double, double>> sums(classes_.size(), {1, 1});
+  for (TaskIndex task = 0; task < residuals.size(); ++task) {
+    run_seconds_[task] = std::exp(TUNE(GAIN, 1) * std::clamp(run_seconds_[task], -4.0F, 4.0F));
+    if (std::isnan(residuals[task])) continue;
+    sums[task_classes[task]].first += run_seconds_[task];
+    ++sums[task_classes[task]].second;
+  }
+  for (ClassSamples& samples : classes_) samples.planned_seconds = compute_run_seconds(samples);
+  for (TaskIndex task = 0; task < residuals.size(); ++task) {
+    const auto [sum, count] = sums[task_classes[task]];
+    run_seconds_[task] *= static_cast<float>(get_class(task).planned_seconds * count / sum);
+  }
+}
+
 void JobModel::refresh(TimeUs now, double cluster_cpus) {
   constexpr double kPausePerTaskUs = 2;
   constexpr double kPausePerEdgeUs = 0.1;
   const JobPlan& plan = *job_.plan;
-  for (ClassSamples& samples : classes_) samples.planned_seconds = compute_run_seconds(samples);
+  estimate_run_times();
+  const uint32_t sample_count = overall_.sample_count;
+  next_sample_count_ =
+      sample_count + 1 + std::min<uint32_t>(sample_count, job_.counts.open_task_count) / TUNE(REFRESH, 8);
   double cpu_seconds = 0;
   for (const TaskIndex task : std::views::reverse(plan.task_order)) {
     float level = 0;
@@ -91,11 +131,20 @@ void JobModel::refresh(TimeUs now, double cluster_cpus) {
 
 Priority JobModel::get_priority(TaskIndex task, uint32_t rank) const {
   // A path takes longer than the sum of its mean run times, because it waits and because its longest branch counts.
-  constexpr double kPathMargin = 4;
+  const double kPathMargin = TUNE(PATH, 4);
   constexpr double kMinPosition = -(1 << 28);
   const double latest_position =
       static_cast<double>(job_.tasks.size()) - kPathMargin * bottom_levels_[task] * tasks_per_second_;
   return static_cast<Priority>(std::clamp<double>(latest_position, kMinPosition, rank)) * (Priority{1} << 32) + rank;
+}
+
+// The more a class's run times vary, or the more an attempt has overrun, the longer it is likely to go on.
+double JobModel::estimate_remaining_seconds(TaskIndex task, double elapsed_seconds) const {
+  const double kMaxShare = TUNE(REST, 0.6);
+  const double deviation = has_sample(task) ? std::sqrt(get_class(task).get_variance()) : kMaxShare;
+  const double excess_seconds = elapsed_seconds - get_run_seconds(task);
+  return std::max(-excess_seconds, std::min(std::max(TUNE(DEV, 1) * deviation * elapsed_seconds, excess_seconds),
+                                            kMaxShare * elapsed_seconds));
 }
 
 double JobModel::estimate_cpu_time(TaskIndex task) const {

@@ -31,8 +31,10 @@ class JobModel {
   // Linear in the job.
   void refresh(TimeUs now, double cluster_cpus);
 
-  double get_run_seconds(TaskIndex task) const { return get_class(task).planned_seconds; }
+  double get_run_seconds(TaskIndex task) const { return run_seconds_[task]; }
   double get_cpu_seconds(TaskIndex task) const { return get_run_seconds(task) * job_.graph->get_settings(task).cpus; }
+  // For an attempt that has run for `elapsed_seconds`.
+  double estimate_remaining_seconds(TaskIndex task, double elapsed_seconds) const;
   // The time for which the task's processes use a core, which is less than its run time if they wait.
   double estimate_cpu_time(TaskIndex task) const;
   bool has_sample(TaskIndex task) const { return get_class(task).sample_count > 0; }
@@ -59,16 +61,23 @@ class JobModel {
     double object_bytes = 0;  // Each task adds the mean of its outputs.
     double min_seconds = 0;   // The longest time that an unfinished attempt has taken.
     double planned_seconds = 1;
+
+    // Of the logarithms. Requires sample_count > 0.
+    double get_variance() const;
   };
 
   const ClassSamples& get_class(TaskIndex task) const { return classes_[job_.plan->task_classes[task]]; }
   double compute_run_seconds(const ClassSamples& samples) const;
+  void estimate_run_times();
   void check_estimate(const ClassSamples& samples);
 
   const Job& job_;
   std::vector<ClassSamples> classes_;
-  ClassSamples overall_;  // Stands in for a class without samples.
+  ClassSamples overall_;            // Stands in for a class without samples.
+  std::vector<float> log_seconds_;  // By task: its sample, or a guess while it overruns its estimate. NaN: neither.
+  std::vector<float> run_seconds_;
   std::vector<float> bottom_levels_;
+  uint32_t next_sample_count_ = 0;  // With this many samples, the estimates are outdated.
   double tasks_per_second_ = 0;
   bool is_outdated_ = true;
   TimeUs next_refresh_at_ = 0;

@@ -355,14 +355,12 @@ PlacementProblem build_problem(PolicyState& state, JobState& job, ProblemKeys& k
 
 double estimate_remaining_seconds(PolicyState& state, const WorkerEntry& worker, Key task, const Attempt& attempt) {
   JobState& job = state.get_job(task);
-  const double run_seconds = job.model.get_run_seconds(get_index(task));
-  if (attempt.started_at == 0) return run_seconds;
+  if (attempt.started_at == 0) return job.model.get_run_seconds(get_index(task));
   const double elapsed_seconds =
       to_seconds(state.core.get_time() - attempt.started_at) / state.cluster.get_slowdown(worker.index);
   job.model.add_lower_bound(get_index(task), elapsed_seconds - state.cluster.get_report_seconds());
   if (job.model.is_outdated()) state.outdated_jobs.insert(get_job_id(task));
-  // Run times have long tails: the longer an attempt has run, the longer it is likely to go on.
-  return std::max(run_seconds - elapsed_seconds, elapsed_seconds * 0.4);
+  return job.model.estimate_remaining_seconds(get_index(task), elapsed_seconds);
 }
 
 }  // namespace handoff::policy
