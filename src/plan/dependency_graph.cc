@@ -50,7 +50,9 @@ DependencyGraph build_dependency_graph(const JobGraph& graph) {
   }
   dependencies.levels = group_by_key(depths, level_count);
 
-  const auto deepest_first = std::views::reverse(dependencies.levels.values);
+  std::vector<TaskIndex> deepest_first;
+  for (uint32_t depth = dependencies.levels.size(); depth-- > 0;)
+    std::ranges::copy(dependencies.levels[depth], std::back_inserter(deepest_first));
   dependencies.producers = dependencies.consumers.transpose(task_count, deepest_first);
   dependencies.heights.resize(task_count);
   for (TaskIndex task : deepest_first) {

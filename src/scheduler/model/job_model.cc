@@ -2,9 +2,6 @@
 
 #include <cmath>
 
-#include "plan/placement_problem.h"
-#include "scheduler/model/run_time_regression.h"
-
 namespace handoff {
 namespace {
 
@@ -15,9 +12,17 @@ constexpr double kMinRunSeconds = 1e-3;
 JobModel::JobModel(const Job& job)
     : job_(job),
       classes_(job.plan->class_count),
-      log_seconds_(job.tasks.size(), NAN),
+      task_samples_{std::vector(job.tasks.size(), NAN), std::vector(job.tasks.size(), NAN)},
+      factors_(job.tasks.size(), 1),
       run_seconds_(job.tasks.size(), 1),
       bottom_levels_(job.tasks.size()) {
+  std::vector<float>& sizes = task_samples_.log_output_bytes;
+  for (const UploadRecord& upload : job.graph->get_uploads()) {
+    float& size = sizes[job.graph->get_producer(upload.object)];
+    size = std::fmax(size, std::log1p(static_cast<float>(upload.size_bytes)));
+  }
+  // Before any task has run, only the sizes of uploads can tell tasks apart.
+  next_sample_count_ = job.graph->get_uploads().size() > 1 ? 0 : 2;
   if (job.counts.attempt_count == 0) return;
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     if (job.get_row(task).has_committed() && !job.is_upload(task))
@@ -35,17 +40,17 @@ double JobModel::ClassSamples::get_variance() const {
 RunTimeResidual JobModel::add_sample(TaskIndex task, double seconds) {
   seconds = std::max(seconds, kMinRunSeconds);
   const double log_seconds = std::log(seconds);
-  log_seconds_[task] = static_cast<float>(log_seconds);
+  task_samples_.log_seconds[task] = static_cast<float>(log_seconds);
   ClassSamples& own = classes_[job_.plan->task_classes[task]];
   RunTimeResidual residual;
-  if (own.sample_count > 1)
-    residual = {log_seconds - own.log_seconds / own.sample_count, TUNE(PREC, 1) / own.get_variance()};
+  if (own.sample_count > 1) residual = {log_seconds - own.log_seconds / own.sample_count, 1 / own.get_variance()};
   double object_bytes = 0;
   bool has_hot_output = false;
   for (const ObjectIndex output : job_.get_outputs(task)) {
     object_bytes += static_cast<double>(job_.get_size(output)) / job_.graph->get_output_count(task);
     has_hot_output |= job_.plan->is_hot_object[output];
   }
+  task_samples_.log_output_bytes[task] = static_cast<float>(std::log1p(object_bytes));
   for (ClassSamples* samples : {&own, &overall_}) {
     ++samples->sample_count;
     samples->seconds += seconds;
@@ -56,14 +61,14 @@ RunTimeResidual JobModel::add_sample(TaskIndex task, double seconds) {
     if (has_hot_output) break;  // A reference says nothing about the other tasks.
   }
   is_outdated_ |= std::has_single_bit(own.sample_count) && own.sample_count <= 16;
-  is_outdated_ |= overall_.sample_count >= next_sample_count_;
   check_estimate(own);
   return residual;
 }
 
 void JobModel::add_lower_bound(TaskIndex task, double seconds) {
   ClassSamples& samples = classes_[job_.plan->task_classes[task]];
-  if (TUNE(OVER, 1) && seconds > run_seconds_[task]) log_seconds_[task] = static_cast<float>(std::log(1.4 * seconds));
+  if (has_sample(task) && seconds > run_seconds_[task])
+    task_samples_.log_seconds[task] = static_cast<float>(std::log(seconds + estimate_remaining_seconds(task, seconds)));
   if (seconds <= samples.min_seconds) return;
   samples.min_seconds = seconds;
   check_estimate(samples);
@@ -83,39 +88,30 @@ void JobModel::check_estimate(const ClassSamples& samples) {
       std::abs(compute_run_seconds(samples) - samples.planned_seconds) > kTolerance * samples.planned_seconds;
 }
 
-void JobModel::estimate_run_times() {
-  const std::vector<uint32_t>& task_classes = job_.plan->task_classes;
-  std::vector<float> residuals = log_seconds_;
-  for (TaskIndex task = 0; task < residuals.size(); ++task) {
-    const ClassSamples& samples = get_class(task);
-    residuals[task] -= samples.sample_count == 0 ? NAN : static_cast<float>(samples.log_seconds / samples.sample_count);
-  }
-  run_seconds_ = predict_residuals(job_, residuals);
-  // The factors of a class's samples have the mean 1, so that the estimates add up to the samples.
-  std::vector<std::pair<double, double>> sums(classes_.size(), {1, 1});
-  for (TaskIndex task = 0; task < residuals.size(); ++task) {
-    run_seconds_[task] = std::exp(TUNE(GAIN, 1) * std::clamp(run_seconds_[task], -4.0F, 4.0F));
-    if (std::isnan(residuals[task])) continue;
-    sums[task_classes[task]].first += run_seconds_[task];
-    ++sums[task_classes[task]].second;
-  }
-  for (ClassSamples& samples : classes_) samples.planned_seconds = compute_run_seconds(samples);
-  for (TaskIndex task = 0; task < residuals.size(); ++task) {
-    const auto [sum, count] = sums[task_classes[task]];
-    run_seconds_[task] *= static_cast<float>(get_class(task).planned_seconds * count / sum);
-  }
+TaskSamples JobModel::start_regression() {
+  next_sample_count_ = UINT32_MAX;
+  return task_samples_;
+}
+
+// Regressions are frequent while samples are few, and again when the order of the last tasks decides the job's end.
+void JobModel::set_factors(std::vector<float> factors) {
+  constexpr uint32_t kGrowthDivisor = 4;
+  factors_ = std::move(factors);
+  is_outdated_ = true;
+  const uint32_t count = overall_.sample_count;
+  next_sample_count_ =
+      count + 1 +
+      std::max<uint32_t>(std::min(count, job_.counts.open_task_count) / kGrowthDivisor, job_.tasks.size() / 1024);
 }
 
 void JobModel::refresh(TimeUs now, double cluster_cpus) {
   constexpr double kPausePerTaskUs = 2;
   constexpr double kPausePerEdgeUs = 0.1;
   const JobPlan& plan = *job_.plan;
-  estimate_run_times();
-  const uint32_t sample_count = overall_.sample_count;
-  next_sample_count_ =
-      sample_count + 1 + std::min<uint32_t>(sample_count, job_.counts.open_task_count) / TUNE(REFRESH, 8);
+  for (ClassSamples& samples : classes_) samples.planned_seconds = compute_run_seconds(samples);
   double cpu_seconds = 0;
   for (const TaskIndex task : std::views::reverse(plan.task_order)) {
+    run_seconds_[task] = factors_[task] * static_cast<float>(get_class(task).planned_seconds);
     float level = 0;
     for (const TaskIndex consumer : plan.task_consumers[task]) level = std::max(level, bottom_levels_[consumer]);
     bottom_levels_[task] = level + static_cast<float>(get_run_seconds(task));
@@ -131,7 +127,7 @@ void JobModel::refresh(TimeUs now, double cluster_cpus) {
 
 Priority JobModel::get_priority(TaskIndex task, uint32_t rank) const {
   // A path takes longer than the sum of its mean run times, because it waits and because its longest branch counts.
-  const double kPathMargin = TUNE(PATH, 4);
+  constexpr double kPathMargin = 4;
   constexpr double kMinPosition = -(1 << 28);
   const double latest_position =
       static_cast<double>(job_.tasks.size()) - kPathMargin * bottom_levels_[task] * tasks_per_second_;
@@ -140,11 +136,11 @@ Priority JobModel::get_priority(TaskIndex task, uint32_t rank) const {
 
 // The more a class's run times vary, or the more an attempt has overrun, the longer it is likely to go on.
 double JobModel::estimate_remaining_seconds(TaskIndex task, double elapsed_seconds) const {
-  const double kMaxShare = TUNE(REST, 0.6);
+  constexpr double kMaxShare = 0.6;
   const double deviation = has_sample(task) ? std::sqrt(get_class(task).get_variance()) : kMaxShare;
   const double excess_seconds = elapsed_seconds - get_run_seconds(task);
-  return std::max(-excess_seconds, std::min(std::max(TUNE(DEV, 1) * deviation * elapsed_seconds, excess_seconds),
-                                            kMaxShare * elapsed_seconds));
+  return std::max(-excess_seconds,
+                  std::min(std::max(deviation * elapsed_seconds, excess_seconds), kMaxShare * elapsed_seconds));
 }
 
 double JobModel::estimate_cpu_time(TaskIndex task) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "scheduler/core/view.h"
+#include "scheduler/model/run_time_regression.h"
 
 namespace handoff {
 
@@ -28,6 +29,10 @@ class JobModel {
   bool is_outdated() const { return is_outdated_; }
   // Keeps the time in `refresh` to a small share.
   bool is_refresh_due(TimeUs now) const { return is_outdated_ && now >= next_refresh_at_; }
+  bool is_regression_due() const { return overall_.sample_count >= next_sample_count_; }
+  // Returns the argument of predict_run_time_factors. No other regression is due until `set_factors` gets the result.
+  TaskSamples start_regression();
+  void set_factors(std::vector<float> factors);
   // Linear in the job.
   void refresh(TimeUs now, double cluster_cpus);
 
@@ -68,16 +73,16 @@ class JobModel {
 
   const ClassSamples& get_class(TaskIndex task) const { return classes_[job_.plan->task_classes[task]]; }
   double compute_run_seconds(const ClassSamples& samples) const;
-  void estimate_run_times();
   void check_estimate(const ClassSamples& samples);
 
   const Job& job_;
   std::vector<ClassSamples> classes_;
-  ClassSamples overall_;            // Stands in for a class without samples.
-  std::vector<float> log_seconds_;  // By task: its sample, or a guess while it overruns its estimate. NaN: neither.
+  ClassSamples overall_;        // Stands in for a class without samples.
+  TaskSamples task_samples_;    // An attempt that overruns its estimate has a provisional sample.
+  std::vector<float> factors_;  // By task, on the run time of its class.
   std::vector<float> run_seconds_;
   std::vector<float> bottom_levels_;
-  uint32_t next_sample_count_ = 0;  // With this many samples, the estimates are outdated.
+  uint32_t next_sample_count_ = 0;  // With this many samples, the next regression is due.
   double tasks_per_second_ = 0;
   bool is_outdated_ = true;
   TimeUs next_refresh_at_ = 0;

@@ -1,13 +1,14 @@
 #include "scheduler/model/run_time_regression.h"
 
+#include <algorithm>
+#include <array>
 #include <cmath>
 #include <numeric>
-
-#include "plan/placement_problem.h"
 
 namespace handoff {
 namespace {
 
+// A residual is the logarithm of a value, less the mean of those in its class.
 enum Feature : uint8_t {
   kConstant,
   kProducerTime,  // The residual of its ancestors' run times.
@@ -35,7 +36,7 @@ struct NormalEquations {
   }
   // Returns coefficients that are shrunk towards `prior`. Uses Gauss-Seidel iteration.
   Features solve(const Features& prior) const {
-    const float kPriorWeight = TUNE(RIDGE, 2);
+    constexpr float kPriorWeight = 2;
     constexpr int kIterationCount = 8;
     Features result = prior;
     for (int step = 0; step < kIterationCount * kFeatureCount; ++step) {
@@ -59,58 +60,62 @@ struct Mean {
   }
 };
 
-std::vector<Features> compute_features(const Job& job, std::span<const float> residuals) {
+std::vector<float> compute_residuals(const JobPlan& plan, std::vector<float> values) {
+  std::vector<Mean> means(plan.class_count);
+  for (TaskIndex task = 0; task < values.size(); ++task) {
+    if (!std::isnan(values[task])) means[plan.task_classes[task]].add_value(values[task]);
+  }
+  for (TaskIndex task = 0; task < values.size(); ++task) values[task] -= means[plan.task_classes[task]].get_value();
+  return values;
+}
+
+std::vector<Features> compute_features(const JobGraph& graph, const JobPlan& plan, std::span<const float> residuals,
+                                       std::vector<float> size_residuals) {
   constexpr size_t kMaxInputCount = 4;
-  const JobPlan& plan = *job.plan;
+  constexpr float kMaxSizeResidual = 2;  // An empty output is no outlier beyond this.
   std::vector<Mean> groups(plan.get_group_count());
   std::vector<Mean> axis_values(plan.axis_value_count);
-  std::vector<Mean> class_sizes(plan.class_count);
-  // What each task passes on to its consumers.
-  struct Origin {
-    float time = 0;
-    float size = NAN;
-  };
-  std::vector<Origin> origins(residuals.size());
   for (TaskIndex task = 0; task < residuals.size(); ++task) {
-    if (const TaskRow& row = job.get_row(task); row.has_committed() && job.graph->get_output_count(task) > 0) {
-      const uint64_t bytes = job.is_upload(task) ? job.get_size(job.graph->get_first_output(task)) : row.output_bytes;
-      class_sizes[plan.task_classes[task]].add_value(origins[task].size = std::log(static_cast<float>(bytes + 1)));
-    }
     if (std::isnan(residuals[task])) continue;
     groups[plan.task_groups[task]].add_value(residuals[task]);
     for (const uint32_t value : plan.task_axis_values[task]) axis_values[value].add_value(residuals[task]);
   }
+  // A task without a sample passes on the residuals of its producers.
+  std::vector<float> path_residuals(residuals.size());
   std::vector<Features> all_features(residuals.size());
   for (const TaskIndex task : plan.task_order) {
     Mean time;
     Mean size;
-    for (const ObjectIndex input : job.graph->get_inputs(task) | std::views::take(kMaxInputCount)) {
+    for (const ObjectIndex input : graph.get_inputs(task) | std::views::take(kMaxInputCount)) {
       if (plan.is_hot_object[input]) continue;
-      time.add_value(origins[job.graph->get_producer(input)].time);
-      size.add_value(origins[job.graph->get_producer(input)].size);
+      time.add_value(path_residuals[graph.get_producer(input)]);
+      size.add_value(size_residuals[graph.get_producer(input)]);
     }
     const float residual = residuals[task];
     Features& features = all_features[task] = {1, time.get_value(), size.get_value(),
                                                groups[plan.task_groups[task]].estimate_from_others(residual)};
     for (const uint32_t value : plan.task_axis_values[task])
       features[kAxes] += axis_values[value].estimate_from_others(residual);
-    Origin& origin = origins[task];
-    origin.time = std::isnan(residual) ? features[kProducerTime] : std::midpoint(residual, features[kProducerTime]);
-    origin.size = std::isnan(origin.size)
-                      ? features[kInputSize]
-                      : std::clamp(origin.size - class_sizes[plan.task_classes[task]].get_value(), -2.0F, 2.0F);
+    path_residuals[task] = std::isnan(residual) ? time.get_value() : std::midpoint(residual, time.get_value());
+    float& size_residual = size_residuals[task];
+    size_residual =
+        std::isnan(size_residual) ? size.get_value() : std::clamp(size_residual, -kMaxSizeResidual, kMaxSizeResidual);
   }
   return all_features;
 }
 
 }  // namespace
 
-std::vector<float> predict_residuals(const Job& job, std::span<const float> residuals) {
-  const Features kPrior = {0, TUNE(P1, 0.4), TUNE(P2, 0.2), TUNE(P3, 0.3), 0.8};
-  const std::vector<uint32_t>& classes = job.plan->task_classes;
-  const std::vector<Features> features = compute_features(job, residuals);
+// Each class has its own coefficients, which are shrunk towards those of the whole job.
+std::vector<float> predict_run_time_factors(const JobGraph& graph, const JobPlan& plan, TaskSamples samples) {
+  constexpr Features kPrior = {0, 0.4, 0.2, 0.3, 0.8};
+  constexpr float kMaxResidual = 4;
+  const std::vector<uint32_t>& classes = plan.task_classes;
+  const std::vector<float> residuals = compute_residuals(plan, std::move(samples.log_seconds));
+  const std::vector<Features> features =
+      compute_features(graph, plan, residuals, compute_residuals(plan, std::move(samples.log_output_bytes)));
   NormalEquations job_equations;
-  std::vector<NormalEquations> class_equations(job.plan->class_count);
+  std::vector<NormalEquations> class_equations(plan.class_count);
   for (TaskIndex task = 0; task < residuals.size(); ++task) {
     if (std::isnan(residuals[task])) continue;
     job_equations.add_sample(features[task], residuals[task]);
@@ -119,10 +124,16 @@ std::vector<float> predict_residuals(const Job& job, std::span<const float> resi
   const Features job_coefficients = job_equations.solve(kPrior);
   std::vector<Features> coefficients;
   for (const NormalEquations& equations : class_equations) coefficients.push_back(equations.solve(job_coefficients));
-  std::vector<float> predictions(residuals.size());
-  for (TaskIndex task = 0; task < residuals.size(); ++task)
-    predictions[task] = multiply(coefficients[classes[task]], features[task]);
-  return predictions;
+  // The factors of a class's samples have the mean 1, so that the estimates add up to the samples.
+  std::vector<Mean> means(plan.class_count, {1, 1});
+  std::vector<float> factors(residuals.size());
+  for (TaskIndex task = 0; task < residuals.size(); ++task) {
+    const float residual = multiply(coefficients[classes[task]], features[task]);
+    factors[task] = std::exp(std::clamp(residual, -kMaxResidual, kMaxResidual));
+    if (!std::isnan(residuals[task])) means[classes[task]].add_value(factors[task]);
+  }
+  for (TaskIndex task = 0; task < residuals.size(); ++task) factors[task] /= means[classes[task]].get_value();
+  return factors;
 }
 
 }  // namespace handoff

@@ -1,12 +1,17 @@
 // Predicts how a task's run time differs from those of its class.
 #pragma once
 
-#include "scheduler/core/view.h"
+#include "plan/job_plan.h"
 
 namespace handoff {
 
-// A residual is the logarithm of a run time, less the mean of those in its class. `residuals` has one per task, or NaN
-// if that is unknown. Returns a prediction of each from the other tasks. Takes linear time in the tasks.
-std::vector<float> predict_residuals(const Job& job, std::span<const float> residuals);
+// Natural logarithms, by task. NaN: unknown.
+struct TaskSamples {
+  std::vector<float> log_seconds;
+  std::vector<float> log_output_bytes;
+};
+
+// Returns, by task, the factor on the mean run time of its class. Takes linear time in the tasks.
+std::vector<float> predict_run_time_factors(const JobGraph& graph, const JobPlan& plan, TaskSamples samples);
 
 }  // namespace handoff

@@ -103,6 +103,24 @@ class DefaultPolicy : public Policy {
       update_task(job, task);
       if (core_job->get_row(task).state == TaskState::kDone) replicator_.handle_commit(job, task);
     }
+    start_regression_if_due(job);
+  }
+
+  void start_regression_if_due(JobState& job) {
+    if (!job.model.is_regression_due()) return;
+    auto factors = std::make_shared<std::vector<float>>();
+    state_.commands.run_in_background(
+        {[factors, graph = job.job.graph, plan = job.job.plan, samples = job.model.start_regression()] {
+           *factors = predict_run_time_factors(*graph, *plan, samples);
+         },
+         [factors, this, id = job.job.get_id()] {
+           state_.background_results.emplace_back([=, this] {
+             if (JobState* live_job = state_.find_job(id)) {
+               live_job->model.set_factors(std::move(*factors));
+               state_.outdated_jobs.insert(id);
+             }
+           });
+         }});
   }
 
   // Makes the task's stage agree with the core.
@@ -159,6 +177,7 @@ class DefaultPolicy : public Policy {
         state_.cluster.add_task_costs(worker, job.job.get_row(index));
         job.tasks[index].exited_at = state_.core.get_time() - change.delay_us;
         if (job.model.is_outdated()) state_.outdated_jobs.insert(job.job.get_id());
+        start_regression_if_due(job);
         return replicator_.handle_commit(job, index);
       }
       case Change::kObjectAvailable:

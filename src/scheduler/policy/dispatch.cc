@@ -27,7 +27,6 @@ Candidate make_candidate(JobState& job, Priority priority, WorkerQueue* queue) {
 // Returns the heads of the worker's own queues and of the shared ones, the most urgent first.
 Candidates list_candidates(PolicyState& state, WorkerIndex index, bool includes_shared) {
   constexpr size_t kMaxQueueCount = 16;
-  constexpr double kMaxBacklogRatio = 1.2;  // To the mean.
   WorkerState& worker = state.workers[index];
   Candidates candidates;
   for (auto& [key, queue] : worker.queues) {
@@ -37,17 +36,14 @@ Candidates list_candidates(PolicyState& state, WorkerIndex index, bool includes_
     if (candidates.size() == kMaxQueueCount) break;
   }
   const size_t own_count = candidates.size();
-  const bool is_overloaded = worker.queued_slot_seconds * static_cast<double>(state.usable_cpus) >
-                             kMaxBacklogRatio * state.queued_slot_seconds * worker.cpus;
   const auto add_shared_heads = [&](JobState* job) {
     const auto& groups = job->job.plan->task_groups;
     for (const auto& [kind, queue] : job->shared_queues) {
       const std::optional<Priority> zone_head = find_zone_head(state, *job, queue, index);
       Candidate head = make_candidate(*job, zone_head.value_or(*queue.begin()), nullptr);
-      // Parts of its own group or of another zone are for other workers, as are urgent ones while they have less to do.
+      // Parts of its own group or of another zone are for other workers.
       for (const Candidate& own : std::span(candidates).first(own_count)) {
-        if (own.job == job && (!zone_head || groups[own.task] == groups[head.task] ||
-                               (is_overloaded && job->get_part_tasks(head.task).size() > 1)))
+        if (own.job == job && (!zone_head || groups[own.task] == groups[head.task]))
           head.priority = std::max(head.priority, own.priority + 1);
       }
       candidates.push_back(head);
@@ -76,11 +72,6 @@ uint32_t count_lookahead_slots(const PolicyState& state, const WorkerEntry& work
   const double tasks_per_slot = std::min(get_lookahead_seconds(state) / (run_seconds + 1e-6), kMaxTasksPerSlot);
   if (tasks_per_slot < (state.has_starving_worker() ? 1 : kMinTasksPerSlot)) return 0;
   return static_cast<uint32_t>(worker.cpus * tasks_per_slot) + 1;
-}
-
-// Whether a delay of the task by `delay_seconds` is likely to delay its job's end.
-bool is_critical(const PolicyState& state, const JobState& job, TaskIndex task, double delay_seconds) {
-  return job.model.get_bottom_level(task) + delay_seconds > state.get_horizon_seconds();
 }
 
 // Returns the seconds, at a slowdown of 1, until `slot_count` slots are free.
@@ -136,7 +127,7 @@ class Dispatcher {
     const uint32_t max_slots = worker_.cpus + count_lookahead_slots(state_, worker_);
     if (worker_.used_slots >= max_slots) return false;
     const bool is_ahead = worker_.used_slots >= worker_.cpus;
-    // Set once a task that needs several slots waits for them: only tasks that end by then may overtake it.
+    // Set once a task that needs several slots waits for them: only tasks of its job that end by then may overtake it.
     std::optional<double> max_run_seconds;
     const Candidates candidates = list_candidates(state_, worker_.index, !is_ahead || !state_.has_starving_worker());
     for (const Candidate& candidate : candidates) {
@@ -161,14 +152,20 @@ class Dispatcher {
       // Until a class has shown its sizes, its reservations are large guesses and its homes may change.
       if (worker_.used_slots + slot_count > (job.model.has_sample(task) ? max_slots : worker_.cpus)) {
         if (is_ahead) return false;
-        if (!max_run_seconds) max_run_seconds = reserve_slots(candidate, slot_count, candidates.back().job != &job);
+        if (max_run_seconds) continue;
+        if (candidates.back().job != &job) {
+          max_run_seconds = 0;
+        } else if (candidate.queue != nullptr) {
+          is_blocked_ = true;
+          max_run_seconds = estimate_slot_wait(state_, worker_, slot_count);
+        }
         continue;
       }
       if (const Candidate* wide = find_wider_candidate(candidate, candidates, slot_count)) {
         if (wide->queue != nullptr) continue;
         if (claim_task(job, wide->task)) return true;
       }
-      if (candidate.queue == nullptr ? claim_task(job, task) : start_task(job, task, *candidate.queue)) return true;
+      if (candidate.queue == nullptr ? claim_task(job, task) : start_task(job, task)) return true;
       // Space that its own tasks and transfers will free is worth waiting for.
       is_blocked_ |=
           candidate.queue != nullptr && worker_.incoming.transfer_count + worker_.outgoing.transfer_count == 0;
@@ -208,23 +205,6 @@ class Dispatcher {
     return true;
   }
 
-  // Slots idle while they are collected for a task. So other tasks overtake it for a few times as long as that takes,
-  // unless it is critical or another job would overtake it.
-  std::optional<double> reserve_slots(const Candidate& candidate, uint32_t slot_count, bool has_other_job) {
-    constexpr double kOvertakingFactor = 4;
-    const double wait_seconds = estimate_slot_wait(state_, worker_, slot_count);
-    if (has_other_job) return 0;
-    if (candidate.queue != nullptr) {
-      is_blocked_ = true;
-      TimeUs& since = candidate.queue->overtaken_since;
-      if (since == 0) since = state_.core.get_time();
-      if (to_seconds(state_.core.get_time() - since) > kOvertakingFactor * wait_seconds) return wait_seconds;
-      if (is_critical(state_, *candidate.job, candidate.task, candidate.job->model.get_bottom_level(candidate.task)))
-        return wait_seconds;
-    }
-    return std::nullopt;
-  }
-
   // Returns a later candidate that needs most of the free slots, or null. Collecting them again would idle
   // CPUs, which pays only for a batch of narrower tasks.
   const Candidate* find_wider_candidate(const Candidate& candidate, std::span<const Candidate> candidates,
@@ -232,9 +212,8 @@ class Dispatcher {
     constexpr double kMinBatchWaves = 3;
     const JobState& job = *candidate.job;
     const uint32_t free_slots = worker_.cpus - std::min(worker_.cpus, worker_.used_slots);
-    if (candidate.queue == nullptr || slot_count >= free_slots ||
-        is_critical(state_, job, candidate.task, job.model.get_bottom_level(candidate.task)))
-      return nullptr;
+    const bool is_critical = 2 * job.model.get_bottom_level(candidate.task) > state_.get_horizon_seconds();
+    if (candidate.queue == nullptr || slot_count >= free_slots || is_critical) return nullptr;
     const auto wide =
         std::ranges::find_if(candidates.subspan(&candidate - candidates.data() + 1), [&](const Candidate& other) {
           if (other.job != &job) return false;
@@ -289,7 +268,7 @@ class Dispatcher {
     return true;
   }
 
-  bool start_task(JobState& job, TaskIndex task, WorkerQueue& queue) {
+  bool start_task(JobState& job, TaskIndex task) {
     if (!should_admit(state_, job, task)) return defer_task(state_, job, task, Stage::kNotAdmitted), true;
     const Key key = job.job.get_key(task);
     if (job.model.estimate_output_bytes(task) > get_spare_bytes(state_, worker_) &&
@@ -307,7 +286,6 @@ class Dispatcher {
     }
     switch (refusal) {
       case Refusal::kNone:
-        queue.overtaken_since = 0;
         mark_assigned(state_, job, task);
         // A queued attempt would start before the successor of this one.
         if (const double run_seconds = job.model.get_run_seconds(task);

@@ -33,10 +33,8 @@ void update_job_order(PolicyState& state, JobState& job) {
 void count_placement(PolicyState& state, const TaskPlacement& entry, int sign) {
   if (entry.stage < Stage::kFetching || entry.stage > Stage::kAssigned) return;
   WorkerState& worker = state.workers[entry.home];
-  state.queued_slot_seconds -= worker.queued_slot_seconds;
   double& slot_seconds = entry.stage == Stage::kAssigned ? worker.assigned_slot_seconds : worker.queued_slot_seconds;
   slot_seconds = std::max(0.0, slot_seconds + sign * double{entry.slot_seconds});
-  state.queued_slot_seconds += worker.queued_slot_seconds;
   if (entry.stage != Stage::kAssigned) {
     worker.queued_slots += sign * int64_t{entry.slot_count};
     state.queued_slots += sign * int64_t{entry.slot_count};

@@ -164,7 +164,6 @@ struct LinkBacklog {
 struct WorkerQueue {
   TaskQueue runnable;
   TaskQueue fetching;
-  TimeUs overtaken_since = 0;  // Its head has lacked slots since then.
 };
 
 // Lower is a better choice for a new task: whether queued tasks will take its free slots, its slowdown and its index.
@@ -243,8 +242,7 @@ struct PolicyState {
   absl::btree_set<JobId> deferring_jobs;
   absl::btree_set<JobId> outdated_jobs;
   double open_cpu_seconds = 0;
-  uint64_t queued_slots = 0;  // Of all workers, as is the next.
-  double queued_slot_seconds = 0;
+  uint64_t queued_slots = 0;  // Of all workers.
   bool has_new_shared_tasks = false;
   Key last_claimed_part = 0;  // With its job. Only parts of groups that need several disks count.
 

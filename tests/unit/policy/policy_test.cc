@@ -202,6 +202,17 @@ TEST(DispatchTest, KeepsOrderOfJobFileWithoutSamples) {
   EXPECT_LT(measure_seconds(scenario), 13);
 }
 
+TEST(DispatchTest, KeepsOrderOfJobFileBeforeGather) {
+  TaskLines tasks = make_independent_tasks(25, 1000);
+  tasks[0].sleep_ms = tasks[1].sleep_ms = 8000;
+  TaskLine gather = {.name = "gather"};
+  for (const TaskLine& task : tasks) gather.inputs.push_back(task.name + "/o0");
+  tasks.push_back(gather);
+  Scenario scenario = make_scenario(1, tasks);
+  scenario.workers[0].cpus = 4;
+  EXPECT_LT(measure_seconds(scenario), 11);
+}
+
 TEST(DispatchTest, StartsNoTaskThatTimeLimitWouldEnd) {
   for (const bool has_successors : {false, true}) {
     TaskLines tasks = make_independent_tasks(12, 10'000);
@@ -235,6 +246,23 @@ TEST(DispatchTest, PlainTasksLeaveGpuWorkerFree) {
       EXPECT_LT(measure_seconds(scenario), 6) << name << ", gpu_worker=" << gpu_worker;
     }
   }
+}
+
+TEST(DispatchTest, StartsTaskWithLargestInputFirst) {
+  TaskLines tasks;
+  for (int index = 0; index < 25; ++index) {
+    const int scale = index == 24 ? 8 : 1;
+    const std::string name = fmt::format("make-{}", index);
+    tasks.push_back({name, {}, {scale * 100'000ULL}, 10});
+    tasks.push_back({fmt::format("read-{}", index), {name + "/o0", "barrier/o0"}, {100}, scale * 1000});
+  }
+  TaskLine barrier = {.name = "barrier"};
+  for (int index = 0; index < 25; ++index) barrier.inputs.push_back(fmt::format("make-{}/o0", index));
+  tasks.push_back(barrier);
+  Scenario scenario = make_scenario(1, tasks);
+  scenario.workers[0].cpus = 4;
+  // In the order of the file, it takes 14 s.
+  EXPECT_LT(measure_seconds(scenario), 10);
 }
 
 TEST(ForecastTest, EtaIsCloseToRemainingTime) {
