@@ -61,6 +61,10 @@ RunTimeResidual JobModel::add_sample(TaskIndex task, double seconds) {
     if (has_hot_output) break;  // A reference says nothing about the other tasks.
   }
   is_outdated_ |= std::has_single_bit(own.sample_count) && own.sample_count <= 16;
+  // The end of a large step completes what is known about the next one.
+  if (own.sample_count == job_.booking.classes[job_.plan->task_classes[task]].task_count &&
+      own.sample_count > 1 + job_.tasks.size() / 64)
+    next_sample_count_ = 0;
   check_estimate(own);
   return residual;
 }
@@ -88,20 +92,21 @@ void JobModel::check_estimate(const ClassSamples& samples) {
       std::abs(compute_run_seconds(samples) - samples.planned_seconds) > kTolerance * samples.planned_seconds;
 }
 
-TaskSamples JobModel::start_regression() {
-  next_sample_count_ = UINT32_MAX;
-  return task_samples_;
-}
-
 // Regressions are frequent while samples are few, and again when the order of the last tasks decides the job's end.
-void JobModel::set_factors(std::vector<float> factors) {
+TaskSamples JobModel::start_regression() {
   constexpr uint32_t kGrowthDivisor = 4;
-  factors_ = std::move(factors);
-  is_outdated_ = true;
   const uint32_t count = overall_.sample_count;
   next_sample_count_ =
       count + 1 +
       std::max<uint32_t>(std::min(count, job_.counts.open_task_count) / kGrowthDivisor, job_.tasks.size() / 1024);
+  is_regression_running_ = true;
+  return task_samples_;
+}
+
+void JobModel::set_factors(std::vector<float> factors) {
+  factors_ = std::move(factors);
+  is_regression_running_ = false;
+  is_outdated_ = true;
 }
 
 void JobModel::refresh(TimeUs now, double cluster_cpus) {

@@ -29,7 +29,7 @@ class JobModel {
   bool is_outdated() const { return is_outdated_; }
   // Keeps the time in `refresh` to a small share.
   bool is_refresh_due(TimeUs now) const { return is_outdated_ && now >= next_refresh_at_; }
-  bool is_regression_due() const { return overall_.sample_count >= next_sample_count_; }
+  bool is_regression_due() const { return !is_regression_running_ && overall_.sample_count >= next_sample_count_; }
   // Returns the argument of predict_run_time_factors. No other regression is due until `set_factors` gets the result.
   TaskSamples start_regression();
   void set_factors(std::vector<float> factors);
@@ -84,6 +84,7 @@ class JobModel {
   std::vector<float> bottom_levels_;
   uint32_t next_sample_count_ = 0;  // With this many samples, the next regression is due.
   double tasks_per_second_ = 0;
+  bool is_regression_running_ = false;
   bool is_outdated_ = true;
   TimeUs next_refresh_at_ = 0;
 };

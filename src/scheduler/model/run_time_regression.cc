@@ -43,6 +43,8 @@ struct NormalEquations {
       const int row = step % kFeatureCount;
       result[row] += (targets[row] - multiply(products[row], result) + kPriorWeight * (prior[row] - result[row])) /
                      (products[row][row] + kPriorWeight);
+      // Leaving out a task's own sample makes some features correlate negatively with it, which the bounds ignore.
+      if (row != kConstant) result[row] = std::clamp(result[row], 0.0F, 1.0F);
     }
     return result;
   }

@@ -118,6 +118,7 @@ class DefaultPolicy : public Policy {
              if (JobState* live_job = state_.find_job(id)) {
                live_job->model.set_factors(std::move(*factors));
                state_.outdated_jobs.insert(id);
+               start_regression_if_due(*live_job);
              }
            });
          }});

@@ -58,7 +58,8 @@ ForecastProblem build_forecast_problem(PolicyState& state, const JobState& job, 
     forecast.is_lower_bound |= !job.model.has_sample(task);
     if (job.model.has_sample(task)) {
       entry.run_seconds = static_cast<float>(job.model.get_run_seconds(task));
-      if (!job.has_new_work)
+      // The last plan knows how long inputs take to arrive.
+      if (!job.has_new_work && job.tasks[task].stage < Stage::kRunnable)
         entry.min_end_seconds = static_cast<float>(to_seconds(job.tasks[task].expected_end - forecast.made_at));
     }
     if (row.state != TaskState::kAssigned || !job.model.has_sample(task)) continue;
