@@ -393,3 +393,21 @@ def test_reused_sandbox_shows_nothing_of_earlier_attempts(start_worker, run_task
         tasks.append(make_task(f"t{index}", f"{show}; {change}; echo $state > out/x", inputs))
     outputs = run_tasks(start_worker(mode, cpus=1), tasks)
     assert set(outputs.values()) == {"in/p/d in/p/d/x in/p/x in out 2000000\n"}
+
+
+@pytest.mark.parametrize("mode", WITH_OVERLAY)
+def test_small_input_beside_a_large_one_is_an_ordinary_file(start_worker, run_tasks, mode):
+    producer = """
+        cd out; head -c 2MB /dev/zero > large; echo 'echo a' > s; touch -d @1000 s; echo a | gzip > z.gz; touch empty
+    """
+    commands = {
+        "move": ("mv in/p/s out/x", "echo a\n"),
+        "link": ("ln in/p/s out/x", "echo a\n"),
+        "append": ("echo b >> in/p/s; cp in/p/s out/x", "echo a\nb\n"),
+        "execute": ("in/p/s > out/x", "a\n"),
+        "gunzip": ("gunzip in/p/z.gz; mv in/p/z out/x", "a\n"),
+        "attributes": ("stat -c '%h %s %Y' in/p/s | cat - in/p/empty > out/x", "1 7 1000\n"),
+    }
+    tasks = [{"name": "p", "command": producer, "outputs": ["large", "s", "z.gz", "empty"]}]
+    tasks += [make_task(name, command, ["p/*"]) for name, (command, _) in commands.items()]
+    assert run_tasks(start_worker(mode), tasks) == {name: expected for name, (_, expected) in commands.items()}
