@@ -312,11 +312,13 @@ before a term and 40 to 42 MB after one. `dirty_decay_ms:0` gave 1 MB less, but 
 again. `narenas:1` and `tcache:false` left 4 MB and 2 MB of the step, and lowered nothing. jemalloc's heap profiler aborts in the
 static program.
 
-The soak test with three schedulers then passed on an otherwise idle machine with 8 cores. The limits of the check are unchanged.
+The soak test with three schedulers then passed twice on an otherwise idle machine with 8 cores, with the limits of the check
+unchanged. In the second run, 1 of 15,261 scans was over a disk limit, within the sampling exception.
 
 | Run | Faults of workers, of members | Jobs | Attempts | Followers, MB | Leader, MB | Violations |
 |---|--:|--:|--:|---|---|--:|
 | 1,800 s, seed 2001, with these changes | 687, 94 | 7,645 | 38,448 | 43.6 to 42.7, 43.4 to 46.2, 42.9 to 41.5 | 67.7 to 65.6 | 0 |
+| 1,500 s, seed 2202, also with the planner | 555, 84 | 5,126 | 28,442 | 43.1 to 43.9, 47.9 to 40.9, 46.2 to 41.0 | 69.8 to 67.7 | 0 |
 
 ## Known limits of the check
 
