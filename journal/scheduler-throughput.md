@@ -212,6 +212,11 @@ None of these further changes was kept. Except for the last, they ran in turn on
 With the planner, workers starve more often, so the pace is 2 ms in most turns anyway. The long turns are now those that build a
 placement problem, at about 10 ms each.
 
+The planner moves fewer objects, so that column was at 36,000 updates/s. With shorter tasks, for 39,000 to 43,000, the p99 was
+23, 22 and 27 ms. Later, with zones, it was 29, 42 and 27 ms, and in a repeat 30, 23 and 24 ms. In the three runs of that repeat the
+host stole 13.4, 1.9 and 0.4 s of CPU time; it was not recorded for the others. So the goal is met with little margin, and only
+while the host is quiet.
+
 Three members ran on machines with 4 cores each, and the emulator on a fourth. 0.3.0 had a p99 of 47 to 245 ms per 5 s on such
 machines; it was not run again. The rows used different machines or ran minutes apart, so their differences may be noise.
 
