@@ -48,4 +48,22 @@ not change: 30.5, 28.0 and 28.0 s against 29.5, 27.9 and 27.5 s.
 |---|---|
 | `--no-sync` saves the disk writes | **Wrong.** The kernel writes 11.7 to 12.6 GB per worker in the background anyway, against 13.8 GB |
 | Disk writes slow a virtual machine's network | **Wrong.** Plain TCP carried 214 MB/s beside 1.1 GB/s of writes and deletes, and 211 and 194 MB/s without |
-| The journal | A record takes about 1 ms |
+| Outputs queue behind other syncs | Little. 1.2 GB took 1.3 s on average and 150 MB 0.16 s, which is the disk's rate. The longest took 4.3 s |
+| `--no-sync` also turns off the limit of the page cache | **About half of the difference**, see below |
+
+With [swarms](swarms.md), and with a page cache of 128 MiB while the disk was under 50% busy, which read 6 GB per worker back from the disk:
+
+| Seed | 51 | 52 | 53 | 54 | 55 | 56 | Median | Mean |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Synced | 46.1 | 43.1 | 41.2 | 54.5 | 47.2 | 40.4 | 44.6 | 45.4 |
+| Synced, no limit on the page cache | 49.0 | 35.5 | 39.9 | 53.7 | 40.9 | 35.2 | 40.4 | 42.4 |
+| `--no-sync` | 39.8 | 37.6 | 35.1 | 45.1 | 40.1 | 34.9 | 38.7 | 38.8 |
+
+The last two rows differ only in the sync. The limit has since become 1 GiB on these machines ([page-cache.md](page-cache.md)), which
+this comparison did not cover. Starting the writeback before the hashing was not built: by our estimate it would save about 1 s over
+the job's seven stages, and it gained nothing in [output-syncing.md](output-syncing.md).
+
+## Tests
+
+In 20,000 seeds each of the default and the hostile policy, about 77,000 tasks were saved after a copy had left early, 94 lost an output
+first, and 20 were discarded for a restart. None was superseded at that point, so that case has a test of its own.

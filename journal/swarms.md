@@ -32,6 +32,7 @@ Seconds from the first task on the origin until the median other worker starts o
 
 With the idle machines some workers got no task in the runs with a chain, which favours those runs. In fleet itself, with 0.3.0's
 placement, the median worker started after 5.9, 4.8 and 4.1 s, and with `--no-sync` after 7.0 and 3.8 s, against 10.3 and 7.2 s for 0.3.0.
+In nine further runs it started after 3.9 to 4.6 s.
 
 ## Limits
 

@@ -40,6 +40,19 @@ The cipher now takes the cache misses that the copies took. One copy is left, fr
 Decrypting into the block would pass a buffer through four layers for at most 0.06 s per GB, and hashing on the network thread
 would save part of 0.05 s; neither was built.
 
+The whole worker is still far from that executor. Mean busy seconds on joint with 0.3.0's placement, alternating on 16 machines:
+
+| Workers | Mean busy seconds | Received, GB | Read from the disk, GB |
+|---|---|--:|--:|
+| 0.3.0 | 24.1, 24.0, 24.2, 22.7, 23.8 | 0.95 | 4.4 to 4.7 |
+| With the changes above | 24.5, 22.6, 23.4, 22.8, 23.6 | 0.95 | 4.6 |
+| Also hashing a byte once in memory | 23.4, 23.4, 23.4, 22.0, 22.8 | 0.95 | 3.9 |
+| The same, later | 23.8, 24.1 | 0.95 | 3.9 |
+| The executor, between those two runs | 19.1, 18.2 | 0.85 | 1.6 |
+
+Half of full was busy for 168.5 and 168.2 s against 168.8 and 175.9 s. Of the 5 s to the executor, its fewer transfers and disk reads explain
+about 1 s each. It keeps what a ready task needs in memory. The other 3 s were not traced.
+
 ## The kernel's share
 
 Plain TCP among groups of four of these machines, with no cipher and no files. Busy seconds per GB sent and received, as the mean of
