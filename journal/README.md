@@ -50,7 +50,7 @@ describes the present.
 | [disk-limit](disk-limit.md) | Enforcing `--disk-limit` without privileges |
 | [page-cache](page-cache.md) | Virtual machines on which fresh memory is costly |
 | [cpu-bound-workers](cpu-bound-workers.md) | Where the time goes on one-core workers |
-| [worker-profile](worker-profile.md) | Every CPU second of a one-core worker in 0.3.0, and the changes that gained nothing |
+| [worker-profile](worker-profile.md) | Every CPU second of a one-core worker, and the changes that gained nothing |
 
 ## Network
 

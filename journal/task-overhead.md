@@ -112,15 +112,17 @@ reference of 2 MB. The children are the tasks and the process that mounts the ov
 | 1 and 2, up to 256 KiB | 4,000 | 5,370 |
 | **1 and 2, up to 64 KiB** | 3,580 | 4,350 |
 
-The final code, as medians of five alternating runs. Each cell has the worker's threads, and the total with the children.
+The final code, as medians of six runs in rotating order. Each cell has the worker's threads, and the total with the children.
+Single runs differ by up to 30%. A first series in a fixed order put control at 2,830, because each run leaves deleted inodes
+that the next one's allocator must skip. The table above has that bias against its later rows.
 
 | Objects, reference | 0.2.0 | 0.3.0 | 0.4.0 |
 |---|---|---|---|
-| 1 kB to 1 MB, 20 MB | 3,150; 6,770 | 5,580; 10,400 | 3,730; 8,690 |
-| 1 kB to 1 MB, 2 MB | 3,530; 6,480 | 5,320; 8,940 | 3,510; 7,620 |
-| 1 to 20 kB, 2 MB | 2,800; 5,220 | 3,300; 5,290 | 2,920; 5,380 |
-| 1 to 20 kB, 1 MB (control) | 2,300; 3,950 | 2,530; 3,980 | 2,830; 4,490 |
+| 1 kB to 1 MB, 20 MB | 3,450; 7,370 | 5,700; 10,810 | 3,570; 9,010 |
+| 1 kB to 1 MB, 2 MB | 3,750; 6,900 | 5,490; 9,350 | 3,590; 7,930 |
+| 1 to 20 kB, 2 MB | 2,980; 5,560 | 3,480; 5,600 | 2,850; 5,810 |
+| 1 to 20 kB, 1 MB (control) | 2,240; 3,850 | 2,580; 4,100 | 2,340; 3,780 |
 
-**The goal of 0.2.0's cost is missed.** What remains is the price of ordinary files, where 0.2.0 gave hard links. The kernel creates
-and removes six inodes for each mount, and control copies its reference for each task, at 0.4 ms per task in the mean. A mount
-that outlives its attempt would avoid the former, but overlayfs leaves changes to the layers of a mounted overlay undefined.
+The worker's own threads are within 5% of 0.2.0's. **With the children, the first two shapes still cost 15 to 22% more.** That is
+the price of ordinary files, where 0.2.0 gave hard links: the kernel creates and removes six inodes for each mount. A mount that
+outlives its attempt would avoid that, but overlayfs leaves changes to the layers of a mounted overlay undefined.

@@ -55,3 +55,50 @@ On one machine, a sample of blocked threads showed syncs, and a discard for each
 So two thirds of that time are the disk writes, which the peers omit. Large-objects moves the smaller input of each pair, as it
 should, but each of its six levels waits for a sync. Only reporting outputs before their sync would change either, and a power loss
 could then take an output that was reported as saved.
+
+## 0.4.0 beside a minimal executor
+
+The goal was 0.80 of 0.3.0's busy time with the same policy. **It is missed.** These builds have 0.3.0's policy, the changes of
+[task-inputs.md](task-inputs.md), [empty-slots.md](empty-slots.md) and [page-cache.md](page-cache.md), early copies and the
+one-pass cipher. They alternated on 16 one-core machines.
+
+| Workload | 0.3.0: seconds | Mean busy | With the changes: seconds | Mean busy | Ratio of busy times |
+|---|---|---|---|---|--:|
+| joint | 28.8, 27.9, 30.3 | 23.0, 22.5, 22.7 | 27.9, 29.2, 25.0 | 22.4, 21.7, 21.5 | 0.96 |
+| joint, under `perf` | 28.8 | 22.8 | 31.0 | 23.2 | 1.02 |
+| half of full | 185 | 165 | 172 | 157 | 0.95 |
+
+A minimal executor with the same hashes, cipher and syncs, and a layout made for this job, took 27.8 and 24.5 s and was busy for 17.4
+and 17.8 s. Per worker, from the runs under `perf`:
+
+| | 0.3.0 | With the changes | Minimal executor |
+|---|--:|--:|--:|
+| Bytes moved per byte | 0.38 | 0.39 | 0.34 |
+| Tunnel, kernel workers and interrupts, s | 6.8 | 7.2 | 6.3 |
+| Steal time, s | 4.1 | 4.4 | 3.1 |
+| Tasks, s | 2.6 | 2.8 | 3.0 |
+| The worker's threads, s | 6.8 | 6.1 | 5.1 |
+| Of that: reading for checksums, mappings, evictions and deletes | 2.4 | 2.3 | 1.6 |
+| Read from the disk, GB | 4.5 | 5.3 | 1.9 |
+
+Two causes account for most of the difference.
+
+- **It moves 14% fewer bytes.** The network and the steal time that it causes are about 11 s.
+- **It keeps an output in memory until its first reader.** That saves 3 GB of reads and their hashes. It pays in fresh pages: 2.7 s
+  on these machines when they were new, and 0.3 s after about 60 jobs, when their free memory was probably too fragmented to be
+  returned to the host. A limit of 400 MiB did not reproduce that gain in the worker, and one of 2,000 MiB lost on half of full.
+
+I had expected the second hash to be the largest item. In memory it costs only 0.1 s per GB. Most of the checksum's time is the
+load from the disk, which the task would otherwise pay. The worker's threads would have to shrink by two thirds to reach the goal.
+
+## One machine, in 0.4.0
+
+Seconds on a quiet 32-core machine. The peers neither sync nor verify.
+
+| Workload | 0.3.0 | 0.4.0 | TaskVine | Dask |
+|---|---|---|---|---|
+| `joint --workers 8 --cpus 2`, six runs | 2.7 to 4.6 | 3.3 to 3.9 | 2.9 to 3.5 | 3.2 to 3.5 |
+| `large-objects --link-rate 100` | 9.4, 8.8, 9.2 | 9.7, 8.5, 9.4 | 7.9, 8.1, 8.0 | |
+
+Eight `dd` processes took 4.8, 3.4 and 3.4 s to write joint's 5.2 GB with `O_DIRECT` and delete them, so joint is at the disk's
+limit. Large-objects is still behind. It moved 0.15 to 0.17 bytes per byte, against 0.13 for 0.3.0 and 0.11 for TaskVine.
