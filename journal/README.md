@@ -13,6 +13,8 @@ describes the present.
 | [placement](placement.md) | Placing tasks before their sizes and run times are known |
 | [graph-partitioning](graph-partitioning.md) | Splitting a group so that few bytes cross workers |
 | [task-order](task-order.md) | Deriving groups and the task order from the graph |
+| [task-run-times](task-run-times.md) | Estimating each task's run time, and how much that can gain |
+| [dispatch-rules](dispatch-rules.md) | File order, time limits, scarce resources, and the rules that dispatch can do without |
 | [work-stealing](work-stealing.md) | Which steals pay, and slow workers |
 | [disk-admission](disk-admission.md) | Jobs that write many times the disks |
 | [replication](replication.md) | Which objects get a second copy |
