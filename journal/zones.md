@@ -22,7 +22,7 @@ Plain TCP between all pairs of shared virtual machines, one pair per machine at 
 
 - Round trips overlap, and a rate limit does not change them. One megabyte separates the zones.
 - These zones limit a pair, and nearly vanish when all pairs send: each machine's 280 MB/s is the limit then.
-- The link between two sites is the opposite. One short transfer passes it at 60 to 140 MB/s, and it shows only when
+- The link between two sites is the opposite. One short transfer passes it at 35 to 140 MB/s, and it shows only when
   many pairs send for 0.3 s. The sites also cut across the zones, so neither test alone finds the split that matters.
 
 ## Design
@@ -33,7 +33,40 @@ distant. Two-means clustering splits the ratios into fast and slow, and the Louv
 The median ratio between the two kinds of pair is the factor, if it exceeds 1.5 and three median deviations.
 
 On 16 one-core machines a survey took 1.1 to 1.5 s, and once 2.0 s. Of 12 serial results, 9 had the zones exactly, one
-misplaced the weakest machine, one split a zone and one found none.
+misplaced a slow machine, one split a zone and one found none.
+
+## Result
+
+Real makespans in seconds, all verified. "Without" is the same program with one stated zone, and the runs of a block
+alternate on the same jobs. The exponent applied to the choice of a source too. The planner changed between the blocks.
+
+| Workload | Exponent on a path's factor | Makespans | Mean | Busy s | Busiest worker over the mean |
+|---|---|---|--:|--:|--:|
+| joint, zones of 7 and 9 | Without | 25.8, 21.4, 23.3, 22.8, 26.3 | 23.9 | 20.7 | 1.09 |
+| | 1 | 26.8, 28.2, 28.8, 23.3, 25.5 | 26.5 | 20.1 | 1.26 |
+| joint, later | Without | 26.0, 22.0, 23.5, 22.5, 25.6 | 23.9 | 20.8 | 1.09 |
+| | 0.25 | 24.3, 21.0, 22.4, 23.0, 22.0 | 22.5 | 19.4 | 1.11 |
+| | 0.55 | 24.3, 21.3, 25.5, 23.0, 22.6 | 23.3 | 19.5 | 1.15 |
+| fleet, zones of 6 and 2 | Without | 52.5, 51.9, 47.0, 64.8 | 54.1 | | |
+| | 1 | 44.2, 41.4, 64.6, 52.0 | 50.6 | | |
+| The same jobs next, on two sites with 1 Gbit/s, learned | | 39.7, 43.3, 46.2, 45.9 | 43.8 | | |
+| fleet, later | Without | 68.0, 51.8 | 59.9 | | |
+| | 0.5 | 76.5, 40.8 | 58.7 | | |
+
+The link between sites no longer costs time. Without it, fleet's gain is within the noise: a zone of two holds no batch,
+and the busiest worker had 1.3 to 2.3 times the mean CPU time, with zones or without. Simulated, with the whole factor
+(means of six seeds, and of two for the last row):
+
+| Workload | Without zones, s | With, s | GB between zones |
+|---|--:|--:|---|
+| joint | 24.2 | 22.7 | 8.1 to 1.3 |
+| shuffle, which is one group | 26.2 | 27.0 | 11.4 to 10.5 |
+| fleet, zones of 5 and 3 | 51.2 | 43.0 | 18.7 to 3.6 |
+| fleet, two sites with 1 Gbit/s | 76.5 | 39.1 | 10.9 to 1.1 |
+| Half of full for 16 | 192 | 168 | 66 to 25 |
+
+In the simulator a survey of 400 workers takes 16 ms of the event loop. For 4,000 it takes 0.26 s, of which one turn has
+44 ms, and 0.06 s in the background.
 
 ## Wrong guesses
 
@@ -49,8 +82,10 @@ misplaced the weakest machine, one split a zone and one found none.
   now list the zones of their holders.
 - **Sizing a group's parts to fill its zone** (5 and 3 parts instead of 4 and 4) gained nothing in the simulator, but was
   tried only before the claims were correct.
-- **Other exponents on the factor** in the planner. With 0.3, 0.6 and 1, simulated fleet took 47, 44 and 40 s on two equal
-  zones, and 46, 45 and 39 s with the link between sites. The measured factor stays.
+- **Charging the planner the whole factor of a path.** The simulator preferred it: with exponents of 0.3, 0.6 and 1, fleet
+  took 47, 44 and 40 s on two equal zones. On real one-core machines a crossing byte takes 2.4 times as long but only
+  1.3 times the CPU, and the planner kept too much work on the busiest worker. See joint below. The square root is a
+  compromise between the two, and the choice of a source keeps the whole factor.
 
 Learning from the job's own transfers was not built. They come after the first claims, and stop crossing once zones work.
 So a limit that appears later is noticed only by the next survey of an idle cluster.

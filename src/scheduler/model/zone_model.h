@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <cmath>
 #include <string>
 
 #include "scheduler/core/worker_entry.h"
@@ -18,12 +19,15 @@ class ZoneModel {
     return worker < partition_.zones.size() ? partition_.zones[worker] : 0;
   }
   // The cost of a byte between zones over that of one within a zone. It is 1 if no zones are known.
-  double get_cross_zone_factor() const { return partition_.cross_zone_factor; }
+  // A slow path leaves its workers' links and CPUs free for other pairs, so it costs less than its rate suggests.
+  double get_cross_zone_factor() const {
+    return partition_.has_shared_link ? partition_.cross_zone_factor : std::sqrt(partition_.cross_zone_factor);
+  }
   // Counts the usable workers in the zone of `worker`.
   uint32_t get_zone_size(WorkerIndex worker) const { return zone_sizes_[get_zone(worker)]; }
-  // The cost of a byte between these two workers over that of one within a zone.
-  double get_cost_factor(WorkerIndex source, WorkerIndex worker) const {
-    return get_zone(source) == get_zone(worker) ? 1 : get_cross_zone_factor();
+  // The time of a transfer between these two workers over that of one within a zone.
+  double get_time_factor(WorkerIndex source, WorkerIndex worker) const {
+    return get_zone(source) == get_zone(worker) ? 1 : partition_.cross_zone_factor;
   }
   bool has_stated_zones() const { return !stated_zones_.empty(); }
   std::string describe_zone(const WorkerEntry& worker) const;

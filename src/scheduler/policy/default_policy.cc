@@ -71,7 +71,7 @@ class DefaultPolicy : public Policy {
   }
 
   bool is_cross_zone(WorkerIndex source, WorkerIndex worker) const override {
-    return state_.zones.get_cost_factor(source, worker) > 1;
+    return state_.zones.get_time_factor(source, worker) > 1;
   }
 
   std::string describe_zone(const WorkerEntry& worker) const override { return state_.zones.describe_zone(worker); }

@@ -47,7 +47,7 @@ SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex objec
   for (size_t index = kSampleCount; holders.size() > 2 * kSampleCount && index < candidates.size(); ++index)
     candidates[index] = holders[state.draw_index(holders.size())];
   const auto is_in_zone = [&](WorkerIndex index) {
-    return index != worker.index && state.zones.get_cost_factor(index, worker.index) == 1;
+    return index != worker.index && state.zones.get_time_factor(index, worker.index) == 1;
   };
   if (std::ranges::none_of(candidates, is_in_zone)) {
     const auto latest_holders = holders | std::views::reverse | std::views::take(kMaxScannedCount);
@@ -68,7 +68,7 @@ SourceChoice choose_source(PolicyState& state, const Job& job, ObjectIndex objec
     const auto pair_bytes = static_cast<double>(state.workers[worker.index].get_source_load(index).active_bytes);
     double seconds = std::max((bytes + pair_bytes) / state.cluster.get_pair_rate() + shared_bytes / rate / 8,
                               (bytes + shared_bytes) / rate);
-    const double crossing_seconds = seconds * (state.zones.get_cost_factor(index, worker.index) - 1);
+    const double crossing_seconds = seconds * (state.zones.get_time_factor(index, worker.index) - 1);
     seconds += crossing_seconds;
     if (holders.size() > 1 && !holder.has_present_replica(key)) {
       const auto& requests = state.workers[holder.index].requests;

@@ -117,6 +117,7 @@ void ZoneSurvey::finish_survey() {
   ++clustering_count_;
   const auto cluster_samples = [partition, samples = samples_, count = state_.core.get_worker_count()] {
     *partition = find_zones(samples[kSerial], count);
+    partition->has_shared_link = false;
     ZonePartition shared = find_zones(samples[kConcurrent], count);
     if (shared.cross_zone_factor > std::max(partition->cross_zone_factor, kMinSharedFactor))
       *partition = std::move(shared);

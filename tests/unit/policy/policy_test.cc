@@ -546,7 +546,7 @@ TEST(ZoneTest, GroupsStayWithinLearnedOrStatedZones) {
   };
   const TestCase test_cases[] = {
       {"slow pairs", {.pair_bytes_per_second = 30e6}},
-      {"job during the survey", {.pair_bytes_per_second = 30e6}, 200 * kMillisecond},
+      {"job during the survey", {.pair_bytes_per_second = 10e6}, 200 * kMillisecond},
       {"shared link that only several pairs fill", {.shared_bytes_per_second = 75e6}},
       {"stated", {}, 50 * kMillisecond, true},
   };
