@@ -30,12 +30,19 @@ class PlacementSearch {
 
   Placement find_placement() {
     timeline_.predict();
-    max_work_count_ = static_cast<uint64_t>(TUNE(EFFORT, 12) * static_cast<float>(timeline_.get_work_count())) + 20000;
-    for (int round = 0; round < TUNE(ROUNDS, 4) && has_budget(); ++round) {
-      const uint64_t old_count = batch_count_;
-      relieve_late_workers();
-      follow_data();
-      if (batch_count_ == old_count) break;
+    const auto step_work_count =
+        static_cast<uint64_t>(TUNE(EFFORT, 3) * static_cast<float>(timeline_.get_work_count())) + 5000;
+    double total_gain = 0;
+    for (int round = 0; round < TUNE(ROUNDS, 4); ++round) {
+      const double old_cost = timeline_.sum_costs();
+      for (const auto step :
+           {&PlacementSearch::fill_idle_slots, &PlacementSearch::relieve_late_workers, &PlacementSearch::follow_data}) {
+        max_work_count_ = timeline_.get_work_count() + step_work_count;
+        (this->*step)();
+      }
+      const double gain = 1 - timeline_.sum_costs() / old_cost;
+      total_gain += gain;
+      if (gain < TUNE(MINGAIN, 0.005)) break;
       timeline_.predict();
     }
     if (std::getenv("PLANLOG3")) {
@@ -46,13 +53,14 @@ class PlacementSearch {
       }
       printf("\n");
     }  // TUNE
-    Placement placement = {.end_seconds = timeline_.get_end_seconds(), .work_count = timeline_.get_work_count()};
+    Placement placement = {
+        .end_seconds = timeline_.get_end_seconds(), .gain = total_gain, .work_count = timeline_.get_work_count()};
     for (uint32_t task = 0; task < problem_.tasks.size(); ++task) {
       placement.workers.push_back(problem_.tasks[task].worker);
       placement.finish_seconds.push_back(timeline_.get_finish_seconds(task));
     }
     for (uint32_t worker = 0; worker < problem_.workers.size(); ++worker)
- placement.link_shares.push_back(timeline_.get_link_share(worker));
+      placement.link_shares.push_back(timeline_.get_link_share(worker));
     return placement;
   }
 
@@ -96,7 +104,9 @@ class PlacementSearch {
 
   // Offers each task to the worker that has most of its data.
   void follow_data() {
-    for (uint32_t task = problem_.tasks.size(); task-- > 0 && has_budget();) {
+    const size_t first = random_() % problem_.tasks.size();
+    for (size_t count = 0; count < problem_.tasks.size() && has_budget(); ++count) {
+      const uint32_t task = (first + count) % problem_.tasks.size();
       const PlacementProblem::Task& entry = problem_.tasks[task];
       if (entry.is_assigned || (timeline_.get_absent_bytes(task) < 1 && timeline_.get_outputs(task).empty())) continue;
       count_local_bytes(task);
@@ -106,22 +116,41 @@ class PlacementSearch {
     }
   }
 
-  // Returns the worker that seems to finish `task` first. A random weight on its bytes varies the choice.
-  uint32_t choose_target(uint32_t task) {
+  // Returns the worker with the lowest `estimate_seconds(worker, download_seconds)`, and that value.
+  template <typename Function>
+  std::pair<float, uint32_t> choose_target(uint32_t task, Function estimate_seconds) {
     count_local_bytes(task);
     const float max_bytes = std::ranges::max(local_bytes_);
-    const float byte_weight = 16 * draw_fraction() * draw_fraction() * draw_fraction();
-    const float home_seconds = timeline_.get_busy_seconds(problem_.tasks[task].worker);
     std::pair best(std::numeric_limits<float>::infinity(), kNoIndex);
-    for (uint32_t index = 0; index < problem_.workers.size(); ++index) {
-      if (!can_move(task, index)) continue;
-      const PlacementProblem::Worker& worker = problem_.workers[index];
-      const float seconds = timeline_.get_busy_seconds(index) + worker.start_seconds + worker.later_seconds +
-                            worker.slowdown * problem_.tasks[task].run_seconds +
-                            byte_weight * (max_bytes - local_bytes_[index]) / worker.link_rate;
-      best = std::min(best, {seconds + TUNE(NOISE, 0.2) * draw_fraction() * home_seconds, index});
+    for (uint32_t worker = 0; worker < problem_.workers.size(); ++worker) {
+      if (!can_move(task, worker)) continue;
+      const float download_seconds = (max_bytes - local_bytes_[worker]) / problem_.workers[worker].link_rate;
+      best = std::min(best, {estimate_seconds(worker, download_seconds), worker});
     }
-    return best.second;
+    timeline_.add_work(problem_.workers.size());
+    return best;
+  }
+
+  // Offers the tasks whose waits cost the most to the workers that would finish them first.
+  void fill_idle_slots() {
+    const float min_slowdown = std::ranges::min(problem_.workers, {}, &PlacementProblem::Worker::slowdown).slowdown;
+    const auto estimate_max_gain = [&](uint32_t task) {
+      return timeline_.estimate_gain(
+          task, timeline_.get_ready_seconds(task) + min_slowdown * problem_.tasks[task].run_seconds);
+    };
+    std::priority_queue<std::pair<double, uint32_t>> tasks;
+    for (uint32_t task = 0; task < problem_.tasks.size(); ++task) {
+      if (!problem_.tasks[task].is_assigned && estimate_max_gain(task) > 0)
+        tasks.emplace(estimate_max_gain(task), task);
+    }
+    for (; !tasks.empty() && has_budget(); tasks.pop()) {
+      const uint32_t task = tasks.top().second;
+      const auto [seconds, target] = choose_target(task, [&](uint32_t worker, float download_seconds) {
+        return timeline_.estimate_finish_seconds(task, worker, timeline_.get_ready_seconds(task) + download_seconds);
+      });
+      if (target != kNoIndex && timeline_.estimate_gain(task, seconds) > 0)
+        move_batch(task, target, static_cast<size_t>(TUNE(EXPLORE1, 2)));
+    }
   }
 
   // Offers tasks of the workers that end last to others, until those offers keep failing.
@@ -142,7 +171,15 @@ class PlacementSearch {
       const float fraction = draw_fraction();
       const uint32_t task =
           tasks[tasks.size() - 1 - static_cast<size_t>(fraction * fraction * static_cast<float>(tasks.size()))];
-      const uint32_t target = choose_target(task);
+      // Random weights vary the choice.
+      const float byte_weight = 16 * draw_fraction() * draw_fraction() * draw_fraction();
+      const float noise_seconds = TUNE(NOISE, 0.2) * timeline_.get_busy_seconds(source);
+      const uint32_t target = choose_target(task, [&](uint32_t index, float download_seconds) {
+                                const PlacementProblem::Worker& worker = problem_.workers[index];
+                                return timeline_.get_busy_seconds(index) + worker.start_seconds + worker.later_seconds +
+                                       worker.slowdown * problem_.tasks[task].run_seconds +
+                                       byte_weight * download_seconds + noise_seconds * draw_fraction();
+                              }).second;
       const bool has_moved = target != kNoIndex && move_batch(task, target, static_cast<size_t>(TUNE(EXPLORE, 32)));
       failure_count = has_moved ? std::max(0.0F, failure_count - TUNE(REFUND, 4)) : failure_count + 1;
       factors[source] = has_moved ? 1 : factors[source] * TUNE(DECAY, 0.95);
@@ -214,7 +251,6 @@ class PlacementSearch {
     if (batch.empty()) return timeline_.forget_moves(), false;
     timeline_.evaluate_moves();
     timeline_.accept_moves();
-    ++batch_count_;
     return true;
   }
 
@@ -222,7 +258,6 @@ class PlacementSearch {
   Timeline timeline_;
   std::mt19937_64 random_;
   uint64_t max_work_count_ = 0;
-  uint64_t batch_count_ = 0;
   std::vector<float> local_bytes_;     // By worker.
   std::vector<float> shared_bytes_;    // By task: those of its connecting objects.
   std::vector<float> attached_bytes_;  // By task: the part of those that it shares with the batch.

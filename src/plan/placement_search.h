@@ -10,6 +10,7 @@ struct Placement {
   std::vector<float> finish_seconds;
   std::vector<float> link_shares;  // By worker: the share of its busy time for which it downloads.
   float end_seconds = 0;
+  double gain = 0;          // The share of the cost that the moves have saved.
   uint64_t work_count = 0;  // Each unit has taken about 10 ns.
 };
 

@@ -139,16 +139,41 @@ void Timeline::count_task(uint32_t task, int sign) {
   work_count_ += 1 + problem_.inputs[task].size() + 2 * outputs_[task].size();
 }
 
+size_t Timeline::find_position(uint32_t task, uint32_t worker) const {
+  const std::vector<uint32_t>& tasks = workers_[worker].tasks;
+  const auto get_position = [&](uint32_t other) { return tasks_[other].position; };
+  return std::ranges::lower_bound(tasks, get_position(task), {}, get_position) - tasks.begin();
+}
+
 void Timeline::move_task(uint32_t task, uint32_t worker) {
-  const auto find_position = [&](std::vector<uint32_t>& tasks) {
-    return std::ranges::lower_bound(tasks, tasks_[task].position, {},
-                                    [&](uint32_t other) { return tasks_[other].position; });
-  };
   count_task(task, -1);
-  std::vector<uint32_t>& old_tasks = workers_[std::exchange(problem_.tasks[task].worker, worker)].tasks;
-  old_tasks.erase(find_position(old_tasks));
-  workers_[worker].tasks.insert(find_position(workers_[worker].tasks), task);
+  const uint32_t source = std::exchange(problem_.tasks[task].worker, worker);
+  workers_[source].tasks.erase(workers_[source].tasks.begin() + find_position(task, source));
+  workers_[worker].tasks.insert(workers_[worker].tasks.begin() + find_position(task, worker), task);
   count_task(task, 1);
+}
+
+float Timeline::estimate_finish_seconds(uint32_t task, uint32_t index, float arrival_seconds) const {
+  const PlacementProblem::Worker& worker = problem_.workers[index];
+  const WorkerLoad& load = workers_[index];
+  const size_t position = find_position(task, index);
+  const bool is_last = position == load.tasks.size();
+  const float slot_free = is_last ? load.accepted.slot_free : tasks_[load.tasks[position]].accepted.slot_free;
+  const float run_seconds = problem_.tasks[task].run_seconds * worker.slowdown;
+  const float finish = std::max({slot_free, arrival_seconds, worker.start_seconds}) + run_seconds;
+  return is_last ? finish : finish + std::clamp(finish - tasks_[load.tasks[position]].ready, 0.0F, run_seconds);
+}
+
+double Timeline::estimate_gain(uint32_t task, float finish_seconds) const {
+  const TaskTimes& times = tasks_[task];
+  return times.weight * (get_price((times.accepted.finish + times.tail) / horizon_seconds_) -
+                         get_price((finish_seconds + times.tail) / horizon_seconds_) - problem_.tasks[task].margin);
+}
+
+double Timeline::sum_costs() const {
+  double cost = 0;
+  for (const WorkerLoad& load : workers_) cost += load.accepted.total_cost;
+  return cost;
 }
 
 void Timeline::reset_progress(uint32_t worker, Progress& progress) const {
@@ -209,7 +234,7 @@ std::vector<uint32_t> Timeline::simulate_forward() {
   MinHeap<Event> events;
   const auto release_task = [&](uint32_t task) {
     TaskTimes& times = tasks_[task];
-    const auto get_finish = [&](uint32_t producer) { return tasks_[producer].finish; };
+    const auto get_finish = [&](uint32_t producer) { return tasks_[producer].evaluated.finish; };
     times.ready = times.remote_ready = problem_.tasks[task].ready_seconds;
     if (!producers_[task].empty()) times.last_producer = std::ranges::max(producers_[task], {}, get_finish);
     for (const uint32_t producer : producers_[task]) {
@@ -237,7 +262,7 @@ std::vector<uint32_t> Timeline::simulate_forward() {
       const uint32_t task = runnable.top();
       runnable.pop();
       order.push_back(task);
-      tasks_[task].predicted_finish = tasks_[task].finish = run_task(task, arrivals[task], progress[worker]);
+      tasks_[task].evaluated.finish = run_task(task, arrivals[task], progress[worker]);
       for (const uint32_t consumer : consumers_[task]) {
         if (--open_counts[consumer] == 0) release_task(consumer);
       }
@@ -286,7 +311,7 @@ void Timeline::predict() {
     tasks_[task].position = position++;
     workers_[problem_.tasks[task].worker].tasks.push_back(task);
     ++stage_sizes[problem_.tasks[task].stage];
-    end_seconds_ = std::max(end_seconds_, tasks_[task].finish);
+    end_seconds_ = std::max(end_seconds_, tasks_[task].evaluated.finish);
   }
   float slot_count = 0;
   float busy_slot_seconds = 0;
@@ -324,15 +349,16 @@ void Timeline::simulate_worker(uint32_t index, WorkerCost& cost) {
   for (const uint32_t task : workers_[index].tasks) {
     const PlacementProblem::Task& entry = problem_.tasks[task];
     TaskTimes& times = tasks_[task];
+    times.evaluated.slot_free = progress_.slot_free_times.front();
     const bool follows_producer = times.last_producer != kNoIndex &&
                                   problem_.tasks[times.last_producer].worker == index &&
                                   times.unmade_bytes <= times.predicted_unmade_bytes + times.input_bytes / 1024;
     const float ready =
-        follows_producer ? std::max(times.remote_ready, tasks_[times.last_producer].finish) : times.ready;
-    times.finish =
+        follows_producer ? std::max(times.remote_ready, tasks_[times.last_producer].evaluated.finish) : times.ready;
+    times.evaluated.finish =
         run_task(task, std::max(ready + get_exposed_seconds(task), advance_downloads(task, progress_)), progress_);
-    float end_seconds = times.finish + times.tail + worker.later_seconds;
-    if (times.finish > worker.lifetime_seconds) end_seconds += horizon_seconds_;
+    float end_seconds = times.evaluated.finish + times.tail + worker.later_seconds;
+    if (times.evaluated.finish > worker.lifetime_seconds) end_seconds += horizon_seconds_;
     cost.task_end_seconds = std::max(cost.task_end_seconds, end_seconds);
     cost.task_cost += times.weight * get_price(end_seconds / horizon_seconds_);
     if (entry.is_assigned) continue;
@@ -344,6 +370,8 @@ void Timeline::simulate_worker(uint32_t index, WorkerCost& cost) {
     peak_bytes = std::max(peak_bytes, stored_bytes + times.absent_bytes);
     stored_bytes -= entry.released_bytes * std::max(0.0F, 1 - times.absent_bytes / (times.input_bytes + 1));
   }
+  cost.slot_free = progress_.slot_free_times.front();
+  workers_[index].was_simulated = true;
   // A worker that lacks a whole disk of space is of no use until the horizon.
   cost.task_cost += TUNE(DISK, 3) * std::max(0.0F, peak_bytes - worker.free_bytes) / worker.capacity_bytes *
                     horizon_seconds_ * static_cast<float>(worker.slot_count);
@@ -406,6 +434,8 @@ void Timeline::accept_moves() {
   for (const uint32_t worker : changed_workers_) {
     workers_[worker].accepted = workers_[worker].evaluated;
     workers_[worker].has_new_load = false;
+    if (!std::exchange(workers_[worker].was_simulated, false)) continue;
+    for (const uint32_t task : workers_[worker].tasks) tasks_[task].accepted = tasks_[task].evaluated;
   }
   changed_workers_.clear();
 }
@@ -414,7 +444,7 @@ void Timeline::forget_moves() {
   for (const uint32_t worker : changed_workers_) {
     WorkerLoad& load = workers_[worker];
     load.evaluated = load.accepted;
-    load.has_new_load = load.has_new_tasks = false;
+    load.has_new_load = load.has_new_tasks = load.was_simulated = false;
   }
   changed_workers_.clear();
 }

@@ -24,7 +24,14 @@ class Timeline {
 
   // When the last task or transfer ends, as of the last call of `predict`.
   float get_end_seconds() const { return end_seconds_; }
-  float get_finish_seconds(uint32_t task) const { return tasks_[task].predicted_finish; }
+  float get_finish_seconds(uint32_t task) const { return tasks_[task].accepted.finish; }
+  // Returns the share of the cost that the task would save if it finished at `finish_seconds`.
+  double estimate_gain(uint32_t task, float finish_seconds) const;
+  // When the task's producers have finished.
+  float get_ready_seconds(uint32_t task) const { return tasks_[task].ready; }
+  // Returns when the task would finish on `worker` if it arrived at `arrival_seconds`, plus the delay of the next one.
+  float estimate_finish_seconds(uint32_t task, uint32_t worker, float arrival_seconds) const;
+  double sum_costs() const;
   // When the problem would end if only this worker delayed it.
   float get_worker_end_seconds(uint32_t worker) const { return workers_[worker].accepted.end_seconds; }
   // The time for which the worker's busiest resource is in use.
@@ -37,9 +44,14 @@ class Timeline {
   std::span<const uint32_t> get_outputs(uint32_t task) const { return outputs_[task]; }
   std::span<const uint32_t> get_readers(uint32_t object) const { return readers_[object]; }
   // Grows with the CPU time that the timeline has used.
+  void add_work(uint64_t count) { work_count_ += count; }
   uint64_t get_work_count() const { return work_count_; }
 
  private:
+  struct Run {
+    float slot_free = 0;  // When the worker's first slot was free for it.
+    float finish = 0;
+  };
   struct TaskTimes {
     uint32_t first_worker = 0;
     uint32_t position = 0;  // In the order of all starts.
@@ -48,9 +60,9 @@ class Timeline {
     float max_input_bytes = 0;
     float absent_bytes = 0;  // Of its inputs, on its worker. Slow sources count more.
     float unmade_bytes = 0;  // The part of that whose producers have yet to finish.
-    float finish = 0;        // In the last simulation of its worker.
+    Run accepted;
+    Run evaluated;
     // The others are results of `predict`.
-    float predicted_finish = 0;
     float predicted_unmade_bytes = 0;
     float ready = 0;
     uint32_t last_producer = kNoIndex;
@@ -60,6 +72,7 @@ class Timeline {
   struct WorkerCost {
     double task_cost = 0;
     double total_cost = 0;
+    float slot_free = 0;  // After its last task.
     float task_end_seconds = 0;
     float end_seconds = 0;
   };
@@ -74,7 +87,8 @@ class Timeline {
     WorkerCost accepted;
     WorkerCost evaluated;
     bool has_new_load = false;
-    bool has_new_tasks = false;
+    bool has_new_tasks = false;  // Since it was last simulated.
+    bool was_simulated = false;  // Since moves were last accepted.
   };
   // One worker during a simulation.
   struct Progress {
@@ -89,6 +103,7 @@ class Timeline {
   void count_output(uint32_t object, float sign);
   void count_reader(uint32_t task, const PlacementProblem::Object& object, float absent_bytes, float sign);
   void count_task(uint32_t task, int sign);
+  size_t find_position(uint32_t task, uint32_t worker) const;
 
   void reset_progress(uint32_t worker, Progress& progress) const;
   float advance_downloads(uint32_t task, Progress& progress) const;

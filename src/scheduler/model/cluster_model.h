@@ -22,7 +22,6 @@ class ClusterModel {
   double get_slowdown(WorkerIndex worker) const;
   // The same for CPU time.
   double get_cpu_slowdown(WorkerIndex worker) const;
-  double get_idle_share(WorkerIndex worker) const { return workers_[worker].idle_share; }
   // Bytes per second, each way.
   double get_link_rate(WorkerIndex worker) const;
   // What the worker achieves with many transfers, whatever limits them.

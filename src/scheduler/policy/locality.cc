@@ -55,7 +55,7 @@ WorkerIndex find_better_home(PolicyState& state, const JobState& job, TaskIndex 
 
 void revise_home(PolicyState& state, JobState& job, TaskIndex task) {
   const WorkerIndex worker =
-      job.tasks[task].is_planned || TUNE(NOREVISE, 0) ? kNone : find_better_home(state, job, task);
+      job.tasks[task].is_planned || TUNE(NOREVISE, 0) > 0.5 ? kNone : find_better_home(state, job, task);
   if (worker == kNone) return;
   job.tasks[task].has_left_part = true;
   move_task(state, job, task, worker);

@@ -4,6 +4,12 @@
 
 namespace handoff::policy {
 
+// Urgent plans that gain little may take time in proportion to the scheduler's other work, and a little in any case.
+double Planner::count_income() const {
+  return TUNE(CREDIT, 60) * static_cast<double>(state_.core.get_metrics().get_work_count()) +
+         TUNE(TRICKLE, 1e5) * to_seconds(state_.core.get_time() - state_.core.get_start_time()) + TUNE(RESERVE, 5e6);
+}
+
 // A plan ages as its tasks run. News, or a worker that idles beside queued tasks, calls for one at once, as far as the
 // credit lasts. The pause then doubles with each plan that changes nothing.
 bool Planner::is_due(const JobState& job) const {
@@ -11,7 +17,7 @@ bool Planner::is_due(const JobState& job) const {
   if (job.partition_count > 0) return false;
   const TimeUs age_us = state_.core.get_time() - job.planned_at;
   if (to_seconds(age_us) * kPlansPerHorizon >= job.plan_seconds) return true;
-  if (state_.core.get_metrics().get_work_count() < paid_work_count_) return false;
+  if (count_income() < spent_work_count_) return false;
   return job.has_new_work || (!state_.idle_workers.empty() && state_.queued_slots > 0 &&
                               to_seconds(age_us) >= std::min(0.002, job.plan_seconds / 1024) *
                                                             std::pow(TUNE(BACKOFF, 3), job.futile_plan_count) +
@@ -49,11 +55,11 @@ void Planner::start_plan() {
     // Planning takes at most about half of a core.
     const double kPausePerWorkUs = TUNE(PAUSE, 0.02);
     is_planning_ = false;
-    // Beyond a reserve, urgent plans take time in proportion to the scheduler's other work.
-    const auto cost = static_cast<uint64_t>(static_cast<double>(placement->work_count) / TUNE(CREDIT, 150));
-    const uint64_t work_count = state_.core.get_metrics().get_work_count();
-    paid_work_count_ = std::max(paid_work_count_, work_count - std::min<uint64_t>(work_count, TUNE(RESERVE, 50000))) +
-                       cost + build_count;
+    if (placement->gain < TUNE(GAIN, 0.02)) {
+      spent_work_count_ =
+          std::max(spent_work_count_, count_income() - TUNE(RESERVE, 5e6)) + static_cast<double>(placement->work_count);
+    }
+    spent_work_count_ += TUNE(CREDIT, 60) * static_cast<double>(build_count);
     next_plan_at_ =
         start + kMillisecond + static_cast<TimeUs>(kPausePerWorkUs * static_cast<double>(placement->work_count));
     if (JobState* live_job = state_.find_job(id); live_job != nullptr && live_job->job.plan == plan)
@@ -76,9 +82,6 @@ void Planner::apply_placement(JobState& job, const ProblemKeys& keys, const Plac
     if (home == keys.homes[index] || entry.home != keys.homes[index] || !state_.workers[home].is_usable ||
         job.job.get_row(task).state != TaskState::kPending)
       continue;
-    // Moving a task that has no input yet wastes nothing.
-    if (job.job.tasks[task].missing_input_count < job.job.get_inputs(task).size() && entry.move_count < UINT8_MAX)
-      ++entry.move_count;
     entry.has_left_part = entry.is_planned = true;
     move_task(state_, job, task, home);
     ++move_count;
@@ -86,7 +89,7 @@ void Planner::apply_placement(JobState& job, const ProblemKeys& keys, const Plac
   for (size_t index = 0; index < placement.link_shares.size(); ++index)
     state_.workers[keys.workers[index]].link_share = placement.link_shares[index];
   state_.commands.count_stolen_tasks(move_count);
-  job.futile_plan_count = move_count > 0 ? 0 : job.futile_plan_count + 1;
+  job.futile_plan_count = placement.gain >= TUNE(GAIN, 0.02) ? 0 : job.futile_plan_count + 1;
   // It takes several plans to cover a job whose problem leaves out workers.
   job.plan_seconds =
       std::min<double>(placement.end_seconds, TUNE(AGE, 4) * to_seconds(job.planned_at - job.started_at)) *

@@ -16,6 +16,7 @@ class Planner {
   void start_plan();
 
  private:
+  double count_income() const;
   bool is_due(const JobState& job) const;
   void apply_placement(JobState& job, const ProblemKeys& keys, const Placement& placement);
 
@@ -23,7 +24,7 @@ class Planner {
   JobId last_job_ = 0;
   bool is_planning_ = false;
   uint64_t last_work_count_ = 0;
-  uint64_t paid_work_count_ = 0;
+  double spent_work_count_ = 0;
   TimeUs next_plan_at_ = 0;
 };
 

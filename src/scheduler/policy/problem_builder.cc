@@ -152,10 +152,13 @@ class ProblemBuilder {
             std::max(seconds, state_.cluster.get_store_seconds_per_byte() * job_.model.estimate_output_bytes(producer));
         continue;
       }
-      if (groups[producer] != groups[task] && job_.tasks[producer].stage != Stage::kAssigned) return std::nullopt;
-      seconds = std::max(seconds, job_.model.get_run_seconds(producer) / 2);
-      if (const WorkerIndex home = state_.get_home(job_, producer); home != kNone && worker_indexes_[home] == kNoIndex)
-        seconds = std::max(seconds, to_seconds(job_.tasks[producer].expected_end - state_.core.get_time()) / 2);
+      const WorkerIndex home = state_.get_home(job_, producer);
+      const Stage stage = job_.tasks[producer].stage;
+      const bool is_elsewhere = home != kNone && worker_indexes_[home] == kNoIndex;
+      if (stage != Stage::kAssigned && (groups[producer] != groups[task] || (!is_elsewhere && stage != Stage::kShared)))
+        return std::nullopt;
+      const TimeUs expected_us = is_elsewhere ? job_.tasks[producer].expected_end - state_.core.get_time() : 0;
+      seconds = std::max(seconds, std::max(job_.model.get_run_seconds(producer), to_seconds(expected_us)) / 2);
     }
     return seconds;
   }
@@ -181,8 +184,7 @@ class ProblemBuilder {
                                           state_.cluster.get_cpu_seconds_per_output_byte() * output_bytes),
         .ready_seconds = static_cast<float>(*ready_seconds),
         .output_bytes = static_cast<float>(output_bytes),
-        .margin = TUNE(MARGIN, 0.02) * static_cast<float>((1 + placement.move_count) * (1 + placement.move_count)) +
-                  (job_.model.has_sample(task) ? 0 : TUNE(UNKNOWN, 0.6)),
+        .margin = TUNE(MARGIN, 0.02) + (job_.model.has_sample(task) ? 0 : TUNE(UNKNOWN, 0.6)),
         .is_assigned = is_assigned,
     };
     if (is_assigned)

@@ -54,11 +54,11 @@ bool find_space(PolicyState& state, const JobState& job, Key key, const WorkerEn
 
 // A prefetch ties its task to the worker, so it waits while the worker has other work and its link has time to spare.
 // Later plans then know the sizes and the speeds. Nor may it slow a broadcast that ready tasks wait for.
-bool should_delay_prefetch(const PolicyState& state, const JobState& job, TaskIndex task, const WorkerEntry& worker) {
+bool should_delay_prefetch(const PolicyState& state, TaskIndex task, const WorkerEntry& worker) {
   const WorkerState& entry = state.workers[worker.index];
   if (entry.broadcast_count > 0 && !entry.waiters.empty()) return true;
   return task != kNone && worker.used_slots >= worker.cpus && entry.queued_slots > 0 &&
-         (entry.link_share < TUNE(LINKSHARE, 0.7) || state.cluster.get_idle_share(worker.index) < TUNE(LAZY, -1)) && TUNE(CRIT, 2) * job.model.get_bottom_level(task) < state.get_horizon_seconds();
+         entry.link_share < TUNE(LINKSHARE, 0.8);
 }
 
 std::array<LinkSample, 2> read_link_counters(const PolicyState& state, const WorkerEntry& worker, WorkerIndex source) {
@@ -106,7 +106,7 @@ bool start_request(PolicyState& state, const WorkerEntry& worker, WorkerIndex so
     open_source(state, worker.index, source);
     return true;
   }
-  if ((is_prefetch(request.priority) && should_delay_prefetch(state, job, task, worker)) ||
+  if ((is_prefetch(request.priority) && should_delay_prefetch(state, task, worker)) ||
       !find_space(state, job, key, worker, request, task)) {
     // A second copy must not block the inputs behind it. It will be requested again.
     if (request.task == kNone && !is_prefetch(request.priority)) return erase_request(state, worker.index, key), true;
