@@ -39,8 +39,7 @@ struct PlacementProblem {
   struct Task {
     uint32_t worker = 0;
     uint32_t demand = 0;
-    uint32_t stage = 0;  // Tasks of one stage are alike.
-    uint32_t avoided_worker = kNoIndex;
+    uint32_t stage = 0;       // Tasks of one stage are alike.
     float run_seconds = 0;    // For a running task, the rest.
     float cpu_seconds = 0;    // Including the worker's time for storing the outputs.
     float ready_seconds = 0;  // When its producers outside the problem finish.
@@ -74,6 +73,7 @@ struct PlacementProblem {
   IndexLists inputs;  // By task.
   // At demand * workers.size() + worker, the slots that such a task takes there. 0: it does not fit.
   std::vector<uint32_t> slot_counts;
+  std::vector<bool> is_avoided;  // Likewise: whether the task has failed, and that worker may be the cause.
   uint32_t stage_count = 1;
 
   float cpu_seconds_per_byte = 0;    // At each end of a transfer.
@@ -82,6 +82,9 @@ struct PlacementProblem {
   float cross_zone_factor = 1;       // On the cost of a byte between zones.
   float unclaimed_seconds = 0;       // For how long tasks without a home could keep all workers busy.
 
+  bool accepts_task(uint32_t task, uint32_t worker) const {
+    return get_slot_count(task, worker) > 0 && !is_avoided[tasks[task].demand * workers.size() + worker];
+  }
   uint32_t get_slot_count(uint32_t task, uint32_t worker) const {
     return slot_counts[tasks[task].demand * workers.size() + worker];
   }

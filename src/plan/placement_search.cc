@@ -42,7 +42,7 @@ class PlacementSearch {
       }
       const double gain = 1 - timeline_.sum_costs() / old_cost;
       total_gain += gain;
-      if (gain < TUNE(MINGAIN, 0.005)) break;
+      if (gain < TUNE(MINGAIN, 0.01)) break;
       timeline_.predict();
     }
     if (std::getenv("PLANLOG3")) {
@@ -82,8 +82,7 @@ class PlacementSearch {
 
   bool can_move(uint32_t task, uint32_t worker) const {
     const PlacementProblem::Task& entry = problem_.tasks[task];
-    return !entry.is_assigned && worker != entry.worker && worker != entry.avoided_worker &&
-           problem_.get_slot_count(task, worker) > 0;
+    return !entry.is_assigned && worker != entry.worker && problem_.accepts_task(task, worker);
   }
 
   // Sets `local_bytes_` to the bytes of the task's objects that each worker has or needs for other tasks.
@@ -180,7 +179,7 @@ class PlacementSearch {
                                        worker.slowdown * problem_.tasks[task].run_seconds +
                                        byte_weight * download_seconds + noise_seconds * draw_fraction();
                               }).second;
-      const bool has_moved = target != kNoIndex && move_batch(task, target, static_cast<size_t>(TUNE(EXPLORE, 32)));
+      const bool has_moved = target != kNoIndex && move_batch(task, target, static_cast<size_t>(TUNE(EXPLORE, 48)));
       failure_count = has_moved ? std::max(0.0F, failure_count - TUNE(REFUND, 4)) : failure_count + 1;
       factors[source] = has_moved ? 1 : factors[source] * TUNE(DECAY, 0.95);
       sources.emplace(timeline_.get_worker_end_seconds(source) * factors[source], source);

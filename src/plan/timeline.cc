@@ -28,6 +28,12 @@ double get_price(double time) {
 // Returns the integral of the price up to `time`.
 double sum_prices(double time) { return get_price(time) * time / (TUNE(POWER, 5) + 1); }
 
+// The bytes that a plan adds are certain, and its gains are not. Saved bytes earn far less, because gathering tasks on
+// few workers is hard to undo.
+double price_added_bytes(double link_seconds) {
+  return link_seconds * (link_seconds > 0 ? TUNE(BYTE, 0.7) : TUNE(SAVED, 0.05));
+}
+
 }  // namespace
 
 Timeline::Timeline(PlacementProblem& problem)
@@ -171,7 +177,7 @@ double Timeline::estimate_gain(uint32_t task, float finish_seconds) const {
 }
 
 double Timeline::sum_costs() const {
-  double cost = 0;
+  double cost = price_added_bytes(added_link_seconds_);
   for (const WorkerLoad& load : workers_) cost += load.accepted.total_cost;
   return cost;
 }
@@ -328,15 +334,17 @@ void Timeline::predict() {
   horizon_seconds_ = std::max(mean_seconds + std::min(problem_.unclaimed_seconds, TUNE(FILL, 0.6) * mean_seconds),
                               TUNE(ENDSHARE, 0.4) * end_seconds_);
   // A task's weight is its own time, plus a share of the time of those that wait for its stage.
-  const float stage_weight = TUNE(STAGE, 0.2) * horizon_seconds_ * slot_count / static_cast<float>(workers_.size());
+  const float stage_weight = TUNE(STAGE, 0.5) * horizon_seconds_ * slot_count / static_cast<float>(workers_.size());
   for (uint32_t task = 0; task < tasks_.size(); ++task) {
     const PlacementProblem::Task& entry = problem_.tasks[task];
     tasks_[task].weight =
         entry.run_seconds * static_cast<float>(problem_.get_slot_count(task, tasks_[task].first_worker)) +
         stage_weight / static_cast<float>(stage_sizes[entry.stage]);
   }
+  const double added_seconds = added_link_seconds_;
   evaluate_moves();
   accept_moves();
+  added_link_seconds_ = added_seconds;
 }
 
 // Runs the worker's tasks in their predicted order, with the predicted times of the other workers.
@@ -415,23 +423,26 @@ void Timeline::price_worker(uint32_t index) {
                 square(incoming_seconds) + square(outgoing_seconds));
   cost.total_cost =
       cost.task_cost + worker.slot_count * (TUNE(RESOURCE, 3) * prices * horizon_seconds_ +
-                                            (worker.can_claim ? TUNE(CLAIM, 1) : TUNE(BUSY, 0.2)) * busy_seconds +
-                                            TUNE(BYTE, 0.7) * (incoming_seconds + outgoing_seconds));
+                                            (worker.can_claim ? TUNE(CLAIM, 1) : TUNE(BUSY, 0.2)) * busy_seconds);
+  cost.link_seconds = worker.slot_count * (incoming_seconds + outgoing_seconds);
   cost.end_seconds = std::max(cost.task_end_seconds, get_busy_seconds(index) + worker.later_seconds);
   work_count_ += 2;
 }
 
 double Timeline::evaluate_moves() {
   double change = 0;
+  double added_seconds = added_link_seconds_;
   for (const uint32_t worker : changed_workers_) {
     price_worker(worker);
     change += workers_[worker].evaluated.total_cost - workers_[worker].accepted.total_cost;
+    added_seconds += workers_[worker].evaluated.link_seconds - workers_[worker].accepted.link_seconds;
   }
-  return change;
+  return change + price_added_bytes(added_seconds) - price_added_bytes(added_link_seconds_);
 }
 
 void Timeline::accept_moves() {
   for (const uint32_t worker : changed_workers_) {
+    added_link_seconds_ += workers_[worker].evaluated.link_seconds - workers_[worker].accepted.link_seconds;
     workers_[worker].accepted = workers_[worker].evaluated;
     workers_[worker].has_new_load = false;
     if (!std::exchange(workers_[worker].was_simulated, false)) continue;

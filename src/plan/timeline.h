@@ -72,7 +72,8 @@ class Timeline {
   struct WorkerCost {
     double task_cost = 0;
     double total_cost = 0;
-    float slot_free = 0;  // After its last task.
+    double link_seconds = 0;  // In both directions, times its slots.
+    float slot_free = 0;      // After its last task.
     float task_end_seconds = 0;
     float end_seconds = 0;
   };
@@ -123,6 +124,7 @@ class Timeline {
   std::vector<WorkerLoad> workers_;
   std::vector<uint32_t> changed_workers_;
   Progress progress_;
+  double added_link_seconds_ = 0;  // By the accepted moves.
   float mean_run_seconds_ = 0;
   float end_seconds_ = 0;
   float horizon_seconds_ = 1;  // A second at this time has the price 1.

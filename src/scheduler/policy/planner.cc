@@ -55,7 +55,7 @@ void Planner::start_plan() {
     // Planning takes at most about half of a core.
     const double kPausePerWorkUs = TUNE(PAUSE, 0.02);
     is_planning_ = false;
-    if (placement->gain < TUNE(GAIN, 0.02)) {
+    if (placement->gain < TUNE(GAIN, 0.04)) {
       spent_work_count_ =
           std::max(spent_work_count_, count_income() - TUNE(RESERVE, 5e6)) + static_cast<double>(placement->work_count);
     }
@@ -89,7 +89,7 @@ void Planner::apply_placement(JobState& job, const ProblemKeys& keys, const Plac
   for (size_t index = 0; index < placement.link_shares.size(); ++index)
     state_.workers[keys.workers[index]].link_share = placement.link_shares[index];
   state_.commands.count_stolen_tasks(move_count);
-  job.futile_plan_count = placement.gain >= TUNE(GAIN, 0.02) ? 0 : job.futile_plan_count + 1;
+  job.futile_plan_count = placement.gain >= TUNE(GAIN, 0.04) ? 0 : job.futile_plan_count + 1;
   // It takes several plans to cover a job whose problem leaves out workers.
   job.plan_seconds =
       std::min<double>(placement.end_seconds, TUNE(AGE, 4) * to_seconds(job.planned_at - job.started_at)) *

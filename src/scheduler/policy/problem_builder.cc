@@ -176,7 +176,6 @@ class ProblemBuilder {
         .worker = worker_indexes_[home.index],
         .demand = find_demand(task),
         .stage = stages_.try_emplace(core_job_.plan->task_classes[task], stages_.size()).first->second,
-        .avoided_worker = find_worker(core_job_.tasks[task].failed_worker),
         .run_seconds =
             static_cast<float>(is_assigned ? estimate_remaining_seconds(state_, home, attempt->first, attempt->second)
                                            : job_.model.get_run_seconds(task)),
@@ -208,8 +207,9 @@ class ProblemBuilder {
 
   uint32_t find_demand(TaskIndex task) {
     const Demand demand = core_job_.get_demand(task);
-    const auto [entry, is_new] =
-        demands_.try_emplace(std::tuple(demand.cpus, demand.memory_bytes, demand.resources.data()), demands_.size());
+    const auto [entry, is_new] = demands_.try_emplace(
+        std::tuple(demand.cpus, demand.memory_bytes, demand.resources.data(), core_job_.tasks[task].failed_worker),
+        demands_.size());
     if (!is_new) return entry->second;
     for (const WorkerIndex index : keys_.workers) {
       const WorkerEntry& worker = state_.core.get_worker(index);
@@ -219,6 +219,7 @@ class ProblemBuilder {
         if (resource.count > 0)
           slot_count = std::max(slot_count, worker.cpus * resource.count / worker.resources.at(resource.name));
       }
+      problem_.is_avoided.push_back(is_avoided(core_job_, task, worker));
       problem_.slot_counts.push_back(std::min<uint64_t>(slot_count, worker.cpus));
     }
     return entry->second;
@@ -345,7 +346,7 @@ class ProblemBuilder {
   absl::flat_hash_map<TaskIndex, uint32_t> task_indexes_;
   absl::flat_hash_map<ObjectIndex, uint32_t> object_indexes_;
   absl::flat_hash_map<uint32_t, uint32_t> stages_;  // By class.
-  absl::flat_hash_map<std::tuple<uint32_t, uint64_t, const ResourceCount*>, uint32_t> demands_;
+  absl::flat_hash_map<std::tuple<uint32_t, uint64_t, const ResourceCount*, WorkerIndex>, uint32_t> demands_;
   absl::flat_hash_map<WorkerIndex, double> own_slot_seconds_;
 };
 
