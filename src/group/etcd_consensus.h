@@ -69,7 +69,7 @@ class EtcdConsensus final : public Consensus {
   std::shared_ptr<GrpcChannel> channel_;
   std::optional<int32_t> watch_call_;
   State state_;
-  size_t unpadded_bytes_ = 0;  // Of the entries since the padding last began.
+  size_t unpadded_bytes_ = 0;       // Of the entries since the padding last began.
   size_t padding_entry_count_ = 0;  // That pad_raft_log has yet to propose.
   bool is_polling_ = false;
   PeriodicTimer poll_timer_;
