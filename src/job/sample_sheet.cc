@@ -289,13 +289,19 @@ size_t count_column_names(const SheetRow& row, const std::vector<std::string>& n
   return name_count;
 }
 
-// Rejects a first row that has some of `names` but not all, or that has no number although half of the rows have one.
+// Returns whether the first row has no number although half of the rows have one.
+bool has_only_text_above_numbers(const std::vector<SheetRow>& rows) {
+  const size_t numeric_row_count = std::ranges::count_if(rows, has_number);
+  return !has_number(rows[0]) && 2 * numeric_row_count >= rows.size();
+}
+
+// Rejects a first row that has some of `names` but not all, or only text above numbers. `rows` have the named columns,
+// and `has_text_header` is the result of has_only_text_above_numbers for all columns.
 void check_no_other_header(const std::vector<SheetRow>& rows, const std::vector<std::string>& names,
-                           const std::string& path) {
+                           bool has_text_header, const std::string& path) {
   const size_t name_count = count_column_names(rows[0], names);
   if (name_count == names.size()) return;
-  const size_t numeric_row_count = std::ranges::count_if(rows, has_number);
-  if (name_count == 0 && (has_number(rows[0]) || 2 * numeric_row_count < rows.size())) return;
+  if (name_count == 0 && !has_text_header && !has_only_text_above_numbers(rows)) return;
   reject_at(format_location(path, rows[0].line),
             "the row may be a header with other names than \"columns\"; delete it, or if it is data, put a row with "
             "those names above it");
@@ -378,6 +384,7 @@ SampleSheet parse_headerless_table(std::string_view text, const std::string& pat
   const std::string data = remove_comment_lines(text);
   const char separator = detect_headerless_separator(data, column_names.size());
   SampleSheet sheet{select_cells(header, positions), parse_all_rows(data, separator, path)};
+  const bool has_text_header = has_only_text_above_numbers(sheet.rows);
   for (SheetRow& row : sheet.rows) {
     if (row.cells.size() < column_names.size()) {
       reject_at(format_location(path, row.line),
@@ -395,7 +402,7 @@ SampleSheet parse_headerless_table(std::string_view text, const std::string& pat
     row = select_cells(std::move(row), positions);
   }
   const std::vector<std::string> names = normalize_cells(sheet.header);
-  check_no_other_header(sheet.rows, names, path);
+  check_no_other_header(sheet.rows, names, has_text_header, path);
   std::erase_if(sheet.rows, [&](const SheetRow& row) { return count_column_names(row, names) == names.size(); });
   if (sheet.rows.empty()) reject_at(format_location(path, 1), "the sheet has no rows below its header");
   check_no_summary(sheet.rows, path);

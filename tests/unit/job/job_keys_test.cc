@@ -57,7 +57,9 @@ tasks.t = {for = ["chrom", "start"], command = "x"})";
   }
   for (const std::string header : {"chr\tstart\tstop\n", "chr\tchromStart\tchromEnd\n"}) {
     write_text("t.bed", header + "chr1\t0\t10\n");
-    expect_errors("job.toml", {{job, "t.bed:1", "may be a header"}});
+    // The second job ignores the columns that have numbers.
+    expect_errors("job.toml", {{job, "t.bed:1", "may be a header"},
+                               {"tables = [{path = 't.bed', columns = ['chrom']}]", "t.bed:1", "may be a header"}});
   }
   write_text("t.bed", "chrom\tstart\tend\nunmapped\tNA\tNA\nchr1\t0\t10\n");
   load_job("job.toml", job);
