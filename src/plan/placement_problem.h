@@ -9,13 +9,6 @@
 
 #include "plan/index_lists.h"
 
-double tune(const char* name, double value);  // TUNE
-#define TUNE(name, value)                       \
-  ([] {                                         \
-    static const double v = tune(#name, value); \
-    return static_cast<float>(v);               \
-  }())
-
 namespace handoff {
 
 // Times count from the moment at which the problem was built.

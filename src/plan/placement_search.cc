@@ -12,6 +12,27 @@ namespace {
 using Copy = PlacementProblem::Copy;
 using Object = PlacementProblem::Object;
 
+// Each step of a round may do this many times the work of a prediction, and a little more.
+constexpr uint64_t kStepWorkFactor = 3;
+constexpr uint64_t kMinStepWorkCount = 5000;
+// A round ends with a new prediction, if it has saved enough of the cost.
+constexpr int kMaxRoundCount = 4;
+constexpr double kMinRoundGain = 0.01;
+// A task is offered to a worker that has this share of the bytes that its own has.
+constexpr float kMinLocalShare = 0.9;
+// The tasks that may join a batch without a gain: to fill a slot, and to relieve a worker.
+constexpr size_t kShortTrialCount = 2;
+constexpr size_t kLongTrialCount = 48;
+// A batch stops growing once its target is busy this many times as long as its source was.
+constexpr float kMaxTargetLoad = 1.5;
+// Failed offers beyond one per worker, and how many of them a successful one makes up for.
+constexpr float kExtraOfferCount = 12;
+constexpr float kOffersPerMove = 4;
+// On the end of a worker whose offer has failed, so that others get their turn.
+constexpr float kFailedSourceFactor = 0.95;
+// Of the source's load, added at random to that of each target.
+constexpr float kTargetNoiseShare = 0.2;
+
 class PlacementSearch {
  public:
   PlacementSearch(PlacementProblem& problem, uint64_t seed)
@@ -30,10 +51,9 @@ class PlacementSearch {
 
   Placement find_placement() {
     timeline_.predict();
-    const auto step_work_count =
-        static_cast<uint64_t>(TUNE(EFFORT, 3) * static_cast<float>(timeline_.get_work_count())) + 5000;
+    const auto step_work_count = kStepWorkFactor * timeline_.get_work_count() + kMinStepWorkCount;
     double total_gain = 0;
-    for (int round = 0; round < TUNE(ROUNDS, 4); ++round) {
+    for (int round = 0; round < kMaxRoundCount; ++round) {
       const double old_cost = timeline_.sum_costs();
       for (const auto step :
            {&PlacementSearch::fill_idle_slots, &PlacementSearch::relieve_late_workers, &PlacementSearch::follow_data}) {
@@ -42,17 +62,9 @@ class PlacementSearch {
       }
       const double gain = 1 - timeline_.sum_costs() / old_cost;
       total_gain += gain;
-      if (gain < TUNE(MINGAIN, 0.01)) break;
+      if (gain < kMinRoundGain) break;
       timeline_.predict();
     }
-    if (std::getenv("PLANLOG3")) {
-      for (uint32_t w = 0; w < problem_.workers.size() && w < 16; ++w) {
-        auto& k = problem_.workers[w];
-        printf(" [n%zu b%.1f e%.1f s%.1f f%.1f%s]", timeline_.get_tasks(w).size(), timeline_.get_busy_seconds(w),
-               timeline_.get_worker_end_seconds(w), k.start_seconds, k.free_bytes / 1e9, k.can_claim ? " C" : "");
-      }
-      printf("\n");
-    }  // TUNE
     Placement placement = {
         .end_seconds = timeline_.get_end_seconds(), .gain = total_gain, .work_count = timeline_.get_work_count()};
     for (uint32_t task = 0; task < problem_.tasks.size(); ++task) {
@@ -111,7 +123,7 @@ class PlacementSearch {
       count_local_bytes(task);
       const float home_bytes = std::exchange(local_bytes_[entry.worker], 0);
       const auto best = std::ranges::max_element(local_bytes_);
-      if (*best > TUNE(FOLLOW, 0.9) * home_bytes) move_batch(task, best - local_bytes_.begin(), 0);
+      if (*best > kMinLocalShare * home_bytes) move_batch(task, best - local_bytes_.begin(), 0);
     }
   }
 
@@ -147,8 +159,7 @@ class PlacementSearch {
       const auto [seconds, target] = choose_target(task, [&](uint32_t worker, float download_seconds) {
         return timeline_.estimate_finish_seconds(task, worker, timeline_.get_ready_seconds(task) + download_seconds);
       });
-      if (target != kNoIndex && timeline_.estimate_gain(task, seconds) > 0)
-        move_batch(task, target, static_cast<size_t>(TUNE(EXPLORE1, 2)));
+      if (target != kNoIndex && timeline_.estimate_gain(task, seconds) > 0) move_batch(task, target, kShortTrialCount);
     }
   }
 
@@ -158,7 +169,7 @@ class PlacementSearch {
     std::vector<float> factors(problem_.workers.size(), 1);
     for (uint32_t worker = 0; worker < problem_.workers.size(); ++worker)
       sources.emplace(timeline_.get_worker_end_seconds(worker), worker);
-    const float max_failure_count = TUNE(FAILS, 12) + TUNE(FAILS_W, 1) * static_cast<float>(problem_.workers.size());
+    const float max_failure_count = kExtraOfferCount + static_cast<float>(problem_.workers.size());
     for (float failure_count = 0; failure_count < max_failure_count && !sources.empty() && has_budget();) {
       const uint32_t source = sources.top().second;
       sources.pop();
@@ -172,16 +183,16 @@ class PlacementSearch {
           tasks[tasks.size() - 1 - static_cast<size_t>(fraction * fraction * static_cast<float>(tasks.size()))];
       // Random weights vary the choice.
       const float byte_weight = 16 * draw_fraction() * draw_fraction() * draw_fraction();
-      const float noise_seconds = TUNE(NOISE, 0.2) * timeline_.get_busy_seconds(source);
+      const float noise_seconds = kTargetNoiseShare * timeline_.get_busy_seconds(source);
       const uint32_t target = choose_target(task, [&](uint32_t index, float download_seconds) {
                                 const PlacementProblem::Worker& worker = problem_.workers[index];
                                 return timeline_.get_busy_seconds(index) + worker.start_seconds + worker.later_seconds +
                                        worker.slowdown * problem_.tasks[task].run_seconds +
                                        byte_weight * download_seconds + noise_seconds * draw_fraction();
                               }).second;
-      const bool has_moved = target != kNoIndex && move_batch(task, target, static_cast<size_t>(TUNE(EXPLORE, 48)));
-      failure_count = has_moved ? std::max(0.0F, failure_count - TUNE(REFUND, 4)) : failure_count + 1;
-      factors[source] = has_moved ? 1 : factors[source] * TUNE(DECAY, 0.95);
+      const bool has_moved = target != kNoIndex && move_batch(task, target, kLongTrialCount);
+      failure_count = has_moved ? std::max(0.0F, failure_count - kOffersPerMove) : failure_count + 1;
+      factors[source] = has_moved ? 1 : factors[source] * kFailedSourceFactor;
       sources.emplace(timeline_.get_worker_end_seconds(source) * factors[source], source);
     }
   }
@@ -236,7 +247,7 @@ class PlacementSearch {
       auto [share, next] = find_next_task(source, target, position);
       const bool is_attached = share > 0.5;
       if (!is_attached && (batch.size() > 2 * best.second + trial_count ||
-                           timeline_.get_busy_seconds(target) > TUNE(MAXBUSY, 1.5) * max_busy_seconds))
+                           timeline_.get_busy_seconds(target) > kMaxTargetLoad * max_busy_seconds))
         next = kNoIndex;
       if (next == kNoIndex || (was_attached && !is_attached) || 2 * batch.size() >= 3 * evaluated_count) {
         best = std::min(best, {timeline_.evaluate_moves(), evaluated_count = batch.size()});

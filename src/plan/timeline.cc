@@ -2,13 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstdlib>
 #include <queue>
-
-double tune(const char* name, double value) {  // TUNE
-  const char* text = std::getenv(name);
-  return text ? std::atof(text) : value;
-}
 
 namespace handoff {
 namespace {
@@ -18,20 +12,42 @@ using Object = PlacementProblem::Object;
 template <typename T>
 using MinHeap = std::priority_queue<T, std::vector<T>, std::greater<>>;
 
+// journal/planner.md has the effect of each of these on the makespan.
+//
+// A busy CPU or link delays many tasks, on its own worker and on others.
+constexpr double kResourceWeight = 3;
+// The weight of all tasks of one stage, as a share of a worker's time until the horizon.
+constexpr float kStageWeight = 0.5;
+// The same for a worker that lacks a whole disk of space.
+constexpr float kFullDiskWeight = 3;
+// Estimates may be wrong, so busy time has a price even if nothing seems to wait for it.
+constexpr double kMinBusyPrice = 0.2;
+// Per second of a link.
+constexpr double kAddedBytePrice = 0.7;
+constexpr double kSavedBytePrice = 0.05;
+// Of the time for moving a task's bytes, the share that its margin applies to.
+constexpr float kByteMarginShare = 0.3;
+// Of the transfers to a task, the share that remains when its last producer finishes.
+constexpr float kExposedShare = 0.5;
+// Of the tasks behind a late one, the share that cannot run first instead.
+constexpr float kQueueDelayShare = 0.6;
+// The most that paths outside the problem differ by, as a share of the problem's time.
+constexpr float kMaxOutsideShare = 0.5;
+// The most that unclaimed tasks add to the horizon, as a share of the workers' mean load.
+constexpr float kMaxUnclaimedShare = 0.6;
+// Of the predicted end. A horizon at that end would let one long task gather all others on few workers.
+constexpr float kMinHorizonShare = 0.4;
+
 // Returns the price of a second at `time`, which is in units of the horizon. Estimates are wrong by about a fifth, so
 // a worker that seems to end that much earlier still has a third of the price.
-double get_price(double time) {
-  double r = time;  // TUNE
-  for (int i = 1; i < TUNE(POWER, 5); ++i) r *= time;
-  return r;
-}
+double get_price(double time) { return time * time * time * time * time; }
 // Returns the integral of the price up to `time`.
-double sum_prices(double time) { return get_price(time) * time / (TUNE(POWER, 5) + 1); }
+double sum_prices(double time) { return get_price(time) * time / 6; }
 
 // The bytes that a plan adds are certain, and its gains are not. Saved bytes earn far less, because gathering tasks on
 // few workers is hard to undo.
 double price_added_bytes(double link_seconds) {
-  return link_seconds * (link_seconds > 0 ? TUNE(BYTE, 0.7) : TUNE(SAVED, 0.05));
+  return link_seconds * (link_seconds > 0 ? kAddedBytePrice : kSavedBytePrice);
 }
 
 }  // namespace
@@ -207,7 +223,7 @@ float Timeline::get_exposed_seconds(uint32_t task) const {
   const TaskTimes& times = tasks_[task];
   const float link_rate = problem_.workers[problem_.tasks[task].worker].link_rate;
   return std::max(std::clamp(times.unmade_bytes, 0.0F, times.max_input_bytes) / (link_rate * problem_.pair_share),
-                  times.unmade_bytes * TUNE(EXPOSED, 0.5) / link_rate);
+                  times.unmade_bytes * kExposedShare / link_rate);
 }
 
 // Takes the slots that are free first, and returns the time at which the task's outputs are saved.
@@ -291,7 +307,7 @@ void Timeline::simulate_backward(std::span<const uint32_t> order) {
     if (consumers_[task].empty()) min_seconds = std::min(min_seconds, problem_.tasks[task].tail_seconds);
     max_seconds = std::max(max_seconds, problem_.tasks[task].tail_seconds);
   }
-  const float offset_seconds = std::max(min_seconds, max_seconds - TUNE(EXT, 0.5) * end_seconds_);
+  const float offset_seconds = std::max(min_seconds, max_seconds - kMaxOutsideShare * end_seconds_);
   for (const uint32_t task : std::views::reverse(order)) {
     const uint32_t worker = problem_.tasks[task].worker;
     float& tail = tasks_[task].tail = std::max(0.0F, problem_.tasks[task].tail_seconds - offset_seconds);
@@ -300,7 +316,7 @@ void Timeline::simulate_backward(std::span<const uint32_t> order) {
       const float path_seconds = tasks_[consumer].tail + entry.run_seconds * problem_.workers[entry.worker].slowdown;
       tail = std::max(tail, entry.worker == worker
                                 ? path_seconds
-                                : std::lerp(path_seconds, remaining_seconds[consumer], TUNE(QUEUED, 0.6)) +
+                                : std::lerp(path_seconds, remaining_seconds[consumer], kQueueDelayShare) +
                                       get_exposed_seconds(consumer));
     }
     remaining_seconds[task] = run_task(task, tail, progress[worker]);
@@ -331,10 +347,10 @@ void Timeline::predict() {
   simulate_backward(order);
   // Unclaimed tasks move the end away, but only so far: outputs take disk space until their consumers have run.
   const float mean_seconds = busy_slot_seconds / slot_count;
-  horizon_seconds_ = std::max(mean_seconds + std::min(problem_.unclaimed_seconds, TUNE(FILL, 0.6) * mean_seconds),
-                              TUNE(ENDSHARE, 0.4) * end_seconds_);
+  horizon_seconds_ = std::max(mean_seconds + std::min(problem_.unclaimed_seconds, kMaxUnclaimedShare * mean_seconds),
+                              kMinHorizonShare * end_seconds_);
   // A task's weight is its own time, plus a share of the time of those that wait for its stage.
-  const float stage_weight = TUNE(STAGE, 0.5) * horizon_seconds_ * slot_count / static_cast<float>(workers_.size());
+  const float stage_weight = kStageWeight * horizon_seconds_ * slot_count / static_cast<float>(workers_.size());
   for (uint32_t task = 0; task < tasks_.size(); ++task) {
     const PlacementProblem::Task& entry = problem_.tasks[task];
     tasks_[task].weight =
@@ -371,17 +387,15 @@ void Timeline::simulate_worker(uint32_t index, WorkerCost& cost) {
     cost.task_cost += times.weight * get_price(end_seconds / horizon_seconds_);
     if (entry.is_assigned) continue;
     if (index != times.first_worker)
-      cost.task_cost +=
-          entry.margin * (times.weight + TUNE(BYTEMARGIN, 0.3) * (entry.released_bytes + entry.output_bytes) *
-                                             static_cast<float>(worker.slot_count) / worker.link_rate);
+      cost.task_cost += entry.margin * (times.weight + kByteMarginShare * (entry.released_bytes + entry.output_bytes) *
+                                                           static_cast<float>(worker.slot_count) / worker.link_rate);
     stored_bytes += entry.output_bytes;
     peak_bytes = std::max(peak_bytes, stored_bytes + times.absent_bytes);
     stored_bytes -= entry.released_bytes * std::max(0.0F, 1 - times.absent_bytes / (times.input_bytes + 1));
   }
   cost.slot_free = progress_.slot_free_times.front();
   workers_[index].was_simulated = true;
-  // A worker that lacks a whole disk of space is of no use until the horizon.
-  cost.task_cost += TUNE(DISK, 3) * std::max(0.0F, peak_bytes - worker.free_bytes) / worker.capacity_bytes *
+  cost.task_cost += kFullDiskWeight * std::max(0.0F, peak_bytes - worker.free_bytes) / worker.capacity_bytes *
                     horizon_seconds_ * static_cast<float>(worker.slot_count);
   work_count_ += workers_[index].tasks.size() * (worker.slot_count == 1 ? 1 : 2);
 }
@@ -416,14 +430,13 @@ void Timeline::price_worker(uint32_t index) {
   double prices = 0;
   for (const double seconds : {cpu_seconds * worker.cpu_slowdown, incoming_seconds, outgoing_seconds})
     prices += sum_prices((seconds + offset_seconds) / horizon_seconds_);
-  // Busy time also displaces unclaimed tasks. Without any, it keeps a small price because estimates may be wrong.
+  // Busy time also displaces unclaimed tasks.
   const auto square = [](double value) { return value * value; };
   const double busy_seconds =
       std::sqrt(square(load.slot_seconds / worker.slot_count) + square(cpu_seconds) + square(load.store_seconds) +
                 square(incoming_seconds) + square(outgoing_seconds));
-  cost.total_cost =
-      cost.task_cost + worker.slot_count * (TUNE(RESOURCE, 3) * prices * horizon_seconds_ +
-                                            (worker.can_claim ? TUNE(CLAIM, 1) : TUNE(BUSY, 0.2)) * busy_seconds);
+  cost.total_cost = cost.task_cost + worker.slot_count * (kResourceWeight * prices * horizon_seconds_ +
+                                                          (worker.can_claim ? 1 : kMinBusyPrice) * busy_seconds);
   cost.link_seconds = worker.slot_count * (incoming_seconds + outgoing_seconds);
   cost.end_seconds = std::max(cost.task_end_seconds, get_busy_seconds(index) + worker.later_seconds);
   work_count_ += 2;

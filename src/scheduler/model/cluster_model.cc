@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "plan/placement_problem.h"  // TUNE
-
 namespace handoff {
 namespace {
 
@@ -15,13 +13,14 @@ constexpr TimeUs kMaxSampledRunUs = 3 * kSecond;
 }  // namespace
 
 void ClusterModel::Traffic::add_sample(double new_seconds, double new_bytes) {
-  const double kMemoryBytes = std::max<double>(TUNE(MEMORY, 2e9), 16 * new_bytes);
-  const double memory = kMemoryBytes / (kMemoryBytes + new_bytes);
+  constexpr double kMemoryBytes = 2e9;
+  constexpr double kMinMemory = 16.0 / 17;
+  const double memory = std::max(kMemoryBytes / (kMemoryBytes + new_bytes), kMinMemory);
   *this = {memory * (seconds + new_seconds), memory * (bytes + new_bytes)};
 }
 
 double ClusterModel::Traffic::get_seconds_per_byte(double prior) const {
-  const double kPriorBytes = TUNE(PRIOR, 100e6);
+  constexpr double kPriorBytes = 100e6;
   return (std::max(seconds, 0.0) + kPriorBytes * prior) / (bytes + kPriorBytes);
 }
 
@@ -30,7 +29,9 @@ void ClusterModel::add_traffic_sample(const WorkerEntry& worker, std::array<doub
   constexpr double kSaturatingCount = 8;
   WorkerSamples& samples = workers_[worker.index];
   // While the CPUs are the limit, the link could carry several times as much.
-  seconds *= std::clamp<double>(samples.idle_share / TUNE(IDLE, 0.4), TUNE(MINLINK, 0.3), 1.0);
+  constexpr double kUnlimitedIdleShare = 0.4;
+  constexpr double kMinLinkShare = 0.3;
+  seconds *= std::clamp(samples.idle_share / kUnlimitedIdleShare, kMinLinkShare, 1.0);
   for (const int direction : {0, 1}) {
     const double saturation = (direction == 0 ? worker.incoming : worker.outgoing).transfer_count / kSaturatingCount;
     const double weight = std::pow(std::min(1.0, saturation), 4);
@@ -52,7 +53,7 @@ void ClusterModel::add_store_sample(const TaskRow& row, TimeUs exited_at) {
 void ClusterModel::add_task_costs(const WorkerEntry& worker, const TaskRow& row) {
   WorkerSamples& samples = workers_[worker.index];
   samples.task_costs.seconds += static_cast<double>(row.cpu_time_us) / kSecond;
-  samples.task_costs.bytes += get_share() * static_cast<double>(row.output_bytes);
+  samples.task_costs.bytes += kOutputByteShare * static_cast<double>(row.output_bytes);
   samples.has_long_task |= row.run_time_ms * kMillisecond > kMaxSampledRunUs;
 }
 
@@ -94,8 +95,7 @@ double ClusterModel::get_sustained_rate(WorkerIndex worker) const {
   const double factor =
       sustained_seconds_per_byte_ / workers_[worker].link_traffic.get_seconds_per_byte(sustained_seconds_per_byte_);
   const double typical_rate = std::max(link_rate_, 1 / sustained_seconds_per_byte_);
-  return typical_rate * (get_link_rate(worker) != link_rate_ ? get_link_rate(worker) / link_rate_
-                                                             : std::pow(factor, TUNE(SUSTAIN, 1)));
+  return typical_rate * (get_link_rate(worker) != link_rate_ ? get_link_rate(worker) / link_rate_ : factor);
 }
 
 double ClusterModel::get_link_rate(WorkerIndex worker) const {
@@ -200,8 +200,12 @@ void ClusterModel::advance_time(double seconds) {
                     link_traffic.bytes + samples.link_traffic.bytes};
   }
   mean_slowdown_ = static_cast<double>(live_workers.size()) / speed;
-  cpu_seconds_per_byte_ = cpu_traffic.get_seconds_per_byte(TUNE(CPUPRIOR, 1) * 1e-9);
-  sustained_seconds_per_byte_ = link_traffic.get_seconds_per_byte(1 / link_rate_ / TUNE(OPTIMISM, 1.5));
+  // About what encryption, hashing and TCP take on a fast core.
+  constexpr double kPriorCpuSecondsPerByte = 1e-9;
+  // Many transfers carry more than the first few did.
+  constexpr double kPriorSustainedFactor = 1.5;
+  cpu_seconds_per_byte_ = cpu_traffic.get_seconds_per_byte(kPriorCpuSecondsPerByte);
+  sustained_seconds_per_byte_ = link_traffic.get_seconds_per_byte(1 / link_rate_ / kPriorSustainedFactor);
   const auto median = throughputs.begin() + std::ssize(throughputs) / 2;
   std::ranges::nth_element(throughputs, median);
   if (throughputs.size() >= std::min<size_t>(3, (live_workers.size() + 1) / 2)) link_rate_ = *median;

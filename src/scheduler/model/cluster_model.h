@@ -1,7 +1,6 @@
 // What is known about the workers' speeds, links and losses.
 #pragma once
 
-#include "plan/placement_problem.h"  // TUNE
 #include "scheduler/core/view.h"
 #include "scheduler/model/job_model.h"
 
@@ -32,7 +31,7 @@ class ClusterModel {
   // At each end of a transfer.
   double get_cpu_seconds_per_byte() const { return cpu_seconds_per_byte_; }
   // To hash, sync and later read an output.
-  double get_cpu_seconds_per_output_byte() const { return get_share() * cpu_seconds_per_byte_; }
+  double get_cpu_seconds_per_output_byte() const { return kOutputByteShare * cpu_seconds_per_byte_; }
   // The time of a worker's disk for saving an output.
   double get_store_seconds_per_byte() const { return store_traffic_.get_seconds_per_byte(0); }
   // From the exit of a command until the scheduler hears of it.
@@ -56,7 +55,8 @@ class ClusterModel {
   void advance_time(double seconds);
 
  private:
-  static double get_share() { return TUNE(OUTSHARE, 0.25); }
+  // Storing a byte takes about this share of the CPU time of sending or receiving one.
+  static constexpr double kOutputByteShare = 0.25;
 
   struct Traffic {
     double seconds = 0;

@@ -162,12 +162,6 @@ class DefaultPolicy : public Policy {
       case Change::kTaskChanged:
         return update_task(job, index);
       case Change::kTaskCommitted: {
-        if (std::getenv("GANTT"))
-          fmt::print("G {} {:.4f} {:.4f} {} {} {}\n", change.worker,
-                     to_seconds(state_.core.get_time() - change.delay_us - change.duration_us),
-                     to_seconds(state_.core.get_time() - change.delay_us), job.job.graph->get_task_name(index),
-                     job.job.get_demand(index).cpus,
-                     state_.core.get_worker(change.worker).incoming.finished_bytes);  // TUNE
         const double seconds = to_seconds(change.duration_us) / state_.cluster.get_slowdown(change.worker);
         RunTimeResidual residual = job.model.add_sample(index, seconds);
         // A task that has shared its CPU with transfers says less about the worker.

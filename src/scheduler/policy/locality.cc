@@ -1,6 +1,5 @@
 #include "scheduler/policy/locality.h"
 
-#include "plan/placement_problem.h"
 #include "scheduler/policy/fetch_requests.h"
 #include "scheduler/policy/parts.h"
 #include "scheduler/policy/queues.h"
@@ -54,8 +53,7 @@ WorkerIndex find_better_home(PolicyState& state, const JobState& job, TaskIndex 
 }
 
 void revise_home(PolicyState& state, JobState& job, TaskIndex task) {
-  const WorkerIndex worker =
-      job.tasks[task].is_planned || TUNE(NOREVISE, 0) > 0.5 ? kNone : find_better_home(state, job, task);
+  const WorkerIndex worker = job.tasks[task].is_planned ? kNone : find_better_home(state, job, task);
   if (worker == kNone) return;
   job.tasks[task].has_left_part = true;
   move_task(state, job, task, worker);

@@ -5,7 +5,6 @@
 #include <queue>
 
 #include "plan/partition.h"
-#include "plan/placement_problem.h"
 #include "scheduler/policy/queues.h"
 #include "scheduler/policy/space.h"
 
@@ -175,7 +174,6 @@ void split_tasks(PolicyState& state, JobState& job, std::vector<TaskIndex> tasks
     job.tasks[task].part = first_part + static_cast<uint32_t>((index++ + 0.5) * part_count / count);
     job.parts[job.tasks[task].part].tasks.push_back(task);
   }
-  if (TUNE(NOPARTITION, 0) > 0.5) return;
   // With more parts than workers, the disks hold only some of them, so they must stay in the serial order.
   if (part_count == 1 || part_count > state.usable_worker_count || tasks.size() > kMaxPartitionedTaskCount) return;
   auto request = std::make_shared<PartitionRequest>(

@@ -3,25 +3,44 @@
 #include "scheduler/policy/queues.h"
 
 namespace handoff::policy {
+namespace {
+
+// The plans that are made during the time that one covers.
+constexpr double kMinPlanCount = 12;
+constexpr double kMaxPlanCount = 1000;
+constexpr double kFirstPauseSeconds = 0.002;
+constexpr double kPauseFactor = 3;
+// Planning takes at most about half of a core.
+constexpr double kPausePerWorkUs = 0.02;
+// The first estimates are guesses, so a plan is trusted for at most this many times its job's age.
+constexpr double kMaxAgeFactor = 4;
+// A plan that saves a smaller share of the cost is futile.
+constexpr double kMinGain = 0.04;
+// In units of Placement::work_count.
+constexpr double kCreditPerWork = 60;
+constexpr double kCreditPerSecond = 1e5;
+constexpr double kMaxCredit = 5e6;
+
+}  // namespace
 
 // Urgent plans that gain little may take time in proportion to the scheduler's other work, and a little in any case.
 double Planner::count_income() const {
-  return TUNE(CREDIT, 60) * static_cast<double>(state_.core.get_metrics().get_work_count()) +
-         TUNE(TRICKLE, 1e5) * to_seconds(state_.core.get_time() - state_.core.get_start_time()) + TUNE(RESERVE, 5e6);
+  return kCreditPerWork * static_cast<double>(state_.core.get_metrics().get_work_count()) +
+         kCreditPerSecond * to_seconds(state_.core.get_time() - state_.core.get_start_time()) + kMaxCredit;
 }
 
 // A plan ages as its tasks run. News, or a worker that idles beside queued tasks, calls for one at once, as far as the
-// credit lasts. The pause then doubles with each plan that changes nothing.
+// credit lasts. The pause then grows with each plan that gains little.
 bool Planner::is_due(const JobState& job) const {
-  const double kPlansPerHorizon = TUNE(PLANS, 12);
   if (job.partition_count > 0) return false;
   const TimeUs age_us = state_.core.get_time() - job.planned_at;
-  if (to_seconds(age_us) * kPlansPerHorizon >= job.plan_seconds) return true;
+  if (to_seconds(age_us) * kMinPlanCount >= job.plan_seconds) return true;
   if (count_income() < spent_work_count_) return false;
-  return job.has_new_work || (!state_.idle_workers.empty() && state_.queued_slots > 0 &&
-                              to_seconds(age_us) >= std::min(0.002, job.plan_seconds / 1024) *
-                                                            std::pow(TUNE(BACKOFF, 3), job.futile_plan_count) +
-                                                        job.plan_seconds / TUNE(MAXPLANS, 1000));
+  const double pause_seconds =
+      std::min(kFirstPauseSeconds, job.plan_seconds / kMaxPlanCount) * std::pow(kPauseFactor, job.futile_plan_count) +
+      job.plan_seconds / kMaxPlanCount;
+  return job.has_new_work ||
+         (!state_.idle_workers.empty() && state_.queued_slots > 0 && to_seconds(age_us) >= pause_seconds);
 }
 
 void Planner::start_plan() {
@@ -42,24 +61,16 @@ void Planner::start_plan() {
   if (std::exchange(job->has_new_work, false)) job->futile_plan_count = 0;
   auto keys = std::make_shared<ProblemKeys>();
   auto problem = std::make_shared<PlacementProblem>(build_problem(state_, *job, *keys));
-  if (std::getenv("PLANLOG2")) {
-    fmt::print("  cpu/GB={:.2f} store={:.2f} pair={:.0f} uncl={:.1f} |", problem->cpu_seconds_per_byte * 1e9,
-               problem->store_seconds_per_byte * 1e9, problem->pair_share * 100, problem->unclaimed_seconds);
-    for (auto& w : problem->workers) fmt::print(" {:.2f}/{:.2f}/{:.0f}", w.slowdown, w.cpu_slowdown, w.link_rate / 1e6);
-    fmt::print("\n");
-  }  // TUNE
   const uint64_t build_count = state_.core.get_metrics().get_work_count() - first_count;
   auto placement = std::make_shared<Placement>();
   is_planning_ = true;
   const auto finish_plan = [=, this, id = last_job_, plan = job->job.plan, start = job->planned_at] {
-    // Planning takes at most about half of a core.
-    const double kPausePerWorkUs = TUNE(PAUSE, 0.02);
     is_planning_ = false;
-    if (placement->gain < TUNE(GAIN, 0.04)) {
+    if (placement->gain < kMinGain) {
       spent_work_count_ =
-          std::max(spent_work_count_, count_income() - TUNE(RESERVE, 5e6)) + static_cast<double>(placement->work_count);
+          std::max(spent_work_count_, count_income() - kMaxCredit) + static_cast<double>(placement->work_count);
     }
-    spent_work_count_ += TUNE(CREDIT, 60) * static_cast<double>(build_count);
+    spent_work_count_ += kCreditPerWork * static_cast<double>(build_count);
     next_plan_at_ =
         start + kMillisecond + static_cast<TimeUs>(kPausePerWorkUs * static_cast<double>(placement->work_count));
     if (JobState* live_job = state_.find_job(id); live_job != nullptr && live_job->job.plan == plan)
@@ -89,15 +100,11 @@ void Planner::apply_placement(JobState& job, const ProblemKeys& keys, const Plac
   for (size_t index = 0; index < placement.link_shares.size(); ++index)
     state_.workers[keys.workers[index]].link_share = placement.link_shares[index];
   state_.commands.count_stolen_tasks(move_count);
-  job.futile_plan_count = placement.gain >= TUNE(GAIN, 0.04) ? 0 : job.futile_plan_count + 1;
+  job.futile_plan_count = placement.gain >= kMinGain ? 0 : job.futile_plan_count + 1;
   // It takes several plans to cover a job whose problem leaves out workers.
   job.plan_seconds =
-      std::min<double>(placement.end_seconds, TUNE(AGE, 4) * to_seconds(job.planned_at - job.started_at)) *
+      std::min<double>(placement.end_seconds, kMaxAgeFactor * to_seconds(job.planned_at - job.started_at)) *
       std::min(1.0, static_cast<double>(keys.workers.size()) / static_cast<double>(job.homes.size() + 1));
-  if (std::getenv("PLANLOG"))
-    fmt::print("t={:.3f} plan tasks={} workers={} end={:.3f} moves={} work={}\n", to_seconds(job.planned_at),
-               keys.tasks.size(), keys.workers.size(), to_seconds(job.planned_at) + placement.end_seconds, move_count,
-               placement.work_count);  // TUNE
 }
 
 }  // namespace handoff::policy

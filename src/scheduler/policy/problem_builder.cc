@@ -6,6 +6,16 @@
 namespace handoff::policy {
 namespace {
 
+// Task::margin, and its increase for a task whose class has no sample yet.
+constexpr float kMargin = 0.02;
+constexpr float kUnknownMargin = 0.6;
+// An input with several readers is freed only after the last, so each frees less than its share.
+constexpr float kSharedReleaseShare = 0.5;
+// The cost of the rest of a download that has started, against that of a new one.
+constexpr float kStartedDownloadShare = 0.8;
+// The likelihood that a consumer outside the problem runs on another worker.
+constexpr float kOutsideCopyShare = 0.7;
+
 // Returns the seconds for which the job's tasks at `worker` occupy it.
 double get_homed_seconds(const PolicyState& state, const JobState& job, WorkerIndex worker) {
   const auto entry = job.homes.find(worker);
@@ -183,7 +193,7 @@ class ProblemBuilder {
                                           state_.cluster.get_cpu_seconds_per_output_byte() * output_bytes),
         .ready_seconds = static_cast<float>(*ready_seconds),
         .output_bytes = static_cast<float>(output_bytes),
-        .margin = TUNE(MARGIN, 0.02) + (job_.model.has_sample(task) ? 0 : TUNE(UNKNOWN, 0.6)),
+        .margin = kMargin + (job_.model.has_sample(task) ? 0 : kUnknownMargin),
         .is_assigned = is_assigned,
     };
     if (is_assigned)
@@ -194,7 +204,7 @@ class ProblemBuilder {
       if (core_job_.objects[input].reference_count == 1)
         entry.released_bytes += problem_.objects[object].bytes;
       else
-        entry.released_bytes += TUNE(RELEASE, 0.5) * problem_.objects[object].bytes /
+        entry.released_bytes += kSharedReleaseShare * problem_.objects[object].bytes /
                                 static_cast<float>(std::max(core_job_.objects[input].reference_count, 1U));
     }
     problem_.inputs.finish_list();
@@ -259,7 +269,7 @@ class ProblemBuilder {
           {worker, 0,
            download == nullptr
                ? 0
-               : TUNE(STARTED, 0.8) * std::max(0.0F, object.bytes - static_cast<float>(download->received_bytes))});
+               : kStartedDownloadShare * std::max(0.0F, object.bytes - static_cast<float>(download->received_bytes))});
       if (download == nullptr &&
           (object.source == kNoIndex || problem_.workers[worker].link_rate > problem_.workers[object.source].link_rate))
         object.source = worker;
@@ -285,7 +295,7 @@ class ProblemBuilder {
       const auto count = std::ranges::count_if(
           core_job_.graph->get_consumers(output) | std::views::take(kMaxConsumerCount), is_outside);
       if (count > 0)
-        problem_.objects[find_object(output)].outside_copy_count = TUNE(OUTSIDE, 0.7) * static_cast<float>(count);
+        problem_.objects[find_object(output)].outside_copy_count = kOutsideCopyShare * static_cast<float>(count);
     }
   }
 

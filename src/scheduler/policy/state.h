@@ -44,8 +44,8 @@ struct TaskPlacement {
   WorkerIndex listed_home = kNone;  // Its key in JobState::homes.
   TimeUs expected_end = 0;          // In the last plan that covered it.
   TimeUs exited_at = 0;             // Set while its outputs are being saved.
-  uint8_t move_count = 0;
-  bool is_planned = false;  // A plan has chosen its home.
+  uint8_t move_count = 0;           // To find disk space.
+  bool is_planned = false;          // A plan has chosen its home.
   Stage stage = Stage::kNone;
   bool has_left_part = false;  // Its consumers in that part may follow it.
   bool is_oversized = false;   // Some worker has too little memory for it.
@@ -119,7 +119,7 @@ struct JobState {
   TimeUs started_at = 0;
   TimeUs planned_at = 0;
   double plan_seconds = 0;    // The time that the last plan covers.
-  int futile_plan_count = 0;  // Plans in a row that moved no task.
+  int futile_plan_count = 0;  // Plans in a row that gained little.
   bool has_new_work = false;  // Since the last plan, a part was claimed or the estimates have changed.
 
   // Returns the tasks that are claimed together with `task`. Some may have moved to other parts.
@@ -156,7 +156,6 @@ struct FetchRequest {
 
 // The bytes that one direction of a link has yet to carry.
 struct LinkBacklog {
-  int64_t urgent_bytes = 0;  // Started, or for a ready task.
   int64_t all_bytes = 0;
   double carried_bytes = 0;  // So far.
 };

@@ -55,10 +55,11 @@ bool find_space(PolicyState& state, const JobState& job, Key key, const WorkerEn
 // A prefetch ties its task to the worker, so it waits while the worker has other work and its link has time to spare.
 // Later plans then know the sizes and the speeds. Nor may it slow a broadcast that ready tasks wait for.
 bool should_delay_prefetch(const PolicyState& state, TaskIndex task, const WorkerEntry& worker) {
+  constexpr float kMaxLinkShare = 0.8;
   const WorkerState& entry = state.workers[worker.index];
   if (entry.broadcast_count > 0 && !entry.waiters.empty()) return true;
   return task != kNone && worker.used_slots >= worker.cpus && entry.queued_slots > 0 &&
-         entry.link_share < TUNE(LINKSHARE, 0.8);
+         entry.link_share < kMaxLinkShare;
 }
 
 std::array<LinkSample, 2> read_link_counters(const PolicyState& state, const WorkerEntry& worker, WorkerIndex source) {
