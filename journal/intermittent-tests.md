@@ -34,7 +34,7 @@ That only made the failures rarer. They had three causes:
 | Cause | Fix |
 |---|---|
 | A command gave up after 8 s without a leader, although the members were up and electing one. Users would see the same | It waits for up to 60 s while a majority of a generation, or every member, answers. `test_commands_outlast_a_slow_election` stops the survivors' etcd for 17 s |
-| Two tests had to release a link within 3.6 s of a scheduler's start, which no test can promise | That scheduler starts with a lease of 10 minutes, and the tests wait as long as before. `identity_test.cc` checks on a simulated clock that the scheduler waits a whole lease, where they checked a third and a quarter |
+| Two tests had to release a link within 3.6 s of a scheduler's start, which no test can promise | None. A lease of 10 minutes made them weaker, and [the review](code-review-checks.md) undid it. `identity_test.cc` also checks on a simulated clock that the scheduler waits a whole lease |
 | The timeout of 90 s for one command was a speed goal for a job of 5,000 tasks, or of 240 MB of logs under TSan | These two tests fail after 90 s in which no task has ended |
 
 Steady load reproduced none of them: under TSan beside 24 busy loops on 3 cores, the five tests other than the hot-object one passed

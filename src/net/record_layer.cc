@@ -14,6 +14,7 @@ using namespace std::string_view_literals;
 constexpr size_t kHeaderBytes = 5;  // The outer content type, the legacy version and the length.
 constexpr size_t kMaxContentBytes = 1 << 14;
 constexpr size_t kTrailerBytes = 1 + AesGcm::kTagBytes;  // The inner content type and the tag.
+constexpr size_t kMaxRecordBytes = kHeaderBytes + kMaxContentBytes + kTrailerBytes;  // Padding counts as content.
 constexpr char kHandshakeType = 22;
 constexpr char kApplicationDataType = 23;
 constexpr std::string_view kKeyUpdate = "\x18\0\0\1\0"sv;  // With update_not_requested.
@@ -101,7 +102,8 @@ absl::Status RecordLayer::decrypt_record(std::string_view record, ByteQueue& pla
 absl::Status RecordLayer::decrypt_bytes(std::string_view input, ByteQueue& plaintext) {
   plaintext.reserve_bytes(partial_record_.size() + input.size());
   while (!input.empty()) {
-    if (const size_t size_bytes = get_record_size(input); partial_record_.empty() && size_bytes <= input.size()) {
+    const size_t size_bytes = get_record_size(input);
+    if (partial_record_.empty() && size_bytes <= std::min(input.size(), kMaxRecordBytes)) {
       HANDOFF_RETURN_IF_ERROR(decrypt_record(input.substr(0, size_bytes), plaintext));
       input.remove_prefix(size_bytes);
       continue;
@@ -109,7 +111,12 @@ absl::Status RecordLayer::decrypt_bytes(std::string_view input, ByteQueue& plain
     const std::string_view part = input.substr(0, get_record_size(partial_record_) - partial_record_.size());
     partial_record_ += part;
     input.remove_prefix(part.size());
-    if (partial_record_.size() < get_record_size(partial_record_)) continue;
+    const size_t record_bytes = get_record_size(partial_record_);
+    if (record_bytes > kMaxRecordBytes) {
+      return absl::UnavailableError(
+          fmt::format("TLS error: a record has size_bytes={}, above the limit of {}", record_bytes, kMaxRecordBytes));
+    }
+    if (partial_record_.size() < record_bytes) continue;
     HANDOFF_RETURN_IF_ERROR(decrypt_record(partial_record_, plaintext));
     partial_record_.clear();
   }

@@ -22,8 +22,6 @@ from proxy import Proxy
 from workload import Workload
 
 LEASE_SECONDS = 3
-# For a restart after which the test must act before the loss timeout, whose length identity_test.cc checks.
-LONG_LEASE_OPTION = "--lease=10m"
 MEGABYTE = 1_000_000
 
 

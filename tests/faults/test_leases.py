@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
-from fault_cluster import LEASE_SECONDS, LONG_LEASE_OPTION, MEGABYTE, pin_task
+from fault_cluster import LEASE_SECONDS, MEGABYTE, pin_task
 from harness import wait_until
 from history import SCHEDULER
 
@@ -96,7 +96,7 @@ def test_late_worker_keeps_its_work_after_a_scheduler_restart(cluster, workload,
     cluster.kill_scheduler()
     cluster.control_links["busy"].is_refusing = True
     time.sleep(2 * LEASE_SECONDS)
-    cluster.start_scheduler(LONG_LEASE_OPTION)
+    cluster.start_scheduler()
     time.sleep(LEASE_SECONDS / 3)
     cluster.control_links["busy"].release()
     finish_without_reruns(cluster, workload, gate)

@@ -199,6 +199,10 @@ DAEMONS = {
     "serving": "cd out; setsid --fork sh -c 'RECORD; while :; do cat ../out/x; sleep 601; done'",
     "redirected": "exec >> out/x; sh -c 'RECORD; exec sleep 601' > log &",
     "ended-loop": "while :; do sh -c 'RECORD; exec sleep 601'; done >> out/x & WAIT; kill $!",
+    "subshell": "(sh -c 'RECORD'; while :; do sleep 601; done) &",
+    "monitor": "while true; do du out/x >> usage; sh -c 'RECORD; exec sleep 601'; done &",
+    "reading": "sh -c 'tail -f out/x & RECORD; exec sleep 601' &",
+    "piped-loop": "exec > >(cat >> out/x); while :; do sh -c 'RECORD; exec sleep 601'; done & WAIT; kill $!",
     "piped": "sh -c 'RECORD; exec sleep 601' | tail -f out/x &",
     "closed-descriptors": f"""{sys.executable} -c 'from subprocess import *; Popen("RECORD; sleep 601", shell=1)'""",
 }
@@ -351,7 +355,9 @@ def test_put_waits_for_the_writers_of_its_file(start_cluster, results):
     commands = {name: text.replace("WAIT", make_wait_command(Path("started"))) for name, text in commands.items()}
     cluster = start_cluster(worker_count=1, cpus=2 * len(commands))
     stuck_command = f"(touch started; exec sleep 601) > f & {make_wait_command(Path('started'))}; handoff put x f"
-    job = write_job_with_overlays(cluster, commands, *make_tasks({"stuck": stuck_command}, background_timeout="3s"))
+    stuck_tasks = make_tasks({"stuck": stuck_command}, background_timeout="3s")
+    stuck_tasks += make_tasks({"stuck-overlay": stuck_command}, inputs=["source/x"], background_timeout="3s")
+    job = write_job_with_overlays(cluster, commands, *stuck_tasks)
     cluster.run("run", job, "--results", results, exit_code=1)
     assert {path.partition("/")[0]: text.split() for path, text in read_tree(results).items()} == {
         name + suffix: ["a", "b"] for name in commands for suffix in ("", "-overlay")

@@ -88,6 +88,8 @@ TEST_F(RecordLayerTest, OpenSslReadsRecordsAcrossAKeyUpdate) {
     expected += static_cast<char>(index);
     server_.encrypt_bytes({&expected.back(), 1});
   }
+  // Each record has 22 bytes of overhead. The first 100,000 bytes take 7 records, and the KeyUpdate has 5 bytes.
+  EXPECT_EQ(output_.size(), expected.size() + 22 * (7 + RecordLayer::kMaxRecordsPerKey + 1) + 5);
   deliver_server_output();
   std::string received(expected.size(), 0);
   for (size_t offset = 0, count = 0; offset < received.size(); offset += count) {
@@ -126,6 +128,12 @@ TEST_F(RecordLayerTest, RejectsARecordAfterAGap) {
 
 TEST_F(RecordLayerTest, RejectsARecordWithoutATag) {
   EXPECT_FALSE(server_.process_input({"\x17\3\3\0\0", 5}, plaintext_).ok());
+}
+
+TEST_F(RecordLayerTest, RejectsAnOversizedRecordAtItsHeader) {
+  ASSERT_OK(server_.process_input("\x17\3\3\x40", plaintext_));
+  EXPECT_EQ(server_.process_input("\x12", plaintext_),
+            absl::UnavailableError("TLS error: a record has size_bytes=16407, above the limit of 16406"));
 }
 
 TEST_F(RecordLayerTest, ReportsAnAlert) {

@@ -1,0 +1,48 @@
+# Review of the changed checks and of the record layer, for 0.4.0
+
+A model that wrote none of the code reviewed every modified or deleted test and checker from `551c1ee` to `38876c2`, and the
+TLS record layer. It read the differences, and ran the earlier form of a check where the table gives a result.
+
+## Restored
+
+| Check | How it was weaker |
+|---|---|
+| The late-worker and older-journal tests (`804f55c`) | With a lease of 10 minutes, the outage of 6 s no longer exceeded the lease, and the new unit test has no outage. Both pass with 3 s again. A stall of the machine can fail them |
+| Promise 5 in the simulator (`f5117b7`) | A worker could start any attempt of a held job. Now only the last one that the journal has |
+| Daemons (`85a9bfe`) | The cases `subshell`, `monitor`, `reading` and `piped-loop` were dropped, and so was the stuck `put` in an overlay |
+
+## Still weaker
+
+| Check | Judgement |
+|---|---|
+| `WorkersWithHalfTheLinkRateReceiveLess` (`f6c7cce`) | It has an easier workload. On the earlier one, the slow workers receive 785 and 673 MB against a limit of 600 MB. They also send 914 and 932 MB, which takes 18.6 of the job's 19.2 s, so their downloads do not bound it. No test covers a slow link that carries both directions |
+| "A job that fits finishes" after a takeover (`f5117b7`) | Only the remaining tasks count, as after a loss. The full promise [fails in 2 of 20,000 seeds](held-jobs.md), so this narrows the product's promise |
+| The progress timeouts (`804f55c`) | Two jobs no longer have to end within 90 s. A hang still fails, and speed belongs in the benchmarks |
+| `ac472c8`, narrowed by `09cb5ca` | A delete is still exempt if the same frame fetches that replica again after its reported loss. It then concerns the download |
+| `1acd8e2` | Unchanged: below a disk limit of 32 MiB, [an excess](history-checker.md) is accepted |
+
+## As strict, stricter or intended
+
+| Change | Judgement |
+|---|---|
+| `68ca8ac` | Restored by `09cb5ca`: on minimal disks, `disks_full` no longer excuses the loss of an irreplaceable object |
+| `ccfe589` | Restored by `cd70abc`: every sample is judged, and a test plants a leak between two leaders |
+| `e3487ff` | Restored: 40 seeds, with more kinds of faults and several backups per member |
+| The 5 s window of the group simulation | New, and measured from the last answered request. A forced election restarts it, and it is suspended while statuses are delayed, so only a scenario test and a unit test cover stale statuses. The recovery check is unchanged |
+| Holds in the history checker | Intended. A failure is justified only for a held job whose task has used its retries. The cleanup after a `cancel` of a held job is judged only from its deadline |
+| Frames after a closed connection | The checker forgets only the frames from the first unacknowledged heartbeat on, in the turn that closes the connection. 1,500 seeds with `--hold` also pass without that |
+| A worker's start counts as a sync | True of the real store, which syncs its replicas at the start. Corrupt files do not count, and the check itself is new |
+| `ReleasesHoldsOfLargeComponentOverSeveralTurns` | The same assertions. The earlier form stops at 288 of 301 tasks, because the fixture never finishes a download |
+| Regression seeds | No test depends on one seed's history. Two thirds of the random seeds now report outputs early, so the seeds that the journal names replay only at their commits |
+| The `clairvoyant` policy, memory lists, inherited variables, `TMPDIR`, the idle timer and its `periodic` daemon | They follow changes of the product |
+
+## The record layer
+
+Nonces, sequence numbers, key derivation, padding and key updates agree with RFC 8446. Plaintext is committed only after its tag
+is verified, and a later record cannot be read after an error, because the connection closes.
+
+- **Fixed:** a record could have up to 65,535 bytes, where section 5.2 requires an error. A damaged length made the receiver wait
+  for bytes that might never come. It is now refused at the header.
+- **Fixed:** the test of the sender's key update also passed without a key update. It now counts the bytes.
+- **Left:** the layer sends no alert after the handshake, and treats `close_notify` and a requested or fragmented key update as
+  errors. No version of handoff sends those.
