@@ -93,7 +93,8 @@ void Planner::apply_placement(JobState& job, const ProblemKeys& keys, const Plac
     if (home == keys.homes[index] || entry.home != keys.homes[index] || !state_.workers[home].is_usable ||
         job.job.get_row(task).state != TaskState::kPending)
       continue;
-    entry.has_left_part = entry.is_planned = true;
+    entry.has_left_part = true;
+    entry.is_planned = job.job.tasks[task].is_ready;
     move_task(state_, job, task, home);
     ++move_count;
   }

@@ -8,7 +8,7 @@ namespace {
 
 // Task::margin, and its increase for a task whose class has no sample yet.
 constexpr float kMargin = 0.02;
-constexpr float kUnknownMargin = 0.6;
+constexpr float kUnknownMargin = 3;
 // An input with several readers is freed only after the last, so each frees less than its share.
 constexpr float kSharedReleaseShare = 0.5;
 // The cost of the rest of a download that has started, against that of a new one.

@@ -45,7 +45,7 @@ struct TaskPlacement {
   TimeUs expected_end = 0;          // In the last plan that covered it.
   TimeUs exited_at = 0;             // Set while its outputs are being saved.
   uint8_t move_count = 0;           // To find disk space.
-  bool is_planned = false;          // A plan has chosen its home.
+  bool is_planned = false;          // A plan has chosen its home with all inputs known.
   Stage stage = Stage::kNone;
   bool has_left_part = false;  // Its consumers in that part may follow it.
   bool is_oversized = false;   // Some worker has too little memory for it.
