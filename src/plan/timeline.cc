@@ -21,7 +21,7 @@ constexpr float kStageWeight = 0.5;
 // The same for a worker that lacks a whole disk of space.
 constexpr float kFullDiskWeight = 3;
 // Estimates may be wrong, so busy time has a price even if nothing seems to wait for it.
-constexpr double kMinBusyPrice = 0.2;
+constexpr double kMinBusyPrice = 0.05;
 // Per second of a link.
 constexpr double kAddedBytePrice = 0.7;
 constexpr double kSavedBytePrice = 0.05;

@@ -86,6 +86,7 @@ class ProblemBuilder {
     for (const auto& [is_pending, priority] : ordered_tasks_) add_task(job_.model.get_task(priority));
     for (const TaskIndex task : keys_.tasks) add_outside_copies(task);
     add_other_work();
+    add_unclaimed_work();
     problem_.cross_zone_factor = static_cast<float>(state_.zones.get_cross_zone_factor());
     problem_.stage_count = std::max<size_t>(stages_.size(), 1);
     problem_.cpu_seconds_per_byte = static_cast<float>(state_.cluster.get_cpu_seconds_per_byte());
@@ -342,7 +343,23 @@ class ProblemBuilder {
           problem_.workers[worker_indexes_[source]].outgoing_bytes -= static_cast<float>(queue.requested_bytes);
       }
     }
+  }
+
+  // The workers with the least to do will claim the tasks without a home, so they are less idle than they seem.
+  void add_unclaimed_work() {
     problem_.unclaimed_seconds = static_cast<float>(estimate_unclaimed_seconds());
+    const auto worker_count = static_cast<double>(keys_.workers.size());
+    double mean_seconds = 0;
+    for (const WorkerIndex index : keys_.workers) mean_seconds += get_homed_seconds(state_, job_, index) / worker_count;
+    const auto get_deficit = [&](size_t worker) {
+      const double seconds = mean_seconds - get_homed_seconds(state_, job_, keys_.workers[worker]);
+      return problem_.workers[worker].can_claim ? std::max(0.0, seconds) : 0;
+    };
+    double total_deficit = 1e-9;
+    for (size_t worker = 0; worker < keys_.workers.size(); ++worker) total_deficit += get_deficit(worker);
+    const double share = std::min(1.0, problem_.unclaimed_seconds * worker_count / total_deficit);
+    for (size_t worker = 0; worker < keys_.workers.size(); ++worker)
+      problem_.workers[worker].later_seconds += static_cast<float>(share * get_deficit(worker));
   }
 
   PolicyState& state_;
