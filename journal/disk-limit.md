@@ -133,6 +133,25 @@ So this is a defect of the system that no sampler can repair, and it is open.
 | A tmpfs per sandbox | It needs a mount, and moves the bytes from the disk to memory instead of bounding them |
 | fanotify's `FAN_PRE_ACCESS` | It needs root and Linux 6.14, and a mark on a whole mount |
 
+### Reserving more for a task without an estimate
+
+The checker scans every 0.2 s and misses most of the excess. A process on a third core that scanned without a pause saw it in most
+runs of the same two cases, so 20 passes of the strict check would not prove a fix.
+
+| Reservation of a task with no hint and no finished task in its array | Runs over the limit, small input | Large input | Peak bytes |
+|---|--:|--:|--:|
+| A share of half of the free space (kept) | 7 of 10 | 9 of 10 | 12,501,809 |
+| At least 4 MiB or half of the disk, and a growth margin of up to 1/2 of the limit instead of 1/4 | 4 of 12 | 0 of 12 | 10,504,870 |
+| The whole disk less the inputs, up to 32 MiB | 0 of 10 | 0 of 10 | 9,504,738 |
+
+With the third row, the scheduler moves the sole copies away before the first attempt. Restricted to disks below 32 MiB, it passed the
+strict check in 20 successive runs of the 8 cases in `test_disks.py` that set a limit, on 2 cores. It was rejected because tasks no
+longer start beside bytes that cannot be freed: `test_oversized_task_fails_beside_an_uncollected_result` and
+`test_failing_delete_blocks_no_other_and_is_retried` timed out, and both pass without it.
+
+Not tried: move what can be moved, and then start such a task with all of the free space, without the conditions under which
+`advance_candidate` overcommits. That would still not bound a task that exceeds its estimate or the free space.
+
 ## What remains
 
 A task writes several GB/s into the page cache, and on a busy CPU the monitor runs some milliseconds late. The largest excess
