@@ -23,13 +23,17 @@ class StderrSink final : public spdlog::sinks::base_sink<std::mutex> {
   void start_queueing() {
     const std::lock_guard lock(mutex_);
     is_queueing_ = true;
-    if (!std::exchange(has_thread_, true)) std::thread(&StderrSink::write_queued_lines, this).detach();
+    if (!thread_.joinable()) thread_ = std::thread(&StderrSink::write_queued_lines, this);
   }
 
   // After a timeout, lines are still queued, because stderr would block their callers.
   void stop_queueing() {
     std::unique_lock lock(mutex_);
-    is_queueing_ = !state_changed_.wait_for(lock, kDrainTimeout, [this] { return queue_.empty() && !is_writing_; });
+    if (!state_changed_.wait_for(lock, kDrainTimeout, [this] { return queue_.empty() && !is_writing_; })) return;
+    is_queueing_ = false;
+    state_changed_.notify_all();
+    lock.unlock();
+    thread_.join();
   }
 
  private:
@@ -49,13 +53,14 @@ class StderrSink final : public spdlog::sinks::base_sink<std::mutex> {
 
   void flush_() override {}
 
-  [[noreturn]] void write_queued_lines() {
+  void write_queued_lines() {
     pthread_setname_np(pthread_self(), "log");
     while (true) {
       std::unique_lock lock(mutex_);
       is_writing_ = false;
       state_changed_.notify_all();
-      state_changed_.wait(lock, [this] { return !queue_.empty(); });
+      state_changed_.wait(lock, [this] { return !queue_.empty() || !is_queueing_; });
+      if (!is_queueing_) return;
       is_writing_ = true;
       const std::string lines = std::exchange(queue_, {});
       const uint64_t dropped_line_count = std::exchange(dropped_line_count_, 0);
@@ -65,7 +70,7 @@ class StderrSink final : public spdlog::sinks::base_sink<std::mutex> {
     }
   }
 
-  bool has_thread_ = false;
+  std::thread thread_;
   bool is_queueing_ = false;
   bool is_writing_ = false;
   std::string queue_;

@@ -48,6 +48,15 @@ TEST(LogDeathTest, CountsTheLinesThatABlockedStderrDrops) {
   EXPECT_EXIT(overflow_log_and_count_lines(), testing::ExitedWithCode(0), "");
 }
 
+TEST(LogDeathTest, ChildProcessLogsAfterTheScopeOfItsParentHasEnded) {
+  const auto log_in_scope = [](std::string_view text) {
+    const AsyncLogScope async_log;
+    log_error("{}", text);
+  };
+  log_in_scope("parent line");
+  EXPECT_EXIT((log_in_scope("child line"), _exit(0)), testing::ExitedWithCode(0), "child line");
+}
+
 TEST(LogDeathTest, FailedCheckEndsTheProcessWhileStderrIsBlocked) {
   const auto fail_with_long_message = [] {
     HANDOFF_CHECK(redirect_stderr_to_pipe() == nullptr, "{}", std::string(4 << 20, 'x'));
