@@ -95,7 +95,8 @@ double ClusterModel::get_sustained_rate(WorkerIndex worker) const {
   const double factor =
       sustained_seconds_per_byte_ / workers_[worker].link_traffic.get_seconds_per_byte(sustained_seconds_per_byte_);
   const double typical_rate = std::max(link_rate_, 1 / sustained_seconds_per_byte_);
-  return typical_rate * (get_link_rate(worker) != link_rate_ ? get_link_rate(worker) / link_rate_ : factor);
+  // A worker's peers limit its traffic as often as its own link does, so it gets half of the blame.
+  return typical_rate * (get_link_rate(worker) != link_rate_ ? get_link_rate(worker) / link_rate_ : std::sqrt(factor));
 }
 
 double ClusterModel::get_link_rate(WorkerIndex worker) const {
