@@ -23,8 +23,6 @@ constexpr float kMinLocalShare = 0.9;
 // The tasks that may join a batch without a gain: to fill a slot, and to relieve a worker.
 constexpr size_t kShortTrialCount = 2;
 constexpr size_t kLongTrialCount = 48;
-// A batch stops growing once its target is busy this many times as long as its source was.
-constexpr float kMaxTargetLoad = 1.5;
 // Failed offers beyond one per worker, and how many of them a successful one makes up for.
 constexpr float kExtraOfferCount = 12;
 constexpr float kOffersPerMove = 4;
@@ -235,7 +233,6 @@ class PlacementSearch {
     if (!can_move(first_task, target)) return false;
     const uint32_t source = problem_.tasks[first_task].worker;
     size_t position = std::ranges::find(timeline_.get_tasks(source), first_task) - timeline_.get_tasks(source).begin();
-    const float max_busy_seconds = timeline_.get_worker_end_seconds(source);
     std::vector<uint32_t> batch;
     std::pair<double, size_t> best = {-1e-9, 0};
     size_t evaluated_count = 0;
@@ -246,9 +243,7 @@ class PlacementSearch {
       attach_neighbors(task, source);
       auto [share, next] = find_next_task(source, target, position);
       const bool is_attached = share > 0.5;
-      if (!is_attached && (batch.size() > 2 * best.second + trial_count ||
-                           timeline_.get_busy_seconds(target) > kMaxTargetLoad * max_busy_seconds))
-        next = kNoIndex;
+      if (!is_attached && batch.size() > 2 * best.second + trial_count) next = kNoIndex;
       if (next == kNoIndex || (was_attached && !is_attached) || 2 * batch.size() >= 3 * evaluated_count) {
         best = std::min(best, {timeline_.evaluate_moves(), evaluated_count = batch.size()});
       }
