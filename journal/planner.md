@@ -1,0 +1,65 @@
+# One planner with a timeline
+
+## Problem
+
+0.3.0 cut every stage into equal parts, and stealing, balancing, locality and the relief of slow workers corrected that with
+fixed prices. None of them knew when the job would end. On compute, most workers idled while two worked off their queues;
+full moved 0.58 bytes per byte because every worker of a batch ran calls. `633c2c6` is the last commit with that policy.
+
+Figures are makespans over 0.3.0's in the simulator, unless machines are named. On the presets with zones the reference
+is 0.3.0's policy with early copies.
+
+## Designs considered
+
+| Design | Why not |
+|---|---|
+| Annealing total loads | The reference executor showed that it leaves workers idle while a few pull |
+| List scheduling alone | It cannot see that 15 aligners share 12 merges |
+| Loads in buckets by head and tail | It misjudges nine tasks on eight slots, which most random pipelines have |
+| **Each worker's own list schedule, with the other workers' times frozen (chosen)** | A move costs two short simulations, and sees widths, waits and downloads |
+
+Only the last was built. The cost is each task's weight times the fifth power of its finish plus its tail, with the same
+price on each worker's CPU and link totals. Parts are still claimed and partitioned as before. Without the partitioner, joint
+moved 0.375 instead of 0.366 and fleet took about 5% longer, so it stays. No other partitioner was tried, because ours was
+not extended.
+
+## What each change gained
+
+| Change, by itself | Effect |
+|---|---|
+| The first version | joint 1.01, compute 0.95 at 0.71 moved, fleet **1.81**, random pipelines 1.00 with one at 3.08, and 18 times 0.3.0's CPU time |
+| The disk's time per output byte, and a penalty for a full disk | fleet 1.81 to 1.15. Without a disk, gathering all cohorts on two workers looked free |
+| No predicted times for producers without a home, and a horizon from the mean load | half of full from 280 s on one seed to 0.93. A stale prediction had set the horizon, and everything was gathered up to it |
+| Link samples count only while the CPUs are idle | joint 0.99 to 0.95. On one core, the "link rate" of 34 MB/s was the CPU's limit, so the planner balanced links and ignored tasks |
+| Prefetching only when the worker has no other work or its link is the limit | joint 0.97 to 0.92, compute 0.92 to 0.88. On 16 machines, six seeds: mean 27.1 s against 28.1 s, and 30.0 s for 0.3.0 |
+| Seeds from the costliest waits, beside random ones | random pipelines 0.99 to 0.98 |
+| Tasks behind an unclaimed barrier are left out | 0.98 to 0.965. They had looked ready, so idle workers looked busy |
+| Saved bytes earn 0.05, added ones cost 0.7 | fleet 1.005 to 0.90 on eight seeds, and 0.97 on eight others |
+| A margin of 3 instead of 0.6 for classes without a sample | independent 1.20 to 1.01; fleet on the old preset 1.04 to 0.89, and 0.97 to 0.99 on the new one |
+| A task follows its data until a plan has seen all its inputs | large-objects 1.54 to 1.16 |
+| No load bound on a growing batch | fleet 1.00 to 0.95. The bound had stopped every cohort halfway, which a unit test found |
+
+## The constants
+
+Three rounds of 7,700 to 12,300 runs drew about 27 constants at random and fitted their effects. Over ranges of 10 to 30 times,
+none moved the mean of all suites by more than 3%, except the pace of the plans while it was tied to a guessed horizon (traces
+by 14%). fleet is the exception: the byte price, the power and the margin for unknown classes each move it by 12 to 15%. The gains came
+from the structural faults above, which Gantt charts of the worst cases showed.
+
+## Tried without gain
+
+- A margin that grows with each move of a task. It froze tasks that had moved for free.
+- Discarding plans that gain under 1 or 2%: all suites within 3%, and two tests failed.
+- Refunding the price of bytes that an earlier plan had added: within 1%.
+- Eight times the search effort: joint within 1%. Its limit is what is known early, not the search.
+- Exempting critical tasks from the delay of prefetches, and delaying by idle CPU time: within the noise.
+
+## What is left
+
+- **fleet on real machines.** The planner takes cohorts from workers whose links looked slow in the first seconds, and
+  two or three workers then run most aligners. A pair of machines carries about a third of a link, which the timeline
+  does not model, and an idle worker yields no samples that would correct its estimate.
+- **Bytes.** compute moves about 0.45, because a byte on an idle link is cheap. half of full moves 0.51 to 0.53: five or six
+  workers run a batch's calls, since the others' disks are too full to claim further parts.
+- **The event loop** builds each problem, in about 10 ms, which is now its longest regular turn.
+- **Size.** The policy and the model have 4,650 lines, and the timeline and the search 1,000, against 0.3.0's 4,100.
