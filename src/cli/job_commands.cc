@@ -16,6 +16,7 @@
 #include "client/resume.h"
 #include "job/array_selection.h"
 #include "job/job_description.h"
+#include "job/resumed_graph.h"
 
 namespace handoff {
 namespace {
@@ -63,6 +64,20 @@ void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
                              resumed.unrelated_results.size(),
                              (directory / resumed.unrelated_results.front()).string()));
   }
+}
+
+void warn_about_changed_ancestors(const JobGraph& graph, const fs::path& directory) {
+  const absl::StatusOr<Manifest> manifest = load_manifest(directory);
+  if (!manifest.ok()) {
+    print_notice(fmt::format("warning: cannot check the results outside --only: {}", get_message(manifest.status())));
+    return;
+  }
+  const std::set<std::string> names = list_arrays_with_changed_ancestors(graph, *manifest, directory);
+  if (names.empty()) return;
+  print_notice(
+      fmt::format("warning: results of {} are outdated, because a task upstream was recomputed with different outputs; "
+                  "run --resume without --only to recompute them",
+                  fmt::join(names, ",")));
 }
 
 struct PreparedJob {
@@ -341,8 +356,13 @@ CommandResult run_run_command(const CommonArguments& common, const JobArguments&
 }
 
 CommandResult run_compiled_job(const CommonArguments& common, const JobArguments& arguments, CompiledJob job) {
-  const absl::StatusOr<PreparedJob> prepared = prepare_job(common, arguments, std::move(job));
+  absl::StatusOr<PreparedJob> prepared = prepare_job(common, arguments, std::move(job));
   if (!prepared.ok()) return report_preparation_error(prepared.status());
+  if (arguments.local_worker_count > 0) {
+    // No larger worker can join, so a retry must neither get nor wait for more memory than the machine has.
+    HANDOFF_ASSIGN_OR_RETURN(prepared->resumed.job.graph,
+                             limit_retry_memory(prepared->resumed.job.graph, get_memory_share(/*worker_count=*/1)));
+  }
   const JobGraph& graph = *prepared->resumed.job.graph;
   if (arguments.results_directory.empty() && has_results(graph)) {
     return report_invalid_job(absl::InvalidArgumentError("--results DIR is required, because the job has results"));
@@ -358,7 +378,11 @@ CommandResult run_compiled_job(const CommonArguments& common, const JobArguments
   JobSession session(common, access, cluster.get());
   const absl::StatusOr<pb::JobStatus> status = submit_prepared_job(session, *prepared);
   if (!status.ok()) return report_submit_error(status.status());
-  return session.follow_job(status->id());
+  CommandResult result = session.follow_job(status->id());
+  if (const auto& complete_graph = prepared->resumed.job.complete_graph;
+      complete_graph && !arguments.results_directory.empty())
+    warn_about_changed_ancestors(*complete_graph, arguments.results_directory);
+  return result;
 }
 
 CommandResult run_submit_command(const CommonArguments& common, const JobArguments& arguments) {

@@ -34,6 +34,11 @@ struct ResumedJob {
 absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesystem::path& results_directory,
                                        Manifest* manifest, const ResumeOptions& options = {});
 
+// Returns the arrays of `graph` that have a result in `results_directory` that is older than a change of the outputs of
+// one of its ancestors. Reads no result.
+std::set<std::string> list_arrays_with_changed_ancestors(const JobGraph& graph, const Manifest& manifest,
+                                                         const std::filesystem::path& results_directory);
+
 // Fails, and names them, if a result is outdated only by variables for which the user has made no choice.
 absl::Status check_variables_chosen(const ResumedJob& resumed);
 

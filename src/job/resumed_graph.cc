@@ -144,4 +144,23 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> replace_results(const JobGraph& 
   return JobGraph::create(std::move(data));
 }
 
+absl::StatusOr<std::shared_ptr<const JobGraph>> limit_retry_memory(std::shared_ptr<const JobGraph> graph,
+                                                                   uint64_t max_bytes) {
+  const GraphData& original = graph->get_data();
+  if (std::ranges::count(original.templates, kEmptyString, &TaskTemplate::retry_memory) ==
+      std::ssize(original.templates))
+    return graph;
+  GraphData data = original;
+  for (TaskTemplate& task_template : data.templates) {
+    for (const uint64_t bytes : decode_retry_memory(original.get_string(task_template.retry_memory))) {
+      if (bytes <= max_bytes) data.string_bytes.append(std::to_string(bytes)).push_back('\0');
+    }
+    task_template.retry_memory = kEmptyString;
+    if (data.string_bytes.size() == data.string_offsets.back()) continue;
+    task_template.retry_memory = data.string_offsets.size() - 1;
+    data.string_offsets.push_back(data.string_bytes.size());
+  }
+  return JobGraph::create(std::move(data));
+}
+
 }  // namespace handoff

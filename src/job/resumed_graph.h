@@ -1,4 +1,4 @@
-// Rewrites a graph for --resume.
+// Rewrites a graph for --resume, --only and --local.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -47,5 +47,9 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> add_takeover(const JobGraph& gra
 // Returns `graph` with exactly the objects in `is_result` as its results.
 absl::StatusOr<std::shared_ptr<const JobGraph>> replace_results(const JobGraph& graph,
                                                                 const std::vector<bool>& is_result);
+
+// Returns `graph` without the values of its `memory` lists that exceed `max_bytes`. The first value always remains.
+absl::StatusOr<std::shared_ptr<const JobGraph>> limit_retry_memory(std::shared_ptr<const JobGraph> graph,
+                                                                   uint64_t max_bytes);
 
 }  // namespace handoff

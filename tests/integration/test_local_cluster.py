@@ -89,6 +89,16 @@ def test_local_run_fits_wide_task_and_cleans_up(tmp_path, results, local_environ
     assert list((tmp_path / "temporary").iterdir()) == []
 
 
+@pytest.mark.parametrize(
+    "failure", ["exit 1", "/usr/bin/python3 -c 'import signal; data = b\"x\" * (150 << 20); signal.pause()'"]
+)
+def test_local_retry_does_not_exceed_machine_memory(tmp_path, results, local_environment, failure):
+    command = f"echo $((HANDOFF_MEMORY >> 20)) >> {tmp_path}/attempts; {failure}"
+    job = write_job(tmp_path, command, memory=["50M", "60M", "100TiB"])
+    run_handoff("run", job, "--results", results, "--local", 1, env=local_environment, exit_code=1)
+    assert (tmp_path / "attempts").read_text().split() == ["50", "60", "60"]
+
+
 def test_local_run_shows_first_failure(tmp_path, results, local_environment):
     job = write_job(tmp_path, "printf 'no %s\\n' reads >&2; exit 3", retries=0)
     result = run_handoff("run", job, "--results", results, "--local", 1, env=local_environment, exit_code=1)

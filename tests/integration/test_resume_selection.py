@@ -124,3 +124,24 @@ def test_changed_column_and_variable_are_named(pipeline):
     pipeline.write_job(JOB.replace("hg19", "hg38").replace("echo $reads", "false"))
     run_handoff("run", *pipeline.arguments, "--local=1", "--resume", exit_code=1)
     assert pipeline.list_reasons()["align/A"].endswith(": env.REF has changed")
+
+
+@pytest.mark.parametrize(
+    ("split_command", "rerun", "expects_warning"),
+    [("date +%s%N", "consistent", True), ("date +%s%N", "equivalent", False), ("echo 1", "consistent", False)],
+)
+def test_only_warns_about_results_of_a_changed_ancestor(pipeline, split_command, rerun, expects_warning):
+    consumer = '{ inputs = "split/o", outputs = "o", results = "o", command = "cp in/split/o out" }'
+    pipeline.write_job(f"""
+        tasks.split = {{ outputs = "o", rerun = "{rerun}", command = "{split_command} > out/o" }}
+        tasks.train = {consumer}
+        tasks.test = {consumer}
+    """)
+    pipeline.run_job("--only=train")
+    assert "warning" not in pipeline.messages
+    assert pipeline.run_job("--resume", "--only=test") == ["split", "test"]
+    assert ("warning: results of train are outdated" in pipeline.messages) == expects_warning
+    assert ("run --resume without --only" in pipeline.messages) == expects_warning
+    assert ("train" in pipeline.run_job("--resume")) == expects_warning
+    assert pipeline.run_job("--resume", "--only=test") == []
+    assert "warning" not in pipeline.messages
