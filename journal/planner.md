@@ -49,6 +49,9 @@ from the structural faults above, which Gantt charts of the worst cases showed.
 ## Tried without gain
 
 - A margin that grows with each move of a task. It froze tasks that had moved for free.
+- Charging a worker for downloads that have stalled. When the source is the cause, tasks moved from one idle worker to the next, and
+  each move added a download to the full link: over 60 s instead of 25 s in `test_busy_holder_is_not_lost`.
+- Requiring free space for a move while admission defers tasks. It saved a fifth of the bytes on full disks with losses, and no time.
 - Discarding plans that gain under 1 or 2%: all suites within 3%, and two tests failed.
 - Refunding the price of bytes that an earlier plan had added: within 1%.
 - Eight times the search effort: joint within 1%. Its limit is what is known early, not the search.

@@ -20,7 +20,6 @@ struct PlacementProblem {
     float cpu_slowdown = 1;   // The factor on all CPU time.
     float link_rate = 1;      // Bytes per second, each way.
     float start_seconds = 0;  // No pending task starts earlier.
-    float stall_seconds = 0;  // No download advances earlier.
     float later_seconds = 0;  // For its tasks that follow those of the problem.
     float lifetime_seconds = std::numeric_limits<float>::infinity();
     float free_bytes = 0;

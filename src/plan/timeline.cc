@@ -200,8 +200,7 @@ double Timeline::sum_costs() const {
 
 void Timeline::reset_progress(uint32_t worker, Progress& progress) const {
   progress.slot_free_times.assign(problem_.workers[worker].slot_count, 0);
-  progress.download_seconds = problem_.workers[worker].stall_seconds;
-  progress.store_seconds = 0;
+  progress.download_seconds = progress.store_seconds = 0;
 }
 
 // Returns the time at which the worker's link has carried the inputs of `task`, after those of its earlier tasks.

@@ -121,7 +121,6 @@ class ProblemBuilder {
     }
     // As with run times, a wait so far predicts the rest.
     constexpr double kWaitFactor = 2;
-    constexpr TimeUs kProgressIntervalUs = 500 * kMillisecond;
     const TimeUs now = state_.core.get_time();
     const double slowdown = state_.cluster.get_slowdown(index);
     problem_.workers.push_back({
@@ -132,10 +131,6 @@ class ProblemBuilder {
         .link_rate = static_cast<float>(state_.cluster.get_sustained_rate(index)),
         .start_seconds =
             static_cast<float>(entry.blocked_since == 0 ? 0 : kWaitFactor * to_seconds(now - entry.blocked_since)),
-        .stall_seconds = static_cast<float>(
-            entry.waiters.empty()
-                ? 0
-                : kWaitFactor * std::max(0.0, to_seconds(now - entry.received_at - kProgressIntervalUs))),
         .later_seconds = static_cast<float>(std::max(0.0, later_seconds) * slowdown / worker.cpus),
         .lifetime_seconds = static_cast<float>(state_.get_lifetime_seconds(index)),
         .free_bytes = static_cast<float>(std::max(0.0, get_spare_bytes(state_, worker))),

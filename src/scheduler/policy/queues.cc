@@ -133,8 +133,6 @@ void enqueue_task(PolicyState& state, JobState& job, TaskIndex task) {
   for (const ObjectIndex input : job.job.get_inputs(task)) {
     if (state.core.get_worker(entry.home).has_present_replica(job.job.get_key(input))) continue;
     ++entry.absent_count;
-    if (worker.waiters.empty() && state.core.get_worker(entry.home).incoming.transfer_count == 0)
-      worker.received_at = state.core.get_time();
     worker.waiters.emplace(job.job.get_key(input), task);
     request_fetch(state, job.job, input, entry.home, entry.priority, task);
   }

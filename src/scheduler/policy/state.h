@@ -185,7 +185,6 @@ struct WorkerState {
   TimeUs no_lookahead_until = 0;  // It runs a task whose successor is critical.
   bool is_unpredictable = true;   // Its speed is unknown, or attempts have waited too long behind one.
   TimeUs changed_at = 0;          // Of its attempts, replicas or queues.
-  TimeUs received_at = 0;         // A download last advanced, or it began to wait for one.
   TimeUs reviewed_at = 0;
   std::optional<IdleOrder> idle_order;  // Its key in PolicyState::idle_workers.
   float link_share = 0;                 // In the last plan, of its busy time.

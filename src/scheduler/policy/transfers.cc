@@ -177,7 +177,6 @@ void record_progress(PolicyState& state, const WorkerEntry& worker, const Change
     const auto bytes =
         static_cast<double>(request.remaining_bytes - std::min(request.remaining_bytes, remaining_bytes));
     request.remaining_bytes = remaining_bytes;
-    if (bytes > 0) state.workers[worker.index].received_at = now;
     state.workers[worker.index].incoming.carried_bytes += bytes;
     state.workers[request.source].outgoing.carried_bytes += bytes;
     // A download that keeps up with its relay says nothing about the two links, and ends when the relay does.
