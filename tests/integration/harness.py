@@ -1,7 +1,9 @@
 """Runs real scheduler and worker processes on loopback. The fixtures are in conftest.py."""
 
+import contextlib
 import json
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -41,11 +43,20 @@ def run_handoff(
 
 
 def reserve_port() -> socket.socket:
-    """Binds a free loopback port without listening. Until it is closed, only a server that names it gets it."""
+    """Binds a free loopback port without listening. Until it is closed, only a server that names it gets it.
+
+    The port is below the ephemeral range, because a restarted scheduler binds its dashboard's ephemeral port again.
+    """
+    first_ephemeral_port = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+    ports = range(first_ephemeral_port // 2, first_ephemeral_port)
     reservation = socket.socket()
-    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("127.0.0.1", 0))
-    return reservation
+    for port in random.SystemRandom().sample(ports, 100):
+        with contextlib.suppress(OSError):
+            # Without SO_REUSEADDR, bind fails if another reservation has the port.
+            reservation.bind(("127.0.0.1", port))
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            return reservation
+    raise OSError(f"cannot bind any of 100 ports in {ports}")
 
 
 def read_tree(directory: Path) -> dict[str, str]:
