@@ -36,6 +36,8 @@ def test_busy_holder_is_not_lost(cluster, workload):
         cluster.add_worker(f"destination-{index}", shape=7, wait=False)
     cluster.finish_workload(workload)
     assert set(cluster.count_attempts().values()) == {1}
+    # Each move of a waiting task to an idle worker would restart its download.
+    assert cluster.data_links["source"].to_client.byte_count < 2 * len(outputs) * MEGABYTE
     cluster.check_promises()
 
 
