@@ -39,6 +39,27 @@ not extended.
 | A task follows its data until a plan has seen all its inputs | large-objects 1.54 to 1.16 |
 | No load bound on a growing batch | fleet 1.00 to 0.95. The bound had stopped every cohort halfway, which a unit test found |
 
+## Real machines
+
+The two versions alternated on the same machines, and every run was verified. Times are in seconds.
+
+| Workload | Workers x cores | Build | Planner | 0.3.0 | Ratio of medians | Goal |
+|---|---|---|---|---|--:|---|
+| joint | 16 x 1 | d1a2824 | 23.5, 22.4, 21.6 | 26.7, 25.9, 25.2 | 0.86 | 0.70, missed |
+| compute | 16 x 1 | d1a2824 | 51.9, 52.3, 51.9 | no run on the same 16 | | 1.15 times the task time, met with 1.09 to 1.12 |
+| fleet | 8 x 8 | d1a2824 | 58.1, 41.8, 50.0, 45.0, 33.1 | 46.0, 43.9, 45.2, 47.0, 42.1 | 1.00 | 0.70, missed |
+| half of full | 16 x 1 | 0f5cc3a | 153.5, 152.2, 142.8 | 177.2, 193.7, 169.4 | 0.86 | 0.75, missed |
+| independent | 15 x 1 | 31d8267 | 10.7, 10.0, 11.4 | 9.9, 11.0, 10.5 | 1.02 | |
+| shuffle | 15 x 1 | 31d8267 | 27.5, 27.5, 26.4 | 28.4, 28.5, 31.3 | 0.96 | |
+
+- On joint the average worker is busy for 18.4 to 19.6 s, against 20.7 to 22.8 s, and the busiest one for 1.10 to 1.15 times
+  that in both versions. The gain is CPU time, not balance, and 0.70 needs less CPU time per task and per byte.
+- On compute, 7 to 10% of the tasks follow a long wait, against a goal of 5%.
+- The first fleet run includes about 7 s in which the workers started.
+- **Count the workers of each version before comparing.** In one series a worker ran no tasks, for an unknown reason. There,
+  0.3.0 took 30 to 40 s on joint and 72 to 82 s on compute, and joint's ratio was 0.68. A new 0.3.0 cluster on the same machines
+  gave the first row above. The independent and shuffle rows are from that series, and may favor the planner.
+
 ## The constants
 
 Three rounds of 7,700 to 12,300 runs drew about 27 constants at random and fitted their effects. Over ranges of 10 to 30 times,
