@@ -39,6 +39,20 @@ not extended.
 | A task follows its data until a plan has seen all its inputs | large-objects 1.54 to 1.16 |
 | No load bound on a growing batch | fleet 1.00 to 0.95. The bound had stopped every cohort halfway, which a unit test found |
 
+## The final policy in the simulator
+
+Makespans against 0.3.0's policy, on seeds from 301.
+
+| Suite | Ratio | Worst cases |
+|---|--:|---|
+| Random pipelines | 0.990 (goal 0.9) | 10 of 60 are over 5% slower, one by 1.56 times |
+| Traces | 0.975 (goal 0.9) | 5 are over 5% slower, one by 1.14 times |
+| Lost workers | 0.92 | |
+| Slow workers | 0.90 | |
+| Small disks | 0.994 | One takes 1.47 times as long, and the 12 cases with losses 1.42 times |
+
+Planning in the background takes 5 to 6 times the CPU time of 0.3.0's scheduler.
+
 ## Real machines
 
 The two versions alternated on the same machines, and every run was verified. Times are in seconds.
@@ -82,7 +96,7 @@ from the structural faults above, which Gantt charts of the worst cases showed.
 
 - **fleet on real machines.** The planner takes cohorts from workers whose links looked slow in the first seconds, and
   two or three workers then run most aligners. A pair of machines carries about a third of a link, which the timeline
-  does not model, and an idle worker yields no samples that would correct its estimate.
+  applies only to the wait for a task's last input, not to a link's load, and an idle worker yields no samples that would correct its estimate.
 - **Bytes.** compute moves about 0.45, because a byte on an idle link is cheap. half of full moves 0.51 to 0.53: five or six
   workers run a batch's calls, since the others' disks are too full to claim further parts.
 - **The event loop** builds each problem, in about 10 ms, which is now its longest regular turn.
