@@ -46,3 +46,16 @@ is verified, and a later record cannot be read after an error, because the conne
 - **Fixed:** the test of the sender's key update also passed without a key update. It now counts the bytes.
 - **Left:** the layer sends no alert after the handshake, and treats `close_notify` and a requested or fragmented key update as
   errors. No version of handoff sends those.
+
+## Later commits, and the holds' exemptions
+
+A second model that wrote none of the code read the tests' differences from `38876c2` to `f192883`, and the checker changes of
+`1429cc7` and `b22d737` in `journal_checks.cc` and `promise_checker.cc`. It ran nothing.
+
+| Change | Judgement |
+|---|---|
+| `e763b8d` and the other seven commits | As strict or stricter. The error message of the new `stuck-overlay` task is unchecked |
+| `1429cc7` | Weaker for holds. In the turn of a hold, closed attempts, cancelled tasks and abandoned results need no cause. A held job's last attempt may start in any task state. An adopted commit skips `check_commit`, and only has to match the predecessor's contents |
+| `b22d737` | Weaker in the turn of a hold: a task that returns from saving to pending skips `check_end_of_sync` |
+
+Jobs that are neither held nor take over a held one are checked as before.
