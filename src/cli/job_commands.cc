@@ -66,18 +66,21 @@ void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
   }
 }
 
-void warn_about_changed_ancestors(const JobGraph& graph, const fs::path& directory) {
+// Names the arrays outside --only whose results `job` has outdated or, unless it `has_ended`, may outdate.
+void warn_about_changed_ancestors(const CompiledJob& job, const fs::path& directory, bool has_ended) {
+  if (job.complete_graph == nullptr || directory.empty()) return;
   const absl::StatusOr<Manifest> manifest = load_manifest(directory);
   if (!manifest.ok()) {
     print_notice(fmt::format("warning: cannot check the results outside --only: {}", get_message(manifest.status())));
     return;
   }
-  const std::set<std::string> names = list_arrays_with_changed_ancestors(graph, *manifest, directory);
+  const std::set<std::string> names = list_arrays_with_changed_ancestors(*job.complete_graph, *manifest, directory,
+                                                                         has_ended ? nullptr : job.graph.get());
   if (names.empty()) return;
-  print_notice(
-      fmt::format("warning: results of {} are outdated, because a task upstream was recomputed with different outputs; "
-                  "run --resume without --only to recompute them",
-                  fmt::join(names, ",")));
+  print_notice(fmt::format("warning: results of {} {}; run --resume without --only {}", fmt::join(names, ","),
+                           has_ended ? "are outdated, because a task upstream was recomputed with different outputs"
+                                     : "are outdated if a task upstream is recomputed with different outputs",
+                           has_ended ? "to recompute them" : "after this job to check them"));
 }
 
 struct PreparedJob {
@@ -379,9 +382,9 @@ CommandResult run_compiled_job(const CommonArguments& common, const JobArguments
   const absl::StatusOr<pb::JobStatus> status = submit_prepared_job(session, *prepared);
   if (!status.ok()) return report_submit_error(status.status());
   CommandResult result = session.follow_job(status->id());
-  if (const auto& complete_graph = prepared->resumed.job.complete_graph;
-      complete_graph && !arguments.results_directory.empty())
-    warn_about_changed_ancestors(*complete_graph, arguments.results_directory);
+  // After a signal or an error, the job may still be running.
+  const bool has_ended = result.ok() && (*result == kExitSuccess || *result == kExitFailure);
+  warn_about_changed_ancestors(prepared->resumed.job, arguments.results_directory, has_ended);
   return result;
 }
 
@@ -396,6 +399,8 @@ CommandResult run_submit_command(const CommonArguments& common, const JobArgumen
   const absl::StatusOr<pb::JobStatus> status = submit_prepared_job(session, *prepared);
   if (!status.ok()) return report_submit_error(status.status());
   const fs::path& directory = arguments.results_directory;
+  session.erase_progress();
+  warn_about_changed_ancestors(prepared->resumed.job, directory, /*has_ended=*/false);
   const absl::Status collector_status =
       directory.empty() ? absl::OkStatus() : start_detached_collector(common, status->id(), directory);
   if (!prepared->is_attached()) HANDOFF_RETURN_IF_ERROR(session.upload_job_files());

@@ -315,6 +315,7 @@ void parse_files(const Value& value, std::string_view key, JobKeys* keys) {
 const KeyParser<TableKeys> kTableParsers[] = {
     {"path", HANDOFF_KEY_PARSER(keys->path = parse_string(value, {key}))},
     {"columns", HANDOFF_KEY_PARSER(parse_strings(value, key, &keys->columns))},
+    {"header", HANDOFF_KEY_PARSER(keys->has_header = parse_boolean(value, key))},
     {"section", HANDOFF_KEY_PARSER(keys->section = parse_string(value, {key}))},
     {"partial", HANDOFF_KEY_PARSER(keys->is_partial = parse_boolean(value, key))},
 };
@@ -325,6 +326,10 @@ TableKeys parse_table(const Value& value) {
   if (value.IsObject()) parse_keys(value, kTableParsers, JobFormat::kToml, &table);
   if (table.path.empty() || (value.HasMember("columns") && table.columns.empty()))
     reject_job("each element of \"tables\" must be a path or {{ path = \"FILE\", columns = [\"NAME\", ...] }}");
+  if (table.has_header == !table.columns.empty()) {
+    reject_job("header = {} {} \"columns\", which names the columns of a table without a header", *table.has_header,
+               *table.has_header ? "excludes" : "requires");
+  }
   return table;
 }
 

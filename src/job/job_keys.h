@@ -48,6 +48,7 @@ struct TaskKeys {
 struct TableKeys {
   std::string_view path;
   std::vector<std::string_view> columns;  // Empty if the table has a header row.
+  std::optional<bool> has_header;         // If set, it equals columns.empty().
   std::optional<std::string_view> section;
   bool is_partial = false;
 };

@@ -289,22 +289,19 @@ size_t count_column_names(const SheetRow& row, const std::vector<std::string>& n
   return name_count;
 }
 
-// Returns whether the first row has no number although half of the rows have one.
-bool has_only_text_above_numbers(const std::vector<SheetRow>& rows) {
-  const size_t numeric_row_count = std::ranges::count_if(rows, has_number);
-  return !has_number(rows[0]) && 2 * numeric_row_count >= rows.size();
-}
-
-// Rejects a first row that has some of `names` but not all, or only text above numbers. `rows` have the named columns,
-// and `has_text_header` is the result of has_only_text_above_numbers for all columns.
-void check_no_other_header(const std::vector<SheetRow>& rows, const std::vector<std::string>& names,
-                           bool has_text_header, const std::string& path) {
+// Rejects a first row that may be a title or a header with other names than `names`. `rows` have the named columns, and
+// `has_first_row_number` also covers the ignored ones.
+void check_first_row_is_data(const std::vector<SheetRow>& rows, const std::vector<std::string>& names,
+                             bool has_first_row_number, const std::string& path) {
   const size_t name_count = count_column_names(rows[0], names);
   if (name_count == names.size()) return;
-  if (name_count == 0 && !has_text_header && !has_only_text_above_numbers(rows)) return;
+  const size_t numeric_row_count = std::ranges::count_if(rows, has_number);
+  const bool is_text_above_numbers = !has_number(rows[0]) && 2 * numeric_row_count >= rows.size();
+  if (name_count == 0 && has_first_row_number && !is_text_above_numbers) return;
   reject_at(format_location(path, rows[0].line),
-            "the row may be a header with other names than \"columns\"; delete it, or if it is data, put a row with "
-            "those names above it");
+            "the row that starts with {} may be a header, a title or data; if it is data, add header = false beside "
+            "\"columns\", and otherwise delete it or put \"#\" before it",
+            quote_text(rows[0].cells[0]));
 }
 
 }  // namespace
@@ -378,13 +375,13 @@ SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
 }
 
 SampleSheet parse_headerless_table(std::string_view text, const std::string& path,
-                                   const std::vector<std::string_view>& column_names) {
+                                   const std::vector<std::string_view>& column_names, bool is_first_row_data) {
   const SheetRow header{.cells = {column_names.begin(), column_names.end()}};
   const std::vector<size_t> positions = find_named_columns(header);
   const std::string data = remove_comment_lines(text);
   const char separator = detect_headerless_separator(data, column_names.size());
   SampleSheet sheet{select_cells(header, positions), parse_all_rows(data, separator, path)};
-  const bool has_text_header = has_only_text_above_numbers(sheet.rows);
+  const bool has_first_row_number = has_number(sheet.rows[0]);
   for (SheetRow& row : sheet.rows) {
     if (row.cells.size() < column_names.size()) {
       reject_at(format_location(path, row.line),
@@ -402,7 +399,7 @@ SampleSheet parse_headerless_table(std::string_view text, const std::string& pat
     row = select_cells(std::move(row), positions);
   }
   const std::vector<std::string> names = normalize_cells(sheet.header);
-  check_no_other_header(sheet.rows, names, has_text_header, path);
+  if (!is_first_row_data) check_first_row_is_data(sheet.rows, names, has_first_row_number, path);
   std::erase_if(sheet.rows, [&](const SheetRow& row) { return count_column_names(row, names) == names.size(); });
   if (sheet.rows.empty()) reject_at(format_location(path, 1), "the sheet has no rows below its header");
   check_no_summary(sheet.rows, path);

@@ -35,9 +35,10 @@ std::string extract_table_text(std::string_view text, const std::string& path, s
 SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
                                const std::set<std::string>& expected_columns);
 
-// Reads a table without a header row, such as BED, whose first cells are `column_names`. Throws JobError.
+// Reads a table without a header row, such as BED, whose first cells are `column_names`. Unless
+// `is_first_row_data` is set, rejects a first row that may be a title or another header. Throws JobError.
 SampleSheet parse_headerless_table(std::string_view text, const std::string& path,
-                                   const std::vector<std::string_view>& column_names);
+                                   const std::vector<std::string_view>& column_names, bool is_first_row_data);
 
 // Gives spellings of one value, such as "Tumor" and "tumor" or "1.0" and "1", the same text. Only for diagnostics.
 std::string normalize_value(std::string_view value);

@@ -118,8 +118,9 @@ class TomlCompiler {
         const absl::StatusOr<std::string> file = read_limited_file(table.path, kMaxSheetBytes);
         if (!file.ok()) reject_job("cannot read the table: {}", get_message(file.status()));
         const std::string text = extract_table_text(*file, table.path, keys.section);
-        const SampleSheet sheet = keys.columns.empty() ? parse_sample_sheet(text, table.path, expected_columns)
-                                                       : parse_headerless_table(text, table.path, keys.columns);
+        const SampleSheet sheet =
+            keys.columns.empty() ? parse_sample_sheet(text, table.path, expected_columns)
+                                 : parse_headerless_table(text, table.path, keys.columns, keys.has_header == false);
         table.column_names = sheet.header.cells;
         for (const SheetRow& row : sheet.rows) {
           table.row_lines.push_back(row.line);

@@ -126,17 +126,21 @@ def test_changed_column_and_variable_are_named(pipeline):
     assert pipeline.list_reasons()["align/A"].endswith(": env.REF has changed")
 
 
+def make_split_job(split_command, rerun):
+    consumer = '{ inputs = "split/o", outputs = "o", results = "o", command = "cp in/split/o out" }'
+    return f"""
+        tasks.split = {{ outputs = "o", rerun = "{rerun}", command = "{split_command} > out/o" }}
+        tasks.train = {consumer}
+        tasks.test = {consumer}
+    """
+
+
 @pytest.mark.parametrize(
     ("split_command", "rerun", "expects_warning"),
     [("date +%s%N", "consistent", True), ("date +%s%N", "equivalent", False), ("echo 1", "consistent", False)],
 )
 def test_only_warns_about_results_of_a_changed_ancestor(pipeline, split_command, rerun, expects_warning):
-    consumer = '{ inputs = "split/o", outputs = "o", results = "o", command = "cp in/split/o out" }'
-    pipeline.write_job(f"""
-        tasks.split = {{ outputs = "o", rerun = "{rerun}", command = "{split_command} > out/o" }}
-        tasks.train = {consumer}
-        tasks.test = {consumer}
-    """)
+    pipeline.write_job(make_split_job(split_command, rerun))
     pipeline.run_job("--only=train")
     assert "warning" not in pipeline.messages
     assert pipeline.run_job("--resume", "--only=test") == ["split", "test"]
@@ -145,3 +149,17 @@ def test_only_warns_about_results_of_a_changed_ancestor(pipeline, split_command,
     assert ("train" in pipeline.run_job("--resume")) == expects_warning
     assert pipeline.run_job("--resume", "--only=test") == []
     assert "warning" not in pipeline.messages
+
+
+@pytest.mark.parametrize(("rerun", "expects_warning"), [("consistent", True), ("equivalent", False)])
+def test_submit_with_only_warns_about_results_of_an_ancestor_that_runs_again(cluster, pipeline, rerun, expects_warning):
+    def submit_job(array):
+        process = cluster.run("submit", *pipeline.arguments, "--resume", "--only", array)
+        cluster.run("wait", process.stdout.strip())
+        return process.stderr
+
+    pipeline.write_job(make_split_job("date +%s%N", rerun))
+    assert "warning" not in submit_job("train")
+    assert ("warning: results of train are outdated if" in submit_job("test")) == expects_warning
+    (pipeline.results / "train/o").unlink()
+    assert "warning" not in submit_job("test")

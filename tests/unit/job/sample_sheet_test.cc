@@ -105,8 +105,9 @@ TEST_F(JobTest, ReadsOneSectionOfSheet) {
 
 TEST_F(JobTest, RefusesSeparatorInLastValueOfTableWithoutHeader) {
   const auto make_job = [](std::string_view columns) {
-    return fmt::format("tables = [{{path = 's.txt', columns = [{}]}}]\ntasks.t = {{for = 'name', command = 'x'}}",
-                       columns);
+    return fmt::format(
+        "tables = [{{path = 's.txt', header = false, columns = [{}]}}]\ntasks.t = {{for = 'name', command = 'x'}}",
+        columns);
   };
   write_text("s.txt", "Mus musculus,\nHomo sapiens, GRCh38\n");
   expect_errors("job.toml", {{make_job("'name'"), "s.txt:2", "in double quotes"}});
@@ -117,6 +118,26 @@ TEST_F(JobTest, RefusesSeparatorInLastValueOfTableWithoutHeader) {
     load_job("job.toml", make_job("'name'"));
     EXPECT_THAT(get_task_names(), testing::ElementsAre("t/Homo sapiens, GRCh38"));
   }
+}
+
+TEST_F(JobTest, RefusesFirstRowWithoutNumberUnlessHeaderIsFalse) {
+  const auto make_job = [](std::string_view keys) {
+    return fmt::format("tables = [{{path = 's.txt', {}}}]\ntasks.t = {{for = 'sample', command = 'x'}}", keys);
+  };
+  for (const char* text : {"name\tpath\nA\ta.fq\n", "Batch 3 samples\nA\nB\n", "Cohort\nsample\nA\n", "A\nB\n007\n"}) {
+    SCOPED_TRACE(text);
+    write_text("s.txt", text);
+    expect_errors("job.toml", {{make_job("columns = ['sample']"), "s.txt:1", "header = false"}});
+  }
+  load_job("job.toml", make_job("columns = ['sample'], header = false"));
+  EXPECT_THAT(get_task_names(), testing::ElementsAre("t/A", "t/B", "t/007"));
+  for (const char* text : {"A\t1000\nB\t20\n", "# Cohort\nSample\nA\nB\n"}) {
+    write_text("s.txt", text);
+    load_job("job.toml", make_job("columns = ['sample']"));
+    EXPECT_THAT(get_task_names(), testing::ElementsAre("t/A", "t/B")) << text;
+  }
+  expect_errors("job.toml", {{make_job("header = false"), "job.toml:1", "requires \"columns\""},
+                             {make_job("columns = ['sample'], header = true"), "job.toml:1", "excludes \"columns\""}});
 }
 
 TEST_F(JobTest, RejectsDuplicateSheetRow) {
