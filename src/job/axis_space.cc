@@ -195,6 +195,44 @@ std::vector<JobError> AxisSpace::check_join_keys(const GraphData& data) const {
   return warnings;
 }
 
+std::vector<JobError> AxisSpace::find_unjoined_keys(const std::set<std::string>& used_columns) const {
+  std::vector<JobError> warnings;
+  if (std::ranges::all_of(axes_, [&](const Axis& axis) { return axis.relation == axes_[0].relation; })) return warnings;
+  const auto is_used = [&](AxisId axis) { return used_columns.contains(normalize_axis_name(get_name(axis))); };
+  absl::flat_hash_map<StringId, AxisId> used_axis_by_value;
+  for (const auto& [table, relation] : tables_) {
+    for (size_t column = 0; column < relation.axes.size(); ++column) {
+      if (!is_used(relation.axes[column])) continue;
+      for (size_t row = 0; row < relation.get_row_count(); ++row)
+        used_axis_by_value.emplace(relation.get_cells(row)[column], relation.axes[column]);
+    }
+  }
+  for (size_t index = 0; index < tables_.size(); ++index) {
+    const auto& [table, relation] = tables_[index];
+    for (size_t column = 0; column < relation.axes.size(); ++column) {
+      const AxisId axis = relation.axes[column];
+      if (is_used(axis)) continue;
+      std::map<AxisId, absl::flat_hash_set<StringId>> shared_values;
+      for (size_t row = 0; row < relation.get_row_count(); ++row) {
+        const auto entry = used_axis_by_value.find(relation.get_cells(row)[column]);
+        if (entry != used_axis_by_value.end() && !are_related(axis, entry->second))
+          shared_values[entry->second].insert(entry->first);
+      }
+      for (const auto& [key, values] : shared_values) {
+        if (values.size() < 2 || 2 * values.size() <= relation.get_row_count()) continue;
+        warnings.push_back(
+            {fmt::format(
+                 "column {} of {} has the values of {} but another name, so the sheets are not joined and each row "
+                 "is combined with all rows of the other; use one name to join them",
+                 quote_text(get_name(axis)), table.path, quote_text(get_name(key))),
+             "",
+             {"tables", index}});
+      }
+    }
+  }
+  return warnings;
+}
+
 AxisId AxisSpace::find_axis(std::string_view name) const {
   const auto entry = axis_ids_.find(normalize_axis_name(name));
   if (entry != axis_ids_.end()) return entry->second;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -80,6 +81,9 @@ class AxisSpace {
   // Rejects a key that a sheet lacks although it is joined with a sheet that has it. For a partial sheet, returns a
   // warning instead. Call it after the last sheet is added.
   std::vector<JobError> check_join_keys(const GraphData& data) const;
+  // Warns of each column that is not in `used_columns` although it looks like a key of a sheet that is not joined with
+  // its own: most of its rows have distinct values of one of `used_columns` there. The names are normalized.
+  std::vector<JobError> find_unjoined_keys(const std::set<std::string>& used_columns) const;
 
   size_t get_axis_count() const { return axes_.size(); }
   AxisId find_axis(std::string_view name) const;

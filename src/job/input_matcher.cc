@@ -356,6 +356,18 @@ class SandboxPaths {
   absl::flat_hash_map<std::string, ObjectIndex> objects_;
 };
 
+// Rejects a gathered directory whose name starts with a dot, because a command's `*` would silently skip it.
+void check_not_hidden(const InputElement& element, TaskIndex producer, AxisMask mask, const GraphData& data) {
+  const auto values = data.get_axis_values(producer);
+  for (size_t index = 0; index < values.size(); ++index) {
+    if ((mask >> index & 1) == 0 || !data.get_string(values[index]).starts_with('.')) continue;
+    reject_job(
+        "input {} has the directory {}, which * does not match because it starts with a dot; change that value, "
+        "for example to an absolute path, or read the inputs from $HANDOFF_INPUTS in the command",
+        quote_text(element.text), quote_text(data.get_string(values[index])));
+  }
+}
+
 void check_conditions_used(const ExpandedArray& array, const std::vector<InputMatcher>& matchers,
                            const AxisSpace& space) {
   for (size_t index = 0; index < array.filter.size(); ++index) {
@@ -400,6 +412,7 @@ void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const Expan
     }
   });
   const bool is_mixed = has_mixed_layouts(matchers);
+  const bool reads_input_list = keys->command.arguments.find("HANDOFF_INPUTS") != std::string::npos;
   std::vector<bool> has_matched(matchers.size());
   for_each_task([&](TaskIndex task) {
     SandboxPaths paths(*builder);
@@ -408,6 +421,7 @@ void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const Expan
       attribute_errors(element.key_path, [&] {
         matcher.for_each_input(task, &assignment, [&](TaskIndex producer, ObjectIndex object) {
           has_matched[&matcher - matchers.data()] = true;
+          if (!reads_input_list) check_not_hidden(element, producer, matcher.get_mask(), data);
           if (!is_mixed || paths.add_path(producer, object, matcher.get_mask()))
             builder->add_input(object, matcher.get_mask(), element.is_optional, is_mixed);
         });

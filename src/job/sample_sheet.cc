@@ -210,6 +210,30 @@ bool is_repeated_header(const SheetRow& row, const std::vector<std::string>& col
   return names == column_names;
 }
 
+// Returns whether `row` has a cell for each of the first `column_count` columns, and no filled cell beyond the
+// header's.
+bool fits_header(const SheetRow& row, const SheetRow& header, size_t column_count) {
+  const auto is_filled = [](const std::string& cell) { return !cell.empty(); };
+  const size_t header_width = header.cells.rend() - std::find_if(header.cells.rbegin(), header.cells.rend(), is_filled);
+  return row.cells.size() >= column_count &&
+         std::none_of(row.cells.begin() + std::min(header_width, row.cells.size()), row.cells.end(), is_filled);
+}
+
+// Rejects a row above the header that has the shape of the data, as in a sheet that was sorted with its header.
+// `min_filled_count` is the least number of filled cells in a data row.
+void check_title(const SheetRow& row, const SheetRow& header, size_t column_count, size_t min_filled_count) {
+  const size_t filled_count = count_filled_cells(row);
+  const std::string& text = *std::ranges::find_if_not(row.cells, &std::string::empty);
+  const bool is_phrase = filled_count == 1 && text.find_first_of(" =:") != text.npos;
+  if (is_phrase || text.starts_with('#') || 2 * filled_count <= min_filled_count ||
+      !fits_header(row, header, column_count))
+    return;
+  reject_job(
+      "the row that starts with {} is above the header on line {}, so it may be a title or data; move it below "
+      "the header, or put \"#\" before it",
+      quote_text(text), header.line);
+}
+
 // Returns false for a comment or a repeated header.
 bool check_data_row(const SheetRow& row, const SheetRow& header, const std::vector<std::string>& column_names,
                     size_t column_count) {
@@ -225,10 +249,7 @@ bool check_data_row(const SheetRow& row, const SheetRow& header, const std::vect
     reject_job("the row starts with {}, so it may be data or a comment; delete the row or the \"#\"",
                quote_text(row.cells[0]));
   }
-  const auto is_filled = [](const std::string& cell) { return !cell.empty(); };
-  const size_t header_width = header.cells.rend() - std::find_if(header.cells.rbegin(), header.cells.rend(), is_filled);
-  if (row.cells.size() < column_count ||
-      std::any_of(row.cells.begin() + std::min(header_width, row.cells.size()), row.cells.end(), is_filled)) {
+  if (!fits_header(row, header, column_count)) {
     reject_job("the row has {} cells, but the header on line {} names {} columns{}", row.cells.size(), header.line,
                column_count,
                row.cells.size() < column_count ? "" : "; put a value that contains the separator in double quotes");
@@ -363,12 +384,19 @@ SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
                          const std::vector<size_t> positions = find_named_columns(header);
                          const std::vector<std::string> column_names = normalize_cells(header);
                          SampleSheet sheet{select_cells(header, positions)};
+                         const size_t column_count = positions.back() + 1;
+                         size_t min_filled_count = SIZE_MAX;
                          for (SheetRow& row : std::span(rows).subspan(layout.header_index + 1)) {
                            line = row.line;
-                           if (check_data_row(row, header, column_names, positions.back() + 1))
-                             sheet.rows.push_back(select_cells(std::move(row), positions));
+                           if (!check_data_row(row, header, column_names, column_count)) continue;
+                           min_filled_count = std::min(min_filled_count, count_filled_cells(row));
+                           sheet.rows.push_back(select_cells(std::move(row), positions));
                          }
                          if (sheet.rows.empty()) reject_job("the sheet has no rows below its header");
+                         for (const SheetRow& row : std::span(rows).first(layout.header_index)) {
+                           line = row.line;
+                           check_title(row, header, column_count, min_filled_count);
+                         }
                          check_no_summary(sheet.rows, path);
                          return sheet;
                        });

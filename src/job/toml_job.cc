@@ -129,8 +129,9 @@ class TomlCompiler {
         space_.add_table(std::move(table));
       });
     }
-    for (const JobError& warning : space_.check_join_keys(builder_.get_data()))
-      builder_.add_warning(locate_key(root_, warning.key_path), warning.message);
+    std::vector<JobError> warnings = space_.check_join_keys(builder_.get_data());
+    std::ranges::move(space_.find_unjoined_keys(expected_columns), std::back_inserter(warnings));
+    for (const JobError& warning : warnings) builder_.add_warning(locate_key(root_, warning.key_path), warning.message);
   }
 
   void add_axis(std::string_view name, const toml::node& node) {

@@ -52,6 +52,18 @@ TEST_F(JoinTest, NamesKeysThatPartialTableLacks) {
   EXPECT_THAT(job_.warnings, testing::IsEmpty());
 }
 
+TEST_F(JoinTest, WarnsOfKeyColumnWithAnotherName) {
+  const std::string job = make_job("'groups.csv'");
+  write_text("groups.csv", "sample_id,group\nS-1,x\nS2,y\n");
+  load_job("job.toml", job);
+  EXPECT_THAT(get_input_paths("joint/x"), ElementsAre("map/S-1/o", "map/S2/o"));
+  EXPECT_THAT(job_.warnings,
+              ElementsAre(AllOf(HasSubstr(R"(job.toml:2: column "sample_id")"), HasSubstr(R"(values of "sample")"))));
+  // A binding uses the column.
+  load_job("job.toml", job + "\ntasks.pair = {for = 'group', inputs = 'map[sample={sample_id}]/o', command = 'x'}");
+  EXPECT_THAT(job_.warnings, testing::IsEmpty());
+}
+
 TEST_F(JoinTest, RefusesKeyThatListOfKeysLacks) {
   write_text("groups.csv", "sample,group\nS2,x\nS-1,x\n");
   write_text("list.csv", "sample\nS2\n");

@@ -29,6 +29,7 @@ TEST(SampleSheetTest, ReadsEveryWayOfSavingTheSameSheet) {
       " sample , read_group \n 007\u00a0, \"a,b\" \nZoë , \n",
       "Samples, batch 3, May\nSample\n,,\n\nsample,read_group,,\n007,\"a,b\",,\n,,,\n\nZoë,,,\n\n",
       "Run 7,\n[Header],\nDate,May\n[Data],\nsample,read_group\n007,\"a,b\"\nZoë,\n[Settings],\nAdapter,ACGT\n",
+      "Batch 3,\n#May,2024\nsample,read_group\n007,\"a,b\"\nZoë,\n",
       ",sample,read_group\n0,007,\"a,b\"\n1,Zoë,\n",
       "sample,read_group\n007,\"a,b\"\n\ufeffSample,Read Group,\nZoë,\n",
       "#sample,read_group\n007,\"a,b\"\n# second batch\n#sample,read_group\nZoë,\n",
@@ -48,6 +49,9 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
   const std::pair<std::string, std::string> error_cases[] = {
       {"\n\n", "s.csv:1: the sheet is empty"},
       {"title\nsample,lane\n", "s.csv:2: the sheet has no rows"},
+      {"A,a.fq\nsample,fq\nt1,t1.fq\n", "s.csv:1: the row that starts with \"A\" is above the header on line 2"},
+      {"My cohort,,\nA,a.fq,\nsample,fq,control\nt1,t1.fq,A\n", "s.csv:2: the row that starts with \"A\" is above"},
+      {"A\nsample\nt1\n", "s.csv:1: the row that starts with \"A\" is above"},
       {"sample,Sample\na,b\n", "s.csv:1: columns 1 and 2 are both named"},
       {"sample,note\r\na,\"two\r\nlines\"\r\n\r\nb\r\n", "s.csv:5: the row has 1 cells"},
       {"sample,lane\na,1,2\n", "s.csv:2: the row has 3 cells"},

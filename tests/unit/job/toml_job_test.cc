@@ -179,6 +179,23 @@ tasks.all = {for = ["sample"], inputs = ["files/*"], command = "x"})");
   EXPECT_THAT(get_input_paths("all/S1"), ElementsAre("files/data%2Fa.fq/reads", "files/S1_L2.fq/reads"));
 }
 
+TEST_F(TomlJobTest, RefusesGatheredDirectoryThatGlobSkips) {
+  write_text("paths.csv", "sample,lane,fastq,fraction\nS1,L1,./S1_L1.fq,.5\nS1,L2,S1_L2.fq,1\n");
+  const auto make_job = [](std::string_view keys) {
+    return fmt::format(
+        "tables = 'paths.csv'\nfiles.reads = '{{fastq}}'\n"
+        "tasks.thin = {{for = 'fraction', outputs = 'o', command = 'x'}}\ntasks.t = {{{}}}",
+        keys);
+  };
+  expect_errors("job.toml", {{make_job("for = 'sample', inputs = 'files/reads', command = 'x'"), "job.toml:4",
+                              R"(directory ".%2FS1_L1.fq")"},
+                             {make_job("inputs = 'thin/o', command = 'x'"), "job.toml:4", R"(directory ".5")"}});
+  load_job("job.toml", make_job("for = ['sample', 'lane'], inputs = ['files/reads'], command = 'x'"));
+  EXPECT_THAT(get_input_paths("t/S1/L1"), ElementsAre("files/reads"));
+  load_job("job.toml", make_job("inputs = 'thin/o', command = 'cat $HANDOFF_INPUTS'"));
+  EXPECT_THAT(get_input_paths("t"), ElementsAre("thin/.5/o", "thin/1/o"));
+}
+
 TEST_F(TomlJobTest, ValuesAreVariablesAndNeverShellText) {
   write_text("odd.csv", "Sample ID,PATH,Note\n$(reboot),/data,\"a;\n'b'\"\n");
   load_job("job.toml", R"(tables = ["odd.csv"]
