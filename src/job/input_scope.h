@@ -1,4 +1,4 @@
-// Decides which values of a consumer select its producers. docs/sample-sheets.md states the rules for users.
+// Decides which values of a consumer select its producers. docs/job-files.md states the rules for users.
 #pragma once
 
 #include <string>

@@ -17,7 +17,7 @@ MAX_INTERMEDIATE_CONSUMER_COUNT = 8
 SANDBOX_SECONDS = 1
 # For the next sample, which is due within 250 ms, the kill, and the deletion of the sandbox.
 MAX_EXCESS_SECONDS = 1
-# What tasks write between two samples may pass a limit that is too small to have a margin; see docs/workers.md.
+# What tasks write between two samples may pass a limit that is too small to have a margin; see docs/worker-runtime.md.
 MAX_EXCESS_BYTES = 512 << 10
 MIN_LIMIT_BYTES_WITH_MARGIN = 32 << 20
 # Linux extends a file by this much at once in a large write(2), and has begun the next chunk when one becomes visible.
