@@ -230,7 +230,11 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
     const std::string replica_path = get_path({id, digest});
     if (rename_file(path, replica_path).ok()) {
       if (::fcntl(file.get(), F_GETLEASE) == F_RDLCK) {
-        verifier_.record_hash(register_replica(id, digest), FileVerifier::HashedOn::kRead);
+        // Another open descriptor, which precludes a write lease, could load evicted pages unnoticed.
+        const bool is_exclusive =
+            ::fcntl(file.get(), F_SETLEASE, F_WRLCK) == 0 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0;
+        const std::shared_ptr<SharedFile> replica = register_replica(id, digest);
+        if (is_exclusive) verifier_.record_hash(replica, FileVerifier::HashedOn::kRead);
         return digest;
       }
       // A writer arrived during the hashing, and gets this inode as soon as the lease ends.

@@ -105,6 +105,29 @@ TEST_F(FirstReaderTest, ReplicaThatAnotherReadHasLoadedFromTheDiskIsHashed) {
   EXPECT_EQ(count_passes(1), 1);
 }
 
+TEST_F(FirstReaderTest, WriteThroughMappingIsDetected) {
+  for (const bool stays_mapped : {false, true}) {
+    id_ = add_replica(2 + stays_mapped, generate_bytes(kFileBytes, 2));
+    path_ = get_replica_path(id_);
+    void* const address = ::mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, get_value(open_file(path_, O_RDWR)).get(), 0);
+    *static_cast<char*>(address) ^= 1;
+    if (!stays_mapped) ::munmap(address, 1);
+    EXPECT_TRUE(absl::IsDataLoss(verify_replica())) << "stays_mapped=" << stays_mapped;
+    if (stays_mapped) ::munmap(address, 1);
+  }
+}
+
+TEST_F(FirstReaderTest, OutputThatLeftoverProcessCanLoadThroughMappingIsHashed) {
+  id_ = {1, 2, 1};
+  ASSERT_OK(write_file(directory_ / "output", generate_bytes(kFileBytes, 2)));
+  const FileDescriptor leftover = get_value(open_file(directory_ / "output", O_RDONLY));
+  get_value(store_.add_file(id_, directory_ / "output"));
+  path_ = get_replica_path(id_);
+  evict_pages();
+  ::munmap(::mmap(nullptr, kFileBytes, PROT_READ, MAP_SHARED | MAP_POPULATE, leftover.get(), 0), kFileBytes);
+  EXPECT_EQ(count_passes(1), 1);
+}
+
 TEST_F(FirstReaderTest, RenewalHashesOnlyAfterAnEviction) {
   const std::shared_ptr<SharedFile> file = store_.find_replica(id_);
   const auto verification = get_value(store_.get_verifier().verify_file(file, path_));
