@@ -117,6 +117,7 @@ void Supervisor::supervise(int socket, FreeSpace& free_space) {
   enforce_lease(socket, *watchdog);
   const bool are_tasks_gone = kill_tasks();
   if (shared_->deadline_us.load() != kExitDeadlineUs) {
+    const AsyncLogScope async_log;
     log_error("the worker with process_id={} was killed or has crashed; its supervisor has killed its tasks", worker_);
   }
   watchdog.reset();

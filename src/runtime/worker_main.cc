@@ -128,6 +128,7 @@ absl::StatusOr<int> host_worker(const WorkerOptions& options) {
                            Supervisor::start(resources.config.cpus, tags, resources.store->get_free_space(),
                                              std::bind_front(finish_exit, std::cref(resources))));
   HANDOFF_ASSIGN_OR_RETURN(resources.launcher, ProcessLauncher::create(*resources.supervisor, descriptor_limit));
+  const AsyncLogScope async_log;  // Its thread must not precede the fork of the supervisor.
   return WorkerHost(resources).run_until_exit();
 }
 
