@@ -3,14 +3,16 @@
 
 The archive holds a cluster whose processes were killed: the access file, the state directory, the worker directories,
 the job files and the results directories. Its expected.json describes each job for test_stored_formats.py. group/ has
-the access file and the state directories of a separate group of schedulers, and resources/ a cluster whose workers have
-counted resources and cache copies.
+the access file and the state directories of a separate group of schedulers, resources/ a cluster whose workers have
+counted resources and cache copies, and holds/ one with a held job and a takeover.
 """
 
 import io
 import json
 import os
+import re
 import shutil
+import signal
 import sys
 import tarfile
 import tempfile
@@ -103,6 +105,23 @@ RESOURCES_JOB = [
         memory=["64MiB", "256MiB"],
     ),
 ]
+
+# The sheet names a file by an absolute path that is the same on every machine: one in the client's directory.
+HOLD_FILES = {"external.csv": "sample,reads\nS1,/proc/self/cwd/reads.fq\n", "reads.fq": "AC\n"}
+HOLD_JOB = f"""
+hold_on_failure = "365d"
+tables = ["external.csv"]
+env.MODE = "first"
+tasks.align = {{ for = "sample", outputs = "x", command = '{LOG}; echo aligned > out/x' }}
+tasks.merge = {{ inputs = "align/x", outputs = "x", results = "x", retries = 0, command = '{LOG}; MERGE' }}
+"""
+BACKGROUND_JOB = f"""
+axes.chunk = 1
+tasks.gate = {{ outputs = "x", command = '{WAIT}; touch out/x' }}
+tasks.killed = {{ inputs = "gate/x", background = "kill", command = "sleep 600 &" }}
+tasks.expired = {{ inputs = "gate/x", background_timeout = "100ms", command = "sleep 600 &" }}
+tasks.split = {{ inputs = "gate/x", outputs = "{{chunk}}.fq", command = "touch out/0.fq out/1.fq" }}
+"""
 
 
 class FixtureCluster(Cluster):
@@ -220,6 +239,34 @@ def populate_resources_cluster(cluster: FixtureCluster) -> None:
     (cluster.directory / "usage.json").write_text(json.dumps(cluster.get_json("usage", 1)))
 
 
+def populate_holds_cluster(cluster: FixtureCluster) -> None:
+    """Job 1 has finished, job 2 is held, job 4 is BACKGROUND_JOB, and job 5 has taken over job 3.
+
+    The worker does not learn of the takeover, so its replica still has the name from job 3.
+    """
+    for name, text in HOLD_FILES.items():
+        (cluster.directory / name).write_text(text)
+    os.utime(cluster.directory / "reads.fq", (0, 0))  # As in the archive.
+    for name, command in {"broken": "false", "corrected": "cp in/align/S1/x out"}.items():
+        (cluster.directory / f"{name}.toml").write_text(HOLD_JOB.replace("MERGE", command))
+
+    def run_job(job_file: str, results: str, *options: str, exit_code: int = 0) -> None:
+        cluster.run("run", job_file, "--results", results, *options, exit_code=exit_code, cwd=cluster.directory)
+
+    cluster.start_scheduler()
+    worker = cluster.start_worker(name="holder")
+    run_job("corrected.toml", "results-finished", "--resume", "--ignore-env=EXECUTION_LOG,GATE_PATH")
+    run_job("broken.toml", "results-held", exit_code=1)
+    run_job("broken.toml", "results-takeover", exit_code=1)
+    cluster.submit(BACKGROUND_JOB)
+    worker.process.send_signal(signal.SIGSTOP)
+    cluster.launchers["client"] = ["env", "--chdir", cluster.directory]
+    cluster.spawn("client", "run", "corrected.toml", "--results", "results-takeover", "--resume")
+    wait_until(lambda: "took over 1 " in cluster.read_log("client"), "job 5 has taken over job 3")
+    wait_until(lambda: cluster.get_status(5)["results_directory"]["path"], "job 5 has its results directory")
+    assert (worker.directory / "jobs/3").exists()
+
+
 def write_archive(directory: Path, archive_path: Path) -> None:
     """Leaves out the process logs and each worker's link to the program, which have local paths."""
     with tarfile.open(archive_path, "x:gz", format=tarfile.GNU_FORMAT) as archive:
@@ -229,7 +276,7 @@ def write_archive(directory: Path, archive_path: Path) -> None:
                 continue
             content = path.read_bytes() if path.is_file() else b""
             # A job stores the path of its results directory, only for messages.
-            checked_content = content.replace(bytes(directory / "results-"), b"")
+            checked_content = re.sub(re.escape(bytes(directory)) + rb"(/holds)?/results-", b"", content)
             for local_path in (directory, BINARY.parent):
                 assert bytes(local_path) not in checked_content, f"{path} contains the local path {local_path}"
             member = archive.gettarinfo(path, str(path.relative_to(directory)))
@@ -246,6 +293,8 @@ def main() -> None:
             populate_group(group_cluster)
         with closing(FixtureCluster(cluster.directory / "resources")) as resources_cluster:
             populate_resources_cluster(resources_cluster)
+        with closing(FixtureCluster(cluster.directory / "holds")) as holds_cluster:
+            populate_holds_cluster(holds_cluster)
         write_archive(cluster.directory, Path(__file__).parent / "releases" / f"{version}.tar.gz")
 
 

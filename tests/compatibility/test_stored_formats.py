@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import tarfile
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -22,22 +23,25 @@ def replace_addresses(access_file, addresses):
     access_file.write_text(text)
 
 
+def make_environment(cluster):
+    """The stored results were made with REF as the only variable that --resume compares."""
+    pattern = r"PATH|HANDOFF_.*|.*SAN_OPTIONS"
+    environment = {name: value for name, value in cluster.environment.items() if re.fullmatch(pattern, name)}
+    execution_log = cluster.directory / "executions"
+    return environment | {"REF": "hg38", "EXECUTION_LOG": str(execution_log), "GATE_PATH": str(cluster.directory)}
+
+
 class RestoredCluster(Cluster):
     def __init__(self, directory, archive_path):
         super().__init__(directory)
+        self.archive_path = archive_path
         with tarfile.open(archive_path) as archive:
             archive.extractall(directory)
         replace_addresses(self.access_file, [self.address])
         self.expected = json.loads((directory / "expected.json").read_text())
         self.execution_log = directory / "executions"
         self.execution_log.touch()
-        # The stored results were made with REF as the only variable that --resume compares.
-        self.environment = {
-            name: value
-            for name, value in self.environment.items()
-            if re.fullmatch(r"PATH|HANDOFF_.*|.*SAN_OPTIONS", name)
-        }
-        self.environment |= {"REF": "hg38", "EXECUTION_LOG": str(self.execution_log), "GATE_PATH": str(directory)}
+        self.environment = make_environment(self)
 
     def list_jobs(self, *kinds):
         return [job for job in self.expected["jobs"] if job["kind"] in kinds]
@@ -200,7 +204,8 @@ def test_resume_accepts_stored_results(cluster):
     """The cluster is new, so the manifest is the only record of the results."""
     shutil.rmtree(cluster.state_directory)
     cluster.start_scheduler()
-    cluster.environment |= {"PYTHONPATH": "/opt/lib", "STY": "1.pts-0", "WINDOW": "3"}  # Exempt in 0.3.0.
+    if cluster.archive_path in ARCHIVES[:3]:
+        cluster.environment |= {"PYTHONPATH": "/opt/lib", "STY": "1.pts-0", "WINDOW": "3"}  # Exempt in 0.3.0.
     cluster.start_worker(name="new")
     finished_jobs = [job for job in cluster.list_jobs("ended") if job["state"] == "finished"]
     assert finished_jobs
@@ -209,3 +214,51 @@ def test_resume_accepts_stored_results(cluster):
         (cluster.get_results_directory(job) / "call/calls").unlink()
         # `align` must reproduce its stored digest, and the results of `index` are uploaded.
         assert cluster.resume_job(job) == ["align/007", "align/S2", "call"]
+
+
+@pytest.fixture(params=ARCHIVES[3:], ids=lambda path: path.name)  # Held jobs exist since 0.4.0.
+def holds_cluster(request, tmp_path):
+    with closing(Cluster(tmp_path / "holds")) as cluster, tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path)
+        replace_addresses(cluster.access_file, [cluster.address])
+        cluster.environment = make_environment(cluster)
+        cluster.start_scheduler()
+        cluster.start_worker(name="holder")
+        yield cluster
+        cluster.check_cleanup()
+
+
+def resume_corrected_job(cluster, results_name, *options):
+    arguments = ["corrected.toml", "--results", results_name, "--resume", "--ignore-env=*SAN_OPTIONS", *options]
+    return cluster.run("run", *arguments, cwd=cluster.directory)
+
+
+def test_stored_takeover_and_held_job_keep_their_outputs(holds_cluster):
+    cluster = holds_cluster
+    cluster.run("collect", 5, "--results", cluster.directory / "results-takeover")
+    # A hold lasts at most a year, after which the stored one must have ended.
+    is_held = time.time() * 1000 < cluster.get_status(2)["held_until_unix_ms"]
+    assert cluster.get_status(2)["held_until_unix_ms"] - cluster.get_status(2)["submitted_at_unix_ms"] >= 365 * 86400e3
+    wait_until(lambda: cluster.get_status(2)["state"] == ("held" if is_held else "failed"))
+    resume_corrected_job(cluster, "results-held", "--ignore-env=EXECUTION_LOG,GATE_PATH")
+    for name in ("results-takeover", "results-held"):
+        assert read_tree(cluster.directory / name) == {"merge/x": "aligned\n"}
+    expected_executions = ["5:merge", "6:merge"] if is_held else ["5:merge", "6:align/S1", "6:merge"]
+    assert (cluster.directory / "executions").read_text().split() == expected_executions
+
+
+def test_stored_graph_keeps_background_keys_and_output_patterns(holds_cluster):
+    holds_cluster.run("wait", 4, exit_code=1)
+    assert holds_cluster.get_tasks(4)["killed"]["state"] == "finished"
+    assert "background_timeout=100ms" in holds_cluster.run("logs", 4, "expired").stdout
+    assert "out/1.fq" in holds_cluster.run("logs", 4, "split").stdout
+
+
+def test_stored_results_keep_choices_definitions_and_external_files(holds_cluster):
+    def plan_resume(*options):
+        return resume_corrected_job(holds_cluster, "results-finished", "--dry-run", *options).stdout
+
+    assert plan_resume() == ""  # The worker has other values of the two variables that the manifest ignores.
+    assert "env.MODE has changed" in plan_resume("--set", 'env.MODE="second"')
+    (holds_cluster.directory / "reads.fq").write_text("GT\n")
+    assert "reads.fq of column reads has changed" in plan_resume()
