@@ -263,7 +263,7 @@ def populate_holds_cluster(cluster: FixtureCluster) -> None:
     cluster.launchers["client"] = ["env", "--chdir", cluster.directory]
     cluster.spawn("client", "run", "corrected.toml", "--results", "results-takeover", "--resume")
     wait_until(lambda: "took over 1 " in cluster.read_log("client"), "job 5 has taken over job 3")
-    wait_until(lambda: cluster.get_status(5)["results_directory"]["path"], "job 5 has its results directory")
+    wait_until(lambda: bool(cluster.get_status(5)["results_directory"]["path"]), "job 5 has its results directory")
     assert (worker.directory / "jobs/3").exists()
 
 
