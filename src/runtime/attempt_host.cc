@@ -151,16 +151,10 @@ void AttemptHost::apply_effect(const StartAttempt& effect) {
                asio::post(loop_.io_context, [this, event = std::move(event)]() mutable {
                  resource_units_.release_units(event.sandbox);
                  Attempt& attempt = attempts_.at(event.sandbox);
-                 unpin_inputs(*attempt.sandbox);
                  attempt.pending_exit = std::move(event);
                  report_exit_if_due(attempt);
                });
              });
-}
-
-void AttemptHost::unpin_inputs(Sandbox& sandbox) {
-  if (std::exchange(sandbox.has_pinned_inputs, false))
-    replicas_.get_page_cache().record_event(PageCache::Event::kUnpinned, sandbox.inputs);
 }
 
 void AttemptHost::report_exit_if_due(Attempt& attempt) {
@@ -273,7 +267,7 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
 
 void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   const std::shared_ptr<Sandbox> sandbox = attempts_.extract(effect.sandbox).mapped().sandbox;
-  unpin_inputs(*sandbox);
+  replicas_.get_page_cache().record_event(PageCache::Event::kUnpinned, sandbox->inputs);
   sandbox->links.phase = Phase::kFinished;
   loop_.retry_until_success(loop_.cleanup_pool, [this, sandbox] {
     sandbox->staged.files.clear();

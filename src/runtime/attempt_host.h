@@ -53,7 +53,6 @@ class AttemptHost {
   void prepare_sandbox(Sandbox& sandbox);
   AttemptExited run_attempt(Sandbox& sandbox, const TaskRunner::Environment& variables);
   void collect_outputs(const std::shared_ptr<Sandbox>& sandbox);
-  void unpin_inputs(Sandbox& sandbox);
   void report_exit_if_due(Attempt& attempt);
   void handle_put(const pb::PutRequest& request, PutServer::Responder respond);
   void finish_put(SandboxId id, uint32_t output_index, const absl::StatusOr<ObjectContent>& content);

@@ -44,7 +44,6 @@ struct Sandbox {
   std::vector<ObjectId> inputs;
   std::string path;                       // Empty until the pool has provided it.
   std::string short_temporary_directory;  // See TemporaryDirectories.
-  bool has_pinned_inputs = true;          // In the PageCache.
   bool may_reuse_directory = false;
   TimeUs started_at_us = 0;
   std::atomic<uint64_t> reported_bytes = 0;     // In the last UsageMeasured, with the puts.
