@@ -20,6 +20,8 @@ constexpr uint64_t kMinLimitBytesForUnreservedCopies = 1 << 30;
 constexpr uint64_t kUnreservedBytes = 1 << 20;
 // Sending less takes little more than a round trip, so an early start would gain nothing.
 constexpr uint64_t kMinEarlyReportBytes = 256 << 10;
+// A start that takes longer is verifying its inputs again, or waiting for a lease.
+constexpr TimeUs kStartTimeoutUs = 10 * kMillisecond;
 constexpr const char* kInvalidationMessage = "a process may have changed a linked input";
 
 size_t get_max_lease_count() {
@@ -98,7 +100,14 @@ void AttemptHost::apply_effect(PrepareAttempt effect) {
   sandbox->inputs = std::move(effect.inputs);
   attempts_[effect.sandbox].sandbox = sandbox;
   replicas_.get_page_cache().record_event(PageCache::Event::kPinned, sandbox->inputs);
-  asio::post(loop_.file_pool, [this, sandbox] { prepare_sandbox(*sandbox); });
+  post_after_start([this, sandbox] { prepare_sandbox(*sandbox); });
+}
+
+void AttemptHost::post_after_start(std::function<void()> work) {
+  asio::post(loop_.file_pool, [started = last_started_sandbox_, work = std::move(work)] {
+    if (const std::shared_ptr<Sandbox> sandbox = started.lock()) sandbox->process.wait_for_start(kStartTimeoutUs);
+    work();
+  });
 }
 
 void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
@@ -139,6 +148,7 @@ AttemptExited AttemptHost::run_attempt(Sandbox& sandbox, const TaskRunner::Envir
 void AttemptHost::apply_effect(const StartAttempt& effect) {
   const std::shared_ptr<Sandbox>& sandbox = attempts_.at(effect.sandbox).sandbox;
   sandbox->links.phase = Phase::kRunning;
+  last_started_sandbox_ = sandbox;
   asio::post(loop_.task_pool,
              [this, sandbox, variables = resource_units_.acquire_units(sandbox->id, sandbox->get_spec())] {
                const AttemptId id = from_proto(sandbox->assign->id());
@@ -228,7 +238,7 @@ void AttemptHost::apply_effect(const AcknowledgePut& effect) {
 }
 
 void AttemptHost::apply_effect(const CollectOutputs& effect) {
-  asio::post(loop_.file_pool, [this, sandbox = attempts_.at(effect.sandbox).sandbox] { collect_outputs(sandbox); });
+  post_after_start([this, sandbox = attempts_.at(effect.sandbox).sandbox] { collect_outputs(sandbox); });
 }
 
 void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {

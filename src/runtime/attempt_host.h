@@ -50,6 +50,8 @@ class AttemptHost {
     std::optional<pb::AttemptExit> put_error;   // A put has failed because of the worker.
   };
 
+  // Runs `work` on a file thread once the latest command has started, so that the two do not compete for a CPU.
+  void post_after_start(std::function<void()> work);
   void prepare_sandbox(Sandbox& sandbox);
   AttemptExited run_attempt(Sandbox& sandbox, const TaskRunner::Environment& variables);
   void collect_outputs(const std::shared_ptr<Sandbox>& sandbox);
@@ -67,6 +69,7 @@ class AttemptHost {
   const bool allows_unreserved_copies_;
   InputStager stager_;
   std::map<SandboxId, Attempt> attempts_;
+  std::weak_ptr<Sandbox> last_started_sandbox_;
   SandboxPool pool_;
   const TemporaryDirectories temporary_directories_;
   ResourceUnits resource_units_;

@@ -99,12 +99,17 @@ void ProcessHandle::kill_processes() {
   const std::lock_guard lock(mutex_);
   // run_command kills the processes outside the leader's group once the leader is dead.
   if (const pid_t leader = leader_; leader != 0) ::kill(-leader, SIGKILL);
-  killed_.notify_all();
+  changed_.notify_all();
 }
 
 bool ProcessHandle::wait_for_kill(TimeUs timeout_us) {
   std::unique_lock lock(mutex_);
-  return killed_.wait_for(lock, std::chrono::microseconds(timeout_us), [this] { return is_killed_.load(); });
+  return changed_.wait_for(lock, std::chrono::microseconds(timeout_us), [this] { return is_killed_.load(); });
+}
+
+void ProcessHandle::wait_for_start(TimeUs timeout_us) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, std::chrono::microseconds(timeout_us), [this] { return has_started_; });
 }
 
 absl::StatusOr<std::unique_ptr<ProcessLauncher>> ProcessLauncher::create(Supervisor& supervisor,
@@ -169,6 +174,11 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
   thread_local const auto stack = std::make_unique_for_overwrite<std::byte[]>(kChildStackBytes);
   const pid_t leader =
       __clone(run_child, stack.get() + kChildStackBytes, CLONE_VM | CLONE_VFORK | CLONE_FILES | SIGCHLD, &context);
+  {
+    const std::lock_guard lock(handle.mutex_);
+    handle.has_started_ = true;
+  }
+  handle.changed_.notify_all();
   siginfo_t information{};
   rusage usage{};
   bool has_other_orphans = false;

@@ -48,12 +48,15 @@ class ProcessHandle {
   bool is_killed() const { return is_killed_; }
   // Returns is_killed(), once that is true or the timeout has passed.
   bool wait_for_kill(TimeUs timeout_us);
+  // Returns once the program has been executed or has failed to start, or the timeout has passed.
+  void wait_for_start(TimeUs timeout_us);
 
  private:
   friend class ProcessLauncher;
 
   std::mutex mutex_;  // Keeps the leader from being reaped, and its id reused, during a kill.
-  std::condition_variable killed_;
+  std::condition_variable changed_;
+  bool has_started_ = false;
   std::atomic<pid_t> leader_ = 0;  // The id of the first process and of its session, or 0.
   std::atomic<bool> is_killed_ = false;
 };
