@@ -28,7 +28,7 @@ void CacheLimiter::forget_replica(const ObjectId& id) {
 
 std::vector<ObjectId> CacheLimiter::take_evictions() {
   std::vector<ObjectId> ids;
-  while (listed_bytes_ > limit_bytes_) {
+  while (listed_bytes_ > limit_bytes_ && eviction_order_.size() > min_count_) {
     Replica& replica = replicas_.at(ids.emplace_back(eviction_order_.front()));
     replica.eviction_count += replica.expects_reuse ? 1 : 0;
     unlist_replica(replica);

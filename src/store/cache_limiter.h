@@ -17,7 +17,9 @@ class CacheLimiter {
   // A replica that has been evicted this often has cost more reads than its memory would, and is left to the kernel.
   static constexpr uint32_t kMaxEvictionCount = 4;
 
-  explicit CacheLimiter(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+  // The last `min_count` replicas stay even if they exceed `limit_bytes`.
+  explicit CacheLimiter(uint64_t limit_bytes, size_t min_count = 0)
+      : limit_bytes_(limit_bytes), min_count_(min_count) {}
 
   // Records that a replica is in the page cache. It is evicted last if `expects_reuse`, and otherwise first.
   void record_use(const ObjectId& id, uint64_t size_bytes, bool expects_reuse);
@@ -46,6 +48,7 @@ class CacheLimiter {
   void unlist_replica(Replica& replica);
 
   const uint64_t limit_bytes_;
+  const size_t min_count_;
   absl::flat_hash_map<ObjectId, Replica> replicas_;
   std::list<ObjectId> eviction_order_;
   uint64_t listed_bytes_ = 0;

@@ -31,6 +31,12 @@ class CacheLimiterTest : public testing::Test {
   CacheLimiter limiter_{3 * kReplicaBytes};
 };
 
+TEST_F(CacheLimiterTest, KeepsMinCountOfReplicasBeyondLimit) {
+  CacheLimiter limiter(kReplicaBytes / 2, /*min_count=*/2);
+  for (ObjectIndex object = 0; object < 3; ++object) limiter.record_use(make_id(object), kReplicaBytes, true);
+  EXPECT_THAT(limiter.take_evictions(), ElementsAre(make_id(0)));
+}
+
 TEST_F(CacheLimiterTest, EvictsLeastRecentlyUsedReplicaAfterThoseWithoutExpectedReuse) {
   EXPECT_EQ(count_evictions(0, 3), 0);
   EXPECT_THAT(use_replica(0), IsEmpty());
