@@ -109,3 +109,18 @@ The leader asks etcd to transfer the leadership once a current follower has reac
 Safety does not depend on the rule, because it is an ordinary change of term. In `test_failover.py`, with either direction
 of the link blocked, the successor led 59 and 99 ms after the request. With the 2.5 s for which an acknowledgement counts,
 that is under 5 s, half of the default lease.
+
+## Figures of 0.3.0 that were not measured again
+
+The table is of an earlier build of 0.3.0. "Network" is three virtual machines with a round trip of 2 ms or more.
+
+| Where | Measure | Goal | Result |
+|---|---|---|---|
+| Network | Time without an assignment when the leader's machine is destroyed at 67% | 5 s | 3.4 s |
+| Network | Updates/s over the whole job | 150,000 | **113,000** |
+| Network | `handoff submit` | | 7 to 8 s |
+| Local | The leader's state directory after each of 20 jobs | Flat | 313 to 611 MiB; 424 after the first and 384 after the last |
+
+With 16 real workers and members of one core, the joint workload took 34.3, 34.1, 27.1 and 30.5 s with three schedulers,
+and 38.1, 30.0, 26.5 and 28.9 s with one, alternating on four seeds. The totals differ by 2%, against a goal of 3%, which is
+less than the runs vary.
