@@ -363,7 +363,7 @@ void check_not_hidden(const InputElement& element, TaskIndex producer, AxisMask 
     if ((mask >> index & 1) == 0 || !data.get_string(values[index]).starts_with('.')) continue;
     reject_job(
         "input {} has the directory {}, which * does not match because it starts with a dot; change that value, "
-        "for example to an absolute path, or read the inputs from $HANDOFF_INPUTS in the command",
+        "or read the inputs from $HANDOFF_INPUTS in the command",
         quote_text(element.text), quote_text(data.get_string(values[index])));
   }
 }

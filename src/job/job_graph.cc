@@ -276,7 +276,15 @@ void JobGraph::compute_fingerprints(const std::vector<bool>& does_object_name_in
     } else {
       data_.hides_index[task] = !is_plain_array;
     }
-    for (const StringId value : data_.get_axis_values(task)) fingerprint.add_text(data_.get_string(value));
+    for (const StringId value : data_.get_axis_values(task)) {
+      const std::string_view text = data_.get_string(value);
+      // Stored fingerprints cover the leading dot of a file's path without its encoding.
+      if (text.starts_with("%2E") && get_settings(task).is_upload) {
+        fingerprint.add_text(std::string(".").append(text.substr(3)));
+      } else {
+        fingerprint.add_text(text);
+      }
+    }
     // Neither the order of a table's columns nor the letter case of its header matters.
     variable_hashes.clear();
     for_each_variable(data_, task, [&](std::string_view name, std::string_view value) {

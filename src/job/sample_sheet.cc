@@ -220,14 +220,17 @@ bool fits_header(const SheetRow& row, const SheetRow& header, size_t column_coun
 }
 
 // Rejects a row above the header that has the shape of the data, as in a sheet that was sorted with its header.
-// `min_filled_count` is the least number of filled cells in a data row.
-void check_title(const SheetRow& row, const SheetRow& header, size_t column_count, size_t min_filled_count) {
-  const size_t filled_count = count_filled_cells(row);
+// `min_filled_count` is the least number of filled cells in a data row, and `has_spaces_in_keys` is whether a value of
+// the first column has a space.
+void check_title(const SheetRow& row, const SheetRow& header, size_t column_count, size_t min_filled_count,
+                 bool has_spaces_in_keys) {
   const std::string& text = *std::ranges::find_if_not(row.cells, &std::string::empty);
-  const bool is_phrase = filled_count == 1 && text.find_first_of(" =:") != text.npos;
-  if (is_phrase || text.starts_with('#') || 2 * filled_count <= min_filled_count ||
+  if (text.starts_with('#') || text.starts_with("sep=") || text.ends_with(':') ||
       !fits_header(row, header, column_count))
     return;
+  const size_t filled_count = count_filled_cells(row);
+  const bool is_phrase = !has_spaces_in_keys && text.find(' ') != text.npos;
+  if (filled_count == 1 ? is_phrase || min_filled_count > 1 : 2 * filled_count < min_filled_count) return;
   reject_job(
       "the row that starts with {} is above the header on line {}, so it may be a title or data; move it below "
       "the header, or put \"#\" before it",
@@ -310,6 +313,27 @@ size_t count_column_names(const SheetRow& row, const std::vector<std::string>& n
   return name_count;
 }
 
+// Replaces each run of digits with "0".
+std::string mask_numbers(std::string_view text) {
+  std::string masked;
+  for (const char character : text) {
+    if (!absl::ascii_isdigit(character)) {
+      masked += character;
+    } else if (!masked.ends_with('0')) {
+      masked += '0';
+    }
+  }
+  return masked;
+}
+
+// Returns whether the first cells of the first row and of a later row differ only in numbers, as S1 and S12 do.
+bool is_first_row_in_series(const std::vector<SheetRow>& rows) {
+  const std::string& first_cell = rows[0].cells[0];
+  const std::string masked = mask_numbers(first_cell);
+  return std::ranges::any_of(
+      rows, [&](const SheetRow& row) { return row.cells[0] != first_cell && mask_numbers(row.cells[0]) == masked; });
+}
+
 // Rejects a first row that may be a title or a header with other names than `names`. `rows` have the named columns, and
 // `has_first_row_number` also covers the ignored ones.
 void check_first_row_is_data(const std::vector<SheetRow>& rows, const std::vector<std::string>& names,
@@ -318,7 +342,7 @@ void check_first_row_is_data(const std::vector<SheetRow>& rows, const std::vecto
   if (name_count == names.size()) return;
   const size_t numeric_row_count = std::ranges::count_if(rows, has_number);
   const bool is_text_above_numbers = !has_number(rows[0]) && 2 * numeric_row_count >= rows.size();
-  if (name_count == 0 && has_first_row_number && !is_text_above_numbers) return;
+  if (name_count == 0 && !is_text_above_numbers && (has_first_row_number || is_first_row_in_series(rows))) return;
   reject_at(format_location(path, rows[0].line),
             "the row that starts with {} may be a header, a title or data; if it is data, add header = false beside "
             "\"columns\", and otherwise delete it or put \"#\" before it",
@@ -386,16 +410,18 @@ SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
                          SampleSheet sheet{select_cells(header, positions)};
                          const size_t column_count = positions.back() + 1;
                          size_t min_filled_count = SIZE_MAX;
+                         bool has_spaces_in_keys = false;
                          for (SheetRow& row : std::span(rows).subspan(layout.header_index + 1)) {
                            line = row.line;
                            if (!check_data_row(row, header, column_names, column_count)) continue;
                            min_filled_count = std::min(min_filled_count, count_filled_cells(row));
                            sheet.rows.push_back(select_cells(std::move(row), positions));
+                           has_spaces_in_keys |= sheet.rows.back().cells[0].find(' ') != std::string::npos;
                          }
                          if (sheet.rows.empty()) reject_job("the sheet has no rows below its header");
                          for (const SheetRow& row : std::span(rows).first(layout.header_index)) {
                            line = row.line;
-                           check_title(row, header, column_count, min_filled_count);
+                           check_title(row, header, column_count, min_filled_count, has_spaces_in_keys);
                          }
                          check_no_summary(sheet.rows, path);
                          return sheet;

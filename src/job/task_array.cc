@@ -227,11 +227,13 @@ RowCondition parse_condition(std::string_view text, const AxisSpace& space, Grap
   return condition;
 }
 
-// A placeholder of a file's path may hold a whole path. Returns a file name that stands for it.
+// A placeholder of a file's path may hold a whole path. Returns a file name that stands for it, and that a
+// shell's `*` matches.
 std::string encode_as_component(std::string_view value) {
   std::string encoded;
   for (const char character : value)
     encoded += character == '/' ? "%2F" : character == '%' ? "%25" : std::string(1, character);
+  if (encoded.starts_with('.') && !find_component_problem(encoded)) encoded.replace(0, 1, "%2E");
   return find_component_problem(encoded) ? format_checksum(hash_bytes(value)) : encoded;
 }
 

@@ -29,7 +29,7 @@ TEST(SampleSheetTest, ReadsEveryWayOfSavingTheSameSheet) {
       " sample , read_group \n 007\u00a0, \"a,b\" \nZoë , \n",
       "Samples, batch 3, May\nSample\n,,\n\nsample,read_group,,\n007,\"a,b\",,\n,,,\n\nZoë,,,\n\n",
       "Run 7,\n[Header],\nDate,May\n[Data],\nsample,read_group\n007,\"a,b\"\nZoë,\n[Settings],\nAdapter,ACGT\n",
-      "Batch 3,\n#May,2024\nsample,read_group\n007,\"a,b\"\nZoë,\n",
+      "Batch 3,\n#May,2024\nExported:,May\nsample,read_group\n007,\"a,b\"\nZoë,\n",
       ",sample,read_group\n0,007,\"a,b\"\n1,Zoë,\n",
       "sample,read_group\n007,\"a,b\"\n\ufeffSample,Read Group,\nZoë,\n",
       "#sample,read_group\n007,\"a,b\"\n# second batch\n#sample,read_group\nZoë,\n",
@@ -51,6 +51,9 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
       {"title\nsample,lane\n", "s.csv:2: the sheet has no rows"},
       {"A,a.fq\nsample,fq\nt1,t1.fq\n", "s.csv:1: the row that starts with \"A\" is above the header on line 2"},
       {"My cohort,,\nA,a.fq,\nsample,fq,control\nt1,t1.fq,A\n", "s.csv:2: the row that starts with \"A\" is above"},
+      {"chr1:1-9\nsample\nscaffold:1-9\n", "s.csv:1: the row that starts with \"chr1:1-9\" is above"},
+      {"Mus musculus\nsample\nZea mays\n", "s.csv:1: the row that starts with \"Mus musculus\" is above"},
+      {"A,a.fq,,\nsample,fq1,fq2,control\nt1,1.fq,2.fq,u\n", "s.csv:1: the row that starts with \"A\" is above"},
       {"A\nsample\nt1\n", "s.csv:1: the row that starts with \"A\" is above"},
       {"sample,Sample\na,b\n", "s.csv:1: columns 1 and 2 are both named"},
       {"sample,note\r\na,\"two\r\nlines\"\r\n\r\nb\r\n", "s.csv:5: the row has 1 cells"},
@@ -140,6 +143,9 @@ TEST_F(JobTest, RefusesFirstRowWithoutNumberUnlessHeaderIsFalse) {
     load_job("job.toml", make_job("columns = ['sample']"));
     EXPECT_THAT(get_task_names(), testing::ElementsAre("t/A", "t/B")) << text;
   }
+  write_text("s.txt", "S9\nblank\nS10\n");
+  load_job("job.toml", make_job("columns = ['sample']"));
+  EXPECT_THAT(get_task_names(), testing::ElementsAre("t/S9", "t/blank", "t/S10"));
   expect_errors("job.toml", {{make_job("header = false"), "job.toml:1", "requires \"columns\""},
                              {make_job("columns = ['sample'], header = true"), "job.toml:1", "excludes \"columns\""}});
 }

@@ -179,7 +179,7 @@ tasks.all = {for = ["sample"], inputs = ["files/*"], command = "x"})");
   EXPECT_THAT(get_input_paths("all/S1"), ElementsAre("files/data%2Fa.fq/reads", "files/S1_L2.fq/reads"));
 }
 
-TEST_F(TomlJobTest, RefusesGatheredDirectoryThatGlobSkips) {
+TEST_F(TomlJobTest, NoGatheredDirectoryIsHiddenFromGlob) {
   write_text("paths.csv", "sample,lane,fastq,fraction\nS1,L1,./S1_L1.fq,.5\nS1,L2,S1_L2.fq,1\n");
   const auto make_job = [](std::string_view keys) {
     return fmt::format(
@@ -187,13 +187,22 @@ TEST_F(TomlJobTest, RefusesGatheredDirectoryThatGlobSkips) {
         "tasks.thin = {{for = 'fraction', outputs = 'o', command = 'x'}}\ntasks.t = {{{}}}",
         keys);
   };
-  expect_errors("job.toml", {{make_job("for = 'sample', inputs = 'files/reads', command = 'x'"), "job.toml:4",
-                              R"(directory ".%2FS1_L1.fq")"},
-                             {make_job("inputs = 'thin/o', command = 'x'"), "job.toml:4", R"(directory ".5")"}});
+  load_job("job.toml", make_job("for = 'sample', inputs = 'files/reads', command = 'x'"));
+  EXPECT_THAT(get_input_paths("t/S1"), ElementsAre("files/%2E%2FS1_L1.fq/reads", "files/S1_L2.fq/reads"));
+  expect_errors("job.toml", {{make_job("inputs = 'thin/o', command = 'x'"), "job.toml:4", R"(directory ".5")"}});
   load_job("job.toml", make_job("for = ['sample', 'lane'], inputs = ['files/reads'], command = 'x'"));
   EXPECT_THAT(get_input_paths("t/S1/L1"), ElementsAre("files/reads"));
   load_job("job.toml", make_job("inputs = 'thin/o', command = 'cat $HANDOFF_INPUTS'"));
   EXPECT_THAT(get_input_paths("t"), ElementsAre("thin/.5/o", "thin/1/o"));
+}
+
+TEST_F(TomlJobTest, PathWithLeadingDotKeepsStoredFingerprint) {
+  write_text("a.fq", "a\n");
+  write_text("s.csv", "sample,lane,fq\nS,1,./a.fq\n");
+  load_job("job.toml", R"(tables = ["s.csv"]
+files.r = "{fq}"
+tasks.one = {for = ["sample", "lane"], inputs = "files/r", outputs = "o", command = "cat in/files/r > out/o"})");
+  EXPECT_EQ(graph_->get_fingerprint(get_task("one/S/1")), 0x1d7f50318a5a68c5U);  // From a manifest of 0.3.0.
 }
 
 TEST_F(TomlJobTest, ValuesAreVariablesAndNeverShellText) {
