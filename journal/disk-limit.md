@@ -121,10 +121,10 @@ without a pause, and killed the writer at the first byte, found 4 MiB or more af
 
 ## The strict check on limits without a margin
 
-The history checker accepts a bounded excess below a limit of 32 MiB. With that allowance removed, the two cases without a hint of
+The history checker accepted a bounded excess below a limit of 32 MiB. With that allowance removed, the two cases without a hint of
 `test_task_that_needs_nearly_a_whole_disk_runs_after_sole_copies_have_moved` failed in 3 of 20 runs on 2 cores, each with 10,195,722
 bytes against 10,000,000. The task had 4 MB free and wrote 4.5 MB in one call, which ends at 4 MiB when it is killed at the first sample.
-So this is a defect of the system that no sampler can repair, and it is open.
+So this was a defect of the system that no sampler can repair.
 
 | Not built | Why |
 |---|---|
@@ -140,7 +140,7 @@ runs of the same two cases, so 20 passes of the strict check would not prove a f
 
 | Reservation of a task with no hint and no finished task in its array | Runs over the limit, small input | Large input | Peak bytes |
 |---|--:|--:|--:|
-| A share of half of the free space (kept) | 7 of 10 | 9 of 10 | 12,501,809 |
+| A share of half of the free space | 7 of 10 | 9 of 10 | 12,501,809 |
 | At least 4 MiB or half of the disk, and a growth margin of up to 1/2 of the limit instead of 1/4 | 4 of 12 | 0 of 12 | 10,504,870 |
 | The whole disk less the inputs, up to 32 MiB | 0 of 10 | 0 of 10 | 9,504,738 |
 
@@ -149,8 +149,14 @@ strict check in 20 successive runs of the 8 cases in `test_disks.py` that set a 
 longer start beside bytes that cannot be freed: `test_oversized_task_fails_beside_an_uncollected_result` and
 `test_failing_delete_blocks_no_other_and_is_retried` timed out, and both pass without it.
 
-Not tried: move what can be moved, and then start such a task with all of the free space, without the conditions under which
-`advance_candidate` overcommits. That would still not bound a task that exceeds its estimate or the free space.
+That row is now in use, with two additions, and the checker accepts no excess:
+
+- `advance_candidate` moves what can be moved, and then starts the task with all of the free space if its former share fits. It
+  does so even while a collector could still free more.
+- The scheduler counts a deleted replica as free at once, so a reservation of the whole disk waited for a failing delete without
+  end. After 5 s, the worker subtracts such a file from the limit that it reports.
+
+This does not bound a task that exceeds its estimate or all of the free space. The checker would report either.
 
 ## What remains
 

@@ -21,6 +21,7 @@ inline uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left
 struct DiskUsage {
   uint64_t stored_bytes = 0;     // Replicas, downloads at their full size, and sandboxes.
   uint64_t releasing_bytes = 0;  // The part of stored_bytes that is being deleted.
+  uint64_t overdue_bytes = 0;  // The part of releasing_bytes whose deletes fail or hang.
   uint64_t reserved_bytes = 0;   // What attempts have reserved and not written yet.
   uint64_t hinted_bytes = 0;     // The part of reserved_bytes that `disk` hints have requested.
   uint64_t overrun_bytes = 0;    // What attempts that may still succeed have written beyond their reservations.
@@ -39,7 +40,7 @@ struct Context {
   }
   // The scheduler's reservations exceed the limit while deletes are pending, and after an attempt has written more
   // than was reserved for it. It learns of the latter only when that attempt ends.
-  bool may_gain_disk_space() const { return disk.releasing_bytes > 0 || admitted_attempt_count > 0; }
+  bool may_gain_disk_space() const { return disk.releasing_bytes > disk.overdue_bytes || admitted_attempt_count > 0; }
 
   bool is_removing_directory(JobId job) const {
     const auto entry = jobs.find(job);

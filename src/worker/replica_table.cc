@@ -57,9 +57,18 @@ void ReplicaTable::unpin_replica(const ObjectId& id) {
 
 void ReplicaTable::delete_file(const ObjectId& id, uint64_t size_bytes) {
   context_.disk.releasing_bytes += size_bytes;
-  const auto [entry, is_new] = deletions_.emplace(id, 0);
-  entry->second += size_bytes;
+  const auto [entry, is_new] = deletions_.emplace(id, Deletion{.started_at_us = context_.now_us});
+  entry->second.size_bytes += size_bytes;
   if (is_new && !pin_counts_.contains(id)) unissued_deletes_.push_back(id);
+}
+
+void ReplicaTable::mark_overdue_deletes() {
+  constexpr TimeUs kDeleteTimeoutUs = 5 * kSecond;
+  for (auto& [id, deletion] : deletions_) {
+    if (context_.now_us - deletion.started_at_us < kDeleteTimeoutUs) continue;
+    context_.disk.overdue_bytes += deletion.size_bytes - deletion.overdue_bytes;
+    deletion.overdue_bytes = deletion.size_bytes;
+  }
 }
 
 void ReplicaTable::release_file(const ObjectId& id, Replica& replica) {
@@ -288,8 +297,9 @@ void ReplicaTable::handle_event(const ReplicasDeleted& event) {
   for (const ObjectId& id : event.ids) {
     const auto entry = deletions_.find(id);
     if (entry == deletions_.end()) continue;
-    context_.disk.stored_bytes -= entry->second;
-    context_.disk.releasing_bytes -= entry->second;
+    context_.disk.stored_bytes -= entry->second.size_bytes;
+    context_.disk.releasing_bytes -= entry->second.size_bytes;
+    context_.disk.overdue_bytes -= entry->second.overdue_bytes;
     deletions_.erase(entry);
     if (is_scanning_) deleted_during_scan_.insert(id);
   }

@@ -65,6 +65,8 @@ class ReplicaTable {
   uint64_t compute_digest() const;
   bool is_empty() const { return replicas_.empty(); }
 
+  // Updates DiskUsage::overdue_bytes.
+  void mark_overdue_deletes();
   bool has_pending_deletes() const { return !deletions_.empty(); }
   bool has_files(JobId job) const;
 
@@ -89,6 +91,13 @@ class ReplicaTable {
     TimeUs started_at_us = 0;
   };
 
+  // A file whose delete is not confirmed.
+  struct Deletion {
+    TimeUs started_at_us = 0;
+    uint64_t size_bytes = 0;
+    uint64_t overdue_bytes = 0;  // Its share of DiskUsage::overdue_bytes.
+  };
+
   void set_state(const ObjectId& id, Replica& replica, State state);
   void start_download(const ObjectId& id, Replica& replica);
   void fail_download(const ObjectId& id, Replica& replica, pb::FetchFailed::Cause cause);
@@ -109,7 +118,7 @@ class ReplicaTable {
   std::vector<ObjectId> waiting_ids_;  // In the order of their Fetch. May hold ids that no longer wait.
   std::set<ObjectId> downloading_ids_;
   std::map<ObjectId, uint32_t> pin_counts_;
-  std::map<ObjectId, uint64_t> deletions_;  // The size of each file whose delete is not confirmed.
+  std::map<ObjectId, Deletion> deletions_;
   std::vector<ObjectId> unissued_deletes_;
   bool is_scanning_ = false;
   std::set<ObjectId> deleted_during_scan_;

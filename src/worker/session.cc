@@ -173,7 +173,9 @@ void Worker::send_frame() {
     heartbeat->set_bytes_received(statistics_.bytes_received);
     heartbeat->set_orphan_count(orphan_count_);
     heartbeat->set_busy_us(statistics_.busy_us);
-    heartbeat->set_disk_limit_bytes(get_usable_disk_bytes());
+    // The scheduler counts a deleted replica as free at once.
+    replicas_.mark_overdue_deletes();
+    heartbeat->set_disk_limit_bytes(subtract_saturating(get_usable_disk_bytes(), context_.disk.overdue_bytes));
   }
   if (session_state_ == SessionState::kWelcomed && !is_cleaning_) {
     session_state_ = SessionState::kReady;

@@ -23,7 +23,6 @@ from check_storage import (
     check_durable_copies,
     check_second_copies,
     is_input_lost,
-    list_scans_over_limit,
 )
 from check_usage import check_usage, compute_levels
 from features import count_features
@@ -204,7 +203,6 @@ def summarize_history(history: History, violations: list[Violation]) -> Record:
         "fault_counts": Counter(f"{f.kind} {SCHEDULER if f.target == SCHEDULER else 'worker'}" for f in history.faults),
         "answer_counts": Counter(answer["member"] for answer in history.answers),
         "scan_count": len(scans),
-        "over_limit_scan_count": len(list_scans_over_limit(scans)),
         "peak_worker_bytes": max((sum(scan["jobs"].values()) for scan in scans), default=0),
         "scheduler_received_bytes": history.count_scheduler_bytes(),
         "replica_bytes": sum(item.size_bytes for job in jobs for items in job.replicas.values() for item in items),

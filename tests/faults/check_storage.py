@@ -5,7 +5,7 @@ import math
 import re
 from collections.abc import Iterator
 
-from history import DELAY_KINDS, SCHEDULER, Attempt, History, Job, Violation, get_producer
+from history import DELAY_KINDS, SCHEDULER, History, Job, Violation, get_producer
 from logged_task import Record
 
 CLEANUP_SECONDS = 30
@@ -13,15 +13,6 @@ CLEANUP_SECONDS = 30
 DELETE_SECONDS = 10
 # An object with more consumers may count as widely read, and keep two copies for reruns.
 MAX_INTERMEDIATE_CONSUMER_COUNT = 8
-# A scan takes a while, and a sandbox outlives the last record of its attempt.
-SANDBOX_SECONDS = 1
-# For the next sample, which is due within 250 ms, the kill, and the deletion of the sandbox.
-MAX_EXCESS_SECONDS = 1
-# What tasks write between two samples may pass a limit that is too small to have a margin; see docs/worker-runtime.md.
-MAX_EXCESS_BYTES = 512 << 10
-MIN_LIMIT_BYTES_WITH_MARGIN = 32 << 20
-# Linux extends a file by this much at once in a large write(2), and has begun the next chunk when one becomes visible.
-WRITE_CHUNK_BYTES = 2 << 20
 MISSING_INPUT_ERROR = re.compile(r"(\S+) (?:is needed and )?has replica_count=0")
 # Control messages: a share of the objects' bytes that is far below one copy, and an allowance per task.
 CONTROL_BYTES_SHARE = 0.1
@@ -172,59 +163,9 @@ def check_scans(history: History, worker: str, scans: list[Record]) -> Iterator[
     if all(fault.kind in DELAY_KINDS for fault in history.find_faults(math.inf, math.inf, worker)):
         leaks |= scans[-1]["jobs"]
     yield from (Violation("leak", f"{worker} kept {size} bytes in jobs/{entry}") for entry, size in leaks.items())
-
-
-def is_over_limit(scan: Record) -> bool:
-    return bool(sum(scan["jobs"].values()) > (scan["limit_bytes"] or math.inf))
-
-
-def list_scans_over_limit(scans: list[Record]) -> list[Record]:
-    return list(filter(is_over_limit, scans))
-
-
-def list_outgrowing_attempts(history: History, scan: Record) -> list[Attempt]:
-    """Returns the attempts that may outgrow the disk and whose writes may be in a sandbox during `scan`."""
-    time, worker = scan["time"], scan["worker"]
-    # A stopped worker takes no sample, and keeps the sandboxes of the tasks that end meanwhile.
-    hangs = (fault for fault in history.find_faults(time, time, worker) if fault.kind == "hang")
-    sample_time = min([time, *(fault.start for fault in hangs)])
-    return [
-        attempt
-        for job in history.jobs.values()
-        for attempt in job.list_attempts()
-        if attempt.worker == worker
-        and str(attempt.job_id) in scan["jobs"]
-        and attempt.write_start - SANDBOX_SECONDS < time
-        and sample_time < attempt.activity_times[-1] + SANDBOX_SECONDS
-        and history.may_outgrow_disk(job, attempt)
-    ]
-
-
-def check_excess_bytes(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
-    """Every scan is within the limit, except for a bounded part of the writes that may outgrow a small one."""
-    jobs = history.jobs.values()
-    for scan in list_scans_over_limit(scans):
-        time, limit_bytes, used_bytes = scan["time"], scan["limit_bytes"], sum(scan["jobs"].values())
-        replicas = (item for job in jobs for items in job.replicas.values() for item in items if item.worker == worker)
-        replica_bytes = sum(replica.size_bytes for replica in replicas if replica.start < time < replica.last_seen)
-        sizes = [attempt.disk_bytes for attempt in list_outgrowing_attempts(history, scan)]
-        bound_bytes = 2 * WRITE_CHUNK_BYTES if max(sizes, default=0) >= WRITE_CHUNK_BYTES else MAX_EXCESS_BYTES
-        sampled_bytes = min(sum(sizes), bound_bytes) if limit_bytes < MIN_LIMIT_BYTES_WITH_MARGIN else 0
-        if max(replica_bytes, used_bytes - sampled_bytes) > limit_bytes:
-            yield Violation("disk_limit", f"{worker} had {used_bytes=} at {time}, with {limit_bytes=} {sampled_bytes=}")
-
-
-def check_excess_duration(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
-    """Successive scans exceed the limit for at most MAX_EXCESS_SECONDS, not counting the time in a `hang`."""
-    for has_excess, group in itertools.groupby(scans, is_over_limit):
-        if not has_excess:
-            continue
-        times = [scan["time"] for scan in group]
-        start, end = times[0], times[-1]
-        hangs = (fault for fault in history.find_faults(start, end, worker) if fault.kind == "hang")
-        stopped_seconds = sum(min(end, hang.end) - max(start, hang.start) for hang in hangs)
-        if end - start - stopped_seconds > MAX_EXCESS_SECONDS:
-            yield Violation("disk_limit", f"{worker} was over its limit in {len(times)} scans from {start} to {end}")
+    for scan in scans:
+        if (size := sum(scan["jobs"].values())) > (scan["limit_bytes"] or math.inf):
+            yield Violation("disk_limit", f"{worker} had {size} bytes at {scan['time']}, over {scan['limit_bytes']}")
 
 
 def check_drains(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
@@ -251,8 +192,6 @@ def check_directories(history: History) -> Iterator[Violation]:
         yield Violation("incomplete_history", f"{worker} has no directory scan")
     for worker, scans in history.scans.items():
         yield from check_scans(history, worker, scans)
-        yield from check_excess_bytes(history, worker, scans)
-        yield from check_excess_duration(history, worker, scans)
         yield from check_drains(history, worker, scans)
     yield from check_returns(history)
     yield from check_scheduler_traffic(history)

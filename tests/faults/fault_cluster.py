@@ -39,7 +39,6 @@ class FaultCluster(Cluster):
         self.control_links: dict[str, Proxy] = {}  # By worker name, towards the scheduler.
         self.data_links: dict[str, Proxy] = {}  # By worker name, towards its data port.
         self.data_ports: dict[str, int] = {}
-        self.has_tight_disks = False  # See History.
         self._scanners: dict[str, Scanner] = {}
         self._scan_lock = threading.Lock()
         self._open_faults: dict[str, tuple[str, float]] = {}
@@ -173,9 +172,7 @@ class FaultCluster(Cluster):
         return read_object(str(self.get_results_directory(workload) / name), workload.name, name)
 
     def load_history(self) -> History:
-        history = load_history(self.history_directory, LEASE_SECONDS)
-        history.has_tight_disks = self.has_tight_disks
-        return history
+        return load_history(self.history_directory, LEASE_SECONDS)
 
     def list_attempts(self, task: str) -> list[Attempt]:
         return [attempt for job in self.load_history().jobs.values() for attempt in job.attempts[task]]

@@ -53,8 +53,7 @@ class Attempt:
     job_entries: list[str]  # Of the worker's jobs/ directory at the start.
     activity_times: list[float] = field(default_factory=list)
     read: Record | None = None  # Its `versions` and `attempts` are those of this job; `all_versions` has earlier jobs'.
-    write_start: float = math.inf  # Before this, it has written nothing to its sandbox.
-    disk_bytes: int = 0  # An upper bound of what it writes from then on.
+    disk_bytes: int = 0  # An upper bound of what it writes. 0 until it has begun to write.
     end: float = math.inf
     exit_code: int | None = None
     has_second_put: bool = False
@@ -218,7 +217,7 @@ def _add_task_records(jobs_by_workload: dict[str, list[Job]], records: list[Reco
             own = {key: _select_own_attempts(record[key], attempt.job_id) for key in ("versions", "attempts")}
             attempt.read = {**record, **own, "all_versions": record["versions"]}
         elif kind == "write":
-            attempt.write_start, attempt.disk_bytes = time, record["disk_bytes"]
+            attempt.disk_bytes = record["disk_bytes"]
         elif kind == "end":
             attempt.end, attempt.exit_code = time, record["exit_code"]
         elif kind == "second_put":

@@ -141,20 +141,15 @@ def test_surviving_copy_makes_a_rerun_needless(script, faults, expected_kinds):
     ("change_history", "expected_kinds"),
     [
         (lambda script: None, set()),
-        (lambda script: script.tasks["b"].update(disk=10), {"needless_rerun", "disk_limit"}),
-        (lambda script: script.add_scan("w4", 0, {}, limit_bytes=999), {"needless_rerun", "disk_limit"}),
+        (lambda script: script.tasks["b"].update(disk=10), {"needless_rerun"}),
+        (lambda script: script.add_scan("w4", 0, {}, limit_bytes=999), {"needless_rerun"}),
         (lambda script: script.add_replica("b/x", "w3", 35, 40), {"needless_rerun"}),  # It has committed.
-        (lambda script: script.add_replica("a/x", "w2", 25, 35, size=1001), {"disk_limit"}),
-        (lambda script: script.add_scan("w2", 35, {"1": 1001}), {"disk_limit"}),
-        (lambda script: script.add_scan("w2", 31.1, {"1": 1100}), set()),
-        (lambda script: script.add_scan("w2", 31.1, {"1": 1101}), {"disk_limit"}),  # It writes only 100 bytes.
-        (lambda script: script.records.remove(script.find_record("b", "write")), {"needless_rerun", "disk_limit"}),
-        (lambda script: script.find_record("b", "write").update(time=33), {"disk_limit"}),
+        (lambda script: script.records.remove(script.find_record("b", "write")), {"needless_rerun"}),
+        (lambda script: script.add_scan("w2", 31, {"1": 1001}), {"disk_limit"}),
     ],
 )
-def test_only_a_task_without_a_hint_may_outgrow_a_tight_disk(script, change_history, expected_kinds):
+def test_only_a_task_without_a_hint_may_restart_on_a_tight_disk(script, change_history, expected_kinds):
     script.has_tight_disks = True
-    script.add_scan("w2", 31, {"1": 1001})
     script.add_attempt("b", 2, "w1", start=70, version=1)
     change_history(script)
     assert script.find_violations() == expected_kinds
@@ -236,58 +231,6 @@ def test_replica_that_returns_after_the_job_is_no_survivor(script):
         script.add_replica("files/f", worker, 5, 160)
     script.add_replica("files/f", "w1", 280, 281)
     assert script.find_violations() == set()
-
-
-@pytest.mark.parametrize(
-    ("fault", "expected_kinds"),
-    [("hang w2 30.5 36", set()), ("hang w2 33 36", {"disk_limit"}), ("partition w2 30.5 36", {"disk_limit"})],
-)
-def test_stopped_worker_keeps_the_excess_of_a_task_that_ran_meanwhile(script, fault, expected_kinds):
-    script.has_tight_disks = True
-    script.add_fault(fault)
-    script.add_scan("w2", 35, {"1": 1001})
-    assert script.find_violations() == expected_kinds
-
-
-@pytest.mark.parametrize(
-    ("limit_bytes", "written_bytes", "excess_bytes", "expected_kinds"),
-    [
-        (1 << 20, 1 << 20, 512 << 10, set()),
-        (1 << 20, 1 << 20, (512 << 10) + 1, {"disk_limit"}),
-        (1 << 20, 1 << 30, 4 << 20, set()),
-        (1 << 20, 1 << 30, (4 << 20) + 1, {"disk_limit"}),
-        (32 << 20, 1 << 30, 1, {"disk_limit"}),
-    ],
-)
-def test_excess_is_bounded_however_much_the_task_writes(
-    script, limit_bytes, written_bytes, excess_bytes, expected_kinds
-):
-    script.has_tight_disks = True
-    script.find_record("b", "write")["disk_bytes"] = written_bytes
-    script.add_scan("w2", 31, {"1": limit_bytes + excess_bytes})
-    for record in script.records:
-        if "limit_bytes" in record:
-            record["limit_bytes"] = limit_bytes
-    assert script.find_violations() == expected_kinds
-
-
-@pytest.mark.parametrize(
-    ("used_bytes", "fault", "expected_kinds"),
-    [
-        ([1001, 1001, 1001, 1000, 1001, 1001], "", set()),
-        ([1001] * 4, "", {"disk_limit"}),
-        ([1001] * 8, "hang w2 31.2 34", set()),
-        ([1001] * 8, "hang w2 31.2 33", {"disk_limit"}),
-        ([1001] * 8, "slow w2 31.2 34", {"disk_limit"}),
-    ],
-)
-def test_excess_must_end_although_its_task_still_runs(script, used_bytes, fault, expected_kinds):
-    script.has_tight_disks = True
-    script.add_fault(fault)
-    script.find_record("b", "end")["time"] = 60
-    for index, size in enumerate(used_bytes):
-        script.add_scan("w2", 31 + index / 2, {"1": size})
-    assert script.find_violations() == expected_kinds
 
 
 @pytest.mark.parametrize(

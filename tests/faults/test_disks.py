@@ -5,7 +5,6 @@ import shutil
 import time
 
 import pytest
-from check_storage import list_outgrowing_attempts, list_scans_over_limit
 from fault_cluster import LEASE_SECONDS, MEGABYTE, pin_task
 from harness import wait_until
 from history import SCHEDULER
@@ -79,11 +78,7 @@ def test_producers_wait_for_slow_consumers(cluster, workload):
     add_chains(workload, 100, 2 * MEGABYTE, seconds=0.2)
     cluster.submit_workload(workload)
     assert cluster.finish_workload(workload)["rerun_count"] == 0
-    # Only the first producer of each of the 8 slots starts before any output size is known, and may have to yield.
-    # They are the first 8 of the job; the order in which their processes log a start varies.
-    attempts = cluster.load_history().jobs["job"].list_attempts()
-    assert {attempt.task for attempt in attempts if attempt.number > 1} <= {f"producer-{index}" for index in range(8)}
-    cluster.check_promises("needless_rerun")
+    cluster.check_promises()
 
 
 @pytest.mark.parametrize("has_hint", [False, True])
@@ -91,7 +86,6 @@ def test_producers_wait_for_slow_consumers(cluster, workload):
 def test_task_that_needs_nearly_a_whole_disk_runs_after_sole_copies_have_moved(
     cluster, workload, is_input_large, has_hint
 ):
-    cluster.has_tight_disks = not has_hint
     outputs = []
     for shape in range(3):
         cluster.add_worker(f"worker-{shape}", shape=shape, disk_limit=10 * MEGABYTE)
@@ -105,12 +99,8 @@ def test_task_that_needs_nearly_a_whole_disk_runs_after_sole_copies_have_moved(
     workload.add_task("last", [*outputs[::2], signal], is_result=True)
     cluster.submit_workload(workload)
     assert cluster.finish_workload(workload)["rerun_count"] == 0
-    # Without a hint its size is unknown, so `large` may be killed where it does not fit.
-    assert {task for task, count in cluster.count_attempts().items() if count > 1} <= {"large"}
+    assert set(cluster.count_attempts().values()) == {1}
     cluster.check_promises()
-    history, killed_attempts = cluster.load_history(), cluster.list_attempts("large")[:-1]
-    for scan in (scan for scans in history.scans.values() for scan in list_scans_over_limit(scans)):
-        assert any(attempt in killed_attempts for attempt in list_outgrowing_attempts(history, scan)), scan
 
 
 def test_job_that_cannot_fit_fails_with_the_numbers(cluster, workload):

@@ -362,7 +362,8 @@ def test_put_waits_for_the_writers_of_its_file(start_cluster, results):
     assert {path.partition("/")[0]: text.split() for path, text in read_tree(results).items()} == {
         name + suffix: ["a", "b"] for name in commands for suffix in ("", "-overlay")
     }
-    assert "(sleep 601) still has it open for writing" in str(cluster.get_json("logs", 1, "stuck"))
+    for task in ("stuck", "stuck-overlay"):
+        assert "(sleep 601) still has it open for writing" in str(cluster.get_json("logs", 1, task)), task
 
 
 def test_container_outlives_the_writers_of_its_command(start_cluster, results):

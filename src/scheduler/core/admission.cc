@@ -1,5 +1,6 @@
 #include "scheduler/core/admission.h"
 
+#include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
 
 namespace handoff {
@@ -148,12 +149,19 @@ uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task) {
   return bytes;
 }
 
-uint64_t get_reservation_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+uint64_t estimate_attempt_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
   // Without an estimate, the tasks that can run at once share half of the disk, or less if little is free.
   const uint64_t guess_bytes = std::max(worker.get_free_bytes(), worker.capacity_bytes / 8) / 2 /
                                std::max(worker.cpus, 1U) * job.graph->get_settings(task).cpus;
   return std::max(estimate_max_disk_bytes(job, task).value_or(guess_bytes), 2 * job.tasks[task].min_disk_bytes) +
          get_sandbox_input_bytes(job, task);
+}
+
+uint64_t get_reservation_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker) {
+  const uint64_t bytes = estimate_attempt_bytes(job, task, worker);
+  if (!worker.has_small_disk || estimate_max_disk_bytes(job, task)) return bytes;
+  const uint64_t replica_bytes = count_input_bytes(job, task) - get_sandbox_input_bytes(job, task);
+  return std::max(bytes, worker.capacity_bytes - std::min(worker.capacity_bytes, replica_bytes));
 }
 
 uint64_t estimate_free_bytes(const State& state, const WorkerEntry& worker) {

@@ -30,7 +30,10 @@ const absl::btree_set<std::pair<int64_t, JobId>>& get_started_jobs(State& state)
 
 // Returns the bytes of `task`'s inputs that its sandbox copies or unpacks.
 uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task);
-// Returns what an attempt of `task` reserves on `worker`.
+// Returns the space that an attempt of `task` is expected to need on `worker`, with a margin.
+uint64_t estimate_attempt_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker);
+// Returns what that attempt reserves: the estimate or, for a task of unknown size on a small disk, all that its inputs
+// leave.
 uint64_t get_reservation_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker);
 // Returns the free space, less what attempts with guessed reservations are by now expected to write beyond them.
 uint64_t estimate_free_bytes(const State& state, const WorkerEntry& worker);

@@ -243,10 +243,11 @@ bool advance_candidate(State& state, Job& job, TaskIndex task, WorkerEntry& work
     state.stall.is_making_space = true;
     move_replicas(state, worker, input_keys, absent_bytes + reserved_bytes);
     if (!is_cluster_idle(state) || fetch_inputs(state, job, task, worker)) return true;
-    // A reservation is an estimate with a margin, so the task gets what there is.
-    const uint64_t min_bytes = job.tasks[task].min_disk_bytes + get_sandbox_input_bytes(job, task);
+    // Nothing more can be moved, so the task gets all of the free space. Its estimate includes a margin.
+    const uint64_t min_bytes = may_overcommit ? job.tasks[task].min_disk_bytes + get_sandbox_input_bytes(job, task)
+                                              : estimate_attempt_bytes(job, task, worker);
     reserved_bytes = worker.get_free_bytes();
-    if (!may_overcommit || worker.used_bytes > worker.capacity_bytes || reserved_bytes < min_bytes) return false;
+    if (worker.used_bytes > worker.capacity_bytes || reserved_bytes < min_bytes) return false;
   }
   if (!has_all_inputs(job, task, worker)) return fetch_inputs(state, job, task, worker);
   start_attempt(state, job, task, worker, reserved_bytes);

@@ -149,6 +149,7 @@ struct WorkerEntry {
   ResourceCounts resources;
   uint64_t configured_capacity_bytes = 0;
   uint64_t capacity_bytes = 0;
+  bool has_small_disk = false;  // Below SchedulerOptions::min_shared_disk_bytes.
 
   SessionState session = SessionState::kLost;
   ConnectionId connection = 0;
