@@ -41,6 +41,7 @@ void ReplicaHistory::apply_arrivals(const ReceivedFrame& received, TimeUs turn_t
       listing.cache_ids.erase(fetch->first);
       if (message.fetch_finished().is_cache()) listing.cache_ids.insert(fetch->first);
       listings_[fetch->second.source_worker_id()].first_failure_times.erase(received.worker_id);
+      listing.finished_fetch_ids.insert(fetch->second.fetch_id());
       listing.fetches.erase(fetch);
     } else if (message.has_fetch_failed()) {
       Listing& source = listings_[message.fetch_failed().source_worker_id()];
@@ -63,22 +64,25 @@ void ReplicaHistory::record_disconnect(ConnectionId connection, TimeUs time) {
 void ReplicaHistory::apply_losses(uint64_t worker_id) {
   Listing& listing = listings_[worker_id];
   for (const ObjectId& id : std::exchange(listing.reported_losses, {})) listing.replicas.erase(id);
+  listing.finished_fetch_ids.clear();
 }
 
 void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& frame, const DeleteHandler& on_delete) {
   Listing& listing = listings_[worker_id];
-  // A Fetch of a replica that this turn reports as lost follows that report, so a later delete concerns the download.
-  std::set<ObjectId> refetched_ids;
+  // A delete concerns the unfinished download with that id if there is one, and otherwise the complete replica.
   const auto delete_replica = [&](const ObjectId& id) {
-    listing.fetches.erase(id);
-    if (refetched_ids.contains(id)) return;
+    if (listing.fetches.erase(id) > 0) return;
     if (const auto entry = listing.replicas.extract(id)) on_delete(id, entry.mapped(), listing.cache_ids.erase(id) > 0);
   };
   for (const pb::SchedulerMessage& message : frame.messages()) {
     if (message.has_fetch()) {
       const ObjectId id = from_proto(message.fetch().id());
+      // A change of source may precede the FetchFinished of its download in the same turn.
+      if (listing.finished_fetch_ids.contains(message.fetch().fetch_id())) continue;
+      SIMULATION_EXPECT(!listing.replicas.contains(id) || listing.reported_losses.contains(id),
+                        "promise 3: worker_id={} must download {}, which it has and has not reported as lost",
+                        worker_id, id);
       listing.fetches[id] = message.fetch();
-      if (listing.reported_losses.contains(id)) refetched_ids.insert(id);
     } else if (message.has_delete_replicas()) {
       const pb::DeleteReplicas& order = message.delete_replicas();
       for (int index = 0; index < order.objects_size(); ++index) {

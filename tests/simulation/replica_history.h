@@ -66,8 +66,9 @@ class ReplicaHistory {
   // Of one worker directory.
   struct Listing {
     std::map<ObjectId, ObjectContent> replicas;
-    std::set<ObjectId> cache_ids;  // Those that were last reported as not synced.
-    std::map<ObjectId, pb::Fetch> fetches;
+    std::set<ObjectId> cache_ids;           // Those that were last reported as not synced.
+    std::map<ObjectId, pb::Fetch> fetches;  // The unfinished downloads.
+    std::set<uint64_t> finished_fetch_ids;  // In the current turn.
     std::map<ObjectId, ObjectContent> last_inventory;
     std::set<ObjectId> last_inventory_cache_ids;
     std::set<ObjectId> reported_losses;  // In the current turn. They stay listed until it ends.
