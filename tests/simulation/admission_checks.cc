@@ -167,6 +167,22 @@ void PromiseChecker::check_space_shortage(const JobHistory& job) const {
                     job.journaled.id, demand_bytes, disk_limit_bytes);
 }
 
+bool PromiseChecker::may_lack_space_for_takeover(const JobHistory& job) const {
+  const JobHistory& held_job = *job.held_job;
+  const DiskDemand demand(held_job.graph);
+  uint64_t stored_bytes = sum_over_live_jobs(count_held_bytes), total_bytes = 0;
+  for (ObjectIndex object = 0; object < held_job.graph.get_object_count(); ++object) {
+    const uint64_t copy_count =
+        held_job.get_rerun_mode(held_job.graph.get_producer(object)) == RerunMode::kNever ? 2 : 1;
+    const uint64_t bytes = copy_count * demand.get_object_bytes(object);
+    total_bytes += bytes;
+    if (replicas_.has_listed_copy(held_job.journaled.id, object, held_job.get_content(object), /*accepts_cache=*/true))
+      stored_bytes += bytes;
+  }
+  const uint64_t disk_limit_bytes = std::max(find_largest_disk(job, {}), get_smallest_disk(world_.scenario));
+  return stored_bytes + (demand.get_peak_factor() == 1 ? total_bytes : disk_limit_bytes / 2) > disk_limit_bytes;
+}
+
 void PromiseChecker::observe_refused_submit(uint32_t job_index, TimeUs request_time) {
   uint64_t disk_limit_bytes = get_smallest_disk(world_.scenario);
   for (const auto& machine : world_.workers) {
@@ -196,9 +212,8 @@ std::string PromiseChecker::describe_fit(const JobHistory& job) const {
   const std::vector<bool> is_remaining = find_remaining_tasks(job, is_stored);
   const uint64_t remaining_bytes = demand.compute_peak_bytes(is_remaining, is_stored) + other_saved_bytes;
   const uint64_t whole_bytes = demand.compute_peak_bytes() + other_upload_bytes;
-  // Like a loss, a takeover leaves outputs that the serial order would not have made yet.
   const uint64_t peak_bytes =
-      replicas_.count_affected_workers() > 0 || job.held_job ? remaining_bytes : std::min(remaining_bytes, whole_bytes);
+      replicas_.count_affected_workers() > 0 ? remaining_bytes : std::min(remaining_bytes, whole_bytes);
   if (peak_factor * peak_bytes > disk_limit_bytes) return "";
   return fmt::format("{} times its {} peak_bytes={} fits disk_limit_bytes={}", peak_factor,
                      peak_bytes == remaining_bytes ? "remaining" : "whole", peak_bytes, disk_limit_bytes);

@@ -43,17 +43,44 @@ std::vector<bool> find_reusable_tasks(const JobHistory& job, const JobHistory& h
 
 }  // namespace
 
-bool PromiseChecker::is_held_in_turn(const JobHistory& job) const {
-  return std::ranges::any_of(turn_events_, [&](const pb::JournalRecord& record) {
-    return record.event().job() == job.journaled.id && record.event().event().kind() == "held";
-  });
-}
-
 void PromiseChecker::apply_hold(JobHistory& job) {
   SIMULATION_EXPECT(job.graph.get_hold_on_failure_ms() > 0 && !job.hold_time,
                     "job={} is held without the key, or twice", job.journaled.id);
   job.hold_time = first_event_time_;
   check_failure_cause(job);
+  batch_end_checks_.push_back([&job] {
+    SIMULATION_EXPECT(std::ranges::none_of(job.journaled.tasks, [](const TaskRow& row) { return is_open(row.state); }),
+                      "the held job={} has an open task", job.journaled.id);
+  });
+}
+
+// The hold closes each open task: it discards unsaved outputs, keeps a valid earlier commit, and cancels the rest.
+// A closed task changes only if it derives from a rollback that can no longer finish.
+void PromiseChecker::check_held_task(JobHistory& job, TaskIndex task, const TaskRow& previous) {
+  const TaskRow& row = job.journaled.tasks[task];
+  const auto is_outdated = [&](ObjectIndex input) {
+    return job.journaled.tasks[job.graph.get_producer(input)].is_stale;
+  };
+  bool is_expected = row.committed_attempt == previous.committed_attempt;
+  if (job.graph.get_settings(task).is_upload) {
+    is_expected = row.state == TaskState::kDone;
+  } else if (previous.state == TaskState::kSaving) {
+    is_expected = row.state == TaskState::kPending && row.committed_attempt == 0;
+  } else if (is_open(previous.state)) {
+    is_expected &=
+        row.is_stale == previous.is_stale &&
+        (previous.has_committed() && !previous.is_stale ? row.state == TaskState::kDone : row.is_cancelled());
+  } else {
+    is_expected &=
+        row.state == TaskState::kFailed && row.is_stale && std::ranges::any_of(job.graph.get_inputs(task), is_outdated);
+  }
+  SIMULATION_EXPECT(is_expected && row.attempt_count == std::max(previous.attempt_count, row.committed_attempt) &&
+                        row.failure_count == previous.failure_count,
+                    "the held job={} changes task={} from state {} to {}", job.journaled.id, task,
+                    static_cast<int>(previous.state), static_cast<int>(row.state));
+  if (previous.state == TaskState::kAssigned) job.dropped_tasks.insert(task);
+  if (job.graph.get_settings(task).is_upload) get_attempt({job.journaled.id, task, 1}).is_committed = true;
+  for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_release_if_unneeded(input, turn_time_);
 }
 
 void PromiseChecker::check_hold_end(const JobHistory& job) const {
@@ -70,11 +97,12 @@ void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
                         &held_job.scenario == &world_.scenario.jobs[*job.scenario.predecessor_index],
                     "job={} takes over job={}, which is not its held predecessor", record.job(), record.held_job());
   job.collected_results = map_contents(job, held_job, held_job.collected_results);
+  const bool may_lack_space = may_lack_space_for_takeover(job);
   for (int index = 0; index < record.objects_size(); ++index) {
     replicas_.rename_object(record.held_job(), record.held_objects(index),
                             held_job.get_content(record.held_objects(index)), {record.job(), record.objects(index), 1});
   }
-  batch_end_checks_.push_back([&job, &held_job, is_reusable = find_reusable_tasks(job, held_job)] {
+  batch_end_checks_.push_back([&job, &held_job, is_reusable = find_reusable_tasks(job, held_job), may_lack_space] {
     SIMULATION_EXPECT(!held_job.is_live(), "job={} stays held after its takeover", held_job.journaled.id);
     const auto is_command = [&](TaskIndex task) { return !job.graph.get_settings(task).is_upload; };
     auto tasks = job.graph.get_topological_order() | std::views::filter(is_command);
@@ -82,7 +110,7 @@ void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
         std::ranges::none_of(tasks, [&](TaskIndex task) { return job.get_rerun_mode(task) == RerunMode::kNever; });
     for (const TaskIndex task : tasks) {
       const bool is_adopted = job.journaled.tasks[task].has_committed();
-      SIMULATION_EXPECT(is_adopted == is_reusable[task] || (!is_adopted && !can_rerun_all),
+      SIMULATION_EXPECT(is_adopted == is_reusable[task] || (!is_adopted && (!can_rerun_all || may_lack_space)),
                         "job={} task={} has is_adopted={}", job.journaled.id, task, is_adopted);
     }
   });
@@ -102,9 +130,28 @@ void PromiseChecker::apply_adoption(JobHistory& job, TaskIndex task) {
         .has_processes = false,
         .is_committed = true};
   }
-  for (const auto& [object, content] : *get_attempt({job.journaled.id, task, 1}).outputs) {
-    SIMULATION_EXPECT(job.get_content(object) == content, "promise 1: job={} adopts other bytes for object={}",
-                      job.journaled.id, object);
+  const AttemptId id = {job.journaled.id, task, job.journaled.tasks[task].committed_attempt};
+  const AttemptHistory& attempt = check_committed_bytes(job, id);
+  const TaskRow& held_row = held_job.journaled.tasks[source];
+  SIMULATION_EXPECT(
+      held_row.has_committed() && !held_row.is_stale && job.journaled.tasks[task].state == TaskState::kDone,
+      "promise 1: {} adopts an unsaved or outdated commit", id);
+  for (const ObjectIndex input : job.graph.get_inputs(task)) {
+    SIMULATION_EXPECT(attempt.inputs.contains(input), "promise 3: {} adopts a commit without object={}", id, input);
+    // Only with rerun=equivalent does a commit outlive the bytes that it has read.
+    const TaskIndex producer = job.graph.get_producer(input);
+    const ObjectContent& content = attempt.inputs.at(input);
+    const bool is_valid = job.graph.get_settings(producer).is_upload ? content == job.graph.get_upload_content(input)
+                          : job.get_rerun_mode(producer) == RerunMode::kEquivalent
+                              ? job.is_from_one_commit(producer, attempt.inputs)
+                              : content == job.get_content(input);
+    SIMULATION_EXPECT(is_valid, "promise 1: {} is adopted with superseded bytes of object={}", id, input);
+  }
+  for (const auto& [object, content] : map_contents(held_job, job, *attempt.outputs)) {
+    SIMULATION_EXPECT(synced_contents_.contains({held_job.journaled.id, object, content.checksum}) ||
+                          held_job.unneeded_unsynced_objects.contains(object),
+                      "promise 1: {} adopts object={} of job={}, which was never synced", id, object,
+                      held_job.journaled.id);
   }
 }
 

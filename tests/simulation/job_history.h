@@ -73,8 +73,9 @@ struct JobHistory {
   std::set<ObjectIndex> reopened_objects;       // Unneeded after the turn's last commit, or at its start.
   std::set<TaskIndex> unadmitted_tasks;         // The current scheduler process has discarded their outputs for space.
   bool has_dropped_copies = false;              // It has had the event disks_full.
-  std::set<ObjectIndex> unrecoverable_results;  // Abandoned with a cause other than a hold.
+  std::set<ObjectIndex> unneeded_unsynced_objects;  // Nothing needed them when their task was saved.
   std::optional<TimeUs> hold_time;
+  std::set<TaskIndex> dropped_tasks;     // They were assigned when the job became held.
   const JobHistory* held_job = nullptr;  // The one that it has taken over.
   std::optional<TimeUs> end_time;
 

@@ -123,42 +123,47 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   const bool is_oversized = static_cast<TaskState>(record.state()) == TaskState::kFailed && may_be_oversized(job, task);
   SIMULATION_EXPECT(job.is_live() && job.journaled.apply_task(record), "invalid record: {}", record.ShortDebugString());
   const TaskRow row = job.journaled.tasks[task];
-  SIMULATION_EXPECT(!job.hold_time || !is_open(row.state), "the held job={} reopens task={}", record.job(), task);
-  const bool is_closed_by_hold = is_open(previous.state) && !is_open(row.state) && is_held_in_turn(job);
+  if (job.hold_time) return check_held_task(job, task, previous);
   if (row.committed_attempt != 0 && previous.attempt_count == 0 && !job.graph.get_settings(task).is_upload) {
     apply_adoption(job, task);
   } else if (row.committed_attempt != 0 && row.committed_attempt != previous.committed_attempt) {
     check_commit(job, task, previous);
     job.reopened_objects.clear();
-  } else if (previous.state == TaskState::kAssigned && !previous.is_revoked && !is_closed_by_hold &&
+  } else if (previous.state == TaskState::kAssigned && !previous.is_revoked &&
              (row.state != TaskState::kAssigned || row.is_revoked)) {
     check_discarded_attempt(job, task, previous.attempt_count);
   }
   if (row.has_committed()) get_attempt({record.job(), task, row.committed_attempt}).is_committed = true;
   if (row.state == previous.state) return;
-  const bool is_discarded_by_hold = row.state == TaskState::kPending && is_held_in_turn(job);
-  if (previous.state == TaskState::kSaving && job.get_rerun_mode(task) != RerunMode::kNever && !is_discarded_by_hold)
+  if (previous.state == TaskState::kSaving && job.get_rerun_mode(task) != RerunMode::kNever)
     check_end_of_sync(job, task);
   if (AttemptHistory* attempt = job.find_attempt(task, row.attempt_count);
       attempt && row.failure_count > previous.failure_count)
     attempt->has_used_retry = true;
   if (row.state == TaskState::kAssigned) check_retry_delay(job, task);
   for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_release_if_unneeded(input, turn_time_);
-  if (row.state == TaskState::kFailed && !is_oversized && !(is_closed_by_hold && row.is_cancelled())) {
+  if (row.state == TaskState::kFailed && !is_oversized) {
     batch_end_checks_.push_back([this, &job, task] { check_failure(job, task); });
   }
   const bool is_reopened = row.state == TaskState::kPending && previous.state == TaskState::kDone;
   if (is_reopened || (row.state == TaskState::kAssigned && row.has_committed())) check_rerun(job, task);
 }
 
-void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous) {
-  const AttemptId id = {job.journaled.id, task, job.journaled.tasks[task].committed_attempt};
-  AttemptHistory& attempt = get_attempt(id);
+const AttemptHistory& PromiseChecker::check_committed_bytes(const JobHistory& job, const AttemptId& id) {
+  const AttemptHistory& attempt = get_attempt(id);
   SIMULATION_EXPECT(attempt.outputs && !attempt.has_failed, "promise 1: {} is committed without a success", id);
-  SIMULATION_EXPECT(!job.has_superseded_input(attempt), "promise 1: {} is committed with a superseded input", id);
   for (const auto& [object, content] : *attempt.outputs) {
     SIMULATION_EXPECT(job.get_content(object) == content, "promise 1: {} did not write the journaled object={}", id,
                       object);
+  }
+  return attempt;
+}
+
+void PromiseChecker::check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous) {
+  const AttemptId id = {job.journaled.id, task, job.journaled.tasks[task].committed_attempt};
+  const AttemptHistory& attempt = check_committed_bytes(job, id);
+  SIMULATION_EXPECT(!job.has_superseded_input(attempt), "promise 1: {} is committed with a superseded input", id);
+  for (const auto& [object, content] : *attempt.outputs) {
     job.record_release_if_unneeded(object, turn_time_);
     if (previous.state != TaskState::kAssigned) continue;
     replicas_.list_replica(attempt.worker_id, {id.job, object, id.attempt}, content);
@@ -175,7 +180,10 @@ void PromiseChecker::check_end_of_sync(JobHistory& job, TaskIndex task) {
   const TaskRow& row = job.journaled.tasks[task];
   const AttemptId id = {job.journaled.id, task, row.attempt_count};
   for (const ObjectIndex output : job.list_outputs(task)) {
-    if (!job.is_needed(output)) continue;
+    if (!job.is_needed(output)) {
+      job.unneeded_unsynced_objects.insert(output);
+      continue;
+    }
     if (row.state == TaskState::kPending && !find_healthy_holder(job, output)) return;
     SIMULATION_EXPECT(row.state == TaskState::kPending ||
                           synced_contents_.contains({id.job, output, job.get_content(output).checksum}),
@@ -311,10 +319,9 @@ void PromiseChecker::apply_delivery_record(const pb::DeliveryRecord& record) {
   const ObjectIndex object = record.object();
   const auto delivery = job.journaled.objects.get_mutable(object).delivery = static_cast<Delivery>(record.delivery());
   job.record_release_if_unneeded(object, turn_time_);
-  if (delivery == Delivery::kAbandoned && may_be_unrecoverable(job, object)) job.unrecoverable_results.insert(object);
   SIMULATION_EXPECT(delivery != Delivery::kDelivered || job.collected_results.contains(object),
                     "job={} object={} is delivered, but the collector does not have it", record.job(), object);
-  SIMULATION_EXPECT(delivery != Delivery::kAbandoned || is_held_in_turn(job) || may_be_unrecoverable(job, object),
+  SIMULATION_EXPECT(delivery != Delivery::kAbandoned || job.hold_time || may_be_unrecoverable(job, object),
                     "promise 3: the result job={} object={} is abandoned without a cause", record.job(), object);
 }
 
@@ -329,16 +336,24 @@ void PromiseChecker::apply_error_record(const pb::ErrorRecord& record) {
 void PromiseChecker::check_failure_cause(const JobHistory& job) const {
   const std::vector<std::string>& errors = job.journaled.errors;
   SIMULATION_EXPECT(!errors.empty(), "promise 3: job={} fails without an error message", job.journaled.id);
-  const auto has_failed = [](const TaskRow& row) { return row.state == TaskState::kFailed && !row.is_cancelled(); };
-  const auto is_abandoned = [&](ObjectIndex object) {
-    return job.journaled.objects[object].delivery == Delivery::kAbandoned;
+  const auto has_failed = [](const TaskRow& row) { return row.state == TaskState::kFailed; };
+  const auto has_delivery = [&](Delivery delivery) {
+    return std::ranges::any_of(std::views::iota(0U, job.graph.get_object_count()), [&](ObjectIndex object) {
+      return job.graph.is_result(object) && job.journaled.objects[object].delivery == delivery;
+    });
   };
-  const bool has_lost_submitter = errors[0].find("were not uploaded") != std::string::npos &&
+  const auto is_open_task = [](const TaskRow& row) { return is_open(row.state); };
+  const bool is_complete = std::ranges::none_of(job.journaled.tasks, is_open_task) && !has_delivery(Delivery::kPending);
+  const uint32_t max_failed_tasks = job.graph.get_max_failed_tasks();
+  const bool is_stopped =
+      max_failed_tasks > 0 && std::ranges::count_if(job.journaled.tasks, has_failed) >= max_failed_tasks;
+  const bool has_lost_submitter = errors.back().find("were not uploaded") != std::string::npos &&
                                   !job.scenario.has_kept_results &&
                                   get_longest_client_outage(world_.scenario, turn_time_) >= kUploadTimeoutUs;
-  const bool has_cause = has_lost_submitter || std::ranges::any_of(job.journaled.tasks, has_failed) ||
-                         std::ranges::any_of(job.unrecoverable_results, is_abandoned) ||
-                         (job.scenario.may_exceed_disks && is_disk_space_error(errors[0]));
+  // Without one of the first three causes, the other branches of the job must run to their ends.
+  const bool has_cause =
+      has_lost_submitter || is_stopped || (job.scenario.may_exceed_disks && is_disk_space_error(errors.back())) ||
+      (is_complete && (std::ranges::any_of(job.journaled.tasks, has_failed) || has_delivery(Delivery::kAbandoned)));
   SIMULATION_EXPECT(has_cause, "job={} fails without a cause: {}", job.journaled.id, fmt::join(errors, "; "));
 }
 

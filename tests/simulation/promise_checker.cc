@@ -44,9 +44,9 @@ void PromiseChecker::observe_attempt_start(uint32_t worker, const pb::Assign& as
   JobHistory& job = get_job(id.job);
   const TaskRow& row = job.journaled.tasks[id.task];
   // An assignment may be in transit when its job becomes held.
-  SIMULATION_EXPECT(
-      !job.is_live() || ((row.state == TaskState::kAssigned || job.hold_time) && row.attempt_count == id.attempt),
-      "promise 5: w{} starts {}, which the journal does not assign", worker, id);
+  SIMULATION_EXPECT(!job.is_live() || ((row.state == TaskState::kAssigned || job.dropped_tasks.contains(id.task)) &&
+                                       row.attempt_count == id.attempt),
+                    "promise 5: w{} starts {}, which the journal does not assign", worker, id);
   const auto [entry, is_new] =
       job.attempts[id.task].try_emplace(id.attempt, AttemptHistory{worker, replicas_.get_worker_id(worker)});
   SIMULATION_EXPECT(is_new, "promise 5: w{} starts {} for the second time", worker, id);

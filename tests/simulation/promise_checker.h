@@ -56,6 +56,8 @@ class PromiseChecker : public Observer {
   void apply_worker_record(const pb::WorkerRecord& record);
   void apply_task_record(const pb::TaskRecord& record);
   void apply_delivery_record(const pb::DeliveryRecord& record);
+  // Covers the job's own commits and the adopted ones. Returns the attempt.
+  const AttemptHistory& check_committed_bytes(const JobHistory& job, const AttemptId& id);
   void check_commit(JobHistory& job, TaskIndex task, const TaskRow& previous);
   // Call when a task that can rerun leaves TaskState::kSaving.
   void check_end_of_sync(JobHistory& job, TaskIndex task);
@@ -79,8 +81,9 @@ class PromiseChecker : public Observer {
   size_t count_faults(std::initializer_list<FaultKind> kinds) const;
 
   // hold_checks.cc.
-  bool is_held_in_turn(const JobHistory& job) const;
   void apply_hold(JobHistory& job);
+  // Call after a record of a held job has changed `task`.
+  void check_held_task(JobHistory& job, TaskIndex task, const TaskRow& previous);
   void check_hold_end(const JobHistory& job) const;
   void apply_takeover_record(const pb::TakeoverRecord& record);
   // Call after the record with which `task` commits without an attempt.
@@ -100,6 +103,8 @@ class PromiseChecker : public Observer {
   bool may_be_oversized(const JobHistory& job, TaskIndex task) const;
   // Call when the job gives up its second copies, or what it holds for reruns.
   void check_space_shortage(const JobHistory& job) const;
+  // Whether the outputs that `job` could adopt may leave too little space for it and the other jobs to finish.
+  bool may_lack_space_for_takeover(const JobHistory& job) const;
   // Call when admission discards the outputs of `attempt`.
   void check_unadmitted_attempt(JobHistory& job, TaskIndex task, const AttemptHistory& attempt);
   // Returns, by task, whether it has yet to run or rerun. Adds the existing objects that those read to `is_stored`.

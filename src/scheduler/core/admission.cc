@@ -2,12 +2,20 @@
 
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
+#include "scheduler/core/retention.h"
 
 namespace handoff {
 namespace {
 
 // Returns the most further space that the job needs up to the task of `rank`.
 int64_t get_need_bytes(Job& job, size_t rank) { return job.booking.profile.get_peak(2 * rank); }
+
+// Returns the further space that other jobs must leave to a started job. They may need a whole disk, so they must not
+// rely on its estimates.
+int64_t get_promised_bytes(const AdmissionState& admission, const DiskBooking& booking) {
+  return std::max(booking.listed_need_bytes,
+                  booking.has_unhinted_task ? admission.largest_disk_bytes / 2 - booking.in_order_bytes : 0);
+}
 
 // Whether every job can finish if `task` adds `bytes` to `held_bytes`.
 bool is_safe(State& state, Job& job, TaskIndex task, int64_t bytes, int64_t held_bytes) {
@@ -28,16 +36,16 @@ bool is_safe(State& state, Job& job, TaskIndex task, int64_t bytes, int64_t held
   for (const auto& [other_need_bytes, id] : get_started_jobs(state)) {
     if (id == job.get_id() || need_bytes + bytes <= free_bytes) break;
     const DiskBooking& other = state.live_jobs.at(id)->booking;
-    // This job may need a whole disk, so it must not rest on the other's estimates.
-    const int64_t promised_bytes =
-        other.has_unhinted_task ? admission.largest_disk_bytes / 2 - other.in_order_bytes : 0;
-    if (std::max(other_need_bytes, promised_bytes) + bytes > free_bytes) return false;
+    if (get_promised_bytes(admission, other) + bytes > free_bytes) return false;
     free_bytes += other.held_bytes;
     is_first = false;
   }
   // Later tasks would have found these bytes allocated anyway.
   return (is_front && is_first) || get_need_bytes(job, job.get_rank(task)) + bytes <= free_bytes;
 }
+
+// The pool's size is unknown until the workers have reported, and while all of them are draining.
+bool is_pool_unknown(const State& state) { return state.is_in_grace_period() || state.admission.capacity_bytes == 0; }
 
 // Whether the commit of `task` releases at least `bytes`, so that it leaves the other tasks no less space.
 bool releases_bytes(const Job& job, TaskIndex task, int64_t bytes) {
@@ -134,11 +142,27 @@ bool is_commit_admitted(State& state, Job& job, TaskIndex task, uint64_t output_
   // No finished work is discarded on the strength of estimates alone.
   const bool are_disks_half_empty =
       2 * (held_bytes - get_booked_bytes(job, task) + bytes) <= state.admission.capacity_bytes;
-  // The pool's size is unknown until the workers have reported, and while none is going to stay.
-  const bool is_pool_unknown = state.is_in_grace_period() || state.admission.capacity_bytes == 0;
-  return are_disks_half_empty || is_pool_unknown || releases_bytes(job, task, bytes) ||
+  return are_disks_half_empty || is_pool_unknown(state) || releases_bytes(job, task, bytes) ||
          is_safe(state, job, task, bytes, held_bytes) ||
          is_safe(state, job, task, bytes, held_bytes - count_unchecked_bytes(state, job, task));
+}
+
+bool is_takeover_admitted(State& state, Job& job, const Job& held_job, int64_t stored_bytes, int64_t ahead_bytes) {
+  const AdmissionState& admission = state.admission;
+  if (is_pool_unknown(state)) return true;
+  const int64_t need_bytes =
+      ahead_bytes + (job.booking.has_unhinted_task
+                         ? admission.largest_disk_bytes / 2
+                         : std::min(get_need_bytes(job, job.tasks.size()), admission.largest_disk_bytes));
+  int64_t free_bytes = admission.capacity_bytes - admission.held_bytes + held_job.booking.held_bytes;
+  for (const auto& [other_need_bytes, id] : get_started_jobs(state)) {
+    if (need_bytes <= free_bytes) break;
+    if (id == held_job.get_id()) continue;
+    const DiskBooking& other = state.live_jobs.at(id)->booking;
+    if (get_promised_bytes(admission, other) + stored_bytes > free_bytes) return false;
+    free_bytes += other.held_bytes;
+  }
+  return need_bytes <= free_bytes;
 }
 
 uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task) {

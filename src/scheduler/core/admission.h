@@ -25,6 +25,9 @@ void revise_large_orders(State& state);
 bool is_admitted(State& state, Job& job, TaskIndex task, int64_t bytes);
 // Whether the assigned `task`, which has written `output_bytes`, may keep them.
 bool is_commit_admitted(State& state, Job& job, TaskIndex task, uint64_t output_bytes);
+// Whether `job`, which has not started, may adopt outputs of `stored_bytes` from `held_job`. Of those, `ahead_bytes`
+// lie ahead of its serial order, so they must leave the space with which the job is promised to finish.
+bool is_takeover_admitted(State& state, Job& job, const Job& held_job, int64_t stored_bytes, int64_t ahead_bytes);
 // Returns the jobs that hold disk space, the one that needs the least further space first.
 const absl::btree_set<std::pair<int64_t, JobId>>& get_started_jobs(State& state);
 

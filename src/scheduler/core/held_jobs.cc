@@ -25,6 +25,9 @@ void close_task(State& state, Job& job, TaskIndex task) {
 }  // namespace
 
 void hold_job(State& state, Job& job) {
+  const auto duration_ms = static_cast<int64_t>(job.graph->get_hold_on_failure_ms());
+  const std::string duration = format_duration(duration_ms * kMillisecond);
+  add_job_event(state, job, "held", kNone, "for " + duration);
   for (const WorkerIndex index : state.live_workers) {
     WorkerEntry& worker = state.get_worker(index);
     if (unregister_job_attempts(state, job, worker))
@@ -38,13 +41,10 @@ void hold_job(State& state, Job& job) {
       delete_incomplete_replicas(state, job, output);
     }
   }
-  const auto duration_ms = static_cast<int64_t>(job.graph->get_hold_on_failure_ms());
   state.change_totals(job).set_held_until_unix_ms(state.unix_ms + duration_ms);
   state.held_jobs.insert(job.get_id());
   state.worklists.changed_jobs.insert(job.get_id());
   state.stall = {};
-  const std::string duration = format_duration(duration_ms * kMillisecond);
-  add_job_event(state, job, "held", kNone, "for " + duration);
   state.log_line(fmt::format("job {} failed and is held for {}", job.get_id(), duration));
 }
 

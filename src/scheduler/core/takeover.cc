@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/units.h"
+#include "scheduler/core/admission.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/digests.h"
 #include "scheduler/core/journal.h"
@@ -34,7 +35,7 @@ bool has_delivered_results(const Job& job, TaskIndex task, const Job& held_job, 
 // Finds for each task of a new job its source: the task of the held job whose commit it adopts, or kNone.
 class SourceFinder {
  public:
-  SourceFinder(const State& state, const Job& job, const Job& held_job)
+  SourceFinder(State& state, Job& job, const Job& held_job)
       : state_(state), job_(job), held_job_(held_job), sources_(job.tasks.size(), kNone) {}
 
   std::vector<TaskIndex> find_sources() && {
@@ -43,7 +44,7 @@ class SourceFinder {
       for (const TaskIndex task : job_.graph->get_topological_order()) {
         if (sources_[task] != kNone && !has_same_inputs(task)) sources_[task] = kNone;
       }
-    } while (exclude_lost_irreplaceable_tasks());
+    } while (exclude_lost_irreplaceable_tasks() || exclude_unadmitted_tasks());
     return std::move(sources_);
   }
 
@@ -107,8 +108,52 @@ class SourceFinder {
     return has_excluded;
   }
 
-  const State& state_;
-  const Job& job_;
+  // A task runs anew if its outputs would take space that earlier tasks or other jobs need. The held job's outputs were
+  // never admitted, and could fill the disks. Returns whether it excluded any.
+  bool exclude_unadmitted_tasks() {
+    const std::vector<TaskIndex>& order = job_.plan->task_order;
+    std::vector<bool> will_run(order.size());
+    std::vector<int64_t> task_bytes(order.size());  // Its stored outputs that such tasks read.
+    uint32_t front_rank = kNone;
+    for (const TaskIndex task : order | std::views::reverse) {
+      if (job_.is_upload(task)) continue;
+      const TaskIndex source = sources_[task];
+      will_run[task] = source == kNone;
+      const bool is_delivered = source != kNone && has_delivered_results(job_, task, held_job_, source);
+      for (const ObjectIndex output : job_.get_outputs(task)) {
+        if (source == kNone) break;
+        const ObjectIndex held_output = find_held_output(job_, output, held_job_, source);
+        const bool is_read = std::ranges::any_of(job_.graph->get_consumers(output),
+                                                 [&](TaskIndex consumer) { return will_run[consumer]; });
+        if (held_job_.objects[held_output].present_count == 0) {
+          if (is_read || (job_.graph->is_result(output) && !is_delivered)) will_run[task] = true;
+        } else if (is_read) {
+          task_bytes[task] +=
+              static_cast<int64_t>(held_job_.get_size(held_output)) * held_job_.get_booked_copy_count(source);
+        }
+      }
+      if (will_run[task]) front_rank = job_.get_rank(task);
+    }
+    int64_t stored_bytes = 0;
+    int64_t ahead_bytes = 0;
+    bool has_excluded = false;
+    for (const TaskIndex task : order) {
+      const int64_t bytes = task_bytes[task];
+      if (bytes == 0) continue;
+      const int64_t added_bytes = job_.get_rank(task) < front_rank ? 0 : bytes;
+      if (is_takeover_admitted(state_, job_, held_job_, stored_bytes + bytes, ahead_bytes + added_bytes)) {
+        stored_bytes += bytes;
+        ahead_bytes += added_bytes;
+      } else {
+        sources_[task] = kNone;
+        has_excluded = true;
+      }
+    }
+    return has_excluded;
+  }
+
+  State& state_;
+  Job& job_;
   const Job& held_job_;
   std::vector<TaskIndex> sources_;
 };

@@ -49,9 +49,10 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
   }
 
   // Returns the tasks that were added, and starts the next job.
-  JobScenario take_job(int priority, TimeUs submit_time) {
+  JobScenario take_job(int priority, TimeUs submit_time, std::string_view extra_keys = "") {
+    task_count_ = 0;
     const std::string text =
-        fmt::format("{{\"name\":\"job\",\"priority\":{}}}\n{}", priority, std::exchange(job_text_, ""));
+        fmt::format("{{\"name\":\"job\",\"priority\":{}{}}}\n{}", priority, extra_keys, std::exchange(job_text_, ""));
     return {.graph = compile_json_lines(text).value().graph, .submit_time = submit_time, .may_exceed_disks = true};
   }
 
@@ -196,6 +197,24 @@ TEST_P(AdmissionTest, JobWithIrreplaceableInputsSurvivesALossOnMinimalDisks) {
       EXPECT_EQ(result.violation, "") << "sample_count=" << sample_count << " time_us=" << time;
     }
   }
+}
+
+// Job 1 is held with 30 MB of outputs that come after its failed task, which needs 40 of the 44 MB.
+TEST_P(AdmissionTest, TakeoverLeavesSpaceForEarlierTasks) {
+  std::vector<JobScenario> jobs;
+  for (const int failure_count : {9, 0}) {
+    const std::string index = add_task({add_task({}, 40 * kMegabyte, true, failure_count)}, 1, true);
+    for (int sample = 0; sample < 10; ++sample) add_task({index, add_task({}, 3 * kMegabyte, true)}, 1, true);
+    jobs.push_back(take_job(0, kSecond, R"(,"hold_on_failure":"1h")"));
+  }
+  jobs[1].predecessor_index = 0;
+  const SimulationResult result = run_simulation({.policy = GetParam(),
+                                                  .workers = {{.disk_limit_bytes = 44 * kMegabyte}},
+                                                  .jobs = jobs,
+                                                  .deadline = 1000 * kSecond});
+  ASSERT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
+  EXPECT_GE(result.job_statuses.at(1).adopted_task_count(), 1);
 }
 
 TEST_P(AdmissionTest, TaskThatExceedsEveryDiskFailsAlone) {
