@@ -91,10 +91,10 @@ void limit_modification_times(std::vector<ObjectRow>& rows, int64_t limit_ns) {
 void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry& worker, uint32_t attempt) {
   const Key key = job.get_key(output);
   const ReplicaState replica_state = worker.get_replica_state(key);
-  if (replica_state == ReplicaState::kDurable) return state.outbox.add_delete(worker, {job.get_id(), output, attempt});
   if (replica_state == ReplicaState::kIncoming) delete_replica(state, job, output, worker, DeleteReason::kIncomplete);
   if (replica_state > ReplicaState::kIncoming) {
-    replace_cache_copy(state, job, output, worker, attempt);
+    // The older file may be corrupt, like the one whose loss caused the rerun.
+    replace_replica(state, job, output, worker, attempt);
   } else {
     const bool is_syncing = job.is_syncing(job.graph->get_producer(output));
     add_replica(state, job, output, worker, attempt, is_syncing ? ReplicaState::kSyncing : ReplicaState::kDurable);

@@ -175,12 +175,13 @@ void promote_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& wo
            state.outbox.add_message(worker)->mutable_sync_replica()->mutable_id());
 }
 
-void replace_cache_copy(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt) {
-  const ObjectId cache_id = {job.get_id(), object,
-                             std::exchange(worker.replicas.at(job.get_key(object)).attempt, attempt)};
-  state.outbox.add_delete(worker, cache_id);
-  worker.digest += get_digest_term({job.get_id(), object, attempt}) - get_digest_term(cache_id);
-  set_replica_state(state, job, object, worker, ReplicaState::kDurable);
+void replace_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt) {
+  const ObjectId old_id = {job.get_id(), object,
+                           std::exchange(worker.replicas.at(job.get_key(object)).attempt, attempt)};
+  state.outbox.add_delete(worker, old_id);
+  worker.digest += get_digest_term({job.get_id(), object, attempt}) - get_digest_term(old_id);
+  if (worker.get_replica_state(job.get_key(object)) != ReplicaState::kDurable)
+    set_replica_state(state, job, object, worker, ReplicaState::kDurable);
 }
 
 void request_verification(State& state, WorkerEntry& holder, Key key) {

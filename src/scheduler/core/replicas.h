@@ -21,8 +21,8 @@ void add_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker
 void set_replica_state(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, ReplicaState replica_state);
 // Tells the worker to sync and verify its cache copy.
 void promote_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker);
-// Deletes the cache copy in favour of the same bytes, which `attempt` has just saved on that worker.
-void replace_cache_copy(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt);
+// Deletes the replica in favour of the same bytes, which `attempt` has just saved on that worker.
+void replace_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt);
 void request_verification(State& state, WorkerEntry& holder, Key key);
 
 // Tells `worker` to download `object` from `source`, which may be kClientSource, or moves its download there.

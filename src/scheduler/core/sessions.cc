@@ -193,7 +193,7 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
       cancel_unneeded_rerun(state, *job, producer);
       state.worklists.released_objects.push_back(key);
     } else if (listed_state == ReplicaState::kCache && !entry.is_cache()) {
-      replace_cache_copy(state, *job, object, worker, entry.id().attempt());
+      replace_replica(state, *job, object, worker, entry.id().attempt());
     }
     if (entry.is_cache() || !job->can_rerun(producer) || job->mirrors_outputs())
       state.worklists.underreplicated_objects.push_back(key);

@@ -57,6 +57,19 @@ TEST_F(EquivalentRerunTest, RollbackReplacesEveryResultThatAnEarlierRerunKept) {
   EXPECT_EQ(query_status(1).job_status().uncollected_result_count(), 2);
 }
 
+TEST_F(SchedulerTest, RerunReplacesTheOlderReplicaOfAnUnchangedOutput) {
+  connect_worker(1);
+  submit_job(
+      compile_json_lines(R"({"name":"a","command":"true","outputs":["x","y"],"results":["x","y"]})").value().graph);
+  for (const uint32_t attempt : {1, 2}) {
+    advance_time(kSecond);
+    send_attempt_succeeded(1, {1, 0, attempt}, {5, 5});
+    send_replica_lost(1, {1, attempt - 1, 1});
+  }
+  advance_time(kSecond);
+  EXPECT_EQ(assigned_attempts_[1].size(), 2);
+}
+
 // A rerun has saved the bytes of a cache copy on the same worker, and the restart has lost the delete of that copy.
 TEST_F(SchedulerTest, WelcomeKeepsTheDurableOneOfTwoEqualReplicas) {
   connect_worker(1);
