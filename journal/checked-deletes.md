@@ -41,3 +41,22 @@ the remaining five still reach `disks_full`, because several jobs share the disk
 lose a worker. In the fifth, a worker's data port is blocked, its only peer is excluded for failing downloads, and outputs count as
 saved with one copy before that worker is lost. Each of these jobs fails with an error that names the lost input. The checker is
 not relaxed for them.
+
+That bias is now `faults --minimal-disks`, with more empty disks among the faults. It failed in 5 of 4,000 seeds, and in 1 of 20,000
+after these fixes:
+
+| Cause | Fix |
+|---|---|
+| `disks_full` was permanent, even if the job had only filled the one disk that was left | It mirrors when a second worker joins |
+| A mirroring job hung. A task awaited the second copy of an output that only a failed task reads, and nothing made that copy | One predicate decides both |
+| A mirroring job deleted a download whose consumer's outputs had two copies. The loss of another object then rolled that consumer back | The search also follows the consumer's ancestors |
+| A dead worker and its replacement counted as two holders, so the copy on the healthy worker was evicted | Holders with one data address count once |
+
+The remaining failure is open. A job had run ahead of its serial order until both disks were 99% full, so the second copies did not
+fit, and it reached `disks_full` before a worker was lost. Booking two copies of every output from the start should prevent that,
+but would halve the pool for each job with an irreplaceable object. It was not built.
+
+## A rerun beside a corrupt replica
+
+One corrupt output makes its task rerun. If the worker still had the other outputs, the scheduler deleted their new, equal copies. In
+one hostile seed the older ones were corrupt too, so the task had to run a third time. The new copy now replaces the old one.

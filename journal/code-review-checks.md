@@ -59,3 +59,12 @@ A second model that wrote none of the code read the tests' differences from `388
 | `b22d737` | Weaker in the turn of a hold: a task that returns from saving to pending skips `check_end_of_sync` |
 
 Jobs that are neither held nor take over a held one are checked as before.
+
+## Exemptions removed since
+
+| Check | Now |
+|---|---|
+| `1acd8e2` | No scan may exceed a disk limit; see [disk-limit.md](disk-limit.md) |
+| `ac472c8`, `09cb5ca` | Every delete of a complete replica is judged, and a fetch of a listed replica needs a reported loss |
+| `f5117b7` | A job that fits must also finish after a takeover. In exchange, a takeover may adopt fewer tasks if their outputs may not fit |
+| `1429cc7`, `b22d737` | Records before the hold's event need their usual causes, and those after it must be the hold's exact transitions. An adopted commit needs a success, current inputs, and a sync of each output that was needed |

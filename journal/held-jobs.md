@@ -41,11 +41,13 @@ that it has, and a task that is adopted with those bytes counts as delivered.
 | 24 chains of 20 MB on real processes | The first worker to reconnect claimed every task: 267, 267 and 305 of 458 MiB moved, on 3 workers | No task is ready until the holders are back. Then 0 B moved in two runs on 4 workers. With a gather at the end 153 MiB moved, and 114 MiB in a fresh run |
 
 In 2 of 20,000 seeds the new job failed for space although a fresh one would have fitted, because the adopted outputs were out of
-its serial order. Deleting them would break promise 3. So a takeover counts like a loss: the job must finish if its remaining
-tasks fit beside the outputs that it needs. `cancel` before the resume gives a fresh start.
+its serial order. Deleting them after the takeover would break promise 3, so the promise at first covered only the remaining
+tasks. Now the outputs pass admission before they are adopted. With the full promise, 30,000 seeds pass.
 
 The variant-calling example with a typo in `merge` and then one in `call` ran no alignment twice, and its results were identical to
 those of a fresh run.
 
 A job of 10,000 finished tasks with 50,000 small outputs on two workers resumed and finished in 8.7 s on a busy machine, in one run.
+Little of that is the scheduler's. In one run of its state machine with all 50,000 on one worker, the turn of the takeover took 83 ms,
+that of the handshake 174 ms, and the next 39 ms. So the takeover stays one turn.
 A worker starts no task while it renames, and its running tasks pause if that takes longer than a lease.

@@ -21,7 +21,7 @@ inline uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left
 struct DiskUsage {
   uint64_t stored_bytes = 0;     // Replicas, downloads at their full size, and sandboxes.
   uint64_t releasing_bytes = 0;  // The part of stored_bytes that is being deleted.
-  uint64_t overdue_bytes = 0;  // The part of releasing_bytes whose deletes fail or hang.
+  uint64_t overdue_bytes = 0;    // The part of releasing_bytes whose deletes fail or hang.
   uint64_t reserved_bytes = 0;   // What attempts have reserved and not written yet.
   uint64_t hinted_bytes = 0;     // The part of reserved_bytes that `disk` hints have requested.
   uint64_t overrun_bytes = 0;    // What attempts that may still succeed have written beyond their reservations.

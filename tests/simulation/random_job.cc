@@ -168,14 +168,16 @@ class JobGenerator {
   const int64_t max_bytes_ = random_.draw_choice({10'000, 2'000'000, 20'000'000});
   const int64_t max_sleep_ms_ = random_.draw_choice({20, 500, 3000, 10000});
   const double shared_input_probability_ = random_.draw_choice({0.2, 1.0});
-  const double hint_probability_ = random_.draw_choice({0.0, focus_ == Focus::kAdmission ? 1.0 : 0.0, 0.5, 1.0});
+  const double hint_probability_ =
+      focus_ == Focus::kRedundancy ? 1 : random_.draw_choice({0.0, focus_ == Focus::kAdmission ? 1.0 : 0.0, 0.5, 1.0});
   const double result_probability_ = draw_feature_probability(0.5);
   const double failure_probability_ = draw_feature_probability(0.3);
   const double nondeterminism_probability_ =
       focus_ == Focus::kRollback ? 0.1 + 0.5 * random_.draw_fraction() : draw_feature_probability(1);
   const double put_probability_ = draw_feature_probability(0.6);
   const double wide_probability_ = draw_feature_probability(0.5);
-  const double never_probability_ = draw_feature_probability(focus_ == Focus::kRollback ? 0.05 : 0.3);
+  const double never_probability_ =
+      focus_ == Focus::kRedundancy ? 0.3 : draw_feature_probability(focus_ == Focus::kRollback ? 0.05 : 0.3);
   const double equivalent_probability_ = draw_feature_probability(0.6);
   // The keys that act after a failure have their own stream, so they do not affect the rest of a seed's scenario.
   Random retry_random_{Random(random_).draw_bits()};

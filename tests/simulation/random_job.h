@@ -20,8 +20,9 @@ struct RandomJob {
 // Situations that are otherwise rare.
 enum class Focus : uint8_t {
   kNone,
-  kRollback,   // One long component in which many tasks are nondeterministic.
-  kAdmission,  // Many components that compete for the smallest disks with which they must finish.
+  kRollback,    // One long component in which many tasks are nondeterministic.
+  kAdmission,   // Many components that compete for the smallest disks with which they must finish.
+  kRedundancy,  // Two workers with such disks, many tasks with rerun=never, and faults on only one of the workers.
 };
 
 // The graph has a few shared tasks and files, components that may read them, and sometimes a final barrier.

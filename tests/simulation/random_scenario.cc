@@ -9,9 +9,9 @@
 namespace handoff::simulation {
 namespace {
 
-Focus get_focus(const Scenario& scenario) {
-  if (scenario.seed % 4 == 1) return Focus::kRollback;
-  return scenario.seed % 9 == 0 ? Focus::kAdmission : Focus::kNone;
+Focus select_focus(uint64_t seed) {
+  if (seed % 4 == 1) return Focus::kRollback;
+  return seed % 9 == 0 ? Focus::kAdmission : Focus::kNone;
 }
 
 void draw_options(Random& random, Scenario& scenario) {
@@ -28,8 +28,7 @@ void draw_options(Random& random, Scenario& scenario) {
   // Not drawn, for the same reason.
   const uint64_t sync_choice = mix_bits(scenario.seed) % 3;
   if (sync_choice > 0) options.early_report_delay_us = 100;
-  // Most simulated disks are small. Otherwise few tasks of unknown size would share one.
-  if (mix_bits(~scenario.seed) % 4 > 0) options.min_shared_disk_bytes = 0;
+  if (mix_bits(~scenario.seed) % 4 == 0) options.min_shared_disk_bytes = SchedulerOptions().min_shared_disk_bytes;
   scenario.drain_timeout_us = random.draw_choice({4 * kSecond, 30 * kSecond});
   scenario.hardware = {.round_trip_us = random.draw_log_uniform(100, 10 * kMillisecond),
                        .journal_sync_us = random.draw_log_uniform(200, 20 * kMillisecond),
@@ -61,7 +60,7 @@ void draw_workers(Random& random, Scenario& scenario) {
 }
 
 // Adds the jobs and sizes the disks for them. Returns the time that the slowest worker would take alone.
-TimeUs draw_jobs(Random& random, Scenario& scenario) {
+TimeUs draw_jobs(Random& random, Focus focus, Scenario& scenario) {
   const uint32_t max_cpus = std::ranges::max(scenario.workers, {}, &WorkerSettings::cpus).cpus;
   const double link_bytes_per_second =
       std::ranges::min(scenario.workers, {}, &WorkerSettings::link_bytes_per_second).link_bytes_per_second;
@@ -70,7 +69,7 @@ TimeUs draw_jobs(Random& random, Scenario& scenario) {
   uint64_t largest_task_bytes = 1;
   uint64_t promised_bytes = 1, upload_bytes = 0;
   for (int count = random.draw_choice({1, 1, 1, 2, 3}); count > 0; --count) {
-    RandomJob job = generate_random_job(random, max_cpus, get_focus(scenario));
+    RandomJob job = generate_random_job(random, max_cpus, focus);
     const TimeUs job_time_us = job.total_sleep_us + job.total_bytes / link_bytes_per_second * kSecond +
                                job.scenario.graph->get_task_count() * 30 * kMillisecond;
     job.scenario.submit_time = random.draw_integer(0, serial_time_us / 2 + 300 * kMillisecond);
@@ -88,7 +87,7 @@ TimeUs draw_jobs(Random& random, Scenario& scenario) {
   }
 
   enum DiskSize { kLarge, kSufficient, kMinimal, kTight };
-  const DiskSize size = get_focus(scenario) == Focus::kAdmission
+  const DiskSize size = focus == Focus::kAdmission || focus == Focus::kRedundancy
                             ? kMinimal
                             : random.draw_choice({kLarge, kLarge, kSufficient, kMinimal, kTight});
   // The smallest disk on which no job may fail for space without a loss.
@@ -105,12 +104,13 @@ TimeUs draw_jobs(Random& random, Scenario& scenario) {
   return serial_time_us;
 }
 
-void draw_faults(Random& random, TimeUs horizon_us, Scenario& scenario) {
+void draw_faults(Random& random, Focus focus, TimeUs horizon_us, Scenario& scenario) {
   std::vector<FaultKind> kinds;
   for (int count = random.draw_choice({1, 2, 3, 6, 24}); count > 0; --count) {
     kinds.push_back(static_cast<FaultKind>(random.draw_integer(0, static_cast<int>(FaultKind::kCount) - 1)));
   }
-  if (get_focus(scenario) == Focus::kRollback) kinds.insert(kinds.end(), kinds.size(), FaultKind::kEmptyDisk);
+  if (focus == Focus::kRollback || focus == Focus::kRedundancy)
+    kinds.insert(kinds.end(), kinds.size(), FaultKind::kEmptyDisk);
   const TimeUs lease_us = scenario.scheduler_options.lease_us;
   TimeUs time = 0;
   for (int count = random.draw_log_uniform(1, 24); count > 0; --count) {
@@ -118,7 +118,7 @@ void draw_faults(Random& random, TimeUs horizon_us, Scenario& scenario) {
     time = time > 0 && random.draw_bool(0.4) ? time + random.draw_log_uniform(kMillisecond, 2 * lease_us)
                                              : random.draw_integer(0, horizon_us);
     Fault fault{time, random.draw_element(kinds)};
-    fault.worker = random.draw_integer(0, scenario.workers.size() - 1);
+    fault.worker = focus == Focus::kRedundancy ? 0 : random.draw_integer(0, scenario.workers.size() - 1);
     fault.duration_us = random.draw_choice({random.draw_log_uniform(kMillisecond, lease_us),
                                             random.draw_integer(lease_us * 0.8, lease_us * 1.5),
                                             random.draw_integer(lease_us, 4 * lease_us + 30 * kSecond)});
@@ -134,15 +134,17 @@ void draw_faults(Random& random, TimeUs horizon_us, Scenario& scenario) {
 
 }  // namespace
 
-Scenario generate_random_scenario(uint64_t seed) {
+Scenario generate_random_scenario(uint64_t seed, std::optional<Focus> fixed_focus) {
+  const Focus focus = fixed_focus.value_or(select_focus(seed));
   Random random(~seed);
   Scenario scenario{.seed = seed};
   draw_options(random, scenario);
   draw_workers(random, scenario);
-  if (get_focus(scenario) == Focus::kAdmission && random.draw_bool(0.5)) scenario.workers.resize(1);
-  const TimeUs serial_time_us = draw_jobs(random, scenario);
+  if (focus == Focus::kAdmission && random.draw_bool(0.5)) scenario.workers.resize(1);
+  if (focus == Focus::kRedundancy) scenario.workers = {scenario.workers.front(), scenario.workers.back()};
+  const TimeUs serial_time_us = draw_jobs(random, focus, scenario);
   const TimeUs horizon_us = 300 * kMillisecond + serial_time_us / std::sqrt(scenario.workers.size());
-  if (seed % 8 != 0) draw_faults(random, horizon_us, scenario);
+  if (seed % 8 != 0) draw_faults(random, focus, horizon_us, scenario);
   TimeUs last_fault_end_time = 0;
   for (const Fault& fault : scenario.faults) {
     last_fault_end_time = std::max(last_fault_end_time, get_fault_end_time(scenario, fault));

@@ -136,7 +136,8 @@ enum class PolicyKind : uint8_t { kDefault, kGreedy, kHostile };
 struct Scenario {
   uint64_t seed = 0;
   PolicyKind policy = PolicyKind::kDefault;
-  SchedulerOptions scheduler_options;
+  // Most simulated disks are small, and tasks of unknown size should share them as they share real ones.
+  SchedulerOptions scheduler_options{.min_shared_disk_bytes = 0};
   TimeUs drain_timeout_us = 60 * kSecond;
   HardwareSettings hardware;
   std::vector<WorkerSettings> workers;

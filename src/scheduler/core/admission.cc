@@ -98,7 +98,11 @@ void measure_pool(State& state) {
   admission.largest_disk_bytes = static_cast<int64_t>(largest_bytes);
   const int64_t copy_count = worker_count == 1 ? 1 : 2;
   if (std::exchange(admission.copy_count, copy_count) == copy_count) return;
-  for (const Job* job : state.list_live_jobs()) admission.outdated_profiles.insert(job->get_id());
+  for (Job* job : state.list_live_jobs()) {
+    admission.outdated_profiles.insert(job->get_id());
+    // A second disk has space for the copies that the job gave up on a single one.
+    if (worker_count > 1 && std::exchange(job->is_short_of_space, false)) queue_replication(state, *job);
+  }
 }
 
 const absl::btree_set<std::pair<int64_t, JobId>>& get_started_jobs(State& state) {

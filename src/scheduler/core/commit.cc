@@ -109,7 +109,8 @@ void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry&
 bool is_saved(const State& state, const Job& job, ObjectIndex output) {
   const Object& entry = job.objects[output];
   if (!job.can_rerun(job.graph->get_producer(output))) {
-    return job.uploads.unavailable.contains(output) || !entry.is_needed() || has_required_copies(state, job, output);
+    return job.uploads.unavailable.contains(output) || !needs_durable_copies(state, job, output) ||
+           has_required_copies(state, job, output);
   }
   return entry.reference_count == 0 || std::ranges::any_of(entry.holders, [&](WorkerIndex holder) {
            return state.get_worker(holder).get_replica_state(job.get_key(output)) == ReplicaState::kDurable;

@@ -27,8 +27,8 @@ struct SchedulerOptions {
   uint64_t snapshot_interval_bytes = 16 << 20;
   // Outputs whose sync takes longer may be prefetched before it ends. 0: never. See journal/early-copies.md.
   TimeUs early_report_delay_us = 50 * kMillisecond;
-  // A task can overfill a smaller disk before its worker's next sample, so there a task without an estimate reserves all
-  // of it. See journal/disk-limit.md.
+  // A task can overfill a smaller disk before its worker's next sample, so there a task without an estimate reserves
+  // all of it. See journal/disk-limit.md.
   uint64_t min_shared_disk_bytes = 32 << 20;
   // Scales the work that one turn may do; see metrics.h. Tests lower it, so that small jobs are sliced too.
   uint64_t work_budget = 4096;

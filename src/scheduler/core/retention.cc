@@ -9,17 +9,24 @@ namespace {
 
 uint32_t get_required_copy_count(const Job& job, ObjectIndex object) { return job.needs_two_copies(object) ? 2 : 1; }
 
-// Counts the durable replicas on safe holders other than `excluded`, up to two.
-uint32_t count_safe_copies(const State& state, const Job& job, ObjectIndex object, WorkerIndex excluded = kNone) {
-  uint32_t count = 0;
+// Counts the durable replicas on the holders that satisfy `is_counted`, up to two. Two holders with one address count
+// once, because one has replaced the other, which is not yet declared lost.
+uint32_t count_durable_copies(const State& state, const Job& job, ObjectIndex object, const auto& is_counted) {
+  const WorkerEntry* first_holder = nullptr;
   for (const WorkerIndex index : job.objects[object].holders) {
     const WorkerEntry& holder = state.get_worker(index);
-    if (index != excluded && state.is_safe_holder(holder) &&
-        holder.get_replica_state(job.get_key(object)) == ReplicaState::kDurable && ++count == 2) {
-      break;
-    }
+    if (!is_counted(holder) || holder.get_replica_state(job.get_key(object)) != ReplicaState::kDurable) continue;
+    if (first_holder != nullptr && first_holder->data_address != holder.data_address) return 2;
+    first_holder = &holder;
   }
-  return count;
+  return first_holder == nullptr ? 0 : 1;
+}
+
+// Counts only the safe holders other than `excluded`.
+uint32_t count_safe_copies(const State& state, const Job& job, ObjectIndex object, WorkerIndex excluded = kNone) {
+  return count_durable_copies(state, job, object, [&](const WorkerEntry& holder) {
+    return holder.index != excluded && state.is_safe_holder(holder);
+  });
 }
 
 // Whether no safe holder other than the present one could take a durable copy.
@@ -53,22 +60,29 @@ bool is_retained_for_rollback(State& state, const Job& job, ObjectIndex object) 
 }
 
 // Whether the job mirrors its outputs, and the loss of one worker could still cause a rerun that reads the unreferenced
-// `object`, because something referenced that derives from it lacks its second copy.
+// `object`. A task reruns if something referenced that derives from it lacks its second copy, or if the rerun of an
+// ancestor rolls it back.
 bool is_retained_for_mirror(const State& state, const Job& job, ObjectIndex object) {
   if (!job.mirrors_outputs()) return false;
   absl::flat_hash_set<TaskIndex> visited_tasks;
-  for (std::vector<ObjectIndex> stack = {object}; !stack.empty();) {
-    const ObjectIndex next = stack.back();
+  std::vector<TaskIndex> stack;
+  const auto add_task = [&](TaskIndex task) {
+    if (job.can_rerun(task) && job.get_row(task).has_committed() && job.get_row(task).state != TaskState::kFailed &&
+        visited_tasks.insert(task).second)
+      stack.push_back(task);
+  };
+  std::ranges::for_each(job.graph->get_consumers(object), add_task);
+  while (!stack.empty()) {
+    const TaskIndex task = stack.back();
     stack.pop_back();
-    for (const TaskIndex consumer : job.graph->get_consumers(next)) {
-      if (!job.can_rerun(consumer) || job.get_row(consumer).state != TaskState::kDone ||
-          !visited_tasks.insert(consumer).second)
-        continue;
-      for (const ObjectIndex output : job.get_outputs(consumer)) {
-        if (has_required_copies(state, job, output)) continue;
-        if (job.objects[output].reference_count > 0) return true;
-        stack.push_back(output);
-      }
+    // A rollback can recompute any other object.
+    if (!job.can_recompute(object)) {
+      for (const ObjectIndex input : job.get_inputs(task)) add_task(job.graph->get_producer(input));
+    }
+    for (const ObjectIndex output : job.get_outputs(task)) {
+      if (has_required_copies(state, job, output)) continue;
+      if (job.objects[output].reference_count > 0) return true;
+      std::ranges::for_each(job.graph->get_consumers(output), add_task);
     }
   }
   return false;
@@ -153,6 +167,12 @@ bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, co
   const uint32_t safe_count = count_safe_copies(state, job, object, worker.index);
   if (safe_count >= get_required_copy_count(job, object)) return true;
   return safe_count == 1 && worker.record.is_draining() && lacks_second_holder(state, job, object);
+}
+
+bool needs_durable_copies(const State& state, const Job& job, ObjectIndex object) {
+  const Object& entry = job.objects[object];
+  return entry.reference_count > 0 || (entry.is_needed() && !job.can_recompute(object) &&
+                                       (!job.mirrors_outputs() || is_retained_for_mirror(state, job, object)));
 }
 
 bool has_required_copies(const State& state, const Job& job, ObjectIndex object) {
@@ -322,22 +342,22 @@ bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex ex
   return true;
 }
 
+void queue_replication(State& state, const Job& job) {
+  for (ObjectIndex object = 0; object < job.objects.size(); ++object) {
+    if (job.objects[object].is_needed() && job.objects[object].present_count > 0)
+      state.worklists.underreplicated_objects.push_back(job.get_key(object));
+  }
+}
+
 void replicate_object(State& state, Job& job, ObjectIndex object) {
   if (job.is_pending_result(object)) delete_abandoned_downloads(state, job, object);
   const Object& entry = job.objects[object];
-  if (entry.present_count == 0 || (job.can_recompute(object) ? entry.reference_count == 0 : !entry.is_needed())) return;
-  if (entry.reference_count == 0 && job.mirrors_outputs() && !is_retained_for_mirror(state, job, object)) return;
+  if (entry.present_count == 0 || !needs_durable_copies(state, job, object)) return;
   // An object that cannot be recomputed does not wait for a holder that has stopped responding.
-  uint32_t copy_count = 0;
-  for (const WorkerIndex index : entry.holders) {
-    const WorkerEntry& holder = state.get_worker(index);
-    const bool is_counted =
-        holder.keeps_replicas() && (job.can_recompute(object) ? !holder.is_silent : state.is_responsive(holder));
-    if (is_counted && holder.get_replica_state(job.get_key(object)) == ReplicaState::kDurable &&
-        ++copy_count == get_required_copy_count(job, object)) {
-      return;
-    }
-  }
+  const auto is_counted = [&](const WorkerEntry& holder) {
+    return holder.keeps_replicas() && (job.can_recompute(object) ? !holder.is_silent : state.is_responsive(holder));
+  };
+  if (count_durable_copies(state, job, object, is_counted) >= get_required_copy_count(job, object)) return;
   // The holder of a durable copy may still report it.
   const bool must_wait = state.is_in_grace_period() &&
                          (job.can_recompute(object) || state.now < state.started_at + state.options.lease_us / 3);

@@ -13,6 +13,8 @@ bool is_pinned_for_rollback(const Job& job, ObjectIndex object);
 bool is_kept_for_takeover(const Job& job, ObjectIndex object);
 // The one rule for deleting a replica of an object that is not garbage. Drains and every eviction ask it.
 bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
+// Whether the object is referenced, or cannot be recomputed and a rerun may still read it.
+bool needs_durable_copies(const State& state, const Job& job, ObjectIndex object);
 // Whether the object has its durable copies, or as many as the workers can give it.
 bool has_required_copies(const State& state, const Job& job, ObjectIndex object);
 
@@ -36,5 +38,7 @@ WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object);
 bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex excluded = kNone);
 // Orders the durable copies that `object` lacks.
 void replicate_object(State& state, Job& job, ObjectIndex object);
+// Schedules replicate_object for each needed object of `job` that has a replica.
+void queue_replication(State& state, const Job& job);
 
 }  // namespace handoff

@@ -127,7 +127,7 @@ bool lacks_copy_target(State& state, Job& job, ObjectIndex object) {
   const auto is_durable = [&](WorkerIndex holder) {
     return state.get_worker(holder).get_replica_state(job.get_key(object)) == ReplicaState::kDurable;
   };
-  return job.objects[object].is_needed() && !has_required_copies(state, job, object) &&
+  return needs_durable_copies(state, job, object) && !has_required_copies(state, job, object) &&
          std::ranges::all_of(job.objects[object].holders, is_durable) &&
          choose_copy_target(state, job, object) == nullptr;
 }
@@ -306,10 +306,7 @@ bool start_mirroring(State& state, Job& job) {
                 "with rerun=never stay only until the outputs that derive from them have those");
   state.change_totals(job).set_mirrors_outputs(true);
   job.has_failed_search = false;
-  for (const ObjectIndex object : objects) {
-    if (job.objects[object].reference_count > 0 && job.objects[object].present_count > 0)
-      state.worklists.underreplicated_objects.push_back(job.get_key(object));
-  }
+  queue_replication(state, job);
   return true;
 }
 
@@ -320,6 +317,8 @@ bool drop_redundancy(State& state, Job& job) {
                 "the disks are full, so from now on input files, outputs with rerun=never and outputs that change "
                 "in reruns keep only one copy, and only until their consumers have finished");
   job.has_failed_search = false;
+  // What it holds for reruns may now be deleted, so only mirroring can protect it again.
+  if (job.booking.has_irreplaceable_output) state.change_totals(job).set_mirrors_outputs(true);
   return job.is_short_of_space = true;
 }
 

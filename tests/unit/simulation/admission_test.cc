@@ -56,12 +56,38 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
     return {.graph = compile_json_lines(text).value().graph, .submit_time = submit_time, .may_exceed_disks = true};
   }
 
+  // Adds downloads of 10 MB with rerun=never, each reduced to one byte. Returns the last output.
+  std::string add_downloads(int count) {
+    std::vector<std::string> inputs;
+    for (; count > 0; --count) {
+      rerun_mode_ = "never";
+      const std::string download = add_task(inputs, 10 * kMegabyte, true);
+      rerun_mode_ = "consistent";
+      inputs = {add_task({download}, 1, true)};
+    }
+    return inputs[0];
+  }
+
+  // Runs `job` on two workers that each have space for one download. Returns the violation.
+  std::string run_on_minimal_disks(JobScenario job, std::vector<Fault> faults, uint64_t seed = 1) {
+    job.has_minimal_disks = true;
+    const WorkerSettings worker = {
+        .disk_limit_bytes = 19 * kMegabyte, .link_bytes_per_second = 2e7, .reports_exit = false};
+    return run_simulation({.seed = seed,
+                           .policy = GetParam(),
+                           .workers = {worker, worker},
+                           .jobs = {job},
+                           .faults = std::move(faults),
+                           .deadline = 1000 * kSecond})
+        .violation;
+  }
+
+  std::string job_text_;
   // For the tasks that are added next.
   bool has_random_outputs_ = false;
   std::string rerun_mode_ = "consistent";
 
  private:
-  std::string job_text_;
   int task_count_ = 0;
 };
 
@@ -196,6 +222,65 @@ TEST_P(AdmissionTest, JobWithIrreplaceableInputsSurvivesALossOnMinimalDisks) {
            .deadline = 1000 * kSecond});
       EXPECT_EQ(result.violation, "") << "sample_count=" << sample_count << " time_us=" << time;
     }
+  }
+}
+
+TEST_P(AdmissionTest, JobThatFilledASingleDiskGetsSecondCopiesWhenAWorkerJoins) {
+  add_downloads(30);
+  const JobScenario job = take_job(0, 0);
+  for (TimeUs time = 27 * kSecond; time < 36 * kSecond; time += 430 * kMillisecond) {
+    EXPECT_EQ(run_on_minimal_disks(job, {{100 * kMillisecond, FaultKind::kEmptyDisk, 0, 24 * kSecond},
+                                         {time, FaultKind::kEmptyDisk, 0, kSecond}}),
+              "")
+        << "time_us=" << time;
+  }
+}
+
+// Only a failed task reads `late/x`, and the component is still open.
+TEST_P(AdmissionTest, MirroringJobAwaitsNoSecondCopyOfAnUnreferencedOutput) {
+  job_text_ +=
+      fmt::format(R"({{"name":"bad","outputs":["o"],"disk":1,"command":["task","bad","--fail-attempts","9","o:1"]}}
+{{"name":"late","inputs":[{}],"outputs":["x","y"],"disk":2,"rerun":"never","command":["task","late","x:1","y:1"]}}
+{{"name":"next","inputs":["late/y"],"outputs":["o"],"disk":1,"command":["task","next","o:1"]}}
+{{"name":"read","inputs":["bad/o","late/x","next/o"],"disk":1,"command":["task","read"]}})",
+                  add_downloads(3));
+  EXPECT_EQ(run_on_minimal_disks(take_job(0, 0), {}), "");
+}
+
+// The loss of `split/large` changes `split/small`, and the rollback of `join` reads the download again.
+TEST_P(AdmissionTest, MirroringJobKeepsTheInputsOfAPossibleRollback) {
+  job_text_ += fmt::format(R"({{"name":"fetch","inputs":[{}],"outputs":["o","log"],"disk":10000001,"rerun":"never",)"
+                           R"("command":["task","fetch","o:10000000","log:1"]}}
+{{"name":"split","inputs":["fetch/log"],"outputs":["small","large"],"disk":8000001,)"
+                           R"("command":["task","split","--random-outputs","1","small:1","large:8000000"]}}
+{{"name":"join","inputs":["fetch/o","split/small"],"outputs":["o"],"disk":1,"command":["task","join","o:1"]}}
+{{"name":"grow","inputs":["join/o"],"outputs":["o"],"disk":10000000,"command":["task","grow","--sleep-ms","900","o:1"]}}
+{{"name":"also","inputs":["join/o"],"outputs":["o"],"disk":10000000,"command":["task","also","o:1"]}}
+{{"name":"last","inputs":["grow/o","also/o","split/large"],"disk":1,"command":["task","last"]}})",
+                           add_downloads(2));
+  const JobScenario job = take_job(0, 0);
+  for (TimeUs time = 6 * kSecond; time < 12 * kSecond; time += 100 * kMillisecond) {
+    for (const uint32_t worker : {0, 1})
+      EXPECT_EQ(run_on_minimal_disks(job, {{time, FaultKind::kEmptyDisk, worker, kSecond}}), "")
+          << "time_us=" << time << " worker=" << worker;
+  }
+}
+
+TEST_P(AdmissionTest, WorkerAndItsReplacementCountAsOneHolder) {
+  std::string delay = add_task({}, 1, true);
+  for (int count = 0; count < 40; ++count) delay = add_task({delay}, 1, true);
+  std::vector<std::string> inputs = {delay};
+  rerun_mode_ = "never";
+  for (int count = 0; count < 10; ++count) inputs.push_back(add_task({}, 1, true));
+  add_task(inputs, 1, true);
+  const JobScenario job = take_job(0, 0);
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    EXPECT_EQ(run_on_minimal_disks(job,
+                                   {{5 * kSecond, FaultKind::kEmptyDisk, 0, kMillisecond},
+                                    {7 * kSecond, FaultKind::kEmptyDisk, 0, kSecond}},
+                                   seed),
+              "")
+        << "seed=" << seed;
   }
 }
 
