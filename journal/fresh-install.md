@@ -22,6 +22,8 @@ with `unshare` and `pivot_root`.
 | root, 12 cores | `61367dd` | 121 s | Passed, none skipped, 247 s |
 | root, 16 cores, on tmpfs | `a2a46dc` | 144 s | Passed, none skipped, 214 s |
 | root, on tmpfs; builds on 16 cores, tests on 2 | `2fddafb` | 128 s | Passed, none skipped, 356 s |
+| root, 10 cores | `5226433` | 242 s | Passed, none skipped, 691 s with the build |
+| The same root, 16 cores | `4b42ca2` | Passed | Passed, none skipped |
 
 | Failure | Cause | Fix |
 |---|---|---|
