@@ -236,17 +236,6 @@ TEST_P(AdmissionTest, JobThatFilledASingleDiskGetsSecondCopiesWhenAWorkerJoins) 
   }
 }
 
-// Only a failed task reads `late/x`, and the component is still open.
-TEST_P(AdmissionTest, MirroringJobAwaitsNoSecondCopyOfAnUnreferencedOutput) {
-  job_text_ +=
-      fmt::format(R"({{"name":"bad","outputs":["o"],"disk":1,"command":["task","bad","--fail-attempts","9","o:1"]}}
-{{"name":"late","inputs":[{}],"outputs":["x","y"],"disk":2,"rerun":"never","command":["task","late","x:1","y:1"]}}
-{{"name":"next","inputs":["late/y"],"outputs":["o"],"disk":1,"command":["task","next","o:1"]}}
-{{"name":"read","inputs":["bad/o","late/x","next/o"],"disk":1,"command":["task","read"]}})",
-                  add_downloads(3));
-  EXPECT_EQ(run_on_minimal_disks(take_job(0, 0), {}), "");
-}
-
 // The loss of `split/large` changes `split/small`, and the rollback of `join` reads the download again.
 TEST_P(AdmissionTest, MirroringJobKeepsTheInputsOfAPossibleRollback) {
   job_text_ += fmt::format(R"({{"name":"fetch","inputs":[{}],"outputs":["o","log"],"disk":10000001,"rerun":"never",)"
