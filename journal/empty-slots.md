@@ -31,3 +31,17 @@ consumers wait: with nice 5, joint took 31.3 and 31.4 s against 27.1 and 30.1 s,
 
 On joint the core is saturated and tasks take 0.1 s. A staged attempt starts after 9 ms there. Four in ten queued attempts were
 still being staged at the exit, and took another 220 ms, most of it for reading evicted inputs.
+
+## File threads wait for the start
+
+Posting the start first did not make it run first: the file threads preempted the task thread and its child. They now wait until
+the latest command has been executed, for at most 10 ms. Milliseconds from `waitid`, for about 590 staged attempts of 700, in two
+alternating runs of compute with 8 cohorts on 8 one-core machines. These machines were faster than those above.
+
+| Variant, each adding to the last | Mean to the start's effect | To the task thread | To `execve` | Median to `execve` |
+|---|--:|--:|--:|--:|
+| Before | 1.05 | 1.69 | 3.22 | 2.44 |
+| Inputs are unpinned with the sandbox's removal, so no evictions begin at the exit | 0.57 | 1.20 | 2.88 | 1.80 |
+| **The file threads wait** | 0.53 | 0.63 | 1.29 | 0.79 |
+
+On joint and half of full with 0.3.0's scheduler the mean is now 2.4 ms, but only 44% of the attempts were staged by the exit.

@@ -219,3 +219,31 @@ Small folios come from fragments that stay cheap. Joint was busy for 23.2 and 24
 hashing the mapping took 24.8 s twice. Loading through a mapping without huge pages was the worst, at 25.5 and 26.2 s.
 
 Next-use hints from the scheduler were not built. Every larger cache cost more than it saved, so a hint could keep few replicas.
+
+## What next-use hints could gain
+
+We replayed the cache events of 8 one-core workers. The figures are the GB of inputs that a worker reads from the disk, with the
+present eviction order and with Belady's, which knows every later use.
+
+| Limit, MiB | 128 | 512 | 1,024 | 2,048 |
+|---|---|---|---|---|
+| joint | 4.2, 3.5 | 3.2, 2.3 | 1.7, 1.3 | 0.9, 0.9 |
+| half of full | 27.8, 24.8 | 24.8, 20.2 | 21.7, 16.7 | 14.5, 11.2 |
+
+At about 0.4 s per GB, perfect hints would save 1 to 2% of the busy time. The reads follow from the size of the cache.
+
+## At least eight replicas
+
+On large-objects one replica often exceeds the limit, so it was evicted after its sync and read again at once. The limiter now keeps
+the last eight. Seconds for `large-objects --link-rate 100` on a shared 32-core machine, with seeds 1 to 3 in rotating order:
+
+| Variant | Seconds |
+|---|---|
+| Before | 12.5, 13.7, 10.6 |
+| **At least eight replicas** | 9.4, 11.7, 8.5 |
+| No limit | 9.4, 12.2, 8.7 |
+| `--no-sync` | 7.8, 9.1, 6.4 |
+| TaskVine, which does not sync | 8.5, 10.6, 7.0 |
+
+A series in a fixed order beside other load showed a gain of only 0.7 to 1.0 s. The jobs write 10.0, 11.5 and 8.3 GB, and 16 `dd`
+processes took 6.7 and 7.9 s for 10 GB. So the remaining distance to TaskVine is the syncs. Fleet was not measured again.

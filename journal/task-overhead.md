@@ -126,3 +126,13 @@ that the next one's allocator must skip. The table above has that bias against i
 The worker's own threads are within 5% of 0.2.0's. **With the children, the first two shapes still cost 15 to 22% more.** That is
 the price of ordinary files, where 0.2.0 gave hard links: the kernel creates and removes six inodes for each mount. A mount that
 outlives its attempt would avoid that, but overlayfs leaves changes to the layers of a mounted overlay undefined.
+
+A later comparison ran the first shape on each of 8 one-core machines, with one worker on each. There the worker's own threads miss
+0.2.0's figure too. Means of the threads and of the total:
+
+| Runs of each | 0.2.0 | 0.4.0 | 0.4.0 with hard links instead of an overlay |
+|--:|---|---|---|
+| 16 | 2,520; 5,260 | 2,980; 6,500 | |
+| 8 | 2,360; 4,910 | 2,880; 6,230 | 2,860; 5,460 |
+
+So the overlay explains about 60% of the difference in the total. The rest was not isolated.

@@ -102,3 +102,23 @@ Seconds on a quiet 32-core machine. The peers neither sync nor verify.
 
 Eight `dd` processes took 4.8, 3.4 and 3.4 s to write joint's 5.2 GB with `O_DIRECT` and delete them, so joint is at the disk's
 limit. Large-objects is still behind. It moved 0.15 to 0.17 bytes per byte, against 0.13 for 0.3.0 and 0.11 for TaskVine.
+
+## On eight faster machines
+
+The workloads were halved for 8 one-core machines, and the versions alternated. Mean busy seconds, and bytes moved per byte:
+
+| Workload | 0.3.0 | New workers, 0.3.0's scheduler | New workers and planner |
+|---|---|---|---|
+| joint, before the last changes of [empty-slots.md](empty-slots.md) | 16.0, 14.7, 15.6 | 14.1, 14.3, 16.5 | 13.2, 12.6, 13.0 |
+| joint, after them | 13.8, 13.3, 13.3 | 12.4, 12.4, 12.6 | 11.5, 11.6, 13.0 |
+| half of full, before them | 111; 0.63 | | 94; 0.54 (under `perf`) |
+| half of full, another seed, after them | 128; 0.70 | 96; 0.55 | 90; 0.49 |
+
+With the same policy joint is at 0.93, so **the goal of 0.80 is still missed**. The 0.75 on half of full is one run that moved a
+fifth fewer bytes, and is no evidence for the worker. The new workers do not send 0.3.0's scheduler their transfers' CPU time.
+
+On one seed of joint the minimal executor was busy for 9.9, 9.9 and 10.0 s and took 12.8, 13.4 and 13.4 s. Just before it, handoff
+was busy for 11.3, 11.3 and 11.8 s and took 12.6, 12.4 and 13.6 s. In an earlier pair of profiles, reading inputs back cost
+handoff 0.7 s more, evictions 0.3 s and mounts under 0.1 s. It also moves 5% more bytes, which we estimate at 0.3 s. That adds up to
+about the difference, but no experiment has confirmed it. The executor's larger cache cost its tasks 1.9 s of fresh pages while the
+machines were new, against 0.2 s, and it was then busy for 13.5 s against 14.1 s.
