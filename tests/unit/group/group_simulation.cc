@@ -61,10 +61,6 @@ void GroupSimulation::wait_for_recovery() {
   SIMULATION_EXPECT(run_until(has_recovered, kRecoveryTimeoutUs), "the group does not recover");
 }
 
-void GroupSimulation::suspend_liveness_check(TimeUs duration_us) {
-  liveness_check_start_us_ = std::max(liveness_check_start_us_, world_.events.get_time() + duration_us);
-}
-
 void GroupSimulation::start_members() {
   for (SimulatedMember& member : members_) member.start_process();
 }
@@ -106,11 +102,13 @@ void GroupSimulation::check_liveness() {
   for (size_t third = 0; third < kGroupSize; ++third) {
     const size_t first = (third + 1) % kGroupSize;
     const size_t second = (third + 2) % kGroupSize;
-    if (!members_[first].is_healthy() || !members_[second].is_healthy() || !world_.are_connected(first, second)) {
+    // A member learns only from the other's statuses that a record is on two disks.
+    const bool are_connected = world_.are_connected(first, second) && !members_[first].are_statuses_delayed(second) &&
+                               !members_[second].are_statuses_delayed(first);
+    if (!members_[first].is_healthy() || !members_[second].is_healthy() || !are_connected) {
       pair_healthy_since_us_[third] = now_us;
     }
-    const TimeUs request_us =
-        std::max({pair_healthy_since_us_[third], liveness_check_start_us_, world_.answered_until_us});
+    const TimeUs request_us = std::max(pair_healthy_since_us_[third], world_.answered_until_us);
     SIMULATION_EXPECT(now_us - request_us <= kLivenessTimeoutUs,
                       "a request at time_us={} has no answer although members {} and {} are healthy", request_us, first,
                       second);

@@ -26,8 +26,8 @@ class GroupSimulation {
   // Runs until a further record is acknowledged and all members are current.
   void wait_for_recovery();
 
-  // The 5 s start again after `duration_us`. For faults that affect every pair of members.
-  void suspend_liveness_check(TimeUs duration_us);
+  // The 5 s start again. For a momentary fault that affects every pair of members.
+  void restart_liveness_check() { pair_healthy_since_us_.fill(world_.events.get_time()); }
 
   void start_members();
   void stop_members();
@@ -52,7 +52,6 @@ class GroupSimulation {
   GroupWorld world_;
   std::deque<SimulatedMember> members_;
   size_t backup_count_ = 0;
-  TimeUs liveness_check_start_us_ = 0;
   // By the index of the member that is not in the pair.
   std::array<TimeUs, kGroupSize> pair_healthy_since_us_{};
   std::array<FollowerDeadline, kGroupSize> follower_deadlines_;

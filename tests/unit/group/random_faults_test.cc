@@ -79,10 +79,9 @@ class RandomFaults {
         return member.crash_consensus();
       case FaultKind::kElection:
         for (auto& [id, generation] : world_.generations) generation.hold_election();
-        return simulation_.suspend_liveness_check(0);
+        return simulation_.restart_liveness_check();
       case FaultKind::kDelayedStatuses:
-        member.delay_statuses((index + random.draw_integer(1, kGroupSize - 1)) % kGroupSize, duration_us);
-        return simulation_.suspend_liveness_check(duration_us);
+        return member.delay_statuses((index + random.draw_integer(1, kGroupSize - 1)) % kGroupSize, duration_us);
       case FaultKind::kBlockedLinks:  // Any subset of the member's links, by direction.
         for (size_t other = 0; other < kGroupSize; ++other) {
           if (random.draw_bool(0.7)) world_.block_link(index, other, duration_us);

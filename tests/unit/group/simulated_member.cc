@@ -59,6 +59,7 @@ void SimulatedMember::pause_process(TimeUs duration_us) {
 }
 
 void SimulatedMember::delay_statuses(size_t peer_index, TimeUs duration_us) {
+  statuses_delayed_until_us_[peer_index] = std::max(statuses_delayed_until_us_[peer_index], get_time() + duration_us);
   last_status_arrival_us_[peer_index] = std::max(last_status_arrival_us_[peer_index], get_time() + duration_us);
 }
 

@@ -39,6 +39,7 @@ class SimulatedMember final : private MemberHost {
   void hang_disk(TimeUs duration_us) { disk_hangs_until_us_ = get_time() + duration_us; }
   // The statuses for that member are buffered, while the consensus is not affected.
   void delay_statuses(size_t peer_index, TimeUs duration_us);
+  bool are_statuses_delayed(size_t peer_index) const { return get_time() < statuses_delayed_until_us_[peer_index]; }
   void crash_consensus();
 
   bool is_alive() const { return member_ != nullptr; }
@@ -93,6 +94,7 @@ class SimulatedMember final : private MemberHost {
   const size_t index_;
   const std::filesystem::path directory_;
   TimeUs disk_hangs_until_us_ = 0;
+  std::array<TimeUs, kGroupSize> statuses_delayed_until_us_{};
   std::array<TimeUs, kGroupSize> last_status_arrival_us_{};
 
   std::shared_ptr<Process> process_;
