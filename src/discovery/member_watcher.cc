@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
+#include "base/timeout.h"
 #include "base/units.h"
 
 namespace handoff {
@@ -24,8 +25,8 @@ struct BlockingWatcher {
   BlockingWatcher(const TlsContext& tls, const Access& access) : watcher(io_context, tls, access, {}) {}
 
   void wait_until(const std::function<bool()>& is_done, TimeUs timeout_us) {
-    for (const TimeUs deadline_us = get_time_us() + timeout_us; !is_done() && get_time_us() < deadline_us;) {
-      io_context.run_one_for(std::chrono::microseconds(deadline_us - get_time_us()));
+    for (SlicedTimeout timeout(timeout_us); !is_done() && !timeout.has_expired();) {
+      io_context.run_one_for(timeout.get_slice());
     }
   }
 

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/timeout.h"
 #include "base/units.h"
 #include "net/connection.h"
 
@@ -16,16 +17,15 @@ struct BlockingConnection::State {
     const auto get_progress = [&] {
       return std::pair(connection->get_received_bytes(), connection->get_queued_bytes());
     };
-    TimeUs deadline_us = get_time_us() + timeout_us;
+    SlicedTimeout timeout(timeout_us);
     while (!is_done()) {
       if (!error.ok()) return error;
       const auto progress = get_progress();
       io_context.restart();
-      // The poll finds bytes that arrived while this process was stopped past the deadline.
-      const bool has_run = io_context.run_one_for(std::chrono::microseconds(deadline_us - get_time_us())) > 0 ||
-                           io_context.poll_one() > 0;
-      if (get_progress() != progress) deadline_us = get_time_us() + timeout_us;
-      if (!has_run) {
+      // The poll finds bytes that arrived while this process was stopped past the end of the slice.
+      const bool has_run = io_context.run_one_for(timeout.get_slice()) > 0 || io_context.poll_one() > 0;
+      if (get_progress() != progress) timeout = SlicedTimeout(timeout_us);
+      if (timeout.has_expired() && !has_run) {
         return absl::DeadlineExceededError(
             fmt::format("{}: no response within {}", peer_name, format_duration(timeout_us)));
       }

@@ -8,6 +8,7 @@
 #include <asio/steady_timer.hpp>
 
 #include "base/file.h"
+#include "base/timeout.h"
 #include "base/units.h"
 #include "net/connector.h"
 #include "net/framing.h"
@@ -164,10 +165,16 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     outgoing_.discard_last_bytes(body_bytes);
   }
 
-  void start_timer(TimeUs timeout_us) {
-    timer_.expires_after(std::chrono::microseconds(timeout_us));
-    timer_.async_wait([this, self = shared_from_this(), timeout_us](const asio::error_code& error) {
-      if (error || (session_.is_established() && is_open())) return;
+  void start_timer(TimeUs timeout_us) { wait_for_timeout(SlicedTimeout(timeout_us), timeout_us); }
+
+  void wait_for_timeout(SlicedTimeout timeout, TimeUs timeout_us) {
+    timer_.expires_after(timeout.get_slice());
+    timer_.async_wait([this, self = shared_from_this(), io_context = io_context_, timeout,
+                       timeout_us](const asio::error_code& error) mutable {
+      // A handler that was queued before move_to runs on the former thread.
+      if (error || io_context != io_context_) return;
+      if (state_ == State::kClosed || (session_.is_established() && is_open())) return;
+      if (!timeout.has_expired()) return wait_for_timeout(timeout, timeout_us);
       fail(absl::DeadlineExceededError(fmt::format("no handshake within {}", format_duration(timeout_us))));
     });
   }

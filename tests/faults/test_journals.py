@@ -122,6 +122,15 @@ def test_older_journal_reuses_no_job_id_while_a_worker_is_slow(cluster, workload
     assert submit.poll() is None, cluster.read_log("submit")
 
 
+def test_older_journal_waits_the_whole_loss_timeout_for_an_absent_worker(cluster, saved_directory):
+    replace_state(cluster, saved_directory.with_name("older"))
+    cluster.control_links["worker"].is_refusing = True
+    restart_time = time.monotonic()
+    cluster.start_scheduler()
+    cluster.run("submit", "--array", "1", "--", "true")
+    assert time.monotonic() >= restart_time + 1.2 * LEASE_SECONDS
+
+
 @pytest.mark.parametrize("kind", ["empty", "foreign"])
 def test_worker_of_another_cluster_is_refused_with_its_data_untouched(cluster, workload, gate, saved_directory, kind):
     replace_state(cluster, saved_directory.with_name("foreign"))

@@ -91,11 +91,26 @@ def test_scheduler_outage_of_several_leases_freezes_tasks_without_timeouts(clust
     assert max(later - earlier for earlier, later in zip(times, times[1:], strict=False)) > 5 * LEASE_SECONDS
 
 
-def test_late_worker_keeps_its_work_after_a_scheduler_restart(cluster, workload, gate):
-    start_busy_worker(cluster, workload, gate)
+def begin_outage_of_two_leases(cluster):
+    """Kills the scheduler. `busy` does not reach the next one until its link is released."""
     cluster.kill_scheduler()
     cluster.control_links["busy"].is_refusing = True
     time.sleep(2 * LEASE_SECONDS)
+
+
+def test_absent_worker_gets_the_whole_loss_timeout_after_a_scheduler_restart(cluster, workload, gate):
+    start_busy_worker(cluster, workload, gate)
+    begin_outage_of_two_leases(cluster)
+    restart_time = time.time()
+    cluster.start_scheduler()
+    cluster.wait_for_start("consumer", 2)
+    for task in ("producer", "consumer"):
+        assert cluster.list_attempts(task)[1].start >= restart_time + 1.2 * LEASE_SECONDS
+
+
+def test_late_worker_keeps_its_work_after_a_scheduler_restart(cluster, workload, gate):
+    start_busy_worker(cluster, workload, gate)
+    begin_outage_of_two_leases(cluster)
     cluster.start_scheduler()
     time.sleep(LEASE_SECONDS / 3)
     cluster.control_links["busy"].release()

@@ -142,6 +142,31 @@ def test_commands_outlast_a_slow_election(group):
     assert [command.wait(TIMEOUT_SECONDS) for command in commands] == [0, 0, 0]
 
 
+@pytest.mark.parametrize("is_group", [False, True])
+def test_command_outlasts_a_stall_of_the_whole_machine(stopped_cluster, is_group):
+    cluster = stopped_cluster
+    if is_group:
+        group = Group(cluster)
+        group.start_members()
+        group.wait_for_all_members()
+    else:
+        cluster.start_scheduler()
+    schedulers = list(group.processes.values()) if is_group else [cluster.scheduler]
+    for process in schedulers:
+        process.send_signal(signal.SIGSTOP)
+    command = cluster.spawn("jobs", "jobs")
+
+    def has_socket():
+        return any("socket:" in os.path.realpath(link) for link in Path(f"/proc/{command.pid}/fd").iterdir())
+
+    wait_until(has_socket, "the command connects")
+    command.send_signal(signal.SIGSTOP)
+    time.sleep(11)  # A handshake has up to 10 s, and a search for the leader has 8 s.
+    for process in (command, *schedulers):
+        process.send_signal(signal.SIGCONT)
+    assert command.wait(TIMEOUT_SECONDS) == 0, cluster.read_log("jobs")
+
+
 def test_etcd_opens_no_network_socket_and_ends_with_its_member(group):
     process_ids = list_etcd_processes(group)
     unix_sockets = {f"socket:[{line.split()[6]}]" for line in Path("/proc/net/unix").read_text().splitlines()[1:]}

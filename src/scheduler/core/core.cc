@@ -171,7 +171,7 @@ std::function<std::string()> Core::take_snapshot() { return copy_snapshot(state_
 absl::Status Core::check_invariants() const { return handoff::check_invariants(state_); }
 
 bool Core::can_submit_job(const std::string& token) const {
-  return state_.unreported_workers.empty() || state_.now >= state_.no_submit_before ||
+  return state_.unreported_workers.empty() || state_.last_tick_at >= state_.no_submit_before ||
          state_.jobs_by_token.contains(token);
 }
 

@@ -443,6 +443,10 @@ void handle_worker_exited(State& state, const pb::WorkerExited& message) {
 }
 
 void check_sessions(State& state) {
+  // No worker can report while the scheduler is paused.
+  if (state.was_paused() && state.last_tick_at < state.no_submit_before) {
+    state.no_submit_before += state.now - state.last_tick_at;
+  }
   extend_loss_deadline(state);
   // Losing a worker takes time in proportion to its replicas, so a mass loss is spread over several ticks.
   const WorkBudget budget(state.metrics, state.options, WorkBudget::kWorkerLoss);

@@ -70,6 +70,17 @@ TEST_F(IdentityTest, CreatesNoJobUntilJournaledWorkersReport) {
   EXPECT_EQ(query_status(2).job_status().state(), "running");
 }
 
+TEST_F(IdentityTest, PauseOfTheSchedulerDoesNotShortenTheWaitForJournaledWorkers) {
+  start_attempt();
+  restart_scheduler();
+  scheduler_->set_time(now_ += 2 * options_.lease_us, 0);
+  submit_task();
+  advance_time(options_.lease_us);
+  EXPECT_THAT(query_status(2).error(), HasSubstr("no job 2"));
+  advance_time(options_.lease_us / 4);
+  EXPECT_EQ(query_status(2).job_status().state(), "running");
+}
+
 TEST_F(IdentityTest, KeepsTheAttemptOfAWorkerThatReturnsALeaseAfterARestart) {
   start_attempt();
   connect_worker(2);

@@ -175,6 +175,17 @@ TEST(RegressionTest, SlowJournalLosesNoWorker) {
                         2);
 }
 
+// The outage lasts two leases. Worker 0 reaches the new scheduler up to a whole lease after the other workers.
+TEST(RegressionTest, LateWorkerKeepsItsAttemptAfterASchedulerOutage) {
+  constexpr TimeUs kLeaseUs = 2 * kSecond;
+  for (const TimeUs delay_us : {kLeaseUs / 3, kLeaseUs}) {
+    SCOPED_TRACE(delay_us);
+    expect_no_worker_loss({{2 * kSecond, FaultKind::kSchedulerCrash, 0, 2 * kLeaseUs},
+                           {2 * kSecond, FaultKind::kControlPartition, 0, 2 * kLeaseUs + delay_us}},
+                          2);
+  }
+}
+
 // Worker 0 misses the delete of root/a. Its Hello shares a turn with that of worker 1, which has lost middle/a.
 TEST(RegressionTest, WelcomeKeepsAReplicaThatALossInTheSameTurnNeeds) {
   const std::string job = make_task("root", "", R"(,"memory":"6GiB")") +
