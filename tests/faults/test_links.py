@@ -52,13 +52,13 @@ def test_hot_object_is_fetched_once_per_worker_although_a_relay_dies(cluster, wo
     outputs = workload.add_task("producer", outputs={"x": size}, **pin_task(0))
     for index in range(5000):
         workload.add_task(f"reader-{index}", outputs, {}, command=["test", "-s", "in/producer/x"], cpus=2)
-    job_id = cluster.submit_workload(workload)
+    cluster.submit_workload(workload)
 
     def count_copies(names):
         return sum(cluster.data_links[name].to_client.byte_count for name in names) / size
 
     cluster.kill_worker(wait_until(lambda: [name for name in relays if count_copies([name]) > 0.1])[0])
-    cluster.wait_for_all_tasks(job_id)
+    assert cluster.wait_for_command(cluster.start_collector(workload)) == 0
     cluster.finish_workload(workload)
     assert cluster.count_attempts() == {"producer": 1}
     assert max(count_copies([name]) for name in cluster.workers) <= 4.1

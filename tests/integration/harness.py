@@ -65,6 +65,17 @@ def read_tree(directory: Path) -> dict[str, str]:
     return {str(path): (directory / path).read_text() for path in paths if not path.parts[0].startswith(".")}
 
 
+def read_thread_times(processes: Iterable[subprocess.Popen[bytes]]) -> dict[Path, tuple[float, float]]:
+    """Returns for each thread the seconds that it has run, and those that it has been runnable without a CPU."""
+    times = {}
+    for process in processes:
+        with contextlib.suppress(OSError):
+            for thread in Path(f"/proc/{process.pid}/task").iterdir() if process.returncode is None else ():
+                run_ns, wait_ns, _ = (thread / "schedstat").read_text().split()
+                times[thread] = (int(run_ns) / 1e9, int(wait_ns) / 1e9)
+    return times
+
+
 def make_wait_command(path: Path) -> str:
     """Returns shell text that blocks a task until the test creates `path`."""
     return f"until [ -e '{path}' ]; do sleep 0.02; done"
@@ -190,17 +201,25 @@ class Cluster:
     def wait_for_task(self, job_id: int, name: str, state: str) -> None:
         wait_until(lambda: bool(self.get_tasks(job_id)[name]["state"] == state), f"task {name} has state={state}")
 
-    def wait_for_all_tasks(self, job_id: int) -> None:
-        """Returns once every task has ended. The timeout restarts with each one, so it does not bound a job's speed."""
-        ended_count, deadline = -1, 0.0
-        while True:
-            counts = self.get_status(job_id)["task_counts"]
-            if counts["waiting"] + counts["ready"] + counts["running"] == 0:
-                return
-            if counts["finished"] + counts["failed"] > ended_count:
-                ended_count, deadline = counts["finished"] + counts["failed"], time.monotonic() + TIMEOUT_SECONDS
-            assert time.monotonic() < deadline, f"no task of job {job_id} ended in {TIMEOUT_SECONDS} s: {counts}"
+    def wait_for_command(self, command: subprocess.Popen[bytes]) -> int:
+        """Returns the exit code of a CPU-bound command. Its timeout excludes the cluster's waits for a CPU."""
+        elapsed_seconds = 0.0
+        thread_times, sample_time = read_thread_times(self._processes), time.monotonic()
+        while command.poll() is None:
+            assert elapsed_seconds < TIMEOUT_SECONDS, f"timeout after {TIMEOUT_SECONDS} s: {command.args!r}"
             time.sleep(0.25)
+            earlier_times, thread_times = thread_times, read_thread_times(self._processes)
+            interval_seconds = time.monotonic() - sample_time
+            sample_time += interval_seconds
+            threads = thread_times.keys() & earlier_times.keys()
+            run_seconds, wait_seconds = (
+                sum(thread_times[thread][field] - earlier_times[thread][field] for thread in threads)
+                for field in (0, 1)
+            )
+            # Concurrent threads wait at the same time, so their sum is divided by the mean number of runnable ones.
+            runnable_count = max(1.0, (run_seconds + wait_seconds) / interval_seconds)
+            elapsed_seconds += interval_seconds - wait_seconds / runnable_count
+        return command.returncode
 
     def check_cleanup(self) -> None:
         """Cancels the jobs that have not ended, then asserts that jobs/ of every live worker becomes empty."""

@@ -58,9 +58,8 @@ def test_logs_show_a_failed_attempt_of_a_task_that_succeeded_later(cluster):
 
 def test_many_failures_keep_bounded_logs_and_spare_those_of_another_job(cluster):
     report = run_failing_task(cluster, "seq 5000; exit 1")
-    cluster.run("submit", "--array", "1-20", "--", "sh", "-c", "seq 300000 | tee /dev/stderr; exit 1")
-    cluster.wait_for_all_tasks(2)
-    cluster.run("wait", 2, exit_code=1)
+    run = cluster.spawn("run", "run", "--array", "1-20", "--", "sh", "-c", "seq 300000 | tee /dev/stderr; exit 1")
+    assert cluster.wait_for_command(run) == 1
     reports = [
         cluster.get_json("logs", 2, f"array/{index}", "--attempt", attempt)["last_report"]
         for index in range(1, 21)
