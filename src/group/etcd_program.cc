@@ -12,8 +12,7 @@ namespace {
 
 constexpr std::string_view kRequirement =
     "a group of schedulers needs etcd 3.4.10 or later, from conda-forge or from `apt-get install etcd-server` on "
-    "Debian "
-    "12 or Ubuntu 24.04";
+    "Debian 12 or Ubuntu 24.04";
 
 absl::StatusOr<std::filesystem::path> search_path() {
   const char* const variable = std::getenv("PATH");

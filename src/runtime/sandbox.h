@@ -47,7 +47,7 @@ struct Sandbox {
   bool may_reuse_directory = false;
   TimeUs started_at_us = 0;
   std::atomic<uint64_t> reported_bytes = 0;     // In the last UsageMeasured, with the puts.
-  std::atomic<uint64_t> peak_memory_bytes = 0;  // Of the samples, as is the next.
+  std::atomic<uint64_t> peak_memory_bytes = 0;  // Both peaks are maxima over the samples.
   std::atomic<uint64_t> peak_mapped_file_bytes = 0;
   uint64_t staged_bytes = 0;  // As in AttemptPrepared.
   StagedInputs staged;

@@ -33,7 +33,7 @@ class UsageMonitor {
  private:
   struct Measurement {
     std::shared_ptr<Sandbox> sandbox;
-    TimeUs memory_due_us = 0;  // For the memory thread, as is the next.
+    TimeUs memory_due_us = 0;  // Only the memory thread uses it and `peak_due_us`.
     TimeUs peak_due_us = 0;
     std::string background_processes;  // As last posted, by the memory thread.
     std::mutex mutex;                  // Guards the rest, from a measurement until its event is posted.

@@ -96,7 +96,7 @@ class ConnectionTable {
   const uint64_t cluster_id_;
   ConnectionId last_id_ = 0;
   absl::node_hash_map<ConnectionId, Peer> peers_;
-  std::deque<WorkerInput> hellos_;  // This and the next are the backlog.
+  std::deque<WorkerInput> hellos_;  // The backlog consists of `hellos_` and `reports_`.
   std::deque<WorkerInput> reports_;
   size_t backlog_bytes_ = 0;
   std::deque<std::pair<TimeUs, ConnectionId>> unflushed_;  // With the time of the oldest queued frame.

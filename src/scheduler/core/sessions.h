@@ -18,9 +18,9 @@ void handle_replica_lost(State& state, WorkerEntry& worker, const pb::ReplicaLos
 // The worker's attempts provably do not run, so they need not wait for its lease.
 void handle_worker_exited(State& state, const pb::WorkerExited& message);
 
-// Closes the connection. The worker keeps its lease, attempts and complete replicas.
 // Closes the connection of a worker that is not at fault, and gives it the time of a handshake to return.
 void repeat_handshake(State& state, WorkerEntry& worker);
+// Closes the connection. The worker keeps its lease, attempts and complete replicas.
 void disconnect_worker(State& state, WorkerEntry& worker);
 // Requires that none of the worker's attempts can still run.
 void remove_worker(State& state, WorkerEntry& worker, bool is_drained);
