@@ -68,3 +68,24 @@ Jobs that are neither held nor take over a held one are checked as before.
 | `ac472c8`, `09cb5ca` | Every delete of a complete replica is judged, and a fetch of a listed replica needs a reported loss |
 | `f5117b7` | A job that fits must also finish after a takeover. In exchange, a takeover may adopt fewer tasks if their outputs may not fit |
 | `1429cc7`, `b22d737` | Records before the hold's event need their usual causes, and those after it must be the hold's exact transitions. An adopted commit needs a success, current inputs, and a sync of each output that was needed |
+
+## Restored afterwards
+
+The two jobs of `804f55c` have [a total timeout](intermittent-tests.md#stalls-of-the-whole-machine) again, which excludes waits
+for a CPU. In the group simulation, delayed statuses excuse only the pair of members that they affect. A forced election still
+restarts the 5 s.
+
+## The product code
+
+A model that wrote none of it read the added lines of `src/` from `551c1ee` to `c1f942d`, except the dashboard's page, beside the
+style guide. It found no bug that loses data or gives a wrong result, and reproduced none of these findings. A count of the uses of
+each name in the headers found no dead code; only tests call `set_log_level`.
+
+| Finding | At the review |
+|---|---|
+| A fast worker near its time limit and a slow one can each refuse a task in favour of the other | Open |
+| An empty placement problem makes the next plan due at once, without regard to the planner's credit | Open |
+| The dashboard shows a task as failed that a hold cancelled during its `retry_delay` | Open |
+| Each snapshot copies the list of all removed jobs on the event loop | Open |
+| The CPU cost of a byte is derived from the whole machine's load, also for a worker that has a part of it | Open |
+| Private names (`is_precious`, `get_spare_bytes`, `count_income`) and comments such as "as is the next", mostly in the policy | Four comments corrected; the rest open |

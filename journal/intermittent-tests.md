@@ -44,6 +44,23 @@ a pause of 6 s before the release. Each failed without its fix. Afterwards all s
 A long duration gave away a test that could not fail: `DeclaresNoWorkerLostWhileInputIsUnread` always took 12 s with a lease
 of 300 ms, because its worker never sent Ready. It now takes 1.4 s, and fails without the check that it covers.
 
+## Stalls of the whole machine
+
+Two product timeouts counted time in which their own process did not run. Each test below fails with its fix reverted.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A handshake, a reply or a search for the leader timed out on resuming, before the peer could answer | `SlicedTimeout` counts at most 250 ms of any pause | `test_command_outlasts_a_stall_of_the_whole_machine` |
+| A pause used up a restarted scheduler's wait for its workers, so it could reuse a job id | The pause extends the wait | `PauseOfTheSchedulerDoesNotShortenTheWaitForJournaledWorkers` |
+
+The two CPU-bound jobs must again end within 90 s in total, less the time in which the cluster's threads waited for a CPU.
+The two lease tests keep their lease of 3 s, so a stall of the test process alone can still fail them.
+
+We ran five of the six tests (not the silent-leader one) once on 4 cores beside 12 busy loops, and stopped all their processes
+eight times for 9 s. Four passed, but those also passed without the product fixes, with the stops and no loops.
+**The hot-object test failed:** one worker sent 14.5 copies against a limit of 4.1. The cause was not investigated. Without the
+product fixes it exceeded its 90 s, which count the stops.
+
 ## Disk space and time
 
 One run of the suites left 14 GB, mostly 126 MB of preallocated log per etcd. Deleting the files of each test that passes
