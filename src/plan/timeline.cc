@@ -19,7 +19,7 @@ constexpr double kResourceWeight = 3;
 // The weight of all tasks of one stage, as a share of a worker's time until the horizon.
 constexpr float kStageWeight = 0.5;
 // The same for a worker that lacks a whole disk of space.
-constexpr float kFullDiskWeight = 3;
+constexpr float kFullDiskWeight = 6;
 // Estimates may be wrong, so busy time has a price even if nothing seems to wait for it.
 constexpr double kMinBusyPrice = 0.05;
 // Per second of a link.
@@ -36,7 +36,7 @@ constexpr float kMaxOutsideShare = 0.5;
 // The most that unclaimed tasks add to the horizon, as a share of the workers' mean load.
 constexpr float kMaxUnclaimedShare = 0.6;
 // Of the predicted end. A horizon at that end would let one long task gather all others on few workers.
-constexpr float kMinHorizonShare = 0.4;
+constexpr float kMinHorizonShare = 0.8;
 
 // Returns the price of a second at `time`, which is in units of the horizon. Estimates are wrong by about a fifth, so
 // a worker that seems to end that much earlier still has a third of the price.
@@ -383,11 +383,14 @@ void Timeline::simulate_worker(uint32_t index, WorkerCost& cost) {
     float end_seconds = times.evaluated.finish + times.tail + worker.later_seconds;
     if (times.evaluated.finish > worker.lifetime_seconds) end_seconds += horizon_seconds_;
     cost.task_end_seconds = std::max(cost.task_end_seconds, end_seconds);
-    cost.task_cost += times.weight * get_price(end_seconds / horizon_seconds_);
+    const double price = get_price(end_seconds / horizon_seconds_);
+    cost.task_cost += times.weight * price;
     if (entry.is_assigned) continue;
+    // The error of a predicted gain grows with the price, so the margin does too.
     if (index != times.first_worker)
-      cost.task_cost += entry.margin * (times.weight + kByteMarginShare * (entry.released_bytes + entry.output_bytes) *
-                                                           static_cast<float>(worker.slot_count) / worker.link_rate);
+      cost.task_cost += (1 + price) * entry.margin *
+                        (times.weight + kByteMarginShare * (entry.released_bytes + entry.output_bytes) *
+                                            static_cast<float>(worker.slot_count) / worker.link_rate);
     stored_bytes += entry.output_bytes;
     peak_bytes = std::max(peak_bytes, stored_bytes + times.absent_bytes);
     stored_bytes -= entry.released_bytes * std::max(0.0F, 1 - times.absent_bytes / (times.input_bytes + 1));

@@ -201,9 +201,11 @@ void record_progress(PolicyState& state, const WorkerEntry& worker, const Change
       links[end].transfer_count =
           std::max(1.0, (links[end].transfer_count + request.sampled_links[end].transfer_count) / 2);
     }
+    // The model holds the rates within a zone. A slow path between zones is no evidence of a slow link.
     const double pair_bytes =
         static_cast<double>(request.sampled_bytes - std::min(request.sampled_bytes, remaining_bytes)) *
-        (1 + state.workers[worker.index].get_source_load(request.source).transfer_count);
+        (1 + state.workers[worker.index].get_source_load(request.source).transfer_count) *
+        state.zones.get_time_factor(request.source, worker.index);
     // The other transfers may have yet to report.
     for (LinkSample& link : links) link.bytes = std::max(link.bytes, pair_bytes);
     state.cluster.add_transfer_sample(links, pair_bytes, to_seconds(now - request.sampled_at));
