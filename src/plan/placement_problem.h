@@ -55,8 +55,6 @@ struct PlacementProblem {
     uint32_t source = kNoIndex;    // The worker that sends it. With a producer, that task's worker.
     float outside_copy_count = 0;  // Workers outside the problem that will download it.
     float relay_share = 0;         // Of each copy, the share that other receivers send in place of the source.
-    uint32_t origin = 0;           // Its producer's index in the job.
-    float rerun_seconds = 0;       // A worker's time for rerunning that task and its ancestors.
     std::bitset<64> holder_zones;  // By zone, modulo the size: a worker there has the object or is downloading it.
     absl::InlinedVector<Copy, 2> copies;
   };
@@ -74,7 +72,6 @@ struct PlacementProblem {
   float pair_share = 1;              // Of a worker's link rate, what one other worker can use.
   float store_seconds_per_byte = 0;  // From the exit of a task until its outputs are saved.
   float cross_zone_factor = 1;       // On the cost of a byte between zones.
-  float loss_rate = 0;               // Per worker and second.
   float unclaimed_seconds = 0;       // For how long tasks without a home could keep all workers busy.
 
   bool accepts_task(uint32_t task, uint32_t worker) const {

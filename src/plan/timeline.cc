@@ -152,8 +152,6 @@ void Timeline::count_task(uint32_t task, int sign) {
     if (copy == object.copies.end()) copy = &object.copies.emplace_back(Copy{entry.worker, 0, object.bytes});
     copy->reader_count += sign;
     if (copy->reader_count == (sign > 0 ? 1 : 0)) count_copy(object, *copy, factor);
-    if (problem_.loss_rate > 0 && (load.origin_counts[object.origin] += sign) == (sign > 0 ? 1 : 0))
-      load.rerun_seconds += factor * object.rerun_seconds;
     if (sign > 0 && object.source != entry.worker) count_reader(task, object, copy->absent_bytes, 1);
     if (copy->reader_count > 0 || copy->absent_bytes < object.bytes) continue;
     *copy = object.copies.back();
@@ -441,7 +439,6 @@ void Timeline::price_worker(uint32_t index) {
                 square(incoming_seconds) + square(outgoing_seconds));
   cost.total_cost = cost.task_cost + worker.slot_count * (kResourceWeight * prices * horizon_seconds_ +
                                                           (worker.can_claim ? 1 : kMinBusyPrice) * busy_seconds);
-  cost.total_cost += problem_.loss_rate * horizon_seconds_ * load.rerun_seconds * worker.slot_count;
   cost.link_seconds = worker.slot_count * (incoming_seconds + outgoing_seconds);
   cost.end_seconds = std::max(cost.task_end_seconds, get_busy_seconds(index) + worker.later_seconds);
   work_count_ += 2;

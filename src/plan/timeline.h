@@ -1,8 +1,6 @@
 // Predicts when the tasks of a placement run, and holds the cost function by which every move is judged.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "plan/placement_problem.h"
 
 namespace handoff {
@@ -87,8 +85,6 @@ class Timeline {
     double incoming_bytes = 0;
     double outgoing_bytes = 0;
     double absent_bytes = 0;  // The sum over its tasks, which counts an object once per reader.
-    absl::flat_hash_map<uint32_t, int> origin_counts;  // Of the inputs of its tasks.
-    double rerun_seconds = 0;                          // Of those origins, which its loss would rerun.
     WorkerCost accepted;
     WorkerCost evaluated;
     bool has_new_load = false;

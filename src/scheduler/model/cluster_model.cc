@@ -181,8 +181,8 @@ void ClusterModel::advance_time(double seconds) {
   const double decay = std::exp(-seconds / kLossMemorySeconds);
   recent_loss_count_ *= decay;
   recent_worker_seconds_ = recent_worker_seconds_ * decay + seconds * static_cast<double>(live_workers.size());
-  loss_rate_ = std::max(kMinHazardPerSecond, recent_loss_count_ / (recent_worker_seconds_ + kPriorWorkerSeconds));
-  cumulative_hazard_ += seconds * loss_rate_;
+  cumulative_hazard_ +=
+      seconds * std::max(kMinHazardPerSecond, recent_loss_count_ / (recent_worker_seconds_ + kPriorWorkerSeconds));
 
   std::vector<double> throughputs;
   double speed = 0;

@@ -36,8 +36,6 @@ class ClusterModel {
   double get_store_seconds_per_byte() const { return store_traffic_.get_seconds_per_byte(0); }
   // From the exit of a command until the scheduler hears of it.
   double get_report_seconds() const { return report_seconds_; }
-  // Per worker and second.
-  double get_loss_rate() const { return loss_rate_; }
   // The integral of a worker's loss rate over time.
   double get_cumulative_hazard() const { return cumulative_hazard_; }
 
@@ -101,7 +99,6 @@ class ClusterModel {
   double report_seconds_ = 0.01;
   double recent_loss_count_ = 0;
   double recent_worker_seconds_ = 0;
-  double loss_rate_ = 0;
   double cumulative_hazard_ = 0;
 };
 

@@ -88,7 +88,6 @@ class ProblemBuilder {
     add_other_work();
     add_unclaimed_work();
     problem_.cross_zone_factor = static_cast<float>(state_.zones.get_cross_zone_factor());
-    problem_.loss_rate = static_cast<float>(state_.cluster.get_loss_rate());
     problem_.stage_count = std::max<size_t>(stages_.size(), 1);
     problem_.cpu_seconds_per_byte = static_cast<float>(state_.cluster.get_cpu_seconds_per_byte());
     problem_.store_seconds_per_byte = static_cast<float>(state_.cluster.get_store_seconds_per_byte());
@@ -246,13 +245,6 @@ class ProblemBuilder {
     const Object& core_object = core_job_.objects[index];
     PlacementProblem::Object& object = problem_.objects.emplace_back();
     object.bytes = static_cast<float>(estimate_size(index));
-    object.origin = core_job_.graph->get_producer(index);
-    if (!core_job_.plan->is_hot_object[index]) {
-      object.rerun_seconds =
-          std::max<float>(job_.recompute_seconds[object.origin],
-                          job_.model.get_cpu_seconds(object.origin) * state_.usable_worker_count / state_.usable_cpus +
-                              job_.model.estimate_output_bytes(object.origin) / link_rate_);
-    }
     // A source sends about two copies, and its receivers relay the others.
     const auto copy_count = static_cast<float>(std::min(core_object.reference_count, state_.usable_worker_count));
     object.relay_share = 1 - 2 / std::max(copy_count, 2.0F);
