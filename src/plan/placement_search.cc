@@ -26,9 +26,9 @@ constexpr size_t kLongTrialCount = 48;
 // Failed offers beyond one per worker, and how many of them a successful one makes up for.
 constexpr float kExtraOfferCount = 12;
 constexpr float kOffersPerMove = 4;
-// On the end of a worker whose offer has failed, so that others get their turn.
+// Scales the end time of a worker whose offer has failed, so that other workers are tried next.
 constexpr float kFailedSourceFactor = 0.95;
-// Of the source's load, added at random to that of each target.
+// Up to this share of the source's load is added at random to each target's load.
 constexpr float kTargetNoiseShare = 0.2;
 
 class PlacementSearch {
@@ -143,14 +143,12 @@ class PlacementSearch {
   // Offers the tasks whose waits cost the most to the workers that would finish them first.
   void fill_idle_slots() {
     const float min_slowdown = std::ranges::min(problem_.workers, {}, &PlacementProblem::Worker::slowdown).slowdown;
-    const auto estimate_max_gain = [&](uint32_t task) {
-      return timeline_.estimate_gain(
-          task, timeline_.get_ready_seconds(task) + min_slowdown * problem_.tasks[task].run_seconds);
-    };
     std::priority_queue<std::pair<double, uint32_t>> tasks;
     for (uint32_t task = 0; task < problem_.tasks.size(); ++task) {
-      if (!problem_.tasks[task].is_assigned && estimate_max_gain(task) > 0)
-        tasks.emplace(estimate_max_gain(task), task);
+      if (problem_.tasks[task].is_assigned) continue;
+      const double max_gain = timeline_.estimate_gain(
+          task, timeline_.get_ready_seconds(task) + min_slowdown * problem_.tasks[task].run_seconds);
+      if (max_gain > 0) tasks.emplace(max_gain, task);
     }
     for (; !tasks.empty() && has_budget(); tasks.pop()) {
       const uint32_t task = tasks.top().second;

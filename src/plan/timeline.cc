@@ -18,25 +18,25 @@ using MinHeap = std::priority_queue<T, std::vector<T>, std::greater<>>;
 constexpr double kResourceWeight = 3;
 // The weight of all tasks of one stage, as a share of a worker's time until the horizon.
 constexpr float kStageWeight = 0.5;
-// The same for a worker that lacks a whole disk of space.
+// The cost of exceeding the free space by one disk capacity, in the unit of kStageWeight.
 constexpr float kFullDiskWeight = 6;
 // Estimates may be wrong, so busy time has a price even if nothing seems to wait for it.
 constexpr double kMinBusyPrice = 0.05;
-// Per second of a link.
+// The prices of one second of link time that a plan adds or saves.
 constexpr double kAddedBytePrice = 0.7;
 constexpr double kSavedBytePrice = 0.05;
-// Of the time for moving a task's bytes, the share that its margin applies to.
+// A task's margin also applies to this share of the transfer time of its bytes.
 constexpr float kByteMarginShare = 0.3;
-// Of the transfers to a task, the share that remains when its last producer finishes.
+// The share of the transfers to a task that remains when its last producer finishes.
 constexpr float kExposedShare = 0.5;
-// Of the tasks behind a late one, the share that cannot run first instead.
+// The share of the tasks behind a late one that cannot run first instead.
 constexpr float kQueueDelayShare = 0.6;
 // The most that paths outside the problem differ by, as a share of the problem's time.
 constexpr float kMaxOutsideShare = 0.5;
 // The most that unclaimed tasks add to the horizon, as a share of the workers' mean load.
 constexpr float kMaxUnclaimedShare = 0.6;
-// Of the predicted end. A horizon at that end would let one long task gather all others on few workers.
-constexpr float kMinHorizonShare = 0.8;
+// The minimum horizon over the predicted end. At 1, one long task would gather all others on few workers.
+constexpr float kMinHorizonShare = 0.4;
 
 // Returns the price of a second at `time`, which is in units of the horizon. Estimates are wrong by about a fifth, so
 // a worker that seems to end that much earlier still has a third of the price.
@@ -127,7 +127,7 @@ void Timeline::count_output(uint32_t index, float sign) {
 void Timeline::count_reader(uint32_t task, const Object& object, float absent_bytes, float sign) {
   const uint32_t worker = problem_.tasks[task].worker;
   if (object.producer != kNoIndex) {
-    tasks_[task].unmade_bytes += sign * absent_bytes;
+    tasks_[task].unproduced_bytes += sign * absent_bytes;
   } else if (object.source != kNoIndex) {
     absent_bytes *= std::max(get_zone_factor(object, worker),
                              problem_.workers[worker].link_rate / problem_.workers[object.source].link_rate);
@@ -145,7 +145,7 @@ void Timeline::count_task(uint32_t task, int sign) {
   load.cpu_seconds += factor * entry.cpu_seconds;
   load.store_seconds += factor * entry.output_bytes * problem_.store_seconds_per_byte;
   load.absent_bytes -= tasks_[task].absent_bytes;
-  tasks_[task].absent_bytes = tasks_[task].unmade_bytes = 0;
+  tasks_[task].absent_bytes = tasks_[task].unproduced_bytes = 0;
   for (const uint32_t input : problem_.inputs[task]) {
     Object& object = problem_.objects[input];
     auto copy = std::ranges::find(object.copies, entry.worker, &Copy::worker);
@@ -221,8 +221,8 @@ float Timeline::advance_downloads(uint32_t task, Progress& progress) const {
 float Timeline::get_exposed_seconds(uint32_t task) const {
   const TaskTimes& times = tasks_[task];
   const float link_rate = problem_.workers[problem_.tasks[task].worker].link_rate;
-  return std::max(std::clamp(times.unmade_bytes, 0.0F, times.max_input_bytes) / (link_rate * problem_.pair_share),
-                  times.unmade_bytes * kExposedShare / link_rate);
+  return std::max(std::clamp(times.unproduced_bytes, 0.0F, times.max_input_bytes) / (link_rate * problem_.pair_share),
+                  times.unproduced_bytes * kExposedShare / link_rate);
 }
 
 // Takes the slots that are free first, and returns the time at which the task's outputs are saved.
@@ -263,7 +263,7 @@ std::vector<uint32_t> Timeline::simulate_forward() {
       if (problem_.tasks[producer].worker != problem_.tasks[times.last_producer].worker)
         times.remote_ready = std::max(times.remote_ready, get_finish(producer));
     }
-    times.predicted_unmade_bytes = times.unmade_bytes;
+    times.predicted_unproduced_bytes = times.unproduced_bytes;
     events.emplace(arrivals[task] = std::max(arrivals[task], times.ready + get_exposed_seconds(task)), task);
   };
   for (uint32_t worker = 0; worker < workers_.size(); ++worker) reset_progress(worker, progress[worker]);
@@ -375,7 +375,7 @@ void Timeline::simulate_worker(uint32_t index, WorkerCost& cost) {
     times.evaluated.slot_free = progress_.slot_free_times.front();
     const bool follows_producer = times.last_producer != kNoIndex &&
                                   problem_.tasks[times.last_producer].worker == index &&
-                                  times.unmade_bytes <= times.predicted_unmade_bytes + times.input_bytes / 1024;
+                                  times.unproduced_bytes <= times.predicted_unproduced_bytes + times.input_bytes / 1024;
     const float ready =
         follows_producer ? std::max(times.remote_ready, tasks_[times.last_producer].evaluated.finish) : times.ready;
     times.evaluated.finish =

@@ -58,12 +58,12 @@ class Timeline {
     float weight = 0;
     float input_bytes = 0;
     float max_input_bytes = 0;
-    float absent_bytes = 0;  // Of its inputs, on its worker. Slow sources count more.
-    float unmade_bytes = 0;  // The part of that whose producers have yet to finish.
+    float absent_bytes = 0;      // Of its inputs, on its worker. Slow sources count more.
+    float unproduced_bytes = 0;  // The part of that whose producers have yet to finish.
     Run accepted;
     Run evaluated;
     // The others are results of `predict`.
-    float predicted_unmade_bytes = 0;
+    float predicted_unproduced_bytes = 0;
     float ready = 0;
     uint32_t last_producer = kNoIndex;
     float remote_ready = 0;  // Without the producers on the worker of `last_producer`.

@@ -11,7 +11,7 @@ namespace {
 
 struct Candidate {
   JobOrder job_order;
-  bool is_plain = true;  // It needs no resource, so that other workers can run it too.
+  bool is_unconstrained = true;  // It needs no resource, so that other workers can run it too.
   Priority priority = 0;
   JobState* job = nullptr;
   TaskIndex task = 0;
@@ -55,7 +55,7 @@ Candidates list_candidates(PolicyState& state, WorkerIndex index, bool includes_
   }
   state.commands.count_lookups(1 + candidates.size());
   std::ranges::sort(candidates, {}, [](const Candidate& entry) {
-    return std::tuple(entry.job_order, entry.is_plain, entry.priority, entry.task);
+    return std::tuple(entry.job_order, entry.is_unconstrained, entry.priority, entry.task);
   });
   return candidates;
 }
@@ -88,30 +88,30 @@ double estimate_slot_wait(PolicyState& state, const WorkerEntry& worker, uint32_
   return 0;
 }
 
-// Whether `is_unsuited` holds for the worker, but not for some other one on which the task fits.
-template <typename Predicate>
-bool has_better_worker(const PolicyState& state, const Demand& demand, WorkerIndex worker, Predicate is_unsuited) {
-  return is_unsuited(worker) && std::ranges::any_of(state.core.get_live_workers(), [&](WorkerIndex index) {
-           return state.workers[index].is_usable && !is_unsuited(index) && state.core.get_worker(index).can_fit(demand);
+enum class Suitability : uint8_t {
+  kSuitable,
+  kTooSlow,  // A typical worker would end the task sooner, even after all its other work.
+  kLifetimeTooShort,
+};
+
+Suitability get_suitability(const PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex worker) {
+  const double run_seconds = job.model.get_run_seconds(task);
+  const double seconds = state.cluster.get_slowdown(worker) * run_seconds;
+  if (seconds > state.get_lifetime_seconds(worker)) return Suitability::kLifetimeTooShort;
+  return seconds > state.get_horizon_seconds() + 2 * run_seconds ? Suitability::kTooSlow : Suitability::kSuitable;
+}
+
+// Whether `worker` has `suitability` for the task, and another one on which the task fits has a better one.
+bool has_better_worker(const PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex worker,
+                       Suitability suitability) {
+  return get_suitability(state, job, task, worker) == suitability &&
+         std::ranges::any_of(state.core.get_live_workers(), [&](WorkerIndex index) {
+           return state.workers[index].is_usable && get_suitability(state, job, task, index) < suitability &&
+                  state.core.get_worker(index).can_fit(job.job.get_demand(task));
          });
 }
 
-// Whether the worker would end the task so late that a typical one, after all its other work, would be sooner.
-bool is_too_slow(const PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex worker) {
-  const double run_seconds = job.model.get_run_seconds(task);
-  return has_better_worker(state, job.job.get_demand(task), worker, [&](WorkerIndex index) {
-    return state.cluster.get_slowdown(index) * run_seconds > state.get_horizon_seconds() + 2 * run_seconds;
-  });
-}
-
-// Whether the worker's time limit would end the task, and another worker's would not.
-bool exceeds_lifetime(const PolicyState& state, const JobState& job, TaskIndex task, WorkerIndex worker) {
-  return has_better_worker(state, job.job.get_demand(task), worker, [&](WorkerIndex index) {
-    return state.cluster.get_slowdown(index) * job.model.get_run_seconds(task) > state.get_lifetime_seconds(index);
-  });
-}
-
-bool is_plain_worker(const WorkerEntry& worker) { return worker.resources.empty() && !worker.lifetime_end; }
+bool is_unconstrained_worker(const WorkerEntry& worker) { return worker.resources.empty() && !worker.lifetime_end; }
 
 // One step for one worker. Each function returns whether it has changed a queue.
 class Dispatcher {
@@ -139,7 +139,7 @@ class Dispatcher {
         if (handle_unfit_task(job, task, demand)) return true;
         continue;
       }
-      if (exceeds_lifetime(state_, job, task, worker_.index)) {
+      if (has_better_worker(state_, job, task, worker_.index, Suitability::kLifetimeTooShort)) {
         if (candidate.queue != nullptr) return move_task(state_, job, task, kNone), true;
         continue;
       }
@@ -220,7 +220,7 @@ class Dispatcher {
           const Demand demand = job.job.get_demand(other.task);
           const uint32_t other_count = worker_.count_slots(demand);
           return other_count <= free_slots && other_count > std::max(slot_count, free_slots - slot_count) &&
-                 2 * job.model.estimate_output_bytes(other.task) < get_spare_bytes(state_, worker_) &&
+                 2 * job.model.estimate_output_bytes(other.task) < get_usable_bytes(state_, worker_) &&
                  demand.resources.empty() && worker_.can_fit(demand) &&
                  static_cast<double>(candidate.queue->runnable.size() * slot_count) <
                      kMinBatchWaves * (other_count - slot_count);
@@ -229,12 +229,12 @@ class Dispatcher {
   }
 
   // A worker that has resources or a time limit is the last to be offered a task that any worker can run.
-  bool should_yield_to_plain_worker(const Demand& demand) const {
+  bool should_yield_to_unconstrained_worker(const Demand& demand) const {
     constexpr size_t kMaxWorkerCount = 16;
-    return !is_plain_worker(worker_) &&
+    return !is_unconstrained_worker(worker_) &&
            std::ranges::any_of(state_.dispatch_workers | std::views::take(kMaxWorkerCount), [&](WorkerIndex index) {
              const WorkerEntry& other = state_.core.get_worker(index);
-             return is_plain_worker(other) && other.can_fit(demand) &&
+             return is_unconstrained_worker(other) && other.can_fit(demand) &&
                     other.used_slots + state_.workers[index].queued_slots < other.cpus;
            });
   }
@@ -245,12 +245,13 @@ class Dispatcher {
     const auto is_local = [&](ObjectIndex input) { return worker_.has_present_replica(job.job.get_key(input)); };
     if (has_enough_tasks && !entry_.waiters.empty() && !std::ranges::all_of(job.job.get_inputs(task), is_local))
       return false;
-    if (lacks_space_ || is_too_slow(state_, job, task, worker_.index)) return false;
-    if (should_yield_to_plain_worker(job.job.get_demand(task))) return state_.request_dispatch(worker_.index), false;
+    if (lacks_space_ || has_better_worker(state_, job, task, worker_.index, Suitability::kTooSlow)) return false;
+    if (should_yield_to_unconstrained_worker(job.job.get_demand(task)))
+      return state_.request_dispatch(worker_.index), false;
     if (job.job.is_throttled(task)) return defer_task(state_, job, task, Stage::kThrottled), true;
     if (!should_admit(state_, job, task)) return defer_task(state_, job, task, Stage::kNotAdmitted), true;
     // Its earlier tasks free space while the new part fills it.
-    double max_bytes = kOvercommitFactor * std::max(0.0, get_spare_bytes(state_, worker_));
+    double max_bytes = kOvercommitFactor * std::max(0.0, get_usable_bytes(state_, worker_));
     if (entry_.queues.empty() &&
         static_cast<double>(state_.core.estimate_free_bytes(worker_)) > job.model.estimate_output_bytes(task) &&
         (is_leading_task(state_, job, task) || worker_.replicas.empty())) {
@@ -271,10 +272,10 @@ class Dispatcher {
   bool start_task(JobState& job, TaskIndex task) {
     if (!should_admit(state_, job, task)) return defer_task(state_, job, task, Stage::kNotAdmitted), true;
     const Key key = job.job.get_key(task);
-    if (job.model.estimate_output_bytes(task) > get_spare_bytes(state_, worker_) &&
+    if (job.model.estimate_output_bytes(task) > get_usable_bytes(state_, worker_) &&
         estimate_growth_bytes(job, task) > 0 && worker_.guessed_attempt_count == 0 &&
         !(is_leading_task(state_, job, task) && find_emptiest_worker(state_, worker_, job, task) == worker_.index)) {
-      const double missing_bytes = job.model.estimate_output_bytes(task) - get_spare_bytes(state_, worker_);
+      const double missing_bytes = job.model.estimate_output_bytes(task) - get_usable_bytes(state_, worker_);
       lacks_space_ = !make_space(
           state_, worker_, state_.core.estimate_free_bytes(worker_) + static_cast<uint64_t>(missing_bytes), job, task);
       if (lacks_space_) return is_leading_task(state_, job, task) && move_to_emptiest_worker(job, task);
@@ -355,7 +356,7 @@ void dispatch_tasks(PolicyState& state) {
         const IdleOrder order = *next;
         if (budget.is_spent()) {
           state.request_dispatch(std::get<2>(order));
-        } else if (!is_plain_worker(state.core.get_worker(std::get<2>(order)))) {
+        } else if (!is_unconstrained_worker(state.core.get_worker(std::get<2>(order)))) {
           state.request_dispatch(std::get<2>(order));
           ++failure_count;
         } else {

@@ -24,20 +24,20 @@ constexpr double kMaxCredit = 5e6;
 }  // namespace
 
 // Urgent plans that gain little may take time in proportion to the scheduler's other work, and a little in any case.
-double Planner::count_income() const {
+double Planner::count_earned_credit() const {
   return kCreditPerWork * static_cast<double>(state_.core.get_metrics().get_work_count()) +
          kCreditPerSecond * to_seconds(state_.core.get_time() - state_.core.get_start_time()) + kMaxCredit;
 }
 
-// A plan ages as its tasks run. News, or a worker that idles beside queued tasks, calls for one at once, as far as the
-// credit lasts. The pause then grows with each plan that gains little.
+// Plans are periodic. While credit remains, new work or an idle worker beside queued tasks triggers one earlier. The
+// pause between those grows with each plan whose gain is below kMinGain.
 bool Planner::is_due(const JobState& job) const {
   if (job.partition_count > 0) return false;
   const TimeUs age_us = state_.core.get_time() - job.planned_at;
   if (to_seconds(age_us) * kMinPlanCount >= job.plan_seconds) return true;
-  if (count_income() < spent_work_count_) return false;
+  if (count_earned_credit() < spent_work_count_) return false;
   const double pause_seconds =
-      std::min(kFirstPauseSeconds, job.plan_seconds / kMaxPlanCount) * std::pow(kPauseFactor, job.futile_plan_count) +
+      std::min(kFirstPauseSeconds, job.plan_seconds / kMaxPlanCount) * std::pow(kPauseFactor, job.low_gain_plan_count) +
       job.plan_seconds / kMaxPlanCount;
   return job.has_new_work ||
          (!state_.idle_workers.empty() && state_.queued_slots > 0 && to_seconds(age_us) >= pause_seconds);
@@ -54,11 +54,11 @@ void Planner::start_plan() {
   for (size_t count = std::min(ids.size(), kMaxJobCount); count > 0 && job == nullptr; --count) {
     const auto next = ids.upper_bound(last_job_);
     last_job_ = next == ids.end() ? *ids.begin() : *next;
-    if (is_due(*state_.find_job(last_job_))) job = state_.find_job(last_job_);
+    if (JobState* candidate = state_.find_job(last_job_); is_due(*candidate)) job = candidate;
   }
   if (job == nullptr) return;
   job->planned_at = state_.core.get_time();
-  if (std::exchange(job->has_new_work, false)) job->futile_plan_count = 0;
+  if (std::exchange(job->has_new_work, false)) job->low_gain_plan_count = 0;
   auto keys = std::make_shared<ProblemKeys>();
   auto problem = std::make_shared<PlacementProblem>(build_problem(state_, *job, *keys));
   const uint64_t build_count = state_.core.get_metrics().get_work_count() - first_count;
@@ -68,7 +68,7 @@ void Planner::start_plan() {
     is_planning_ = false;
     if (placement->gain < kMinGain) {
       spent_work_count_ =
-          std::max(spent_work_count_, count_income() - kMaxCredit) + static_cast<double>(placement->work_count);
+          std::max(spent_work_count_, count_earned_credit() - kMaxCredit) + static_cast<double>(placement->work_count);
     }
     spent_work_count_ += kCreditPerWork * static_cast<double>(build_count);
     next_plan_at_ =
@@ -101,7 +101,7 @@ void Planner::apply_placement(JobState& job, const ProblemKeys& keys, const Plac
   for (size_t index = 0; index < placement.link_shares.size(); ++index)
     state_.workers[keys.workers[index]].link_share = placement.link_shares[index];
   state_.commands.count_stolen_tasks(move_count);
-  job.futile_plan_count = placement.gain >= kMinGain ? 0 : job.futile_plan_count + 1;
+  job.low_gain_plan_count = placement.gain >= kMinGain ? 0 : job.low_gain_plan_count + 1;
   // It takes several plans to cover a job whose problem leaves out workers.
   job.plan_seconds =
       std::min<double>(placement.end_seconds, kMaxAgeFactor * to_seconds(job.planned_at - job.started_at)) *

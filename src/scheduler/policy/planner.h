@@ -16,7 +16,7 @@ class Planner {
   void start_plan();
 
  private:
-  double count_income() const;
+  double count_earned_credit() const;
   bool is_due(const JobState& job) const;
   void apply_placement(JobState& job, const ProblemKeys& keys, const Placement& placement);
 

@@ -133,7 +133,7 @@ class ProblemBuilder {
             static_cast<float>(entry.blocked_since == 0 ? 0 : kWaitFactor * to_seconds(now - entry.blocked_since)),
         .later_seconds = static_cast<float>(std::max(0.0, later_seconds) * slowdown / worker.cpus),
         .lifetime_seconds = static_cast<float>(state_.get_lifetime_seconds(index)),
-        .free_bytes = static_cast<float>(std::max(0.0, get_spare_bytes(state_, worker))),
+        .free_bytes = static_cast<float>(std::max(0.0, get_usable_bytes(state_, worker))),
         .capacity_bytes = static_cast<float>(worker.capacity_bytes + 1),
         .outgoing_bytes = static_cast<float>(entry.outgoing.all_bytes),
         .can_claim = !state_.sharing_jobs.empty() && !entry.is_starving(),

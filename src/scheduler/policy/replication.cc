@@ -33,7 +33,7 @@ double estimate_recompute_seconds(const PolicyState& state, const JobState& job,
 void Replicator::handle_commit(JobState& job, TaskIndex task) {
   constexpr double kCopyOverheadSeconds = 1e-3;
   constexpr double kMaxHazard = 0.25;
-  constexpr double kMaxPreciousHazard = 0.002;
+  constexpr double kMaxNeededCopyHazard = 0.002;
   // A result that no collector has taken by then may wait for hours.
   constexpr TimeUs kResultWaitUs = 3 * kSecond;
   const ReplicationPolicy policy = state_.core.get_options().replication;
@@ -59,7 +59,7 @@ void Replicator::handle_commit(JobState& job, TaskIndex task) {
     const double copy_seconds =
         static_cast<double>(job.job.get_size(output)) / state_.cluster.get_typical_link_rate() + kCopyOverheadSeconds;
     if (copy_seconds > kMaxHazard * loss_seconds) continue;
-    job.is_precious[output] = copy_seconds < kMaxPreciousHazard * loss_seconds;
+    job.needs_second_copy[output] = copy_seconds < kMaxNeededCopyHazard * loss_seconds;
     hazard_heap_.emplace_back(state_.cluster.get_cumulative_hazard() + copy_seconds / loss_seconds, key);
     std::ranges::push_heap(hazard_heap_, std::greater());
   }

@@ -13,7 +13,7 @@ Priority find_next_use(PolicyState& state, Key key, WorkerIndex worker) {
   const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(get_index(key));
   if (consumers.size() > kMaxConsumerCount) return kPrefetchOffset / 2;
   state.commands.count_lookups(consumers.size());
-  Priority next_use = job.is_precious[get_index(key)] ? kNoUse - 1 : kNoUse;
+  Priority next_use = job.needs_second_copy[get_index(key)] ? kNoUse - 1 : kNoUse;
   for (const TaskIndex consumer : consumers) {
     const TaskPlacement& entry = job.tasks[consumer];
     if (entry.home != worker || job.job.get_row(consumer).state != TaskState::kPending) continue;
@@ -43,7 +43,7 @@ bool waits_for_earlier_job(const PolicyState& state, const JobState& job) {
 
 }  // namespace
 
-double get_spare_bytes(const PolicyState& state, const WorkerEntry& worker) {
+double get_usable_bytes(const PolicyState& state, const WorkerEntry& worker) {
   return static_cast<double>(state.core.estimate_free_bytes(worker)) -
          kHeadroomShare * static_cast<double>(worker.capacity_bytes);
 }
@@ -108,7 +108,7 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
       estimate_growth_bytes(job, task) <= 0) {
     for (const WorkerIndex index : state.core.get_live_workers()) {
       if (state.workers[index].is_usable)
-        movable_bytes = std::max(movable_bytes, get_spare_bytes(state, state.core.get_worker(index)));
+        movable_bytes = std::max(movable_bytes, get_usable_bytes(state, state.core.get_worker(index)));
     }
   }
   const bool may_move = movable_bytes > 0;

@@ -9,7 +9,7 @@ namespace handoff::policy {
 inline constexpr double kHeadroomShare = 0.08;
 
 // Returns the free space that work which can wait may take.
-double get_spare_bytes(const PolicyState& state, const WorkerEntry& worker);
+double get_usable_bytes(const PolicyState& state, const WorkerEntry& worker);
 // Returns the bytes of the task's inputs that `worker` lacks.
 uint64_t count_absent_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker);
 // Returns the bytes that `task` writes, less its shares of the inputs.

@@ -93,7 +93,7 @@ struct JobState {
         model(job),
         tasks(job.tasks.size()),
         recompute_seconds(job.tasks.size()),
-        is_precious(job.objects.size()) {}
+        needs_second_copy(job.objects.size()) {}
 
   const Job& job;
   const int64_t negated_priority;
@@ -107,7 +107,7 @@ struct JobState {
   absl::btree_map<std::pair<Stage, uint32_t>, absl::btree_set<uint32_t>> deferred_tasks;
   std::optional<JobOrder> listed_order;  // Its key in PolicyState::sharing_jobs.
   std::vector<float> recompute_seconds;  // By task, with the ancestors that would rerun too.
-  std::vector<bool> is_precious;         // By object. Its second copy is worth scarce disk space.
+  std::vector<bool> needs_second_copy;   // By object. Its second copy is worth scarce disk space.
   TaskIndex next_refreshed_task = 0;     // The progress since the model's last refresh, as is the next.
   uint32_t next_reviewed_group = 0;
   uint64_t request_count = 0;
@@ -118,9 +118,9 @@ struct JobState {
   TimeUs next_forecast_at = 0;
   TimeUs started_at = 0;
   TimeUs planned_at = 0;
-  double plan_seconds = 0;    // The time that the last plan covers.
-  int futile_plan_count = 0;  // Plans in a row that gained little.
-  bool has_new_work = false;  // Since the last plan, a part was claimed or the estimates have changed.
+  double plan_seconds = 0;      // The time that the last plan covers.
+  int low_gain_plan_count = 0;  // Plans in a row that gained little.
+  bool has_new_work = false;    // Since the last plan, a part was claimed or the estimates have changed.
 
   // Returns the tasks that are claimed together with `task`. Some may have moved to other parts.
   std::span<const TaskIndex> get_part_tasks(TaskIndex task) const {

@@ -30,15 +30,15 @@ bool find_space(PolicyState& state, const JobState& job, Key key, const WorkerEn
   constexpr uint64_t kMinCopiesInFreeSpace = 4;
   if (worker.replicas.contains(key)) return true;
   const uint64_t bytes = job.job.get_size(get_index(key));
-  const double spare_bytes = get_spare_bytes(state, worker) - static_cast<double>(bytes);
+  const double usable_bytes = get_usable_bytes(state, worker) - static_cast<double>(bytes);
   if (is_prefetch(request.priority) ||
-      (request.task == kNone && !job.is_precious[get_index(key)] && !job.job.is_pending_result(get_index(key)))) {
+      (request.task == kNone && !job.needs_second_copy[get_index(key)] && !job.job.is_pending_result(get_index(key)))) {
     // The worker's own tasks may yet need the space of their part.
     const uint32_t part = task == kNone || state.workers[worker.index].queues.empty() ? kNone : job.tasks[task].part;
-    return spare_bytes >= std::max(kPrefetchHeadroomShare * static_cast<double>(worker.capacity_bytes),
-                                   part == kNone ? 0 : job.parts[part].peak_bytes);
+    return usable_bytes >= std::max(kPrefetchHeadroomShare * static_cast<double>(worker.capacity_bytes),
+                                    part == kNone ? 0 : job.parts[part].peak_bytes);
   }
-  if (spare_bytes >= 0) return true;
+  if (usable_bytes >= 0) return true;
   if (request.task == kNone) return kMinCopiesInFreeSpace * bytes < worker.get_free_bytes();
   const WorkerState& entry = state.workers[worker.index];
   std::optional<SpaceOrder> first;
