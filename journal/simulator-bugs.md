@@ -168,3 +168,26 @@ outputs of a task that has caused two rollbacks still stay during every rollback
 
 The first version put all retained objects back on the worklist at each slow tick. A non-empty worklist postpones the
 verdict on a disk stall, so seed 91000621 hung. Only objects that are no longer retained go back now.
+
+## Holds, early estimates and full disks
+
+| Case | Cause | Fix |
+|---|---|---|
+| `--hold` 2208372 | The failure of its consumers released an uncommitted upload, which the hold then committed | An upload is kept for a takeover from its first copy |
+| `--hold` 2200356, 2205871 | The checker was wrong. The eleventh worker error uses a retry, but it counted only attempts that had started | It counts every journaled failure, for `retry_delay` too, and an unstarted attempt may use a retry only after ten others and a disk fault |
+| `--minimal-disks` 11882 | While a second copy awaited space, forced tasks filled the disks. Mirroring then spent the remainder on a copy that released nothing | Force no task then, and first mirror what derives from held objects. Neither suffices alone. A task without a hint was a wrong guess |
+| Six jobs that each need about 90 MB, on four disks of 40 MB | The job with the lowest first sample (2.6 MB, for a mean of 5.6 MB) overtook the others, which held 60 MB by then | See below |
+
+| Admission | Failing of 48 seeds |
+|---|--:|
+| Before | 21 |
+| Check commits from a third of the pool | 4 |
+| From a quarter, or an eighth | 3 |
+| From a quarter with several jobs, and a margin of 1/n on a job's need (chosen) | 0 |
+
+Still open:
+
+- A job without hints that needs over half of a disk has no guarantee. Six such jobs failed when a task that writes one byte
+  ran beside root tasks that write 3 to 9 MB. Recovery would need the deletion of needed objects, which promise 3 forbids.
+- The order of mirror copies is a heuristic. Among the derived objects, one that releases nothing can still come first.
+- The upload fix and the admission margin have no regression test. Two scenarios for each passed with the fix reverted.

@@ -7,7 +7,10 @@
 namespace handoff::simulation {
 
 JobHistory::JobHistory(const JobScenario& scenario, JobId id)
-    : scenario(scenario), graph(*scenario.graph), attempts(graph.get_task_count()) {
+    : scenario(scenario),
+      graph(*scenario.graph),
+      attempts(graph.get_task_count()),
+      failure_times(graph.get_task_count()) {
   journaled.id = id;
   journaled.tasks.resize(graph.get_task_count());
   journaled.objects = ObjectRows(graph.get_object_count());

@@ -21,8 +21,7 @@ struct AttemptHistory {
   std::optional<ContentMap> outputs;  // Set once they are stored after a success.
   ContentMap journaled_puts;
   bool has_processes = true;
-  bool has_failed = false;      // By its own exit code.
-  bool has_used_retry = false;  // The journal counts its failure.
+  bool has_failed = false;  // By its own exit code.
   TimeUs exit_time = 0;
   bool is_committed = false;
   bool has_worker_fault = false;  // Its worker process has ended, or could not store its outputs.
@@ -67,6 +66,8 @@ struct JobHistory {
   const JobGraph& graph;
   JournaledJob journaled;
   std::vector<std::map<uint32_t, AttemptHistory>> attempts;  // By task and attempt number.
+  // By task, the time of each failure that the journal counts, including those of attempts that did not start.
+  std::vector<std::vector<TimeUs>> failure_times;
   ContentMap collected_results;
   std::map<ObjectIndex, TimeUs> release_times;  // When each object last stopped being needed.
   std::map<ObjectIndex, TimeUs> reuse_times;    // When it was needed again.

@@ -113,6 +113,7 @@ void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
 }
 
 void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
+  constexpr uint32_t kMaxWorkerErrors = 10;  // Further ones use the task's retries.
   JobHistory& job = get_job(record.job());
   const TaskIndex task = record.task();
   const TaskRow previous = job.journaled.tasks[task];
@@ -137,9 +138,12 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   if (row.state == previous.state) return;
   if (previous.state == TaskState::kSaving && job.get_rerun_mode(task) != RerunMode::kNever)
     check_end_of_sync(job, task);
-  if (AttemptHistory* attempt = job.find_attempt(task, row.attempt_count);
-      attempt && row.failure_count > previous.failure_count)
-    attempt->has_used_retry = true;
+  if (row.failure_count > previous.failure_count) {
+    const AttemptHistory* attempt = job.find_attempt(task, row.attempt_count);
+    SIMULATION_EXPECT(attempt || (row.attempt_count > kMaxWorkerErrors && count_faults({FaultKind::kFailingDisk}) > 0),
+                      "{} uses a retry although it did not start", AttemptId{record.job(), task, row.attempt_count});
+    job.failure_times[task].push_back(attempt ? attempt->exit_time : first_event_time_);
+  }
   if (row.state == TaskState::kAssigned) check_retry_delay(job, task);
   for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_release_if_unneeded(input, turn_time_);
   if (row.state == TaskState::kFailed && !is_oversized) {
@@ -241,10 +245,9 @@ void PromiseChecker::check_rerun(JobHistory& job, TaskIndex task) {
 
 void PromiseChecker::check_retry_delay(const JobHistory& job, TaskIndex task) const {
   TimeUs delay_us = job.graph.get_settings(task).retry_delay_us;
-  for (const auto& [number, attempt] : job.attempts[task]) {
-    if (!attempt.has_used_retry) continue;
-    SIMULATION_EXPECT(turn_time_ >= attempt.exit_time + delay_us, "{} is retried before its delay_us={} has passed",
-                      AttemptId{job.journaled.id, task, number}, delay_us);
+  for (const TimeUs failure_time : job.failure_times[task]) {
+    SIMULATION_EXPECT(turn_time_ >= failure_time + delay_us,
+                      "job={} task={} is retried before its delay_us={} has passed", job.journaled.id, task, delay_us);
     delay_us *= 2;
   }
 }

@@ -79,8 +79,7 @@ void PromiseChecker::check_inputs(const AttemptId& id) {
 void PromiseChecker::check_memory(const AttemptId& id, const pb::TaskSpec& spec) {
   const JobHistory& job = get_job(id.job);
   // Every simulated worker offers every value of a list.
-  const size_t count =
-      std::ranges::count_if(job.attempts[id.task] | std::views::values, &AttemptHistory::has_used_retry);
+  const size_t count = job.failure_times[id.task].size();
   SIMULATION_EXPECT(spec.memory_bytes() == job.graph.get_settings(id.task).get_memory_bytes(count),
                     "{} gets memory_bytes={} after failure_count={}", id, spec.memory_bytes(), count);
 }

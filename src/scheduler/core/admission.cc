@@ -10,6 +10,13 @@ namespace {
 // Returns the most further space that the job needs up to the task of `rank`.
 int64_t get_need_bytes(Job& job, size_t rank) { return job.booking.profile.get_peak(2 * rank); }
 
+// Returns the most further space that the job needs to finish. Jobs take turns by this value, which would favor the job
+// with the lowest underestimate, so estimates get a margin that shrinks with the number of samples.
+int64_t get_job_need_bytes(Job& job) {
+  const int64_t bytes = get_need_bytes(job, job.tasks.size());
+  return bytes + (job.booking.has_unhinted_task ? bytes / job.booking.max_sample_count : 0);
+}
+
 // Returns the further space that other jobs must leave to a started job. They may need a whole disk, so they must not
 // rely on its estimates.
 int64_t get_promised_bytes(const AdmissionState& admission, const DiskBooking& booking) {
@@ -31,7 +38,7 @@ bool is_safe(State& state, Job& job, TaskIndex task, int64_t bytes, int64_t held
   }
   if (admission.future_bytes + bytes <= free_bytes) return true;
 
-  const int64_t need_bytes = get_need_bytes(job, job.tasks.size());
+  const int64_t need_bytes = get_job_need_bytes(job);
   bool is_first = true;
   for (const auto& [other_need_bytes, id] : get_started_jobs(state)) {
     if (id == job.get_id() || need_bytes + bytes <= free_bytes) break;
@@ -113,7 +120,7 @@ const absl::btree_set<std::pair<int64_t, JobId>>& get_started_jobs(State& state)
     DiskBooking& booking = job->booking;
     booking.is_dirty = false;
     admission.started_jobs.erase({booking.listed_need_bytes, id});
-    booking.listed_need_bytes = booking.held_bytes > 0 ? get_need_bytes(*job, job->tasks.size()) : -1;
+    booking.listed_need_bytes = booking.held_bytes > 0 ? get_job_need_bytes(*job) : -1;
     if (booking.held_bytes > 0) admission.started_jobs.emplace(booking.listed_need_bytes, id);
   }
   return admission.started_jobs;
@@ -143,10 +150,12 @@ bool is_admitted(State& state, Job& job, TaskIndex task, int64_t bytes) {
 bool is_commit_admitted(State& state, Job& job, TaskIndex task, uint64_t output_bytes) {
   const int64_t bytes = static_cast<int64_t>(output_bytes) * job.get_booked_copy_count(task);
   const int64_t held_bytes = state.admission.held_bytes;
-  // No finished work is discarded on the strength of estimates alone.
-  const bool are_disks_half_empty =
-      2 * (held_bytes - get_booked_bytes(job, task) + bytes) <= state.admission.capacity_bytes;
-  return are_disks_half_empty || is_pool_unknown(state) || releases_bytes(job, task, bytes) ||
+  // No finished work is discarded on the strength of estimates alone. With several jobs the threshold is lower,
+  // because the first outputs of all of them stay until one job has passed its peak.
+  const bool is_usage_low = held_bytes - get_booked_bytes(job, task) + bytes <=
+                            std::max(state.admission.capacity_bytes / (held_bytes == job.booking.held_bytes ? 2 : 4),
+                                     state.admission.largest_disk_bytes / 2);
+  return is_usage_low || is_pool_unknown(state) || releases_bytes(job, task, bytes) ||
          is_safe(state, job, task, bytes, held_bytes) ||
          is_safe(state, job, task, bytes, held_bytes - count_unchecked_bytes(state, job, task));
 }

@@ -159,6 +159,7 @@ void add_sample(Job& job, TaskIndex task, std::span<const uint64_t> output_sizes
   peak_bytes = std::max(peak_bytes, std::reduce(output_sizes.begin(), output_sizes.end()));
   job.booking.has_new_class_size |= samples.sample_count == 0;
   if (samples.sample_count++ == 0) samples.output_bytes.resize(output_sizes.size());
+  job.booking.max_sample_count = std::max(job.booking.max_sample_count, samples.sample_count);
   samples.peak_bytes += static_cast<double>(peak_bytes);
   samples.max_peak_bytes = std::max(samples.max_peak_bytes, peak_bytes);
   for (size_t index = 0; index < samples.output_bytes.size(); ++index) {

@@ -110,6 +110,7 @@ struct DiskBooking {
   int64_t listed_need_bytes = -1;  // Its key in AdmissionState::started_jobs. -1: not listed.
   uint64_t max_output_bytes = 0;   // No object that is known or hinted is larger.
   uint32_t front_rank = 0;         // Of the first open task.
+  uint32_t max_sample_count = 1;   // Of any class, and at least 1.
   int64_t copy_count = 2;          // Booked for an object that cannot be recomputed.
   bool has_unhinted_task = false;
   bool has_irreplaceable_output = false;

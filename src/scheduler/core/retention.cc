@@ -139,8 +139,11 @@ bool is_pinned_for_rollback(const Job& job, ObjectIndex object) {
 }
 
 bool is_kept_for_takeover(const Job& job, ObjectIndex object) {
-  const TaskRow& row = job.get_row(job.graph->get_producer(object));
-  if (job.graph->get_hold_on_failure_ms() == 0 || !row.has_committed() || row.is_stale || row.is_partial) return false;
+  const TaskIndex producer = job.graph->get_producer(object);
+  const TaskRow& row = job.get_row(producer);
+  // An upload is verified against a known checksum, so its first copy is valid before the commit.
+  const bool is_valid = row.has_committed() || job.is_upload(producer);
+  if (job.graph->get_hold_on_failure_ms() == 0 || !is_valid || row.is_stale || row.is_partial) return false;
   const auto may_run_again = [&](TaskIndex consumer) {
     return job.get_row(consumer).is_unsuccessful() ||
            (!job.can_recompute(object) && job.can_rerun(consumer) &&

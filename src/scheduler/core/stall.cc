@@ -132,14 +132,18 @@ bool lacks_copy_target(State& state, Job& job, ObjectIndex object) {
          choose_copy_target(state, job, object) == nullptr;
 }
 
+// Whether no worker has the space for a required copy of an output of the job's first open task.
+bool is_front_save_blocked(State& state, Job& job) {
+  const TaskIndex front = get_front_task(job);
+  return job.get_row(front).state == TaskState::kSaving &&
+         std::ranges::any_of(job.get_outputs(front),
+                             [&](ObjectIndex output) { return lacks_copy_target(state, job, output); });
+}
+
 // Whether the job's first open task lacks disk space, as opposed to a larger worker or its submitter.
 bool waits_for_space(State& state, Job& job) {
   const TaskIndex front = get_front_task(job);
-  if (job.get_row(front).state == TaskState::kSaving) {
-    return std::ranges::any_of(job.get_outputs(front),
-                               [&](ObjectIndex output) { return lacks_copy_target(state, job, output); });
-  }
-  return job.tasks[front].is_ready && fits_any_worker(state, job, front);
+  return is_front_save_blocked(state, job) || (job.tasks[front].is_ready && fits_any_worker(state, job, front));
 }
 
 void add_candidates(State& state, const Job& job, TaskIndex task) {
@@ -170,9 +174,10 @@ void list_candidates(State& state, bool ignores_admission) {
       jobs, [](const Job* job) { return job->delayed_task_count > 0 && job->booking.held_bytes > 0; });
   std::erase_if(jobs, [](const Job* job) { return job->ready_task_count == 0; });
   // A forced task could take the space that such a job is about to gain by giving up its redundancy.
-  state.stall.is_forcing = ignores_admission && std::ranges::none_of(jobs, [&](Job* job) {
-                             return has_redundancy(state, *job) && is_front_admitted(state, *job);
-                           });
+  state.stall.is_forcing =
+      ignores_admission && std::ranges::none_of(jobs, [&](Job* job) {
+        return has_redundancy(state, *job) && (is_front_admitted(state, *job) || is_front_save_blocked(state, *job));
+      });
   for (Job* job : jobs | std::views::take(kMaxJobCount)) {
     const bool is_forced = state.stall.is_forcing && waits_for_space(state, *job);
     // A job with hints keeps its order while another job holds space, because that job may fail and release it.
@@ -306,6 +311,15 @@ bool start_mirroring(State& state, Job& job) {
                 "with rerun=never stay only until the outputs that derive from them have those");
   state.change_totals(job).set_mirrors_outputs(true);
   job.has_failed_search = false;
+  // Copies of what derives from the held objects release those, so they get the remaining space first.
+  std::vector<bool> is_derived(job.tasks.size());
+  for (const TaskIndex task : job.plan->task_order) {
+    is_derived[task] = job.can_rerun(task) && std::ranges::any_of(job.get_inputs(task), [&](ObjectIndex input) {
+                         return is_held(input) || is_derived[job.graph->get_producer(input)];
+                       });
+    if (!is_derived[task]) continue;
+    for (const ObjectIndex output : job.get_outputs(task)) replicate_object(state, job, output);
+  }
   queue_replication(state, job);
   return true;
 }

@@ -299,6 +299,37 @@ TEST_P(AdmissionTest, TaskThatExceedsEveryDiskFailsAlone) {
   EXPECT_THAT(status.errors(), testing::ElementsAre(testing::StartsWith("task t0 failed: it does not fit")));
 }
 
+// The second copy of `never` fits only after `download` is deleted, which requires a second copy of `derived`. That one
+// fits only if neither a copy of `unrelated` nor the output of `later` takes its space.
+TEST_P(AdmissionTest, CopyThatReleasesSpaceHasPriorityOnFullDisks) {
+  const auto add_pinned_task = [&](std::string_view name, std::string_view inputs, int worker, uint64_t size_mb,
+                                   std::string_view rerun = "consistent", int sleep_ms = 200) {
+    job_text_ += fmt::format(R"({{"name":"{0}","inputs":[{1}],"outputs":["a","b"],{2},"disk":{3},"rerun":"{4}",)"
+                             R"("command":["task","{0}","--sleep-ms","{5}","a:{6}","b:1"]}})"
+                             "\n",
+                             name, inputs, worker == 0 ? R"("cpus":2)" : R"("memory":"2GiB")", size_mb * kMegabyte + 1,
+                             rerun, sleep_ms, size_mb * kMegabyte);
+  };
+  add_pinned_task("unrelated", "", 0, 5);
+  add_pinned_task("download", R"("unrelated/b")", 0, 10, "never");
+  add_pinned_task("derived", R"("download/a")", 0, 3);
+  add_pinned_task("never", R"("derived/b")", 1, 3, "never");
+  add_pinned_task("later", R"("derived/b")", 1, 4);
+  add_pinned_task("last", R"("unrelated/a","derived/a","never/a","later/a")", 1, 0, "consistent", 100'000);
+  JobScenario job = take_job(0, 0);
+  job.has_minimal_disks = true;
+  Scenario scenario = {.policy = GetParam(),
+                       .workers = std::vector<WorkerSettings>(2, {.disk_limit_bytes = 19 * kMegabyte}),
+                       .jobs = {job},
+                       .faults = {{80 * kSecond, FaultKind::kEmptyDisk, 1, kSecond}},
+                       .deadline = 1000 * kSecond};
+  scenario.scheduler_options.replication = ReplicationPolicy::kNone;
+  scenario.workers[0].cpus = 2;
+  scenario.workers[0].memory_bytes = 1ULL << 30;
+  scenario.workers[1].memory_bytes = 2ULL << 30;
+  EXPECT_EQ(run_simulation(scenario).violation, "");
+}
+
 INSTANTIATE_TEST_SUITE_P(Policies, AdmissionTest,
                          testing::Values(PolicyKind::kDefault, PolicyKind::kGreedy, PolicyKind::kHostile));
 

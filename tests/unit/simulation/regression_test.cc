@@ -269,5 +269,14 @@ TEST(RegressionTest, SchedulerOutageOfManyLeasesRerunsNothing) {
   }
 }
 
+TEST(RegressionTest, RepeatedWorkerErrorsUseARetryAndSelectTheNextMemoryValue) {
+  const std::string job = make_task("task", "", R"(,"retry_delay":20,"memory":["1GiB","2GiB"])");
+  Scenario scenario = make_scenario(job, 1, {{0, FaultKind::kFailingDisk, 0, 200 * kSecond}});
+  scenario.workers[0].memory_bytes = 8ULL << 30;
+  const pb::JobStatus status = run_job(scenario);
+  EXPECT_EQ(status.state(), "finished");
+  EXPECT_GT(status.attempt_count(), 11);
+}
+
 }  // namespace
 }  // namespace handoff::simulation
