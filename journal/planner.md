@@ -92,11 +92,37 @@ from the structural faults above, which Gantt charts of the worst cases showed.
 - Eight times the search effort: joint within 1%. Its limit is what is known early, not the search.
 - Exempting critical tasks from the delay of prefetches, and delaying by idle CPU time: within the noise.
 
+## Cohorts that left their workers
+
+On fleet, the first plans moved whole cohorts onto disks that they overfilled, and left up to three workers idle. One cause:
+the first download of a worker crossed zones, and its link was then estimated at a sixth of the others'.
+
+Simulator with zones, 24 seeds from 401. Each row includes the kept ones above it.
+
+| Change | fleet | Kept |
+|---|--:|---|
+| A margin that grows with the price, a delay for a full disk, and a horizon of 0.8 of the end | 0.937 (0.951 to 0.939 on seeds from 301) | The margin. The delay added nothing after the next row. The horizon made a straggler's queue look cheap, which a test found |
+| Scale a sample between zones by the known factor | 0.838 | Yes; joint 0.863 to 0.877 |
+| A full disk weighs 3, 6 or 12 | 0.843, 0.836, 0.825; worst 1.30, 1.12, 1.03 | 6, because 12 slows half of full by 2% |
+| Price a crossing by the whole factor, not its root | 0.904 | No |
+| Give a worker all of the blame for its low traffic | 0.833 | No |
+
+Requiring two outliers before a worker counts as changed removed estimates of 19 times slower, and gained nothing on the traces.
+
+**Expected reruns (13a4111, removed).** Each worker paid the loss rate times the rerun time of the distinct producers of its
+inputs. With 2 of 16 lost, joint went from 0.877 to 0.884 and its reruns from 9.6 to 9.5%; ten times the price gave 0.959.
+Half of full with losses went from 0.877 to 0.935. On machines it ran once, without losses: 107.6 s against 110.5 s.
+
+At 6d1d6d2, on seeds from 501: fleet 0.84, joint 0.87, random pipelines 1.00 (11 of 60 over 5% slower, one by 1.51 times),
+traces 0.99 (10 of 60, 1.27). docs/performance.md has its real times. They moved 0.35 to 0.38 on joint, 0.31 to 0.42 on fleet
+and 0.54 to 0.57 on half of full. One joint with 2 of 16 workers killed took 19.4 s, against 17.3 s on 14.
+
 ## What is left
 
-- **fleet on real machines.** The planner takes cohorts from workers whose links looked slow in the first seconds, and
-  two or three workers then run most aligners. A pair of machines carries about a third of a link, which the timeline
-  applies only to the wait for a task's last input, not to a link's load, and an idle worker yields no samples that would correct its estimate.
+- **fleet** is limited by its links: each worker moves about 4.7 GB each way at 200 to 250 MB/s, and two broadcasts add 3 s each.
+- **Small disks with constant losses** take up to 11.6 times as long as with 0.3.0's policy.
+- **No policy test needs the per-worker link rates.** A model's review found the first workload of
+  `WorkersWithHalfTheLinkRateReceiveLess` wrong (passing it takes 19.7 s instead of 18.8 s), and its replacement looser.
 - **Bytes.** compute moves about 0.45, because a byte on an idle link is cheap. half of full moves 0.51 to 0.53: five or six
   workers run a batch's calls, since the others' disks are too full to claim further parts.
 - **The event loop** builds each problem, in about 10 ms, which is now its longest regular turn.

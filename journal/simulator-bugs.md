@@ -189,5 +189,7 @@ Still open:
 
 - A job without hints that needs over half of a disk has no guarantee. Six such jobs failed when a task that writes one byte
   ran beside root tasks that write 3 to 9 MB. Recovery would need the deletion of needed objects, which promise 3 forbids.
+- At 6d1d6d2, seed 2802 never ends: on full disks, one worker deletes and downloads the same four replicas for ever. It passes at
+  29e86f9, which does not address it. A guess: second copies refill the space that `advance_candidate` has freed.
 - The order of mirror copies is a heuristic. Among the derived objects, one that releases nothing can still come first.
 - The upload fix and the admission margin have no regression test. Two scenarios for each passed with the fix reverted.
