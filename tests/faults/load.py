@@ -16,12 +16,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from logged_task import Record, append_record, list_object_files, read_object
+from logged_task import JOB_STRIDE, Record, append_record, list_object_files, read_object
 from workload import Workload, add_workload_arguments, generate_broadcast, generate_workload
 
 BROADCAST_CONSUMER_COUNT = 48
 # Jobs on one results directory.
 RESUME_COUNT = 8
+# hold_on_failure. It exceeds any run, so only a takeover ends a held job.
+HOLD_SECONDS = 86_400
 # The share of workloads whose tasks declare their sizes. The scheduler has to learn those of the others.
 DISK_HINT_RATE = 0.6
 INVALIDATION_KINDS = ("delete", "corrupt", "edit_command", "edit_file")
@@ -160,6 +162,9 @@ class Client:
         if generator.random() < DISK_HINT_RATE:
             workload.add_disk_hints()
         if workload.is_resumable:
+            hold_generator = random.Random(f"{name} hold")
+            if hold_generator.random() < options.hold_rate:
+                self._run_held_job(hold_generator, workload, directory)
             self._run_resumes(generator, workload, directory)
         else:
             self._submit_and_collect(generator, workload, directory, options.interrupt_rate)
@@ -187,6 +192,20 @@ class Client:
     def _cancel_job(self, deadline: float, workload: Workload, job_id: int) -> Any:
         record_client_event(self.history_directory, "cancel", workload)
         return self._retry_command(deadline, "cancel", job_id)
+
+    def _run_held_job(self, generator: random.Random, workload: Workload, directory: Path) -> None:
+        """Runs `workload` with a command that always fails, and then corrects it, so that a resume takes over."""
+        results_directory = directory / "results"
+        task = generator.choice(workload.tasks)
+        workload.edit_command(task, failure_count=JOB_STRIDE)
+        workload.job_name, workload.hold_seconds = f"{workload.name}.held", HOLD_SECONDS
+        command = ("run", workload.write_job(directory), "--results", results_directory, "--resume")
+        record_submit(self.history_directory, workload, {"results": [], "lineages": workload.compute_lineages()})
+        if status := self._retry_command(time.monotonic() + self.options.job_timeout, *command):
+            record_outcome(self.history_directory, workload, status, results_directory)
+        time.sleep(generator.uniform(0, 20 * self.options.max_seconds))
+        workload.edit_command(task, failure_count=0)
+        workload.hold_seconds = 0
 
     def _run_resumes(self, generator: random.Random, workload: Workload, directory: Path) -> None:
         """Repeats `run --resume` on one results directory, and invalidates some results after each finished job.
@@ -252,6 +271,7 @@ def add_load_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--resume-rate", type=float, default=0.15, help="share of workloads that are resumed repeatedly"
     )
+    parser.add_argument("--hold-rate", type=float, default=0, help="share of those whose first job fails and is held")
     parser.add_argument("--broadcast-rate", type=float, default=0.15, help="share of workloads with one large input")
     parser.add_argument("--broadcast-bytes", type=int, default=6_000_000, help="a link should need 4 scans to send it")
 
