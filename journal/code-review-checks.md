@@ -89,3 +89,22 @@ each name in the headers found no dead code; only tests call `set_log_level`.
 | Each snapshot copies the list of all removed jobs on the event loop | Open |
 | The CPU cost of a byte is derived from the whole machine's load, also for a worker that has a part of it | Open |
 | Private names (`is_precious`, `get_spare_bytes`, `count_income`) and comments such as "as is the next", mostly in the policy | Four comments corrected; the rest open |
+
+## The last changes for 0.4.0
+
+A further model that wrote none of the code read the tests' differences from `64953db` to `8cb4636`. It reverted no fix.
+
+| Commit | Judgement |
+|---|---|
+| `d16c9c2` | Stricter. It restores `1acd8e2`: any scan over a limit is a violation. Only a quarter of the simulator's seeds use the new reservation of a whole disk |
+| `e26d310` | Stricter. It restores `ac472c8`: every delete of a complete replica is judged |
+| `e1cb51c` | It restores `f5117b7`, `1429cc7` and `b22d737`. **Weaker** in one check: if `may_lack_space_for_takeover` holds, a takeover may adopt any subset, even none. One scenario requires at least one task |
+| `9d2d811` | More seeds and scenarios. Fixed scenarios default to `min_shared_disk_bytes = 0`, which is not the product's default |
+| `8da1aa0` | It removes a test of `9d2d811` that passed without its fix, and adds no replacement |
+| `0b137db` | It restores the total bound that `804f55c` removed, except that waits for a CPU do not count. On a busy machine that is weaker than 90 s |
+| `8a6293e`, `29e86f9` | Stricter |
+| `4b42ca2` | Intended: a gathered `./a.fq` is now accepted, and the test asserts its path |
+| `9f9d61f`, `548a0be`, `c1f942d`, `b2d0ea4`, `4ea8b19` | As strict, with new cases. The changed set-up and planted bug follow the product |
+| `0f9531e`, `f68881d`, `9694459` | They only add lines |
+
+`f6c7cce` is **not restored**: `WorkersWithHalfTheLinkRateReceiveLess` keeps its easier workload, with a limit of 685 MB.

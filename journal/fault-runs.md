@@ -320,8 +320,33 @@ unchanged. In the second run, 1 of 15,261 scans was over a disk limit, within th
 | 1,800 s, seed 2001, with these changes | 687, 94 | 7,645 | 38,448 | 43.6 to 42.7, 43.4 to 46.2, 42.9 to 41.5 | 67.7 to 65.6 | 0 |
 | 1,500 s, seed 2202, also with the planner | 555, 84 | 5,126 | 28,442 | 43.1 to 43.9, 47.9 to 40.9, 46.2 to 41.0 | 69.8 to 67.7 | 0 |
 
+## Runs for 0.4.0
+
+A model instance that wrote none of the product compared the promises of the design, `guarantees.md`, `failover.md`, the rare
+cases and the held jobs with the checker. Each of the six promises has a check. No random load held a job, so `load.py` got
+`--hold-rate`. Its default of 0 leaves the earlier seeds unchanged. The other gaps are the first three limits below.
+
+| Run, with three schedulers | Commit | Faults of workers, of the leader | Jobs finished / cancelled / failed / held | Attempts | Violations |
+|---|---|--:|--:|--:|--:|
+| [Three congested links](#three-congested-links), 18 one-core machines, 200 s, seed 8101 | `5226433` | 3, 0 | 48 / 8 / 4 / 0 | 3,957 | 0 |
+| `chaos.py --duration 120 --seed 4001 --resume-rate 1 --hold-rate 1 --job-count 5` | `5226433` | 47, 7 | 74 / 7 / 10 / 15 | 1,514 | 0 |
+| Soak, 1,800 s, seed 2001 | `0a8251b` | 670, 81 | 4,627 / 136 / 39 / 0 | 30,218 | 0 |
+
+No scan was over a disk limit. The congested run had the earlier load and caps, but 14 workers instead of 16. Four had a limit of
+50 MB, so it was checked with `--tight-disks`, which accepted its 70 restarts. The leader logged no loss or exclusion of a worker.
+In the soak, every feature occurred during a fault, with 72 failovers. One follower went from 44.4 to 49.4 MB, 0.6 MB below the
+allowance.
+
+**None of these is the final code.** Timeouts, dispatch and admission changed afterwards. A run of `0a8251b` on the 18 machines,
+with two sites, slow disks, holds, power losses and failovers, was started, but the machines were released before its history
+was copied. It has no result.
+
 ## Known limits of the check
 
+- A history does not show when an output's sync ends, so no feature proves that a run had early copies. The simulator and
+  `test_early_copies.py` cover them.
+- `reruns.py` takes a copy on another worker as proof of a commit. After a dropped early copy, it could report a valid rerun.
+- The soak holds no job, and `--tight-disks` turns off the check for needless reruns after a takeover.
 - A feature counts during a fault on any machine, not only on one that takes part in it.
 - With `--tight-disks` and equal limits, every worker counts as tight. A task without a hint may
   [exceed the limit briefly](history-checker.md#the-exception-to-the-disk-limit) there, and may start again once it has
