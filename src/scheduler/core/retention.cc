@@ -9,6 +9,12 @@ namespace {
 
 uint32_t get_required_copy_count(const Job& job, ObjectIndex object) { return job.needs_two_copies(object) ? 2 : 1; }
 
+// Whether `object` is the output of a stale task. Nobody may read it, and the task's rerun writes a new one.
+bool is_replaced_by_rerun(const Job& job, ObjectIndex object) {
+  const TaskIndex producer = job.graph->get_producer(object);
+  return job.get_row(producer).is_stale && job.can_rerun(producer);
+}
+
 // Counts the durable replicas on the holders that satisfy `is_counted`, up to two. Two holders with one address count
 // once, because one has replaced the other, which is not yet declared lost.
 uint32_t count_durable_copies(const State& state, const Job& job, ObjectIndex object, const auto& is_counted) {
@@ -29,14 +35,21 @@ uint32_t count_safe_copies(const State& state, const Job& job, ObjectIndex objec
   });
 }
 
-// Whether no safe holder other than the present one could take a durable copy.
-bool lacks_second_holder(const State& state, const Job& job, ObjectIndex object) {
+// Whether every worker that keeps replicas and has a disk of `min_capacity_bytes` already has a durable copy.
+bool lacks_second_holder(const State& state, const Job& job, ObjectIndex object, uint64_t min_capacity_bytes) {
   return std::ranges::none_of(state.live_workers, [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
     return worker.keeps_replicas() && worker.health.exclusion != Exclusion::kFailingDownloads &&
            worker.get_replica_state(job.get_key(object)) != ReplicaState::kDurable &&
-           (worker.session == SessionState::kAwaited || worker.configured_capacity_bytes >= job.get_size(object));
+           (worker.session == SessionState::kAwaited || worker.configured_capacity_bytes >= min_capacity_bytes);
   });
+}
+
+// Whether `object` has its durable copies, or as many as the workers with a disk of `min_capacity_bytes` can give it.
+bool has_possible_copies(const State& state, const Job& job, ObjectIndex object, uint64_t min_capacity_bytes) {
+  const uint32_t safe_count = count_safe_copies(state, job, object);
+  return safe_count >= get_required_copy_count(job, object) ||
+         (safe_count == 1 && lacks_second_holder(state, job, object, min_capacity_bytes));
 }
 
 // A later step of a rollback may need the output of a rerun. Recomputing it could change its producer's other outputs
@@ -59,11 +72,26 @@ bool is_retained_for_rollback(State& state, const Job& job, ObjectIndex object) 
   return false;
 }
 
+// Whether reruns could restore `object` from the objects that are stored now.
+bool can_restore_object(const Job& job, ObjectIndex object) {
+  absl::flat_hash_set<TaskIndex> visited_tasks;
+  for (std::vector<ObjectIndex> stack = {object}; !stack.empty();) {
+    const ObjectIndex next = stack.back();
+    stack.pop_back();
+    if (!job.can_recompute(next)) return false;
+    if (!visited_tasks.insert(job.graph->get_producer(next)).second) continue;
+    std::ranges::copy_if(job.get_inputs(job.graph->get_producer(next)), std::back_inserter(stack),
+                         [&](ObjectIndex input) { return job.objects[input].present_count == 0; });
+  }
+  return true;
+}
+
 // Whether the job mirrors its outputs, and the loss of one worker could still cause a rerun that reads the unreferenced
 // `object`. A task reruns if something referenced that derives from it lacks its second copy, or if the rerun of an
 // ancestor rolls it back.
 bool is_retained_for_mirror(const State& state, const Job& job, ObjectIndex object) {
   if (!job.mirrors_outputs()) return false;
+  const bool is_restorable = can_restore_object(job, object);
   absl::flat_hash_set<TaskIndex> visited_tasks;
   std::vector<TaskIndex> stack;
   const auto add_task = [&](TaskIndex task) {
@@ -76,11 +104,13 @@ bool is_retained_for_mirror(const State& state, const Job& job, ObjectIndex obje
     const TaskIndex task = stack.back();
     stack.pop_back();
     // A rollback can recompute any other object.
-    if (!job.can_recompute(object)) {
+    if (!is_restorable) {
+      if (job.get_row(task).is_stale) return true;
       for (const ObjectIndex input : job.get_inputs(task)) add_task(job.graph->get_producer(input));
     }
     for (const ObjectIndex output : job.get_outputs(task)) {
-      if (has_required_copies(state, job, output)) continue;
+      // An output that is too large for a second disk is protected only by its inputs.
+      if (has_possible_copies(state, job, output, /*min_capacity_bytes=*/0)) continue;
       if (job.objects[output].reference_count > 0) return true;
       std::ranges::for_each(job.graph->get_consumers(output), add_task);
     }
@@ -158,30 +188,25 @@ bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, co
   const Replica& replica = worker.replicas.at(key);
   const Object& entry = job.objects[object];
   if (replica.upload_count > 0 || worker.input_user_counts.contains(key) || state.is_in_grace_period()) return false;
-  if (!replica.is_present()) return true;
-  // Nobody may read the output of a stale task, and its rerun writes a new one.
-  if (const TaskIndex producer = job.graph->get_producer(object);
-      job.get_row(producer).is_stale && job.can_rerun(producer))
-    return true;
+  if (!replica.is_present() || is_replaced_by_rerun(job, object)) return true;
   if (entry.reference_count == 0) {
     if (state.may_have_unprocessed_loss()) return false;
     if (!is_pinned_for_rollback(job, object) && !is_required_for_rerun(state, job, object)) return true;
   }
   const uint32_t safe_count = count_safe_copies(state, job, object, worker.index);
   if (safe_count >= get_required_copy_count(job, object)) return true;
-  return safe_count == 1 && worker.record.is_draining() && lacks_second_holder(state, job, object);
+  return safe_count == 1 && worker.record.is_draining() && lacks_second_holder(state, job, object, job.get_size(object));
 }
 
 bool needs_durable_copies(const State& state, const Job& job, ObjectIndex object) {
+  if (is_replaced_by_rerun(job, object)) return false;
   const Object& entry = job.objects[object];
   return entry.reference_count > 0 || (entry.is_needed() && !job.can_recompute(object) &&
                                        (!job.mirrors_outputs() || is_retained_for_mirror(state, job, object)));
 }
 
 bool has_required_copies(const State& state, const Job& job, ObjectIndex object) {
-  const uint32_t safe_count = count_safe_copies(state, job, object);
-  return safe_count >= get_required_copy_count(job, object) ||
-         (safe_count == 1 && lacks_second_holder(state, job, object));
+  return has_possible_copies(state, job, object, job.get_size(object));
 }
 
 void collect_garbage(State& state, Job& job, ObjectIndex object) {

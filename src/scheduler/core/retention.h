@@ -13,7 +13,8 @@ bool is_pinned_for_rollback(const Job& job, ObjectIndex object);
 bool is_kept_for_takeover(const Job& job, ObjectIndex object);
 // The one rule for deleting a replica of an object that is not garbage. Drains and every eviction ask it.
 bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
-// Whether the object is referenced, or cannot be recomputed and a rerun may still read it.
+// Whether the object is referenced, or cannot be recomputed and a rerun may still read it. False for the output of a
+// stale task, which can_drop_replica releases: replacing its evicted replicas would never end.
 bool needs_durable_copies(const State& state, const Job& job, ObjectIndex object);
 // Whether the object has its durable copies, or as many as the workers can give it.
 bool has_required_copies(const State& state, const Job& job, ObjectIndex object);

@@ -82,6 +82,15 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
         .violation;
   }
 
+  // Runs `job` on disks of 45 and 19 MB, and empties the first after 40 s.
+  static SimulationResult run_with_loss_of_larger_disk(const JobScenario& job) {
+    return run_simulation({.policy = GetParam(),
+                           .workers = {{.disk_limit_bytes = 45 * kMegabyte}, {.disk_limit_bytes = 19 * kMegabyte}},
+                           .jobs = {job},
+                           .faults = {{40 * kSecond, FaultKind::kEmptyDisk, 0, kSecond}},
+                           .deadline = 1000 * kSecond});
+  }
+
   std::string job_text_;
   // For the tasks that are added next.
   bool has_random_outputs_ = false;
@@ -253,6 +262,48 @@ TEST_P(AdmissionTest, MirroringJobKeepsTheInputsOfAPossibleRollback) {
       EXPECT_EQ(run_on_minimal_disks(job, {{time, FaultKind::kEmptyDisk, worker, kSecond}}), "")
           << "time_us=" << time << " worker=" << worker;
   }
+}
+
+// The loss of `root/large` makes `stale` rerun. The hint of that task exceeds every disk, so it starts only after the
+// stall search has evicted its old output, which `last` still references.
+TEST_P(AdmissionTest, MirroringJobDoesNotRestoreTheEvictedOutputOfAStaleTask) {
+  job_text_ += fmt::format(R"({{"name":"root","outputs":["small","large"],"disk":20000001,)"
+                           R"("command":["task","root","--random-outputs","1","small:1","large:20000000"]}}
+{{"name":"stale","inputs":["root/small"],"outputs":["o"],"disk":50000000,"command":["task","stale","o:1000"]}}
+{{"name":"wait","inputs":["stale/o",{}],"outputs":["o"],"disk":1,"command":["task","wait","--sleep-ms","60000","o:1"]}}
+{{"name":"last","inputs":["stale/o","wait/o","root/large"],"disk":1,"command":["task","last"]}})",
+                           add_downloads(2));
+  const SimulationResult result = run_with_loss_of_larger_disk(take_job(0, 0));
+  ASSERT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
+  EXPECT_GE(result.job_statuses.at(0).rerun_count(), 2);
+}
+
+// The loss of `root/large` rolls `join` back. Its other input derives from downloads that have been deleted.
+TEST_P(AdmissionTest, MirroringJobKeepsARollbackInputThatDerivesFromDeletedDownloads) {
+  job_text_ += fmt::format(R"({{"name":"root","outputs":["small","large"],"disk":20000001,)"
+                           R"("command":["task","root","--random-outputs","1","small:1","large:20000000"]}}
+{{"name":"join","inputs":["root/small",{}],"outputs":["o"],"disk":1,"command":["task","join","--sleep-ms","5000","o:1"]}}
+{{"name":"wait","inputs":["join/o"],"outputs":["o"],"disk":1,"command":["task","wait","--sleep-ms","60000","o:1"]}}
+{{"name":"last","inputs":["wait/o","root/large"],"disk":1,"command":["task","last"]}})",
+                           add_downloads(2));
+  const SimulationResult result = run_with_loss_of_larger_disk(take_job(0, 0));
+  ASSERT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
+  EXPECT_GE(result.job_statuses.at(0).rerun_count(), 2);
+}
+
+TEST_P(AdmissionTest, MirroringJobKeepsTheInputsOfAnOutputThatExceedsTheOtherDisk) {
+  job_text_ +=
+      fmt::format(R"({{"name":"large","inputs":[{}],"outputs":["a","b"],"disk":20000001,)"
+                  R"("command":["task","large","a:20000000","b:1"]}}
+{{"name":"wait","inputs":["large/b"],"outputs":["o"],"disk":1,"command":["task","wait","--sleep-ms","60000","o:1"]}}
+{{"name":"last","inputs":["wait/o","large/a"],"disk":1,"command":["task","last"]}})",
+                  add_downloads(2));
+  const SimulationResult result = run_with_loss_of_larger_disk(take_job(0, 0));
+  ASSERT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
+  EXPECT_EQ(result.job_statuses.at(0).rerun_count(), 1);
 }
 
 TEST_P(AdmissionTest, WorkerAndItsReplacementCountAsOneHolder) {
