@@ -161,9 +161,9 @@ absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::sh
     if (Job* live_job = state.find_live_job(existing->second)) live_job->uploads.last_request_at = state.now;
     return existing->second;
   }
-  if (const auto removed = state.removed_jobs.find(hash_bytes(token).low); removed != state.removed_jobs.end()) {
+  if (const std::optional<JobId> removed_id = state.removed_jobs.find_job(hash_bytes(token).low)) {
     state.outbox.get_effects().released_graphs.push_back(token);
-    return removed->second;
+    return *removed_id;
   }
   if (absl::Status status = check_upload_size(state, *job); !status.ok()) {
     state.outbox.get_effects().released_graphs.push_back(token);

@@ -134,7 +134,7 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
       return true;
     case pb::JournalRecord::kJobRemoved:
       state.jobs_by_token.erase(job.token);
-      state.removed_jobs[hash_bytes(job.token).low] = job.id;
+      state.removed_jobs.add_job(hash_bytes(job.token).low, job.id);
       state.retained_task_count -= job.tasks.size();
       state.ended_jobs.erase(std::ranges::find(state.ended_jobs, job.id));
       state.jobs.erase(entry);
@@ -153,10 +153,22 @@ bool apply_worker_record(State& state, const pb::WorkerRecord& record) {
   return true;
 }
 
+void encode_removed_jobs(const RemovedJobs::Chunks& chunks, std::string* snapshot) {
+  pb::JournalBatch batch;
+  pb::RemovedJobsRecord& record = *batch.add_records()->mutable_removed_jobs();
+  for (const auto& chunk : chunks) {
+    for (const RemovedJobs::Entry& entry : *chunk) {
+      record.add_token_hashes(entry.token_hash);
+      record.add_jobs(entry.id);
+    }
+  }
+  batch.AppendToString(snapshot);
+}
+
 bool apply_removed_jobs(State& state, const pb::RemovedJobsRecord& record) {
   if (record.token_hashes_size() != record.jobs_size()) return false;
   for (int index = 0; index < record.jobs_size(); ++index)
-    state.removed_jobs[record.token_hashes(index)] = record.jobs(index);
+    state.removed_jobs.add_job(record.token_hashes(index), record.jobs(index));
   return true;
 }
 
@@ -344,18 +356,14 @@ std::function<std::string()> copy_snapshot(State& state) {
   auto header = std::make_shared<pb::JournalBatch>();
   *header->add_records()->mutable_cluster() = state.cluster;
   for (const auto& worker : state.workers) *header->add_records()->mutable_worker() = worker->record;
-  pb::RemovedJobsRecord& removed = *header->add_records()->mutable_removed_jobs();
-  for (const auto& [token_hash, id] : state.removed_jobs) {
-    removed.add_token_hashes(token_hash);
-    removed.add_jobs(id);
-  }
   auto jobs = std::make_shared<std::vector<std::shared_ptr<const Job>>>();
   for (const JobId id : state.ended_jobs) jobs->push_back(state.jobs.at(id));
   for (const Job* job : state.list_live_jobs()) {
     jobs->push_back(std::make_shared<Job>(Job{.journaled = job->journaled, .graph = job->graph}));
   }
-  return [header, jobs, logs = state.logs.get_records()] {
+  return [header, jobs, removed_jobs = state.removed_jobs.share_entries(), logs = state.logs.get_records()] {
     std::string snapshot = header->SerializeAsString();
+    encode_removed_jobs(removed_jobs, &snapshot);
     for (const auto& job : *jobs) encode_job(*job, &snapshot);
     for (const auto& log : logs) {
       pb::JournalBatch batch;

@@ -17,6 +17,7 @@
 #include "scheduler/core/metrics.h"
 #include "scheduler/core/options.h"
 #include "scheduler/core/outbox.h"
+#include "scheduler/core/removed_jobs.h"
 #include "scheduler/core/worker_entry.h"
 
 namespace handoff {
@@ -87,8 +88,7 @@ struct State {
   absl::btree_map<JobId, std::shared_ptr<Job>> jobs;
   absl::flat_hash_map<JobId, Job*> live_jobs;
   absl::flat_hash_map<std::string, JobId> jobs_by_token;
-  // By the hash of the token. They stay forever, because a client may repeat a submit after any delay.
-  absl::btree_map<uint64_t, JobId> removed_jobs;
+  RemovedJobs removed_jobs;
   std::deque<JobId> ended_jobs;       // In the order of their ends.
   size_t released_job_count = 0;      // At the front of `ended_jobs`, which have no graph.
   size_t retained_task_count = 0;     // Of the others.
