@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kMaxFailureCount = 12;
 constexpr size_t kMaxFailureCountPerArray = 3;
 
-// Returns what became of the task after this attempt, or "" if the task has run again or is ready to.
+// Returns what became of the task after this attempt, or "" if it has run again, is ready to, or was cancelled.
 std::string describe_consequence(const Job& job, const pb::AttemptReport& report) {
   if (job.graph == nullptr) {
     const auto is_task_failure = [&](const pb::JobEvent& event) {
@@ -26,7 +26,7 @@ std::string describe_consequence(const Job& job, const pb::AttemptReport& report
   const std::optional<TaskIndex> task = job.graph->find_task(report.task_name());
   if (!task || job.get_row(*task).attempt_count != report.attempt()) return "";
   const TaskRow& row = job.get_row(*task);
-  if (row.state == TaskState::kFailed) return "failed";
+  if (row.state == TaskState::kFailed) return row.is_cancelled() ? "" : "failed";
   if (!job.is_live() || !job.tasks[*task].is_delayed) return "";
   return "waits for its retry_delay of " +
          format_duration(job.graph->get_settings(*task).get_retry_delay_us(row.failure_count));
