@@ -28,7 +28,8 @@ void draw_options(Random& random, Scenario& scenario) {
   // Not drawn, for the same reason.
   const uint64_t sync_choice = mix_bits(scenario.seed) % 3;
   if (sync_choice > 0) options.early_report_delay_us = 100;
-  if (mix_bits(~scenario.seed) % 4 == 0) options.min_shared_disk_bytes = SchedulerOptions().min_shared_disk_bytes;
+  // Most simulated disks are small, and tasks of unknown size should share them as they share real ones.
+  if (mix_bits(~scenario.seed) % 4 != 0) options.min_shared_disk_bytes = 0;
   scenario.drain_timeout_us = random.draw_choice({4 * kSecond, 30 * kSecond});
   scenario.hardware = {.round_trip_us = random.draw_log_uniform(100, 10 * kMillisecond),
                        .journal_sync_us = random.draw_log_uniform(200, 20 * kMillisecond),

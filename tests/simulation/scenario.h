@@ -136,8 +136,7 @@ enum class PolicyKind : uint8_t { kDefault, kGreedy, kHostile };
 struct Scenario {
   uint64_t seed = 0;
   PolicyKind policy = PolicyKind::kDefault;
-  // Most simulated disks are small, and tasks of unknown size should share them as they share real ones.
-  SchedulerOptions scheduler_options{.min_shared_disk_bytes = 0};
+  SchedulerOptions scheduler_options;
   TimeUs drain_timeout_us = 60 * kSecond;
   HardwareSettings hardware;
   std::vector<WorkerSettings> workers;

@@ -11,10 +11,10 @@ namespace {
 int64_t get_need_bytes(Job& job, size_t rank) { return job.booking.profile.get_peak(2 * rank); }
 
 // Returns the most further space that the job needs to finish. Jobs take turns by this value, which would favor the job
-// with the lowest underestimate, so estimates get a margin that shrinks with the number of samples.
+// with the lowest underestimate, so estimates get a margin that shrinks with the number of samples. Hints get none.
 int64_t get_job_need_bytes(Job& job) {
   const int64_t bytes = get_need_bytes(job, job.tasks.size());
-  return bytes + (job.booking.has_unhinted_task ? bytes / job.booking.max_sample_count : 0);
+  return bytes + std::min(bytes, job.booking.estimated_bytes) / job.booking.max_sample_count;
 }
 
 // Returns the further space that other jobs must leave to a started job. They may need a whole disk, so they must not
@@ -163,10 +163,9 @@ bool is_commit_admitted(State& state, Job& job, TaskIndex task, uint64_t output_
 bool is_takeover_admitted(State& state, Job& job, const Job& held_job, int64_t stored_bytes, int64_t ahead_bytes) {
   const AdmissionState& admission = state.admission;
   if (is_pool_unknown(state)) return true;
+  const int64_t min_need_bytes = job.booking.has_unhinted_task ? admission.largest_disk_bytes / 2 : 0;
   const int64_t need_bytes =
-      ahead_bytes + (job.booking.has_unhinted_task
-                         ? admission.largest_disk_bytes / 2
-                         : std::min(get_need_bytes(job, job.tasks.size()), admission.largest_disk_bytes));
+      ahead_bytes + std::clamp(get_need_bytes(job, job.tasks.size()), min_need_bytes, admission.largest_disk_bytes);
   int64_t free_bytes = admission.capacity_bytes - admission.held_bytes + held_job.booking.held_bytes;
   for (const auto& [other_need_bytes, id] : get_started_jobs(state)) {
     if (need_bytes <= free_bytes) break;

@@ -41,6 +41,7 @@ void add_task(Job& job, TaskIndex task, int sign) {
   if (bytes == 0) return;
   if (state == TaskState::kPending) {
     add_allocation(job, task, sign * bytes);
+    if (job.graph->get_settings(task).disk_hint_bytes == 0) job.booking.estimated_bytes += sign * bytes;
   } else {
     job.booking.held_bytes += sign * bytes;
   }
@@ -110,7 +111,7 @@ void update_booked_sizes(Job& job) {
 void build_profile(Job& job) {
   DiskBooking& booking = job.booking;
   booking.profile = PrefixPeakTree(2 * job.tasks.size());
-  booking.held_bytes = booking.future_bytes = booking.in_order_bytes = 0;
+  booking.held_bytes = booking.future_bytes = booking.estimated_bytes = booking.in_order_bytes = 0;
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     job.tasks[task].stored_bytes = 0;
     add_task(job, task, 1);
@@ -302,8 +303,8 @@ bool is_booking_consistent(const Job& job) {
                   .booking = job.booking};
   const auto summarize = [&] {
     DiskBooking& booking = expected.booking;
-    return std::tuple(booking.held_bytes, booking.future_bytes, booking.in_order_bytes, booking.front_rank,
-                      booking.profile.get_peak(2 * job.tasks.size()));
+    return std::tuple(booking.held_bytes, booking.future_bytes, booking.estimated_bytes, booking.in_order_bytes,
+                      booking.front_rank, booking.profile.get_peak(2 * job.tasks.size()));
   };
   const auto summary = summarize();
   for (ObjectIndex object = 0; object < job.objects.size(); ++object) {

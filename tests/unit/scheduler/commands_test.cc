@@ -1,30 +1,18 @@
 // The core's answers to a policy's commands.
-#include "scheduler/core/policy.h"
 #include "scheduler_fixture.h"
 
 namespace handoff {
 namespace {
 
-// Issues no command, and claims that it is about to.
-class IdlePolicy : public Policy {
- public:
-  void handle_changes(std::span<const Change>, std::span<const WorkerIndex>) override {}
-  TurnResult take_turn(bool) override { return {.has_deferred_work = true}; }
-};
-
-// The test issues the commands. The holder has the only copy of an object whose consumer fits no worker.
-class CommandsTest : public SchedulerTest {
+// The holder has the only copy of an object whose consumer fits no worker.
+class CommandsTest : public ManualPolicyTest {
  protected:
   // Worker indexes. Each worker's id is one higher.
   static constexpr WorkerIndex kReceiver = 0, kRelay = 1, kHolder = 2;
   static constexpr uint64_t kObjectBytes = 100 << 20;
 
   void SetUp() override {
-    options_.make_policy = [this](const Commands& commands) {
-      commands_ = std::make_unique<Commands>(commands);
-      return std::make_unique<IdlePolicy>();
-    };
-    restart_scheduler();
+    ManualPolicyTest::SetUp();
     responsive_worker_ids_ = {1, 2, 3};
     for (const uint64_t worker_id : responsive_worker_ids_) connect_worker(worker_id);
     const auto job = compile_json_lines(R"({"name":"make","command":"true","outputs":["x"],"results":["x"]}
@@ -78,7 +66,6 @@ class CommandsTest : public SchedulerTest {
   }
 
   const Key object_ = make_key(1, 0);
-  std::unique_ptr<Commands> commands_;
 };
 
 TEST_F(CommandsTest, CoreStartsATaskThatThePolicyKeepsDeferring) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "job/job_file.h"
+#include "scheduler/core/policy.h"
 #include "scheduler/scheduler.h"
 
 namespace handoff {
@@ -147,6 +148,27 @@ class SchedulerTest : public testing::Test {
  private:
   std::map<std::string, std::shared_ptr<const JobGraph>> graphs_;  // By submit token.
   std::map<uint64_t, uint64_t> session_epochs_;
+};
+
+// The test issues the policy's commands.
+class ManualPolicyTest : public SchedulerTest {
+ protected:
+  // Issues no command, and claims that it is about to.
+  class IdlePolicy : public Policy {
+   public:
+    void handle_changes(std::span<const Change>, std::span<const WorkerIndex>) override {}
+    TurnResult take_turn(bool) override { return {.has_deferred_work = true}; }
+  };
+
+  void SetUp() override {
+    options_.make_policy = [this](const Commands& commands) {
+      commands_ = std::make_unique<Commands>(commands);
+      return std::make_unique<IdlePolicy>();
+    };
+    restart_scheduler();
+  }
+
+  std::unique_ptr<Commands> commands_;
 };
 
 }  // namespace handoff

@@ -8,6 +8,8 @@ namespace handoff::simulation {
 namespace {
 
 constexpr uint64_t kMegabyte = 1'000'000;
+// With 0, tasks without hints share a small disk as they share a real one.
+const std::array<uint64_t, 2> kMinSharedDiskSizes = {SchedulerOptions().min_shared_disk_bytes, 0};
 
 class AdmissionTest : public testing::TestWithParam<PolicyKind> {
  protected:
@@ -38,6 +40,7 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
                         std::vector<Fault> faults = {}) {
     const SimulationResult result = run_simulation(
         {.policy = GetParam(),
+         .scheduler_options = scheduler_options_,
          .workers = std::vector<WorkerSettings>(worker_count, {.disk_limit_bytes = disk_limit_bytes}),
          .jobs = std::vector<JobScenario>(
              job_count, {.graph = compile_json_lines(job_text_).value().graph, .may_exceed_disks = true}),
@@ -91,6 +94,7 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
                            .deadline = 1000 * kSecond});
   }
 
+  SchedulerOptions scheduler_options_;  // For run_job.
   std::string job_text_;
   // For the tasks that are added next.
   bool has_random_outputs_ = false;
@@ -200,12 +204,18 @@ TEST_P(AdmissionTest, UncollectedResultOfAStaleTaskYieldsItsSpaceToTheRerun) {
 
 TEST_P(AdmissionTest, GridWithLargeSamplesGoesBySample) {
   add_sample_region_grid(4 * kMegabyte, 1000);
-  EXPECT_EQ(run_job(2, 16 * kMegabyte).state(), "finished");
+  for (const uint64_t min_shared_disk_bytes : kMinSharedDiskSizes) {
+    scheduler_options_.min_shared_disk_bytes = min_shared_disk_bytes;
+    EXPECT_EQ(run_job(2, 16 * kMegabyte).state(), "finished") << "min_shared_disk_bytes=" << min_shared_disk_bytes;
+  }
 }
 
 TEST_P(AdmissionTest, GridWithLargeCallsGoesByRegion) {
   add_sample_region_grid(1000, kMegabyte / 2);
-  EXPECT_EQ(run_job(2, 16 * kMegabyte).state(), "finished");
+  for (const uint64_t min_shared_disk_bytes : kMinSharedDiskSizes) {
+    scheduler_options_.min_shared_disk_bytes = min_shared_disk_bytes;
+    EXPECT_EQ(run_job(2, 16 * kMegabyte).state(), "finished") << "min_shared_disk_bytes=" << min_shared_disk_bytes;
+  }
 }
 
 // The downloads do not fit beside each other, so they cannot stay for the reruns of their consumers.
@@ -294,12 +304,11 @@ TEST_P(AdmissionTest, MirroringJobKeepsARollbackInputThatDerivesFromDeletedDownl
 }
 
 TEST_P(AdmissionTest, MirroringJobKeepsTheInputsOfAnOutputThatExceedsTheOtherDisk) {
-  job_text_ +=
-      fmt::format(R"({{"name":"large","inputs":[{}],"outputs":["a","b"],"disk":20000001,)"
-                  R"("command":["task","large","a:20000000","b:1"]}}
+  job_text_ += fmt::format(R"({{"name":"large","inputs":[{}],"outputs":["a","b"],"disk":20000001,)"
+                           R"("command":["task","large","a:20000000","b:1"]}}
 {{"name":"wait","inputs":["large/b"],"outputs":["o"],"disk":1,"command":["task","wait","--sleep-ms","60000","o:1"]}}
 {{"name":"last","inputs":["wait/o","large/a"],"disk":1,"command":["task","last"]}})",
-                  add_downloads(2));
+                           add_downloads(2));
   const SimulationResult result = run_with_loss_of_larger_disk(take_job(0, 0));
   ASSERT_EQ(result.violation, "");
   EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
@@ -326,28 +335,36 @@ TEST_P(AdmissionTest, WorkerAndItsReplacementCountAsOneHolder) {
 
 // Job 1 is held with 30 MB of outputs that come after its failed task, which needs 40 of the 44 MB.
 TEST_P(AdmissionTest, TakeoverLeavesSpaceForEarlierTasks) {
-  std::vector<JobScenario> jobs;
-  for (const int failure_count : {9, 0}) {
-    const std::string index = add_task({add_task({}, 40 * kMegabyte, true, failure_count)}, 1, true);
-    for (int sample = 0; sample < 10; ++sample) add_task({index, add_task({}, 3 * kMegabyte, true)}, 1, true);
-    jobs.push_back(take_job(0, kSecond, R"(,"hold_on_failure":"1h")"));
+  for (const bool has_hints : {true, false}) {
+    SCOPED_TRACE(has_hints ? "every task has a hint" : "a task that writes nothing has no hint");
+    std::vector<JobScenario> jobs;
+    for (const int failure_count : {9, 0}) {
+      const std::string index = add_task({add_task({}, 40 * kMegabyte, true, failure_count)}, 1, true);
+      for (int sample = 0; sample < 10; ++sample) add_task({index, add_task({}, 3 * kMegabyte, true)}, 1, true);
+      if (!has_hints) add_task({}, 0);
+      jobs.push_back(take_job(0, kSecond, R"(,"hold_on_failure":"1h")"));
+    }
+    jobs[1].predecessor_index = 0;
+    const SimulationResult result = run_simulation({.policy = GetParam(),
+                                                    .workers = {{.disk_limit_bytes = 44 * kMegabyte}},
+                                                    .jobs = jobs,
+                                                    .deadline = 1000 * kSecond});
+    ASSERT_EQ(result.violation, "");
+    EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
+    EXPECT_GE(result.job_statuses.at(1).adopted_task_count(), has_hints ? 1 : 2);
   }
-  jobs[1].predecessor_index = 0;
-  const SimulationResult result = run_simulation({.policy = GetParam(),
-                                                  .workers = {{.disk_limit_bytes = 44 * kMegabyte}},
-                                                  .jobs = jobs,
-                                                  .deadline = 1000 * kSecond});
-  ASSERT_EQ(result.violation, "");
-  EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
-  EXPECT_GE(result.job_statuses.at(1).adopted_task_count(), 1);
 }
 
 TEST_P(AdmissionTest, TaskThatExceedsEveryDiskFailsAlone) {
   add_task({}, 100 * kMegabyte);
   for (int chain = 0; chain < 5; ++chain) add_task({add_task({}, kMegabyte)}, kMegabyte);
-  const pb::JobStatus status = run_job(2, 20 * kMegabyte);
-  EXPECT_EQ(status.task_counts().finished(), 10);
-  EXPECT_THAT(status.errors(), testing::ElementsAre(testing::StartsWith("task t0 failed: it does not fit")));
+  for (const uint64_t min_shared_disk_bytes : kMinSharedDiskSizes) {
+    SCOPED_TRACE(min_shared_disk_bytes);
+    scheduler_options_.min_shared_disk_bytes = min_shared_disk_bytes;
+    const pb::JobStatus status = run_job(2, 20 * kMegabyte);
+    EXPECT_EQ(status.task_counts().finished(), 10);
+    EXPECT_THAT(status.errors(), testing::ElementsAre(testing::StartsWith("task t0 failed: it does not fit")));
+  }
 }
 
 // The second copy of `never` fits only after `download` is deleted, which requires a second copy of `derived`. That one
