@@ -79,6 +79,19 @@ uint64_t count_redundant_demand_bytes(const JobHistory& job) {
   return count_stored_bytes(job, is_held) + max_task_bytes;
 }
 
+// Returns the most space that admission may keep free for a job that has not started: that of its hints and uploads,
+// half of the disk if a task has no hint, and never more than the disk.
+uint64_t count_promised_bytes(const JobHistory& job, uint64_t disk_limit_bytes) {
+  uint64_t known_bytes = 2 * DiskDemand(job.graph).get_upload_bytes(), min_bytes = 0;
+  for (TaskIndex task = 0; task < job.graph.get_task_count(); ++task) {
+    const TaskSettings& settings = job.graph.get_settings(task);
+    if (settings.is_upload || job.graph.get_output_count(task) == 0) continue;
+    known_bytes += settings.disk_hint_bytes * (settings.rerun == RerunMode::kNever ? 2 : 1);
+    if (settings.disk_hint_bytes == 0) min_bytes = disk_limit_bytes / 2;
+  }
+  return std::clamp(known_bytes, min_bytes, disk_limit_bytes);
+}
+
 uint64_t get_smallest_disk(const Scenario& scenario) {
   return std::ranges::min(scenario.workers, {}, &WorkerSettings::disk_limit_bytes).disk_limit_bytes;
 }
@@ -167,20 +180,26 @@ void PromiseChecker::check_space_shortage(const JobHistory& job) const {
                     job.journaled.id, demand_bytes, disk_limit_bytes);
 }
 
-bool PromiseChecker::may_lack_space_for_takeover(const JobHistory& job) const {
-  const JobHistory& held_job = *job.held_job;
-  const DiskDemand demand(held_job.graph);
-  uint64_t stored_bytes = sum_over_live_jobs(count_held_bytes), total_bytes = 0;
-  for (ObjectIndex object = 0; object < held_job.graph.get_object_count(); ++object) {
-    const uint64_t copy_count =
-        held_job.get_rerun_mode(held_job.graph.get_producer(object)) == RerunMode::kNever ? 2 : 1;
-    const uint64_t bytes = copy_count * demand.get_object_bytes(object);
-    total_bytes += bytes;
-    if (replicas_.has_listed_copy(held_job.journaled.id, object, held_job.get_content(object), /*accepts_cache=*/true))
-      stored_bytes += bytes;
+int64_t PromiseChecker::count_adoptable_bytes(const JobHistory& job) const {
+  uint64_t other_bytes = 0, max_output_bytes = 0;
+  for (const JobHistory& other : jobs_ | std::views::values) {
+    if (other.is_live() && &other != &job && &other != job.held_job) other_bytes += count_held_bytes(other);
+    for (TaskIndex task = 0; task < other.graph.get_task_count(); ++task)
+      max_output_bytes = std::max(max_output_bytes, count_output_bytes(other, task));
+    max_output_bytes = std::max(max_output_bytes, DiskDemand(other.graph).get_upload_bytes());
   }
   const uint64_t disk_limit_bytes = std::max(find_largest_disk(job, {}), get_smallest_disk(world_.scenario));
-  return stored_bytes + (demand.get_peak_factor() == 1 ? total_bytes : disk_limit_bytes / 2) > disk_limit_bytes;
+  uint64_t pool_bytes = disk_limit_bytes;
+  // Without faults the scheduler knows every disk, and can fill each except for the size of one output.
+  if (replicas_.count_affected_workers() == 0 &&
+      std::ranges::all_of(first_lease_times_, &std::optional<TimeUs>::has_value)) {
+    uint64_t packed_bytes = 0;
+    for (const WorkerSettings& worker : world_.scenario.workers) packed_bytes += worker.disk_limit_bytes;
+    packed_bytes -= std::min(packed_bytes, max_output_bytes * world_.workers.size());
+    pool_bytes = std::max(pool_bytes, packed_bytes);
+  }
+  return static_cast<int64_t>(pool_bytes) -
+         static_cast<int64_t>(other_bytes + count_promised_bytes(job, disk_limit_bytes));
 }
 
 void PromiseChecker::observe_refused_submit(uint32_t job_index, TimeUs request_time) {

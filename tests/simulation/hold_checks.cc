@@ -1,5 +1,6 @@
 // The part of PromiseChecker that checks hold_on_failure. It matches the tasks of two jobs by name.
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "simulation/promise_checker.h"
@@ -39,6 +40,42 @@ std::vector<bool> find_reusable_tasks(const JobHistory& job, const JobHistory& h
                         });
   }
   return is_reusable;
+}
+
+// A reusable task runs anew only if a producer does, if it has rerun=never, whose outputs may lack a copy, or for
+// space. In the last case it must have `output_bytes`, and one such task must not fit beside those that are adopted. A
+// smaller one might, because a task that runs anew can move the front of the serial order and displace an earlier
+// choice.
+void check_adopted_tasks(const JobHistory& job, const std::vector<bool>& is_reusable,
+                         const std::vector<int64_t>& output_bytes, int64_t adoptable_bytes) {
+  // By task, whether it is not adopted and has rerun=never, or descends from such a task.
+  std::vector<bool> may_lack_copies(job.graph.get_task_count());
+  const auto is_adopted = [&](TaskIndex task) {
+    return job.graph.get_settings(task).is_upload || job.journaled.tasks[task].has_committed();
+  };
+  int64_t admitted_bytes = 0, max_refused_bytes = 0;
+  for (const TaskIndex task : job.graph.get_topological_order()) {
+    if (job.graph.get_settings(task).is_upload) continue;
+    const auto has_producer = [&](const auto& is_matching) {
+      return std::ranges::any_of(job.graph.get_inputs(task),
+                                 [&](ObjectIndex input) { return is_matching(job.graph.get_producer(input)); });
+    };
+    const bool can_adopt = is_reusable[task] && !has_producer(std::not_fn(is_adopted));
+    SIMULATION_EXPECT(can_adopt || !is_adopted(task), "job={} task={} has is_adopted=true", job.journaled.id, task);
+    if (!is_reusable[task]) continue;
+    may_lack_copies[task] = (!is_adopted(task) && job.get_rerun_mode(task) == RerunMode::kNever) ||
+                            has_producer([&](TaskIndex producer) -> bool { return may_lack_copies[producer]; });
+    if (is_adopted(task) || may_lack_copies[task]) {
+      admitted_bytes += output_bytes[task];
+    } else if (can_adopt) {
+      SIMULATION_EXPECT(output_bytes[task] > 0, "job={} task={} has is_adopted=false, but stores no output",
+                        job.journaled.id, task);
+      max_refused_bytes = std::max(max_refused_bytes, output_bytes[task]);
+    }
+  }
+  SIMULATION_EXPECT(max_refused_bytes == 0 || admitted_bytes + max_refused_bytes > adoptable_bytes,
+                    "job={} adopts too few tasks: max_refused_bytes={} and admitted_bytes={} fit adoptable_bytes={}",
+                    job.journaled.id, max_refused_bytes, admitted_bytes, adoptable_bytes);
 }
 
 }  // namespace
@@ -90,6 +127,22 @@ void PromiseChecker::check_hold_end(const JobHistory& job) const {
                     "the held job={} ends before time_us={} without a takeover", job.journaled.id, deadline);
 }
 
+std::vector<int64_t> PromiseChecker::count_held_output_bytes(const JobHistory& job) const {
+  const JobHistory& held_job = *job.held_job;
+  std::vector<int64_t> bytes(job.graph.get_task_count());
+  for (ObjectIndex object = 0; object < held_job.graph.get_object_count(); ++object) {
+    const TaskIndex source = held_job.graph.get_producer(object);
+    const ObjectContent content = held_job.get_content(object);
+    if (held_job.graph.get_settings(source).is_upload || held_job.graph.get_consumers(object).empty() ||
+        !replicas_.has_listed_copy(held_job.journaled.id, object, content, /*accepts_cache=*/true)) {
+      continue;
+    }
+    const int64_t copy_count = held_job.get_rerun_mode(source) == RerunMode::kNever ? 2 : 1;
+    bytes[find_task_in(job, held_job, source)] += copy_count * static_cast<int64_t>(content.size_bytes);
+  }
+  return bytes;
+}
+
 void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
   JobHistory& job = get_job(record.job());
   const JobHistory& held_job = *(job.held_job = &get_job(record.held_job()));
@@ -97,22 +150,15 @@ void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
                         &held_job.scenario == &world_.scenario.jobs[*job.scenario.predecessor_index],
                     "job={} takes over job={}, which is not its held predecessor", record.job(), record.held_job());
   job.collected_results = map_contents(job, held_job, held_job.collected_results);
-  const bool may_lack_space = may_lack_space_for_takeover(job);
+  const std::vector<int64_t> output_bytes = count_held_output_bytes(job);
+  const int64_t adoptable_bytes = count_adoptable_bytes(job);
   for (int index = 0; index < record.objects_size(); ++index) {
     replicas_.rename_object(record.held_job(), record.held_objects(index),
                             held_job.get_content(record.held_objects(index)), {record.job(), record.objects(index), 1});
   }
-  batch_end_checks_.push_back([&job, &held_job, is_reusable = find_reusable_tasks(job, held_job), may_lack_space] {
+  batch_end_checks_.push_back([=, &job, &held_job, is_reusable = find_reusable_tasks(job, held_job)] {
     SIMULATION_EXPECT(!held_job.is_live(), "job={} stays held after its takeover", held_job.journaled.id);
-    const auto is_command = [&](TaskIndex task) { return !job.graph.get_settings(task).is_upload; };
-    auto tasks = job.graph.get_topological_order() | std::views::filter(is_command);
-    const bool can_rerun_all =
-        std::ranges::none_of(tasks, [&](TaskIndex task) { return job.get_rerun_mode(task) == RerunMode::kNever; });
-    for (const TaskIndex task : tasks) {
-      const bool is_adopted = job.journaled.tasks[task].has_committed();
-      SIMULATION_EXPECT(is_adopted == is_reusable[task] || (!is_adopted && (!can_rerun_all || may_lack_space)),
-                        "job={} task={} has is_adopted={}", job.journaled.id, task, is_adopted);
-    }
+    check_adopted_tasks(job, is_reusable, output_bytes, adoptable_bytes);
   });
 }
 

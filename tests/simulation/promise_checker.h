@@ -85,6 +85,8 @@ class PromiseChecker : public Observer {
   // Call after a record of a held job has changed `task`.
   void check_held_task(JobHistory& job, TaskIndex task, const TaskRow& previous);
   void check_hold_end(const JobHistory& job) const;
+  // Returns, by task of `job`, the bytes of the held job's stored outputs that it would adopt and that have a consumer.
+  std::vector<int64_t> count_held_output_bytes(const JobHistory& job) const;
   void apply_takeover_record(const pb::TakeoverRecord& record);
   // Call after the record with which `task` commits without an attempt.
   void apply_adoption(JobHistory& job, TaskIndex task);
@@ -103,8 +105,8 @@ class PromiseChecker : public Observer {
   bool may_be_oversized(const JobHistory& job, TaskIndex task) const;
   // Call when the job gives up its second copies, or what it holds for reruns.
   void check_space_shortage(const JobHistory& job) const;
-  // Whether the outputs that `job` could adopt may leave too little space for it and the other jobs to finish.
-  bool may_lack_space_for_takeover(const JobHistory& job) const;
+  // Returns the bytes that `job` can certainly adopt and still leave the space for it and the other jobs to finish.
+  int64_t count_adoptable_bytes(const JobHistory& job) const;
   // Call when admission discards the outputs of `attempt`.
   void check_unadmitted_attempt(JobHistory& job, TaskIndex task, const AttemptHistory& attempt);
   // Returns, by task, whether it has yet to run or rerun. Adds the existing objects that those read to `is_stored`.
