@@ -386,12 +386,15 @@ void Timeline::simulate_worker(uint32_t index, WorkerCost& cost) {
     const double price = get_price(end_seconds / horizon_seconds_);
     cost.task_cost += times.weight * price;
     if (entry.is_assigned) continue;
-    // The error of a predicted gain grows with the price, so the margin does too.
-    if (index != times.first_worker)
-      cost.task_cost += (1 + price) * entry.margin *
-                        (times.weight + kByteMarginShare * (entry.released_bytes + entry.output_bytes) *
-                                            static_cast<float>(worker.slot_count) / worker.link_rate);
     stored_bytes += entry.output_bytes;
+    if (index != times.first_worker) {
+      const float transfer_slot_seconds =
+          (entry.released_bytes + entry.output_bytes) * static_cast<float>(worker.slot_count) / worker.link_rate;
+      // The error of a predicted gain grows with the price, so the margin does too.
+      cost.task_cost += (1 + price) * entry.margin * (times.weight + kByteMarginShare * transfer_slot_seconds);
+      // A task that does not fit cannot start as predicted, and its downloads evict replicas.
+      if (stored_bytes + times.absent_bytes > worker.free_bytes) cost.task_cost += (1 + price) * times.weight;
+    }
     peak_bytes = std::max(peak_bytes, stored_bytes + times.absent_bytes);
     stored_bytes -= entry.released_bytes * std::max(0.0F, 1 - times.absent_bytes / (times.input_bytes + 1));
   }

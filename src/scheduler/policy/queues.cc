@@ -30,6 +30,26 @@ void update_job_order(PolicyState& state, JobState& job) {
   job.listed_order = order;
 }
 
+void update_waiting_sums(JobState& job, TaskIndex task) {
+  // Keeps the sum over millions of tasks within int64_t for any disk hint.
+  constexpr double kMaxBytes = 0x1p40;
+  TaskPlacement& entry = job.tasks[task];
+  const bool is_waiting =
+      (entry.stage >= Stage::kShared && entry.stage <= Stage::kRunnable) || entry.stage == Stage::kNotAdmitted;
+  const auto bytes = static_cast<float>(is_waiting ? std::min(job.model.estimate_output_bytes(task), kMaxBytes) : 0);
+  const uint32_t cpus = is_waiting ? job.job.graph->get_settings(task).cpus : 0;
+  if (bytes == entry.waiting_bytes && cpus == entry.waiting_cpus) return;
+  const uint32_t rank = job.job.get_rank(task);
+  job.waiting_output_bytes.add_value(
+      rank, static_cast<int64_t>(bytes) - static_cast<int64_t>(std::exchange(entry.waiting_bytes, bytes)));
+  job.waiting_cpus.add_value(rank, int64_t{cpus} - std::exchange(entry.waiting_cpus, cpus));
+}
+
+void set_stage(JobState& job, TaskIndex task, Stage stage) {
+  job.tasks[task].stage = stage;
+  update_waiting_sums(job, task);
+}
+
 void count_placement(PolicyState& state, const TaskPlacement& entry, int sign) {
   if (entry.stage < Stage::kFetching || entry.stage > Stage::kAssigned) return;
   WorkerState& worker = state.workers[entry.home];
@@ -45,7 +65,7 @@ void count_placement(PolicyState& state, const TaskPlacement& entry, int sign) {
 
 void enter_stage(PolicyState& state, JobState& job, TaskIndex task, Stage stage) {
   TaskPlacement& entry = job.tasks[task];
-  entry.stage = stage;
+  set_stage(job, task, stage);
   entry.slot_count = state.core.get_worker(entry.home).count_slots(job.job.get_demand(task));
   entry.slot_seconds = static_cast<float>(entry.slot_count * job.model.get_run_seconds(task));
   count_placement(state, entry, 1);
@@ -93,7 +113,8 @@ void dequeue_task(PolicyState& state, JobState& job, TaskIndex task) {
   TaskPlacement& entry = job.tasks[task];
   if (entry.stage == Stage::kNone) return;
   count_placement(state, entry, -1);
-  const Stage stage = std::exchange(entry.stage, Stage::kNone);
+  const Stage stage = entry.stage;
+  set_stage(job, task, Stage::kNone);
   if (stage == Stage::kShared) {
     const auto queue = job.shared_queues.find(entry.kind);
     queue->second.erase(entry.priority);
@@ -122,7 +143,7 @@ void enqueue_task(PolicyState& state, JobState& job, TaskIndex task) {
   if (state.get_home(job, task) == kNone || !state.core.get_worker(entry.home).can_fit(demand)) {
     entry.home = kNone;
     count_open_task(state, job, task);
-    entry.stage = Stage::kShared;
+    set_stage(job, task, Stage::kShared);
     job.shared_queues[entry.kind].insert(entry.priority);
     state.has_new_shared_tasks = true;
     return update_job_order(state, job);
@@ -143,7 +164,7 @@ void enqueue_task(PolicyState& state, JobState& job, TaskIndex task) {
 
 void defer_task(PolicyState& state, JobState& job, TaskIndex task, Stage stage) {
   dequeue_task(state, job, task);
-  job.tasks[task].stage = stage;
+  set_stage(job, task, stage);
   job.deferred_tasks[get_deferral_key(job, task, stage)].insert(job.job.get_rank(task));
   state.deferring_jobs.insert(job.job.get_id());
 }
@@ -159,6 +180,7 @@ void mark_assigned(PolicyState& state, JobState& job, TaskIndex task) {
 }
 
 bool refresh_task(PolicyState& state, JobState& job, TaskIndex task) {
+  update_waiting_sums(job, task);
   const TaskPlacement& entry = job.tasks[task];
   if (entry.stage < Stage::kShared || entry.stage > Stage::kAssigned) return false;
   const bool has_new_priority = entry.stage != Stage::kAssigned && entry.priority != job.model.get_priority(task);

@@ -13,7 +13,7 @@ Priority find_next_use(PolicyState& state, Key key, WorkerIndex worker) {
   const std::span<const TaskIndex> consumers = job.job.graph->get_consumers(get_index(key));
   if (consumers.size() > kMaxConsumerCount) return kPrefetchOffset / 2;
   state.commands.count_lookups(consumers.size());
-  Priority next_use = job.needs_second_copy[get_index(key)] ? kNoUse - 1 : kNoUse;
+  Priority next_use = kNoUse;
   for (const TaskIndex consumer : consumers) {
     const TaskPlacement& entry = job.tasks[consumer];
     if (entry.home != worker || job.job.get_row(consumer).state != TaskState::kPending) continue;
@@ -21,6 +21,13 @@ Priority find_next_use(PolicyState& state, Key key, WorkerIndex worker) {
     next_use = std::min(next_use, job.model.get_priority(consumer) + (is_queued ? 0 : kPrefetchOffset));
   }
   return next_use;
+}
+
+// Whether `object` needs all of its complete replicas. Its loss would reopen earlier tasks, which then run one at a
+// time because later outputs fill the disks. The core still drops such a copy if no task can start otherwise.
+bool is_needed_copy(const JobState& job, ObjectIndex object) {
+  const Object& entry = job.job.objects[object];
+  return job.needs_second_copy[object] && entry.reference_count > 0 && entry.present_count <= 2;
 }
 
 // Jobs that each write over half of the disks take turns. Otherwise each would open a group and leave it half done.
@@ -39,6 +46,14 @@ bool waits_for_earlier_job(const PolicyState& state, const JobState& job) {
          (std::ranges::any_of(state.deferring_jobs | std::views::take(kMaxJobCount), is_earlier) ||
           std::ranges::any_of(state.sharing_jobs | std::views::take(kMaxJobCount) | std::views::elements<2>,
                               is_earlier));
+}
+
+// Returns the output bytes of as many waiting tasks before `task` in the serial order as the cluster runs concurrently.
+int64_t estimate_earlier_wave_bytes(const PolicyState& state, JobState& job, TaskIndex task) {
+  const auto bytes = static_cast<double>(job.waiting_output_bytes.get_sum(job.job.get_rank(task)));
+  if (bytes == 0) return 0;
+  const auto cpus = static_cast<double>(job.waiting_cpus.get_sum(job.job.get_rank(task)));
+  return static_cast<int64_t>(bytes * std::min(1.0, static_cast<double>(state.usable_cpus) / cpus));
 }
 
 }  // namespace
@@ -74,10 +89,13 @@ SpaceOrder get_space_order(PolicyState& state, JobId job, Priority priority) {
   return {job != state.commands.find_leading_job(), job, priority};
 }
 
-bool should_admit(PolicyState& state, const JobState& job, TaskIndex task, int64_t extra_bytes) {
+bool should_admit(PolicyState& state, JobState& job, TaskIndex task, int64_t extra_bytes) {
   const bool opens_group = job.tasks[task].home == kNone && job.tasks[task].part == kNone;
   if (opens_group && waits_for_earlier_job(state, job) && estimate_growth_bytes(job, task) > 0) return false;
-  return state.commands.is_admitted(job.job.get_key(task), extra_bytes);
+  const Key key = job.job.get_key(task);
+  const int64_t reserved_bytes = estimate_earlier_wave_bytes(state, job, task);
+  return state.commands.is_admitted(key, extra_bytes + reserved_bytes) ||
+         (reserved_bytes > 0 && estimate_growth_bytes(job, task) <= 0 && state.commands.is_admitted(key, extra_bytes));
 }
 
 WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, const JobState& job, TaskIndex task) {
@@ -127,7 +145,8 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
         std::ranges::binary_search(inputs, key))
       continue;
     if (!replica.is_present() && worker.downloads.at(key).source != kNone) continue;
-    // What will be read here goes only if waiting would not help.
+    if (replica.is_present() && is_needed_copy(state.get_job(key), get_index(key))) continue;
+    // A replica that a task will read here is evicted only if waiting would not free space.
     const Priority next_use = find_next_use(state, key, worker.index);
     if (next_use == kNoUse || (is_stuck && get_space_order(state, get_job_id(key), next_use) > order))
       candidates.emplace_back(next_use, key);

@@ -41,6 +41,8 @@ struct TaskPlacement {
   uint32_t slot_count = 0;  // Its share of its home's sums, as is the next.
   float slot_seconds = 0;
   float open_seconds = 0;           // Its share of PolicyState::open_cpu_seconds.
+  float waiting_bytes = 0;          // Its term in JobState::waiting_output_bytes.
+  uint32_t waiting_cpus = 0;        // Its term in JobState::waiting_cpus.
   WorkerIndex listed_home = kNone;  // Its key in JobState::homes.
   TimeUs expected_end = 0;          // In the last plan that covered it.
   TimeUs exited_at = 0;             // Set while its outputs are being saved.
@@ -92,6 +94,8 @@ struct JobState {
         negated_priority(-int64_t{job.graph->get_priority()}),
         model(job),
         tasks(job.tasks.size()),
+        waiting_output_bytes(job.tasks.size()),
+        waiting_cpus(job.tasks.size()),
         recompute_seconds(job.tasks.size()),
         needs_second_copy(job.objects.size()) {}
 
@@ -105,6 +109,9 @@ struct JobState {
   absl::btree_map<DemandKind, TaskQueue> shared_queues;  // None is empty, as in the next.
   // Ranks, by stage and, for kThrottled, by array.
   absl::btree_map<std::pair<Stage, uint32_t>, absl::btree_set<uint32_t>> deferred_tasks;
+  // By rank, for the ready tasks that wait for a slot, an input or admission.
+  PrefixPeakTree waiting_output_bytes;
+  PrefixPeakTree waiting_cpus;
   std::optional<JobOrder> listed_order;  // Its key in PolicyState::sharing_jobs.
   std::vector<float> recompute_seconds;  // By task, with the ancestors that would rerun too.
   std::vector<bool> needs_second_copy;   // By object. Its second copy is worth scarce disk space.
@@ -118,9 +125,9 @@ struct JobState {
   TimeUs next_forecast_at = 0;
   TimeUs started_at = 0;
   TimeUs planned_at = 0;
-  double plan_seconds = 0;      // The time that the last plan covers.
-  int low_gain_plan_count = 0;  // Plans in a row that gained little.
-  bool has_new_work = false;    // Since the last plan, a part was claimed or the estimates have changed.
+  double plan_seconds = 0;         // The time that the last plan covers.
+  int low_gain_plan_count = 0;     // Plans in a row that gained little.
+  bool has_new_work = false;       // Since the last plan, a part was claimed or the estimates have changed.
 
   // Returns the tasks that are claimed together with `task`. Some may have moved to other parts.
   std::span<const TaskIndex> get_part_tasks(TaskIndex task) const {
