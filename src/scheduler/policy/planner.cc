@@ -34,7 +34,7 @@ double Planner::count_earned_credit() const {
 bool Planner::is_due(const JobState& job) const {
   if (job.partition_count > 0) return false;
   const TimeUs age_us = state_.core.get_time() - job.planned_at;
-  if (to_seconds(age_us) * kMinPlanCount >= job.plan_seconds) return true;
+  if (!job.has_empty_problem && to_seconds(age_us) * kMinPlanCount >= job.plan_seconds) return true;
   if (count_earned_credit() < spent_work_count_) return false;
   const double pause_seconds =
       std::min(kFirstPauseSeconds, job.plan_seconds / kMaxPlanCount) * std::pow(kPauseFactor, job.low_gain_plan_count) +
@@ -61,6 +61,7 @@ void Planner::start_plan() {
   if (std::exchange(job->has_new_work, false)) job->low_gain_plan_count = 0;
   auto keys = std::make_shared<ProblemKeys>();
   auto problem = std::make_shared<PlacementProblem>(build_problem(state_, *job, *keys));
+  job->has_empty_problem = problem->tasks.empty();
   const uint64_t build_count = state_.core.get_metrics().get_work_count() - first_count;
   auto placement = std::make_shared<Placement>();
   is_planning_ = true;
@@ -102,6 +103,7 @@ void Planner::apply_placement(JobState& job, const ProblemKeys& keys, const Plac
     state_.workers[keys.workers[index]].link_share = placement.link_shares[index];
   state_.commands.count_stolen_tasks(move_count);
   job.low_gain_plan_count = placement.gain >= kMinGain ? 0 : job.low_gain_plan_count + 1;
+  if (keys.tasks.empty()) return;
   // It takes several plans to cover a job whose problem leaves out workers.
   job.plan_seconds =
       std::min<double>(placement.end_seconds, kMaxAgeFactor * to_seconds(job.planned_at - job.started_at)) *

@@ -66,6 +66,7 @@ void count_placement(PolicyState& state, const TaskPlacement& entry, int sign) {
 void enter_stage(PolicyState& state, JobState& job, TaskIndex task, Stage stage) {
   TaskPlacement& entry = job.tasks[task];
   set_stage(job, task, stage);
+  job.has_empty_problem = false;
   entry.slot_count = state.core.get_worker(entry.home).count_slots(job.job.get_demand(task));
   entry.slot_seconds = static_cast<float>(entry.slot_count * job.model.get_run_seconds(task));
   count_placement(state, entry, 1);

@@ -127,6 +127,7 @@ struct JobState {
   TimeUs planned_at = 0;
   double plan_seconds = 0;         // The time that the last plan covers.
   int low_gain_plan_count = 0;     // Plans in a row that gained little.
+  bool has_empty_problem = false;  // The last problem had no task, and none has been queued or assigned since.
   bool has_new_work = false;       // Since the last plan, a part was claimed or the estimates have changed.
 
   // Returns the tasks that are claimed together with `task`. Some may have moved to other parts.

@@ -189,6 +189,19 @@ TEST(PlacementTest, TasksThatNeedTheLargestMemoryDoNotBlockSlightlySmallerOnes) 
   EXPECT_LT(measure_seconds(scenario), 13);
 }
 
+TEST(PlacementTest, JobWithoutMovableTasksIsNotPlannedPeriodically) {
+  const auto count_lookups = [](TimeUs gpu_start_time) {
+    Scenario scenario = make_scenario(3, {{.name = "prepare", .output_sizes = {kMegabyte}},
+                                          {.name = "train", .inputs = {"prepare/o0"}, .needs_gpu = true},
+                                          {.name = "report", .inputs = {"prepare/o0", "train/o0"}}});
+    scenario.workers[2].resource_counts = {{"gpu", 1}};
+    scenario.workers[2].start_time = gpu_start_time;
+    return run_to_success(scenario).metrics.lookup_count;
+  };
+  // The longer wait has 1,000 further ticks.
+  EXPECT_LT(count_lookups(60 * kSecond), count_lookups(10 * kSecond) + 1);
+}
+
 TEST(DispatchTest, KeepsOrderOfJobFileWithoutSamples) {
   TaskLines tasks;
   for (int sample = 0; sample < 4; ++sample) {
