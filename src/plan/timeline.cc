@@ -16,9 +16,9 @@ using MinHeap = std::priority_queue<T, std::vector<T>, std::greater<>>;
 //
 // A busy CPU or link delays many tasks, on its own worker and on others.
 constexpr double kResourceWeight = 3;
-// The weight of all tasks of one stage, as a share of a worker's time until the horizon.
-constexpr float kStageWeight = 0.5;
-// The cost of exceeding the free space by one disk capacity, in the unit of kStageWeight.
+// The weight of all tasks of one class, as a share of a worker's time until the horizon.
+constexpr float kClassWeight = 0.5;
+// The cost of exceeding the free space by one disk capacity, in the unit of kClassWeight.
 constexpr float kFullDiskWeight = 6;
 // Estimates may be wrong, so busy time has a price even if nothing seems to wait for it.
 constexpr double kMinBusyPrice = 0.05;
@@ -326,12 +326,12 @@ void Timeline::predict() {
   const std::vector<uint32_t> order = simulate_forward();
   work_count_ += 8 * tasks_.size() + 3 * producers_.values.size();
   for (WorkerLoad& load : workers_) load.tasks.clear();
-  std::vector<uint32_t> stage_sizes(problem_.stage_count);
+  std::vector<uint32_t> class_sizes(problem_.class_count);
   end_seconds_ = 1e-6;
   for (uint32_t position = 0; const uint32_t task : order) {
     tasks_[task].position = position++;
     workers_[problem_.tasks[task].worker].tasks.push_back(task);
-    ++stage_sizes[problem_.tasks[task].stage];
+    ++class_sizes[problem_.tasks[task].task_class];
     end_seconds_ = std::max(end_seconds_, tasks_[task].evaluated.finish);
   }
   float slot_count = 0;
@@ -348,13 +348,13 @@ void Timeline::predict() {
   const float mean_seconds = busy_slot_seconds / slot_count;
   horizon_seconds_ = std::max(mean_seconds + std::min(problem_.unclaimed_seconds, kMaxUnclaimedShare * mean_seconds),
                               kMinHorizonShare * end_seconds_);
-  // A task's weight is its own time, plus a share of the time of those that wait for its stage.
-  const float stage_weight = kStageWeight * horizon_seconds_ * slot_count / static_cast<float>(workers_.size());
+  // A task's weight is its own time, plus a share of the time of those that wait for its class.
+  const float class_weight = kClassWeight * horizon_seconds_ * slot_count / static_cast<float>(workers_.size());
   for (uint32_t task = 0; task < tasks_.size(); ++task) {
     const PlacementProblem::Task& entry = problem_.tasks[task];
     tasks_[task].weight =
         entry.run_seconds * static_cast<float>(problem_.get_slot_count(task, tasks_[task].first_worker)) +
-        stage_weight / static_cast<float>(stage_sizes[entry.stage]);
+        class_weight / static_cast<float>(class_sizes[entry.task_class]);
   }
   const double added_seconds = added_link_seconds_;
   evaluate_moves();

@@ -19,7 +19,7 @@ class Timeline {
   double evaluate_moves();
   // Makes the evaluated placement the one that later moves are compared with.
   void accept_moves();
-  // Call once all moves since then have been undone.
+  // Call once all moves since the last `accept_moves` have been undone.
   void forget_moves();
 
   // When the last task or transfer ends, as of the last call of `predict`.
@@ -36,15 +36,15 @@ class Timeline {
   float get_worker_end_seconds(uint32_t worker) const { return workers_[worker].accepted.end_seconds; }
   // The time for which the worker's busiest resource is in use.
   float get_busy_seconds(uint32_t worker) const;
-  // The share of that for which its link is.
+  // Returns the share of the worker's busy time for which it downloads.
   float get_link_share(uint32_t worker) const;
   float get_absent_bytes(uint32_t task) const { return tasks_[task].absent_bytes; }
   // In the order of their starts.
   std::span<const uint32_t> get_tasks(uint32_t worker) const { return workers_[worker].tasks; }
   std::span<const uint32_t> get_outputs(uint32_t task) const { return outputs_[task]; }
   std::span<const uint32_t> get_readers(uint32_t object) const { return readers_[object]; }
-  // Grows with the CPU time that the timeline has used.
   void add_work(uint64_t count) { work_count_ += count; }
+  // Returns a count that is proportional to the CPU time used so far.
   uint64_t get_work_count() const { return work_count_; }
 
  private:
@@ -58,11 +58,11 @@ class Timeline {
     float weight = 0;
     float input_bytes = 0;
     float max_input_bytes = 0;
-    float absent_bytes = 0;      // Of its inputs, on its worker. Slow sources count more.
-    float unproduced_bytes = 0;  // The part of that whose producers have yet to finish.
+    float absent_bytes = 0;      // The input bytes that its worker lacks. Slow sources count more.
+    float unproduced_bytes = 0;  // The part of `absent_bytes` whose producers have not finished.
     Run accepted;
     Run evaluated;
-    // The others are results of `predict`.
+    // `predict` sets the fields below.
     float predicted_unproduced_bytes = 0;
     float ready = 0;
     uint32_t last_producer = kNoIndex;

@@ -24,7 +24,7 @@ std::vector<Metric> collect_metrics(const SchedulerMetrics& scheduler, const Eve
   add_metric("reference_updates_total", "Reference counts changed.", scheduler.reference_update_count);
   add_metric("transfers_total", "Transfers between workers.", scheduler.transfer_count);
   add_metric("evictions_total", "Redundant replicas deleted under disk pressure.", scheduler.eviction_count);
-  add_metric("stolen_tasks_total", "Queued tasks moved to another worker.", scheduler.stolen_task_count);
+  add_metric("stolen_tasks_total", "Queued tasks moved to another worker.", scheduler.moved_task_count);
   add_metric("lost_workers_total", "Workers declared lost.", scheduler.lost_worker_count);
   add_metric("digest_mismatches_total", "Replica digests that differed.", scheduler.digest_mismatch_count);
 

@@ -152,7 +152,7 @@ void print_figures(const Scenario& scenario, const SimulationResult& result) {
              cluster.core_seconds / result.workers.size(), cluster.max_core_seconds);
   fmt::print("peak_worker_disk_gb={:.3f} peak_cluster_disk_gb={:.3f} eviction_count={} stolen_task_count={}\n",
              cluster.peak_disk_bytes / 1e9, result.peak_cluster_bytes / 1e9, result.metrics.eviction_count,
-             result.metrics.stolen_task_count);
+             result.metrics.moved_task_count);
   fmt::print("fault_count={} attempt_count={} rerun_count={} rerun_share={:.4f} repeated_work_share={:.4f}\n",
              fault_count, status.attempt_count(), status.rerun_count(), status.rerun_seconds() / status.task_seconds(),
              std::max(0.0, 1 - workload.cpu_seconds / cluster.work_cpu_seconds));

@@ -47,7 +47,7 @@ class Commands {
 
   // Adds to the counters. `entry_count` is the number of table entries that the policy has examined.
   void count_lookups(uint64_t entry_count) { state_.metrics.lookup_count += entry_count; }
-  void count_stolen_tasks(uint64_t task_count) { state_.metrics.stolen_task_count += task_count; }
+  void count_moved_tasks(uint64_t task_count) { state_.metrics.moved_task_count += task_count; }
   void run_in_background(BackgroundWork work) {
     state_.outbox.get_effects().background_work.push_back(std::move(work));
   }

@@ -17,7 +17,7 @@ struct SchedulerMetrics {
   uint64_t reference_update_count = 0;  // Reference counts changed.
   uint64_t transfer_count = 0;
   uint64_t eviction_count = 0;
-  uint64_t stolen_task_count = 0;
+  uint64_t moved_task_count = 0;
   uint64_t lost_worker_count = 0;
   uint64_t digest_mismatch_count = 0;
   uint64_t lookup_count = 0;  // Table entries that placement and the worklists examined.

@@ -95,7 +95,7 @@ double ClusterModel::get_sustained_rate(WorkerIndex worker) const {
   const double factor =
       sustained_seconds_per_byte_ / workers_[worker].link_traffic.get_seconds_per_byte(sustained_seconds_per_byte_);
   const double typical_rate = std::max(link_rate_, 1 / sustained_seconds_per_byte_);
-  // A worker's peers limit its traffic as often as its own link does, so it gets half of the blame.
+  // A worker's peers limit its traffic as often as its own link does, so half of the deviation is attributed to it.
   return typical_rate * (get_link_rate(worker) != link_rate_ ? get_link_rate(worker) / link_rate_ : std::sqrt(factor));
 }
 

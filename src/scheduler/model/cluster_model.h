@@ -10,7 +10,7 @@ namespace handoff {
 struct LinkSample {
   WorkerIndex worker = kNone;
   double bytes = 0;
-  double transfer_count = 1;  // At a time.
+  double transfer_count = 1;  // Concurrent transfers, including this one.
 };
 
 class ClusterModel {
@@ -19,7 +19,7 @@ class ClusterModel {
 
   // The factor on run times, which is 1 for a typical worker.
   double get_slowdown(WorkerIndex worker) const;
-  // The same for CPU time.
+  // The factor on CPU time, which is 1 for a typical worker.
   double get_cpu_slowdown(WorkerIndex worker) const;
   // Bytes per second, each way.
   double get_link_rate(WorkerIndex worker) const;
@@ -67,17 +67,17 @@ class ClusterModel {
     double get_seconds_per_byte(double prior) const;
   };
   struct WorkerSamples {
-    double weighted_log_slowdown = 0;  // A sum, as is the next.
-    double precision = 0;
+    double weighted_log_slowdown = 0;  // The sum over the samples, each weighted by its precision.
+    double precision = 0;              // The sum over the samples.
     double slowdown = 1;
     double throughput = 0;   // 0: unknown.
-    double link_weight = 0;  // Of the recent samples of that.
+    double link_weight = 0;  // The weight of the recent samples of `throughput`.
     std::array<double, 2> total_bytes = {};
     Traffic link_traffic;
     Traffic cpu_traffic;
     pb::Heartbeat heartbeat;  // The last one that was sampled.
     Traffic task_costs;       // The CPU time and the outputs of the tasks since then.
-    double idle_share = 1;    // Of its CPUs, between its last two heartbeats.
+    double idle_share = 1;    // The idle share of its CPUs between its last two heartbeats.
     bool has_long_task = false;
     TimeUs stored_at = 0;  // When it last reported large outputs.
   };

@@ -48,7 +48,7 @@ class JobModel {
   double get_bottom_level(TaskIndex task) const { return bottom_levels_[task]; }
   // The serial order, which needs little disk space, except that long paths start early enough to end with the job.
   Priority get_priority(TaskIndex task) const { return get_priority(task, job_.get_rank(task)); }
-  // The same for a task that is like `task` and has `rank`.
+  // Returns the priority of a task with the bottom level of `task` and with `rank`.
   Priority get_priority(TaskIndex task, uint32_t rank) const;
   TaskIndex get_task(Priority priority) const { return job_.plan->task_order[static_cast<uint32_t>(priority)]; }
 
@@ -59,7 +59,8 @@ class JobModel {
  private:
   struct ClassSamples {
     uint32_t sample_count = 0;
-    double seconds = 0;  // A sum, as are the next four.
+    // The fields from `seconds` to `object_bytes` are sums over the samples.
+    double seconds = 0;
     double cpu_time = 0;
     double log_seconds = 0;
     double squared_log_seconds = 0;
@@ -79,7 +80,7 @@ class JobModel {
   std::vector<ClassSamples> classes_;
   ClassSamples overall_;        // Stands in for a class without samples.
   TaskSamples task_samples_;    // An attempt that overruns its estimate has a provisional sample.
-  std::vector<float> factors_;  // By task, on the run time of its class.
+  std::vector<float> factors_;  // By task, the factor on the mean run time of its class.
   std::vector<float> run_seconds_;
   std::vector<float> bottom_levels_;
   uint32_t next_sample_count_ = 0;  // With this many samples, the next regression is due.

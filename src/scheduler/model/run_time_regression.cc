@@ -5,6 +5,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "scheduler/model/mean.h"
+
 namespace handoff {
 namespace {
 
@@ -50,20 +52,8 @@ struct NormalEquations {
   }
 };
 
-struct Mean {
-  float sum = 0;
-  float count = 0;
-
-  void add_value(float value) { *this = {sum + value, count + 1}; }
-  float get_value() const { return sum / std::max(count, 1.0F); }
-  // Leaves out `own_value` unless that is NaN, and shrinks the mean of few values towards 0.
-  float estimate_from_others(float own_value) const {
-    return std::isnan(own_value) ? sum / (count + 1) : (sum - own_value) / count;
-  }
-};
-
 std::vector<float> compute_residuals(const JobPlan& plan, std::vector<float> values) {
-  std::vector<Mean> means(plan.class_count);
+  std::vector<Mean<float>> means(plan.class_count);
   for (TaskIndex task = 0; task < values.size(); ++task) {
     if (!std::isnan(values[task])) means[plan.task_classes[task]].add_value(values[task]);
   }
@@ -75,8 +65,8 @@ std::vector<Features> compute_features(const JobGraph& graph, const JobPlan& pla
                                        std::vector<float> size_residuals) {
   constexpr size_t kMaxInputCount = 4;
   constexpr float kMaxSizeResidual = 2;  // An empty output is no outlier beyond this.
-  std::vector<Mean> groups(plan.get_group_count());
-  std::vector<Mean> axis_values(plan.axis_value_count);
+  std::vector<Mean<float>> groups(plan.get_group_count());
+  std::vector<Mean<float>> axis_values(plan.axis_value_count);
   for (TaskIndex task = 0; task < residuals.size(); ++task) {
     if (std::isnan(residuals[task])) continue;
     groups[plan.task_groups[task]].add_value(residuals[task]);
@@ -86,8 +76,8 @@ std::vector<Features> compute_features(const JobGraph& graph, const JobPlan& pla
   std::vector<float> path_residuals(residuals.size());
   std::vector<Features> all_features(residuals.size());
   for (const TaskIndex task : plan.task_order) {
-    Mean time;
-    Mean size;
+    Mean<float> time;
+    Mean<float> size;
     for (const ObjectIndex input : graph.get_inputs(task) | std::views::take(kMaxInputCount)) {
       if (plan.is_hot_object[input]) continue;
       time.add_value(path_residuals[graph.get_producer(input)]);
@@ -127,7 +117,7 @@ std::vector<float> predict_run_time_factors(const JobGraph& graph, const JobPlan
   std::vector<Features> coefficients;
   for (const NormalEquations& equations : class_equations) coefficients.push_back(equations.solve(job_coefficients));
   // The factors of a class's samples have the mean 1, so that the estimates add up to the samples.
-  std::vector<Mean> means(plan.class_count, {1, 1});
+  std::vector<Mean<float>> means(plan.class_count, {1, 1});
   std::vector<float> factors(residuals.size());
   for (TaskIndex task = 0; task < residuals.size(); ++task) {
     const float residual = multiply(coefficients[classes[task]], features[task]);

@@ -7,6 +7,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "scheduler/model/mean.h"
+
 namespace handoff {
 namespace {
 
@@ -14,20 +16,12 @@ constexpr int kMaxPassCount = 8;
 
 struct Edge {
   std::array<uint32_t, 2> ends;
-  double log_ratio = 0;  // Of its rate to the best rate of its slower end, so a slow machine does not look distant.
-};
-
-struct Mean {
-  double sum = 0;
-  double count = 0;
-
-  void add_value(double value) { sum += value, ++count; }
-  double get_value() const { return count == 0 ? 0 : sum / count; }
+  double log_ratio = 0;  // Its rate over the best rate of its slower end, so a slow machine does not look distant.
 };
 
 // Returns one edge for each pair of workers that has samples.
 std::vector<Edge> build_edges(std::span<const RateSample> samples, size_t worker_count) {
-  absl::btree_map<std::pair<uint32_t, uint32_t>, Mean> log_rates;
+  absl::btree_map<std::pair<uint32_t, uint32_t>, Mean<double>> log_rates;
   for (const RateSample& sample : samples)
     log_rates[std::minmax(sample.worker, sample.source)].add_value(std::log(sample.bytes_per_second));
   std::vector<double> best_log_rates(worker_count);
@@ -45,11 +39,11 @@ std::vector<Edge> build_edges(std::span<const RateSample> samples, size_t worker
 
 // Returns the `log_ratio` that separates slow edges from fast ones, by k-means with k=2.
 double find_threshold(std::span<const Edge> edges) {
-  Mean all;
+  Mean<double> all;
   for (const Edge& edge : edges) all.add_value(edge.log_ratio);
   double threshold = all.get_value();
   for (int pass = 0; pass < kMaxPassCount; ++pass) {
-    std::array<Mean, 2> means;
+    std::array<Mean<double>, 2> means;
     for (const Edge& edge : edges) means[edge.log_ratio < threshold ? 0 : 1].add_value(edge.log_ratio);
     threshold = std::midpoint(means[0].get_value(), means[1].get_value());
   }

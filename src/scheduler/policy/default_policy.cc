@@ -131,10 +131,9 @@ class DefaultPolicy : public Policy {
     if (row.state == TaskState::kDone && job.tasks[task].exited_at != 0 && job.job.can_rerun(task))
       state_.cluster.add_store_sample(row, std::exchange(job.tasks[task].exited_at, 0));
     const Stage stage = job.tasks[task].stage;
-    if (job.job.get_row(task).state == TaskState::kAssigned) return mark_assigned(state_, job, task);
+    if (row.state == TaskState::kAssigned) return mark_assigned(state_, job, task);
     if (stage == Stage::kAssigned) {
-      if (job.job.get_row(task).state != TaskState::kPending)
-        state_.workers[job.tasks[task].home].is_unpredictable = false;
+      if (row.state != TaskState::kPending) state_.workers[job.tasks[task].home].is_unpredictable = false;
       if (!job.deferred_tasks.empty()) changed_jobs_.insert(job.job.get_id());
       has_freed_space_ = true;
     }

@@ -386,7 +386,8 @@ void release_deferred_tasks(PolicyState& state, JobState& job, bool has_new_work
       const uint32_t max_count = job.job.graph->get_array(array).max_concurrent;
       count = max_count - std::min(max_count, job.job.arrays[array].running_count);
     } else if (stage == Stage::kNotAdmitted) {
-      // Of the unclaimed tasks. One is always on offer, because a worker that finds none counts as starving.
+      // The limit is for unclaimed tasks. At least one is released, because a worker that finds none counts as
+      // starving.
       count = std::max({size_t{1}, state.idle_workers.size(),
                         2 * state.usable_cpus - std::min(2 * state.usable_cpus, queued_count)});
     }

@@ -6,7 +6,7 @@ namespace {
 void count_request(PolicyState& state, WorkerIndex index, Key key, const FetchRequest& request, int sign) {
   WorkerState& worker = state.workers[index];
   const int64_t bytes = sign * static_cast<int64_t>(request.remaining_bytes);
-  state.workers[request.source].outgoing.all_bytes += bytes;
+  state.workers[request.source].outgoing.requested_bytes += bytes;
   SourceQueue& queue = worker.sources[request.source];
   queue.requested_bytes += bytes;
   if (request.is_started) {

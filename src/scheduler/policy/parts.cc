@@ -66,7 +66,7 @@ double count_disks(PolicyState& state, const JobState& job, std::span<const Task
       releases = {};
       stored_bytes = peak_bytes = 0;
     }
-    // A few outputs stand for all.
+    // Samples at most 4 outputs.
     const uint32_t output_count = job.job.graph->get_output_count(task);
     const uint32_t sample_count = std::min(output_count, 4U);
     for (uint32_t sample = 0; sample < sample_count; ++sample) {

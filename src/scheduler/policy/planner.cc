@@ -5,7 +5,7 @@
 namespace handoff::policy {
 namespace {
 
-// The plans that are made during the time that one covers.
+// The bounds on the number of plans during the time that one plan covers.
 constexpr double kMinPlanCount = 12;
 constexpr double kMaxPlanCount = 1000;
 constexpr double kFirstPauseSeconds = 0.002;
@@ -14,7 +14,7 @@ constexpr double kPauseFactor = 3;
 constexpr double kPausePerWorkUs = 0.02;
 // The first estimates are guesses, so a plan is trusted for at most this many times its job's age.
 constexpr double kMaxAgeFactor = 4;
-// A plan that saves a smaller share of the cost is futile.
+// A plan that saves a smaller share of the cost consumes credit and lengthens the pause.
 constexpr double kMinGain = 0.04;
 // In units of Placement::work_count.
 constexpr double kCreditPerWork = 60;
@@ -101,7 +101,7 @@ void Planner::apply_placement(JobState& job, const ProblemKeys& keys, const Plac
   }
   for (size_t index = 0; index < placement.link_shares.size(); ++index)
     state_.workers[keys.workers[index]].link_share = placement.link_shares[index];
-  state_.commands.count_stolen_tasks(move_count);
+  state_.commands.count_moved_tasks(move_count);
   job.low_gain_plan_count = placement.gain >= kMinGain ? 0 : job.low_gain_plan_count + 1;
   if (keys.tasks.empty()) return;
   // It takes several plans to cover a job whose problem leaves out workers.

@@ -88,7 +88,7 @@ class ProblemBuilder {
     add_other_work();
     add_unclaimed_work();
     problem_.cross_zone_factor = static_cast<float>(state_.zones.get_cross_zone_factor());
-    problem_.stage_count = std::max<size_t>(stages_.size(), 1);
+    problem_.class_count = std::max<size_t>(class_indexes_.size(), 1);
     problem_.cpu_seconds_per_byte = static_cast<float>(state_.cluster.get_cpu_seconds_per_byte());
     problem_.store_seconds_per_byte = static_cast<float>(state_.cluster.get_store_seconds_per_byte());
     problem_.pair_share = static_cast<float>(state_.cluster.get_pair_rate() / link_rate_);
@@ -119,7 +119,7 @@ class ProblemBuilder {
         row_count += kRowsPerTask + std::ssize(core_job_.get_inputs(task)) + core_job_.graph->get_output_count(task);
       }
     }
-    // As with run times, a wait so far predicts the rest.
+    // A blocked worker is expected to stay blocked for this many times its wait so far.
     constexpr double kWaitFactor = 2;
     const TimeUs now = state_.core.get_time();
     const double slowdown = state_.cluster.get_slowdown(index);
@@ -135,7 +135,7 @@ class ProblemBuilder {
         .lifetime_seconds = static_cast<float>(state_.get_lifetime_seconds(index)),
         .free_bytes = static_cast<float>(std::max(0.0, get_usable_bytes(state_, worker))),
         .capacity_bytes = static_cast<float>(worker.capacity_bytes + 1),
-        .outgoing_bytes = static_cast<float>(entry.outgoing.all_bytes),
+        .outgoing_bytes = static_cast<float>(entry.outgoing.requested_bytes),
         .can_claim = !state_.sharing_jobs.empty() && !entry.is_starving(),
     });
     return row_count;
@@ -181,7 +181,8 @@ class ProblemBuilder {
     PlacementProblem::Task entry = {
         .worker = worker_indexes_[home.index],
         .demand = find_demand(task),
-        .stage = stages_.try_emplace(core_job_.plan->task_classes[task], stages_.size()).first->second,
+        .task_class =
+            class_indexes_.try_emplace(core_job_.plan->task_classes[task], class_indexes_.size()).first->second,
         .run_seconds =
             static_cast<float>(is_assigned ? estimate_remaining_seconds(state_, home, attempt->first, attempt->second)
                                            : job_.model.get_run_seconds(task)),
@@ -367,7 +368,7 @@ class ProblemBuilder {
   std::vector<std::pair<bool, Priority>> ordered_tasks_;
   absl::flat_hash_map<TaskIndex, uint32_t> task_indexes_;
   absl::flat_hash_map<ObjectIndex, uint32_t> object_indexes_;
-  absl::flat_hash_map<uint32_t, uint32_t> stages_;  // By class.
+  absl::flat_hash_map<uint32_t, uint32_t> class_indexes_;  // By class.
   absl::flat_hash_map<std::tuple<uint32_t, uint64_t, const ResourceCount*, WorkerIndex>, uint32_t> demands_;
   absl::flat_hash_map<WorkerIndex, double> own_slot_seconds_;
 };

@@ -23,7 +23,7 @@ void move_task(PolicyState& state, JobState& job, TaskIndex task, WorkerIndex ho
 
 // Ends the request for an object that has arrived, and makes the tasks runnable that waited only for it.
 void finish_fetch(PolicyState& state, WorkerIndex worker, Key key);
-// Removes every trace of a job that has ended. Does not read the core's job.
+// Removes all state of a job that has ended. Does not read the core's job.
 void forget_job(PolicyState& state, JobId id);
 
 }  // namespace handoff::policy

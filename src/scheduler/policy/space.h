@@ -1,4 +1,4 @@
-// Decides what may take a worker's disk space, and what gives way.
+// Decides what may take a worker's disk space, and which replicas are evicted.
 #pragma once
 
 #include "scheduler/policy/state.h"

@@ -26,27 +26,27 @@ enum class Stage : uint8_t {
   kFetching,  // Its home lacks an input.
   kRunnable,
   kAssigned,
-  kNotAdmitted,  // These three wait outside the workers' queues.
+  kNotAdmitted,  // Tasks in this and the following stages wait in JobState::deferred_tasks.
   kThrottled,
   kUnfit,
 };
 
 struct TaskPlacement {
-  Priority priority = 0;     // As it was queued.
+  Priority priority = 0;     // Its key in its queue.
   WorkerIndex home = kNone;  // Where it is expected to run, or has run.
   uint32_t part = kNone;     // kNone: its whole group.
   uint32_t absent_count = 0;
   uint32_t prefetch_count = 0;  // Inputs that have appeared on other workers than its home.
   DemandKind kind = 0;
-  uint32_t slot_count = 0;  // Its share of its home's sums, as is the next.
-  float slot_seconds = 0;
-  float open_seconds = 0;           // Its share of PolicyState::open_cpu_seconds.
+  uint32_t slot_count = 0;          // Its term in WorkerState::queued_slots.
+  float slot_seconds = 0;           // Its term in WorkerState::queued_slot_seconds or assigned_slot_seconds.
+  float open_seconds = 0;           // Its term in PolicyState::open_cpu_seconds.
   float waiting_bytes = 0;          // Its term in JobState::waiting_output_bytes.
   uint32_t waiting_cpus = 0;        // Its term in JobState::waiting_cpus.
   WorkerIndex listed_home = kNone;  // Its key in JobState::homes.
   TimeUs expected_end = 0;          // In the last plan that covered it.
   TimeUs exited_at = 0;             // Set while its outputs are being saved.
-  uint8_t move_count = 0;           // To find disk space.
+  uint8_t move_count = 0;           // Moves to a worker with more free disk space.
   bool is_planned = false;          // A plan has chosen its home with all inputs known.
   Stage stage = Stage::kNone;
   bool has_left_part = false;  // Its consumers in that part may follow it.
@@ -103,11 +103,11 @@ struct JobState {
   const int64_t negated_priority;
   JobModel model;
   std::vector<TaskPlacement> tasks;
-  absl::btree_map<WorkerIndex, HomeTasks> homes;  // None is empty.
+  absl::btree_map<WorkerIndex, HomeTasks> homes;  // Only workers with open tasks.
   std::vector<Part> parts;
   absl::btree_map<uint32_t, GroupPlan> claimed_groups;
-  absl::btree_map<DemandKind, TaskQueue> shared_queues;  // None is empty, as in the next.
-  // Ranks, by stage and, for kThrottled, by array.
+  absl::btree_map<DemandKind, TaskQueue> shared_queues;  // No queue is empty.
+  // Ranks, by stage and, for kThrottled, by array. No set is empty.
   absl::btree_map<std::pair<Stage, uint32_t>, absl::btree_set<uint32_t>> deferred_tasks;
   // By rank, for the ready tasks that wait for a slot, an input or admission.
   PrefixPeakTree waiting_output_bytes;
@@ -115,12 +115,12 @@ struct JobState {
   std::optional<JobOrder> listed_order;  // Its key in PolicyState::sharing_jobs.
   std::vector<float> recompute_seconds;  // By task, with the ancestors that would rerun too.
   std::vector<bool> needs_second_copy;   // By object. Its second copy is worth scarce disk space.
-  TaskIndex next_refreshed_task = 0;     // The progress since the model's last refresh, as is the next.
-  uint32_t next_reviewed_group = 0;
+  TaskIndex next_refreshed_task = 0;     // The first task to which the model's last refresh has not been applied.
+  uint32_t next_reviewed_group = 0;      // The first group that has not been reviewed since that refresh.
   uint64_t request_count = 0;
   double open_cpu_seconds = 0;
   double part_count_remainder = 0;
-  uint32_t partition_count = 0;  // In progress.
+  uint32_t partition_count = 0;  // Partitioner runs in progress.
   Forecast forecast;
   TimeUs next_forecast_at = 0;
   TimeUs started_at = 0;
@@ -164,8 +164,8 @@ struct FetchRequest {
 
 // The bytes that one direction of a link has yet to carry.
 struct LinkBacklog {
-  int64_t all_bytes = 0;
-  double carried_bytes = 0;  // So far.
+  int64_t requested_bytes = 0;
+  double carried_bytes = 0;  // Cumulative.
 };
 
 struct WorkerQueue {
@@ -179,12 +179,12 @@ using IdleOrder = std::tuple<bool, float, WorkerIndex>;
 // A worker's requests from one source.
 struct SourceQueue {
   absl::btree_set<std::pair<Priority, Key>> unstarted_requests;
-  LinkLoad load;  // Of the started ones.
+  LinkLoad load;  // The started requests.
   int64_t requested_bytes = 0;
 };
 
 struct WorkerState {
-  // By the job's negated priority, its id and the kind. None is empty.
+  // By the job's negated priority, its id and the kind. No queue is empty.
   absl::btree_map<std::tuple<int64_t, JobId, DemandKind>, WorkerQueue> queues;
   uint64_t queued_slots = 0;
   double queued_slot_seconds = 0;
@@ -192,32 +192,32 @@ struct WorkerState {
   TimeUs blocked_since = 0;       // Since then it has had a free slot and a task that must not start.
   TimeUs no_lookahead_until = 0;  // It runs a task whose successor is critical.
   bool is_unpredictable = true;   // Its speed is unknown, or attempts have waited too long behind one.
-  TimeUs changed_at = 0;          // Of its attempts, replicas or queues.
+  TimeUs changed_at = 0;          // The last change of its attempts, replicas or queues.
   TimeUs reviewed_at = 0;
   std::optional<IdleOrder> idle_order;  // Its key in PolicyState::idle_workers.
-  float link_share = 0;                 // In the last plan, of its busy time.
+  float link_share = 0;                 // The share of its busy time for which it downloads in the last plan.
   bool is_usable = false;
   bool needs_dispatch = false;
   bool was_interrupted = false;  // The work budget ended its last pass over `open_sources`.
   bool needs_transfers = false;
-  uint32_t cpus = 0;  // Its share of the sums of the usable workers, as is the next.
-  uint64_t capacity_bytes = 0;
+  uint32_t cpus = 0;            // Its term in PolicyState::usable_cpus.
+  uint64_t capacity_bytes = 0;  // Its term in PolicyState::usable_capacity_bytes.
   uint32_t scan_count = 0;
   int64_t scan_delay = 0;  // Changes that must happen before its replicas are searched for evictions again.
-  std::array<TimeUs, 2> next_scan_at = {};  // By whether it is stuck, because that search has more candidates.
+  std::array<TimeUs, 2> next_scan_at = {};  // Index 1 is for a stuck worker, whose search has more candidates.
 
   absl::flat_hash_map<Key, FetchRequest> requests;
   absl::btree_set<std::pair<Key, TaskIndex>> waiters;     // The absent inputs of its tasks in stage kFetching.
-  absl::flat_hash_map<WorkerIndex, SourceQueue> sources;  // None is empty.
+  absl::flat_hash_map<WorkerIndex, SourceQueue> sources;  // Only sources with requests.
   // Sources from which it may be able to start a download, and destinations that wait for its upload window. Both may
   // have outdated entries.
   absl::btree_set<std::pair<Priority, WorkerIndex>> open_sources;
   absl::btree_set<std::pair<Priority, WorkerIndex>> waiting_destinations;
   // Their first requests wait for disk space or for a broadcast. It may have outdated entries.
   absl::btree_set<std::pair<Priority, WorkerIndex>> postponed_sources;
-  uint64_t retry_free_bytes = 0;  // The first of them are looked at again once this much is free.
-  TimeUs next_retry_at = 0;       // For all sources.
-  uint32_t broadcast_count = 0;   // Of its started requests.
+  uint64_t retry_free_bytes = 0;  // `postponed_sources` are retried once this many bytes are free.
+  TimeUs next_retry_at = 0;       // When the requests of all sources are retried.
+  uint32_t broadcast_count = 0;   // Its started requests with `is_broadcast`.
   LinkBacklog incoming;
   LinkBacklog outgoing;
 
@@ -250,7 +250,7 @@ struct PolicyState {
   double open_cpu_seconds = 0;
   uint64_t queued_slots = 0;  // Of all workers.
   bool has_new_shared_tasks = false;
-  Key last_claimed_part = 0;  // With its job. Only parts of groups that need several disks count.
+  Key last_claimed_part = 0;  // The job and the index of the last claimed part with `has_next_part`.
 
   std::deque<WorkerState> workers;
   uint32_t usable_worker_count = 0;

@@ -31,14 +31,14 @@ class ZoneSurvey {
 
   PolicyState& state_;
   std::array<std::vector<RateSample>, 2> samples_;  // By phase.
-  absl::btree_set<WorkerIndex> measured_workers_;   // By earlier surveys whose samples are kept.
+  absl::btree_set<WorkerIndex> measured_workers_;   // The workers of earlier surveys whose samples are kept.
   bool has_new_workers_ = false;
-  TimeUs joined_at_ = 0;    // Of the latest new worker.
+  TimeUs joined_at_ = 0;    // When the latest new worker joined.
   TimeUs busy_at_ = 0;      // The last time at which a job was live.
   TimeUs outdated_at_ = 0;  // From then on, an idle cluster that has had a job is surveyed again.
   TimeUs finished_at_ = 0;
   TimeUs delay_end_ = 0;
-  int clustering_count_ = 0;  // In the background.
+  int clustering_count_ = 0;  // Calls of find_zones that run in the background.
 
   // The survey in progress.
   std::vector<WorkerIndex> workers_;  // Shuffled. Empty: there is none.

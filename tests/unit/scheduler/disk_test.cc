@@ -59,7 +59,7 @@ TEST_F(SchedulerTest, TaskIsNotPassedBetweenWorkersThatLackTheSameSpace) {
   connect_worker(2, 1, replicas);
   send_replica_lost(1, {1, 1, 1});
   advance_time(60 * kSecond);
-  EXPECT_LT(scheduler_->get_metrics().stolen_task_count, 10);
+  EXPECT_LT(scheduler_->get_metrics().moved_task_count, 10);
 }
 
 }  // namespace
