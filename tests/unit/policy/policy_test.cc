@@ -165,18 +165,33 @@ TEST(PlacementTest, WorkersThatSpendTheirCpusOnTransfersKeepTheirParts) {
   }
 }
 
-TEST(PlacementTest, WorkersWithHalfTheLinkRateReceiveLess) {
-  // The producers do not fit the slow workers, whose links therefore carry only downloads.
+// Workers 2 and 5 have slow links. The producers do not fit them, so those links carry only downloads.
+Scenario make_slow_receiver_scenario(double link_rate_divisor) {
   TaskLines tasks = make_cohorts(1, 8 * kMegabyte, kMegabyte, 0, 16, 64);
   for (TaskLine& task : tasks) task.memory_bytes = task.name.starts_with("producer") ? 2000 * kMegabyte : 0;
   Scenario scenario = make_scenario(8, tasks);
   for (const size_t index : {2, 5}) {
-    scenario.workers[index].link_bytes_per_second /= 2;
+    scenario.workers[index].link_bytes_per_second /= link_rate_divisor;
     scenario.workers[index].memory_bytes = 1000 * kMegabyte;
   }
-  const SimulationResult result = run_to_success(scenario);
+  return scenario;
+}
+
+TEST(PlacementTest, WorkersWithHalfTheLinkRateReceiveLess) {
+  const SimulationResult result = run_to_success(make_slow_receiver_scenario(2));
   // An even share is 1,024 MB.
   for (const size_t index : {2, 5}) EXPECT_LT(result.workers[index].received_bytes, 685 * kMegabyte);
+}
+
+TEST(PlacementTest, PlansUseEachWorkersLinkRate) {
+  // With the typical rate for all workers, it takes 16.0 s.
+  EXPECT_LT(measure_seconds(make_slow_receiver_scenario(3)), 15.7);
+}
+
+TEST(PlacementTest, ProducersWithHalfTheLinkRateDoNotSetTail) {
+  Scenario scenario = make_scenario(8, make_cohorts(1, 8 * kMegabyte, kMegabyte, 0, 16, 64));
+  for (const size_t index : {2, 5}) scenario.workers[index].link_bytes_per_second /= 2;
+  EXPECT_LT(measure_seconds(scenario), 19.5);
 }
 
 TEST(PlacementTest, TasksThatNeedTheLargestMemoryDoNotBlockSlightlySmallerOnes) {
@@ -239,6 +254,26 @@ TEST(DispatchTest, StartsNoTaskThatTimeLimitWouldEnd) {
     EXPECT_EQ(status.attempt_count(), tasks.size()) << "has_successors=" << has_successors;
     EXPECT_LT(status.elapsed_seconds(), 41) << "has_successors=" << has_successors;
   }
+}
+
+TEST(DispatchTest, SlowWorkerStartsTaskThatFastWorkerHasNoTimeFor) {
+  TaskLines samples = make_independent_tasks(200, 100);
+  TaskLines chain = {{.name = "first", .sleep_ms = 20'000},
+                     {.name = "second", .inputs = {"first/o0"}, .sleep_ms = 20'000}};
+  for (TaskLine& task : chain) task.memory_bytes = 2000 * kMegabyte;
+  // The first job reveals the slowdown. Its long task keeps the core from starting a task by itself.
+  samples.push_back({.name = "long", .sleep_ms = 80'000, .needs_gpu = true});
+  Scenario scenario = make_scenario(3, samples);
+  scenario.jobs.push_back(compile_job(chain, 30 * kSecond));
+  scenario.drain_timeout_us = kSecond;
+  scenario.workers[0].slowdown = 10;
+  scenario.workers[1].time_limit_us = 65 * kSecond;
+  scenario.workers[2].resource_counts = {{"gpu", 1}};
+  scenario.workers[2].memory_bytes = 1000 * kMegabyte;
+  // The first task takes 20 s on worker 1, which then has 15 s left. The second takes 200 s on worker 0.
+  const pb::JobStatus status = run_to_success(scenario).job_statuses.at(1);
+  EXPECT_EQ(status.attempt_count(), chain.size());
+  EXPECT_LT(status.elapsed_seconds(), 225);
 }
 
 TEST(DispatchTest, PlainTasksLeaveGpuWorkerFree) {
@@ -465,6 +500,43 @@ Scenario make_wide_group_scenario(int job_count, uint32_t cpus) {
   }
   for (WorkerSettings& worker : scenario.workers) worker = {.cpus = cpus, .disk_limit_bytes = 60 * kMegabyte};
   return scenario;
+}
+
+// Each cohort writes 288 MB in tasks of 12 MB. The 8 disks hold 480 MB, so space limits the concurrency.
+TaskLines make_large_cohorts() { return make_cohorts(8, kMegabyte, kMegabyte, 300, 24, 12); }
+
+Scenario make_full_disk_scenario(const TaskLines& tasks) {
+  Scenario scenario = make_scenario(8, tasks);
+  for (WorkerSettings& worker : scenario.workers)
+    worker = {.cpus = 4, .disk_limit_bytes = 60 * kMegabyte, .link_bytes_per_second = 1e9};
+  return scenario;
+}
+
+TEST(DiskTest, LaterTasksLeaveSpaceForEarlierOnesToRunConcurrently) {
+  // With space for only one earlier task, it takes 27 s.
+  EXPECT_LT(measure_seconds(make_full_disk_scenario(make_large_cohorts())), 22);
+}
+
+TEST(DiskTest, PlansRarelyMoveTasksToFullWorkers) {
+  // Without a cost for such moves, there are 2,700.
+  EXPECT_LT(run_to_success(make_full_disk_scenario(make_large_cohorts())).metrics.moved_task_count, 1900);
+}
+
+TEST(DiskTest, FullWorkersKeepSecondCopiesOfFinishedCohorts) {
+  TaskLines tasks = make_large_cohorts();
+  TaskLine gather = {"gather"};
+  for (TaskLine& task : tasks) {
+    if (!task.name.starts_with("consumer")) continue;
+    task.output_sizes = {100'000};
+    gather.inputs.push_back(task.name + "/o0");
+  }
+  tasks.push_back(gather);
+  Scenario scenario = make_full_disk_scenario(tasks);
+  scenario.jobs[0].submit_time = 20 * kSecond;
+  // The first loss raises the estimated loss rate, so that copies are made before the second.
+  scenario.faults = {{kSecond, FaultKind::kEmptyDisk, 0, kSecond}, {28 * kSecond, FaultKind::kEmptyDisk, 3, kSecond}};
+  // The loss of a finished cohort's output would rerun its 24 producers.
+  EXPECT_LT(run_to_success(scenario).job_statuses.at(0).rerun_count(), 24);
 }
 
 TEST(DiskTest, FinishesJobsThatFitOnlyOneOrTwoAtATime) {
