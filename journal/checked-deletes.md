@@ -52,7 +52,7 @@ after these fixes:
 | A mirroring job deleted a download whose consumer's outputs had two copies. The loss of another object then rolled that consumer back | The search also follows the consumer's ancestors |
 | A dead worker and its replacement counted as two holders, so the copy on the healthy worker was evicted | Holders with one data address count once |
 
-The hang has no regression test: four directed scenarios also passed with its fix reverted.
+Four simulated scenarios for the hang also passed with its fix reverted. Its test drives the state machine directly.
 
 The remaining failure is open. A job had run ahead of its serial order until both disks were 99% full, so the second copies did not
 fit, and it reached `disks_full` before a worker was lost. Booking two copies of every output from the start should prevent that,

@@ -85,8 +85,8 @@ each name in the headers found no dead code; only tests call `set_log_level`.
 |---|---|
 | A fast worker near its time limit and a slow one can each refuse a task in favour of the other | Open |
 | An empty placement problem makes the next plan due at once, without regard to the planner's credit | Open |
-| The dashboard shows a task as failed that a hold cancelled during its `retry_delay` | Open |
-| Each snapshot copies the list of all removed jobs on the event loop | Open |
+| The dashboard shows a task as failed that a hold cancelled during its `retry_delay` | Fixed since |
+| Each snapshot copies the list of all removed jobs on the event loop | Fixed since |
 | The CPU cost of a byte is derived from the whole machine's load, also for a worker that has a part of it | Open |
 | Private names (`is_precious`, `get_spare_bytes`, `count_income`) and comments such as "as is the next", mostly in the policy | Four comments corrected; the rest open |
 
@@ -108,3 +108,17 @@ A further model that wrote none of the code read the tests' differences from `64
 | `0f9531e`, `f68881d`, `9694459` | They only add lines |
 
 `f6c7cce` is **not restored**: `WorkersWithHalfTheLinkRateReceiveLess` keeps its easier workload, with a limit of 685 MB.
+
+### The takeover check, restored
+
+`may_lack_space_for_takeover` excused every omission in a job, and so did a single task with `rerun = "never"`. Now a reusable task
+whose producers are adopted may be omitted only if it has `rerun = "never"` itself, or if it has a stored output. The largest such
+output must not fit beside the adopted ones. That bound uses the job's hints instead of all of its outputs, counts the held job
+once, and without faults covers all disks.
+
+It cannot require that of each omitted task. A task that runs anew reopens its ancestors and moves the front of the serial order,
+so a later pass can drop an output for whose sake a smaller one was refused. One term is larger than before: a job with both hinted
+and unhinted tasks now keeps its hinted need free, where the check allowed half of a disk. `--hold` 3001392 failed without that.
+The author of this change also changed that rule in the product, and no other model has reviewed it.
+
+Fixed scenarios now use the default `min_shared_disk_bytes`. The three with unhinted tasks on small disks also run with 0.

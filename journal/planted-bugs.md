@@ -65,6 +65,23 @@ the hostile policy first. Seeds count from 0, at 9715284.
 `reply_before_fsync` patches the simulator's model of the server, since the state machine only labels its frames. The
 real server's ordering is tested on real processes.
 
+### Added or adapted for 0.4.0
+
+All ten are caught within 3,000 seeds at `269a22c`.
+
+| Bug | First failing seed | Report |
+|---|---|---|
+| `rerun_output_yields_to_cache_copy` | 254 (`--policy=default`) | promise 3: the scheduler deletes (job=2 object=69 attempt=2), the last durable copy of a needed object |
+| `redundancy_dropped_in_every_stall` | 1 (`--policy=hostile`) | promise 3: job=1 gives up its redundant copies, but demand_bytes=54700282 fit disk_limit_bytes=6442450944 |
+| `saved_before_sync` | 2 (`--policy=hostile`) | promise 1: (job=1 task=2 attempt=1) counts as saved before the sync of object=2 |
+| `restart_keeps_unsynced_outputs` | 543 (`--hold`) | promise 1: (job=2 task=28 attempt=1) counts as saved before the sync of object=59 |
+| `takeover_ignores_inputs` | 0 (`--hold`) | promise 1: (job=2 task=28 attempt=1) is adopted with superseded bytes of object=25 |
+| `takeover_keeps_descendants` | 24 (`--hold`) | promise 1: (job=5 task=6 attempt=1) is adopted with superseded bytes of object=7 |
+| `held_output_deleted` | 1 (`--hold`) | promise 3: the scheduler deletes (job=2 object=26 attempt=1), the last durable copy of a needed object |
+| `held_replica_not_renamed` | 2 (`--hold`) | promise 3: the scheduler deletes (job=2 object=2 attempt=1), the last durable copy of a needed object |
+| `takeover_drops_all_after_refusal` | 0 (`--hold`) | job=2 task=19 has is_adopted=false, but stores no output |
+| `takeover_requires_twice_the_space` | 11 (`--hold`) | job=5 adopts too few tasks: max_refused_bytes=315 and admitted_bytes=0 fit adoptable_bytes=3221217029 |
+
 ## What was missed at first
 
 | Bug | Seeds without a failure | Why | Change |

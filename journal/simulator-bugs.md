@@ -189,7 +189,31 @@ Still open:
 
 - A job without hints that needs over half of a disk has no guarantee. Six such jobs failed when a task that writes one byte
   ran beside root tasks that write 3 to 9 MB. Recovery would need the deletion of needed objects, which promise 3 forbids.
-- At 6d1d6d2, seed 2802 never ends: on full disks, one worker deletes and downloads the same four replicas for ever. It passes at
-  29e86f9, which does not address it. A guess: second copies refill the space that `advance_candidate` has freed.
 - The order of mirror copies is a heuristic. Among the derived objects, one that releases nothing can still come first.
-- The upload fix and the admission margin have no regression test. Two scenarios for each passed with the fix reverted.
+- The threshold of a quarter has no regression test. The upload fix and the margin have tests on the state machine, after two
+  scenarios for each had passed with the fix reverted.
+
+## Mirroring jobs and partial hints
+
+Each fix has a test that fails with the fix reverted.
+
+| Case | Cause | Fix |
+|---|---|---|
+| Seed 2802 at `6d1d6d2`: a worker deletes and downloads four replicas without end | They were outputs of stale tasks. `can_drop_replica` released them, and `needs_durable_copies` gave them a second copy, because the job mirrored | One predicate for both. At `6d1d6d2` it cures the seed, also when it is enabled only after 2,000 s of the hang |
+| The first scenario for that hang lost a download with one worker | An output that exceeded the other disk counted as mirrored with one copy, so its inputs were deleted | Its inputs stay |
+| The second did too, with the hostile policy | A rollback's input was deleted as recomputable, but it derived from a deleted download | Such an object is retained like an irreplaceable one |
+| Seed 3004776: a job with exact hints fails for space | One task without a hint gave all of another job's need the margin of 1/n. So a job that could not finish went first | The margin covers only estimated bytes |
+| `--hold` 3001392: likewise, after a takeover | One task without a hint replaced the job's hinted need with half of a disk | The larger of the two counts |
+
+**Open:** 4 of 10,000 seeds of `--minimal-disks` from 3000000 fail, before and after these fixes. Each job reaches `disks_full`, and
+then fails with an error that names a lost irreplaceable input. The checker is not relaxed for them.
+
+| Seed | Why the job dropped its copies |
+|---|---|
+| 3002820 | A rerun needed 23 MB, and each disk of 80 MB held 75 MB of referenced irreplaceable objects |
+| 3004961 | Mirroring began when the disks were too full for the copy of 3 MB that would have released held objects |
+| 3005207 | One worker was left, and a rerun fit only without the held objects. Its rollback then needed one of them |
+| 3006692 | A mirroring job had 10 MB of outputs ahead of its order, so a second copy did not fit on the smaller disk |
+
+Mirroring before the disks are full, with two copies booked for every output, should prevent these. It needs a second profile to
+decide whether the mirrored job fits, and the checker forbids mirroring without a present shortage. It was not built.
