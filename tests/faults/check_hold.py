@@ -24,8 +24,10 @@ def find_tasks_to_run(history: History, job: Job, held_job: Job) -> set[str]:
 
     def has_healthy_holder(name: str) -> bool:
         assert job.outcome is not None and held_job.outcome is not None
+        # A worker that restarts on an old directory can bring a replica back after the job has ended.
         return any(
             not replica.is_cache_copy
+            and replica.start <= job.outcome["time"]
             and history.is_healthy(replica.worker, replica.start, job.outcome["time"])
             and replica.last_seen > held_job.outcome["time"] - history.lease
             for replica in held_job.replicas.get(name, [])

@@ -4,8 +4,10 @@ import copy
 
 import pytest
 from check_history import check_history
+from check_hold import check_takeover
 from fault_cluster import pin_task
 from harness import wait_until
+from history import Replica
 from workload import Workload
 
 SIZE_BYTES = 200_000
@@ -64,6 +66,23 @@ def test_holder_that_misses_the_takeover_renames_its_replicas_later(cluster, hel
     cluster.run("wait", job_id)
     assert len(cluster.list_attempts("align")) == 1
     wait_until(lambda: not cluster.workers["second"].list_job_entries(), "jobs/ is empty")
+
+
+def test_checker_ignores_a_held_replica_that_returns_after_the_job(cluster, held_workload):
+    cluster.kill_worker("first")
+    cluster.wait_for_workers(["first"], "lost")
+    cluster.add_worker("replacement", shape=0)
+    cluster.resume_workload(held_workload)
+    history = cluster.finish_history()
+    held_job, job = history.jobs.values()
+
+    def list_violations(start):
+        replica = Replica("replacement", 1, SIZE_BYTES, "", start, start, last_unsynced=start)
+        held_job.replicas["split/left"] = [replica]
+        return [violation.message for violation in check_takeover(history, job)]
+
+    assert "split ran, although the held job had its outputs" in list_violations(job.submit_time)
+    assert not list_violations(job.end_time + 1)
 
 
 def test_checker_finds_what_a_hold_must_not_do(cluster, held_workload):
