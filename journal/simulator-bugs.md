@@ -204,6 +204,7 @@ Each fix has a test that fails with the fix reverted.
 | The second did too, with the hostile policy | A rollback's input was deleted as recomputable, but it derived from a deleted download | Such an object is retained like an irreplaceable one |
 | Seed 3004776: a job with exact hints fails for space | One task without a hint gave all of another job's need the margin of 1/n. So a job that could not finish went first | The margin covers only estimated bytes |
 | `--hold` 3001392: likewise, after a takeover | One task without a hint replaced the job's hinted need with half of a disk | The larger of the two counts |
+| Seed 3350215, 1 of 180,000: an output counts as saved before any sync | A peer lost power while it synced a download of a syncing output, and listed the damaged file as durable | `Welcome` omits a durable copy of an unsaved output unless its sync was reported |
 
 **Open:** 4 of 10,000 seeds of `--minimal-disks` from 3000000 fail, before and after these fixes. Each job reaches `disks_full`, and
 then fails with an error that names a lost irreplaceable input. The checker is not relaxed for them.

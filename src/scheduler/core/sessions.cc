@@ -165,11 +165,21 @@ bool is_uncommitted_output(const Job& job, const WorkerEntry& worker, const pb::
   return worker.attempts.contains(job.get_key(producer)) && job.get_row(producer).attempt_count == id.attempt();
 }
 
+// Whether `entry` claims to be a durable download of an output that is not saved yet, and its sync was never reported.
+// A restart lists a file as durable even if a power loss interrupted that sync, so it must not save the output.
+bool is_unconfirmed_download(const Job& job, const WorkerEntry& worker, const pb::InventoryEntry& entry) {
+  const TaskIndex producer = job.graph->get_producer(entry.id().object());
+  return !entry.is_cache() && job.is_syncing(producer) && job.get_row(producer).worker != worker.index &&
+         worker.get_replica_state(job.get_key(entry.id().object())) != ReplicaState::kDurable;
+}
+
 // Adopts the reported replicas that are valid, and forgets the listed ones that were not reported. An unneeded replica
 // is deleted only at the end of the turn, because a later event of the turn may report a loss that needs it.
 void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hello) {
   absl::flat_hash_map<ObjectId, ReplicaState> reported_states;
   for (const pb::InventoryEntry& entry : hello.replicas()) {
+    const Job* job = find_object_job(state, entry.id());
+    if (job == nullptr || is_unconfirmed_download(*job, worker, entry)) continue;
     reported_states[from_proto(entry.id())] = entry.is_cache() ? ReplicaState::kCache : ReplicaState::kDurable;
   }
   for (const Key key : worker.list_replicas()) {
@@ -182,7 +192,8 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
   }
   for (const pb::InventoryEntry& entry : hello.replicas()) {
     Job* job = find_object_job(state, entry.id());
-    if (job == nullptr || !has_journaled_bytes(*job, entry) || is_uncommitted_output(*job, worker, entry.id()))
+    if (!reported_states.contains(from_proto(entry.id())) || !has_journaled_bytes(*job, entry) ||
+        is_uncommitted_output(*job, worker, entry.id()))
       continue;
     const ObjectIndex object = entry.id().object();
     const TaskIndex producer = job->graph->get_producer(object);
@@ -201,7 +212,8 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
 }
 
 // The worker deletes every replica that `welcome` omits. Promise 3 allows that if its job has ended, if it does not
-// have the journaled bytes, or if the worker keeps those at least as durably under another attempt's name.
+// have the journaled bytes, if it is an unconfirmed download, or if the worker keeps those bytes at least as durably
+// under another attempt's name.
 void list_kept_replicas(const State& state, const WorkerEntry& worker, const pb::Hello& hello, pb::Welcome* welcome) {
   for (const pb::InventoryEntry& entry : hello.replicas()) {
     const pb::ObjectId& id = entry.id();
@@ -212,7 +224,7 @@ void list_kept_replicas(const State& state, const WorkerEntry& worker, const pb:
       *welcome->add_kept_replicas() = id;
       continue;
     }
-    HANDOFF_CHECK(!has_journaled_bytes(*job, entry) ||
+    HANDOFF_CHECK(!has_journaled_bytes(*job, entry) || is_unconfirmed_download(*job, worker, entry) ||
                       (listed != nullptr && (entry.is_cache() || listed->state == ReplicaState::kDurable)),
                   "promise 3: Welcome omits job={} object={} attempt={}, and worker={} keeps no equal replica",
                   id.job(), id.object(), id.attempt(), worker.get_name());

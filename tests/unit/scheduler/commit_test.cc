@@ -70,6 +70,24 @@ TEST_F(SchedulerTest, RerunReplacesTheOlderReplicaOfAnUnchangedOutput) {
   EXPECT_EQ(assigned_attempts_[1].size(), 2);
 }
 
+// Worker 1 may have lost power while it synced its download.
+TEST_F(SchedulerTest, UnconfirmedDownloadInAHelloDoesNotSaveASyncingOutput) {
+  responsive_worker_ids_ = {2};
+  connect_worker(2);
+  submit_job(compile_json_lines(R"({"name":"a","command":"true","outputs":["o"],"results":["o"]})").value().graph);
+  advance_time(kSecond);
+  send_attempt_succeeded(2, {1, 0, 1}, {5}, /*is_syncing=*/true);
+  take_messages();
+
+  std::vector<pb::InventoryEntry> replicas(1);
+  to_proto(ObjectId{1, 0, 1}, replicas[0].mutable_id());
+  replicas[0].mutable_content()->set_size_bytes(5);
+  connect_worker(1, 1, replicas);
+  EXPECT_EQ(take_messages().at(0).welcome().kept_replicas_size(), 0);
+  advance_time(kSecond);
+  EXPECT_EQ(query_status(1).job_status().task_counts().finished(), 0);
+}
+
 // A rerun has saved the bytes of a cache copy on the same worker, and the restart has lost the delete of that copy.
 TEST_F(SchedulerTest, WelcomeKeepsTheDurableOneOfTwoEqualReplicas) {
   connect_worker(1);
