@@ -260,25 +260,16 @@ class Dispatcher {
     return claim_part(state_, job, task, worker_, max_bytes);
   }
 
-  bool move_to_emptiest_worker(JobState& job, TaskIndex task) {
-    if (!worker_.attempts.empty() || worker_.incoming.transfer_count > 0 || job.tasks[task].move_count > 2)
-      return false;
-    ++job.tasks[task].move_count;
-    job.tasks[task].has_left_part = true;
-    move_task(state_, job, task, find_emptiest_worker(state_, worker_, job, task));
-    return true;
-  }
-
   bool start_task(JobState& job, TaskIndex task) {
     if (!should_admit(state_, job, task)) return defer_task(state_, job, task, Stage::kNotAdmitted), true;
     const Key key = job.job.get_key(task);
     if (job.model.estimate_output_bytes(task) > get_usable_bytes(state_, worker_) &&
         estimate_growth_bytes(job, task) > 0 && worker_.guessed_attempt_count == 0 &&
-        !(is_leading_task(state_, job, task) && find_emptiest_worker(state_, worker_, job, task) == worker_.index)) {
+        !is_leading_task(state_, job, task)) {
       const double missing_bytes = job.model.estimate_output_bytes(task) - get_usable_bytes(state_, worker_);
       lacks_space_ = !make_space(
           state_, worker_, state_.core.estimate_free_bytes(worker_) + static_cast<uint64_t>(missing_bytes), job, task);
-      if (lacks_space_) return is_leading_task(state_, job, task) && move_to_emptiest_worker(job, task);
+      if (lacks_space_) return false;
     }
     Refusal refusal = state_.commands.assign_task(key, worker_.index);
     if (refusal == Refusal::kNoSpace &&

@@ -98,19 +98,6 @@ bool should_admit(PolicyState& state, JobState& job, TaskIndex task, int64_t ext
          (reserved_bytes > 0 && estimate_growth_bytes(job, task) <= 0 && state.commands.is_admitted(key, extra_bytes));
 }
 
-WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, const JobState& job, TaskIndex task) {
-  const Demand demand = job.job.get_demand(task);
-  const WorkerEntry* best = &worker;
-  for (const WorkerIndex index : state.core.get_live_workers()) {
-    const WorkerEntry& other = state.core.get_worker(index);
-    if (state.workers[index].is_usable && other.get_free_bytes() > best->get_free_bytes() && other.can_fit(demand))
-      best = &other;
-  }
-  state.commands.count_lookups(state.core.get_live_workers().size());
-  const double gained_bytes = static_cast<double>(best->get_free_bytes() - worker.get_free_bytes());
-  return gained_bytes > static_cast<double>(count_absent_bytes(job.job, task, *best)) ? best->index : worker.index;
-}
-
 bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, const JobState& job, TaskIndex task) {
   constexpr TimeUs kPausePerReplicaUs = 500;
   const auto has_space = [&](uint64_t moving_bytes) {

@@ -20,9 +20,6 @@ bool is_leading_task(PolicyState& state, const JobState& job, TaskIndex task);
 // Commands::is_admitted leaves space for the earlier tasks to run one at a time. This function also leaves space for
 // them to run concurrently, and lets a large job open no group while an earlier large job has groups to open.
 bool should_admit(PolicyState& state, JobState& job, TaskIndex task, int64_t extra_bytes = 0);
-// Returns `worker`, unless the free space of another worker that fits the task exceeds that of
-// `worker` by more than the input bytes that it would have to download.
-WorkerIndex find_emptiest_worker(PolicyState& state, const WorkerEntry& worker, const JobState& job, TaskIndex task);
 
 // Lower gets scarce space first.
 using SpaceOrder = std::tuple<bool, JobId, Priority>;

@@ -46,7 +46,6 @@ struct TaskPlacement {
   WorkerIndex listed_home = kNone;  // Its key in JobState::homes.
   TimeUs expected_end = 0;          // In the last plan that covered it.
   TimeUs exited_at = 0;             // Set while its outputs are being saved.
-  uint8_t move_count = 0;           // Moves to a worker with more free disk space.
   bool is_planned = false;          // A plan has chosen its home with all inputs known.
   Stage stage = Stage::kNone;
   bool has_left_part = false;  // Its consumers in that part may follow it.
