@@ -6,9 +6,11 @@
 namespace handoff::policy {
 namespace {
 
-// Task::margin, and its increase for a task whose class has no sample yet.
+// Task::margin, and its increases for a task whose class has no sample yet: while its input sizes are unknown too, and
+// once only its own run time and outputs are estimated from other classes.
 constexpr float kMargin = 0.02;
 constexpr float kUnknownMargin = 3;
+constexpr float kUnknownRunTimeMargin = 0.3;
 // An input with several readers is freed only after the last, so each frees less than its share.
 constexpr float kSharedReleaseShare = 0.5;
 // The cost of the rest of a download that has started, against that of a new one.
@@ -169,6 +171,12 @@ class ProblemBuilder {
     return seconds;
   }
 
+  float get_margin(TaskIndex task) const {
+    if (job_.model.has_sample(task)) return kMargin;
+    return kMargin +
+           (job_.model.has_any_sample() && core_job_.tasks[task].is_ready ? kUnknownRunTimeMargin : kUnknownMargin);
+  }
+
   void add_task(TaskIndex task) {
     const TaskPlacement& placement = job_.tasks[task];
     const WorkerEntry& home = state_.core.get_worker(placement.home);
@@ -190,7 +198,7 @@ class ProblemBuilder {
                                           state_.cluster.get_cpu_seconds_per_output_byte() * output_bytes),
         .ready_seconds = static_cast<float>(*ready_seconds),
         .output_bytes = static_cast<float>(output_bytes),
-        .margin = kMargin + (job_.model.has_sample(task) ? 0 : kUnknownMargin),
+        .margin = get_margin(task),
         .is_assigned = is_assigned,
     };
     if (is_assigned)
