@@ -61,8 +61,9 @@ def reserve_port() -> socket.socket:
 
 def read_tree(directory: Path) -> dict[str, str]:
     """Returns the text of each file below `directory` by relative path, without hidden top-level entries."""
-    paths = (path.relative_to(directory) for path in directory.rglob("*") if path.is_file())
-    return {str(path): (directory / path).read_text() for path in paths if not path.parts[0].startswith(".")}
+    # A collector that is exiting removes its staging directory from .handoff, so the walk must not enter it.
+    paths = (path for entry in directory.glob("[!.]*") for path in (entry, *entry.rglob("*")))
+    return {str(path.relative_to(directory)): path.read_text() for path in paths if path.is_file()}
 
 
 def read_thread_times(processes: Iterable[subprocess.Popen[bytes]]) -> dict[Path, tuple[float, float]]:
