@@ -1,6 +1,7 @@
 """Faults around the takeover of a held job, judged by the history checker."""
 
 import copy
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from check_history import check_history
@@ -66,6 +67,34 @@ def test_holder_that_misses_the_takeover_renames_its_replicas_later(cluster, hel
     cluster.run("wait", job_id)
     assert len(cluster.list_attempts("align")) == 1
     wait_until(lambda: not cluster.workers["second"].list_job_entries(), "jobs/ is empty")
+
+
+@pytest.mark.parametrize(("new_rerun", "expected_tasks"), [("equivalent", ["call"]), ("consistent", ["align", "call"])])
+def test_takeover_adopts_the_consumer_of_a_recomputed_result_only_if_equivalent(
+    cluster, gate, new_rerun, expected_tasks
+):
+    """The results directory keeps attempt 1 of `split`, and the held job has attempt 2."""
+    cluster.add_worker("first")
+    workload = Workload("job", is_resumable=True)
+    workload.hold_seconds = 3600
+    split = workload.add_task("split", is_random=True, rerun="equivalent", is_result=True)
+    align = workload.add_task("align", split, gate=gate)
+    workload.add_task("call", align, failure_count=9, retries=0, is_result=True)
+    with ThreadPoolExecutor(1) as pool:
+        first_run = pool.submit(cluster.resume_workload, workload, "held")
+        cluster.wait_for_start("align")
+        wait_until(lambda: cluster.get_status(1)["delivered_result_count"] == 1, "split/x is delivered")
+        cluster.kill_worker("first")
+        cluster.add_worker("replacement")
+        cluster.wait_for_start("align", 2)
+        gate.touch()
+        first_run.result()
+    workload.edit_command(workload.tasks[2], failure_count=0)
+    workload.tasks[0]["rerun"] = new_rerun
+    cluster.resume_workload(workload)
+    assert list_resumed_tasks(cluster) == expected_tasks
+    if new_rerun == "equivalent":  # The checker does not model a change of `rerun`.
+        cluster.check_promises()
 
 
 def test_checker_ignores_a_held_replica_that_returns_after_the_job(cluster, held_workload):

@@ -69,12 +69,24 @@ class SourceFinder {
     }
   }
 
-  // Whether each input of `task` is an adopted output, or an upload with the bytes that its source has read.
+  // Whether `input` is a result that the held job delivered as `held_input`, and whose task has rerun=equivalent in
+  // both jobs. A rerun of such a task keeps the delivered results, so their bytes may differ from the held job's.
+  bool is_equivalent_result(ObjectIndex input, ObjectIndex held_input) const {
+    const TaskIndex producer = job_.graph->get_producer(input);
+    return job_.is_skipped(producer) &&
+           static_cast<RerunMode>(job_.graph->get_data().get_template(producer).rerun) == RerunMode::kEquivalent &&
+           held_job_.graph->get_settings(held_job_.graph->get_producer(held_input)).rerun == RerunMode::kEquivalent &&
+           held_job_.get_object_row(held_input).delivery == Delivery::kDelivered;
+  }
+
+  // Whether each input of `task` is an adopted output, or an upload that can replace the bytes that its source has
+  // read.
   bool has_same_inputs(TaskIndex task) const {
     const auto is_same = [&](ObjectIndex input, ObjectIndex held_input) {
       const TaskIndex producer = job_.graph->get_producer(input);
       if (!job_.is_upload(producer)) return sources_[producer] == held_job_.graph->get_producer(held_input);
-      return job_.get_object_row(input).get_content() == held_job_.get_object_row(held_input).get_content();
+      return job_.get_object_row(input).get_content() == held_job_.get_object_row(held_input).get_content() ||
+             is_equivalent_result(input, held_input);
     };
     return std::ranges::equal(job_.graph->get_inputs(task), held_job_.graph->get_inputs(sources_[task]), is_same);
   }
