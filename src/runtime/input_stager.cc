@@ -11,6 +11,7 @@
 namespace handoff::worker {
 namespace {
 
+constexpr mode_t kDirectoryMode = S_IFDIR | 0755;
 // More files than this cost more to copy than an overlay costs to mount.
 constexpr int kMaxCopiedInputCount = 32;
 // Behind an overlay, an input up to this size is copied to its tmpfs.
@@ -51,8 +52,7 @@ class InputStager::Run {
     if (staged_.overlay && copies_small_files_ && !content.is_directory &&
         take_unreserved_bytes(content.size_bytes, kMaxTmpfsInputBytes)) {
       HANDOFF_ASSIGN_OR_RETURN(std::string bytes, read_shared_file(*replica));
-      staged_.overlay->add_small_file(path, replica->mode, std::move(bytes), modified_at_ns_);
-      return absl::OkStatus();
+      return add_entry({path, S_IFREG | replica->mode, modified_at_ns_, "", std::move(bytes)});
     }
     bool is_private = staged_.method == StagingMethod::kCopies;
     bool needs_staged_copy = content.is_directory;
@@ -75,7 +75,11 @@ class InputStager::Run {
     HANDOFF_ASSIGN_OR_RETURN(StagedCopy* const copy, stager_.cache_.acquire_copy(id, content));
     staged_.copies.push_back(copy);
     staged_.copy_bytes += content.size_bytes;
-    for (const InputEntry& entry : copy->entries) HANDOFF_RETURN_IF_ERROR(add_entry(entry, path + entry.path_suffix));
+    for (const auto& [suffix, mode, link_target, file] : copy->entries) {
+      HANDOFF_RETURN_IF_ERROR(
+          file ? add_file(file, path + suffix)
+               : add_entry({path + suffix, S_ISDIR(mode) ? kDirectoryMode : mode, modified_at_ns_, link_target}));
+    }
     return absl::OkStatus();
   }
 
@@ -91,27 +95,19 @@ class InputStager::Run {
     size_t end = staged_.overlay ? 0 : path.find('/', kInputDirectory.size());
     while (end != std::string::npos && (end = path.find('/', end + 1)) != std::string::npos) {
       const auto [directory, is_new] = parents_.insert(path.substr(0, end));
-      if (is_new) HANDOFF_RETURN_IF_ERROR(add_directory(*directory, 0));
+      if (is_new) HANDOFF_RETURN_IF_ERROR(add_entry({*directory, kDirectoryMode}));
     }
     return absl::OkStatus();
   }
 
-  absl::Status add_directory(const std::string& path, int64_t modified_at_ns) {
+  // Without an overlay, `entry` must be a directory or a symbolic link.
+  absl::Status add_entry(Overlay::Entry entry) {
     if (staged_.overlay) {
-      staged_.overlay->add_directory(path, modified_at_ns);
-    } else if (::mkdir((working_directory_ + path).c_str(), 0755) != 0) {
-      return make_errno_status(errno, "cannot create " + path);
-    }
-    return absl::OkStatus();
-  }
-
-  absl::Status add_entry(const InputEntry& entry, const std::string& path) {
-    if (entry.file != nullptr) return add_file(entry.file, path);
-    if (S_ISDIR(entry.mode)) return add_directory(path, modified_at_ns_);
-    if (staged_.overlay) {
-      staged_.overlay->add_symbolic_link(path, entry.link_target, modified_at_ns_);
-    } else if (::symlink(entry.link_target.c_str(), (working_directory_ + path).c_str()) != 0) {
-      return make_errno_status(errno, "cannot create " + path);
+      staged_.overlay->add_entry(std::move(entry));
+    } else if (const std::string path = working_directory_ + entry.path;
+               (S_ISDIR(entry.mode) ? ::mkdir(path.c_str(), entry.mode)
+                                    : ::symlink(entry.target.c_str(), path.c_str())) != 0) {
+      return make_errno_status(errno, "cannot create " + entry.path);
     }
     return absl::OkStatus();
   }

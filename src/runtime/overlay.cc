@@ -130,6 +130,7 @@ class Overlay::Mounter {
       if (!is_created) return false;
     }
     for (const Entry& entry : overlay_.entries_) {
+      if (entry.modified_at_ns == 0) continue;
       ::syscall(SYS_utimensat, AT_FDCWD, entry.path.c_str(), make_file_times(entry.modified_at_ns).data(),
                 AT_SYMLINK_NOFOLLOW);
     }
@@ -186,21 +187,9 @@ absl::Status Overlay::make_layers() const {
   return absl::OkStatus();
 }
 
-void Overlay::add_directory(const std::string& path, int64_t modified_at_ns) {
-  entries_.push_back({path, S_IFDIR | 0755, 0, modified_at_ns});
-}
-
-void Overlay::add_symbolic_link(const std::string& path, std::string target, int64_t modified_at_ns) {
-  entries_.push_back({path, S_IFLNK, 0, modified_at_ns, std::move(target)});
-}
-
-void Overlay::add_small_file(const std::string& path, mode_t mode, std::string bytes, int64_t modified_at_ns) {
-  entries_.push_back({path, S_IFREG | mode, bytes.size(), modified_at_ns, "", std::move(bytes)});
-}
-
 std::string Overlay::add_file(const std::string& path, mode_t mode, uint64_t size_bytes, int64_t modified_at_ns) {
-  entries_.push_back(
-      {path, S_IFREG | mode, size_bytes, modified_at_ns, fmt::format("/{}/{}", kLinkDirectory, entries_.size())});
+  add_entry(
+      {path, S_IFREG | mode, modified_at_ns, fmt::format("/{}/{}", kLinkDirectory, entries_.size()), "", size_bytes});
   return sandbox_path_ + "/layers/data" + entries_.back().target;
 }
 

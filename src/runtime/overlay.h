@@ -29,16 +29,22 @@ const OverlayKind* find_overlay_kind(const std::string& scratch_path);
 // Blocks on the disk. The const methods are thread-safe.
 class Overlay {
  public:
+  struct Entry {
+    std::string path;  // Relative to work/.
+    mode_t mode = 0;
+    int64_t modified_at_ns = 0;
+    std::string target;       // Of a symbolic link, or of a file's redirect.
+    std::string bytes;        // Of a file without a redirect, which costs less if the file is small.
+    uint64_t size_bytes = 0;  // Of a file with a redirect.
+  };
+
   Overlay(const OverlayKind& kind, std::string sandbox_path) : kind_(kind), sandbox_path_(std::move(sandbox_path)) {}
 
   // Creates SANDBOX/layers, unless an earlier attempt has left it.
   absl::Status make_layers() const;
-  // These declare an entry at `path`, which is relative to work/. A directory must precede its entries.
-  void add_directory(const std::string& path, int64_t modified_at_ns);
-  void add_symbolic_link(const std::string& path, std::string target, int64_t modified_at_ns);
-  // The tmpfs holds the bytes, which for a small file costs less than a redirect.
-  void add_small_file(const std::string& path, mode_t mode, std::string bytes, int64_t modified_at_ns);
-  // Returns the path at which the caller must create the file's bytes.
+  // A directory must precede its entries.
+  void add_entry(Entry entry) { entries_.push_back(std::move(entry)); }
+  // Adds a file with a redirect, and returns the path at which the caller must create its bytes.
   std::string add_file(const std::string& path, mode_t mode, uint64_t size_bytes, int64_t modified_at_ns);
 
   // The mount lasts until this object and the processes in its namespace are gone.
@@ -54,14 +60,6 @@ class Overlay {
   static bool has_overlay_attributes(const std::string& path);
 
  private:
-  struct Entry {
-    std::string path;
-    mode_t mode = 0;
-    uint64_t size_bytes = 0;
-    int64_t modified_at_ns = 0;
-    std::string target;  // Of a symbolic link, or of a file's redirect.
-    std::string bytes;   // Of a file without a redirect.
-  };
   class Mounter;
 
   const OverlayKind& kind_;
