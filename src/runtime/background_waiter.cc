@@ -126,7 +126,7 @@ void BackgroundWaiter::ignore_input_producers(const ProcessSet& processes) {
     const bool reads_pipe = read_descriptor_target(process, STDIN_FILENO).starts_with("pipe:");
     const bool writes_pipe = stdout_target.starts_with("pipe:") && !stdin_targets.contains(stdout_target);
     // In a `while read` loop, a producer inherits the loop's pipe as its stdin.
-    if (writes_pipe && (!reads_pipe || is_stdout_broken_pipe(process))) producers.insert(process);
+    if (writes_pipe && (!reads_pipe || is_broken_pipe(process, STDOUT_FILENO))) producers.insert(process);
     // It has no descriptors left, and counts as having ended before the command.
     if (has_exited(process)) ignored_processes_.insert(process);
   }
@@ -143,7 +143,7 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
   has_pending_reader_ = false;
   std::erase_if(ignored_processes_, [&](pid_t process) { return can_tree_write_output(process, *outputs_); });
   for (pid_t process : processes) {
-    has_pending_reader_ |= !outputs_->digests.empty() && has_stdin_without_writer(process);
+    has_pending_reader_ |= !outputs_->digests.empty() && is_broken_pipe(process, STDIN_FILENO);
     const std::optional<int> output_index = find_writable_output(process, *outputs_, /*includes_stderr=*/true);
     if (output_index) unfinished_output_ = output_index;
   }

@@ -27,12 +27,16 @@ constexpr size_t kMaxCommandLineBytes = 200;
 
 std::string read_text(const std::string& path) { return read_file(path).value_or(""); }
 
-std::vector<pid_t> list_numeric_entries(const std::string& directory) {
+std::vector<pid_t> parse_numbers(const std::vector<std::string>& words) {
   std::vector<pid_t> ids;
-  for (const std::string& name : list_directory(directory).value_or(std::vector<std::string>())) {
-    if (pid_t id = 0; absl::SimpleAtoi(name, &id)) ids.push_back(id);
+  for (const std::string& word : words) {
+    if (pid_t id = 0; absl::SimpleAtoi(word, &id)) ids.push_back(id);
   }
   return ids;
+}
+
+std::vector<pid_t> list_numeric_entries(const std::string& directory) {
+  return parse_numbers(list_directory(directory).value_or(std::vector<std::string>()));
 }
 
 // Returns the number that follows `label` in `text`, or 0.
@@ -46,12 +50,14 @@ std::string read_link(const std::string& path) {
   return std::filesystem::read_symlink(path, error);
 }
 
-// Returns "" if the process is gone.
-std::string read_stat_field(pid_t process, pid_t thread, size_t field_number) {
+// Returns nothing if the process is gone.
+std::optional<uint64_t> read_stat_field(pid_t process, pid_t thread, size_t field_number) {
   // Field 2 is the command in parentheses, which may contain anything.
   const std::string text = read_text(fmt::format("/proc/{}/task/{}/stat", process, thread));
   const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ');
-  return field_number - 2 < fields.size() ? fields[field_number - 2] : "";
+  uint64_t number = 0;
+  if (field_number - 2 >= fields.size() || !absl::SimpleAtoi(fields[field_number - 2], &number)) return std::nullopt;
+  return number;
 }
 
 std::vector<pid_t> list_threads(pid_t process) { return list_numeric_entries(fmt::format("/proc/{}/task", process)); }
@@ -63,13 +69,7 @@ uint64_t parse_memory_bytes(const std::string& text, const std::string& prefix) 
 
 }  // namespace
 
-std::vector<pid_t> parse_process_ids(std::string_view text) {
-  std::vector<pid_t> ids;
-  for (absl::string_view word : absl::StrSplit(absl::string_view(text.data(), text.size()), ' ')) {
-    if (pid_t id = 0; absl::SimpleAtoi(word, &id)) ids.push_back(id);
-  }
-  return ids;
-}
+std::vector<pid_t> parse_process_ids(const std::string& text) { return parse_numbers(absl::StrSplit(text, ' ')); }
 
 std::vector<pid_t> list_all_processes() { return list_numeric_entries("/proc"); }
 
@@ -89,9 +89,9 @@ ProcessSet list_process_trees(std::vector<pid_t> roots) {
 }
 
 std::optional<TimeUs> read_start_time(pid_t process) {
-  int64_t tick_count = 0;
-  if (!absl::SimpleAtoi(read_stat_field(process, process, kStartTimeField), &tick_count)) return std::nullopt;
-  return (tick_count + 1) * (kSecond / ::sysconf(_SC_CLK_TCK));
+  const std::optional<uint64_t> tick_count = read_stat_field(process, process, kStartTimeField);
+  if (!tick_count) return std::nullopt;
+  return static_cast<TimeUs>(*tick_count + 1) * (kSecond / ::sysconf(_SC_CLK_TCK));
 }
 
 pid_t read_parent(pid_t process) {
@@ -100,33 +100,24 @@ pid_t read_parent(pid_t process) {
 
 bool has_exited(pid_t process) {
   return std::ranges::all_of(list_threads(process), [&](pid_t thread) {
-    uint64_t flags = 0;
-    return !absl::SimpleAtoi(read_stat_field(process, thread, kFlagsField), &flags) || (flags & kExitingFlag) != 0;
+    return (read_stat_field(process, thread, kFlagsField).value_or(kExitingFlag) & kExitingFlag) != 0;
   });
 }
 
 bool is_fork_without_exec(pid_t process) {
-  uint64_t flags = 0;
-  return absl::SimpleAtoi(read_stat_field(process, process, kFlagsField), &flags) &&
-         (flags & kForkWithoutExecFlag) != 0;
+  return (read_stat_field(process, process, kFlagsField).value_or(0) & kForkWithoutExecFlag) != 0;
 }
 
 std::vector<std::string> read_arguments(pid_t process) {
   return absl::StrSplit(read_text(fmt::format("/proc/{}/cmdline", process)), '\0', absl::SkipEmpty());
 }
 
-bool has_stdin_without_writer(pid_t process) {
-  if (!read_descriptor_target(process, STDIN_FILENO).starts_with("pipe:")) return false;
-  const FileDescriptor pipe(::open(fmt::format("/proc/{}/fd/0", process).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  pollfd request{pipe.get(), POLLIN, 0};
-  return ::poll(&request, 1, 0) == 1 && (request.revents & POLLHUP) != 0;
-}
-
-bool is_stdout_broken_pipe(pid_t process) {
-  if (!read_descriptor_target(process, STDOUT_FILENO).starts_with("pipe:")) return false;
-  const FileDescriptor pipe(::open(fmt::format("/proc/{}/fd/1", process).c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
-  pollfd request{pipe.get(), POLLOUT, 0};
-  return ::poll(&request, 1, 0) == 1 && (request.revents & POLLERR) != 0;
+bool is_broken_pipe(pid_t process, int descriptor) {
+  if (!read_descriptor_target(process, descriptor).starts_with("pipe:")) return false;
+  const int flags = (descriptor == STDIN_FILENO ? O_RDONLY : O_WRONLY) | O_NONBLOCK | O_CLOEXEC;
+  const FileDescriptor pipe(::open(fmt::format("/proc/{}/fd/{}", process, descriptor).c_str(), flags));
+  pollfd request{pipe.get(), 0, 0};  // POLLHUP and POLLERR are always reported.
+  return ::poll(&request, 1, 0) == 1;
 }
 
 std::string describe_process(pid_t process) {

@@ -18,7 +18,7 @@ namespace handoff::worker {
 using ProcessSet = std::set<pid_t>;
 
 // Parses the contents of /proc/PID/task/TID/children.
-std::vector<pid_t> parse_process_ids(std::string_view text);
+std::vector<pid_t> parse_process_ids(const std::string& text);
 
 std::vector<pid_t> list_all_processes();
 
@@ -78,10 +78,8 @@ uint64_t read_own_peak_resident_bytes();
 // The number of processes that the kernel has killed for lack of memory since boot.
 uint64_t read_oom_kill_count();
 
-// A process that outlives the writers of its stdin is finishing their data, as in `>(...)`. A daemon has /dev/null.
-bool has_stdin_without_writer(pid_t process);
-
-// Whether the stdout of `process` is a pipe without a reader.
-bool is_stdout_broken_pipe(pid_t process);
+// Whether `descriptor` is stdin and a pipe without a writer, or stdout and a pipe without a reader. A process that
+// outlives the writers of its stdin is finishing their data, as in `>(...)`. A daemon has /dev/null.
+bool is_broken_pipe(pid_t process, int descriptor);
 
 }  // namespace handoff::worker

@@ -50,7 +50,7 @@ bool may_open_later(pid_t process, const std::string& root) {
                                                     std::ranges::any_of(arguments, names_file);
   if (!is_candidate) return false;
   const bool is_new = get_time_us() - read_start_time(process).value_or(0) < kNewProcessAgeUs;
-  if (!is_new && !has_stdin_without_writer(process)) return false;
+  if (!is_new && !is_broken_pipe(process, STDIN_FILENO)) return false;
   return std::ranges::none_of(list_process_trees({process}), [&](pid_t member) {
     const std::vector<std::string> member_arguments = read_arguments(member);
     return (member_arguments.size() > 1 && member_arguments[1] == "put") ||
