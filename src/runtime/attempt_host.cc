@@ -77,7 +77,7 @@ void AttemptHost::trim_input_cache(uint64_t free_bytes, uint64_t reserved_bytes)
   // A reservation includes the idle copies that its attempt is about to use. That matters only if space is short.
   if (2 * cache.get_idle_bytes() > subtract_saturating(free_bytes, reserved_bytes)) {
     for (const auto& [id, attempt] : attempts_) {
-      reserved_bytes = subtract_saturating(reserved_bytes, cache.get_idle_bytes(attempt.sandbox->inputs));
+      reserved_bytes = subtract_saturating(reserved_bytes, cache.get_idle_bytes(&attempt.sandbox->inputs));
     }
   }
   if (!cache.set_free_disk_bytes(subtract_saturating(free_bytes, reserved_bytes))) return;

@@ -90,8 +90,7 @@ struct ProcessLauncher::ChildContext {
   std::atomic<pid_t>& slot;
   const rlimit tag_limit;
   const std::span<const FileDescriptor> kill_sockets;
-  int setup_error = 0;
-  int exec_error = 0;
+  ProcessExit& exit;
 };
 
 void ProcessHandle::kill_processes() {
@@ -143,14 +142,14 @@ __attribute__((no_sanitize("address", "thread"))) int ProcessLauncher::run_child
       !open_as(STDOUT_FILENO, command.stdout_path.c_str(), kLogFlags) ||
       !open_as(STDERR_FILENO, command.stderr_path.c_str(), kLogFlags) ||
       ::syscall(SYS_chdir, command.working_directory.c_str()) != 0) {
-    context.setup_error = errno;
+    context.exit.setup_error = errno;
     return 1;
   }
   ::syscall(SYS_prlimit64, 0, RLIMIT_NOFILE, &context.launcher.descriptor_limit_, nullptr);
   while (!context.launcher.supervisor_.has_lease()) sleep_one_millisecond();
   const uint64_t no_signals = 0;
   ::syscall(SYS_rt_sigprocmask, SIG_SETMASK, &no_signals, nullptr, sizeof(no_signals));
-  context.exec_error = execute_program(command);
+  context.exit.exec_error = execute_program(command);
   return 127;
 }
 
@@ -170,7 +169,8 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
                        handle,
                        supervisor_.get_slots()[slot_index],
                        supervisor_.get_tags().make_limit(slot_index),
-                       supervisor_.get_kill_sockets(slot_index)};
+                       supervisor_.get_kill_sockets(slot_index),
+                       runs_[slot_index].exit};
   thread_local const auto stack = std::make_unique_for_overwrite<std::byte[]>(kChildStackBytes);
   const pid_t leader =
       __clone(run_child, stack.get() + kChildStackBytes, CLONE_VM | CLONE_VFORK | CLONE_FILES | SIGCHLD, &context);
@@ -183,7 +183,7 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
   rusage usage{};
   bool has_other_orphans = false;
   if (leader < 0) {
-    context.setup_error = errno;
+    context.exit.setup_error = errno;
   } else {
     // The leader stays a zombie meanwhile, which reserves the id of its session and group.
     while (::waitid(P_PID, leader, &information, WEXITED | WNOWAIT) != 0 && errno == EINTR) {
@@ -206,8 +206,6 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
   std::unique_lock lock(mutex_);
   ProcessExit exit = std::exchange(runs_[slot_index], {}).exit;
   lock.unlock();
-  exit.setup_error = context.setup_error;
-  exit.exec_error = context.exec_error;
   (information.si_code == CLD_EXITED ? exit.exit_code : exit.signal_number) = information.si_status;
   exit.may_have_left_processes = has_other_orphans;
   add_usage(usage, exit);

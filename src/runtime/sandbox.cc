@@ -10,20 +10,10 @@
 #include "base/archive.h"
 #include "base/file.h"
 #include "base/file_time.h"
+#include "worker/context.h"
 
 namespace handoff::worker {
 namespace {
-
-// Creates the ancestors of `path` that are longer than `existing_size` characters and not yet in `created_paths`.
-absl::Status make_parents(const std::string& path, size_t existing_size,
-                          absl::flat_hash_set<std::string>& created_paths) {
-  for (size_t end = path.find('/', existing_size); end != std::string::npos; end = path.find('/', end + 1)) {
-    const auto [directory, is_new] = created_paths.insert(path.substr(0, end));
-    if (is_new && ::mkdir(directory->c_str(), 0755) != 0)
-      return make_errno_status(errno, "cannot create " + *directory);
-  }
-  return absl::OkStatus();
-}
 
 // Overwrites in place. After O_TRUNC, ext4 would start writing the file to the disk when it is closed.
 absl::Status write_path_list(const std::string& path, std::string_view text) {
@@ -151,12 +141,11 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
   const InputLayout layout = make_input_layout(*sandbox.assign, sandbox.staged.method);
   HANDOFF_RETURN_IF_ERROR(
       pool.acquire_sandbox(sandbox.assign->id().job(), sandbox.staged.method, layout, sandbox.path));
-  const std::string output_directory = sandbox.get_working_directory() + "/out/";
-  absl::flat_hash_set<std::string> created_paths;
-  const int output_count = sandbox.get_declared_output_count();
-  for (int index = 0; index < output_count; ++index) {
-    HANDOFF_RETURN_IF_ERROR(
-        make_parents(output_directory + spec.output_names(index), output_directory.size(), created_paths));
+  for (int index = 0; index < sandbox.get_declared_output_count(); ++index) {
+    const std::string& name = spec.output_names(index);
+    if (const size_t end = name.rfind('/'); end != std::string::npos) {
+      HANDOFF_RETURN_IF_ERROR(make_directories(sandbox.get_working_directory() + "/out/" + name.substr(0, end)));
+    }
   }
   const DiskClaim claim_disk = [&](uint64_t size_bytes) {
     return sandbox.reservation.ensure_bytes(sandbox.staged_bytes += size_bytes);
@@ -175,8 +164,11 @@ absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, Repli
   uint64_t stored_bytes = 0;  // Of the outputs that have left the sandbox.
   std::optional<uint64_t> total_bytes;
   const DiskClaim claim_disk = [&](uint64_t size_bytes) {
-    total_bytes = (total_bytes ? *total_bytes : stored_bytes + measure_sandbox(sandbox).get_total()) + size_bytes;
-    return sandbox.reservation.ensure_bytes(*total_bytes);
+    if (!total_bytes) {
+      DiskMeter meter = make_disk_meter(sandbox);
+      total_bytes = stored_bytes + measure_sandbox(sandbox, meter, /*is_complete=*/true).get_total();
+    }
+    return sandbox.reservation.ensure_bytes(*total_bytes += size_bytes);
   };
   const pb::TaskSpec& spec = sandbox.get_spec();
   std::vector<ObjectContent> contents(spec.output_names_size());
@@ -204,6 +196,24 @@ absl::StatusOr<ObjectContent> store_put(Sandbox& sandbox, uint32_t output_index,
   lock.lock();
   sandbox.put_sizes.erase(status.st_ino);
   return digest.status();
+}
+
+DiskMeter make_disk_meter(const Sandbox& sandbox) {
+  return {sandbox.path, "layers", [&links = sandbox.links](const struct stat& status) {
+            return !links.inodes.contains(status.st_ino) ||
+                   (status.st_nlink <= 1 && links.was_input_opened_for_writing);
+          }};
+}
+
+SandboxUsage measure_sandbox(const Sandbox& sandbox, DiskMeter& meter, bool is_complete) {
+  const std::lock_guard lock(sandbox.puts_mutex);
+  is_complete ? meter.update_all_sizes() : meter.update_sizes();
+  SandboxUsage usage{.file_bytes = meter.get_total_bytes() + sandbox.staged.copy_bytes};
+  for (const auto& [inode, size_bytes] : sandbox.put_sizes) {
+    usage.put_bytes += size_bytes;
+    usage.file_bytes = subtract_saturating(usage.file_bytes, meter.get_file_bytes(inode));
+  }
+  return usage;
 }
 
 std::string read_log(const std::string& path, size_t head_bytes, size_t tail_bytes) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/task_spec.h"
+#include "runtime/disk_meter.h"
 #include "runtime/disk_reservation.h"
 #include "runtime/input_stager.h"
 #include "runtime/process_launcher.h"
@@ -79,8 +80,11 @@ absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, Repli
 absl::StatusOr<ObjectContent> store_put(Sandbox& sandbox, uint32_t output_index, const std::string& staged_name,
                                         ReplicaStore& store);
 
-// Returns the bytes that the attempt adds to the disk.
-SandboxUsage measure_sandbox(const Sandbox& sandbox);
+// Returns a meter that leaves out the linked inputs.
+DiskMeter make_disk_meter(const Sandbox& sandbox);
+// Returns the bytes that the attempt adds to the disk. Unless `is_complete`, takes a bounded time, and may miss what
+// meter.has_backlog() then announces.
+SandboxUsage measure_sandbox(const Sandbox& sandbox, DiskMeter& meter, bool is_complete);
 
 // Returns at most the first `head_bytes` and the last `tail_bytes` of a file, with a line that counts the bytes between
 // them, or nothing after an error.

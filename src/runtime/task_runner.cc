@@ -60,8 +60,7 @@ TaskRunner::TaskRunner(ProcessLauncher& launcher, FreeSpace& free_space, const s
       incarnation_(config.incarnation),
       older_oom_kill_count_(read_oom_kill_count()),
       recent_oom_kill_count_(older_oom_kill_count_.load()) {
-  Environment inherited;
-  inherited["PATH"] = "/usr/local/bin:/usr/bin:/bin";
+  Environment inherited = {{"PATH", "/usr/local/bin:/usr/bin:/bin"}};
   for (char** variable = environ; *variable != nullptr; ++variable) add_variable(inherited, *variable);
   // The worker may itself run in a task.
   std::erase_if(inherited, [](const auto& variable) {

@@ -42,16 +42,14 @@ UsageMonitor::UsageMonitor(EventLoop& loop, ProcessLauncher& launcher, FreeSpace
       memory_thread_([this](const std::stop_token& token) { run_memory_measurements(token); }) {}
 
 void UsageMonitor::add_sandbox(const std::shared_ptr<Sandbox>& sandbox) {
-  const auto measurement = std::make_shared<Measurement>();
-  measurement->sandbox = sandbox;
-  measurement->meter.emplace(*sandbox);
-  measurement->open_files_found_at_us = get_time_us();
+  const auto measurement =
+      std::make_shared<Measurement>(sandbox, Schedule{get_time_us(), kMinIntervalUs, kTickIntervalUs});
+  measurement->meter.emplace(make_disk_meter(*sandbox));
   measurement->memory_due_us = get_time_us() + kMemoryIntervalUs / 5;
   const std::lock_guard lock(mutex_);
-  Entry& entry = entries_[sandbox->id];
-  entry = {measurement, {get_time_us(), kMinIntervalUs, kTickIntervalUs}};
+  measurements_.push_back(measurement);
   assumed_free_disk_bytes_ = std::max<uint64_t>(assumed_free_disk_bytes_, free_disk_bytes_);
-  if (get_due_time(entry) < disk_wakeup_us_) wake_disk_thread();
+  if (get_due_time(measurement->schedule) < disk_wakeup_us_) wake_disk_thread();
 }
 
 void UsageMonitor::set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes) {
@@ -70,7 +68,8 @@ void UsageMonitor::wake_disk_thread() {
 
 void UsageMonitor::remove_sandbox(SandboxId id) {
   std::unique_lock lock(mutex_);
-  const std::shared_ptr<Measurement> measurement = entries_.extract(id).mapped().measurement;
+  const auto measurement = *std::ranges::find(measurements_, id, [](const auto& other) { return other->sandbox->id; });
+  std::erase(measurements_, measurement);
   lock.unlock();
   // The scheduler sizes the next attempt by what this one had written.
   if (measurement->sandbox->process.is_killed()) measure_disk(*measurement);
@@ -84,13 +83,13 @@ UsageMonitor::Schedule UsageMonitor::measure_disk(Measurement& measurement) {
   const std::lock_guard lock(measurement.mutex);
   if (measurement.is_removed) return {};
   Sandbox& sandbox = *measurement.sandbox;
-  SandboxMeter& meter = *measurement.meter;
+  DiskMeter& meter = *measurement.meter;
   const TimeUs start_cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
   if (meter.is_large() || get_time_us() - measurement.open_files_found_at_us >= kOpenFilesIntervalUs) {
     meter.find_open_files(launcher_.list_processes(sandbox.process));
     measurement.open_files_found_at_us = get_time_us();
   }
-  const SandboxUsage usage = meter.measure_usage();
+  const SandboxUsage usage = measure_sandbox(sandbox, meter, /*is_complete=*/false);
   const uint64_t disk_bytes = usage.get_total();
   const auto change_bytes = static_cast<int64_t>(disk_bytes - sandbox.reported_bytes.exchange(disk_bytes));
   const uint64_t growth_bytes = std::max<int64_t>(change_bytes, 0);
@@ -130,13 +129,12 @@ bool UsageMonitor::has_largest_overrun(const Sandbox& sandbox) {
   };
   const uint64_t overrun_bytes = get_overrun(sandbox);
   const std::lock_guard lock(mutex_);
-  return std::ranges::none_of(
-      entries_, [&](const auto& pair) { return get_overrun(*pair.second.measurement->sandbox) > overrun_bytes; });
+  return std::ranges::none_of(measurements_,
+                              [&](const auto& other) { return get_overrun(*other->sandbox) > overrun_bytes; });
 }
 
-TimeUs UsageMonitor::get_due_time(const Entry& entry) const {
-  const auto fill_time_us = static_cast<TimeUs>(free_disk_bytes_ / kWriteBytesPerUs / entries_.size());
-  const Schedule& schedule = entry.schedule;
+TimeUs UsageMonitor::get_due_time(const Schedule& schedule) const {
+  const auto fill_time_us = static_cast<TimeUs>(free_disk_bytes_ / kWriteBytesPerUs / measurements_.size());
   return schedule.measured_at_us + std::clamp(fill_time_us, schedule.min_interval_us, schedule.max_interval_us);
 }
 
@@ -148,13 +146,13 @@ void UsageMonitor::run_disk_measurements(const std::stop_token& stop_token) {
     // The other half covers what the tasks have written since their last measurements.
     const uint64_t min_free_bytes = subtract_saturating(free_space_.measure_bytes(), free_disk_bytes_ / 2);
     std::unique_lock lock(mutex_);
-    assumed_free_disk_bytes_ = entries_.empty() ? 0 : free_disk_bytes_.load();
-    const auto next =
-        std::ranges::min_element(entries_, {}, [this](const auto& pair) { return get_due_time(pair.second); });
+    assumed_free_disk_bytes_ = measurements_.empty() ? 0 : free_disk_bytes_.load();
+    const auto next = std::ranges::min_element(measurements_, {},
+                                               [this](const auto& other) { return get_due_time(other->schedule); });
     const TimeUs now_us = get_time_us();
-    disk_wakeup_us_ = next == entries_.end() ? now_us + kTickIntervalUs : get_due_time(next->second);
+    disk_wakeup_us_ = next == measurements_.end() ? now_us + kTickIntervalUs : get_due_time((*next)->schedule);
     // Files that a backlog hides may already use the space that seems free.
-    if (std::ranges::none_of(entries_, [](const auto& pair) { return pair.second.schedule.has_backlog; })) {
+    if (std::ranges::none_of(measurements_, [](const auto& other) { return other->schedule.has_backlog; })) {
       allowance.min_free_bytes = min_free_bytes;
       allowance.renewal_due_us = std::max(now_us, disk_wakeup_us_);
     }
@@ -163,13 +161,11 @@ void UsageMonitor::run_disk_measurements(const std::stop_token& stop_token) {
                             [this] { return disk_wakeup_us_ == 0; });
       continue;
     }
-    const std::shared_ptr<Measurement> measurement = next->second.measurement;
+    const std::shared_ptr<Measurement> measurement = *next;
     lock.unlock();
     const Schedule schedule = measure_disk(*measurement);
     lock.lock();
-    if (const auto entry = entries_.find(measurement->sandbox->id); entry != entries_.end()) {
-      entry->second.schedule = schedule;
-    }
+    measurement->schedule = schedule;
   }
 }
 
@@ -208,8 +204,7 @@ void UsageMonitor::run_memory_measurements(const std::stop_token& stop_token) {
       next_tick_us = now_us + kTickIntervalUs;
     }
     std::unique_lock lock(mutex_);
-    std::vector<std::shared_ptr<Measurement>> measurements;
-    for (const auto& [id, entry] : entries_) measurements.push_back(entry.measurement);
+    const std::vector<std::shared_ptr<Measurement>> measurements = measurements_;
     lock.unlock();
     for (const std::shared_ptr<Measurement>& measurement : measurements) {
       if (is_tick) report_background_processes(*measurement);

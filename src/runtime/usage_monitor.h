@@ -4,13 +4,12 @@
 #include <atomic>
 #include <condition_variable>
 #include <functional>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <thread>
 
 #include "runtime/event_loop.h"
-#include "runtime/sandbox_meter.h"
+#include "runtime/sandbox.h"
 
 namespace handoff::worker {
 
@@ -31,16 +30,6 @@ class UsageMonitor {
   uint64_t get_free_disk_bytes() const { return free_disk_bytes_; }
 
  private:
-  struct Measurement {
-    std::shared_ptr<Sandbox> sandbox;
-    TimeUs memory_due_us = 0;  // Only the memory thread uses it and `peak_due_us`.
-    TimeUs peak_due_us = 0;
-    std::string background_processes;  // As last posted, by the memory thread.
-    std::mutex mutex;                  // Guards the rest, from a measurement until its event is posted.
-    std::optional<SandboxMeter> meter;
-    TimeUs open_files_found_at_us = 0;
-    bool is_removed = false;
-  };
   // The next disk measurement is due within these bounds, and sooner the less space is free.
   struct Schedule {
     TimeUs measured_at_us = 0;  // Or added.
@@ -48,9 +37,16 @@ class UsageMonitor {
     TimeUs max_interval_us = 0;
     bool has_backlog = false;
   };
-  struct Entry {
-    std::shared_ptr<Measurement> measurement;
-    Schedule schedule;
+  struct Measurement {
+    std::shared_ptr<Sandbox> sandbox;
+    Schedule schedule;         // Guarded by the monitor's mutex.
+    TimeUs memory_due_us = 0;  // Only the memory thread uses it and `peak_due_us`.
+    TimeUs peak_due_us = 0;
+    std::string background_processes;  // As last posted, by the memory thread.
+    std::mutex mutex;                  // Guards the rest, from a measurement until its event is posted.
+    std::optional<DiskMeter> meter;
+    TimeUs open_files_found_at_us = get_time_us();
+    bool is_removed = false;
   };
 
   void run_disk_measurements(const std::stop_token& stop_token);
@@ -60,7 +56,7 @@ class UsageMonitor {
   void report_background_processes(Measurement& measurement);
   bool has_largest_overrun(const Sandbox& sandbox);
   void wake_disk_thread();
-  TimeUs get_due_time(const Entry& entry) const;
+  TimeUs get_due_time(const Schedule& schedule) const;
 
   EventLoop& loop_;
   ProcessLauncher& launcher_;
@@ -73,7 +69,7 @@ class UsageMonitor {
   std::atomic<uint64_t> assumed_free_disk_bytes_ = 0;  // When the disk thread chose its wakeup.
   std::mutex mutex_;
   std::condition_variable_any disk_wakeup_;
-  std::map<SandboxId, Entry> entries_;
+  std::vector<std::shared_ptr<Measurement>> measurements_;
   TimeUs disk_wakeup_us_ = 0;
   std::jthread disk_thread_;
   std::jthread memory_thread_;

@@ -131,9 +131,12 @@ void InputCache::release_copy(StagedCopy& copy) {
   --copy.user_count;
 }
 
-uint64_t InputCache::sum_idle_bytes() const {
+uint64_t InputCache::sum_idle_bytes(const std::vector<ObjectId>* ids) const {
   uint64_t idle_bytes = 0;
-  for (const StagedCopy& copy : copies_) idle_bytes += copy.user_count == 0 ? copy.size_bytes : 0;
+  for (const StagedCopy& copy : copies_) {
+    if (copy.user_count == 0 && (ids == nullptr || std::ranges::count(*ids, copy.id) > 0))
+      idle_bytes += copy.size_bytes;
+  }
   return idle_bytes;
 }
 
@@ -168,18 +171,9 @@ void InputCache::remove_surplus_copies() {
   }
 }
 
-uint64_t InputCache::get_idle_bytes() const {
+uint64_t InputCache::get_idle_bytes(const std::vector<ObjectId>* ids) const {
   const std::lock_guard lock(mutex_);
-  return sum_idle_bytes();
-}
-
-uint64_t InputCache::get_idle_bytes(const std::vector<ObjectId>& ids) const {
-  const std::lock_guard lock(mutex_);
-  uint64_t idle_bytes = 0;
-  for (const StagedCopy& copy : copies_) {
-    if (copy.user_count == 0 && std::ranges::count(ids, copy.id) > 0) idle_bytes += copy.size_bytes;
-  }
-  return idle_bytes;
+  return sum_idle_bytes(ids);
 }
 
 bool InputCache::contains_path(const std::string& path) const {

@@ -52,9 +52,8 @@ class InputCache {
   // Returns whether remove_surplus_copies has work to do. No I/O.
   bool set_free_disk_bytes(uint64_t free_bytes);
   void remove_surplus_copies();
-  // No I/O.
-  uint64_t get_idle_bytes() const;
-  uint64_t get_idle_bytes(const std::vector<ObjectId>& ids) const;
+  // Of the copies of `ids`, or of all copies. No I/O.
+  uint64_t get_idle_bytes(const std::vector<ObjectId>* ids = nullptr) const;
   bool contains_path(const std::string& path) const;
 
  private:
@@ -62,7 +61,7 @@ class InputCache {
   // These require mutex_.
   StagedCopy* acquire_intact_copy(const ObjectId& id);
   std::list<StagedCopy>::iterator find_surplus_copy();
-  uint64_t sum_idle_bytes() const;
+  uint64_t sum_idle_bytes(const std::vector<ObjectId>* ids = nullptr) const;
 
   ReplicaStore& store_;
 
