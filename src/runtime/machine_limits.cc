@@ -5,10 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
 #include <fstream>
-#include <numeric>
 #include <optional>
 
 #include "base/file.h"
@@ -69,13 +67,19 @@ uint64_t read_memory_limit() {
 }
 
 uint64_t read_busy_time_us() {
+  // Under a quota, the CPUs of the mask also run the programs of other users.
+  static const bool kHasQuota = read_cpu_limit() < count_usable_cpus();
+  cpu_set_t cpus;
+  if (kHasQuota || ::sched_getaffinity(0, sizeof(cpus), &cpus) != 0) return 0;
+  uint64_t busy_ticks = 0;
   std::ifstream stream("/proc/stat");
-  std::string label;
-  stream >> label;
-  std::array<uint64_t, 8> ticks{};  // user, nice, system, idle, iowait, irq, softirq and steal.
-  for (uint64_t& count : ticks) stream >> count;
-  const uint64_t busy_ticks = std::reduce(ticks.begin(), ticks.end()) - ticks[3] - ticks[4];
-  return busy_ticks * 1'000'000 / static_cast<uint64_t>(::sysconf(_SC_CLK_TCK) * ::sysconf(_SC_NPROCESSORS_ONLN));
+  for (std::string line; std::getline(stream, line) && line.starts_with("cpu");) {
+    // After the label: user, nice, system, idle, iowait, irq, softirq and steal. The total's label has no number.
+    const Words words = absl::StrSplit(line, ' ');
+    if (int cpu = 0; !absl::SimpleAtoi(words[0].substr(3), &cpu) || !CPU_ISSET(cpu, &cpus)) continue;
+    for (const size_t index : {1, 2, 3, 6, 7, 8}) busy_ticks += std::stoull(words.at(index));
+  }
+  return busy_ticks * 1'000'000 / static_cast<uint64_t>(::sysconf(_SC_CLK_TCK) * CPU_COUNT(&cpus));
 }
 
 }  // namespace handoff::worker

@@ -10,8 +10,8 @@ uint32_t read_cpu_limit();
 
 uint64_t read_memory_limit();
 
-// Returns the time since the boot for which the machine's mean CPU was not idle, or 0 if that is unknown. A wait for
-// the disk counts as idle.
+// Returns the time since the boot for which the mean CPU of the affinity mask was not idle, or 0 if that is unknown or
+// a CPU quota applies. A wait for the disk counts as idle.
 uint64_t read_busy_time_us();
 
 }  // namespace handoff::worker
