@@ -279,7 +279,7 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   const std::shared_ptr<Sandbox> sandbox = attempts_.extract(effect.sandbox).mapped().sandbox;
   replicas_.get_page_cache().record_event(PageCache::Event::kUnpinned, sandbox->inputs);
   sandbox->links.phase = Phase::kFinished;
-  loop_.retry_until_success(loop_.cleanup_pool, [this, sandbox] {
+  loop_.retry_until_success([this, sandbox] {
     sandbox->staged.files.clear();
     sandbox->staged.overlay.reset();
     if (sandbox->may_reuse_directory) TemporaryDirectories::recycle_directory(*sandbox);
@@ -298,7 +298,7 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
 
 void AttemptHost::apply_effect(const RemoveJobDirectory& effect) {
   pool_.forget_job(effect.job);
-  loop_.retry_until_success(loop_.cleanup_pool, [this, job = effect.job] {
+  loop_.retry_until_success([this, job = effect.job] {
     HANDOFF_RETURN_IF_ERROR(store_.remove_job_directory(job));
     loop_.post_event(JobDirectoryRemoved{job});
     return absl::OkStatus();

@@ -26,16 +26,15 @@ void EventLoop::post_event(Event event) {
   asio::post(io_context, [this, event = std::move(event)]() mutable { handle_event(std::move(event)); });
 }
 
-void EventLoop::retry_until_success(asio::thread_pool& pool, std::function<absl::Status()> operation, TimeUs delay_us) {
-  asio::post(pool, [this, &pool, operation = std::move(operation), delay_us] {
+void EventLoop::retry_until_success(std::function<absl::Status()> operation, TimeUs delay_us) {
+  asio::post(cleanup_pool, [this, operation = std::move(operation), delay_us] {
     const absl::Status status = operation();
     if (status.ok()) return;
     if (delay_us == kMinRetryDelayUs) log_warning("{}; retrying", get_message(status));
     const TimeUs next_delay_us = std::clamp(2 * delay_us, kMinRetryDelayUs, kMaxRetryDelayUs);
     const auto timer = std::make_shared<asio::steady_timer>(io_context, std::chrono::microseconds(next_delay_us));
-    timer->async_wait([this, &pool, operation, next_delay_us, timer](std::error_code) {
-      retry_until_success(pool, operation, next_delay_us);
-    });
+    timer->async_wait(
+        [this, operation, next_delay_us, timer](std::error_code) { retry_until_success(operation, next_delay_us); });
   });
 }
 

@@ -19,9 +19,9 @@ struct EventLoop {
   // Passes the event to the state machine. Events arrive in the order of the calls. Thread-safe.
   void post_event(Event event);
 
-  // Runs `operation` on `pool` until it succeeds, with a growing delay during which it occupies no thread.
+  // Runs `operation` on `cleanup_pool` until it succeeds, with a growing delay during which it occupies no thread.
   // Thread-safe.
-  void retry_until_success(asio::thread_pool& pool, std::function<absl::Status()> operation, TimeUs delay_us = 0);
+  void retry_until_success(std::function<absl::Status()> operation, TimeUs delay_us = 0);
 
   // Drops the waiting work and waits for the running work.
   void stop_pools();

@@ -136,9 +136,8 @@ void ReplicaHost::apply_effect(const DeleteReplicas& effect) {
   for (const ObjectId& id : effect.ids) downloading_ids_.erase(id);
   data_port_->remove_replicas(effect.ids, [this, ids = std::make_shared<std::vector<ObjectId>>(effect.ids)] {
     // The unlink must follow the rename of a download that has just finished.
-    asio::post(loop_.download_pool, [this, ids] {
-      loop_.retry_until_success(loop_.cleanup_pool, [this, ids] { return delete_files(*ids); });
-    });
+    asio::post(loop_.download_pool,
+               [this, ids] { loop_.retry_until_success([this, ids] { return delete_files(*ids); }); });
   });
 }
 

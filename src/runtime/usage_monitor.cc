@@ -161,6 +161,7 @@ void UsageMonitor::run_disk_measurements(const std::stop_token& stop_token) {
                             [this] { return disk_wakeup_us_ == 0; });
       continue;
     }
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): `next` is invalid once the mutex is released.
     const std::shared_ptr<Measurement> measurement = *next;
     lock.unlock();
     const Schedule schedule = measure_disk(*measurement);

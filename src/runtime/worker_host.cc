@@ -170,7 +170,7 @@ void WorkerHost::apply_effect(const SendFrame& effect) {
 }
 
 void WorkerHost::apply_effect(const SaveIdentity& effect) {
-  loop_.retry_until_success(loop_.cleanup_pool, [this, identity = effect.identity] {
+  loop_.retry_until_success([this, identity = effect.identity] {
     HANDOFF_RETURN_IF_ERROR(save_identity(resources_.directory.path, identity));
     loop_.post_event(IdentitySaved{});
     return absl::OkStatus();

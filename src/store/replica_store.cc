@@ -117,11 +117,10 @@ std::shared_ptr<SharedFile> ReplicaStore::make_file(const ReplicaName& name) con
                                       name.is_cache);
 }
 
-std::shared_ptr<SharedFile> ReplicaStore::register_replica(const ObjectId& id, const FileDigest& digest,
-                                                           bool is_cache) {
-  std::shared_ptr<SharedFile> file = make_file({id, digest, is_cache});
+std::shared_ptr<SharedFile> ReplicaStore::register_replica(const ReplicaName& name) {
+  std::shared_ptr<SharedFile> file = make_file(name);
   const std::lock_guard lock(mutex_);
-  entries_[id] = {digest, is_cache, file};
+  entries_[name.id] = {name, file};
   return file;
 }
 
@@ -170,7 +169,7 @@ absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& re
       remove_recursively(path).IgnoreError();
       continue;
     }
-    register_replica(name->id, *name->digest);
+    register_replica(*name);
     ids.push_back(name->id);
   }
   // A process that was killed leaves complete replicas that are not synced.
@@ -233,7 +232,7 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
         // Another open descriptor, which precludes a write lease, could load evicted pages unnoticed.
         const bool is_exclusive =
             ::fcntl(file.get(), F_SETLEASE, F_WRLCK) == 0 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0;
-        const std::shared_ptr<SharedFile> replica = register_replica(id, digest);
+        const std::shared_ptr<SharedFile> replica = register_replica({id, digest});
         if (is_exclusive) verifier_.record_hash(replica, FileVerifier::HashedOn::kRead);
         return digest;
       }
@@ -244,23 +243,23 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
   if (claim_disk) HANDOFF_RETURN_IF_ERROR(claim_disk(status.st_size));
   HANDOFF_ASSIGN_OR_RETURN(digest, copy_to_file(file.get(), get_path({id})));
   HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path({id, digest})));
-  verifier_.record_hash(register_replica(id, digest), FileVerifier::HashedOn::kWrite);
+  verifier_.record_hash(register_replica({id, digest}), FileVerifier::HashedOn::kWrite);
   return digest;
 }
 
 std::string ReplicaStore::begin_download(const ObjectId& id, const FileDigest& digest, bool is_cache) {
   const std::lock_guard lock(mutex_);
   is_job_durable_.try_emplace(id.job);
-  entries_.try_emplace(id, Entry{.digest = digest, .is_cache = is_cache});
+  entries_.try_emplace(id, Entry{{id, digest, is_cache}});
   return get_path({id});
 }
 
 absl::Status ReplicaStore::finish_download(const ObjectId& id) {
   std::unique_lock lock(mutex_);
-  const Entry entry = entries_.at(id);
+  const ReplicaName name = entries_.at(id).name;
   lock.unlock();
-  HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path({id, entry.digest, entry.is_cache})));
-  verifier_.record_hash(register_replica(id, entry.digest, entry.is_cache), FileVerifier::HashedOn::kWrite);
+  HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path(name)));
+  verifier_.record_hash(register_replica(name), FileVerifier::HashedOn::kWrite);
   return absl::OkStatus();
 }
 
@@ -269,7 +268,7 @@ absl::Status ReplicaStore::rename_replica(const ObjectId& old_id, const ObjectId
   if (!replica) return absl::NotFoundError("the replica is not complete");
   HANDOFF_RETURN_IF_ERROR(make_job_directory(id.job).status());
   HANDOFF_RETURN_IF_ERROR(rename_file(replica->path, get_path({id, replica->digest, is_cache})));
-  register_replica(id, replica->digest, is_cache);
+  register_replica({id, replica->digest, is_cache});
   return delete_replica(old_id);
 }
 
@@ -367,7 +366,7 @@ absl::Status ReplicaStore::replace_file(const std::shared_ptr<SharedFile>& file,
     const auto entry = entries_.find(id);
     if (entry == entries_.end() || entry->second.file != file) return absl::OkStatus();
     HANDOFF_RETURN_IF_ERROR(rename_file(copy_path, file->path));
-    entry->second.file = make_file({id, file->digest, file->is_cache});
+    entry->second.file = make_file(entry->second.name);
   }
   verifier_.forget_deleted_file(file);
   return sync_directory(get_job_path(id.job));
@@ -388,7 +387,7 @@ absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
     handler = deletion_handler_;
     if (const auto entry = entries_.extract(id)) {
       file = entry.mapped().file;
-      if (file) name = {id, file->digest, file->is_cache};
+      if (file) name = entry.mapped().name;
       may_have_marker = entry.mapped().may_have_marker;
       orphans_.erase(id);
     } else if (const auto orphan = orphans_.extract(id)) {
@@ -425,9 +424,7 @@ bool ReplicaStore::remove_unknown_job(const std::string& name) {
 bool ReplicaStore::note_scanned_file(const ReplicaName& name) {
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.find(name.id);
-  if (entry != entries_.end()) {
-    return !name.digest || (*name.digest == entry->second.digest && name.is_cache == entry->second.is_cache);
-  }
+  if (entry != entries_.end()) return !name.digest || name == entry->second.name;
   orphans_.try_emplace(name.id, name);
   return true;
 }

@@ -85,8 +85,7 @@ class ReplicaStore {
 
  private:
   struct Entry {
-    FileDigest digest;
-    bool is_cache = false;
+    ReplicaName name;                  // Of the complete replica.
     std::shared_ptr<SharedFile> file;  // Null for a partial replica.
     bool may_have_marker = false;      // Of a promotion.
   };
@@ -94,7 +93,7 @@ class ReplicaStore {
   std::string get_job_path(JobId job) const;
   std::string get_path(const ReplicaName& name) const;
   std::shared_ptr<SharedFile> make_file(const ReplicaName& name) const;
-  std::shared_ptr<SharedFile> register_replica(const ObjectId& id, const FileDigest& digest, bool is_cache = false);
+  std::shared_ptr<SharedFile> register_replica(const ReplicaName& name);
   absl::Status reclaim_job(JobId job, std::vector<StoredReplica>& replicas);
   // Returns true if the entry of jobs/ existed and belonged to no known job.
   bool remove_unknown_job(const std::string& name);
