@@ -9,8 +9,8 @@ namespace handoff::worker {
 namespace {
 
 constexpr uint64_t kLimitBytesPerCpu = 128 << 20;
-// On a worker with fewer replicas, the next file that needs pages is probably the one that was just evicted.
-constexpr size_t kMinCachedCount = 8;
+// The tasks on a CPU read about this many replicas next. Evicting large ones would only add a wait for the disk.
+constexpr size_t kMinCachedCountPerCpu = 16;
 // Reading a smaller replica again costs mostly the latency of the disk.
 constexpr uint64_t kMinReplicaBytes = 1 << 20;
 constexpr double kMaxDiskBusyFraction = 0.9;
@@ -33,7 +33,7 @@ PageCache::PageCache(asio::thread_pool& pool, ReplicaStore& store, uint32_t cpus
       is_enabled_(!skip_sync && has_free_page_reporting()),
       set_cache_bypass_(std::move(set_cache_bypass)),
       disk_load_(get_disk_stat_path(store.get_jobs_directory())),
-      limiter_(cpus * kLimitBytesPerCpu, kMinCachedCount) {}
+      limiter_(cpus * kLimitBytesPerCpu, cpus * kMinCachedCountPerCpu) {}
 
 void PageCache::record_event(Event event, std::span<const ObjectId> ids) {
   const auto is_large = [this](const ObjectId& id) { return get_evictable_bytes(id) > 0; };
