@@ -247,3 +247,23 @@ the last eight. Seconds for `large-objects --link-rate 100` on a shared 32-core 
 
 A series in a fixed order beside other load showed a gain of only 0.7 to 1.0 s. The jobs write 10.0, 11.5 and 8.3 GB, and 16 `dd`
 processes took 6.7 and 7.9 s for 10 GB. So the remaining distance to TaskVine is the syncs. Fleet was not measured again.
+
+## Sixteen replicas per CPU
+
+On fleet a worker with 8 idle CPUs and 32 GiB still read 12 to 15 GB from its disk. Eight aligners write about 10 GB together, so
+those pages are allocated before anything can be evicted. The limiter then evicted all but 1 GiB, just before the merges read it.
+
+A check for busy CPUs was not restored, because evictions also shortened compute, whose CPUs are idle. Instead the minimum count now
+grows with the CPUs. Sixteen of joint's replicas are about 100 MB, so its limit stays as it was: it was busy for 17.2 and 18.0 s,
+against 16.4 to 18.5 s. One batch of fleet's cohorts on 3 machines with 8 cores, in rotating order. Each cell has the seconds and the
+GB that a worker sent:
+
+| Seed | 1 | 2 | 3 | 4 | 5 | Median | Read from the disk, GB |
+|---|---|---|---|---|---|--:|---|
+| Eight replicas | 24.0; 4.3 | 18.4; 3.7 | 24.7; 4.3 | 21.5; 4.2 | 19.9; 3.6 | 21.5 | 5.4 to 9.0 |
+| **Sixteen per CPU** | 18.9; 4.0 | 17.7; 3.8 | 19.4; 4.3 | 19.6; 4.4 | 25.1; 4.7 | 19.4 | 0 |
+| `--no-sync` | 25.8; 4.6 | 18.5; 4.1 | 16.7; 4.1 | 17.1; 4.2 | 18.3; 3.5 | 18.3 | 0 |
+
+The worker's threads fell from 26 to 20 s, and its tasks rose from 20 to 23 s. The ratio of the medians to `--no-sync` fell from 1.18
+to 1.06, against a goal of 1.05. That figure is uncertain: the first `--no-sync` run was the machines' first job, and the one loss moved
+29% more bytes. Over seeds 2 to 5 the ratio of the means is 1.16, against 1.20. Eight machines were not measured.

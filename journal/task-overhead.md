@@ -136,3 +136,41 @@ A later comparison ran the first shape on each of 8 one-core machines, with one 
 | 8 | 2,360; 4,910 | 2,880; 6,230 | 2,860; 5,460 |
 
 So the overlay explains about 60% of the difference in the total. The rest was not isolated.
+
+## The rest, isolated
+
+The first shape ran as one job on 8 one-core machines, with 400 tasks for each. Microseconds per task, as medians of three runs:
+
+| | Worker's threads | With the children | The whole machine |
+|---|--:|--:|--:|
+| 0.2.0 | 3,730 | 7,330 | 9,900 |
+| 0.4.0 | 4,380 | 8,780 | 11,330 |
+| 0.4.0 with hard links instead of an overlay | 4,030 | 7,480 | 9,730 |
+
+**The goal is missed by 17 to 20%.** Without the overlay the total is within 2% of 0.2.0's. One profile of each version differed by
+1,300 µs per task:
+
+| Item | µs |
+|---|--:|
+| Mounting the tmpfs and the overlay | +440 |
+| The namespace, its process, and the unmounts, most of it on the worker's threads | +520 |
+| The entries on the tmpfs | +230 |
+| The task's lookups through the overlay | +240 |
+| Interrupts, which free the mounts' memory | +120 |
+| Checking the page map of the reference | +130 |
+| Not hashing the reference for each task | -170 |
+| Fewer links and unlinks | -220 |
+
+The following gained nothing. The figures are the medians of three runs on four cores of a shared machine, with the children:
+
+| Variant | µs |
+|---|--:|
+| 0.2.0 | 6,030 |
+| Unchanged | 7,530 |
+| `SCHED_BATCH` | 7,750 |
+| Logging outputs of up to 256 KiB, or 16 KiB, instead of 64 KiB | 7,650; 8,130 |
+| Copies instead of an overlay up to 4 MiB | 8,130 |
+| No small files on the tmpfs | 8,080 |
+
+Keeping a namespace and its tmpfs with a reused sandbox might save 400 µs, by our estimate, and was not built. Hard links would meet the
+goal for the total, but `gunzip` would then fail on an input. So the overlay stays.

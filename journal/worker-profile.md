@@ -122,3 +122,53 @@ was busy for 11.3, 11.3 and 11.8 s and took 12.6, 12.4 and 13.6 s. In an earlier
 handoff 0.7 s more, evictions 0.3 s and mounts under 0.1 s. It also moves 5% more bytes, which we estimate at 0.3 s. That adds up to
 about the difference, but no experiment has confirmed it. The executor's larger cache cost its tasks 1.9 s of fresh pages while the
 machines were new, against 0.2 s, and it was then busy for 13.5 s against 14.1 s.
+
+## The difference, item by item
+
+Both programs ran under `perf record -g` on the same 8 one-core machines, with one seed. Each sample is assigned by its process and
+kernel stack. The figures are seconds per worker: for joint the mean of two alternating runs, and for half of full one run. The
+executor had `--parts 4` on joint, and `--callers 4,6 --pull-mb=600 --claim-mb=3500` on half of full. Its annealing before the
+start, 1.0 s on joint, is left out. These machines differ in speed by up to a factor of 2.
+
+| Item | Joint: handoff | Executor | Difference | Half of full: handoff | Executor | Difference |
+|---|--:|--:|--:|--:|--:|--:|
+| Tunnel, interrupts and kernel workers | 4.48 | 3.94 | +0.54 | 35.1 | 33.8 | +1.2 |
+| Steal time | 3.24 | 3.00 | +0.24 | 24.7 | 19.5 | +5.2 |
+| Sockets, cipher, and the transfers' file calls | 1.19 | 0.70 | +0.49 | 8.9 | 6.7 | +2.2 |
+| Reads and hashes for checksums | 1.44 | 0.97 | +0.47 | 9.2 | 7.4 | +1.8 |
+| New pages for those reads | 0.94 | 0.35 | +0.59 | 3.9 | 5.5 | -1.6 |
+| Evictions and deletes | 0.47 | 0.42 | +0.05 | 2.9 | 3.1 | -0.2 |
+| New pages for the tasks' writes | 0.27 | 2.44 | -2.17 | 0.6 | 13.4 | -12.9 |
+| The rest of the tasks | 2.32 | 2.49 | -0.17 | 13.9 | 14.2 | -0.4 |
+| Syncs and the loop device | 0.73 | 0.61 | +0.12 | 4.4 | 4.5 | -0.1 |
+| Other system calls: sandboxes, mounts, leases, thread wakeups | 0.85 | 0.29 | +0.56 | 4.8 | 1.7 | +3.1 |
+| Other user code: the protocol, the state machine, the monitors | 0.47 | 0.02 | +0.45 | 3.4 | 0.6 | +2.8 |
+| Other processes, and busy time without samples | 1.63 | 1.68 | -0.05 | 7.0 | 5.6 | +1.4 |
+| **Busy** | **18.03** | **16.91** | **+1.12** | **118.6** | **115.9** | **+2.7** |
+| Sent, GB | 1.06 | 0.87 | | 7.8 | 6.9 | |
+| Read from the disk, GB | 5.2 | 1.9 | | 34 | 19 | |
+| Makespan, s | 21.1, 20.7 | 22.0, 20.2 | | 126 | 162 | |
+
+The rows form three groups:
+
+| Cause | Joint | Half of full | Can the worker remove it? |
+|---|--:|--:|---|
+| More bytes moved (rows 1 to 3) | +1.3 | +8.6 | No. A GB costs 8.4 and 8.8 s against the executor's 8.8 and 8.7 s. Its layouts are written for this generator, and finish no sooner |
+| The small page cache (rows 4 to 7) | -1.1 | -12.9 | It is a gain here. It becomes a loss of about 1 s on joint where the executor's new pages are cheap, as they were on the aged machines above |
+| Isolation and fault tolerance (rows 10 and 11) | +1.0 | +5.9 | Only in part. Mounting the overlay is 0.05 and 0.2 s of it, and no system call exceeds 0.7 s on half of full |
+
+Experiments on joint confirm this. Each gave handoff one or more properties of the executor, in one run:
+
+| Variant | Mean busy | Worker's threads | Tasks | Read from the disk, GB |
+|---|--:|--:|--:|--:|
+| Unchanged: the machines' first job, two runs under `perf`, and the last run | 19.8, 18.5, 17.5, 16.4 | 6.2, 6.0, 5.3, 5.0 | 3.5, 2.8, 2.6, 2.5 | 5.0 to 5.3 |
+| A cache of 1,536 MiB and direct downloads, under `perf`. **Worse** | 20.0 | 5.1 | 5.2 | 1.2 |
+| Hard links, and no hash of an input that is in memory. **No gain** | 17.3 | 5.3 | 2.5 | 5.2 |
+| Both | 17.7 | 4.4 | 4.6 | 1.3 |
+| The executor, in three runs | 18.5, 15.3, 16.1 | 4.2, 4.0, 4.3, with its annealing | 5.9, 3.7, 3.6 | 1.8 to 1.9 |
+| 0.3.0 | 20.2, 20.1 | 6.2, 6.3 | 2.7, 2.7 | 4.7, 4.6 |
+
+With the executor's cache, the worker's threads approach the executor's, and its tasks pay for the new pages as the executor's do.
+The final cache rule was busy for 17.2 and 18.0 s, which is 0.87 of 0.3.0's time. On half of full 0.3.0 took 155 s and was busy for
+144.3 s, so that ratio is 0.82. Both include the new planner. **The goal of 0.80 is missed**, and here the executor itself reached
+only 0.83 and 0.80.
