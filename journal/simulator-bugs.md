@@ -218,3 +218,7 @@ then fails with an error that names a lost irreplaceable input. The checker is n
 
 Mirroring before the disks are full, with two copies booked for every output, should prevent these. It needs a second profile to
 decide whether the mirrored job fits, and the checker forbids mirroring without a present shortage. It was not built.
+
+At `c0d470a` six of the same seeds fail in the same way. The policy changes of `e59cf58` and `549848a` moved the histories: 3002820 and
+3005207 pass, and 3002695, 3005334, 3005967 and 3006094 fail. In the last two the worker is lost 87 and 29 s after `disks_full`. With
+two workers throughout, a job never regains its second copies. Restoring them once the shortage has passed was not tried.
