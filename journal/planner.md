@@ -117,13 +117,77 @@ At 6d1d6d2, on seeds from 501: fleet 0.84, joint 0.87, random pipelines 1.00 (11
 traces 0.99 (10 of 60, 1.27). docs/performance.md has its real times. They moved 0.35 to 0.38 on joint, 0.31 to 0.42 on fleet
 and 0.54 to 0.57 on half of full. One joint with 2 of 16 workers killed took 19.4 s, against 17.3 s on 14.
 
+## Nearly full disks
+
+With constant losses, small disks took up to 11.9 times as long as with 0.3.0's policy. Even without losses, 8 workers of 4 CPUs took
+1.35 times as long. A table of each worker's disk and queues over time showed three causes:
+
+1. Admission leaves space for the earlier tasks to run one at a time. Outputs of later cohorts took the rest, so one task ran on 32 CPUs.
+   0.3.0 had the same fault.
+2. An idle, full worker evicted second copies to start its task. The next loss then reopened every finished batch, which ran serially.
+3. Plans passed waiting tasks between full workers (24,000 moves for 1,442 tasks), and each move caused more of those evictions.
+
+Makespans over 0.3.0's, on 8 workers with 8 or 15 losses per worker and hour. Each row includes the kept ones above it.
+
+| Change | Cases | Before | After | Kept |
+|---|--:|--:|--:|---|
+| Leave space for one wave of earlier ready tasks | 12 | 1.51 | 0.89 | Yes. Without losses, 1.05 to 0.95. Two or four waves gained nothing |
+| The same, only at claims and with tasks that are not ready | 12 | 1.51 | 1.07 | No |
+| Limit a worker's slots by its free space in the timeline | 24 | 1.02 | 1.00 | No |
+| Never evict a needed second copy | 24 | 1.02 | 0.94 | Yes. Letting the leading task evict one gave 1.04 |
+| A full disk weighs 24 instead of 6 | 48 | 0.85 | 0.83 | No |
+| A move that does not fit costs the task's weight | 48 | 0.85 | 0.83 | Yes. Bytes moved per byte fell from 2.03 to 1.75 |
+
+On new seeds from 1201, with a limit of 1,200 simulated seconds that a failed run counts as:
+
+| Cases of `disks` | Count | 0a5ae17 | a8de745 | Worst | Failed runs: 0.3.0, before, after |
+|---|--:|--:|--:|---|---|
+| Losses | 108 | 1.19 | 0.96 | 11.9 to 2.7 | 3, 7, 1 |
+| The same without losses | 24 | 1.09 | 0.99 | 1.56 to 1.26 | None |
+| Several jobs | 40 | 0.99 | 0.94 | 1.27 to 1.42 | None |
+
+A single run with losses is chaotic: 5 of the 108 now take over 1.5 times as long, and 10 under two thirds. Two versions of the planner
+with equal means differed by up to 1.76 times. On the presets with zones and 10 seeds from 1001, the makespans over 0a5ae17's are:
+
+| | joint | compute | fleet | half of full |
+|---|--:|--:|--:|--:|
+| No losses | 0.995 | 1.000 | 0.999 | 0.984 |
+| An eighth of the workers lost | 0.998 | 1.001 | 0.990 | 0.978 |
+
+Full on 100 workers with 16 losses took 389 and 372 s, against 391 and 371 s. No run on 400 workers was completed.
+
+**Disks below 32 MiB** are a separate cause, in the core: a task of unknown size reserves the whole disk (d16c9c2), so it waits while its
+worker holds any sole copy. With that rule off, random pipelines 551 and 553 took 1.00 and 0.98 of 0.3.0's time instead of 1.3 and 1.5.
+
+**The margin of a class without samples** kept ready tasks queued beside idle workers. Lowering it from 3 to 0.3 for those gained about 0.5% on
+joint and fleet, and 0.1 to 0.4% on random pipelines. Pipeline 999 went from 1.50 to 1.17, and 977, with disks of 11 MB, from 1.70 to 1.92.
+Revising a home before each prefetch that exceeds all earlier ones gained nothing.
+
+## What each mechanism is worth
+
+Each row disables one mechanism. Figures are makespans over those with it; differences under 1%, and under 5% on fleet, are noise.
+
+| Mechanism | Without it | Decision |
+|---|---|---|
+| Moving a leading task to the emptiest worker | Small disks 0.99 to 1.01 | Deleted |
+| That, moving replicas away, and the order of open groups between jobs | Several jobs 1.02; each by itself 1.01 at most | The other two stay |
+| Large jobs take turns | Several jobs 1.13 | Stays |
+| `follow_data` | half of full 1.11 | Stays |
+| `find_wider_candidate` | Random pipelines 1.02, one 1.43 | Stays |
+| No lookahead before a critical successor | One shape 1.24 | Stays |
+| A consumer follows its producer in a worker's simulation | fleet 1.02 on 12 seeds, one 1.25 | Stays |
+| That, copies to consumers outside the problem, and per-worker CPU speeds | fleet 1.07 | They stay |
+| `claim_for_holder`; `add_unclaimed_work` | 0.99 to 1.01, with up to 7% more bytes on the shapes | They stay |
+| Other jobs' work on a worker | Several jobs 1.00 | Stays, because no suite has several jobs on ample disks |
+
 ## What is left
 
 - **fleet** is limited by its links: each worker moves about 4.7 GB each way at 200 to 250 MB/s, and two broadcasts add 3 s each.
-- **Small disks with constant losses** take up to 11.6 times as long as with 0.3.0's policy.
-- **No policy test needs the per-worker link rates.** A model's review found the first workload of
-  `WorkersWithHalfTheLinkRateReceiveLess` wrong (passing it takes 19.7 s instead of 18.8 s), and its replacement looser.
+- **Random pipelines** have not improved: at 0bed457, 1.00 on seeds from 501, with 11 of 60 over 5% slower. The two worst (1.56 and
+  1.54) have disks below 32 MiB. The next (1.35, seed 544) moves readers away from a relay chain, and their downloads probably slow it.
+- **A worker that slows tenfold near the end** holds inputs of a cohort that a plan has spread. With `--slow-from-s 8`, independent took
+  up to 3.4 times 0.3.0's time. Over 36 such cases the ratio is 1.03, and 8 take under two thirds.
 - **Bytes.** compute moves about 0.45, because a byte on an idle link is cheap. half of full moves 0.51 to 0.53: five or six
   workers run a batch's calls, since the others' disks are too full to claim further parts.
 - **The event loop** builds each problem, in about 10 ms, which is now its longest regular turn.
-- **Size.** The policy and the model have 4,650 lines, and the timeline and the search 1,000, against 0.3.0's 4,100.
+- **Size.** The policy, the model, the timeline and the search have 5,690 lines, against 0.3.0's 4,100.
