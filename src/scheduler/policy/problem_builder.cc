@@ -26,6 +26,17 @@ double get_homed_seconds(const PolicyState& state, const JobState& job, WorkerIn
                                         std::max(state.workers[worker].cpus, 1U);
 }
 
+// Returns whether the started attempts exceed the worker's slots, which proves that some of their commands have exited.
+bool has_exited_attempts(const WorkerEntry& worker) {
+  if (worker.used_slots <= worker.cpus) return false;
+  uint32_t slot_count = 0;
+  for (const Attempt& attempt : worker.attempts | std::views::values) {
+    if (attempt.started_at != 0) slot_count += attempt.slot_count;
+    if (slot_count > worker.cpus) return true;
+  }
+  return false;
+}
+
 // Returns the usable workers in the order in which they join the problem, with repetitions.
 std::vector<WorkerIndex> rank_workers(PolicyState& state, const JobState& job) {
   constexpr size_t kInputSampleCount = 4;
@@ -392,6 +403,8 @@ double estimate_remaining_seconds(PolicyState& state, const WorkerEntry& worker,
   if (attempt.started_at == 0) return job.model.get_run_seconds(get_index(task));
   const double elapsed_seconds =
       to_seconds(state.core.get_time() - attempt.started_at) / state.cluster.get_slowdown(worker.index);
+  // An exit is known only from the attempt's report, and the wait for a slow sync must not count as run time.
+  if (has_exited_attempts(worker)) return std::max(0.0, job.model.get_run_seconds(get_index(task)) - elapsed_seconds);
   job.model.add_lower_bound(get_index(task), elapsed_seconds - state.cluster.get_report_seconds());
   if (job.model.is_outdated()) state.outdated_jobs.insert(get_job_id(task));
   return job.model.estimate_remaining_seconds(get_index(task), elapsed_seconds);

@@ -183,6 +183,21 @@ TEST(PlacementTest, WorkersWithHalfTheLinkRateReceiveLess) {
   for (const size_t index : {2, 5}) EXPECT_LT(result.workers[index].received_bytes, 685 * kMegabyte);
 }
 
+TEST(PlacementTest, WaitsForSlowSyncsDoNotSplitCohorts) {
+  TaskLines tasks = make_cohorts(14, 0, 1000, 0, 15, 12);
+  for (size_t index = 1; index < tasks.size(); ++index) {
+    std::vector<uint64_t>& sizes = tasks[index].output_sizes;
+    std::ranges::fill(sizes, sizes.size() == 1 ? 200'000 : 20'000 * (1 + index % 5));
+  }
+  Scenario scenario = make_scenario(4, tasks);
+  scenario.hardware.sync_bytes_per_second = 5e6;
+  uint64_t received_bytes = 0;
+  const SimulationResult result = run_to_success(scenario);
+  for (const auto& worker : result.workers) received_bytes += worker.received_bytes;
+  // If those waits count as run time, the workers receive 114 MB.
+  EXPECT_LT(received_bytes, 60 * kMegabyte);
+}
+
 TEST(PlacementTest, PlansUseEachWorkersLinkRate) {
   // With the typical rate for all workers, it takes 16.0 s.
   EXPECT_LT(measure_seconds(make_slow_receiver_scenario(3)), 15.7);
