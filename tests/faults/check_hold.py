@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from check_resume import add_descendants, find_nondeterministic_tasks, is_current
 from history import History, Job, Violation, get_producer
+from reruns import RerunJudge
 
 
 def check_hold(history: History, job: Job) -> Iterator[Violation]:
@@ -38,6 +39,11 @@ def find_tasks_to_run(history: History, job: Job, held_job: Job) -> set[str]:
     available = current | {name for name in held_names if not has_losses or has_healthy_holder(name)}
     tasks = {name for name, task in job.tasks.items() if task["lineage"] != held_job.tasks[name]["lineage"]}
     tasks |= unfinished | {get_producer(name) for name in set(job.list_results()) - current}
+    # After a loss in the new job, an adopted task reruns under the same rule as one that ran in it. Its adopted
+    # commit is attempt 1.
+    judge = RerunJudge(history, job)
+    reruns = [attempts[0] for attempts in job.attempts.values() if attempts and attempts[0].number > 1]
+    tasks |= {attempt.task for attempt in reruns if judge.has_invalid_descendant(attempt)}
     nondeterministic_tasks = find_nondeterministic_tasks(job)
     while True:
         needed = {get_producer(name) for task in tasks for name in job.tasks[task]["inputs"] if name not in available}

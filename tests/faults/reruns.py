@@ -22,8 +22,11 @@ class RerunJudge:
             return True
         if self._has_other_inputs(previous, rerun) or self._may_be_invalid(previous, rerun.start):
             return True
-        # The outputs were deleted after their last use, and a finished descendant needs them for its own rerun.
-        pending, visited = list(self._consumers[previous.task]), set()
+        return self.has_invalid_descendant(rerun)
+
+    def has_invalid_descendant(self, rerun: Attempt) -> bool:
+        """Returns whether a finished descendant must rerun, and may need outputs that were deleted after their use."""
+        pending, visited = list(self._consumers[rerun.task]), set()
         while pending:
             task = pending.pop()
             if task in visited:

@@ -97,6 +97,31 @@ def test_takeover_adopts_the_consumer_of_a_recomputed_result_only_if_equivalent(
         cluster.check_promises()
 
 
+def test_checker_accepts_the_rerun_of_an_adopted_task_only_after_a_loss(cluster, gate):
+    for shape, name in enumerate(("first", "second")):
+        cluster.add_worker(name, shape=shape)
+    workload = Workload("job", is_resumable=True)
+    workload.hold_seconds = 3600
+    align = workload.add_task("align", (), {"x": SIZE_BYTES}, **pin_task(1))
+    mark = workload.add_task("mark", align, failure_count=9, retries=0, **pin_task(0))
+    workload.add_task("call", mark, gate=gate, is_result=True, **pin_task(0))
+    cluster.resume_workload(workload, "held")
+    workload.edit_command(workload.tasks[1], failure_count=0)
+    with ThreadPoolExecutor(1) as pool:
+        second_run = pool.submit(cluster.resume_workload, workload)
+        cluster.wait_for_start("call")
+        wait_until(lambda: not cluster.find_files("second", SIZE_BYTES), "align/x is deleted")
+        cluster.kill_worker("first")
+        cluster.add_worker("replacement", shape=0)
+        gate.touch()
+        second_run.result()
+    assert "align" in list_resumed_tasks(cluster)
+    history = cluster.finish_history()
+    assert not check_history(history)
+    history.faults.clear()
+    assert [violation.kind for violation in check_takeover(history, history.jobs["job.1"])] == ["needless_rerun"]
+
+
 def test_checker_ignores_a_held_replica_that_returns_after_the_job(cluster, held_workload):
     cluster.kill_worker("first")
     cluster.wait_for_workers(["first"], "lost")
