@@ -206,7 +206,7 @@ Each fix has a test that fails with the fix reverted.
 | `--hold` 3001392: likewise, after a takeover | One task without a hint replaced the job's hinted need with half of a disk | The larger of the two counts |
 | Seed 3350215, 1 of 180,000: an output counts as saved before any sync | A peer lost power while it synced a download of a syncing output, and listed the damaged file as durable | `Welcome` omits a durable copy of an unsaved output unless its sync was reported |
 
-**Open:** 4 of 10,000 seeds of `--minimal-disks` from 3000000 fail, before and after these fixes. Each job reaches `disks_full`, and
+**Open then** (see [the next section](#early-copies-and-restored-copies)): 4 of 10,000 seeds of `--minimal-disks` from 3000000 fail, before and after these fixes. Each job reaches `disks_full`, and
 then fails with an error that names a lost irreplaceable input. The checker is not relaxed for them.
 
 | Seed | Why the job dropped its copies |
@@ -222,3 +222,59 @@ decide whether the mirrored job fits, and the checker forbids mirroring without 
 At `c0d470a` six of the same seeds fail in the same way. The policy changes of `e59cf58` and `549848a` moved the histories: 3002820 and
 3005207 pass, and 3002695, 3005334, 3005967 and 3006094 fail. In the last two the worker is lost 87 and 29 s after `disks_full`. With
 two workers throughout, a job never regains its second copies. Restoring them once the shortage has passed was not tried.
+
+## Early copies and restored copies
+
+Eleven seeds of `--minimal-disks` failed in the ranges from 3000000 and 4000000. A dump of the disks at each `mirroring` and
+`disks_full` showed these causes. Each fix has a test that fails with that fix disabled.
+
+| Cause | Seeds | Fix |
+|---|---|---|
+| Mirroring began on disks too full for the copies that release the held objects | 3000276, 3004961, 3005334 | Early copies: a job that exceeds the pool, and fits twice only without its holds, copies every referenced object from the start. It releases nothing before a real stall, so the checker's rule for `mirroring` stands |
+| Admission booked one copy for a mirroring job, which then ran ahead of its order | 3006094 | Such a job books two. This has no test of its own |
+| A job that stored nothing dropped its redundancy in another job's stall | 3005967 | It has no redundancy to drop |
+| A job never regained its copies | 4002555 | It mirrors again once it has advanced and its remaining peak fits twice |
+| No `disks_full` at all: w0's data port was blocked and its disk then emptied. The trace of 4002201 has a `never` task on w0 saved with one copy; a suspension of the healthy w1 waived the second | 4002201, 4004562 | Outputs wait for such a receiver during its first two suspensions, unless the downloads were corrupt |
+
+Early copies can cause a stall themselves, so a job gives them up before its redundancy. That test fails only with the greedy policy
+when the step is disabled.
+
+| `--minimal-disks`, first seed | Seeds | Failing at `9a633f4` | After |
+|---|--:|--:|--:|
+| 3000000 | 10,000 | 7 | 1 |
+| 4000000 | 10,000 | 4 | 1 |
+| 8000000, not used during the work | 20,000 | 9 | 2 |
+
+The four that remain failed before too. No seed fails of 20,000 default ones from 5000000, 10,000 hostile ones from 6000000 and
+10,000 with `--hold` from 7000000, before or after. `performance` on a joint workload of 6,995 tasks and 56 workers prints the same
+figures except CPU times: for three seeds, with disks of 3 GB, and with a `never` reference.
+
+The variants ran on the 1,273 seeds from 3000000 that had either event before. That sample misses seeds that only a variant harms.
+
+| Variant | Seeds with `disks_full` on two workers | Outcome |
+|---|--:|---|
+| Before | 111 | |
+| All fixes | 35 | Chosen |
+| Without early copies | 113 | |
+| Without restoring | 35 | It shortens the exposure instead |
+| A hint divides evenly among a task's outputs | 41, against 33 if they count as empty | Overestimates the peak. Chosen: the class's means, or 0 |
+| Early copies even if the job fits the pool | 32, against 33 | Not worth the traffic |
+| A syncing task stays unsaved until it has two copies | 41, against 40 | Rejected |
+| One job per stall drops its redundancy | 35 | Rejected: 337 events instead of 340 |
+| Pinned rollback outputs go before held objects | 35 | Rejected: 337 events instead of 343, and no scenario was built for it |
+
+The cost: early copies fill the disks sooner. The range from 4000000 has 1,648 `mirroring` events instead of 888, each after a stall
+of half a lease, and 48 `disks_full` on two workers instead of 125.
+
+**Open.** None of these is proven unavoidable. In each, the job had stored outputs under an admission that pools the disks.
+
+| Seed | Why the job dropped its copies |
+|---|---|
+| 3009871 | A second job had started, with 28 kB of irreplaceable outputs on each disk of 79 kB. The evicted copy was the intact one |
+| 4004884 | One worker was left, and a rerun fit only without a held object. Its rollback then needed that object |
+| 8011852 | A task's outputs did not fit beside two copies of 19 MB that were ahead of the order. The second loss came 12 s later |
+| 8019079 | A mirroring job held outputs ahead of its order, and the loss came within a second of `disks_full` |
+
+Seed 3003157 passes only because its history moved: on a single worker, `disks_full` still releases held objects together with
+pinned outputs that would have sufficed. Admitting work ahead of the order only against the mirrored capacity should close three of the
+four, at the cost of parallelism for every job with an input file. It was not tried.

@@ -91,6 +91,7 @@ void measure_pool(State& state) {
   // Keeps the sum within int64_t, whatever a worker says.
   constexpr uint64_t kMaxDiskBytes = uint64_t{1} << 48;
   uint64_t packed_bytes = 0;
+  uint64_t total_bytes = 0;
   uint64_t largest_bytes = 0;
   int64_t worker_count = 0;
   for (const WorkerIndex index : state.live_workers) {
@@ -98,11 +99,13 @@ void measure_pool(State& state) {
     if (!worker.keeps_replicas()) continue;
     const uint64_t disk_bytes = std::min(worker.capacity_bytes, kMaxDiskBytes);
     packed_bytes += disk_bytes - std::min(disk_bytes, admission.max_output_bytes);
+    total_bytes += disk_bytes;
     largest_bytes = std::max(largest_bytes, disk_bytes);
     ++worker_count;
   }
   admission.capacity_bytes = static_cast<int64_t>(std::max(packed_bytes, largest_bytes));
   admission.largest_disk_bytes = static_cast<int64_t>(largest_bytes);
+  admission.mirror_capacity_bytes = static_cast<int64_t>(std::min(total_bytes / 2, total_bytes - largest_bytes));
   const int64_t copy_count = worker_count == 1 ? 1 : 2;
   if (std::exchange(admission.copy_count, copy_count) == copy_count) return;
   for (Job* job : state.list_live_jobs()) {

@@ -216,6 +216,46 @@ std::optional<double> estimate_size(const Job& job, ObjectIndex object) {
          samples.sample_count;
 }
 
+int64_t estimate_single_copy_peak(const Job& job, bool includes_holds) {
+  std::vector<int64_t> changes(job.tasks.size() + 1);  // By rank.
+  const auto add_interval = [&](uint32_t first_rank, uint32_t last_rank, int64_t bytes) {
+    changes[first_rank] += bytes;
+    changes[last_rank + 1] -= bytes;
+  };
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    const bool will_write = job.get_row(task).state <= TaskState::kAssigned;
+    const bool is_hinted =
+        job.graph->get_settings(task).disk_hint_bytes > 0 && job.get_row(task).committed_attempt == 0;
+    const uint32_t first_rank = will_write ? job.get_rank(task) : 0;
+    const int64_t task_bytes = will_write ? get_booked_bytes(job, task) / job.get_booked_copy_count(task) : 0;
+    int64_t scratch_bytes = task_bytes;
+    for (const ObjectIndex output : job.get_outputs(task)) {
+      const Object& entry = job.objects[output];
+      if (!will_write && (entry.booking == Booking::kNone || (entry.reference_count == 0 && !includes_holds))) continue;
+      uint32_t last_rank = includes_holds ? std::max(first_rank, entry.release_rank) : first_rank;
+      for (const TaskIndex consumer : job.graph->get_consumers(output)) {
+        if (is_open(job.get_row(consumer).state)) last_rank = std::max(last_rank, job.get_rank(consumer));
+      }
+      // A hint does not say how it divides among several outputs.
+      const int64_t bytes =
+          is_hinted && job.graph->get_output_count(task) == 1 ? task_bytes : get_booked_size(job, task, output);
+      add_interval(first_rank, last_rank, bytes);
+      scratch_bytes -= bytes;
+    }
+    add_interval(first_rank, first_rank, std::max<int64_t>(scratch_bytes, 0));
+  }
+  std::partial_sum(changes.begin(), changes.end(), changes.begin());
+  return std::ranges::max(changes);
+}
+
+void book_output_copies(State& state, Job& job, bool has_output_copies) {
+  if (job.booking.has_output_copies == has_output_copies) return;
+  book_job(state, job, -1);
+  job.booking.has_output_copies = has_output_copies;
+  build_profile(job);
+  book_job(state, job, 1);
+}
+
 void derive_booking(Job& job) {
   DiskBooking& booking = job.booking;
   booking.classes.resize(job.plan->class_count);

@@ -20,6 +20,8 @@ void learn_sizes(State& state, Job& job, TaskIndex task, std::span<const uint64_
 // Books the jobs again whose estimates have changed, as often as a small share of the CPU time allows. A large job
 // takes several calls.
 void rebuild_profiles(State& state);
+// Sets DiskBooking::has_output_copies, and books the job again. Linear in the job.
+void book_output_copies(State& state, Job& job, bool has_output_copies);
 // Chooses the serial order again in the background, if the size of another class has become known.
 void revise_order(State& state, Job& job);
 // Whether booking everything again would give the same sums. Linear in the job; for tests.
@@ -27,6 +29,9 @@ bool is_booking_consistent(const Job& job);
 
 // Returns the bytes that `task` has booked for its outputs and scratch files. They are 0 if nothing is known.
 int64_t get_booked_bytes(const Job& job, TaskIndex task);
+// Returns the peak of the rest of the serial order with one copy of each object. Without `includes_holds`, no object
+// stays for reruns. Linear in the job.
+int64_t estimate_single_copy_peak(const Job& job, bool includes_holds);
 // Returns a likely upper bound of those bytes, if `task` has a hint or its class has a sample.
 std::optional<uint64_t> estimate_max_disk_bytes(const Job& job, TaskIndex task);
 // Returns the size of `object` if it was ever put, or else the mean of its class, if there is one.

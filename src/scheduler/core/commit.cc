@@ -100,7 +100,7 @@ void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry&
     add_replica(state, job, output, worker, attempt, is_syncing ? ReplicaState::kSyncing : ReplicaState::kDurable);
     if (is_syncing) state.notify_change({Change::kObjectAvailable, key});
   }
-  if (!job.can_recompute(output) || job.mirrors_outputs() || !worker.keeps_replicas())
+  if (!job.can_recompute(output) || job.replicates_outputs() || !worker.keeps_replicas())
     state.worklists.underreplicated_objects.push_back(key);
   if (worker.is_silent) state.worklists.lost_objects.push_back(key);  // A deferred report commits there.
   if (job.objects[output].reference_count == 0) state.worklists.released_objects.push_back(key);

@@ -9,6 +9,7 @@
 #include "scheduler/core/drain.h"
 #include "scheduler/core/invariants.h"
 #include "scheduler/core/journal.h"
+#include "scheduler/core/mirroring.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retry_delays.h"
@@ -227,6 +228,9 @@ absl::btree_set<JobId> Core::finish_turn() {
   absl::btree_set<JobId> changed_jobs = std::exchange(state_.worklists.changed_jobs, {});
   end_completed_jobs(state_, changed_jobs);
   rebuild_profiles(state_);
+  for (const JobId id : changed_jobs) {
+    if (Job* job = state_.find_live_job(id)) review_output_copies(state_, *job);
+  }
   if (state_.admission.dirty_jobs.size() > 2 * state_.live_jobs.size()) get_started_jobs(state_);
   notify_policy();
   turn_result_ = policy_->take_turn(std::exchange(has_ticked_, false));

@@ -44,11 +44,14 @@ void exclude_source(State& state, WorkerEntry& worker) {
 }
 
 // Cancels the worker's downloads. Its running attempts go on, and it still serves its replicas.
-void exclude_receiver(State& state, WorkerEntry& worker, const WorkerEntry& source) {
+void exclude_receiver(State& state, WorkerEntry& worker, const WorkerEntry& source, pb::FetchFailed::Cause cause) {
   WorkerHealth& health = worker.health;
   exclude_worker(
       state, worker, Exclusion::kFailingDownloads, get_exclusion_duration(state, health.download_exclusion_count++),
       fmt::format("its downloads from worker {} at {} keep failing", source.get_name(), source.data_address));
+  // The source may be the faulty end, and must not keep the only copy of an output that counts as saved.
+  health.is_awaited_for_copies =
+      cause == pb::FetchFailed::CAUSE_UNREACHABLE && health.download_exclusion_count < kMaxTrialExclusions;
   for (auto& [index, period] : health.failed_sources) {
     if (std::exchange(period.count, 0) == 0 && index != source.index) continue;
     ++period.suspension_count;
@@ -136,7 +139,8 @@ void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry
   period.count = 0;
   // If both ends work with other peers, only the path between them is broken, and relays bypass it.
   if (source.health.last_served_at > period.first_at && destination.health.last_received_at > period.first_at) return;
-  if (should_suspect_receiver(state, destination, source, cause)) return exclude_receiver(state, destination, source);
+  if (should_suspect_receiver(state, destination, source, cause))
+    return exclude_receiver(state, destination, source, cause);
   exclude_source(state, source);
 }
 

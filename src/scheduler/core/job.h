@@ -115,6 +115,7 @@ struct DiskBooking {
   int64_t copy_count = 2;          // Booked for an object that cannot be recomputed.
   bool has_unhinted_task = false;
   bool has_irreplaceable_output = false;
+  bool has_output_copies = false;   // Every referenced object is booked with `copy_count` copies. See mirroring.h.
   bool has_new_class_size = false;  // Since the serial order was chosen.
   bool is_revising_order = false;
   bool is_dirty = false;                  // It is listed in AdmissionState::dirty_jobs.
@@ -162,6 +163,9 @@ struct Job {
   uint64_t assigned_cpus = 0;
   uint64_t bytes_stored = 0;
   TimeUs last_collect_at = 0;
+  TimeUs next_copy_review_at = 0;
+  uint32_t shortage_count = 0;    // Of the stalls in which it has given up second copies.
+  uint32_t min_restore_rank = 0;  // It does not restore them before its first open task has this rank.
   // It would otherwise have failed for space, so it keeps one copy of what is referenced, and nothing for reruns.
   bool is_short_of_space = false;
   bool has_failed_search = false;  // Since its last attempt started, a stall found no space for one of its tasks.
@@ -217,13 +221,23 @@ struct Job {
   // It has lacked the space for the irreplaceable inputs of its possible reruns. Instead it keeps two copies of every
   // referenced object, so that the loss of one worker causes no rerun.
   bool mirrors_outputs() const { return totals.mirrors_outputs() && !is_short_of_space; }
+  // It mirrors its outputs, or is expected to, so every referenced object gets two copies.
+  bool replicates_outputs() const {
+    return (totals.mirrors_outputs() || booking.has_output_copies) && !is_short_of_space;
+  }
   bool needs_two_copies(ObjectIndex object) const {
-    return (!can_recompute(object) || totals.mirrors_outputs()) && !is_short_of_space;
+    return replicates_outputs() || (!can_recompute(object) && !is_short_of_space);
+  }
+  // Whether an unreferenced object keeps two copies for as long as any of its consumers may rerun.
+  bool has_required_hold(ObjectIndex object) const {
+    return objects[object].hold_count > 0 && !can_recompute(object) && !totals.mirrors_outputs() && !is_short_of_space;
   }
   // The results that --resume kept are restored by another upload.
   bool can_recompute_outputs(TaskIndex task) const { return can_rerun(task) || is_skipped(task); }
   bool can_recompute(ObjectIndex object) const { return can_recompute_outputs(graph->get_producer(object)); }
-  int64_t get_booked_copy_count(TaskIndex task) const { return can_recompute_outputs(task) ? 1 : booking.copy_count; }
+  int64_t get_booked_copy_count(TaskIndex task) const {
+    return can_recompute_outputs(task) && !booking.has_output_copies ? 1 : booking.copy_count;
+  }
   bool is_skipped(TaskIndex task) const { return graph->get_settings(task).is_skipped; }
   bool is_upload(TaskIndex task) const { return graph->get_settings(task).is_upload; }
   // Whether consumers that may rerun keep `object` stored after they commit.

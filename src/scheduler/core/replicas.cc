@@ -143,8 +143,7 @@ bool is_delete_allowed(const State& state, const Job& job, ObjectIndex object, c
     case DeleteReason::kUnneeded:
       return !state.is_in_grace_period() && !entry.is_needed();
     case DeleteReason::kEvicted: {
-      const bool is_required =
-          entry.reference_count > 0 || (entry.hold_count > 0 && job.needs_two_copies(object) && !job.mirrors_outputs());
+      const bool is_required = entry.reference_count > 0 || job.has_required_hold(object);
       const bool is_outdated = row.is_stale && job.can_rerun(producer);
       return !state.is_in_grace_period() && !worker.input_user_counts.contains(job.get_key(object)) &&
              (!is_required || is_outdated || has_other_durable_copy(state, job, object, worker));

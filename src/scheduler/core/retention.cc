@@ -39,7 +39,8 @@ uint32_t count_safe_copies(const State& state, const Job& job, ObjectIndex objec
 bool lacks_second_holder(const State& state, const Job& job, ObjectIndex object, uint64_t min_capacity_bytes) {
   return std::ranges::none_of(state.live_workers, [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
-    return worker.keeps_replicas() && worker.health.exclusion != Exclusion::kFailingDownloads &&
+    return worker.keeps_replicas() &&
+           (worker.health.exclusion != Exclusion::kFailingDownloads || worker.health.is_awaited_for_copies) &&
            worker.get_replica_state(job.get_key(object)) != ReplicaState::kDurable &&
            (worker.session == SessionState::kAwaited || worker.configured_capacity_bytes >= min_capacity_bytes);
   });
@@ -120,8 +121,7 @@ bool is_retained_for_mirror(const State& state, const Job& job, ObjectIndex obje
 
 // Whether an unreferenced object must keep its durable copies for a rerun.
 bool is_required_for_rerun(const State& state, const Job& job, ObjectIndex object) {
-  return job.mirrors_outputs() ? is_retained_for_mirror(state, job, object)
-                               : job.objects[object].hold_count > 0 && job.needs_two_copies(object);
+  return job.mirrors_outputs() ? is_retained_for_mirror(state, job, object) : job.has_required_hold(object);
 }
 
 bool has_copy_on_machine(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
@@ -195,7 +195,8 @@ bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, co
   }
   const uint32_t safe_count = count_safe_copies(state, job, object, worker.index);
   if (safe_count >= get_required_copy_count(job, object)) return true;
-  return safe_count == 1 && worker.record.is_draining() && lacks_second_holder(state, job, object, job.get_size(object));
+  return safe_count == 1 && worker.record.is_draining() &&
+         lacks_second_holder(state, job, object, job.get_size(object));
 }
 
 bool needs_durable_copies(const State& state, const Job& job, ObjectIndex object) {

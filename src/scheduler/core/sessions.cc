@@ -206,7 +206,7 @@ void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hell
     } else if (listed_state == ReplicaState::kCache && !entry.is_cache()) {
       replace_replica(state, *job, object, worker, entry.id().attempt());
     }
-    if (entry.is_cache() || !job->can_rerun(producer) || job->mirrors_outputs())
+    if (entry.is_cache() || !job->can_rerun(producer) || job->replicates_outputs())
       state.worklists.underreplicated_objects.push_back(key);
   }
 }

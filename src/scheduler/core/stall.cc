@@ -6,6 +6,7 @@
 #include "scheduler/core/booking.h"
 #include "scheduler/core/jobs.h"
 #include "scheduler/core/journal.h"
+#include "scheduler/core/mirroring.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/retention.h"
 
@@ -31,8 +32,8 @@ bool has_redundancy(const State& state, const Job& job) {
   const auto is_pinned = [&](Key key) {
     return get_job_id(key) == job.get_id() && is_pinned_for_rollback(job, get_index(key));
   };
-  return !job.is_short_of_space &&
-         (job.booking.has_irreplaceable_output || std::ranges::any_of(state.worklists.retained_objects, is_pinned));
+  return !job.is_short_of_space && ((job.booking.has_irreplaceable_output && job.bytes_stored > 0) ||
+                                    std::ranges::any_of(state.worklists.retained_objects, is_pinned));
 }
 
 bool can_run_on(const State& state, const Job& job, TaskIndex task, const WorkerEntry& worker) {
@@ -324,6 +325,14 @@ bool start_mirroring(State& state, Job& job) {
   return true;
 }
 
+// Returns whether the job had copied its outputs in expectation of mirroring, and has now stopped.
+bool release_early_copies(State& state, Job& job) {
+  if (!job.booking.has_output_copies || job.mirrors_outputs() || job.bytes_stored == 0) return false;
+  suspend_output_copies(state, job);
+  job.has_failed_search = false;
+  return true;
+}
+
 // Returns whether the job had redundant copies, and has now stopped protecting them.
 bool drop_redundancy(State& state, Job& job) {
   if (!has_redundancy(state, job)) return false;
@@ -333,24 +342,29 @@ bool drop_redundancy(State& state, Job& job) {
   job.has_failed_search = false;
   // What it holds for reruns may now be deleted, so only mirroring can protect it again.
   if (job.booking.has_irreplaceable_output) state.change_totals(job).set_mirrors_outputs(true);
+  suspend_output_copies(state, job);
   return job.is_short_of_space = true;
 }
 
-// The last resort, one step per call: the jobs mirror their outputs, then they drop their redundant copies, and then
-// one fails. That is an oversized task first, and otherwise the job that frees the most for the others.
+// The last resort, one step per call: the jobs mirror their outputs, release their early copies, drop their redundant
+// ones, and then one fails. That is an oversized task first, and otherwise the job that frees the most for the others.
 void release_space(State& state) {
   std::vector<Job*> jobs = list_stalled_jobs(state);
   std::erase_if(jobs, [&](Job* job) { return !waits_for_space(state, *job); });
   state.stall = {};
-  for (const auto release_copies : {start_mirroring, drop_redundancy}) {
+  for (const auto release_copies : {start_mirroring, release_early_copies, drop_redundancy}) {
     bool has_released = false;
     for (Job* job : jobs) has_released |= release_copies(state, *job);
     if (has_released) return;
   }
+  if (jobs.empty()) return;
+  // A job that does not wait for space may have early copies too.
+  const auto release_job_copies = [&](Job* job) { return release_early_copies(state, *job); };
+  if (std::ranges::count_if(state.list_live_jobs(), release_job_copies) > 0) return;
   const auto get_order = [&](const Job* job) {
     return std::pair(is_oversized(state, *job, get_front_task(*job)), job->booking.held_bytes);
   };
-  if (!jobs.empty()) fail_for_space(state, *std::ranges::max(jobs, {}, get_order));
+  fail_for_space(state, *std::ranges::max(jobs, {}, get_order));
 }
 
 }  // namespace

@@ -108,13 +108,14 @@ struct FailurePeriod {
 enum class Exclusion : uint8_t {
   kNone,
   kFailingTasks,      // It gets no tasks.
-  kFailingDownloads,  // It gets no tasks, and no object waits for a second copy on it.
+  kFailingDownloads,  // It gets no tasks and no second copies.
   kUnreachable,       // Its replicas and attempts count as lost.
 };
 
 struct WorkerHealth {
   Exclusion exclusion = Exclusion::kNone;
   TimeUs excluded_until = 0;
+  bool is_awaited_for_copies = false;     // With kFailingDownloads: objects still wait for a second copy on it.
   uint32_t task_exclusion_count = 0;      // Since its last successful attempt.
   uint32_t download_exclusion_count = 0;  // Since its last download from a peer.
   uint32_t unreachable_count = 0;         // Since a peer last downloaded from it.

@@ -126,6 +126,22 @@ TEST_P(TransferFailureTest, LongSuspensionOfOneWorkerDoesNotProlongAStall) {
   EXPECT_EQ(assigned_attempts_[kHolderId].back().job(), 2);
 }
 
+TEST_P(TransferFailureTest, IrreplaceableOutputAwaitsASuspendedReceiverOnlyWhileTheSourceMayBeFaulty) {
+  start_job("never");
+  const bool is_corrupt = GetParam() == pb::FetchFailed::CAUSE_CORRUPT;
+  // This ends during the receiver's first suspension.
+  fail_downloads(is_corrupt ? 2 * kLeaseUs : 5 * kLeaseUs);
+  submit_job(compile_json_lines(R"({"name":"make","command":"true","rerun":"never","outputs":["x"]}
+{"name":"read","command":"true","cpus":64,"inputs":["make/x"]})")
+                 .value()
+                 .graph);
+  advance_time(kSecond);
+  ASSERT_EQ(assigned_attempts_[kHolderId].back().job(), 2);
+  send_attempt_succeeded(kHolderId, {2, 0, 1}, {1000});
+  advance_time(kSecond);
+  EXPECT_EQ(query_status(2).job_status().task_counts().finished(), is_corrupt ? 1 : 0);
+}
+
 TEST_P(TransferFailureTest, ProgressExcusesStallsButNotCorruption) {
   bytes_per_fetch_ = 1;
   start_job("consistent");

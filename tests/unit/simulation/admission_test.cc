@@ -71,15 +71,37 @@ class AdmissionTest : public testing::TestWithParam<PolicyKind> {
     return inputs[0];
   }
 
-  // Runs `job` on two workers that each have space for one download. Returns the violation.
-  std::string run_on_minimal_disks(JobScenario job, std::vector<Fault> faults, uint64_t seed = 1) {
+  // Adds two downloads that are needed at the same time, so that only one copy of each fits. Returns the last output.
+  std::string add_overlapping_downloads() {
+    job_text_ +=
+        R"({"name":"a","outputs":["o","log"],"disk":10000001,"rerun":"never","command":["task","a","o:10000000","log:1"]}
+{"name":"b","inputs":["a/log"],"outputs":["o","log"],"disk":10000001,"rerun":"never","command":["task","b","o:10000000","log:1"]}
+{"name":"c","inputs":["a/o","b/log"],"outputs":["o"],"disk":1,"rerun":"never","command":["task","c","o:1"]}
+{"name":"d","inputs":["b/o","c/o"],"outputs":["o"],"disk":1,"rerun":"never","command":["task","d","o:1"]}
+)";
+    return R"("d/o")";
+  }
+
+  // Adds a task that runs for 60 s and writes one byte. Returns its output.
+  std::string add_long_task(const std::string& input) {
+    job_text_ += fmt::format(R"({{"name":"long","inputs":[{}],"outputs":["o"],"disk":1,)"
+                             R"("command":["task","long","--sleep-ms","60000","o:1"]}})"
+                             "\n",
+                             input);
+    return R"("long/o")";
+  }
+
+  // Runs `job`, after any other `jobs`, on two workers that each have space for one download. Returns the violation.
+  std::string run_on_minimal_disks(JobScenario job, std::vector<Fault> faults, uint64_t seed = 1,
+                                   std::vector<JobScenario> jobs = {}) {
     job.has_minimal_disks = true;
+    jobs.push_back(job);
     const WorkerSettings worker = {
         .disk_limit_bytes = 19 * kMegabyte, .link_bytes_per_second = 2e7, .reports_exit = false};
     return run_simulation({.seed = seed,
                            .policy = GetParam(),
                            .workers = {worker, worker},
-                           .jobs = {job},
+                           .jobs = std::move(jobs),
                            .faults = std::move(faults),
                            .deadline = 1000 * kSecond})
         .violation;
@@ -313,6 +335,62 @@ TEST_P(AdmissionTest, MirroringJobKeepsTheInputsOfAnOutputThatExceedsTheOtherDis
   ASSERT_EQ(result.violation, "");
   EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
   EXPECT_EQ(result.job_statuses.at(0).rerun_count(), 1);
+}
+
+// Two downloads and one summary fill a disk, so the summaries cannot get their second copies at the third download.
+TEST_P(AdmissionTest, JobThatWillMirrorCopiesItsOutputsBeforeTheDisksAreFull) {
+  std::vector<std::string> summaries;
+  for (const uint64_t summary_bytes : {4'500'000, 4'500'000, 1}) {
+    rerun_mode_ = "never";
+    const std::string download = add_task({}, 7 * kMegabyte, true);
+    rerun_mode_ = "consistent";
+    summaries.push_back(add_task({download}, summary_bytes, true));
+  }
+  add_long_task(fmt::to_string(fmt::join(summaries, ",")));
+  const JobScenario job = take_job(0, 0);
+  for (TimeUs time = 6 * kSecond; time < 16 * kSecond; time += 200 * kMillisecond) {
+    for (const uint32_t worker : {0, 1})
+      EXPECT_EQ(run_on_minimal_disks(job, {{time, FaultKind::kEmptyDisk, worker, kSecond}}), "")
+          << "time_us=" << time << " worker=" << worker;
+  }
+}
+
+TEST_P(AdmissionTest, JobRestoresItsSecondCopiesAfterAShortage) {
+  add_long_task(add_overlapping_downloads());
+  const JobScenario job = take_job(0, 0);
+  for (const uint32_t worker : {0, 1})
+    EXPECT_EQ(run_on_minimal_disks(job, {{40 * kSecond, FaultKind::kEmptyDisk, worker, kSecond}}), "") << worker;
+}
+
+TEST_P(AdmissionTest, JobThatStoresNothingKeepsItsRedundancyInTheShortageOfAnother) {
+  add_overlapping_downloads();
+  const JobScenario full_job = take_job(0, 0);
+  add_downloads(1);
+  const JobScenario job = take_job(0, 500 * kMillisecond);
+  for (TimeUs time = 5 * kSecond; time < 15 * kSecond; time += 200 * kMillisecond) {
+    for (const uint32_t worker : {0, 1})
+      EXPECT_EQ(run_on_minimal_disks(job, {{time, FaultKind::kEmptyDisk, worker, kSecond}}, 1, {full_job}), "")
+          << "time_us=" << time << " worker=" << worker;
+  }
+}
+
+// The job is expected to mirror for its last downloads, until a task without a hint writes half of a disk.
+TEST_P(AdmissionTest, EarlyCopiesYieldTheirSpaceBeforeThoseOfIrreplaceableObjects) {
+  const std::string first = add_task({}, 10 * kMegabyte, true);
+  const std::string second = add_task({add_task({first}, 1, true)}, 10 * kMegabyte);
+  rerun_mode_ = "never";
+  const std::string key = add_task({second}, 1, true);
+  rerun_mode_ = "consistent";
+  std::string output = add_task({second, add_task({first, key, add_long_task(key)}, 1, true)}, 1, true);
+  for (int count = 0; count < 2; ++count) {
+    rerun_mode_ = "never";
+    output = add_task({output}, 10 * kMegabyte, true);
+    rerun_mode_ = "consistent";
+    output = add_task({output}, 1, true);
+  }
+  const JobScenario job = take_job(0, 0);
+  for (const uint32_t worker : {0, 1})
+    EXPECT_EQ(run_on_minimal_disks(job, {{40 * kSecond, FaultKind::kEmptyDisk, worker, kSecond}}), "") << worker;
 }
 
 TEST_P(AdmissionTest, WorkerAndItsReplacementCountAsOneHolder) {
