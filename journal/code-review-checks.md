@@ -122,3 +122,49 @@ and unhinted tasks now keeps its hinted need free, where the check allowed half 
 The author of this change also changed that rule in the product, and no other model has reviewed it.
 
 Fixed scenarios now use the default `min_shared_disk_bytes`. The three with unhinted tasks on small disks also run with 0.
+
+## The changes after `0a5ae17`
+
+Two further models that wrote none of the product read every change to a test, checker or scenario. The first read up to `8acc8a3`,
+and wrote `d632799`. The second read the rest, and `b92bb02`, `269a22c` and `e39b219` again. Fixes were reverted only where the
+table says so.
+
+| Commit | Judgement |
+|---|---|
+| `269a22c` | Stricter, **except for jobs with partial hints**. On `--hold` seeds from 7000000 (20,000 requested, stopped after 280 s), only the old check rejects 7001848, 7003828, 7008696 and 7010077. The two that were read have partial hints, so they follow the product's new rule in `b92bb02`. A task with `rerun = "never"` may still be omitted without evidence of a lost copy |
+| `b92bb02` | As strict. Random seeds keep their options, and `simulation_test` and `policy_test` also pass with the former `min_shared_disk_bytes = 0` |
+| `e39b219` | It only adds tests, and [replaces the original link rate test in part](#the-test-of-per-worker-link-rates) |
+| `d632799` | The old check was wrong: it took a replica that appeared 55 s after the job's end for a healthy holder, because the interval in which it looked for faults was reversed. On the history of seed 5101, the new check drops that alarm and keeps the three true ones. Its test fails with the change reverted |
+| `8d7d399` | As strict. `read_tree` returns the same files, and now also those below a top-level symbolic link to a directory |
+| `7918507` | It only adds a test, which fails with the fix reverted. Its `consistent` case skips the history checker. **The fix gave a wrong result**; see below |
+| `c0d470a`, `9a633f4` | They only add tests, which fail with their fixes reverted. `c0d470a` also exempts an unconfirmed download from the scheduler's assertion of promise 3; the simulator's check is unchanged |
+| `a904ba1` | Written by the second model, and **not yet read by another**. The takeover check now accepts an adopted task's rerun after a loss in the new job, by the rule for other reruns. It drops five false alarms of seed 5101, and keeps the five true ones of both histories. Its test fails with the change reverted, and requires a violation once the loss is removed from the log |
+| `51e7ed9`, `5945405`, `d789570`, `549848a`, `234790a`, `8235570` | They only add tests |
+| `d8fc757`, `8acc8a3` | They rename a counter and a planted bug |
+
+### The test of per-worker link rates
+
+The original `WorkersWithHalfTheLinkRateReceiveLess` limited the bytes that two slow workers receive to 600 MB. To see what each
+test detects, the model was changed to give all workers the typical rate. Bold figures fail their test.
+
+| Test | Limit | Unchanged | Without per-worker rates |
+|---|---|---|---|
+| The original, on 0.3.0 | 600 MB | 247 and 353 MB, in 20.6 s | **673** and 561 MB, in 19.5 s |
+| `ProducersWithHalfTheLinkRateDoNotSetTail`: the original workload, on `9a633f4` | 19.5 s | 18.8 s, with 785 MB each | The same |
+| `WorkersWithHalfTheLinkRateReceiveLess`: the easier workload | 685 MB | 640 and 512 MB | 640 MB each |
+| `PlansUseEachWorkersLinkRate`: that workload at a third of the rate | 15.7 s | 14.9 s | **16.2 s** |
+
+So the mutation is detected again, but only at a third of the rate. Neither test at half the rate detects it, and the original limit
+would still fail. `e39b219` is right that this limit was no measure of speed: 0.3.0 met it with the slower of its two runs. If only
+`get_link_rate` is mutated, and plans keep each worker's achieved traffic, all of `policy_test` passes.
+
+### The product's changes
+
+The first model found no bug in `0a5ae17..549848a`. It noted that `is_retained_for_mirror` walks an object's ancestors, which
+`lookup_count` does not count. The second read `549848a..8235570`, and found one.
+
+**`7918507` could mix the results of two executions, with exit code 0.** It let a takeover adopt the consumers of a
+`rerun = "equivalent"` result whose bytes differ from the held job's, provided that the held job had delivered that result. But another
+job may have replaced the result since, along with a nondeterministic ancestor, for example by `run --only`. The adopted consumers then
+derive from the old ancestor, and the kept results from the new one. A test without any fault shows this on `9a633f4`, and passes on a
+build from before `7918507`. No random load finds it, because `load.py` runs no other job between a hold and its takeover.

@@ -337,9 +337,32 @@ No scan was over a disk limit. The congested run had the earlier load and caps, 
 In the soak, every feature occurred during a fault, with 72 failovers. One follower went from 44.4 to 49.4 MB, 0.6 MB below the
 allowance.
 
-**None of these is the final code.** Timeouts, dispatch and admission changed afterwards. A run of `0a8251b` on the 18 machines,
-with two sites, slow disks, holds, power losses and failovers, was started, but the machines were released before its history
-was copied. It has no result.
+Timeouts, dispatch and admission changed after these runs, so two further models that wrote none of the product ran the following.
+All had three schedulers, on one busy machine with 32 cores. "Holds" is
+`chaos.py --duration 420 --resume-rate 0.7 --hold-rate 1 --job-count 4`.
+
+| Run | Commit | Faults of workers, of the leader | Jobs finished / cancelled / failed / held | Attempts | Violations |
+|---|---|--:|--:|--:|---|
+| Holds, seed 5101 | `549848a` | 166, 24 | 199 / 37 / 16 / 32 | 4,841 | 4 `needless_rerun`, 1 of them false |
+| 420 s, seed 5102, 7 workers, tight disks | `549848a` | 156, 22 | 620 / 31 / 13 / 13 | 5,372 | 0 |
+| Holds, seed 5101 | `9a633f4` | 165, 26 | 235 / 39 / 25 / 38 | 5,556 | 7 `needless_rerun`, 5 of them false |
+| Holds, seed 5104, with the checker of `a904ba1` | `9a633f4` | 170, 27 | 233 / 43 / 26 / 39 | 5,417 | 2 `needless_rerun` |
+| Soak, 1,800 s, the default seed | `9a633f4` | 684, 92 | 5,243 / 182 / 60 / 0 | 30,353 | 0 |
+
+No run had a wrong result or a scan over a disk limit. In the soak, every feature occurred during a fault, with 87 failovers, and every
+resource was level. **No run of "Holds" passed.**
+
+| Alarms | Cause | Change |
+|---|---|---|
+| 3 at `549848a` | A `rerun = "equivalent"` task was recomputed after it had delivered its results, so the takeover adopted none of its descendants | `7918507`, which [gave a wrong result](code-review-checks.md#the-products-changes) |
+| 1 at `549848a` | The check counted a replica that an old directory brought back after the job's end | `d632799` |
+| 5 at `9a633f4` | The check ignored losses in the new job. An adopted task had been read, and ran again because a lost descendant needed its deleted outputs | `a904ba1` applies the rule for other reruns |
+| 4 at `9a633f4` | A held output of a `rerun = "never"` task lost one of its two holders. A held job makes no new second copy, so the takeover deleted the remaining one, and ran that task and its descendants again | None. `resume.md` documents it, but the check does not excuse it: one lost worker costs an irreplaceable output |
+
+**What these runs do not cover.** `8235570` changed the core's mirroring after them. No history from several machines is later than
+`5226433`, and none has two sites, slow disks or holds. Two attempts gave no result. The machines of the first (`0a8251b`) were
+released before the history was copied. The second (`8235570`, 20 machines) was stopped before its load began, because the round
+had exceeded its limit of cluster time. It would also have repeated the congested links.
 
 ## Known limits of the check
 
@@ -347,6 +370,7 @@ was copied. It has no result.
   `test_early_copies.py` cover them.
 - `reruns.py` takes a copy on another worker as proof of a commit. After a dropped early copy, it could report a valid rerun.
 - The soak holds no job, and `--tight-disks` turns off the check for needless reruns after a takeover.
+- No other job writes to a results directory between a hold and its takeover.
 - A feature counts during a fault on any machine, not only on one that takes part in it.
 - With `--tight-disks` and equal limits, every worker counts as tight. A task without a hint may
   [exceed the limit briefly](history-checker.md#the-exception-to-the-disk-limit) there, and may start again once it has
