@@ -49,6 +49,18 @@ absl::Status plan_takeover(const HeldJob& held_job, const JobGraph& graph, const
     resumed.kept_results.push_back(graph.get_object_name(object));
     resumed.kept_indexes.push_back(manifest.results.at(resumed.kept_results.back()).index);
   }
+  // The scheduler does not compare the bytes of an equivalent result. One that another job has delivered since the hold
+  // may derive from other inputs than the one that the held job's tasks have read.
+  const uint64_t token = shorten_token(held_job.token);
+  for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
+    if (!plan.is_kept(object) || graph.get_settings(graph.get_producer(object)).rerun != RerunMode::kEquivalent)
+      continue;
+    const ResultRecord& record = manifest.results.at(graph.get_object_name(object));
+    if (record.job.token != token && !manifest.is_kept(token, record))
+      std::ranges::copy(graph.get_consumers(object), std::back_inserter(takeover.outdated_tasks));
+  }
+  std::ranges::sort(takeover.outdated_tasks);
+  takeover.outdated_tasks.erase(std::ranges::unique(takeover.outdated_tasks).begin(), takeover.outdated_tasks.end());
   HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph, add_takeover(*resumed.job.graph, std::move(takeover)));
   return absl::OkStatus();
 }

@@ -289,3 +289,47 @@ def test_python_client_raises_for_a_held_job(cluster, results):
 def test_invalid_duration_is_refused(stopped_cluster, value, message):
     job = stopped_cluster.write_job(f'hold_on_failure = {value}\ntasks.t.command = "true"')
     assert message in run_handoff("validate", job, exit_code=2).stderr
+
+
+EQUIVALENT_JOB = """
+name = "cohort"
+hold_on_failure = "1h"
+
+[tasks.draw]
+outputs = "x"
+results = "x"
+command = 'head -c 8 /dev/urandom | od -An -tx8 > out/x'
+
+[tasks.index]
+inputs = "draw/x"
+outputs = "x"
+results = "x"
+rerun = "equivalent"
+command = 'cat in/draw/x > out/x'
+
+[tasks.align]
+inputs = "index/x"
+outputs = "x"
+command = 'cat in/index/x > out/x'
+
+[tasks.call]
+inputs = "align/x"
+outputs = "x"
+results = "x"
+retries = 0
+command = 'TOOL in/align/x > out/x'
+"""
+
+
+@pytest.mark.parametrize("options", [[], ["--resume", "--local", 1]])
+def test_takeover_reruns_the_consumers_of_an_equivalent_result_that_another_job_replaced(cluster, options):
+    results = cluster.directory / "results"
+    failing_job = cluster.write_job(EQUIVALENT_JOB.replace("TOOL", "cta"))
+    cluster.run("run", failing_job, "--results", results, "--resume", exit_code=1)
+    (results / "draw/x").unlink()
+    (results / "index/x").unlink()
+    job = cluster.write_job(EQUIVALENT_JOB.replace("TOOL", "cat"))
+    cluster.run("run", job, "--results", results, "--only", "draw", "--only", "index", *options)
+    cluster.run("run", job, "--results", results, "--resume")
+    files = read_tree(results)
+    assert files["draw/x"] == files["index/x"] == files["call/x"]
