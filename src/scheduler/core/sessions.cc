@@ -237,6 +237,7 @@ void extend_loss_deadline(State& state) {
   const size_t silent_count = std::ranges::count_if(state.live_workers, [&](WorkerIndex index) {
     return state.now - state.get_worker(index).last_heard_at > lease_us / 2;
   });
+  if (state.was_paused()) state.stale_reports_until = state.now + lease_us / 5;
   const bool was_mass_silence = std::exchange(state.is_mass_silence, 2 * silent_count > state.live_workers.size());
   if (state.was_paused() || silent_count == state.live_workers.size() || (state.is_mass_silence && !was_mass_silence)) {
     state.no_loss_before = std::max(state.no_loss_before, state.now + get_loss_timeout(lease_us));
@@ -450,6 +451,8 @@ void handle_worker_exited(State& state, const pb::WorkerExited& message) {
   if (known == state.workers_by_id.end()) return;
   WorkerEntry& worker = state.get_worker(known->second);
   if (!worker.is_live() || worker.record.incarnation() != message.incarnation()) return;
+  // The report may be as old as the scheduler's pause, and the worker may have restarted since. Its lease decides.
+  if (state.was_paused() || state.now < state.stale_reports_until) return;
   state.log_line(fmt::format("worker {} is lost: its process has exited", worker.get_name()));
   remove_worker(state, worker, false);
 }

@@ -117,8 +117,9 @@ struct State {
   TimeUs started_at = 0;
   TimeUs last_tick_at = 0;
   TimeUs last_slow_tick_at = 0;
-  TimeUs no_loss_before = 0;    // No worker is declared lost before this.
-  TimeUs no_submit_before = 0;  // With `unreported_workers`, no job is created before a tick at this time.
+  TimeUs stale_reports_until = 0;  // Until then, a report may have waited through a pause of the scheduler.
+  TimeUs no_loss_before = 0;       // No worker is declared lost before this.
+  TimeUs no_submit_before = 0;     // With `unreported_workers`, no job is created before a tick at this time.
 
   WorkerEntry& get_worker(WorkerIndex index) const { return *workers[index]; }
   // Returns null if the job is unknown or has ended.

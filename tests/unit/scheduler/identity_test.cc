@@ -81,6 +81,24 @@ TEST_F(IdentityTest, PauseOfTheSchedulerDoesNotShortenTheWaitForJournaledWorkers
   EXPECT_EQ(query_status(2).job_status().state(), "running");
 }
 
+TEST_F(IdentityTest, IgnoresAnExitReportThatMayHaveWaitedThroughAPause) {
+  pb::WorkerFrame frame;
+  pb::WorkerExited& report = *frame.add_messages()->mutable_worker_exited();
+  report.set_worker_id(1);
+  report.set_incarnation(1);
+  const auto send_exit_report = [&] {
+    scheduler_->handle_worker_frame(++hello_connection_, frame);
+    return scheduler_->get_metrics().lost_worker_count;
+  };
+  start_attempt();
+  scheduler_->set_time(now_ += 2 * options_.lease_us, 0);
+  EXPECT_EQ(send_exit_report(), 0);
+  advance_time(options_.lease_us / 10);
+  EXPECT_EQ(send_exit_report(), 0);
+  advance_time(options_.lease_us / 4);
+  EXPECT_EQ(send_exit_report(), 1);
+}
+
 TEST_F(IdentityTest, KeepsTheAttemptOfAWorkerThatReturnsALeaseAfterARestart) {
   start_attempt();
   connect_worker(2);
