@@ -25,6 +25,8 @@ SUITES := unit-suite process-suite fault-suite
 
 export HANDOFF_BINARY := $(abspath $(BUILD_DIRECTORY))/handoff
 export PYTHONDONTWRITEBYTECODE := 1
+# A std::thread can stay unjoined only at an _exit, which the clients call on purpose after Ctrl-C.
+export TSAN_OPTIONS := $(TSAN_OPTIONS):report_thread_leaks=0
 # Debian's interpreter, which sees Debian's pytest whatever else is on PATH.
 PYTHON ?= /usr/bin/python3
 PYTEST := $(PYTHON) -m pytest --quiet --numprocesses $(TEST_JOBS) --timeout 600
