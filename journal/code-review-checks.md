@@ -168,3 +168,8 @@ The first model found no bug in `0a5ae17..549848a`. It noted that `is_retained_f
 job may have replaced the result since, along with a nondeterministic ancestor, for example by `run --only`. The adopted consumers then
 derive from the old ancestor, and the kept results from the new one. A test without any fault shows this on `9a633f4`, and passes on a
 build from before `7918507`. No random load finds it, because `load.py` runs no other job between a hold and its takeover.
+`f226da8`, the reviewer's patch, fixes it: the client outdates the consumers of such a result unless the held job delivered or kept it.
+
+The author of `7918507` read `d632799` and `a904ba1`, which another model wrote. Each excuses a rerun only by a rule that already applies to
+other reruns, and has a test in which the check still fails without the loss. `a904ba1` does accept more than before: an adopted task's rerun
+for a lost descendant.

@@ -111,3 +111,95 @@ alternated on seeds 211 to 219; the first three ran `cf4a98e` and the others `18
 
 The total is 6% longer. The three seeds with the largest gaps moved 9% more bytes, so placement is the likely cause. It was
 not traced.
+
+## Version 0.4.0
+
+One-core workers with `--disk-limit 6GiB`, three schedulers and seed 61. Each row is one run.
+
+| Workers | Code | Job for | Conditions | Seconds | Mean busy seconds | Moved per byte | Verified |
+|--:|---|--:|---|--:|--:|--:|---|
+| 100 | `0a5ae17` | 50 | 8 workers and the leader's machine lost; 769 reruns. Worker directories on the disk that emulates power losses | 186 | 159 | 0.60 | Yes |
+| 56 | `0a5ae17` | 14 | | 92 | 67 | 0.57 | Yes |
+| 56 | 0.3.0 | 14 | The same machines | 95 | 79 | 0.59 | Yes |
+| 400 | `9a633f4` | 400 | | 380 | 349 | 0.60 | Output lost |
+| 390 | 0.3.0 | 400 | The same machines | 417 | 369 | 0.62 | Yes |
+| 389 | `9a633f4` | 400 | The same; 56 more workers and the leader's machine lost | Cancelled after 438, at 96.6% | | | No |
+
+**The goal of 0.75 is missed: 0.91, or 0.93 per worker.** The total CPU time fell by only 3%, and the cores are the limit.
+
+- **The planner's gain shrinks with the cluster.** At 12.5 cohorts per worker the simulator moves 0.52, 0.54, 0.56 and 0.62 bytes per byte on
+  16, 48, 100 and 400 workers, and takes 326, 317, 324 and 364 s. On 400, 31% of the moved bytes cross zones. The likely cause is that a plan covers
+  only part of the workers, so that claims decide the layout. It was not traced. Second copies explain 0.02 on 48 workers and nothing on 100.
+- **Zones were found exactly** on 56 machines: two of 28, against a separate measurement of all pairs.
+- **A full disk made a tail of 20 s** on 56 workers. One worker had started three cohorts and had space to finish none, while the others idled. The
+  simulator shows it too: 93.8 s for 83.2 busy seconds over eight seeds. Counting such a worker as blocked while it sends gave 93.6 s,
+  claims without overcommitment 95.0 s, and `e59cf58` 96.2 s. None helps.
+- **The failover** came after 98 s. The new leader restored its state in 0.73 s and had one turn of 167 ms. The p99 wait of the tasks that started from 90 to
+  150 s was 96 to 112 s, against 93 s over that run and 82 s without faults. The leader's memory peaked at 1,048 MiB, with the
+  graphs of two jobs.
+- The 64 lost workers held 238 GB, and 63 had deleted it within 4 s of their restart. The machine of the last took minutes to start the worker, which was then done in 2 s.
+
+### Mistakes in the hold on 400 machines
+
+- The start script copied the access file while workers read it, so 10 workers of 0.3.0 and 3 of the run with faults never started. The script
+  then waited 40 s for them, and the first 8 workers were killed before that job began.
+- A deadline on the three runs, meant to bound the cost, cancelled the third with 6,821 tasks left. Nothing suggests a hang: tasks were still starting at the usual rate.
+- The client's files exceeded the size that can be copied back, so its makespans and the first run's verification are lost. The times above are from the tasks' logs.
+- The last scan had no timeout, and one stalled machine kept all 404 for six more minutes. The hold cost 248 core-hours, and took the round to about 985, over its
+  limit of 950. So the third run was not repeated, and neither were the runs on 16 machines.
+
+## The tables of 0.3.0
+
+### Standard workloads
+
+Workers with one core had `--disk-limit 6GiB`, and those with 8 cores `19GiB`. TaskVine 7.16.4 had its best known settings.
+Each time is one run, in seconds. On joint and shuffle the two versions of handoff alternated on the same machines, and TaskVine
+and plain TCP ran on another set of such machines. On fleet all three systems alternated, with an earlier build of 0.3.0.
+
+| Workload | Workers x cores | Written | handoff | Version 0.2.0 | TaskVine | Speedup over TaskVine | Plain TCP |
+|---|---|--:|---|---|---|--:|--:|
+| joint | 16 x 1 | 41 GB | 37.0, 31.5, 28.4, 29.0 | 31.6, 30.1, 30.7, 29.1 | 70.9, 65.5, 67.9 | 2.2 | |
+| shuffle | 16 x 1 | 20 GB | 31.2, 27.5, 23.7, 26.2 | 39.7, 36.3, 26.6, 27.0 | 40.7, 40.9, 39.3 | 1.5 | 16.5 |
+| fleet | 8 x 8 | 100 GB | 82, 57, 54 | 79, 82, 74 | 173, 111, 113 | 2.0 | 35 |
+
+The speedup compares medians. "Plain TCP" only moves as many bytes as handoff did, from every worker to every other: 1.35 GB
+per worker for shuffle and 5.5 GB for fleet.
+
+On one-core workers the core is the limit, and the slowest machine sets the end: on joint it is busy for 29 s and the average
+one for 23 s, over half of that outside handoff and the tasks. Fleet waits for its slowest pairs of machines.
+
+### Losing workers
+
+Joint on 16 workers, of which 2 are lost after 10 s and not replaced, on an earlier build of 0.3.0:
+
+| Conditions | Seeds | Seconds | On 14 workers without faults |
+|---|---|---|---|
+| The worker processes are killed | 92 to 94 | 37.2, 34.9, 37.8 | 33.4, 28.6, 32.1 |
+| The machines are cut off and lose power | 92, 93 | 43.8, 39.0 | 34.3, 31.2 |
+
+### Other pipelines
+
+16 one-core workers. The lower bound is the tasks' own time divided by 16. The other two systems ran on other machines.
+
+| Job, from `bench/` | Lower bound | handoff | Version 0.2.0 | TaskVine |
+|---|--:|---|--:|--:|
+| `generate_two_references.py --seed 71` | 15.0 | 18.3, 17.6, 18.6 | 18.1 | 27.2 |
+| The same with `--genotype-reads-fasta` | 15.0 | 18.6, 17.9, 18.2 | over 100 | 27.3 |
+| `generate_pipeline.py --seed 7935`: maps and a barrier | 14.3 | 17.0, 17.2, 17.0 | 17.3 | 25.6 |
+| `generate_pipeline.py --seed 7839`: a shuffle and gathers | 12.8 | 25.5, 26.4, 26.5 | 25.8 | 36.0 |
+| `generate_from_trace.py`: nf-core/sarek with 8 samples | 28.3 | 36.2, 36.4, 36.2 | 40.7 | 52.5 |
+
+### The full campaign
+
+`full` has 500 tasks and 30 GB of outputs per worker; for 400 workers, 199,802 tasks, 1.9 million objects and 12.2 TB.
+The workers had one core and `--disk-limit 6GiB`. Each time is one run of `handoff run`, with seed 1.
+
+| Workers | Schedulers | Conditions | Seconds | Bytes moved per byte | Reruns |
+|--:|--:|---|---|--:|--:|
+| 100 | 1 | No faults, on an earlier build of 0.3.0. Version 0.2.0 took 418 s between the two runs | 401, 372 | 0.59 | 0 |
+| 400 | 3 | No faults | 463 | 0.59 | 0 |
+| 400 | 3 | 64 workers and the leader's machine are lost | 531 | 0.61 | 11,544 |
+
+Eight workers were lost every minute and not replaced. Half of them were killed, and the others were cut off and lost
+power. Reruns were 8.9% of the task time. The other 336 workers were active at the end, and their disks held no job data
+afterwards. On 100 workers the cores were busy for over 90% of the time.

@@ -278,3 +278,11 @@ of half a lease, and 48 `disks_full` on two workers instead of 125.
 Seed 3003157 passes only because its history moved: on a single worker, `disks_full` still releases held objects together with
 pinned outputs that would have sufficed. Admitting work ahead of the order only against the mirrored capacity should close three of the
 four, at the cost of parallelism for every job with an input file. It was not tried.
+
+## An exit report that waited through a pause
+
+One of 400,000 seeds from 4000000 failed at `9a633f4`. In seed 4240700 a worker crashed, and its supervisor's report waited for 59 s while
+the scheduler was paused. The worker had restarted with its replicas by then, but the report made the scheduler rerun one of their producers.
+
+Such a report is now ignored for a fifth of a lease after a pause, so the lease decides. Testing `was_paused` alone did not cure the seed, because a tick came
+first. `no_loss_before` did, but it also covers the first 12 s of every scheduler, in which a killed worker's tasks should restart at once.
