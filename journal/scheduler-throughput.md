@@ -227,3 +227,27 @@ machines; it was not run again. The rows used different machines or ran minutes 
 | Also with zones; three jobs in turn on one group | 40,000, 42,000, 41,000 | 37, 46, 53 | 33 to 54 |
 
 In the last row the median rose from 15 to 24 ms from job to job, while a commit took 6.5 to 9.2 ms. That was not traced.
+
+## Before the release of 0.4.0
+
+`0a5ae17` alternated with 0.3.0 on a quiet machine, with seed 1:
+
+| | `0a5ae17` | 0.3.0 |
+|---|---|---|
+| `throughput`, updates/s | 296,000, 327,000, 308,000 | 259,000, 278,000, 296,000 |
+| `latency`, p99, ms | 25.8, 25.8, 21.8 | 57.9, 47.9, 52.9 |
+
+docs/scheduler-scale.md has the figures of `9a633f4`. These are worse than the recorded ones of 0.3.0; the builds did not alternate:
+
+| Measure | 0.3.0 | `9a633f4` |
+|---|---|---|
+| `control`, µs per task | 42 | 170 |
+| `queue --scale 10`, CPU s | 17.4 | 30.1 |
+| Longest turn after a restart, ms | 124 to 169 | 168 to 207 |
+| Longest turn of `hot-objects` and `stencil`, ms | 61, 96 | 102, 107 |
+
+The host stole 14 and 7 s of CPU time during the `latency` runs with a p99 of 47 and 28 ms, and none during that with 25 ms.
+
+Figures that left the docs because they were not measured again: the last row of the table of three machines above; 71 to 374 MiB of
+anonymous memory in each member's etcd after each submit and job of four, 56 to 69 MiB 15 s after the last, and 85 MiB of mapped
+files; and up to 40 ms for recomputing the critical paths of 200,000 tasks. No run over a network has reached 150,000 updates/s.
