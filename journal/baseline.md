@@ -78,4 +78,6 @@ with disks of 5 MB/s moved 27 instead of 4 MB, and took 4% longer. A message for
 | No page cache limit | independent | 5.2, 9.5, 8.7 | 7.7, 7.0, 7.5 | 5.4, 7.2, 7.9 |
 | No page cache limit | joint over links | 10.5, 10.6 | 10.0, 11.5 | 7.9, 8.8 |
 
-So the plans probably explain control, and neither they nor the page cache limit explain joint.
+So the plans probably explain control, and neither they nor the page cache limit explain joint. With `--no-sync`, joint and
+independent are as fast as on 0.3.0, so their loss lies in how the syncs of 16 workers use one disk. Early copies are the next
+suspect; they were not turned off.

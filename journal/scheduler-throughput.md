@@ -241,7 +241,7 @@ docs/scheduler-scale.md has the figures of `9a633f4`. These are worse than the r
 
 | Measure | 0.3.0 | `9a633f4` |
 |---|---|---|
-| `control`, µs per task | 42 | 170 |
+| `control`, µs per task | 42 | 171, 146, 152 alone, and 170 beside other scenarios; 63 in one run without plans |
 | `queue --scale 10`, CPU s | 17.4 | 30.1 |
 | Longest turn after a restart, ms | 124 to 169 | 168 to 207 |
 | Longest turn of `hot-objects` and `stencil`, ms | 61, 96 | 102, 107 |
