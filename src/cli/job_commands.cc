@@ -46,7 +46,7 @@ void print_definition_changes(const std::map<std::string, uint64_t>& task_counts
 
 void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
   print_notice(fmt::format("resuming: {} results are current, {} tasks are skipped and {} remain",
-                           resumed.kept_results.size(), resumed.skipped_task_count, resumed.remaining_task_count));
+                           resumed.current_result_count, resumed.skipped_task_count, resumed.remaining_task_count));
   print_definition_changes(resumed.definition_change_counts);
   if (!resumed.changed_variables.empty()) {
     print_notice(fmt::format("results are outdated because the workers' environment has changed in {}",
@@ -247,7 +247,7 @@ CommandResult print_remaining_tasks(const CommonArguments& common, const JobArgu
   Manifest manifest;
   HANDOFF_ASSIGN_OR_RETURN(const ResumedJob resumed, resume_job(common, arguments, *job, &manifest));
   pb::DryRun dry_run;
-  dry_run.set_current_result_count(resumed.kept_results.size());
+  dry_run.set_current_result_count(resumed.current_result_count);
   dry_run.set_skipped_task_count(resumed.skipped_task_count);
   std::string text;
   for (const auto& [task, reason] : resumed.explanations) {

@@ -88,6 +88,7 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
   const ResumePlan plan(graph, *manifest, results_directory, options, job.is_selected);
   ResumedJob resumed{.job = job,
                      .unrelated_results = list_unrelated_results(graph, *manifest, results_directory),
+                     .current_result_count = plan.count_current_results(),
                      .manifest_bytes = manifest->parsed_bytes,
                      .choices = plan.get_choices(),
                      .changed_variables = plan.get_changed_variables(),

@@ -20,6 +20,7 @@ struct ResumedJob {
   std::vector<std::pair<TaskIndex, std::string>> explanations;  // Why each remaining task runs.
   uint64_t skipped_task_count = 0;                              // Without [files] entries.
   uint64_t remaining_task_count = 0;
+  uint64_t current_result_count = 0;
   uint64_t manifest_bytes = 0;  // The part of the manifest that the plan is based on.
   VariableChoices choices;      // These four are as in ResumePlan.
   std::set<std::string> changed_variables;

@@ -1,6 +1,7 @@
 // Decides which tasks of a job --resume runs, and why.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -41,6 +42,8 @@ class ResumePlan {
   bool is_kept(ObjectIndex object) const {
     return is_skipped_[graph_.get_producer(object)] && results_[object].state == State::kCurrent;
   }
+  // Includes those that are not kept, because their producer runs for another output.
+  uint64_t count_current_results() const { return std::ranges::count(results_, State::kCurrent, &Result::state); }
   // Whether the result `object` is requested, or read by a task that runs.
   bool is_required(ObjectIndex object) const {
     return is_selected_[graph_.get_producer(object)] || find_remaining_consumer(object);

@@ -302,3 +302,14 @@ def test_results_that_do_not_fit_together_are_uploaded_in_turn(start_cluster, re
     cluster.run("run", cluster.write_job(job.replace("echo 1", "wc -c < in/make/x")), "--results", results, "--resume")
     assert [path.read_text() for path in results.glob("read/*/x")] == ["1048576\n"] * 10
     assert cluster.get_status(2)["attempt_count"] == 10
+
+
+def test_current_result_is_counted_although_its_producer_runs(cluster, results):
+    producer = {"name": "p", "command": "touch out/result out/temporary", "outputs": ["result", "temporary"]}
+    consumer = {"name": "c", "command": "touch out/result", "inputs": ["p/temporary"], "outputs": ["result"]}
+    job = cluster.write_job([{**task, "results": ["result"]} for task in (producer, consumer)])
+    cluster.run("run", job, "--results", results)
+    (results / "c/result").unlink()
+    arguments = ("run", job, "--results", results, "--resume")
+    assert cluster.get_json(*arguments, "--dry-run")["current_result_count"] == 1
+    assert "1 results are current, 0 tasks are skipped and 2 remain" in cluster.run(*arguments).stderr
