@@ -50,6 +50,10 @@ std::optional<PageCounts> read_page_counts(const std::string& path) {
   return counts;
 }
 
+bool is_cached(const std::string& path, uint64_t size_bytes) {
+  return read_page_counts(path).value_or(PageCounts{}).cached >= count_pages(size_bytes);
+}
+
 }  // namespace
 
 absl::Status check_digest(const absl::StatusOr<FileDigest>& digest, SharedFile& file) {
@@ -113,8 +117,9 @@ absl::Status FileVerifier::hash_link(const std::shared_ptr<SharedFile>& file, co
     if (counts && !is_shared) keep_verification(file, begin_verification(access_watcher_, *file, link_path));
   } else if (verification->is_mapped() && are_pages_mapped(*verification)) {
     keep_verification(file, std::move(verification));
-  } else {
-    // The file does not fit in memory, so that the mapping has cost a second pass.
+  } else if (!page_map_.is_open() || !is_cached(link_path, size_bytes)) {
+    // A further mapping would cost a pass and fail too. That is unlikely for a file that fits in memory, whose pages
+    // the kernel unmaps only to move them.
     file->next_mapping_at_us = get_time_us() + kVerificationLifetimeUs;
   }
   return absl::OkStatus();
@@ -138,9 +143,8 @@ void FileVerifier::keep_verification(const std::shared_ptr<SharedFile>& file,
 }
 
 bool FileVerifier::is_valid(const Verification& verification, const std::string& link_path) const {
-  const bool is_in_memory = verification.is_mapped() ? are_pages_mapped(verification)
-                                                     : read_page_counts(link_path).value_or(PageCounts{}).cached >=
-                                                           count_pages(verification.size_bytes);
+  const bool is_in_memory =
+      verification.is_mapped() ? are_pages_mapped(verification) : is_cached(link_path, verification.size_bytes);
   return is_in_memory && verification.watch->is_unchanged(link_path);
 }
 

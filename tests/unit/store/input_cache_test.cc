@@ -19,14 +19,14 @@ uint64_t get_read_bytes() {
   return std::stoull(fields[1]);
 }
 
-// Returns the start of this process's mapping of `path`, or null.
+// Returns the start of this process's mapping of `path`, or null. It allocates nothing, for use in a signal handler.
 void* find_mapping(const std::string& path) {
-  for (const absl::string_view line : absl::StrSplit(get_value(read_file("/proc/self/maps")), '\n')) {
-    if (line.find(path) != absl::string_view::npos) {
-      return reinterpret_cast<void*>(std::stoull(std::string(line), nullptr, 16));
-    }
-  }
-  return nullptr;
+  static char buffer[1 << 20];
+  const FileDescriptor file(::open("/proc/self/maps", O_RDONLY));
+  const std::string_view text(buffer, read_all(file.get(), buffer).value());
+  const size_t offset = text.find(path);
+  if (offset == std::string_view::npos) return nullptr;
+  return reinterpret_cast<void*>(std::strtoull(buffer + (text.rfind('\n', offset) + 1), nullptr, 16));
 }
 
 class InputCacheTest : public StoreTest {
@@ -138,6 +138,21 @@ TEST_F(FirstReaderTest, RenewalHashesOnlyAfterAnEviction) {
   evict_pages();
   EXPECT_OK(store_.get_verifier().renew_verification(file, path_));
   EXPECT_GE(get_read_bytes() - read_bytes, kFileBytes);
+}
+
+TEST_F(FirstReaderTest, CachedPageThatIsUnmappedDuringTheHashCostsOnePass) {
+  count_passes(1);
+  static std::string path;
+  path = path_;
+  // The first read of the hash raises this signal. Memory compaction also unmaps pages that stay cached.
+  std::signal(SIGUSR1, [](int) { ::madvise(find_mapping(path), 4096, MADV_DONTNEED); });
+  const FileDescriptor events(::inotify_init());
+  ASSERT_EQ(::fcntl(events.get(), F_SETFL, O_ASYNC), 0);
+  const f_owner_ex owner{F_OWNER_TID, ::gettid()};
+  ASSERT_EQ(::fcntl(events.get(), F_SETOWN_EX, &owner), 0);
+  ASSERT_EQ(::fcntl(events.get(), F_SETSIG, SIGUSR1), 0);
+  ASSERT_GE(::inotify_add_watch(events.get(), path_.c_str(), IN_ACCESS | IN_ONESHOT), 0);
+  EXPECT_EQ(count_passes(10), 2);
 }
 
 TEST_F(InputCacheTest, VerificationLastsOneMinute) {
