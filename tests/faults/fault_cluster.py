@@ -6,14 +6,16 @@ import math
 import os
 import signal
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import stall_watchdog
 from check_history import check_history
 from check_storage import CLEANUP_SECONDS
-from harness import TIMEOUT_SECONDS, Argument, Cluster, Worker, reserve_port, wait_until
+from harness import BINARY, TIMEOUT_SECONDS, Argument, Cluster, Worker, reserve_port, wait_until
 from history import SCHEDULER, Attempt, History, load_history
 from load import read_results, record_outcome, record_submit
 from logged_task import Record, read_object
@@ -103,6 +105,34 @@ class FaultCluster(Cluster):
 
     def start_scheduler(self, *arguments: Argument) -> None:
         super().start_scheduler(*arguments)
+        self.end_fault(SCHEDULER)
+
+    def start_stall_watchdog(self) -> None:
+        """From now on, a stall of the test's process also pauses the handoff processes that start after this call.
+
+        Otherwise it is a partition of every link that the test did not inject. A scheduler excludes a pause from its
+        timeouts if it exceeds a fifth of the lease, so each pause lasts longer than that.
+        """
+        arguments = [BINARY, LEASE_SECONDS / 4, *(process.pid for process in self._processes)]
+        command = [sys.executable, stall_watchdog.__file__, *map(str, arguments)]
+        watchdog = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        assert watchdog.stdout is not None and watchdog.stdout.readline()
+
+        def send_heartbeats() -> None:
+            with watchdog:
+                while watchdog.stdin and not self._is_closing.wait(stall_watchdog.HEARTBEAT_INTERVAL_SECONDS):
+                    watchdog.stdin.write(b".")
+
+        heartbeat_thread = threading.Thread(target=send_heartbeats)
+        heartbeat_thread.start()
+        self._resources.callback(heartbeat_thread.join)
+
+    def restart_scheduler_with_watchdog(self) -> None:
+        """For a test that must act within the scheduler's grace period. It waits for no client, which may be slow."""
+        self.start_stall_watchdog()
+        log_offset = len(self.read_log(SCHEDULER))
+        self.spawn_scheduler()
+        wait_until(lambda: "is listening" in self.read_log(SCHEDULER)[log_offset:], "the scheduler listens")
         self.end_fault(SCHEDULER)
 
     def measure_schedulers(self) -> dict[str, dict[str, int]]:

@@ -113,7 +113,7 @@ def test_older_journal_is_detected_after_it_has_grown(cluster, workload, gate, s
 def test_older_journal_reuses_no_job_id_while_a_worker_is_slow(cluster, workload, gate, saved_directory):
     replace_state(cluster, saved_directory.with_name("older"))
     cluster.control_links["worker"].is_refusing = True
-    cluster.start_scheduler()
+    cluster.restart_scheduler_with_watchdog()
     cluster.begin_fault("kill", SCHEDULER)
     submit = cluster.spawn("submit", "submit", "--array", "1", "--", "true")
     time.sleep(LEASE_SECONDS / 4)

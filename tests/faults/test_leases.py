@@ -111,7 +111,7 @@ def test_absent_worker_gets_the_whole_loss_timeout_after_a_scheduler_restart(clu
 def test_late_worker_keeps_its_work_after_a_scheduler_restart(cluster, workload, gate):
     start_busy_worker(cluster, workload, gate)
     begin_outage_of_two_leases(cluster)
-    cluster.start_scheduler()
+    cluster.restart_scheduler_with_watchdog()
     time.sleep(LEASE_SECONDS / 3)
     cluster.control_links["busy"].release()
     finish_without_reruns(cluster, workload, gate)

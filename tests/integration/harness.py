@@ -147,12 +147,17 @@ class Cluster:
     def get_json(self, *arguments: Argument) -> Any:
         return json.loads(self.run(*arguments, "--json").stdout)
 
-    def start_scheduler(self, *arguments: Argument) -> None:
-        """Returns once the scheduler answers. Without arguments, it repeats those of the previous start."""
+    def spawn_scheduler(self, *arguments: Argument) -> subprocess.Popen[bytes]:
+        """Without arguments, it repeats those of the previous start."""
         self._scheduler_arguments = arguments or self._scheduler_arguments
-        scheduler = self.scheduler = self.spawn(
+        self.scheduler = self.spawn(
             "scheduler", "scheduler", "--state-directory", self.state_directory, *self._scheduler_arguments
         )
+        return self.scheduler
+
+    def start_scheduler(self, *arguments: Argument) -> None:
+        """Like spawn_scheduler, but returns once the scheduler answers."""
+        scheduler = self.spawn_scheduler(*arguments)
 
         def is_serving() -> bool:
             assert scheduler.poll() is None, self.read_log("scheduler")
