@@ -41,7 +41,10 @@ void PageCache::record_event(Event event, std::span<const ObjectId> ids) {
     return;
   has_seen_large_replica_ = true;
   asio::post(pool_, [this, event, ids = std::vector(ids.begin(), ids.end())] {
+    const bool was_empty = limiter_.is_empty();
     for (const ObjectId& id : ids) update_limiter(event, id);
+    // The idle time before a job would hide that the job saturates the disk.
+    if (was_empty && !limiter_.is_empty()) disk_load_.restart_measurement(get_time_us());
     evict_replicas();
     set_cache_bypass_(bypasses_cache_);
   });
