@@ -107,13 +107,13 @@ class FaultCluster(Cluster):
         super().start_scheduler(*arguments)
         self.end_fault(SCHEDULER)
 
-    def start_stall_watchdog(self) -> None:
-        """From now on, a stall of the test's process also pauses the handoff processes that start after this call.
+    def start_stall_watchdog(self, *exempt_processes: subprocess.Popen[bytes]) -> None:
+        """From now on, a stall of the test's process also pauses its handoff processes, except `exempt_processes`.
 
         Otherwise it is a partition of every link that the test did not inject. A scheduler excludes a pause from its
         timeouts if it exceeds a fifth of the lease, so each pause lasts longer than that.
         """
-        arguments = [BINARY, LEASE_SECONDS / 4, *(process.pid for process in self._processes)]
+        arguments = [BINARY, LEASE_SECONDS / 4, *(process.pid for process in exempt_processes)]
         command = [sys.executable, stall_watchdog.__file__, *map(str, arguments)]
         watchdog = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
         assert watchdog.stdout is not None and watchdog.stdout.readline()

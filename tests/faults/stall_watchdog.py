@@ -20,7 +20,7 @@ def main() -> None:
     binary, min_pause_seconds, exempt_ids = Path(sys.argv[1]), float(sys.argv[2]), set(map(int, sys.argv[3:]))
     test_process_id = os.getppid()
     print("ready", flush=True)
-    while os.read(sys.stdin.fileno(), 1 << 16):
+    while True:
         with contextlib.ExitStack() as resumptions:
             while not select.select([sys.stdin], [], [], HEARTBEAT_TIMEOUT_SECONDS)[0]:
                 for process_id in set(list_children(test_process_id)) - exempt_ids:
@@ -29,6 +29,8 @@ def main() -> None:
                         if Path(f"/proc/{process_id}/exe").readlink() == binary:
                             pause_process(process_id, resumptions)
                 time.sleep(min_pause_seconds)
+        if not os.read(sys.stdin.fileno(), 1 << 16):
+            return
 
 
 if __name__ == "__main__":

@@ -29,7 +29,7 @@ def start_ticking_task(cluster, gate):
 
 def start_group_with_ticking_task(cluster, gate):
     cluster.start_scheduler("--lease=10m")  # So neither a lapse nor a timeout can be what moves the worker.
-    cluster.start_stall_watchdog()
+    cluster.start_stall_watchdog(*cluster.group.processes.values())  # Its SIGCONT could end an injected hang.
     cluster.add_worker("worker")
     return start_ticking_task(cluster, gate)
 

@@ -43,6 +43,7 @@ def test_busy_holder_is_not_lost(cluster, workload):
 
 def test_hot_object_is_fetched_once_per_worker_although_a_relay_dies(cluster, workload):
     size, relays = 2 * MEGABYTE, [f"relay-{index}" for index in range(8)]
+    cluster.start_stall_watchdog()
     cluster.add_worker("source")
     for name in relays:
         cluster.add_worker(name, shape=3, wait=False)
