@@ -15,14 +15,8 @@ bool copy_kept_objects(State& state, const WorkerEntry& worker) {
   for (const Key key : worker.list_replicas()) {
     Job& job = state.get_job(key);
     const ObjectIndex object = get_index(key);
-    const auto has_space = [&](WorkerIndex index) {
-      const WorkerEntry& peer = state.get_worker(index);
-      const ReplicaState replica_state = peer.get_replica_state(key);
-      return state.is_usable(peer) && replica_state != ReplicaState::kDurable &&
-             (replica_state != ReplicaState::kAbsent || peer.get_free_bytes() >= job.get_size(object));
-    };
     if (job.objects[object].is_needed() || !is_kept_for_takeover(job, object) ||
-        has_required_copies(state, job, object) || std::ranges::none_of(state.live_workers, has_space)) {
+        has_required_copies(state, job, object) || !has_free_copy_target(state, job, object)) {
       continue;
     }
     if (!worker.is_window_open(worker.outgoing)) return true;

@@ -165,11 +165,7 @@ bool is_rerun_unneeded(const Job& job, TaskIndex task) {
 
 bool can_discard_rerun(const State& state, const Job& job, TaskIndex task) {
   const auto is_redundant = [&](ObjectIndex output) {
-    return job.objects[output].reference_count == 0 ||
-           std::ranges::any_of(job.objects[output].holders, [&](WorkerIndex index) {
-             const WorkerEntry& holder = state.get_worker(index);
-             return state.is_responsive(holder) && holder.has_present_replica(job.get_key(output));
-           });
+    return job.objects[output].reference_count == 0 || has_responsive_holder(state, job, output);
   };
   // A consumer that an unprocessed loss reopens may still need it.
   return !state.may_have_unprocessed_loss() && is_rerun_unneeded(job, task) &&

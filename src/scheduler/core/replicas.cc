@@ -268,6 +268,8 @@ void delete_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
                 job.objects[object].hold_count, job.objects[object].present_count);
   state.outbox.add_delete(worker, {job.get_id(), object, worker.replicas.at(job.get_key(object)).attempt});
   forget_replica(state, job, object, worker);
+  Object& entry = job.objects[object];
+  entry.is_evicted |= reason == DeleteReason::kEvicted && !entry.is_needed() && entry.present_count < 2;
 }
 
 void delete_all_replicas(State& state, Job& job, ObjectIndex object, DeleteReason reason) {

@@ -210,6 +210,13 @@ bool has_required_copies(const State& state, const Job& job, ObjectIndex object)
   return has_possible_copies(state, job, object, job.get_size(object));
 }
 
+bool has_responsive_holder(const State& state, const Job& job, ObjectIndex object) {
+  return std::ranges::any_of(job.objects[object].holders, [&](WorkerIndex index) {
+    const WorkerEntry& holder = state.get_worker(index);
+    return state.is_responsive(holder) && holder.has_present_replica(job.get_key(object));
+  });
+}
+
 void collect_garbage(State& state, Job& job, ObjectIndex object) {
   constexpr size_t kHeldCopyCount = 2;
   const Object& entry = job.objects[object];
@@ -308,6 +315,15 @@ WorkerEntry* choose_source(const State& state, const Job& job, ObjectIndex objec
   return best;
 }
 
+bool has_free_copy_target(const State& state, const Job& job, ObjectIndex object) {
+  return std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
+    const WorkerEntry& worker = state.get_worker(index);
+    const ReplicaState replica_state = worker.get_replica_state(job.get_key(object));
+    return state.is_usable(worker) && replica_state != ReplicaState::kDurable &&
+           (replica_state != ReplicaState::kAbsent || worker.get_free_bytes() >= job.get_size(object));
+  });
+}
+
 WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object) {
   constexpr size_t kSampleCount = 8;
   const Key key = job.get_key(object);
@@ -381,7 +397,10 @@ void queue_replication(State& state, const Job& job) {
 void replicate_object(State& state, Job& job, ObjectIndex object) {
   if (job.is_pending_result(object)) delete_abandoned_downloads(state, job, object);
   const Object& entry = job.objects[object];
-  if (entry.present_count == 0 || !needs_durable_copies(state, job, object)) return;
+  if (entry.present_count == 0) return;
+  const bool is_required = needs_durable_copies(state, job, object);
+  // Restoring an evicted replica would take the space that its eviction has freed, without end.
+  if (!is_required && (job.can_recompute(object) || entry.is_evicted || !is_kept_for_takeover(job, object))) return;
   // An object that cannot be recomputed does not wait for a holder that has stopped responding.
   const auto is_counted = [&](const WorkerEntry& holder) {
     return holder.keeps_replicas() && (job.can_recompute(object) ? !holder.is_silent : state.is_responsive(holder));
@@ -390,7 +409,8 @@ void replicate_object(State& state, Job& job, ObjectIndex object) {
   // The holder of a durable copy may still report it.
   const bool must_wait = state.is_in_grace_period() &&
                          (job.can_recompute(object) || state.now < state.started_at + state.options.lease_us / 3);
-  if (must_wait || !add_durable_copy(state, job, object)) state.worklists.copy_retries.insert(job.get_key(object));
+  if (must_wait || !(is_required || has_free_copy_target(state, job, object)) || !add_durable_copy(state, job, object))
+    state.worklists.copy_retries.insert(job.get_key(object));
 }
 
 }  // namespace handoff

@@ -18,6 +18,8 @@ bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, co
 bool needs_durable_copies(const State& state, const Job& job, ObjectIndex object);
 // Whether the object has its durable copies, or as many as the workers can give it.
 bool has_required_copies(const State& state, const Job& job, ObjectIndex object);
+// Whether a responsive worker has a complete replica of `object`.
+bool has_responsive_holder(const State& state, const Job& job, ObjectIndex object);
 
 // Deletes the replicas of `object` if nothing needs it, and all but two if only reruns may.
 void collect_garbage(State& state, Job& job, ObjectIndex object);
@@ -30,6 +32,8 @@ bool make_space(State& state, WorkerEntry& worker, uint64_t bytes, std::span<con
 bool can_download(const State& state, Key key, const WorkerEntry& worker, const WorkerEntry& source);
 // Returns the least busy worker with a complete replica from which `worker` may download, or null.
 WorkerEntry* choose_source(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
+// Whether a usable worker could store a further durable copy of `object` without an eviction.
+bool has_free_copy_target(const State& state, const Job& job, ObjectIndex object);
 // Returns a worker without a replica of `object` that has the space for one, if need be after evictions, or null.
 // It prefers a machine that has no durable copy.
 WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object);
@@ -37,7 +41,8 @@ WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object);
 // Works towards one more durable copy, on a worker other than `excluded`: promotes a cache copy, or starts a download.
 // Returns whether that is under way.
 bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex excluded = kNone);
-// Orders the durable copies that `object` lacks.
+// Orders the durable copies that `object` lacks. An irreplaceable object that is kept only for a takeover gets them in
+// free space, unless an eviction took them.
 void replicate_object(State& state, Job& job, ObjectIndex object);
 // Schedules replicate_object for each needed object of `job` that has a replica.
 void queue_replication(State& state, const Job& job);

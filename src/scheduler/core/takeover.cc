@@ -92,7 +92,7 @@ class SourceFinder {
   }
 
   // A task with rerun=never runs anew unless each output that the new job needs, or holds for a possible rerun, still
-  // has its copies. Returns whether it excluded any.
+  // has a replica. The new job restores the second copy. Returns whether it excluded any.
   bool exclude_lost_irreplaceable_tasks() {
     std::vector<bool> is_open_component(job_.components.size());
     for (TaskIndex task = 0; task < sources_.size(); ++task) {
@@ -111,7 +111,7 @@ class SourceFinder {
       const auto is_lost = [&](ObjectIndex output) {
         return ((job_.graph->is_result(output) && !is_delivered) ||
                 std::ranges::any_of(job_.graph->get_consumers(output), may_run)) &&
-               !has_required_copies(state_, held_job_, find_held_output(job_, output, held_job_, source));
+               !has_responsive_holder(state_, held_job_, find_held_output(job_, output, held_job_, source));
       };
       if (std::ranges::none_of(job_.get_outputs(task), is_lost)) continue;
       sources_[task] = kNone;

@@ -433,6 +433,23 @@ TEST_P(AdmissionTest, TakeoverLeavesSpaceForEarlierTasks) {
   }
 }
 
+TEST_P(AdmissionTest, HeldJobDoesNotRestoreAnEvictedCopy) {
+  rerun_mode_ = "never";
+  const std::string download = add_task({}, 10 * kMegabyte, true);
+  rerun_mode_ = "consistent";
+  add_task({download}, 1, true, /*failure_count=*/9);
+  const JobScenario held_job = take_job(0, 0, R"(,"hold_on_failure":100)");
+  add_task({}, 10 * kMegabyte, true);
+  const SimulationResult result =
+      run_simulation({.policy = GetParam(),
+                      .workers = std::vector<WorkerSettings>(2, {.disk_limit_bytes = 19 * kMegabyte}),
+                      .jobs = {held_job, take_job(0, 50 * kSecond)},
+                      .deadline = 1000 * kSecond});
+  ASSERT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(0).bytes_transferred(), 10 * kMegabyte);
+  EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
+}
+
 TEST_P(AdmissionTest, TaskThatExceedsEveryDiskFailsAlone) {
   add_task({}, 100 * kMegabyte);
   for (int chain = 0; chain < 5; ++chain) add_task({add_task({}, kMegabyte)}, kMegabyte);

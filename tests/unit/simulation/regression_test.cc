@@ -78,6 +78,37 @@ TEST(RegressionTest, ShortPartitionsAtAnyMomentOfAnUploadDoNotStopIt) {
   }
 }
 
+// A job is held within 5 s, with an irreplaceable output on both workers. The corrected job reads that for 100 s.
+pb::JobStatus run_takeover(TimeUs takeover_delay_us, std::vector<Fault> faults) {
+  const std::string download = "{\"hold_on_failure\":300}\n" + make_task("download", "", R"(,"rerun":"never")");
+  Scenario scenario = make_scenario(
+      download +
+          R"({"name":"read","inputs":["download/a"],"retries":0,"command":["task","read","--fail-attempts","9"]})",
+      2, std::move(faults));
+  const std::string read = make_task("read", R"("download/a")", kResultKey, 0, 100'000);
+  scenario.jobs.push_back({.graph = compile_json_lines(download + read).value().graph,
+                           .submit_time = takeover_delay_us,
+                           .predecessor_index = 0});
+  const SimulationResult result = run_simulation(scenario);
+  EXPECT_EQ(result.violation, "");
+  return result.job_statuses.size() < 2 ? pb::JobStatus() : result.job_statuses[1];
+}
+
+TEST(RegressionTest, HeldJobRestoresTheSecondCopyOfAnIrreplaceableOutput) {
+  const pb::JobStatus status = run_takeover(100 * kSecond, {{20 * kSecond, FaultKind::kEmptyDisk, 0, kSecond},
+                                                            {60 * kSecond, FaultKind::kEmptyDisk, 1, kSecond}});
+  EXPECT_EQ(status.state(), "finished");
+  EXPECT_EQ(status.adopted_task_count(), 1);
+}
+
+// At the takeover, worker 0 is unresponsive and not yet lost.
+TEST(RegressionTest, TakeoverAdoptsASingleCopyAndRestoresTheSecond) {
+  const pb::JobStatus status = run_takeover(24 * kSecond, {{20 * kSecond, FaultKind::kEmptyDisk, 0, 20 * kSecond},
+                                                           {80 * kSecond, FaultKind::kEmptyDisk, 1, kSecond}});
+  EXPECT_EQ(status.state(), "finished");
+  EXPECT_EQ(status.adopted_task_count(), 1);
+}
+
 // Each step reads its own output of one root, and the root's first output differs in every rerun.
 int64_t count_max_rollback_reruns(uint64_t size_bytes, uint64_t disk_limit_bytes) {
   std::string outputs = R"("o0")", sizes = fmt::format(R"("o0:{}")", size_bytes);
