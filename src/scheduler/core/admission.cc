@@ -155,10 +155,13 @@ bool is_commit_admitted(State& state, Job& job, TaskIndex task, uint64_t output_
   const int64_t held_bytes = state.admission.held_bytes;
   // No finished work is discarded on the strength of estimates alone. With several jobs the threshold is lower,
   // because the first outputs of all of them stay until one job has passed its peak.
-  const bool is_usage_low = held_bytes - get_booked_bytes(job, task) + bytes <=
-                            std::max(state.admission.capacity_bytes / (held_bytes == job.booking.held_bytes ? 2 : 4),
-                                     state.admission.largest_disk_bytes / 2);
-  return is_usage_low || is_pool_unknown(state) || releases_bytes(job, task, bytes) ||
+  const int64_t added_bytes = bytes - get_booked_bytes(job, task);
+  const bool is_usage_low =
+      held_bytes + added_bytes <= state.admission.capacity_bytes / (held_bytes == job.booking.held_bytes ? 2 : 4);
+  // The copies for mirroring lie on other disks, so they do not count against the largest one.
+  const int64_t copy_bytes = state.admission.output_copy_bytes + get_output_copy_bytes(job, task, added_bytes);
+  const bool fits_half_disk = held_bytes + added_bytes - copy_bytes <= state.admission.largest_disk_bytes / 2;
+  return is_usage_low || fits_half_disk || is_pool_unknown(state) || releases_bytes(job, task, bytes) ||
          is_safe(state, job, task, bytes, held_bytes) ||
          is_safe(state, job, task, bytes, held_bytes - count_unchecked_bytes(state, job, task));
 }

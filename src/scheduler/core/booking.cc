@@ -34,6 +34,11 @@ void add_release(Job& job, uint32_t rank, int64_t bytes) {
   if (bytes != 0) job.booking.profile.add_value(2 * size_t{rank} + 1, -bytes);
 }
 
+void add_held_bytes(Job& job, TaskIndex task, int64_t bytes) {
+  job.booking.held_bytes += bytes;
+  job.booking.output_copy_bytes += get_output_copy_bytes(job, task, bytes);
+}
+
 void add_task(Job& job, TaskIndex task, int sign) {
   const TaskState state = job.get_row(task).state;
   if (state > TaskState::kAssigned) return;
@@ -43,7 +48,7 @@ void add_task(Job& job, TaskIndex task, int sign) {
     add_allocation(job, task, sign * bytes);
     if (job.graph->get_settings(task).disk_hint_bytes == 0) job.booking.estimated_bytes += sign * bytes;
   } else {
-    job.booking.held_bytes += sign * bytes;
+    add_held_bytes(job, task, sign * bytes);
   }
   // Scratch files go when the task ends. Any part of a hint may be the output that stays longest.
   const bool is_bound = job.graph->get_settings(task).disk_hint_bytes > 0 && job.get_row(task).committed_attempt == 0;
@@ -74,7 +79,7 @@ void add_object(Job& job, ObjectIndex object, int sign) {
   const int64_t bytes = sign * static_cast<int64_t>(job.get_size(object)) * job.get_booked_copy_count(producer);
   add_release(job, entry.release_rank, bytes);
   if (entry.booking == Booking::kAwaitedUpload) return add_allocation(job, producer, bytes);
-  job.booking.held_bytes += bytes;
+  add_held_bytes(job, producer, bytes);
   job.tasks[producer].stored_bytes += bytes;
   if (job.get_rank(producer) < job.booking.front_rank) job.booking.in_order_bytes += bytes;
 }
@@ -111,7 +116,8 @@ void update_booked_sizes(Job& job) {
 void build_profile(Job& job) {
   DiskBooking& booking = job.booking;
   booking.profile = PrefixPeakTree(2 * job.tasks.size());
-  booking.held_bytes = booking.future_bytes = booking.estimated_bytes = booking.in_order_bytes = 0;
+  booking.held_bytes = booking.output_copy_bytes = 0;
+  booking.future_bytes = booking.estimated_bytes = booking.in_order_bytes = 0;
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     job.tasks[task].stored_bytes = 0;
     add_task(job, task, 1);
@@ -199,6 +205,11 @@ int64_t get_booked_bytes(const Job& job, TaskIndex task) {
   return static_cast<int64_t>(bytes) * job.get_booked_copy_count(task);
 }
 
+int64_t get_output_copy_bytes(const Job& job, TaskIndex task, int64_t booked_bytes) {
+  if (!job.booking.has_output_copies || !job.can_recompute_outputs(task)) return 0;
+  return booked_bytes - booked_bytes / job.booking.copy_count;
+}
+
 std::optional<uint64_t> estimate_max_disk_bytes(const Job& job, TaskIndex task) {
   if (const uint64_t hint_bytes = job.graph->get_settings(task).disk_hint_bytes; hint_bytes > 0) return hint_bytes;
   const SizeSamples& samples = get_samples(job, task);
@@ -281,6 +292,7 @@ void derive_booking(Job& job) {
 void book_job(State& state, Job& job, int sign) {
   AdmissionState& admission = state.admission;
   admission.held_bytes += sign * job.booking.held_bytes;
+  admission.output_copy_bytes += sign * job.booking.output_copy_bytes;
   admission.future_bytes += sign * job.booking.future_bytes;
   if (!std::exchange(job.booking.is_dirty, true)) admission.dirty_jobs.push_back(job.get_id());
 }
@@ -343,8 +355,8 @@ bool is_booking_consistent(const Job& job) {
                   .booking = job.booking};
   const auto summarize = [&] {
     DiskBooking& booking = expected.booking;
-    return std::tuple(booking.held_bytes, booking.future_bytes, booking.estimated_bytes, booking.in_order_bytes,
-                      booking.front_rank, booking.profile.get_peak(2 * job.tasks.size()));
+    return std::tuple(booking.held_bytes, booking.output_copy_bytes, booking.future_bytes, booking.estimated_bytes,
+                      booking.in_order_bytes, booking.front_rank, booking.profile.get_peak(2 * job.tasks.size()));
   };
   const auto summary = summarize();
   for (ObjectIndex object = 0; object < job.objects.size(); ++object) {

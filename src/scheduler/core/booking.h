@@ -29,6 +29,8 @@ bool is_booking_consistent(const Job& job);
 
 // Returns the bytes that `task` has booked for its outputs and scratch files. They are 0 if nothing is known.
 int64_t get_booked_bytes(const Job& job, TaskIndex task);
+// Returns the part of `booked_bytes`, which are outputs of `task`, that DiskBooking::has_output_copies adds.
+int64_t get_output_copy_bytes(const Job& job, TaskIndex task, int64_t booked_bytes);
 // Returns the peak of the rest of the serial order with one copy of each object. Without `includes_holds`, no object
 // stays for reruns. Linear in the job.
 int64_t estimate_single_copy_peak(const Job& job, bool includes_holds);

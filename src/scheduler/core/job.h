@@ -104,11 +104,12 @@ struct SizeSamples {
 // The disk space that the job holds, and how that would change if its open tasks ran in the serial order.
 struct DiskBooking {
   std::vector<SizeSamples> classes;
-  PrefixPeakTree profile;       // At 2 * rank what that task allocates, and at 2 * rank + 1 what is released after it.
-  int64_t held_bytes = 0;       // Needed objects, and the expected writes of assigned attempts.
-  int64_t future_bytes = 0;     // The sum of the allocations in `profile`.
-  int64_t estimated_bytes = 0;  // The part of `future_bytes` that tasks without a `disk` hint allocate.
-  int64_t in_order_bytes = 0;   // The stored outputs of the tasks before `front_rank`.
+  PrefixPeakTree profile;  // At 2 * rank what that task allocates, and at 2 * rank + 1 what is released after it.
+  int64_t held_bytes = 0;  // Needed objects, and the expected writes of assigned attempts.
+  int64_t output_copy_bytes = 0;   // The part of `held_bytes` that `has_output_copies` adds.
+  int64_t future_bytes = 0;        // The sum of the allocations in `profile`.
+  int64_t estimated_bytes = 0;     // The part of `future_bytes` that tasks without a `disk` hint allocate.
+  int64_t in_order_bytes = 0;      // The stored outputs of the tasks before `front_rank`.
   int64_t listed_need_bytes = -1;  // Its key in AdmissionState::started_jobs. -1: not listed.
   uint64_t max_output_bytes = 0;   // No object that is known or hinted is larger.
   uint32_t front_rank = 0;         // Of the first open task.

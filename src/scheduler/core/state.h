@@ -43,6 +43,7 @@ struct AdmissionState {
   absl::btree_set<JobId> outdated_profiles;                 // Their size estimates have changed.
   absl::btree_set<JobId> rebuilding_profiles;               // Some of their tasks are booked with earlier estimates.
   int64_t held_bytes = 0;                                   // The sums over the live jobs.
+  int64_t output_copy_bytes = 0;
   int64_t future_bytes = 0;
   uint64_t max_output_bytes = 0;
   int64_t capacity_bytes = 0;  // What the disks can hold however the objects are placed now.
