@@ -227,7 +227,7 @@ std::optional<double> estimate_size(const Job& job, ObjectIndex object) {
          samples.sample_count;
 }
 
-int64_t estimate_single_copy_peak(const Job& job, bool includes_holds) {
+int64_t estimate_single_copy_peak(const Job& job) {
   std::vector<int64_t> changes(job.tasks.size() + 1);  // By rank.
   const auto add_interval = [&](uint32_t first_rank, uint32_t last_rank, int64_t bytes) {
     changes[first_rank] += bytes;
@@ -242,8 +242,8 @@ int64_t estimate_single_copy_peak(const Job& job, bool includes_holds) {
     int64_t scratch_bytes = task_bytes;
     for (const ObjectIndex output : job.get_outputs(task)) {
       const Object& entry = job.objects[output];
-      if (!will_write && (entry.booking == Booking::kNone || (entry.reference_count == 0 && !includes_holds))) continue;
-      uint32_t last_rank = includes_holds ? std::max(first_rank, entry.release_rank) : first_rank;
+      if (!will_write && (entry.booking == Booking::kNone || entry.reference_count == 0)) continue;
+      uint32_t last_rank = first_rank;
       for (const TaskIndex consumer : job.graph->get_consumers(output)) {
         if (is_open(job.get_row(consumer).state)) last_rank = std::max(last_rank, job.get_rank(consumer));
       }

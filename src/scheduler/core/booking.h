@@ -31,9 +31,9 @@ bool is_booking_consistent(const Job& job);
 int64_t get_booked_bytes(const Job& job, TaskIndex task);
 // Returns the part of `booked_bytes`, which are outputs of `task`, that DiskBooking::has_output_copies adds.
 int64_t get_output_copy_bytes(const Job& job, TaskIndex task, int64_t booked_bytes);
-// Returns the peak of the rest of the serial order with one copy of each object. Without `includes_holds`, no object
-// stays for reruns. Linear in the job.
-int64_t estimate_single_copy_peak(const Job& job, bool includes_holds);
+// Returns the peak of the rest of the serial order with one copy of each object, if none stays for reruns.
+// Linear in the job.
+int64_t estimate_single_copy_peak(const Job& job);
 // Returns a likely upper bound of those bytes, if `task` has a hint or its class has a sample.
 std::optional<uint64_t> estimate_max_disk_bytes(const Job& job, TaskIndex task);
 // Returns the size of `object` if it was ever put, or else the mean of its class, if there is one.

@@ -4,13 +4,6 @@
 #include "scheduler/core/retention.h"
 
 namespace handoff {
-namespace {
-
-bool fits_with_two_copies(const State& state, const Job& job, bool includes_holds) {
-  return estimate_single_copy_peak(job, includes_holds) <= state.admission.mirror_capacity_bytes;
-}
-
-}  // namespace
 
 void review_output_copies(State& state, Job& job) {
   // A review is linear in the job, so this bounds its share of the CPU time.
@@ -27,10 +20,9 @@ void review_output_copies(State& state, Job& job) {
   job.next_copy_review_at = state.now + kPausePerRowUs * static_cast<TimeUs>(job.tasks.size() + job.objects.size());
 
   const bool can_replicate = !job.mirrors_outputs() && booking.front_rank >= job.min_restore_rank &&
-                             fits_with_two_copies(state, job, /*includes_holds=*/false);
+                             estimate_single_copy_peak(job) <= state.admission.mirror_capacity_bytes;
   if (can_replicate) job.is_short_of_space = false;
-  const bool has_output_copies =
-      job.mirrors_outputs() || (can_replicate && !fits_with_two_copies(state, job, /*includes_holds=*/true));
+  const bool has_output_copies = job.mirrors_outputs() || (can_replicate && exceeds_pool);
   if (has_output_copies && !booking.has_output_copies) queue_replication(state, job);
   book_output_copies(state, job, has_output_copies);
 }

@@ -74,7 +74,17 @@ bool has_outgrown_disks(const State& state, const Job& job) {
          });
 }
 
-// Returns how long a stall must last to be final, or nothing while a worker or a collector may end it.
+// Whether a required copy has a target, and waits only for its next retry.
+bool awaits_copy_retry(const State& state) {
+  return std::ranges::any_of(state.worklists.copy_retries, [&](Key key) {
+    const Job* job = state.find_live_job(get_job_id(key));
+    const ObjectIndex object = get_index(key);
+    return job != nullptr && needs_durable_copies(state, *job, object) && !has_required_copies(state, *job, object) &&
+           has_free_copy_target(state, *job, object);
+  });
+}
+
+// Returns how long a stall must last to be final, or nothing while a worker, a copy or a collector may end it.
 std::optional<TimeUs> get_stall_timeout(const State& state) {
   // A delayed task may free space, so no job fails before it has run.
   TimeUs timeout_us = state.delayed_tasks.empty() ? state.options.lease_us / 2 : std::numeric_limits<TimeUs>::max();
@@ -97,7 +107,7 @@ std::optional<TimeUs> get_stall_timeout(const State& state) {
   const auto is_too_large = [&](const auto& entry) { return has_outgrown_disks(state, *entry.second); };
   const bool awaits_collector =
       std::ranges::any_of(state.live_jobs, has_results) && std::ranges::none_of(state.live_jobs, is_too_large);
-  if (awaits_collector || std::ranges::any_of(state.missing_objects, is_waiting)) {
+  if (awaits_collector || awaits_copy_retry(state) || std::ranges::any_of(state.missing_objects, is_waiting)) {
     return std::nullopt;
   }
   return timeout_us;
@@ -346,25 +356,36 @@ bool drop_redundancy(State& state, Job& job) {
   return job.is_short_of_space = true;
 }
 
-// The last resort, one step per call: the jobs mirror their outputs, release their early copies, drop their redundant
-// ones, and then one fails. That is an oversized task first, and otherwise the job that frees the most for the others.
+// Takes the first step that applies to any of `jobs`: they mirror their outputs, release their early copies, or drop
+// their redundant ones. Returns false if none applies.
+bool release_copies(State& state, const std::vector<Job*>& jobs) {
+  for (const auto take_step : {start_mirroring, release_early_copies, drop_redundancy}) {
+    bool has_released = false;
+    for (Job* job : jobs) has_released |= take_step(state, *job);
+    if (has_released) return true;
+  }
+  return false;
+}
+
+// The last resort, one step per call: the jobs release copies, and then one fails. That is an oversized task first, and
+// otherwise the job that frees the most for the others.
 void release_space(State& state) {
-  std::vector<Job*> jobs = list_stalled_jobs(state);
+  const std::vector<Job*> stalled_jobs = list_stalled_jobs(state);
+  std::vector<Job*> jobs = stalled_jobs;
   std::erase_if(jobs, [&](Job* job) { return !waits_for_space(state, *job); });
   state.stall = {};
-  for (const auto release_copies : {start_mirroring, release_early_copies, drop_redundancy}) {
-    bool has_released = false;
-    for (Job* job : jobs) has_released |= release_copies(state, *job);
-    if (has_released) return;
-  }
-  if (jobs.empty()) return;
+  if (jobs.empty() || release_copies(state, jobs)) return;
   // A job that does not wait for space may have early copies too.
   const auto release_job_copies = [&](Job* job) { return release_early_copies(state, *job); };
   if (std::ranges::count_if(state.list_live_jobs(), release_job_copies) > 0) return;
   const auto get_order = [&](const Job* job) {
     return std::pair(is_oversized(state, *job, get_front_task(*job)), job->booking.held_bytes);
   };
-  fail_for_space(state, *std::ranges::max(jobs, {}, get_order));
+  Job& job = *std::ranges::max(jobs, {}, get_order);
+  // The other jobs risk their irreplaceable objects only for a job that can finish.
+  const bool fits_pool = !is_oversized(state, job, get_front_task(job)) &&
+                         estimate_single_copy_peak(job) <= state.admission.capacity_bytes;
+  if (!fits_pool || !release_copies(state, stalled_jobs)) fail_for_space(state, job);
 }
 
 }  // namespace

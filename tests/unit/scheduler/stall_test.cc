@@ -111,5 +111,32 @@ TEST_F(CommitAdmissionTest, DiskOfAWorkerCountsFromItsHello) {
   EXPECT_EQ(report_large_output(), "finished");
 }
 
+using CopyRetryTest = SchedulerTest;
+
+// The grace period postpones the second copy of the download until the next slow tick, so nothing runs meanwhile.
+TEST_F(CopyRetryTest, NoTaskIsForcedWhileASecondCopyAwaitsItsRetry) {
+  responsive_worker_ids_ = {1, 2};
+  connect_worker(1);
+  const auto job =
+      compile_json_lines(R"({"name":"download","command":"true","outputs":["x"],"disk":600000000,"rerun":"never"}
+{"name":"read","command":"true","inputs":["download/x"],"outputs":["x"],"disk":400000000})");
+  submit_job(job.value().graph);
+  advance_time(kSecond);
+  connect_worker(2);
+  send_attempt_succeeded(1, {1, 0, 1}, {600'000'000});
+  submit_job(job.value().graph);
+  advance_time(kSecond);
+
+  restart_scheduler();
+  pb::InventoryEntry download;
+  to_proto(ObjectId{1, 0, 1}, download.mutable_id());
+  download.mutable_content()->set_size_bytes(600'000'000);
+  connect_worker(1, 1, {download});
+  advance_time(Scheduler::kTickIntervalUs);
+  connect_worker(2);
+  advance_time(kSecond);
+  EXPECT_EQ(query_status(2).job_status().attempt_count(), 0);
+}
+
 }  // namespace
 }  // namespace handoff

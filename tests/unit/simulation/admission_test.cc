@@ -355,6 +355,50 @@ TEST_P(AdmissionTest, JobThatWillMirrorCopiesItsOutputsBeforeTheDisksAreFull) {
   }
 }
 
+// In order, the job fits with two copies. A rerun of the first task would not fit beside a copy of the download.
+TEST_P(AdmissionTest, EarlyCopiesPreventARerunThatWouldDisplaceAnIrreplaceableCopy) {
+  const std::string summary = add_task({add_task({}, 12 * kMegabyte, true)}, kMegabyte, true);
+  const std::string key = add_task({summary}, 1, true);
+  rerun_mode_ = "never";
+  const std::string download = add_task({key}, 10 * kMegabyte, true);
+  rerun_mode_ = "consistent";
+  add_task({summary, download, add_long_task(download)}, 1, true);
+  const JobScenario job = take_job(0, kSecond);
+  for (const uint32_t worker : {0, 1}) {
+    SCOPED_TRACE(worker);
+    const SimulationResult result =
+        run_simulation({.policy = GetParam(),
+                        .scheduler_options = {.replication = ReplicationPolicy::kNone},
+                        .workers = std::vector<WorkerSettings>(2, {.disk_limit_bytes = 19 * kMegabyte}),
+                        .jobs = {job},
+                        .faults = {{30 * kSecond, FaultKind::kEmptyDisk, worker, kSecond}},
+                        .deadline = 1000 * kSecond});
+    ASSERT_EQ(result.violation, "");
+    EXPECT_EQ(result.job_statuses.at(0).rerun_count(), 0);
+  }
+}
+
+// The first job holds a download for reruns, and waits for the second worker. That copies the download if it exists.
+TEST_P(AdmissionTest, JobThatAwaitsAWorkerReleasesItsHoldsOnlyForAJobThatFits) {
+  for (const uint64_t size_bytes : {6 * kMegabyte, 12 * kMegabyte}) {
+    SCOPED_TRACE(size_bytes);
+    const std::string summary = add_downloads(1);
+    job_text_ += fmt::format(
+        R"({{"name":"wide","inputs":[{}],"cpus":8,"command":["task","wide","--sleep-ms","10000"]}})", summary);
+    const JobScenario waiting_job = take_job(0, 0);
+    add_task({add_task({}, 6 * kMegabyte, true), add_task({}, 2 * kMegabyte, true)}, size_bytes, true);
+    const SimulationResult result =
+        run_simulation({.policy = GetParam(),
+                        .workers = {{.disk_limit_bytes = 19 * kMegabyte}, {.cpus = 8, .start_time = 200 * kSecond}},
+                        .jobs = {waiting_job, take_job(0, 20 * kSecond)},
+                        .deadline = 1000 * kSecond});
+    ASSERT_EQ(result.violation, "");
+    const bool fits_disk = size_bytes == 6 * kMegabyte;
+    EXPECT_EQ(result.job_statuses.at(1).state(), fits_disk ? "finished" : "failed");
+    EXPECT_EQ(result.job_statuses.at(0).bytes_transferred(), fits_disk ? 1 : 10 * kMegabyte + 1);
+  }
+}
+
 TEST_P(AdmissionTest, JobRestoresItsSecondCopiesAfterAShortage) {
   add_long_task(add_overlapping_downloads());
   const JobScenario job = take_job(0, 0);
