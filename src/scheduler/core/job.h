@@ -43,7 +43,7 @@ struct Object {
   uint32_t present_count = 0;                   // Complete replicas on workers that are not silent.
   uint32_t silent_count = 0;                    // The other complete replicas.
   bool is_available = false;                    // Consumers may be assigned.
-  bool is_evicted = false;  // While it was not needed, an eviction left it with fewer than two replicas.
+  bool is_evicted = false;  // While it was unreferenced, an eviction left it with fewer than two safe copies.
   Booking booking = Booking::kNone;
 
   bool is_needed() const { return reference_count + hold_count > 0; }

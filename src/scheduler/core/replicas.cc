@@ -269,7 +269,13 @@ void delete_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
   state.outbox.add_delete(worker, {job.get_id(), object, worker.replicas.at(job.get_key(object)).attempt});
   forget_replica(state, job, object, worker);
   Object& entry = job.objects[object];
-  entry.is_evicted |= reason == DeleteReason::kEvicted && !entry.is_needed() && entry.present_count < 2;
+  if (reason != DeleteReason::kEvicted || entry.reference_count > 0) return;
+  const auto has_safe_copy = [&](WorkerIndex index) {
+    const WorkerEntry& holder = state.get_worker(index);
+    return state.is_safe_holder(holder) && holder.get_replica_state(job.get_key(object)) == ReplicaState::kDurable;
+  };
+  entry.is_evicted |=
+      std::ranges::distance(entry.holders | std::views::filter(has_safe_copy) | std::views::take(2)) < 2;
 }
 
 void delete_all_replicas(State& state, Job& job, ObjectIndex object, DeleteReason reason) {

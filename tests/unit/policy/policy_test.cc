@@ -112,11 +112,11 @@ TEST(PlacementTest, ConsumerLeavesPrefetchThatHasHardlyBegun) {
 }
 
 TEST(PlacementTest, ReadyTaskWithoutSampleMovesToIdleWorker) {
-  const TaskLines tasks = {{"split", {}, {10 * kMegabyte, 10 * kMegabyte}, 10'000},
+  const TaskLines tasks = {{"split", {}, {300 * kMegabyte, 300 * kMegabyte}, 1000},
                            {"read-0", {"split/o0"}, {100}, 10'000},
                            {"read-1", {"split/o1"}, {100}, 10'000}};
-  // On one worker, the tasks take 30 s.
-  EXPECT_LT(measure_seconds(make_scenario(2, tasks)), 22);
+  // On one worker, the tasks take over 21 s.
+  EXPECT_LT(measure_seconds(make_scenario(2, tasks)), 20);
 }
 
 TEST(PlacementTest, NoWorkerClaimsSeveralOfTheLastGroups) {

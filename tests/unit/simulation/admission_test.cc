@@ -477,6 +477,45 @@ TEST_P(AdmissionTest, TakeoverLeavesSpaceForEarlierTasks) {
   }
 }
 
+// With its early copies, the other job books 16 MB of a pool of 19 MB.
+TEST_P(AdmissionTest, EarlyCopiesOfAnotherJobDoNotLimitATakeover) {
+  std::vector<JobScenario> jobs;
+  for (const int failure_count : {9, 0}) {
+    add_task({add_task({}, 2 * kMegabyte, true)}, 2 * kMegabyte, true, failure_count);
+    jobs.push_back(take_job(0, failure_count == 0 ? 40 * kSecond : 0, R"(,"hold_on_failure":100)"));
+  }
+  jobs[1].predecessor_index = 0;
+  const std::string input = add_task({}, 8 * kMegabyte, true);
+  const std::string key = add_long_task(input);
+  rerun_mode_ = "never";
+  add_task({add_task({key}, 10 * kMegabyte, true)}, 1, true);
+  jobs.push_back(take_job(0, 20 * kSecond));
+  const SimulationResult result =
+      run_simulation({.policy = GetParam(),
+                      .workers = std::vector<WorkerSettings>(2, {.cpus = 2, .disk_limit_bytes = 19 * kMegabyte}),
+                      .jobs = jobs,
+                      .deadline = 1000 * kSecond});
+  ASSERT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(1).adopted_task_count(), 1);
+}
+
+// The failed task keeps the download for a takeover, and the job holds it for reruns until `large` needs its space.
+TEST_P(AdmissionTest, MirroringJobDoesNotRestoreAnEvictedCopyForATakeover) {
+  if (GetParam() == PolicyKind::kHostile) GTEST_SKIP() << "This policy copies any object that is held for reruns.";
+  add_task({add_downloads(1)}, 1, true, /*failure_count=*/9);
+  job_text_ +=
+      R"({"name":"large","inputs":["t1/o"],"outputs":["o","log"],"disk":10000001,"command":["task","large","o:10000000","log:1"]}
+)";
+  add_long_task(R"("large/log")");
+  const SimulationResult result =
+      run_simulation({.policy = GetParam(),
+                      .workers = std::vector<WorkerSettings>(2, {.disk_limit_bytes = 19 * kMegabyte}),
+                      .jobs = {take_job(0, 0, R"(,"hold_on_failure":10)")},
+                      .deadline = 1000 * kSecond});
+  ASSERT_EQ(result.violation, "");
+  EXPECT_LT(result.job_statuses.at(0).bytes_transferred(), 11 * kMegabyte);
+}
+
 TEST_P(AdmissionTest, HeldJobDoesNotRestoreAnEvictedCopy) {
   rerun_mode_ = "never";
   const std::string download = add_task({}, 10 * kMegabyte, true);

@@ -78,13 +78,15 @@ TEST(RegressionTest, ShortPartitionsAtAnyMomentOfAnUploadDoNotStopIt) {
   }
 }
 
-// A job is held within 5 s, with an irreplaceable output on both workers. The corrected job reads that for 100 s.
+// A job is held within 5 s, with an irreplaceable output on workers 0 and 1. The corrected job reads it for 100 s.
 pb::JobStatus run_takeover(TimeUs takeover_delay_us, std::vector<Fault> faults) {
   const std::string download = "{\"hold_on_failure\":300}\n" + make_task("download", "", R"(,"rerun":"never")");
   Scenario scenario = make_scenario(
       download +
           R"({"name":"read","inputs":["download/a"],"retries":0,"command":["task","read","--fail-attempts","9"]})",
       2, std::move(faults));
+  scenario.workers.push_back({.start_time = 10 * kSecond});
+  scenario.workers[0].reports_exit = false;
   const std::string read = make_task("read", R"("download/a")", kResultKey, 0, 100'000);
   scenario.jobs.push_back({.graph = compile_json_lines(download + read).value().graph,
                            .submit_time = takeover_delay_us,
@@ -101,12 +103,15 @@ TEST(RegressionTest, HeldJobRestoresTheSecondCopyOfAnIrreplaceableOutput) {
   EXPECT_EQ(status.adopted_task_count(), 1);
 }
 
-// At the takeover, worker 0 is unresponsive and not yet lost.
+// At some of these takeovers, worker 0 has disconnected and its copy is not yet replaced.
 TEST(RegressionTest, TakeoverAdoptsASingleCopyAndRestoresTheSecond) {
-  const pb::JobStatus status = run_takeover(24 * kSecond, {{20 * kSecond, FaultKind::kEmptyDisk, 0, 20 * kSecond},
-                                                           {80 * kSecond, FaultKind::kEmptyDisk, 1, kSecond}});
-  EXPECT_EQ(status.state(), "finished");
-  EXPECT_EQ(status.adopted_task_count(), 1);
+  for (TimeUs delay_us = 15 * kSecond; delay_us < 25 * kSecond; delay_us += kSecond) {
+    SCOPED_TRACE(delay_us);
+    const pb::JobStatus status = run_takeover(delay_us, {{20 * kSecond, FaultKind::kWorkerCrash, 0, 500 * kSecond},
+                                                         {80 * kSecond, FaultKind::kEmptyDisk, 1, kSecond}});
+    EXPECT_EQ(status.state(), "finished");
+    EXPECT_EQ(status.adopted_task_count(), 1);
+  }
 }
 
 // Each step reads its own output of one root, and the root's first output differs in every rerun.
