@@ -79,12 +79,12 @@ bool awaits_copy_retry(const State& state) {
   return std::ranges::any_of(state.worklists.copy_retries, [&](Key key) {
     const Job* job = state.find_live_job(get_job_id(key));
     const ObjectIndex object = get_index(key);
-    return job != nullptr && needs_durable_copies(state, *job, object) && !has_required_copies(state, *job, object) &&
-           has_free_copy_target(state, *job, object);
+    return job != nullptr && job->objects[object].present_count > 0 && needs_durable_copies(state, *job, object) &&
+           !has_required_copies(state, *job, object) && has_free_copy_target(state, *job, object);
   });
 }
 
-// Returns how long a stall must last to be final, or nothing while a worker, a copy or a collector may end it.
+// Returns how long a stall must last to be final, or nothing while a worker or a collector may end it.
 std::optional<TimeUs> get_stall_timeout(const State& state) {
   // A delayed task may free space, so no job fails before it has run.
   TimeUs timeout_us = state.delayed_tasks.empty() ? state.options.lease_us / 2 : std::numeric_limits<TimeUs>::max();
@@ -107,7 +107,7 @@ std::optional<TimeUs> get_stall_timeout(const State& state) {
   const auto is_too_large = [&](const auto& entry) { return has_outgrown_disks(state, *entry.second); };
   const bool awaits_collector =
       std::ranges::any_of(state.live_jobs, has_results) && std::ranges::none_of(state.live_jobs, is_too_large);
-  if (awaits_collector || awaits_copy_retry(state) || std::ranges::any_of(state.missing_objects, is_waiting)) {
+  if (awaits_collector || std::ranges::any_of(state.missing_objects, is_waiting)) {
     return std::nullopt;
   }
   return timeout_us;
@@ -399,6 +399,7 @@ void resolve_stall(State& state) {
   if (stall.idle_since == 0) stall.idle_since = state.now;
   if (stall.candidates.empty() && state.now < std::max(stall.idle_since + kPolicyDelayUs, stall.next_search_at)) return;
   stall.next_search_at = state.now + kPolicyDelayUs;
+  if (awaits_copy_retry(state)) return;
   const auto is_usable = [&](WorkerIndex index) { return state.is_usable(state.get_worker(index)); };
   const bool has_worker = std::ranges::any_of(state.live_workers, is_usable);
   const std::optional<TimeUs> timeout_us = has_worker ? get_stall_timeout(state) : std::nullopt;
