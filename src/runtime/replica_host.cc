@@ -49,13 +49,17 @@ void ReplicaHost::publish_outputs(const std::vector<ObjectId>& ids, const Output
     const auto timer =
         std::make_shared<asio::steady_timer>(loop_.io_context, std::chrono::microseconds(early_report_delay_us));
     timer->async_wait([this, timer, ids, event, is_reported](std::error_code) {
-      if (is_reported->exchange(true)) return;
+      if (early_report_count_ == max_early_report_count_ || is_reported->exchange(true)) return;
+      ++early_report_count_;
       for (const ObjectId& id : ids) offer_replica(id);
       loop_.handle_event(OutputsStored{event.sandbox, event.outputs, /*is_syncing=*/true});
     });
   }
   sync_queue_.sync_replicas(ids, [this, ids, event, is_reported](const absl::Status& status) {
-    if (is_reported->exchange(true)) return report_sync(ids, status);
+    if (is_reported->exchange(true)) {
+      asio::post(loop_.io_context, [this] { --early_report_count_; });
+      return report_sync(ids, status);
+    }
     finish_publication(ids, status);
     if (status.ok()) return loop_.post_event(event);
     loop_.post_event(OutputsFailed{event.sandbox, make_error_exit(status).outcome(), std::string(get_message(status))});

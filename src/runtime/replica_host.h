@@ -17,10 +17,11 @@ namespace handoff::worker {
 // To be used on the event loop's thread, except where noted.
 class ReplicaHost {
  public:
-  ReplicaHost(EventLoop& loop, ReplicaStore& store, uint32_t cpus, bool skip_sync, uint64_t log_capacity_bytes)
+  ReplicaHost(EventLoop& loop, ReplicaStore& store, const Config& config, bool skip_sync, uint64_t log_capacity_bytes)
       : loop_(loop),
         store_(store),
-        page_cache_(loop.background_pool, store, cpus, skip_sync,
+        max_early_report_count_(config.get_max_early_report_count()),
+        page_cache_(loop.background_pool, store, config.cpus, skip_sync,
                     [this](bool bypasses_cache) { data_port_->set_cache_bypass(bypasses_cache); }),
         sync_queue_(store, skip_sync, log_capacity_bytes) {}
 
@@ -37,7 +38,8 @@ class ReplicaHost {
   // Syncs new replicas and offers them, or deletes them if that fails. Thread-safe; `on_done` runs on any thread.
   void publish_replicas(const std::vector<ObjectId>& ids, SyncQueue::Callback on_done);
   // Likewise for an attempt's outputs, and posts `event` or OutputsFailed. If the sync outlasts a positive
-  // `early_report_delay_us`, it offers them and posts `event` at that time, and a ReplicaSynced for each later.
+  // `early_report_delay_us`, it offers them and posts `event` at that time, and a ReplicaSynced for each later,
+  // within Config::get_max_early_report_count.
   void publish_outputs(const std::vector<ObjectId>& ids, const OutputsStored& event, TimeUs early_report_delay_us);
   // Deletes new replicas that the state machine does not know. Blocking and thread-safe.
   void discard_replicas(const std::vector<ObjectId>& ids);
@@ -65,6 +67,8 @@ class ReplicaHost {
 
   EventLoop& loop_;
   ReplicaStore& store_;
+  const uint32_t max_early_report_count_;
+  uint32_t early_report_count_ = 0;
   absl::flat_hash_set<ObjectId> downloading_ids_;
   PageCache page_cache_;
   std::unique_ptr<DataPort> data_port_;

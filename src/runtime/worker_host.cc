@@ -24,7 +24,7 @@ WorkerHost::WorkerHost(WorkerResources& resources)
       tls_(resources.access.secret),
       worker_(resources.config, resources.directory_state, get_time_us()),
       loop_(resources.config.cpus, [this](Event event) { handle_event(std::move(event)); }),
-      replicas_(loop_, *resources.store, resources.config.cpus, resources.skip_sync, resources.log_capacity_bytes),
+      replicas_(loop_, *resources.store, resources.config, resources.skip_sync, resources.log_capacity_bytes),
       locator_(loop_.io_context, tls_, resources.access,
                [this] { handle_close(absl::UnavailableError("the group has a new leader")); }),
       signals_(loop_.io_context, resources.signals.release()),

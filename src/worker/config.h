@@ -31,6 +31,9 @@ struct Config {
 
   // The duration of the drain that ends at `time_limit_us`.
   TimeUs get_final_drain_us() const { return std::min(drain_timeout_us, time_limit_us / 2); }
+  // The most attempts that may be reported and not yet synced. A report frees the slot at the scheduler, so without a
+  // limit a worker would keep claiming tasks while its disk falls behind.
+  uint32_t get_max_early_report_count() const { return 2 * cpus; }
 };
 
 struct StoredReplica {

@@ -1,5 +1,7 @@
 """Outputs that travel to their consumers' workers while they are being synced."""
 
+import time
+
 import pytest
 from fault_cluster import MEGABYTE, pin_task
 from harness import wait_until
@@ -59,4 +61,27 @@ def test_early_copy_is_deleted_if_another_output_is_not_saved(cluster, workload,
     assert cluster.read_result(workload, "consumer/x")["versions"]["producer"] > 1
     assert cluster.count_attempts()["consumer"] == 1
     assert "were dropped before they were synced" in cluster.run("events", 1).stdout
+    cluster.check_promises()
+
+
+def test_worker_with_a_stalled_disk_reports_two_attempts_per_cpu_early(cluster, workload, inject_errors):
+    worker = cluster.add_worker("source")
+    expected_count = 2 * pin_task(0)["cpus"]
+    names = [f"producer-{index}" for index in range(2 * expected_count)]
+    for name in names:
+        workload.add_task(name, outputs={"x": LOCAL_BYTES}, is_result=True)
+    cluster.begin_fault("disk", "source")
+    tracer = inject_errors(worker.process.pid, "fdatasync", "delay_enter=1000s")
+    cluster.submit_workload(workload)
+
+    def count_early_reports():
+        return sum("its outputs are being synced" in cluster.run("explain", 1, name).stdout for name in names)
+
+    wait_until(lambda: count_early_reports() >= expected_count, "the first attempts are reported")
+    wait_until(lambda: len(cluster.find_files("source", LOCAL_BYTES)) > expected_count, "a further attempt exits")
+    time.sleep(1)  # Twenty times the delay of an early report.
+    assert count_early_reports() == expected_count
+    tracer.terminate()
+    cluster.end_fault("source")
+    cluster.finish_workload(workload)
     cluster.check_promises()
