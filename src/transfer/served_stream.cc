@@ -1,6 +1,7 @@
 #include "transfer/served_stream.h"
 
 #include "base/log.h"
+#include "base/timeout.h"
 #include "base/units.h"
 #include "transfer/file_sender.h"
 
@@ -19,8 +20,8 @@ class PortStream : public ServedStream {
  protected:
   // Waits, or ends the stream with `error` once it has been blocked for `timeout_us`.
   StreamStep wait_or_fail(TimeUs timeout_us, absl::Status error) {
-    if (!blocked_since_us_) blocked_since_us_ = get_time_us();
-    if (get_time_us() - *blocked_since_us_ < timeout_us) return {};
+    if (!blocked_timeout_) blocked_timeout_.emplace(timeout_us);
+    if (!blocked_timeout_->has_expired()) return {};
     return {.end = std::move(error)};
   }
 
@@ -30,7 +31,7 @@ class PortStream : public ServedStream {
 
   const StreamContext context_;
   PortState& port_ = context_.port;
-  std::optional<TimeUs> blocked_since_us_;
+  std::optional<SlicedTimeout> blocked_timeout_;
 };
 
 // Looks its replica up, and opens its file, in every step. It therefore never keeps a deleted replica open.
@@ -109,7 +110,7 @@ class ReplicaStream final : public PortStream {
     if (never_waits_ && replica->readable_bytes < end_offset_) return StreamStep{.end = make_not_found_error()};
     const bool can_send = replica->is_complete || replica->readable_bytes > sender_.get_offset();
     if (!can_send && !replica->is_available()) return wait_or_fail(wait_us, make_not_found_error());
-    blocked_since_us_.reset();
+    blocked_timeout_.reset();
     return std::nullopt;
   }
 

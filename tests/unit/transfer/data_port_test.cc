@@ -226,6 +226,23 @@ TEST(DataPortTest, SilentOrMalformedSourceIsUnreachable) {
   }
 }
 
+TEST(DataPortDeathTest, PauseOfTheProcessDoesNotShortenTheWaitForALease) {
+  const auto download_across_pause = [] {
+    DataPortOptions options = make_short_wait_options();
+    options.replica_wait_us = 3 * kSecond;
+    TestPort source(options), target;
+    const TestObject object(1, 1000);
+    source.add_object(object);
+    source->set_serving_deadline(get_time_us());
+    target.download_object(object, source.get_address());
+    if (std::system("sleep 0.3; kill -STOP $PPID; sleep 3; kill -CONT $PPID; sleep 0.1") != 0) return false;
+    source->set_serving_deadline(get_time_us() + kTestTimeoutUs);
+    return target.take_event() == "finished 1";
+  };
+  // It runs in a child, because an interactive shell would move a stopped test program to the background.
+  EXPECT_EXIT(::_exit(download_across_pause() ? 0 : 1), testing::ExitedWithCode(0), "");
+}
+
 TEST(DataPortTest, ServesNothingAfterTheDeadline) {
   TestPort source(make_short_wait_options()), target;
   const TestObject object(1, 1000);
