@@ -54,12 +54,58 @@ Two product timeouts counted time in which their own process did not run. Each t
 | A pause used up a restarted scheduler's wait for its workers, so it could reuse a job id | The pause extends the wait | `PauseOfTheSchedulerDoesNotShortenTheWaitForJournaledWorkers` |
 
 The two CPU-bound jobs must again end within 90 s in total, less the time in which the cluster's threads waited for a CPU.
-The two lease tests keep their lease of 3 s, so a stall of the test process alone can still fail them.
 
 We ran five of the six tests (not the silent-leader one) once on 4 cores beside 12 busy loops, and stopped all their processes
 eight times for 9 s. Four passed, but those also passed without the product fixes, with the stops and no loops.
-**The hot-object test failed:** one worker sent 14.5 copies against a limit of 4.1. The cause was not investigated. Without the
+**The hot-object test failed:** one worker sent 14.5 copies against a limit of 4.1. The next section has the causes. Without the
 product fixes it exceeded its 90 s, which count the stops.
+
+## Injected stalls
+
+`tests/faults/stall_command.py` stops either the pytest process (`--scope root`) or all of its descendants too, for random times
+of up to 9 s. Up to 28 tests ran at a time on 6 cores.
+
+| Test | Options | Failed before | Cause |
+|---|---|---|---|
+| Hot object | Both scopes, `--stall-count 10` | 8 of 8, with up to 25 copies from one worker | The product, and the test process |
+| Older journal | `--scope root --stall-count 20 --gap-seconds 0.5` | 3 of 4 | The test process |
+| Late worker, under ASan | `--scope root --stall-count 150 --gap-seconds 0.03 --stall-seconds 1.5` | 2 of 6 | The same. Longer stalls silence all workers, which extends the grace period |
+| Silent leader | `--scope root --stall-count 20 --gap-seconds 1` | 1 of 10 cases | The same: no member answered a command for 8 s |
+| Bounded logs, loss of each leader | Both scopes, otherwise as the silent leader | 0 of 8 | |
+
+**The proxies run in the test process**, so its stall is a partition of every link, to which the product reacted correctly.
+
+| Option | Judgement |
+|---|---|
+| A long lease for the restarted scheduler only | No stall fails it, but the worker would no longer be late by a third of the lease |
+| Repeat a run whose injection was late | It could hide a rare fault of the product |
+| Proxies in another process | The release of a link would still be late |
+| `stall_watchdog.py` pauses the product after 0.2 s without a heartbeat from the test process | Chosen for these four tests. Leases, delays and assertions are unchanged |
+
+A scheduler with a grace period of a sixth of a lease fails both lease tests in 3 of 3 runs, with or without the watchdog. A run in
+which the watchdog acts can miss that bug, because a pause extends the grace period. The first watchdog waited for a first heartbeat,
+and so missed one stall. A stall of the worker alone still fails these tests, as it must.
+
+The hot-object test also had causes in the product. The first guess was a transfer timeout, but the data port's silence
+timeouts count ticks already.
+
+| Cause | Fix |
+|---|---|
+| A request's wait of 3 s for the source's lease counted a pause of the source | `SlicedTimeout` |
+| Each lapsed lease closes the session, and both ends then discard the partial downloads | None yet |
+| A download's rate includes a pause of the scheduler, so it moves to another source and loses the bytes in flight | None yet |
+
+## A reference that was read for every task
+
+`test_reference_is_read_a_few_times_for_many_tasks[user_without_namespaces-file]` failed once under ASan, and its output was lost.
+It did not fail again in 330 runs under ASan at load averages of up to 207. The worker read the file twice in 325 and three times in 5,
+against a limit of 5.5. So the suspected commits (`a7b2f66` to `e502a45`) add no pass.
+
+One of the five had diagnostics: a page had left the worker's mapping although all pages were cached. The kernel was migrating pages
+during both series, which is the likely reason. If that happens between `mmap` and the end of the hash, an interval that grows with
+the load, the verifier concluded that the file does not fit in memory, and hashed it for every reader of the next minute. A unit test that
+unmaps one page there had 10 passes for 10 readers. The verifier now draws that conclusion only if pages are missing from the cache,
+and needs 2. **That this caused the lost failure is an inference.**
 
 ## Disk space and time
 
