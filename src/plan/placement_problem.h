@@ -11,6 +11,9 @@
 
 namespace handoff {
 
+// The messages and the file operations of one transfer cost about as much as this many further bytes.
+inline constexpr float kTransferOverheadBytes = 200e3;
+
 // Times count from the moment at which the problem was built.
 struct PlacementProblem {
   struct Worker {

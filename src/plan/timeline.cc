@@ -96,8 +96,9 @@ float Timeline::get_zone_factor(const Object& object, uint32_t worker) const {
 // Adds or removes the transfer of a copy that has readers.
 void Timeline::count_copy(const Object& object, const Copy& copy, float sign) {
   if (copy.worker == object.source || copy.absent_bytes == 0) return;
-  const float relayed_bytes = sign * copy.absent_bytes * object.relay_share;
-  const float direct_bytes = (sign * copy.absent_bytes - relayed_bytes) * get_zone_factor(object, copy.worker);
+  const float bytes = sign * (copy.absent_bytes + kTransferOverheadBytes);
+  const float relayed_bytes = bytes * object.relay_share;
+  const float direct_bytes = (bytes - relayed_bytes) * get_zone_factor(object, copy.worker);
   WorkerLoad& load = change_load(copy.worker);
   load.incoming_bytes += double{direct_bytes} + relayed_bytes;
   load.outgoing_bytes += relayed_bytes;

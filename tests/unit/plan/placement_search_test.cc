@@ -67,6 +67,17 @@ TEST(PlacementSearchTest, MovesACohortWholeAlthoughNoTaskIsWorthMovingAlone) {
   EXPECT_EQ(std::ranges::count(workers, 1), 2 * kWidth);
 }
 
+TEST(PlacementSearchTest, ChargesAFixedCostPerTransfer) {
+  PlacementProblem problem = make_problem(2);
+  for (int task = 0; task < 2; ++task) {
+    std::vector<uint32_t> inputs(100);
+    std::iota(inputs.begin(), inputs.end(), problem.objects.size());
+    problem.objects.resize(inputs.back() + 1, {.bytes = 100, .source = 0, .copies = {{.worker = 0}}});
+    problem.tasks[add_task(problem, inputs)].run_seconds = 0.005;
+  }
+  EXPECT_EQ(std::ranges::count(improve_placement(problem, 1).workers, 1), 0);
+}
+
 TEST(PlacementSearchTest, KeepsRetriesOffAvoidedWorkers) {
   PlacementProblem problem = make_problem(3);
   problem.is_avoided[1] = true;
