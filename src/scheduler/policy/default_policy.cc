@@ -26,6 +26,8 @@ class DefaultPolicy : public Policy {
     state_.cluster.add_workers();
     // The other handlers may look at any job and any worker.
     for (const Change& change : changes) {
+      if (change.kind == Change::kJobEnded || change.kind == Change::kJobStarted)
+        planner_.cancel_plan(get_job_id(change.key));
       if (change.kind == Change::kJobEnded) forget_job(state_, get_job_id(change.key));
     }
     for (const Change& change : changes) {
@@ -61,8 +63,10 @@ class DefaultPolicy : public Policy {
     dispatch_tasks(state_);
     start_transfers(state_);
     if (state_.dispatch_workers.empty() && unplaced_tasks_.empty()) planner_.start_plan();
-    return {!state_.idle_workers.empty(), !unplaced_tasks_.empty() || !refreshing_jobs_.empty() ||
-                                              !state_.dispatch_workers.empty() || !state_.transfer_workers.empty()};
+    const bool is_building_problem = planner_.continue_plan();
+    return {!state_.idle_workers.empty(), is_building_problem || !unplaced_tasks_.empty() ||
+                                              !refreshing_jobs_.empty() || !state_.dispatch_workers.empty() ||
+                                              !state_.transfer_workers.empty()};
   }
 
   WorkerIndex suggest_copy_target(Key object) const override {

@@ -16,6 +16,9 @@ constexpr double kPausePerWorkUs = 0.02;
 constexpr double kMaxAgeFactor = 4;
 // A plan that saves a smaller share of the cost consumes credit and lengthens the pause.
 constexpr double kMinGain = 0.04;
+// A smaller gain counts as none.
+constexpr double kNoiseGain = 0.005;
+constexpr double kMaxBackoffSeconds = 0.5;
 // In units of Placement::work_count.
 constexpr double kCreditPerWork = 60;
 constexpr double kCreditPerSecond = 1e5;
@@ -34,6 +37,10 @@ double Planner::count_earned_credit() const {
 bool Planner::is_due(const JobState& job) const {
   if (job.partition_count > 0) return false;
   const TimeUs age_us = state_.core.get_time() - job.planned_at;
+  // Claims balance the load while they last, so plans that gain nothing back off exponentially until then.
+  const double backoff_seconds = std::min({to_seconds(job.planned_at - std::max(job.improved_at, job.started_at)),
+                                           job.unclaimed_seconds / 2, kMaxBackoffSeconds});
+  if (to_seconds(age_us) < backoff_seconds && !state_.has_starving_worker()) return false;
   if (!job.has_empty_problem && to_seconds(age_us) * kMinPlanCount >= job.plan_seconds) return true;
   if (count_earned_credit() < spent_work_count_) return false;
   const double pause_seconds =
@@ -46,10 +53,10 @@ bool Planner::is_due(const JobState& job) const {
 void Planner::start_plan() {
   constexpr size_t kMaxJobCount = 8;
   const auto& ids = state_.placed_jobs;
-  // Describing a problem takes most of a turn's budget.
+  // A saturated event loop has no time for plans.
   const uint64_t first_count = state_.core.get_metrics().get_work_count();
   if (first_count - std::exchange(last_work_count_, first_count) > 2 * state_.core.get_options().work_budget) return;
-  if (is_planning_ || state_.core.get_time() < next_plan_at_ || state_.usable_worker_count < 2) return;
+  if (active_plan_ || state_.core.get_time() < next_plan_at_ || state_.usable_worker_count < 2) return;
   JobState* job = nullptr;
   for (size_t count = std::min(ids.size(), kMaxJobCount); count > 0 && job == nullptr; --count) {
     const auto next = ids.upper_bound(last_job_);
@@ -59,29 +66,47 @@ void Planner::start_plan() {
   if (job == nullptr) return;
   job->planned_at = state_.core.get_time();
   if (std::exchange(job->has_new_work, false)) job->low_gain_plan_count = 0;
-  auto keys = std::make_shared<ProblemKeys>();
-  auto problem = std::make_shared<PlacementProblem>(build_problem(state_, *job, *keys));
-  job->has_empty_problem = problem->tasks.empty();
-  const uint64_t build_count = state_.core.get_metrics().get_work_count() - first_count;
+  job->has_empty_problem = true;
+  active_plan_ = std::make_unique<ActivePlan>(ActivePlan{.job = job, .started_at = job->planned_at});
+  active_plan_->build_slice = start_problem_build(state_, *job, active_plan_->keys);
+  spent_work_count_ += kCreditPerWork * static_cast<double>(state_.core.get_metrics().get_work_count() - first_count);
+}
+
+void Planner::cancel_plan(JobId id) {
+  if (active_plan_ && id == last_job_) active_plan_->job = nullptr;
+}
+
+bool Planner::continue_plan() {
+  if (!active_plan_ || !active_plan_->build_slice) return false;
+  JobState* job = active_plan_->job;
+  if (job == nullptr) return active_plan_.reset(), false;
+  const uint64_t first_count = state_.core.get_metrics().get_work_count();
+  std::optional<PlacementProblem> result = active_plan_->build_slice();
+  if (!result) return true;
+  active_plan_->build_slice = nullptr;
+  // The planner's own work earns no credit.
+  spent_work_count_ += kCreditPerWork * static_cast<double>(state_.core.get_metrics().get_work_count() - first_count);
+  job->unclaimed_seconds = result->unclaimed_seconds;
+  job->has_empty_problem &= result->tasks.empty();
+  auto problem = std::make_shared<PlacementProblem>(std::move(*result));
   auto placement = std::make_shared<Placement>();
-  is_planning_ = true;
-  const auto finish_plan = [=, this, id = last_job_, plan = job->job.plan, start = job->planned_at] {
-    is_planning_ = false;
-    if (placement->gain < kMinGain) {
-      spent_work_count_ =
-          std::max(spent_work_count_, count_earned_credit() - kMaxCredit) + static_cast<double>(placement->work_count);
-    }
-    spent_work_count_ += kCreditPerWork * static_cast<double>(build_count);
-    next_plan_at_ =
-        start + kMillisecond + static_cast<TimeUs>(kPausePerWorkUs * static_cast<double>(placement->work_count));
-    if (JobState* live_job = state_.find_job(id); live_job != nullptr && live_job->job.plan == plan)
-      apply_placement(*live_job, *keys, *placement);
-  };
-  state_.commands.run_in_background({[=, seed = ++state_.random_count] {
-                                       if (!problem->tasks.empty())
-                                         *placement = improve_placement(std::move(*problem), seed);
-                                     },
-                                     [=, this] { state_.background_results.emplace_back(finish_plan); }});
+  state_.commands.run_in_background(
+      {[=, seed = ++state_.random_count] {
+         if (!problem->tasks.empty()) *placement = improve_placement(std::move(*problem), seed);
+       },
+       [=, this] { state_.background_results.emplace_back([=, this] { finish_plan(*placement); }); }});
+  return false;
+}
+
+void Planner::finish_plan(const Placement& placement) {
+  if (placement.gain < kMinGain) {
+    spent_work_count_ =
+        std::max(spent_work_count_, count_earned_credit() - kMaxCredit) + static_cast<double>(placement.work_count);
+  }
+  next_plan_at_ = active_plan_->started_at + kMillisecond +
+                  static_cast<TimeUs>(kPausePerWorkUs * static_cast<double>(placement.work_count));
+  if (JobState* job = active_plan_->job) apply_placement(*job, active_plan_->keys, placement);
+  active_plan_.reset();
 }
 
 void Planner::apply_placement(JobState& job, const ProblemKeys& keys, const Placement& placement) {
@@ -103,6 +128,7 @@ void Planner::apply_placement(JobState& job, const ProblemKeys& keys, const Plac
     state_.workers[keys.workers[index]].link_share = placement.link_shares[index];
   state_.commands.count_moved_tasks(move_count);
   job.low_gain_plan_count = placement.gain >= kMinGain ? 0 : job.low_gain_plan_count + 1;
+  if (placement.gain >= kNoiseGain) job.improved_at = job.planned_at;
   if (keys.tasks.empty()) return;
   // It takes several plans to cover a job whose problem leaves out workers.
   job.plan_seconds =

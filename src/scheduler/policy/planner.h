@@ -14,15 +14,28 @@ class Planner {
 
   // Starts a plan if one is due.
   void start_plan();
+  // Builds the next slice of the started plan's problem, and starts the search after the last. Returns whether slices
+  // remain.
+  bool continue_plan();
+  // Call when the JobState of job `id` is destroyed or replaced.
+  void cancel_plan(JobId id);
 
  private:
+  struct ActivePlan {
+    JobState* job = nullptr;  // Null if the plan was cancelled.
+    TimeUs started_at = 0;
+    ProblemKeys keys;
+    ProblemBuild build_slice;  // Null once the search has started.
+  };
+
+  void finish_plan(const Placement& placement);
   double count_earned_credit() const;
   bool is_due(const JobState& job) const;
   void apply_placement(JobState& job, const ProblemKeys& keys, const Placement& placement);
 
   PolicyState& state_;
   JobId last_job_ = 0;
-  bool is_planning_ = false;
+  std::unique_ptr<ActivePlan> active_plan_;
   uint64_t last_work_count_ = 0;
   double spent_work_count_ = 0;
   TimeUs next_plan_at_ = 0;

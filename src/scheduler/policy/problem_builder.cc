@@ -85,9 +85,7 @@ class ProblemBuilder {
         core_job_(job.job),
         keys_(keys),
         worker_indexes_(state.workers.size(), kNoIndex),
-        link_rate_(state.cluster.get_typical_link_rate()) {}
-
-  PlacementProblem build_problem() && {
+        link_rate_(state.cluster.get_typical_link_rate()) {
     constexpr size_t kMaxWorkerCount = 256;
     int64_t row_count = 10 * static_cast<int64_t>(state_.core.get_options().work_budget);
     const auto max_worker_rows = row_count / 4;
@@ -96,7 +94,30 @@ class ProblemBuilder {
       if (worker_indexes_[worker] == kNoIndex) row_count -= add_worker(worker, max_worker_rows);
     }
     std::ranges::sort(ordered_tasks_);
-    for (const auto& [is_pending, priority] : ordered_tasks_) add_task(job_.model.get_task(priority));
+    task_indexes_.reserve(ordered_tasks_.size());
+    object_indexes_.reserve(input_count_);
+    problem_.objects.reserve(input_count_);
+  }
+
+  std::optional<PlacementProblem> build_slice() {
+    for (size_t index = 0; index < keys_.workers.size(); ++index) {
+      if (state_.workers[keys_.workers[index]].cpus == problem_.workers[index].slot_count) continue;
+      keys_ = {};
+      job_.has_new_work = true;
+      return PlacementProblem();
+    }
+    worker_indexes_.resize(state_.workers.size(), kNoIndex);
+    for (size_t row_count = 0; next_task_index_ < ordered_tasks_.size(); ++next_task_index_) {
+      if (row_count > 2 * state_.core.get_options().work_budget) return std::nullopt;
+      const TaskIndex task = job_.model.get_task(ordered_tasks_[next_task_index_].second);
+      // Serial cache misses on the rows of the inputs would take a third of the time.
+      for (const ObjectIndex input : core_job_.get_inputs(task)) {
+        __builtin_prefetch(&core_job_.get_object_row(input).attempt);
+        __builtin_prefetch(&core_job_.objects[input].is_available);
+      }
+      add_task(task);
+      row_count += 1 + core_job_.get_inputs(task).size();
+    }
     for (const TaskIndex task : keys_.tasks) add_outside_copies(task);
     add_other_work();
     add_unclaimed_work();
@@ -129,6 +150,7 @@ class ProblemBuilder {
         const TaskIndex task = core_job_.plan->task_order[*rank];
         ordered_tasks_.emplace_back(job_.tasks[task].stage != Stage::kAssigned, job_.model.get_priority(task));
         later_seconds -= job_.tasks[task].open_seconds;
+        input_count_ += core_job_.get_inputs(task).size();
         row_count += kRowsPerTask + std::ssize(core_job_.get_inputs(task)) + core_job_.graph->get_output_count(task);
       }
     }
@@ -190,7 +212,8 @@ class ProblemBuilder {
 
   void add_task(TaskIndex task) {
     const TaskPlacement& placement = job_.tasks[task];
-    const WorkerEntry& home = state_.core.get_worker(placement.home);
+    if (find_worker(placement.listed_home) == kNoIndex) return;  // It has ended or moved since the first slice.
+    const WorkerEntry& home = state_.core.get_worker(placement.listed_home);
     const bool is_assigned = placement.stage == Stage::kAssigned;
     const std::optional<double> ready_seconds = is_assigned ? 0 : estimate_ready_seconds(task);
     const auto attempt = home.attempts.find(core_job_.get_key(task));
@@ -385,6 +408,8 @@ class ProblemBuilder {
   std::vector<uint32_t> worker_indexes_;  // By WorkerIndex.
   const double link_rate_;
   std::vector<std::pair<bool, Priority>> ordered_tasks_;
+  size_t next_task_index_ = 0;  // In `ordered_tasks_`.
+  size_t input_count_ = 0;      // Of `ordered_tasks_`.
   absl::flat_hash_map<TaskIndex, uint32_t> task_indexes_;
   absl::flat_hash_map<ObjectIndex, uint32_t> object_indexes_;
   absl::flat_hash_map<uint32_t, uint32_t> class_indexes_;  // By class.
@@ -394,8 +419,8 @@ class ProblemBuilder {
 
 }  // namespace
 
-PlacementProblem build_problem(PolicyState& state, JobState& job, ProblemKeys& keys) {
-  return ProblemBuilder(state, job, keys).build_problem();
+ProblemBuild start_problem_build(PolicyState& state, JobState& job, ProblemKeys& keys) {
+  return [builder = std::make_shared<ProblemBuilder>(state, job, keys)] { return builder->build_slice(); };
 }
 
 double estimate_remaining_seconds(PolicyState& state, const WorkerEntry& worker, Key task, const Attempt& attempt) {

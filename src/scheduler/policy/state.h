@@ -124,6 +124,8 @@ struct JobState {
   TimeUs next_forecast_at = 0;
   TimeUs started_at = 0;
   TimeUs planned_at = 0;
+  TimeUs improved_at = 0;          // The start of the last plan that saved more than noise.
+  double unclaimed_seconds = 0;    // In the last problem.
   double plan_seconds = 0;         // The time that the last plan covers.
   int low_gain_plan_count = 0;     // Plans in a row that gained little.
   bool has_empty_problem = false;  // The last problem had no task, and none has been queued or assigned since.
