@@ -87,7 +87,8 @@ double ClusterModel::get_slowdown(WorkerIndex worker) const { return workers_[wo
 
 double ClusterModel::get_cpu_slowdown(WorkerIndex worker) const {
   if (cpu_seconds_per_byte_ == 0) return get_slowdown(worker);
-  return workers_[worker].cpu_traffic.get_seconds_per_byte(cpu_seconds_per_byte_) / cpu_seconds_per_byte_;
+  return workers_[worker].cpu_traffic.get_seconds_per_byte(cpu_seconds_per_byte_ * get_slowdown(worker)) /
+         cpu_seconds_per_byte_;
 }
 
 double ClusterModel::get_sustained_rate(WorkerIndex worker) const {
@@ -114,12 +115,23 @@ void ClusterModel::add_run_sample(WorkerIndex worker, RunTimeResidual residual, 
   constexpr double kPriorPrecision = 12;
   constexpr double kMemory = 0.95;
   constexpr double kSurprisingSquaredDeviation = 12;
+  constexpr double kDegreesOfFreedom = 4;
   report_seconds_ += (std::clamp(report_seconds, 0.0, 1.0) - report_seconds_) * (1 - kMemory);
   if (residual.precision == 0) return;
   WorkerSamples& samples = workers_[worker];
-  // A run time that the estimate cannot explain suggests that the worker has changed.
-  const double memory =
-      residual.value * residual.value * residual.precision > kSurprisingSquaredDeviation ? 0.1 : kMemory;
+  const double squared_deviation = residual.value * residual.value * residual.precision;
+  const int sign = residual.value > 0 ? 1 : -1;
+  samples.outlier_count =
+      squared_deviation > kSurprisingSquaredDeviation ? sign * (std::max(sign * samples.outlier_count, 0) + 1) : 0;
+  double memory = kMemory;
+  if (std::abs(samples.outlier_count) > 1) {
+    // Consecutive outliers in one direction suggest that the worker has changed, and with it its CPU time per byte.
+    memory = 0.1;
+    samples.cpu_traffic = {};
+  } else {
+    // A single outlier is more likely an unusual task. This is its weight under Student's t-distribution.
+    residual.precision /= 1 + squared_deviation / kDegreesOfFreedom;
+  }
   samples.weighted_log_slowdown =
       memory * samples.weighted_log_slowdown + residual.precision * (residual.value + std::log(get_slowdown(worker)));
   samples.precision = memory * samples.precision + residual.precision;

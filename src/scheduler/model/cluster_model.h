@@ -69,6 +69,7 @@ class ClusterModel {
   struct WorkerSamples {
     double weighted_log_slowdown = 0;  // The sum over the samples, each weighted by its precision.
     double precision = 0;              // The sum over the samples.
+    int outlier_count = 0;             // Consecutive surprising run times. Negative if they were too short.
     double slowdown = 1;
     double throughput = 0;   // 0: unknown.
     double link_weight = 0;  // The weight of the recent samples of `throughput`.

@@ -43,7 +43,13 @@ RunTimeResidual JobModel::add_sample(TaskIndex task, double seconds) {
   task_samples_.log_seconds[task] = static_cast<float>(log_seconds);
   ClassSamples& own = classes_[job_.plan->task_classes[task]];
   RunTimeResidual residual;
-  if (own.sample_count > 1) residual = {log_seconds - own.log_seconds / own.sample_count, 1 / own.get_variance()};
+  if (own.sample_count > 1) {
+    // Shorter run times mostly measure fixed latencies, which say little about a worker's speed.
+    constexpr double kSignificantSeconds = 0.02;
+    const double mean_log_seconds = own.log_seconds / own.sample_count;
+    const double weight = 1 / (1 + std::pow(kSignificantSeconds / std::min(seconds, std::exp(mean_log_seconds)), 2));
+    residual = {log_seconds - mean_log_seconds, weight / own.get_variance()};
+  }
   double object_bytes = 0;
   bool has_hot_output = false;
   for (const ObjectIndex output : job_.get_outputs(task)) {
@@ -94,11 +100,9 @@ void JobModel::check_estimate(const ClassSamples& samples) {
 
 // Regressions are frequent while samples are few, and again when the order of the last tasks decides the job's end.
 TaskSamples JobModel::start_regression() {
-  constexpr uint32_t kGrowthDivisor = 4;
   const uint32_t count = overall_.sample_count;
   next_sample_count_ =
-      count + 1 +
-      std::max<uint32_t>(std::min(count, job_.counts.open_task_count) / kGrowthDivisor, job_.tasks.size() / 1024);
+      count + 1 + std::max<uint32_t>(std::min(count, job_.counts.open_task_count), job_.tasks.size() / 1024);
   is_regression_running_ = true;
   return task_samples_;
 }
