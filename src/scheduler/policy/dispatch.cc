@@ -111,8 +111,6 @@ bool has_better_worker(const PolicyState& state, const JobState& job, TaskIndex 
          });
 }
 
-bool is_unconstrained_worker(const WorkerEntry& worker) { return worker.resources.empty() && !worker.lifetime_end; }
-
 // One step for one worker. Each function returns whether it has changed a queue.
 class Dispatcher {
  public:

@@ -1,8 +1,10 @@
 #include "scheduler/policy/locality.h"
 
+#include "plan/placement_problem.h"
 #include "scheduler/policy/fetch_requests.h"
 #include "scheduler/policy/parts.h"
 #include "scheduler/policy/queues.h"
+#include "scheduler/policy/space.h"
 
 namespace handoff::policy {
 namespace {
@@ -77,6 +79,40 @@ void claim_for_holder(PolicyState& state, JobState& job, ObjectIndex object) {
   claim_part(state, job, task, holder, std::numeric_limits<double>::infinity());
 }
 
+// A ready task starts at its home before a plan can move it. So it moves at once if an idle worker saves far more run
+// time than the transfers of its inputs and outputs take.
+void move_to_faster_worker(PolicyState& state, JobState& job, TaskIndex task) {
+  constexpr double kMinSlowdownDifference = 0.03;
+  constexpr double kMinGainFactor = 6;
+  constexpr size_t kMaxWorkerCount = 8;
+  const Demand demand = job.job.get_demand(task);
+  const double max_slowdown = state.cluster.get_slowdown(job.tasks[task].home) - kMinSlowdownDifference;
+  std::pair<double, WorkerIndex> best = {max_slowdown, kNone};
+  for (const IdleOrder& order : state.idle_workers | std::views::take(kMaxWorkerCount)) {
+    const WorkerIndex index = std::get<2>(order);
+    const WorkerEntry& worker = state.core.get_worker(index);
+    if (state.workers[index].is_usable && is_unconstrained_worker(worker) && worker.can_fit(demand) &&
+        worker.used_slots + state.workers[index].queued_slots + worker.count_slots(demand) <= worker.cpus)
+      best = std::min(best, {state.cluster.get_slowdown(index), index});
+  }
+  if (best.second == kNone) return;
+  const WorkerEntry& worker = state.core.get_worker(best.second);
+  double bytes = job.model.estimate_output_bytes(task);
+  double overhead_bytes = 0;
+  state.commands.count_lookups(job.job.get_inputs(task).size());
+  for (const ObjectIndex input : job.job.get_inputs(task)) {
+    if (worker.has_present_replica(job.job.get_key(input))) continue;
+    bytes += static_cast<double>(job.job.get_size(input));
+    overhead_bytes += kTransferOverheadBytes;
+  }
+  const double gain_seconds = (max_slowdown - best.first) * job.model.get_run_seconds(task);
+  if (gain_seconds <= kMinGainFactor * (bytes + overhead_bytes) / state.cluster.get_pair_rate() ||
+      bytes > get_usable_bytes(state, worker))
+    return;
+  job.tasks[task].has_left_part = true;
+  move_task(state, job, task, worker.index);
+}
+
 WorkerIndex choose_retry_worker(PolicyState& state, const JobState& job, TaskIndex task) {
   std::optional<std::tuple<bool, bool, double, WorkerIndex>> best;
   for (const WorkerIndex index : state.core.get_live_workers()) {
@@ -122,6 +158,7 @@ void place_task(PolicyState& state, JobState& job, TaskIndex task) {
     job.tasks[task].has_left_part = true;
   } else if (state.get_home(job, task) != kNone) {
     revise_home(state, job, task);
+    move_to_faster_worker(state, job, task);
   }
   enqueue_task(state, job, task);
 }

@@ -11,4 +11,8 @@ void place_task(PolicyState& state, JobState& job, TaskIndex task);
 // Whether `task` has failed before, and `worker` may have been the cause.
 bool is_avoided(const Job& job, TaskIndex task, const WorkerEntry& worker);
 
+inline bool is_unconstrained_worker(const WorkerEntry& worker) {
+  return worker.resources.empty() && !worker.lifetime_end;
+}
+
 }  // namespace handoff::policy
