@@ -357,7 +357,7 @@ resource was level. **No run of "Holds" passed.**
 | 3 at `549848a` | A `rerun = "equivalent"` task was recomputed after it had delivered its results, so the takeover adopted none of its descendants | `7918507`, which [gave a wrong result](code-review-checks.md#the-products-changes) |
 | 1 at `549848a` | The check counted a replica that an old directory brought back after the job's end | `d632799` |
 | 5 at `9a633f4` | The check ignored losses in the new job. An adopted task had been read, and ran again because a lost descendant needed its deleted outputs | `a904ba1` applies the rule for other reruns |
-| 4 at `9a633f4` | A held output of a `rerun = "never"` task lost one of its two holders. A held job makes no new second copy, so the takeover deleted the remaining one, and ran that task and its descendants again | None. `resume.md` documents it, but the check does not excuse it: one lost worker costs an irreplaceable output |
+| 4 at `9a633f4` | A held output of a `rerun = "never"` task lost one of its two holders. A held job makes no new second copy, so the takeover deleted the remaining one, and ran that task and its descendants again | [Fixed afterwards](held-jobs.md#an-irreplaceable-output-that-loses-a-holder); that section has the later runs |
 
 **What these runs do not cover.** `8235570` changed the core's mirroring after them. No history from several machines is later than
 `5226433`, and none has two sites, slow disks or holds. Two attempts gave no result. The machines of the first (`0a8251b`) were

@@ -51,3 +51,30 @@ A job of 10,000 finished tasks with 50,000 small outputs on two workers resumed 
 Little of that is the scheduler's. In one run of its state machine with all 50,000 on one worker, the turn of the takeover took 83 ms,
 that of the handshake 174 ms, and the next 39 ms. So the takeover stays one turn.
 A worker starts no task while it renames, and its running tasks pause if that takes longer than a lease.
+
+## An irreplaceable output that loses a holder
+
+No ["Holds" run](fault-runs.md#runs-for-040) passed. A held job made no new second copy and the takeover required two, so one lost
+worker cost an output with `rerun = "never"`. Now one replica on a responsive worker suffices. An irreplaceable object that is kept
+for a takeover also gets a new copy, in free space only, because any eviction may take it.
+
+Restoring an evicted copy takes the space that the eviction has freed, so an eviction marks the object. Two versions of that mark
+were wrong, although 3,000 seeds passed with the first:
+
+| Mark | Hangs in 15,000 `--hold` seeds from 11000000 | Cause |
+|---|--:|---|
+| Neither referenced nor held, and fewer than two replicas remain | 5 | A mirroring job evicts objects that it still holds for reruns |
+| Unreferenced, and fewer than two replicas remain | 1 of those | Replication counts only durable copies on workers that stay. Only seed 11012799 covers this |
+| Unreferenced, and fewer than two safe durable copies remain (chosen) | 0 | |
+
+| "Holds" seed | Commit | Jobs finished / cancelled / failed / held | Attempts | Violations |
+|---|---|--:|--:|---|
+| 5101 | `48e96da` | 196 / 37 / 18 / 32 | 4,642 | 0 |
+| 5104 | `48e96da` | 186 / 42 / 21 / 32 | 4,406 | 0 |
+| 5101, 5104 | `96abba3` | | | No verdict. At a load average of 270, a restarted worker could not bind its data port in each |
+| 5101 | `96abba3` | 235 / 40 / 26 / 37 | 5,527 | 0 |
+| 5104 | `96abba3` | 218 / 49 / 23 / 38 | 5,191 | **2 `needless_rerun`**, in one job |
+
+**Open.** Those two concern no irreplaceable output. A held output was lost, and its producer's rerun read a current result. The new
+job had adopted that result's task instead of listing it as an upload, so it reran that task and one ancestor. An unconfirmed guess is
+that the client planned to run the task because an ancestor had changed in a rollback of the held job.

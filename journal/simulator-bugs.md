@@ -286,3 +286,59 @@ the scheduler was paused. The worker had restarted with its replicas by then, bu
 
 Such a report is now ignored for a fifth of a lease after a pause, so the lease decides. Testing `was_paused` alone did not cure the seed, because a tick came
 first. `no_loss_before` did, but it also covers the first 12 s of every scheduler, in which a killed worker's tasks should restart at once.
+
+## Early copies against finished work
+
+In seed 4205852, early copies doubled the booked bytes, so a commit was refused although the job needed 7.4 MB of a disk of 16.4 MB.
+In `--hold` seed 11013206, another job's early copies limited a takeover in the same way. The booking now counts these copies
+separately. They count neither against the half disk within which every commit is accepted, nor against a takeover.
+The threshold of a quarter now has tests on both sides.
+
+## Reruns beside irreplaceable outputs
+
+In the four open `--minimal-disks` seeds, the jobs no longer fit with two copies when they stalled:
+
+| Seed | Remaining peak with one copy | Smaller disk |
+|---|---|--:|
+| 3009871 | 57.7 kB, and another job's 28 kB | 79.1 kB |
+| 4004884 | 61.7 MB with another job's outputs, on the only worker | 59.3 MB |
+| 8011852 | 53.1 MB, in a rollback | 52.5 MB |
+| 8019079 | 6.9 MB | 6.6 MB |
+
+The guess that stricter admission would close these was mostly wrong. Many outputs lie ahead of the order only because a loss has
+reopened an earlier task. Failures are too rare to compare variants, so the table counts the seeds with `disks_full` on two workers.
+
+| Variant | Of 8,000 from 3000000 | Of 30,000 from 9000000 | Failing of those | Geometric mean of their job times, s |
+|---|--:|--:|--:|--:|
+| Before | 34 | 130 | 2 | 38.4 |
+| Admission leaves one worker's share of the pool if a job has irreplaceable objects | 23 | 110 | 3 | 41.2 |
+| Early copies even if the job fits twice with its holds | 25 | 96 | 2 | 41.3 |
+| Both | 20 | | | |
+| Early copies from half of the pool | 23 | | | |
+| The third, with the two fixes below (chosen) | | 94 | 0 | 41.3 |
+
+The chosen variant removes a condition. On these disks it costs 8% of the time. It cuts the reruns from 31,408 to 17,750, and the jobs
+that fail for space from 27 to 4. The four seeds pass, but 4004884 still reaches `disks_full`.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 9027194 | After a scheduler restart, a second copy waited for the next slow tick. That looked like a stall, so another job's task was forced into the booked space | The search pauses while such a copy has a target. A first version only withheld the timeout, also for deleted objects. The search then skipped the first task, and 26 jobs failed for space |
+| 9015658 | A job that fit failed beside the holds of one that did not wait for space | Such a job releases its copies too, but only for one that would fit the pool alone |
+
+These seeds were not used during the work, and ran at `96abba3`:
+
+| Mode | First seed | Seeds | Failing |
+|---|--:|--:|---|
+| Default | 22000000 | 30,000 | 0 |
+| Hostile | 23000000 | 15,000 | 0 |
+| `--hold` | 21000000 | 15,000 | 2, which also fail at `25df00f` |
+| `--hold`, hostile | 25000000 | 3,000 | 0 |
+| `--minimal-disks` | 24000000 | 30,000 | 2. At `25df00f`, 4 others fail |
+
+**Open.**
+
+| Seed | Cause |
+|---|---|
+| 24013882, 24029915 | An irreplaceable object is lost after `disks_full`. Once the stored outputs leave no space for two copies, a job can only drop one or fail, because promise 3 forbids deleting a needed output to recompute it later |
+| 21012867 | A job fails for space. A rerun writes all of its 24.5 kB beside 18.7 kB that are still needed, mostly its own earlier outputs, on a disk of 40 kB |
+| 21010032 | Probably an error of the checker. A `Hello` and a takeover share a turn, and the checker lists that worker's replicas only after the turn's records |
