@@ -30,7 +30,8 @@ std::vector<ObjectContent> compute_outputs(const AttemptId& id, const TaskComman
 
 }  // namespace
 
-TaskRunner::TaskRunner(WorkerHost& host) : host_(host), world_(host.world) {}
+TaskRunner::TaskRunner(WorkerHost& host, const worker::Config& config)
+    : host_(host), world_(host.world), max_early_report_count_(config.get_max_early_report_count()) {}
 
 TaskRunner::Sandbox& TaskRunner::get_sandbox(worker::SandboxId id) {
   const auto entry = sandboxes_.find(id);
@@ -209,7 +210,9 @@ void TaskRunner::run_effect(const worker::CollectOutputs& effect) {
   const auto is_reported = std::make_shared<bool>();
   if (const TimeUs delay_us = sandbox.assign->early_report_delay_us(); delay_us > 0) {
     host_.process->schedule_action(delay_us, [this, id = sandbox.id, is_reported] {
-      if (!std::exchange(*is_reported, true)) store_outputs(get_sandbox(id), /*is_synced=*/false);
+      if (early_report_count_ == max_early_report_count_ || std::exchange(*is_reported, true)) return;
+      ++early_report_count_;
+      store_outputs(get_sandbox(id), /*is_synced=*/false);
     });
   }
   // The sandbox is copied, because an early report lets the worker remove it.
@@ -218,6 +221,7 @@ void TaskRunner::run_effect(const worker::CollectOutputs& effect) {
     if (!has_failed && world_.scenario.is_measured)
       world_.timeline.record_success(*sandbox.assign, sandbox.start_time, world_.get_time());
     if (std::exchange(*is_reported, true)) {
+      --early_report_count_;
       for (uint32_t index = sandbox.put_count; index < sandbox.outputs.size(); ++index) {
         host_.store.finish_sync(sandbox.get_output_id(index));
       }

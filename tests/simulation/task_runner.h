@@ -9,6 +9,7 @@
 
 #include "simulation/task_command.h"
 #include "simulation/world.h"
+#include "worker/config.h"
 #include "worker/effects.h"
 
 namespace handoff::simulation {
@@ -19,7 +20,7 @@ class WorkerHost;
 // short one before it exits.
 class TaskRunner {
  public:
-  explicit TaskRunner(WorkerHost& host);
+  TaskRunner(WorkerHost& host, const worker::Config& config);
 
   void run_effect(const worker::PrepareAttempt& effect);
   void run_effect(const worker::StartAttempt& effect);
@@ -78,6 +79,8 @@ class TaskRunner {
   WorkerHost& host_;
   World& world_;
   std::map<worker::SandboxId, Sandbox> sandboxes_;
+  const uint32_t max_early_report_count_;
+  uint32_t early_report_count_ = 0;  // Of the attempts that are reported and not yet synced.
 };
 
 }  // namespace handoff::simulation

@@ -37,7 +37,7 @@ WorkerHost::WorkerHost(WorkerMachine& machine)
       process(std::make_shared<Process>(world.events)),
       incarnation(world.random.draw_bits()),
       store(*this),
-      runner(*this),
+      runner(*this, make_config(machine, incarnation)),
       state_machine_(make_config(machine, incarnation), read_directory(machine.disk), world.get_time()) {
   schedule_effects(world.get_time());
   if (machine.settings.time_limit_us > 0) {
