@@ -67,7 +67,8 @@ moved 0.34 to 0.51 and took 1.18 instead of 1.41 times as long as 0.3.0. The sim
 within 1%, and so did joint, compute and independent with zones over 16 seeds. It has a cost: 16 equal cohorts on 4 simulated workers
 with disks of 5 MB/s moved 27 instead of 4 MB, and took 4% longer. A message for each exit would be exact, and was not tried.
 
-**The rest is not fixed.** docs/performance.md has the times of `9a633f4`. Each variant alternated with it and with 0.3.0:
+**The rest.** `9a633f4` still took 1.26 times 0.3.0's time on control, 1.32 on independent, 1.17 on joint over links and 1.18 on
+full. Each variant alternated with it and with 0.3.0:
 
 | Variant | Workload | Variant, s | `9a633f4`, s | 0.3.0, s |
 |---|---|---|---|---|
@@ -78,6 +79,11 @@ with disks of 5 MB/s moved 27 instead of 4 MB, and took 4% longer. A message for
 | No page cache limit | independent | 5.2, 9.5, 8.7 | 7.7, 7.0, 7.5 | 5.4, 7.2, 7.9 |
 | No page cache limit | joint over links | 10.5, 10.6 | 10.0, 11.5 | 7.9, 8.8 |
 
-So the plans probably explain control, and neither they nor the page cache limit explain joint. With `--no-sync`, joint and
-independent are as fast as on 0.3.0, so their loss lies in how the syncs of 16 workers use one disk. Early copies are the next
-suspect; they were not turned off.
+So the plans explain control. With `--no-sync`, joint and independent were as fast as on 0.3.0. We drew two wrong conclusions from
+such times: that the page cache limit was harmless, and then, from four seeds without early copies, that those explained joint and
+independent. A shared disk varies too much for that. The disk's counters and the workers' peaks vary little, and showed two causes:
+
+| Workloads | Evidence | Cause |
+|---|---|---|
+| independent, joint | 1.4 to 6.1 GB were read back from the disk. A machine without free page reporting showed no loss | [Evictions in a job's first second](page-cache.md#the-first-second-of-a-job) |
+| full | The fullest disk held 2.3 to 2.7 times as much as on 0.3.0 | [Early reports without a limit](early-copies.md#a-limit-on-early-reports) |

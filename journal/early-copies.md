@@ -63,6 +63,25 @@ The last two rows differ only in the sync. The limit has since become 1 GiB on t
 this comparison did not cover. Starting the writeback before the hashing was not built: by our estimate it would save about 1 s over
 the job's seven stages, and it gained nothing in [output-syncing.md](output-syncing.md).
 
+## A limit on early reports
+
+An early report frees the slot at the scheduler, so nothing stopped a worker whose disk had fallen behind from claiming more. With 16
+workers on one disk, some ran far ahead, and plans then moved their outputs away. `full --link-rate 100` with seeds 411 to 413, on a
+32-core machine with a contended host; `f8b80f2` has the variants:
+
+| Variant | Seconds | Bytes moved per byte | Fullest disk, MiB |
+|---|---|---|---|
+| 0.3.0 | 17.5, 19.7, 18.4 | 0.25 to 0.30 | 288 to 323 |
+| No limit | 22.9, 23.5, 21.5 | 0.39 to 0.54 | 694 to 766 |
+| No early reports | 18.7, 19.6, 15.6 | 0.29 to 0.36 | 312 to 334 |
+| The 50 ms begin when the output's batch begins to sync | 17.5, 22.3, 16.5 | 0.24 to 0.35 | 306 to 340 |
+| The same, with batches of 8 MiB | 17.5, 20.8, 17.3 | 0.23 to 0.33 | 304 to 336 |
+
+On fleet eight aligners end together, and the last two variants would make seven wait for the first one's sync. So the chosen rule is
+**at most two unsynced reports per CPU**. On five seeds from 441 it moved 0.21 to 0.35 with peaks of 264 to 326 MiB, against 0.24 to
+0.29 and 286 to 300 MiB for 0.3.0. In the simulator's suites `standard` and `zones` every makespan stayed at 1.00 of the one without it.
+It has not run on a cluster. No variant changed independent, joint or large-objects beyond the noise on that machine.
+
 ## Tests
 
 In 20,000 seeds each of the default and the hostile policy, about 77,000 tasks were saved after a copy had left early, 94 lost an output

@@ -267,3 +267,20 @@ GB that a worker sent:
 The worker's threads fell from 26 to 20 s, and its tasks rose from 20 to 23 s. The ratio of the medians to `--no-sync` fell from 1.18
 to 1.06, against a goal of 1.05. That figure is uncertain: the first `--no-sync` run was the machines' first job, and the one loss moved
 29% more bytes. Over seeds 2 to 5 the ratio of the means is 1.16, against 1.20. Eight machines were not measured.
+
+## The first second of a job
+
+With 16 workers on one disk, independent read 4 to 6 GB back although the disk was always busy. The first measurement of the disk's
+load averaged over the time since boot, and held for a second. The workers wrote gigabytes in that second, and evicted them.
+
+The measurement now restarts when a worker gets its first large replica. With `--link-rate 100`, five seeds from 421, in rotating
+order and at a load average of over 100. Each cell has the median seconds with their range, and the mean GB read:
+
+| Variant | independent | joint |
+|---|---|---|
+| 0.3.0 | 8.7 (8.0 to 14.3); 0.1 | 10.5 (8.6 to 15.5); 2.1 |
+| Before | 15.0 (7.2 to 20.4); 6.1 | 10.9 (10.7 to 11.1); 1.4 |
+| **With the restart** | 9.5 (6.3 to 15.1); 2.2 | 9.8 (7.6 to 10.0); 0.2 |
+| No evictions | 8.6 (7.1 to 18.7); 0 | 9.1 (7.6 to 9.3); 0 |
+
+It was not measured with a disk per worker. There it changes only that first second, and only if the disk is then over 90% busy.
