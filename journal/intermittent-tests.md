@@ -92,8 +92,12 @@ timeouts count ticks already.
 | Cause | Fix |
 |---|---|
 | A request's wait of 3 s for the source's lease counted a pause of the source | `SlicedTimeout` |
-| Each lapsed lease closes the session, and both ends then discard the partial downloads | None yet |
-| A download's rate includes a pause of the scheduler, so it moves to another source and loses the bytes in flight | None yet |
+| Each lapsed lease closes the session, and both ends then discard the partial downloads | Downloads from peers continue, and the scheduler repeats their `Fetch`. A failover still discards them |
+| A download's rate includes a pause of the scheduler, so it moves to another source and loses the bytes in flight | The measurement starts again after a pause |
+
+With only the second fix and the watchdog, 4 of 36 runs failed, with at most 9.05 copies in total against a limit of 8.4. With all three,
+none of 30 did. The first version listed the downloads among the kept replicas of `Welcome`. A worker that had missed the `Fetch` then
+reported a loss just before the download's end, which failed the simulator's check of promise 3.
 
 ## A reference that was read for every task
 

@@ -113,16 +113,13 @@ void ReplicaTable::remove_job(JobId job) {
   while (contains_job(replicas_, job)) remove_replica(ObjectId(replicas_.lower_bound({job, 0, 0})->first));
 }
 
-void ReplicaTable::keep_only(const std::set<ObjectId>& kept_ids) {
-  remove_matching(
-      [&](const ObjectId& id, const Replica& replica) { return replica.owner == 0 && !kept_ids.contains(id); });
+void ReplicaTable::keep_only(const std::set<ObjectId>& kept_ids, const std::set<ObjectId>& download_ids) {
+  remove_matching([&](const ObjectId& id, const Replica& replica) {
+    return replica.owner == 0 && !kept_ids.contains(id) && !download_ids.contains(id);
+  });
   for (const ObjectId& id : kept_ids) {
     if (!replicas_.contains(id)) report_loss(id);
   }
-}
-
-void ReplicaTable::abandon_downloads() {
-  remove_matching([](const ObjectId&, const Replica& replica) { return replica.state < State::kSyncing; });
 }
 
 void ReplicaTable::report_loss(const ObjectId& id) {

@@ -33,9 +33,8 @@ class ReplicaTable {
   // Unknown ids are ignored.
   void remove_replica(const ObjectId& id);
   void remove_job(JobId job);
-  // Removes the replicas that have no owner and are not in `kept_ids`, and reports the kept ones that are absent.
-  void keep_only(const std::set<ObjectId>& kept_ids);
-  void abandon_downloads();
+  // Removes the replicas that have no owner and are in neither set, and reports those of `kept_ids` that are absent.
+  void keep_only(const std::set<ObjectId>& kept_ids, const std::set<ObjectId>& download_ids);
   void report_loss(const ObjectId& id);
 
   void handle_fetch(const pb::Fetch& fetch);

@@ -79,7 +79,6 @@ void Worker::dispatch_event(Disconnected /*event*/) {
 
 void Worker::close_session(const std::string& reason) {
   session_state_ = SessionState::kDisconnected;
-  replicas_.abandon_downloads();
   const TimeUs max_backoff_us =
       lease_us_ > 0 ? std::clamp(lease_us_ / 10, kMinBackoffUs, kMaxBackoffUs) : kMaxBackoffUs;
   backoff_us_ = std::clamp(2 * backoff_us_, kMinBackoffUs, max_backoff_us);
@@ -89,7 +88,7 @@ void Worker::close_session(const std::string& reason) {
   if (std::exchange(last_close_reason_, reason) != reason) context_.effects.emplace_back(Log{reason + "; retrying"});
 }
 
-void Worker::handle_welcome(const pb::Welcome& welcome, uint64_t session_epoch) {
+void Worker::handle_welcome(const pb::Welcome& welcome, const pb::SchedulerFrame& frame) {
   if (identity_.cluster_id != 0 && identity_.cluster_id != welcome.cluster_id()) {
     return exit_process(1, fmt::format("the worker directory has cluster_id={:016x} and the scheduler has "
                                        "cluster_id={:016x}; pass --reset to delete the directory's data",
@@ -97,7 +96,7 @@ void Worker::handle_welcome(const pb::Welcome& welcome, uint64_t session_epoch) 
   }
   identity_.cluster_id = welcome.cluster_id();
   session_state_ = SessionState::kWelcomed;
-  session_epoch_ = session_epoch;
+  session_epoch_ = frame.session_epoch();
   backoff_us_ = 0;
   last_close_reason_.clear();
   lease_us_ = static_cast<TimeUs>(welcome.lease_us());
@@ -120,7 +119,11 @@ void Worker::handle_welcome(const pb::Welcome& welcome, uint64_t session_epoch) 
   }
   std::erase_if(identity_.job_tokens, [&](const auto& entry) { return !live_jobs.contains(entry.first); });
   attempts_.keep_only(collect_ids<AttemptId>(welcome.resumed_attempts()));
-  replicas_.keep_only(collect_ids<ObjectId>(welcome.kept_replicas()));
+  std::set<ObjectId> download_ids;
+  for (const pb::SchedulerMessage& message : frame.messages()) {
+    if (message.has_fetch()) download_ids.insert(from_proto(message.fetch().id()));
+  }
+  replicas_.keep_only(collect_ids<ObjectId>(welcome.kept_replicas()), download_ids);
 }
 
 void Worker::handle_refusal(const pb::Refusal& refusal) {

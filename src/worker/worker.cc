@@ -94,7 +94,7 @@ uint64_t Worker::get_free_disk_bytes() const {
 void Worker::dispatch_event(FrameReceived event) {
   for (pb::SchedulerMessage& message : *event.frame.mutable_messages()) {
     if (session_state_ == SessionState::kAwaitingWelcome && message.has_welcome()) {
-      handle_welcome(message.welcome(), event.frame.session_epoch());
+      handle_welcome(message.welcome(), event.frame);
     } else if (session_state_ >= SessionState::kAwaitingWelcome && message.has_refusal()) {
       handle_refusal(message.refusal());
     } else if (session_state_ >= SessionState::kWelcomed && event.frame.session_epoch() == session_epoch_) {

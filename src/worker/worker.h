@@ -72,7 +72,7 @@ class Worker {
   void dispatch_event(const StatisticsUpdated& event);
   void dispatch_event(DiskProbed event);
   bool is_disk_hung() const;
-  void handle_welcome(const pb::Welcome& welcome, uint64_t session_epoch);
+  void handle_welcome(const pb::Welcome& welcome, const pb::SchedulerFrame& frame);
   void handle_refusal(const pb::Refusal& refusal);
   void close_session(const std::string& reason);
   void advance_session();

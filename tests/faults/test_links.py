@@ -41,6 +41,21 @@ def test_busy_holder_is_not_lost(cluster, workload):
     cluster.check_promises()
 
 
+def test_download_continues_after_a_reconnect(cluster, workload):
+    size_bytes = 4 * MEGABYTE
+    submit_pair(cluster, workload, size_bytes)
+    link = cluster.data_links["source"].to_client
+    link.hold_at_bytes = size_bytes / 2
+    cluster.add_worker("destination", shape=1)
+    wait_until(link.is_blocked, "half of the object is sent")
+    cluster.control_links["destination"].cut_connections()
+    wait_until(lambda: cluster.read_log("scheduler").count("destination is active") > 1, "the worker reconnects")
+    link.release()
+    cluster.finish_workload(workload)
+    assert link.byte_count < 1.05 * size_bytes
+    cluster.check_promises()
+
+
 def test_hot_object_is_fetched_once_per_worker_although_a_relay_dies(cluster, workload):
     size, relays = 2 * MEGABYTE, [f"relay-{index}" for index in range(8)]
     cluster.start_stall_watchdog()

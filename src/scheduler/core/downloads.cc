@@ -115,6 +115,11 @@ void handle_fetch_progress(State& state, WorkerEntry& worker, const pb::FetchPro
   const bool has_advanced =
       std::exchange(download->received_bytes, message.received_bytes()) < message.received_bytes();
   if (download->source != kClientSource) {
+    // Whatever paused the scheduler may have paused the download too, so the measurement of its rate starts again.
+    if (state.was_paused() || state.now < state.stale_reports_until) {
+      download->changed_at = state.now;
+      download->changed_offset = download->received_bytes;
+    }
     if (!offer_swarm(state, worker, message.id(), *download)) offer_sources(state, worker, message.id(), *download);
     return notify_transfer(state, Change::kDownloadAdvanced, key, worker, *download);
   }

@@ -173,16 +173,38 @@ bool is_unconfirmed_download(const Job& job, const WorkerEntry& worker, const pb
          worker.get_replica_state(job.get_key(entry.id().object())) != ReplicaState::kDurable;
 }
 
+// A download from a peer needs no scheduler, so it continues between two sessions of one worker process.
+void forget_downloads(State& state, WorkerEntry& worker, bool keeps_peer_downloads) {
+  for (const Key key : worker.list_downloads()) {
+    if (!keeps_peer_downloads || worker.downloads.at(key).source >= state.workers.size())
+      forget_replica(state, state.get_job(key), get_index(key), worker);
+  }
+}
+
+// The worker keeps the downloads that have a Fetch in the frame of the Welcome.
+// A Fetch or its report may have been lost with the connection. The worker reports again for a new fetch_id.
+void repeat_fetches(State& state, WorkerEntry& worker) {
+  for (const Key key : worker.list_downloads()) {
+    Download& download = worker.downloads.at(key);
+    download.fetch_id = state.next_fetch_id++;
+    start_download(state, state.get_job(key), get_index(key), worker, download.source, download.is_durable);
+  }
+}
+
 // Adopts the reported replicas that are valid, and forgets the listed ones that were not reported. An unneeded replica
 // is deleted only at the end of the turn, because a later event of the turn may report a loss that needs it.
 void reconcile_replicas(State& state, WorkerEntry& worker, const pb::Hello& hello) {
   absl::flat_hash_map<ObjectId, ReplicaState> reported_states;
+  auto running_downloads = worker.downloads;
   for (const pb::InventoryEntry& entry : hello.replicas()) {
     const Job* job = find_object_job(state, entry.id());
-    if (job == nullptr || is_unconfirmed_download(*job, worker, entry)) continue;
+    if (job == nullptr) continue;
+    running_downloads.erase(job->get_key(entry.id().object()));
+    if (is_unconfirmed_download(*job, worker, entry)) continue;
     reported_states[from_proto(entry.id())] = entry.is_cache() ? ReplicaState::kCache : ReplicaState::kDurable;
   }
   for (const Key key : worker.list_replicas()) {
+    if (running_downloads.contains(key)) continue;
     const auto reported = reported_states.find({get_job_id(key), get_index(key), worker.replicas.at(key).attempt});
     if (reported == reported_states.end()) {
       forget_replica(state, state.get_job(key), get_index(key), worker);
@@ -298,6 +320,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   WorkerEntry& worker = find_or_add_worker(state, hello.worker_id());
   disconnect_worker(state, worker);
   const bool is_restarted = worker.record.incarnation() != hello.incarnation();
+  forget_downloads(state, worker, /*keeps_peer_downloads=*/!is_restarted);
   if (is_restarted) {
     worker.drain_deadline = 0;
     worker.incoming.finished_bytes = worker.outgoing.finished_bytes = 0;
@@ -348,6 +371,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   state.workers_by_connection[connection] = worker.index;
   *state.outbox.add_message(worker)->mutable_welcome() = std::move(welcome);
   for (const Job* job : state.list_live_jobs()) state.outbox.add_job_token(worker, job->journaled);
+  repeat_fetches(state, worker);
 }
 
 void handle_ready(State& state, WorkerEntry& worker) {
@@ -413,7 +437,7 @@ void disconnect_worker(State& state, WorkerEntry& worker) {
   state.outbox.close_connection(worker);
   set_session(state, worker, SessionState::kDisconnected);
   worker.is_digest_pending = false;
-  for (const Key key : worker.list_downloads()) forget_replica(state, state.get_job(key), get_index(key), worker);
+  forget_downloads(state, worker, /*keeps_peer_downloads=*/true);
   if (worker.syncing_count == 0) return;
   for (const Key key : worker.list_replicas()) {
     if (worker.get_replica_state(key) != ReplicaState::kSyncing) continue;

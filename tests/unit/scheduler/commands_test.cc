@@ -108,6 +108,18 @@ TEST_F(CommandsTest, EachChangeOfSourceWaitsTwiceAsLong) {
   }
 }
 
+TEST_F(CommandsTest, PauseOfTheSchedulerRestartsTheMeasurementOfADownload) {
+  ASSERT_TRUE(start_fetch(kReceiver, kHolder));
+  const TimeUs start_us = now_;
+  advance_time(kSecond);
+  report_progress(1000);
+  EXPECT_EQ(get_download(kReceiver).changed_at, start_us);
+  scheduler_->set_time(now_ += options_.lease_us, 0);
+  report_progress(2000);
+  EXPECT_EQ(get_download(kReceiver).changed_at, now_);
+  EXPECT_EQ(get_download(kReceiver).changed_offset, 2000);
+}
+
 TEST_F(CommandsTest, FailureOfARelayInterruptsItsChildren) {
   ASSERT_TRUE(start_fetch(kRelay, kHolder));
   ASSERT_TRUE(start_fetch(kReceiver, kRelay));
