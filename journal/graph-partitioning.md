@@ -32,9 +32,6 @@ job's lines shuffled, as means of 20 seeds (3 for stencil and random, 1 for the 
 
 Annealing shows 1 to 4% of headroom, for far more CPU than the 20 ms that a batch may take. It was not kept.
 
-No library was tried. METIS and Scotch minimize cuts of ordinary graphs, and the one hypergraph partitioner that
-`apt-cache search` found in Debian is Zoltan, which is part of Trilinos.
-
 The chosen method bisects recursively and splits cut nets between the halves. Each bisection takes the cheaper of two
 candidates, both refined by Fiduccia-Mattheyses (FM) passes with one balance constraint per stage:
 
@@ -69,6 +66,26 @@ selection penalty share 0.25, 60 coarsest vertices, clusters up to 10% of a stag
   400 parts from 8.5 to 6.2 s, at 0.216 either way.
 - The shuffle gets exactly 4 aligners, 3 merges and 3 calls per part. Its busiest link carries 1.05 times the mean, or
   1.20 with the 48 inputs of the one report.
+
+## METIS
+
+`c094e47` (branch `experiment/metis`) runs Debian's METIS 5.1.0 on the benchmark's scenarios, with one balance constraint per stage. METIS
+cuts ordinary graphs, so each object became a clique of its tasks, or a star above 16. The imbalance is the sum over the stages of the
+largest part, relative to the least possible sum. Times include building the graph, which was not optimized.
+
+| Scenario | Copies: ours | METIS, recursive | METIS, k-way | Imbalance, in that order | ms, in that order |
+|---|--:|--:|--:|---|---|
+| joint-4 | 0.350 | 0.347 | 0.394 | 1.00, 1.01, 1.01 | 2.3, 14, 32 |
+| joint-16 | 0.958 | 0.974 | 0.977 | 1.00, 1.13, 1.05 | 4.4, 28, 101 |
+| batch-8 | 0.514 | 0.526 | 0.558 | 1.01, 1.06, 1.06 | 14, 62, 152 |
+| shuffle-16 | 1.043 | 1.043 | 1.043 | 1.00, 1.00, 1.00 | 4.0, 19, 65 |
+| stencil-16 | 0.072 | 0.151 | 0.153 | 1.00, 1.07, 1.04 | 13, 236, 709 |
+| random-16 | 0.313 | 0.580 | 0.390 | 1.18, 1.22, 1.12 | 67, 694, 2,207 |
+| giant-400 | 0.215 | 0.224 | 0.214 | 2.46, 2.69, 2.55 | 4,489, 11,836, 14,254 |
+
+It would replace about 650 lines, and its recursive method copies about as much on campaigns. But it balances them worse, copies twice as
+much on a stencil, and takes 2.6 to 55 times as long, so ours stays. Its options were not tuned. The available conda-forge packages
+included neither KaHyPar nor Mt-KaHyPar, and Zoltan, which is part of Trilinos, was not tried.
 
 ## Choosing the number of parts
 

@@ -20,8 +20,8 @@ is 0.3.0's policy with early copies.
 
 Only the last was built. The cost is each task's weight times the fifth power of its finish plus its tail, with the same
 price on each worker's CPU and link totals. Parts are still claimed and partitioned as before. Without the partitioner, joint
-moved 0.375 instead of 0.366 and fleet took about 5% longer, so it stays. No other partitioner was tried, because ours was
-not extended.
+moved 0.375 instead of 0.366 and fleet took about 5% longer, so it stays. [METIS](graph-partitioning.md#metis) was
+tried later.
 
 ## What each change gained
 
@@ -180,14 +180,65 @@ Each row disables one mechanism. Figures are makespans over those with it; diffe
 | `claim_for_holder`; `add_unclaimed_work` | 0.99 to 1.01, with up to 7% more bytes on the shapes | They stay |
 | Other jobs' work on a worker | Several jobs 1.00 | Stays, because no suite has several jobs on ample disks |
 
+## Plans that gained nothing
+
+The emulator's `control` took 146 to 171 µs of CPU time per task, against 42 in 0.3.0. A log of the plans showed one in nearly every
+turn, each with a gain under 1%: every claim counted as new work, and the credit was too generous to stop them. Those plans also moved
+tasks, because an object of 10 kB looked free.
+
+| Change | Effect | Kept |
+|---|---|---|
+| A pause in proportion to the plan's work over the cluster's CPUs | 69 µs, but joint 1.016 and half of full 1.019, on 10 and 3 seeds | No |
+| Exponential backoff after gains under 0.5%, only while unclaimed tasks remain | With the next row, 57, 42, 49 µs against 149, 135, 136; 0.3.0 took 38, 40, 44 in turn | Yes |
+| A regression at each doubling of the samples, instead of each quarter more | It had become the largest entry of the profile. Traces 1.003 against 1.009 | Yes |
+| A transfer costs a further 50 or 200 kB | Real workers moved 0.08 and 0.066 on control, instead of 0.11; 0.3.0 moves 0.065 | 200 kB |
+| The event loop builds a problem in slices of 8,192 rows, and prefetches them | With the other changes, `latency` p99 22.3, 22.1, 19.0 ms against 23.7, 25.7, 22.9. Without slices a build still took 6 to 9 ms | Yes |
+
+With real workers on 10 CPUs and tmpfs, control took 1.62, 1.65, 1.87, 1.82 and 1.73 s, and 0.3.0 in turn 1.40, 1.72, 1.71, 1.70 and 1.67 s.
+The scheduler's CPU time in so short a job is still 81 to 94 µs per task, against 43 to 60.
+
+## Critical paths on slow workers
+
+0.3.0 takes 1.25 to 1.45 times the larger of work and critical path on random pipelines, depending on the seeds, and 1.51 times on traces.
+That bound ignores transfers and puts the path on a worker without slowdown, so the goal of 0.9 needs 30 to 50% of the gap to it.
+
+The worst trace (1.78) showed two faults. A worker with a true slowdown of 1.39 was estimated at 0.5 to 32, because one unusual task
+erased its history. And a task that became ready started at its home before a plan could move it. Neither fix gains much alone, which
+is why the earlier try with two outliers had failed. On 15 Nextflow traces, with 4 workers of 8 CPUs and six seeds:
+
+| Change | Ratio | Over 5% slower, of 90 |
+|---|--:|--:|
+| None | 1.009 | 29 |
+| Two outliers for a change, Student's t weights, and little weight for tasks under 20 ms | 0.995 | 27 |
+| A ready task moves to a faster idle worker | 0.995 | 31 |
+| **Both** | 0.933 | 13 |
+| Both, and a margin of at most 0.1 on a task's time | 0.944, and fleet 1.03 | 15 |
+| Both, and residuals against the regression's prediction | 0.947 | 13 |
+
+A worker that has changed also loses its samples of CPU time per byte, and its slowdown becomes their prior. On 40 runs of independent with a
+worker that slows tenfold after 4 to 8 s, that took the makespan from 0.96 to 0.87 of 25df00f's. More weight for the outliers gave 0.91.
+
+On seeds from 2001, which no choice used; the trace files are the same:
+
+| Suite | 25df00f | Afterwards | Over 5% slower, of 60 | Worst |
+|---|--:|--:|---|---|
+| Random pipelines | 0.99 | 0.98 | 12 to 8 | 1.32 to 1.29 |
+| Traces | 0.99 | 0.94 | 10 to 6 | 1.32 to 1.42 |
+
+With the changes of both sections, the presets with zones took these multiples of 25df00f's makespans, on seeds from 1001: joint 1.004
+(120 seeds), compute 0.999 (16), fleet 0.998 (60) and half of full 1.002 (30). None of these changes has run on a cluster of machines.
+
+Without `add_unclaimed_work`, random pipelines now take 1.015. Without `claim_for_holder` no suite changes, but none of them has
+input files, so it stays.
+
 ## What is left
 
 - **fleet** is limited by its links: each worker moves about 4.7 GB each way at 200 to 250 MB/s, and two broadcasts add 3 s each.
-- **Random pipelines** have not improved: at 0bed457, 1.00 on seeds from 501, with 11 of 60 over 5% slower. The two worst (1.56 and
-  1.54) have disks below 32 MiB. The next (1.35, seed 544) moves readers away from a relay chain, and their downloads probably slow it.
-- **A worker that slows tenfold near the end** holds inputs of a cohort that a plan has spread. With `--slow-from-s 8`, independent took
-  up to 3.4 times 0.3.0's time. Over 36 such cases the ratio is 1.03, and 8 take under two thirds.
+- **Random pipelines** are at 0.97 to 1.00. Five of the six worst on seeds from 501 and 1001 (1.42 to 1.96) have disks below 32 MiB.
+  The sixth (1.41, seed 1094) has 92,000 moves for 2,821 tasks, for an unknown reason. Seed 544 (1.32) moves readers away from a relay
+  chain, and their downloads probably slow it.
+- **A worker that slows tenfold near the end** still takes independent to 26 s on average. In the one run examined, it kept downloading inputs
+  for 40 s, while its estimated slowdown was 4.
 - **Bytes.** compute moves about 0.45, because a byte on an idle link is cheap. half of full moves 0.51 to 0.53: five or six
   workers run a batch's calls, since the others' disks are too full to claim further parts.
-- **The event loop** builds each problem, in about 10 ms, which is now its longest regular turn.
-- **Size.** The policy, the model, the timeline and the search have 5,690 lines, against 0.3.0's 4,100.
+- **Size.** The policy, the model, the timeline and the search have 5,840 lines, against 0.3.0's 4,100.

@@ -65,6 +65,9 @@ and the busiest worker had 1.3 to 2.3 times the mean CPU time, with zones or wit
 | fleet, two sites with 1 Gbit/s | 76.5 | 39.1 | 10.9 to 1.1 |
 | Half of full for 16 | 192 | 168 | 66 to 25 |
 
+The real runs with the cap thus took 0.87 of the time without it, although the two series did not alternate. With the planner of 0.4.0,
+the simulator gives 1.01 for two learned sites of four machines: 35.8 s against 35.4 s, on 24 seeds from 1001.
+
 In the simulator a survey of 400 workers takes 16 ms of the event loop. For 4,000 it takes 0.26 s, of which one turn has
 44 ms, and 0.06 s in the background.
 
