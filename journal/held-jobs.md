@@ -76,5 +76,9 @@ were wrong, although 3,000 seeds passed with the first:
 | 5104 | `96abba3` | 218 / 49 / 23 / 38 | 5,191 | **2 `needless_rerun`**, in one job |
 
 **Open.** Those two concern no irreplaceable output. A held output was lost, and its producer's rerun read a current result. The new
-job had adopted that result's task instead of listing it as an upload, so it reran that task and one ancestor. An unconfirmed guess is
-that the client planned to run the task because an ancestor had changed in a rollback of the held job.
+job had adopted that result's task instead of listing it as an upload, so it reran that task and one ancestor. By the history and the
+code, the client did not skip the task because an ancestor had changed its outputs in a rollback of the held job. `check_resume.py` allows
+such a run, but `check_hold.py` counts every current result as available. The results were right. Neither the product nor the check has changed.
+
+The aborted runs led to a fix: a worker now waits up to 5 s for its port. A child of the killed worker that had not reached `exec`
+probably still had the socket.

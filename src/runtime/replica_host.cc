@@ -1,6 +1,7 @@
 #include "runtime/replica_host.h"
 
 #include <asio/steady_timer.hpp>
+#include <thread>
 
 #include "base/log.h"
 #include "runtime/task_runner.h"
@@ -25,7 +26,15 @@ absl::Status ReplicaHost::open_data_port(const TlsContext& tls, const DataPortOp
             page_cache_.record_event(PageCache::Event::kServed, {&id, 1});
           },
       .on_replica_unreadable = [this](const ObjectId& id) { loop_.post_event(ReplicaUnreadable{id}); }};
-  HANDOFF_ASSIGN_OR_RETURN(data_port_, DataPort::start(tls, options, std::move(callbacks)));
+  // A child of a killed worker that had not yet reached exec keeps that worker's port until it has exited.
+  constexpr TimeUs kBindTimeoutUs = 5 * kSecond;
+  const TimeUs deadline_us = get_time_us() + kBindTimeoutUs;
+  absl::StatusOr<std::unique_ptr<DataPort>> port = DataPort::start(tls, options, callbacks);
+  while (get_errno(port.status()) == EADDRINUSE && get_time_us() < deadline_us) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    port = DataPort::start(tls, options, callbacks);
+  }
+  HANDOFF_ASSIGN_OR_RETURN(data_port_, std::move(port));
   return absl::OkStatus();
 }
 

@@ -171,11 +171,18 @@ class Cluster:
         self.scheduler.wait()
         self.scheduler = None
 
-    def start_worker(self, *arguments: Argument, name: str = "", cpus: int = 2, wait: bool = True) -> Worker:
+    def start_worker(
+        self,
+        *arguments: Argument,
+        name: str = "",
+        cpus: int = 2,
+        wait: bool = True,
+        listen_address: str = "127.0.0.1:0",
+    ) -> Worker:
         """A `name` that was used before restarts that worker on its directory."""
         name = name or f"worker-{len(self.workers)}"
         directory = self.directory / name
-        options: list[Argument] = ["--directory", directory, "--name", name, "--cpus", cpus, "--listen", "127.0.0.1:0"]
+        options: list[Argument] = ["--directory", directory, "--name", name, "--cpus", cpus, "--listen", listen_address]
         worker = self.workers[name] = Worker(name, directory, self.spawn(name, "worker", *options, *arguments))
         if wait:
             self.wait_for_workers([name])

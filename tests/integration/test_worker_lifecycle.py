@@ -4,6 +4,7 @@ import ctypes
 import os
 import shutil
 import signal
+import socket
 import time
 from pathlib import Path
 
@@ -333,3 +334,17 @@ def test_workers_lists_the_stated_zone(start_cluster):
     cluster.start_worker(name="other")
     assert {row["name"]: row["zone"] for row in cluster.get_json("workers")} == {"stated": "rack-7", "other": ""}
     assert "rack-7" in cluster.run("workers").stdout
+
+
+@pytest.mark.parametrize("is_released", [True, False])
+def test_worker_waits_briefly_for_a_data_port_that_is_in_use(cluster, is_released):
+    address = cluster.reserve_address()
+    with socket.create_server(("127.0.0.1", int(address.partition(":")[2]))):
+        worker = cluster.start_worker(listen_address=address, wait=False)
+        if not is_released:
+            assert worker.process.wait(TIMEOUT_SECONDS) == 1
+            assert f"cannot listen on {address}" in cluster.read_log(worker.name)
+            return
+        wait_until((worker.directory / "bin" / "handoff").exists, "the worker has opened its directory")
+        time.sleep(0.5)
+    cluster.wait_for_workers([worker.name])
