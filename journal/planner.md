@@ -235,8 +235,12 @@ input files, so it stays.
 
 - **fleet** is limited by its links: each worker moves about 4.7 GB each way at 200 to 250 MB/s, and two broadcasts add 3 s each.
 - **Random pipelines** are at 0.97 to 1.00. Five of the six worst on seeds from 501 and 1001 (1.42 to 1.96) have disks below 32 MiB.
-  The sixth (1.41, seed 1094) has 92,000 moves for 2,821 tasks, for an unknown reason. Seed 544 (1.32) moves readers away from a relay
+  The sixth (1.41, seed 1094) has 92,000 moves for 2,821 tasks; see the next item. Seed 544 (1.32) moves readers away from a relay
   chain, and their downloads probably slow it.
+- **Chains that alternate between a whole worker and one CPU**, as in seed 1094. The dispatcher runs such tasks in batches, and the
+  timeline does not, so plans keep moving them. With `--max-tasks 20000`, one run took 58.0 s with 380,000 moves, 45.9 s without plans,
+  and 40.6 s on 0.3.0. Starting the widest task first in the timeline left 29,000 moves, but still took 58.3 s. Letting a wide task
+  collect slots while too few narrow ones are queued took 68.1 s. Neither was kept.
 - **A worker that slows tenfold near the end** still takes independent to 26 s on average. In the one run examined, it kept downloading inputs
   for 40 s, while its estimated slowdown was 4.
 - **Bytes.** compute moves about 0.45, because a byte on an idle link is cheap. half of full moves 0.51 to 0.53: five or six
