@@ -42,6 +42,7 @@ void count_transfer(State& state, WorkerEntry& worker, LinkLoad& load, uint64_t 
 
 // Frees the download's share of both links.
 void detach_download(State& state, WorkerEntry& worker, Key key) {
+  release_source_link(state, worker, key);
   Download& download = worker.downloads.at(key);
   const WorkerIndex source = std::exchange(download.source, kNone);
   if (source == kNone) return;
@@ -51,14 +52,8 @@ void detach_download(State& state, WorkerEntry& worker, Key key) {
   count_transfer(state, worker, worker.incoming, size_bytes, -1);
   if (source == kClientSource) {
     state.get_job(key).uploads.in_flight.erase(get_index(key));
-    return;
-  }
-  WorkerEntry& holder = state.get_worker(source);
-  --holder.replicas.at(key).upload_count;
-  count_transfer(state, holder, holder.outgoing, size_bytes, -1);
-  // The second one makes up for an entry that turns out to need no copy.
-  for (int count = 0; count < 2 && !holder.waiting_copies.empty(); ++count, holder.waiting_copies.pop_front()) {
-    state.worklists.underreplicated_objects.push_back(holder.waiting_copies.front());
+  } else {
+    --state.get_worker(source).replicas.at(key).upload_count;
   }
 }
 
@@ -218,10 +213,22 @@ void start_download(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
   WorkerEntry& holder = state.get_worker(source);
   Replica& source_replica = holder.replicas.at(key);
   ++source_replica.upload_count;
+  download.uses_source_link = true;
   count_transfer(state, holder, holder.outgoing, job.get_size(object), 1);
   if (!source_replica.is_present()) download.depth = holder.downloads.at(key).depth + 1;
   fetch->set_source_address(holder.data_address);
   fetch->set_source_worker_id(holder.record.worker_id());
+}
+
+void release_source_link(State& state, WorkerEntry& worker, Key key) {
+  Download& download = worker.downloads.at(key);
+  if (!std::exchange(download.uses_source_link, false)) return;
+  WorkerEntry& holder = state.get_worker(download.source);
+  count_transfer(state, holder, holder.outgoing, worker.replicas.at(key).size_bytes, -1);
+  // Two waiting objects are retried, because one may no longer need a copy.
+  for (int count = 0; count < 2 && !holder.waiting_copies.empty(); ++count, holder.waiting_copies.pop_front()) {
+    state.worklists.underreplicated_objects.push_back(holder.waiting_copies.front());
+  }
 }
 
 void interrupt_download(State& state, WorkerEntry& worker, Key key) {

@@ -28,6 +28,8 @@ void request_verification(State& state, WorkerEntry& holder, Key key);
 // Tells `worker` to download `object` from `source`, which may be kClientSource, or moves its download there.
 void start_download(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, WorkerIndex source,
                     bool is_durable);
+// Removes the download from the outgoing load of its source, until the next start_download. Idempotent.
+void release_source_link(State& state, WorkerEntry& worker, Key key);
 // Leaves the download without a source, and likewise those that it relays to, which would otherwise wait forever.
 void interrupt_download(State& state, WorkerEntry& worker, Key key);
 

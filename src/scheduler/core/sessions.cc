@@ -438,6 +438,8 @@ void disconnect_worker(State& state, WorkerEntry& worker) {
   set_session(state, worker, SessionState::kDisconnected);
   worker.is_digest_pending = false;
   forget_downloads(state, worker, /*keeps_peer_downloads=*/true);
+  // The worker may have died, and must not block other transfers from its sources until it is declared lost.
+  for (const Key key : worker.list_downloads()) release_source_link(state, worker, key);
   if (worker.syncing_count == 0) return;
   for (const Key key : worker.list_replicas()) {
     if (worker.get_replica_state(key) != ReplicaState::kSyncing) continue;

@@ -67,6 +67,7 @@ struct Download {
   uint8_t switch_count = 0;    // Times that the policy has replaced a working source.
   bool is_redirected = false;  // It has had more than one source.
   bool was_corrupt = false;
+  bool uses_source_link = false;  // It is counted in WorkerEntry::outgoing of `source`.
 };
 
 struct Attempt {

@@ -120,6 +120,42 @@ TEST_F(CommandsTest, PauseOfTheSchedulerRestartsTheMeasurementOfADownload) {
   EXPECT_EQ(get_download(kReceiver).changed_offset, 2000);
 }
 
+TEST_F(CommandsTest, DownloadsOfADisconnectedWorkerDoNotDelayASecondCopy) {
+  const auto job = compile_json_lines(R"({"name":"make","command":"true","outputs":["a","b","c","d"]}
+{"name":"download","command":"true","outputs":["x"],"results":["x"],"rerun":"never"}
+{"name":"read","command":"true","inputs":["make/a","make/b","make/c","make/d"],"cpus":8})");
+  submit_job(job.value().graph);
+  ASSERT_EQ(commands_->assign_task(make_key(2, 0), kHolder), Refusal::kNone);
+  send_attempt_succeeded(kHolder + 1, {2, 0, 1}, std::vector<uint64_t>(4, 10 << 20));
+  for (const ObjectIndex object : {0, 1, 2, 3})
+    ASSERT_TRUE(commands_->start_fetch(make_key(2, object), kRelay, kHolder, /*is_durable=*/false));
+  ASSERT_EQ(commands_->assign_task(make_key(2, 1), kHolder), Refusal::kNone);
+  send_attempt_succeeded(kHolder + 1, {2, 1, 1}, {10});
+  ASSERT_EQ(std::ranges::count_if(advance_time(kSecond), &pb::SchedulerMessage::has_fetch), 0);
+
+  scheduler_->handle_disconnect(kRelay + 1);
+  EXPECT_EQ(std::ranges::count_if(advance_time(kSecond), &pb::SchedulerMessage::has_fetch), 1);
+  connect_worker(kRelay + 1);
+  EXPECT_EQ(get_worker(kHolder).outgoing.transfer_count, 5);
+}
+
+TEST_F(CommandsTest, WelcomeRepeatsAFetchUnlessItsSourceHasLostTheReplica) {
+  add_cache_copy(kRelay);
+  ASSERT_TRUE(start_fetch(kReceiver, kRelay));
+  take_messages();
+  const uint64_t fetch_id = get_download(kReceiver).fetch_id;
+  scheduler_->handle_disconnect(kReceiver + 1);
+  connect_worker(kReceiver + 1);
+  EXPECT_EQ(std::ranges::count_if(take_messages(), &pb::SchedulerMessage::has_fetch), 1);
+  EXPECT_NE(get_download(kReceiver).fetch_id, fetch_id);
+
+  scheduler_->handle_disconnect(kReceiver + 1);
+  send_replica_lost(kRelay + 1, {1, 0, 1});
+  connect_worker(kReceiver + 1);
+  EXPECT_EQ(std::ranges::count_if(advance_time(kSecond), &pb::SchedulerMessage::has_fetch), 0);
+  EXPECT_TRUE(get_worker(kReceiver).replicas.empty());
+}
+
 TEST_F(CommandsTest, FailureOfARelayInterruptsItsChildren) {
   ASSERT_TRUE(start_fetch(kRelay, kHolder));
   ASSERT_TRUE(start_fetch(kReceiver, kRelay));
