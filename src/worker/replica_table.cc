@@ -368,6 +368,10 @@ uint64_t ReplicaTable::compute_digest() const {
   return digest;
 }
 
+bool ReplicaTable::has_verified_replicas() const {
+  return std::ranges::any_of(replicas_, [](const auto& entry) { return entry.second.state >= State::kSyncing; });
+}
+
 bool ReplicaTable::has_files(JobId job) const { return contains_job(replicas_, job) || contains_job(deletions_, job); }
 
 }  // namespace handoff::worker

@@ -62,7 +62,8 @@ class ReplicaTable {
 
   void list_inventory(pb::Hello* hello) const;
   uint64_t compute_digest() const;
-  bool is_empty() const { return replicas_.empty(); }
+  // Whether any replica is more than a partial download.
+  bool has_verified_replicas() const;
 
   // Updates DiskUsage::overdue_bytes.
   void mark_overdue_deletes();

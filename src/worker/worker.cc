@@ -270,7 +270,7 @@ void Worker::advance_drain() {
   if (context_.now_us >= get_drain_start()) start_drain(context_.config.drain_timeout_us, "its idle or time limit");
   if (run_state_ == RunState::kDraining) {
     attempts_.end_attempts(context_.now_us >= drain_kill_us_);
-    const bool holds_nothing = attempts_.is_empty() && replicas_.is_empty();
+    const bool holds_nothing = attempts_.is_empty() && !replicas_.has_verified_replicas();
     if (holds_nothing && session_state_ == SessionState::kDisconnected) start_shutdown();
   }
   if (run_state_ == RunState::kShuttingDown && is_cleanup_complete()) {

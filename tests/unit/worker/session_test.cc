@@ -133,5 +133,58 @@ TEST_F(SessionTest, ShutdownEmptiesDirectoryBeforeExit) {
   EXPECT_EQ(post_event(JobDirectoryRemoved{1}), Lines{"Exit 0"});
 }
 
+// The worker has lost its connection during a download.
+class InterruptedSessionTest : public WorkerTest {
+ protected:
+  static constexpr ObjectId kId{1, 4, 1};
+
+  void SetUp() override {
+    start_session();
+    ASSERT_EQ(send_fetch(kId.object), Lines{"StartDownload 4"});
+    ASSERT_EQ(post_event(Disconnected{}), Lines{});
+  }
+
+  void send_hello() {
+    EXPECT_EQ(advance_time(kSecond), Lines{"Connect"});
+    EXPECT_EQ(post_event(Connected{}), Lines{"hello"});
+  }
+
+  Lines send_welcome_with_fetch() {
+    FrameReceived event;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(
+        "messages { welcome { cluster_id: 7 lease_us: 10000000 heartbeat_interval_us: 1000000 live_jobs: 1 } } "
+        "messages { fetch { id { job: 1 object: 4 attempt: 1 } fetch_id: 2 } }",
+        &event.frame));
+    return post_event(std::move(event));
+  }
+};
+
+TEST_F(InterruptedSessionTest, ReportsADownloadThatEndsBetweenHelloAndWelcome) {
+  send_hello();
+  post_event(DownloadVerified{kId});
+  EXPECT_EQ(post_event(ReplicaSynced{kId}), Lines{});
+  ASSERT_EQ(send_welcome_with_fetch(), (Lines{"SetLease", "ready", "fetch_finished"}));
+  EXPECT_EQ(last_frame_.messages(1).fetch_finished().fetch_id(), 2);
+}
+
+TEST_F(InterruptedSessionTest, RestartsADownloadThatFailsBetweenHelloAndWelcome) {
+  send_hello();
+  EXPECT_EQ(post_event(DownloadFailed{kId, 1, pb::FetchFailed::CAUSE_UNREACHABLE}), Lines{});
+  EXPECT_EQ(send_welcome_with_fetch(), (Lines{"StartDownload 4", "SetLease", "ready"}));
+}
+
+TEST_F(InterruptedSessionTest, IsReadyOnlyAfterDeletingADownloadWithoutAFetch) {
+  send_hello();
+  EXPECT_EQ(send_welcome(), (Lines{"SetLease", "DeleteReplicas 4"}));
+  EXPECT_EQ(last_lease_.serving_deadline_us, 0);
+  EXPECT_EQ(post_event(ReplicasDeleted{{kId}}), (Lines{"SetLease", "ready"}));
+}
+
+TEST_F(InterruptedSessionTest, DrainDoesNotWaitForAPartialReplica) {
+  EXPECT_EQ(post_event(DrainRequested{}), Lines{"DeleteReplicas 4"});
+  EXPECT_EQ(post_event(ReplicasDeleted{{kId}}), Lines{"RemoveJobDirectory"});
+  EXPECT_EQ(post_event(JobDirectoryRemoved{1}), Lines{"Exit 0"});
+}
+
 }  // namespace
 }  // namespace handoff::worker
