@@ -118,8 +118,8 @@ absl::Status FileVerifier::hash_link(const std::shared_ptr<SharedFile>& file, co
   } else if (verification->is_mapped() && are_pages_mapped(*verification)) {
     keep_verification(file, std::move(verification));
   } else if (!page_map_.is_open() || !is_cached(link_path, size_bytes)) {
-    // A further mapping would cost a pass and fail too. That is unlikely for a file that fits in memory, whose pages
-    // the kernel unmaps only to move them.
+    // The mapping cannot be checked, or the file does not fit in memory, so the next mapping would be wasted too.
+    // A fully cached file is mapped again by its next reader, because the kernel has probably only moved a page.
     file->next_mapping_at_us = get_time_us() + kVerificationLifetimeUs;
   }
   return absl::OkStatus();

@@ -172,7 +172,7 @@ bool is_takeover_admitted(State& state, Job& job, const Job& held_job, int64_t s
   const int64_t min_need_bytes = job.booking.has_unhinted_task ? admission.largest_disk_bytes / 2 : 0;
   const int64_t need_bytes =
       ahead_bytes + std::clamp(get_need_bytes(job, job.tasks.size()), min_need_bytes, admission.largest_disk_bytes);
-  // As at a commit, the copies for mirroring discard no finished work.
+  // The copies for mirroring can be released, so they count as free space and make no finished task run again.
   const auto get_required_bytes = [](const auto& sums) { return sums.held_bytes - sums.output_copy_bytes; };
   int64_t free_bytes = admission.capacity_bytes - get_required_bytes(admission) + get_required_bytes(held_job.booking);
   for (const auto& [other_need_bytes, id] : get_started_jobs(state)) {

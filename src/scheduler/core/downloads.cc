@@ -116,7 +116,7 @@ void handle_fetch_progress(State& state, WorkerEntry& worker, const pb::FetchPro
       std::exchange(download->received_bytes, message.received_bytes()) < message.received_bytes();
   if (download->source != kClientSource) {
     // Whatever paused the scheduler may have paused the download too, so the measurement of its rate starts again.
-    if (state.was_paused() || state.now < state.stale_reports_until) {
+    if (state.was_recently_paused()) {
       download->changed_at = state.now;
       download->changed_offset = download->received_bytes;
     }

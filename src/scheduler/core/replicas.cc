@@ -277,6 +277,7 @@ void delete_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
   forget_replica(state, job, object, worker);
   Object& entry = job.objects[object];
   if (reason != DeleteReason::kEvicted || entry.reference_count > 0) return;
+  // Object::is_evicted keeps replicate_object from restoring this copy.
   const auto has_safe_copy = [&](WorkerIndex index) {
     const WorkerEntry& holder = state.get_worker(index);
     return state.is_safe_holder(holder) && holder.get_replica_state(job.get_key(object)) == ReplicaState::kDurable;

@@ -399,7 +399,8 @@ void replicate_object(State& state, Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   if (entry.present_count == 0) return;
   const bool is_required = needs_durable_copies(state, job, object);
-  // Restoring an evicted replica would take the space that its eviction has freed, without end.
+  // An irreplaceable object that is kept for a takeover gets copies too, but not after an eviction: the copy would
+  // take the freed space and be evicted again.
   if (!is_required && (job.can_recompute(object) || entry.is_evicted || !is_kept_for_takeover(job, object))) return;
   // An object that cannot be recomputed does not wait for a holder that has stopped responding.
   const auto is_counted = [&](const WorkerEntry& holder) {

@@ -173,7 +173,8 @@ bool is_unconfirmed_download(const Job& job, const WorkerEntry& worker, const pb
          worker.get_replica_state(job.get_key(entry.id().object())) != ReplicaState::kDurable;
 }
 
-// A download from a peer needs no scheduler, so it continues between two sessions of one worker process.
+// Unlists the worker's downloads. With `keeps_peer_downloads`, those whose source is a worker stay listed, because
+// they continue without a session. Interrupted downloads and pushes from a client never stay.
 void forget_downloads(State& state, WorkerEntry& worker, bool keeps_peer_downloads) {
   for (const Key key : worker.list_downloads()) {
     if (!keeps_peer_downloads || worker.downloads.at(key).source >= state.workers.size())
@@ -478,7 +479,7 @@ void handle_worker_exited(State& state, const pb::WorkerExited& message) {
   WorkerEntry& worker = state.get_worker(known->second);
   if (!worker.is_live() || worker.record.incarnation() != message.incarnation()) return;
   // The report may be as old as the scheduler's pause, and the worker may have restarted since. Its lease decides.
-  if (state.was_paused() || state.now < state.stale_reports_until) return;
+  if (state.was_recently_paused()) return;
   state.log_line(fmt::format("worker {} is lost: its process has exited", worker.get_name()));
   remove_worker(state, worker, false);
 }

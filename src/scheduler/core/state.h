@@ -149,6 +149,7 @@ struct State {
   bool may_have_unprocessed_loss() const { return is_in_grace_period() || !worklists.lost_objects.empty(); }
   // Whether the scheduler itself was paused since the last tick. Valid until the current tick sets last_tick_at.
   bool was_paused() const { return now - last_tick_at > options.lease_us / 5; }
+  bool was_recently_paused() const { return was_paused() || now < stale_reports_until; }
   bool is_responsive(const WorkerEntry& worker) const { return now - worker.last_heard_at < options.lease_us / 3; }
   bool is_usable(const WorkerEntry& worker) const { return worker.accepts_work() && is_responsive(worker); }
   bool is_source(const WorkerEntry& worker) const { return worker.can_serve() && is_responsive(worker); }
