@@ -31,3 +31,53 @@ Now written once: the openat2 call (three times before), `/proc/self/fd` paths (
 | `vector_cipher.cc` is an OpenSSL provider of our own | Debian 12's OpenSSL lacks the vector instructions; see [cipher-speed](cipher-speed.md). It can go with a newer OpenSSL |
 | A task that SIGKILL ends counts as out of memory if the kernel has just killed any process of the machine | Tasks have no cgroups of their own |
 | One thread resolves all host names of an event loop, so a DNS timeout for one member delays connections to the others | Found by reading and not reproduced. Numeric addresses avoid it |
+
+# A model's review of the last changes for 0.4.0
+
+A model that wrote none of them reviewed `25df00f..16821ee`, `f226da8` and `b0b844f`. It read the planner's changes only as a diff.
+
+## Faults in continued downloads
+
+Each test failed before its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A dead worker's downloads filled their source's transfer window until it was declared lost, which delayed the second copy of an irreplaceable output | A disconnect removes them from the source's load | `DownloadsOfADisconnectedWorkerDoNotDelayASecondCopy` |
+| A partial download kept a disconnected worker's drain from ending before its timeout | Only verified replicas count | `DrainDoesNotWaitForAPartialReplica` |
+
+New tests show no fault if the source loses its replica meanwhile, if a download ends or fails between `Hello` and `Welcome`, or if
+`Welcome` omits it (promise 4). By reading, worker indexes are not reused, the outbox never splits a frame, and a job's end unlists the
+downloads of disconnected workers too. `a65d844` changes only when the next mapping is tried, and keeps no unproven verification.
+The default, hostile, `--hold` and `--minimal-disks` modes each passed 4,000 seeds from 91000000 before the fixes, and 1,500 from
+92000000 after them.
+
+## Open: a takeover adopts a single irreplaceable copy
+
+With `--hold --minimal-disks` together, 9 of 4,000 seeds from 91000000 fail at `70b41b3`, because a task fails without an accepted cause.
+Since `b1e8a74`, a takeover adopts an output with `rerun = "never"` that has one copy, and its consumers may start before the second
+exists. In seed 91003760 the only fault comes 1.3 s after the takeover, while that copy is under way. The job fails with an explicit error,
+but docs/guarantees.md promises two copies before any task reads such an output.
+
+With `has_required_copies` back in `exclude_lost_irreplaceable_tasks`, and the two fixes above, seeds 91000151, 91000758, 91002082,
+91002978, 91003486, 91003716 and 91003760 pass. That would undo the gain of [held-jobs](held-jobs.md). Adopting the task as `kSaving`
+might keep both, and was not tried. Seeds 91002770 and 91003210 still fail, and their cause is unknown.
+
+## Changed tests
+
+| Change | Verdict |
+|---|---|
+| The stall watchdog, in four tests and the leadership-transfer test that shares a setup with one | As strict while it does not act, and weaker in a run in which it does: a pause extends the grace period and restarts rate measurements. It records no pause, so such a pass looks like any other. It cannot tell a stall from 0.2 s of waiting for Python's interpreter lock |
+| A restart waits for the log line instead of a client's reply | As strict. The line follows the journal's replay |
+| The simulator limits early reports | As strict. It follows the worker, and no check changed |
+| `TakeoverAdoptsASingleCopyAndRestoresTheSecond` | Stricter: ten takeover times instead of one |
+| `ReadyTaskWithoutSampleMovesToIdleWorker` has another workload and limit | As strict. Both limits lie below the time on one worker, and the move now costs 30 times the bytes |
+| `find_mapping`, `compile_unhinted_job`, `spawn_scheduler`, `listen_address` | As strict. They change no assertion |
+| All other tests, including those of `f226da8` and `b0b844f` | Stricter, because they are new. `MirroringJobDoesNotRestoreAnEvictedCopyForATakeover` skips the hostile policy |
+
+## Left as it is, found by reading
+
+| Finding | Cost |
+|---|---|
+| The policy forgets a disconnected worker's requests, so it neither cancels nor redirects a continued download until a task requests it again | One transfer |
+| A download that ends before `Hello` is missing from `bytes_transferred` | A low statistic |
+| `b0b844f` drops an exit report after a pause instead of postponing it | The loss takes a lease |
