@@ -58,9 +58,11 @@ Since `b1e8a74`, a takeover adopts an output with `rerun = "never"` that has one
 exists. In seed 91003760 the only fault comes 1.3 s after the takeover, while that copy is under way. The job fails with an explicit error,
 but docs/guarantees.md promises two copies before any task reads such an output.
 
-With `has_required_copies` back in `exclude_lost_irreplaceable_tasks`, and the two fixes above, seeds 91000151, 91000758, 91002082,
-91002978, 91003486, 91003716 and 91003760 pass. That would undo the gain of [held-jobs](held-jobs.md). Adopting the task as `kSaving`
-might keep both, and was not tried. Seeds 91002770 and 91003210 still fail, and their cause is unknown.
+Seeds 91000151, 91000758, 91002082 and 91003760 pass with `has_required_copies` back in `exclude_lost_irreplaceable_tasks`, which
+would undo the gain of [held-jobs](held-jobs.md). Adopting the task as `kSaving` might keep both, and was not tried.
+With that line reverted, 4 of the 4,000 seeds fail. Seeds 91002770 and 91003210 failed before. Seeds 91000483 and 91000740 fail only since
+the two fixes above, with which three of the nine pass. Seed 91000483 loses an irreplaceable output after `disks_full`, like the open
+seeds of [simulator-bugs](simulator-bugs.md). The causes of the other three are unknown.
 
 ## Changed tests
 
