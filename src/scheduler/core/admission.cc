@@ -93,6 +93,7 @@ void measure_pool(State& state) {
   uint64_t packed_bytes = 0;
   uint64_t total_bytes = 0;
   uint64_t largest_bytes = 0;
+  uint64_t largest_limit_bytes = 0;
   int64_t worker_count = 0;
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
@@ -101,10 +102,12 @@ void measure_pool(State& state) {
     packed_bytes += disk_bytes - std::min(disk_bytes, admission.max_output_bytes);
     total_bytes += disk_bytes;
     largest_bytes = std::max(largest_bytes, disk_bytes);
+    largest_limit_bytes = std::max(largest_limit_bytes, std::min(worker.configured_capacity_bytes, kMaxDiskBytes));
     ++worker_count;
   }
   admission.capacity_bytes = static_cast<int64_t>(std::max(packed_bytes, largest_bytes));
   admission.largest_disk_bytes = static_cast<int64_t>(largest_bytes);
+  admission.largest_limit_bytes = static_cast<int64_t>(largest_limit_bytes);
   admission.mirror_capacity_bytes = static_cast<int64_t>(std::min(total_bytes / 2, total_bytes - largest_bytes));
   const int64_t copy_count = worker_count == 1 ? 1 : 2;
   if (std::exchange(admission.copy_count, copy_count) == copy_count) return;
@@ -160,7 +163,7 @@ bool is_commit_admitted(State& state, Job& job, TaskIndex task, uint64_t output_
       held_bytes + added_bytes <= state.admission.capacity_bytes / (held_bytes == job.booking.held_bytes ? 2 : 4);
   // The copies for mirroring lie on other disks, so they do not count against the largest one.
   const int64_t copy_bytes = state.admission.output_copy_bytes + get_output_copy_bytes(job, task, added_bytes);
-  const bool fits_half_disk = held_bytes + added_bytes - copy_bytes <= state.admission.largest_disk_bytes / 2;
+  const bool fits_half_disk = held_bytes + added_bytes - copy_bytes <= state.admission.largest_limit_bytes / 2;
   return is_usage_low || fits_half_disk || is_pool_unknown(state) || releases_bytes(job, task, bytes) ||
          is_safe(state, job, task, bytes, held_bytes) ||
          is_safe(state, job, task, bytes, held_bytes - count_unchecked_bytes(state, job, task));

@@ -48,6 +48,7 @@ struct AdmissionState {
   uint64_t max_output_bytes = 0;
   int64_t capacity_bytes = 0;  // What the disks can hold however the objects are placed now.
   int64_t largest_disk_bytes = 0;
+  int64_t largest_limit_bytes = 0;    // The largest disk without temporary reductions, such as overdue deletes.
   int64_t mirror_capacity_bytes = 0;  // Of objects with two copies, counted once.
   int64_t copy_count = 2;
 };

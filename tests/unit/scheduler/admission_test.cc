@@ -116,6 +116,18 @@ TEST_F(CommitThresholdTest, SeveralJobsAreCheckedAboveAQuarterOfThePool) {
   EXPECT_FALSE(run_attempt(2, 0, 2, 180 * kMegabyte));
 }
 
+// Overdue deletes lower the limit that a worker reports. The outputs exceed half of that, but not half of its disk.
+TEST_F(CommitThresholdTest, TemporarilyLowerLimitDoesNotDiscardOutputsThatFitHalfOfADisk) {
+  connect_workers(1);
+  responsive_worker_ids_.clear();
+  pb::WorkerMessage message;
+  message.mutable_heartbeat()->set_disk_limit_bytes(900 * kMegabyte);
+  send_message(1, message);
+  advance_time(kSecond);
+  submit_job(compile_unhinted_job());
+  EXPECT_TRUE(run_attempt(1, 5, 0, 500 * kMegabyte));
+}
+
 // The two downloads give the job early copies. With those it books 800 MB, but one disk stores at most 400 MB.
 TEST_F(CommitThresholdTest, EarlyCopiesDoNotDiscardOutputsThatFitHalfOfADisk) {
   connect_workers(2);
