@@ -91,8 +91,16 @@ class SourceFinder {
     return std::ranges::equal(job_.graph->get_inputs(task), held_job_.graph->get_inputs(sources_[task]), is_same);
   }
 
-  // A task with rerun=never runs anew unless each output that the new job needs, or holds for a possible rerun, still
-  // has a replica. The new job restores the second copy. Returns whether it excluded any.
+  // One copy suffices if a lost worker took the other and there is space to restore it, as in a running job. If the
+  // copy was released for space instead, the first lost worker could fail the new job.
+  bool can_adopt_irreplaceable_output(ObjectIndex held_output) const {
+    if (has_required_copies(state_, held_job_, held_output)) return true;
+    return has_responsive_holder(state_, held_job_, held_output) && !held_job_.objects[held_output].is_evicted &&
+           has_free_copy_target(state_, held_job_, held_output);
+  }
+
+  // A task with rerun=never runs anew unless each output that the new job needs, or holds for a possible rerun, can be
+  // adopted. Returns whether it excluded any.
   bool exclude_lost_irreplaceable_tasks() {
     std::vector<bool> is_open_component(job_.components.size());
     for (TaskIndex task = 0; task < sources_.size(); ++task) {
@@ -111,7 +119,7 @@ class SourceFinder {
       const auto is_lost = [&](ObjectIndex output) {
         return ((job_.graph->is_result(output) && !is_delivered) ||
                 std::ranges::any_of(job_.graph->get_consumers(output), may_run)) &&
-               !has_responsive_holder(state_, held_job_, find_held_output(job_, output, held_job_, source));
+               !can_adopt_irreplaceable_output(find_held_output(job_, output, held_job_, source));
       };
       if (std::ranges::none_of(job_.get_outputs(task), is_lost)) continue;
       sources_[task] = kNone;

@@ -114,6 +114,30 @@ TEST(RegressionTest, TakeoverAdoptsASingleCopyAndRestoresTheSecond) {
   }
 }
 
+// Another job evicts one copy of the held output, and the remaining holder then loses its disk.
+TEST(RegressionTest, TakeoverDoesNotRelyOnACopyWhoseSecondWasEvicted) {
+  const std::string download = R"({"hold_on_failure":300}
+{"name":"download","outputs":["a"],"rerun":"never","disk":60000000,"command":["task","download","a:60000000"]}
+)";
+  for (const uint32_t worker : {0, 1}) {
+    Scenario scenario = make_scenario(
+        download +
+            R"({"name":"read","inputs":["download/a"],"retries":0,"command":["task","read","--fail-attempts","9"]})",
+        2, {{40 * kSecond + 200 * kMillisecond, FaultKind::kEmptyDisk, worker, kSecond}});
+    for (WorkerSettings& settings : scenario.workers) settings.disk_limit_bytes = 100'000'000;
+    const std::string read = make_task("read", R"("download/a")", kResultKey, 0, 10'000);
+    const auto filler = R"({"name":"fill","outputs":["a"],"disk":60000000,"command":["task","fill","a:60000000"]})";
+    scenario.jobs.push_back({.graph = compile_json_lines(download + read).value().graph,
+                             .submit_time = 40 * kSecond,
+                             .predecessor_index = 0});
+    scenario.jobs.push_back({.graph = compile_json_lines(filler).value().graph, .submit_time = 20 * kSecond});
+    const SimulationResult result = run_simulation(scenario);
+    ASSERT_EQ(result.violation, "");
+    EXPECT_EQ(std::ranges::count(result.job_statuses, "finished", &pb::JobStatus::state), 2);
+    for (const pb::JobStatus& status : result.job_statuses) EXPECT_EQ(status.adopted_task_count(), 0);
+  }
+}
+
 // Each step reads its own output of one root, and the root's first output differs in every rerun.
 int64_t count_max_rollback_reruns(uint64_t size_bytes, uint64_t disk_limit_bytes) {
   std::string outputs = R"("o0")", sizes = fmt::format(R"("o0:{}")", size_bytes);
