@@ -350,19 +350,41 @@ All had three schedulers, on one busy machine with 32 cores. "Holds" is
 | Soak, 1,800 s, the default seed | `9a633f4` | 684, 92 | 5,243 / 182 / 60 / 0 | 30,353 | 0 |
 
 No run had a wrong result or a scan over a disk limit. In the soak, every feature occurred during a fault, with 87 failovers, and every
-resource was level. **No run of "Holds" passed.**
+resource was level. **None of these three "Holds" runs passed.** Three of the four [later ones](held-jobs.md#an-irreplaceable-output-that-loses-a-holder)
+with a verdict did.
 
 | Alarms | Cause | Change |
 |---|---|---|
 | 3 at `549848a` | A `rerun = "equivalent"` task was recomputed after it had delivered its results, so the takeover adopted none of its descendants | `7918507`, which [gave a wrong result](code-review-checks.md#the-products-changes) |
 | 1 at `549848a` | The check counted a replica that an old directory brought back after the job's end | `d632799` |
 | 5 at `9a633f4` | The check ignored losses in the new job. An adopted task had been read, and ran again because a lost descendant needed its deleted outputs | `a904ba1` applies the rule for other reruns |
-| 4 at `9a633f4` | A held output of a `rerun = "never"` task lost one of its two holders. A held job makes no new second copy, so the takeover deleted the remaining one, and ran that task and its descendants again | [Fixed afterwards](held-jobs.md#an-irreplaceable-output-that-loses-a-holder); that section has the later runs |
+| 4 at `9a633f4` | A held output of a `rerun = "never"` task lost one of its two holders. A held job made no new second copy, so the takeover deleted the remaining one, and ran that task and its descendants again | [Fixed afterwards](held-jobs.md#an-irreplaceable-output-that-loses-a-holder); that section has the later runs |
 
 **What these runs do not cover.** `8235570` changed the core's mirroring after them. No history from several machines is later than
 `5226433`, and none has two sites, slow disks or holds. Two attempts gave no result. The machines of the first (`0a8251b`) were
 released before the history was copied. The second (`8235570`, 20 machines) was stopped before its load began, because the round
 had exceeded its limit of cluster time. It would also have repeated the congested links.
+
+### The repeat at `10c50ae`
+
+Another model that wrote none of the product checked these. **None ran on separate machines.** All shared one busy machine with 32
+cores. In the congested run, each of 16 workers and three schedulers had a network namespace, and three workers had 20 Mbit/s each way.
+Its links had no added delay, and its directories were on tmpfs, where a sync costs nothing.
+
+| Run | Jobs finished / cancelled / failed / held | Attempts | Violations |
+|---|--:|--:|---|
+| Three congested links, 200 s, seed 8101 | 62 / 12 / 6 / 0 | 5,110 | 0 |
+
+The six failures are resumes in which a random task did not reproduce its outputs. The check used `--tight-disks`, and accepted 59
+interrupted attempts and 8 reruns. No member logged a loss or exclusion of a worker.
+
+The model also varied the regression test of `10c50ae` in the simulator, on two workers. Both findings concern a held output with
+`rerun = "never"`, and neither gives a wrong result.
+
+| Scenario | Before `10c50ae` | At `10c50ae` | Cause |
+|---|---|---|---|
+| Both holders' connections are reset 12 ms before the takeover | Adopted | Both copies are deleted, and the task runs again | A reconnecting worker counts neither as a safe holder nor as a copy target |
+| An eviction, a scheduler restart or failover, and the loss of one disk near the takeover; 120 combinations | The job fails in 5 | The job fails in 4 | `is_evicted` is not journaled, so the single copy is adopted |
 
 ## Known limits of the check
 
@@ -370,6 +392,7 @@ had exceeded its limit of cluster time. It would also have repeated the congeste
   `test_early_copies.py` cover them.
 - `reruns.py` takes a copy on another worker as proof of a commit. After a dropped early copy, it could report a valid rerun.
 - The soak holds no job, and `--tight-disks` turns off the check for needless reruns after a takeover.
+- The simulator accepts any takeover that does not adopt a `rerun = "never"` task, and its default seeds hold no job.
 - No other job writes to a results directory between a hold and its takeover.
 - A feature counts during a fault on any machine, not only on one that takes part in it.
 - With `--tight-disks` and equal limits, every worker counts as tight. A task without a hint may
