@@ -368,15 +368,24 @@ had exceeded its limit of cluster time. It would also have repeated the congeste
 ### The repeat at `10c50ae`
 
 Another model that wrote none of the product checked these. **None ran on separate machines.** All shared one busy machine with 32
-cores. In the congested run, each of 16 workers and three schedulers had a network namespace, and three workers had 20 Mbit/s each way.
-Its links had no added delay, and its directories were on tmpfs, where a sync costs nothing.
+cores. In the first two runs, each of 16 workers had a network namespace. Three workers had 20 Mbit/s each way, or two sites shared
+100 Mbit/s. Those links had no added delay, and the directories were on tmpfs, where a sync costs nothing.
 
-| Run | Jobs finished / cancelled / failed / held | Attempts | Violations |
-|---|--:|--:|---|
-| Three congested links, 200 s, seed 8101 | 62 / 12 / 6 / 0 | 5,110 | 0 |
+| Run | Schedulers | Faults of workers, of the scheduler | Jobs finished / cancelled / failed / held | Attempts | Violations |
+|---|--:|--:|--:|--:|---|
+| Three congested links, 200 s, seed 8101 | 3 | 3, 0 | 62 / 12 / 6 / 0 | 5,110 | 0 |
+| Two sites, the same load | 3 | 16, 0 | 19 / 4 / 2 / 0 | 1,581 | 0 |
+| Holds, seed 5101 | 1 | 167, 50 | 235 / 39 / 23 / 37 | 5,370 | 0 |
+| Holds, seed 5101 | 3 | 166, 24 | 226 / 37 / 24 / 37 | 5,206 | 0 |
+| Holds, seed 5104 | 1 | 165, 46 | 164 / 35 / 16 / 27 | 4,011 | **1 `needless_rerun`** |
+| Holds, seed 5104 | 3 | 169, 25 | 230 / 45 / 21 / 37 | 5,116 | 0 |
 
-The six failures are resumes in which a random task did not reproduce its outputs. The check used `--tight-disks`, and accepted 59
-interrupted attempts and 8 reruns. No member logged a loss or exclusion of a worker.
+The first two were checked with `--tight-disks`, and had 59 and 4 interrupted attempts. With two sites, every worker counts as slow,
+which weakens the checks that need a healthy worker. In the congested run, no member logged a loss or exclusion of a worker, and the six
+failures are resumes in which a random task did not reproduce its outputs.
+
+The violation followed three takeovers within 20 ms. The earlier ones had closed the holders' connections, so the third deleted all three
+copies of an output with `rerun = "never"` and ran its task again. By the log and the code, that is the first finding below.
 
 The model also varied the regression test of `10c50ae` in the simulator, on two workers. Both findings concern a held output with
 `rerun = "never"`, and neither gives a wrong result.
@@ -385,6 +394,17 @@ The model also varied the regression test of `10c50ae` in the simulator, on two 
 |---|---|---|---|
 | Both holders' connections are reset 12 ms before the takeover | Adopted | Both copies are deleted, and the task runs again | A reconnecting worker counts neither as a safe holder nor as a copy target |
 | An eviction, a scheduler restart or failover, and the loss of one disk near the takeover; 120 combinations | The job fails in 5 | The job fails in 4 | `is_evicted` is not journaled, so the single copy is adopted |
+
+| Simulator mode | First seed | Seeds | Failing |
+|---|--:|--:|---|
+| Default | 40000000 | 400,000 | **2** |
+| `--hold` | 41000000 | 10,000 | 0 |
+| `--hold --minimal-disks` | 91000000 | 4,000 | **4**, all [known](code-review-release.md): 91000483, 91000740, 91002770 and 91003210 |
+
+| Seed | Cause |
+|---|---|
+| 40276710, promise 5 | The scheduler deleted the producer's copy of one output, because a peer had a durable one, while the task's other output was still being synced. After a scheduler restart, `is_unconfirmed_download` rejected the peer's copy, so the unsaved attempt was discarded on a healthy worker |
+| 40288018, promise 3 | After `disks_full`, a drain released the last copy of an unreferenced input file. Before the `Shutdown` was sent, the report of a corrupt replica made reruns need that file. The checker judges the message when it is sent |
 
 ## Known limits of the check
 
