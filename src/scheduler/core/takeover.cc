@@ -95,8 +95,11 @@ class SourceFinder {
   // copy was released for space instead, the first lost worker could fail the new job.
   bool can_adopt_irreplaceable_output(ObjectIndex held_output) const {
     if (has_required_copies(state_, held_job_, held_output)) return true;
+    // A worker that is reconnecting may have the second copy, or space for it.
+    const auto is_reconnecting = [&](WorkerIndex index) { return !state_.is_source(state_.get_worker(index)); };
     return has_responsive_holder(state_, held_job_, held_output) && !held_job_.objects[held_output].is_evicted &&
-           has_free_copy_target(state_, held_job_, held_output);
+           (has_free_copy_target(state_, held_job_, held_output) ||
+            std::ranges::any_of(state_.live_workers, is_reconnecting));
   }
 
   // A task with rerun=never runs anew unless each output that the new job needs, or holds for a possible rerun, can be

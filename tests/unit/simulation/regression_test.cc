@@ -114,22 +114,39 @@ TEST(RegressionTest, TakeoverAdoptsASingleCopyAndRestoresTheSecond) {
   }
 }
 
-// Another job evicts one copy of the held output, and the remaining holder then loses its disk.
-TEST(RegressionTest, TakeoverDoesNotRelyOnACopyWhoseSecondWasEvicted) {
+// Two disks of 100 MB hold an irreplaceable output of 60 MB. The corrected job takes over at about 40.8 s.
+Scenario make_full_disk_takeover(std::vector<Fault> faults) {
   const std::string download = R"({"hold_on_failure":300}
 {"name":"download","outputs":["a"],"rerun":"never","disk":60000000,"command":["task","download","a:60000000"]}
 )";
+  Scenario scenario = make_scenario(
+      download +
+          R"({"name":"read","inputs":["download/a"],"retries":0,"command":["task","read","--fail-attempts","9"]})",
+      2, std::move(faults));
+  for (WorkerSettings& settings : scenario.workers) settings.disk_limit_bytes = 100'000'000;
+  const std::string read = make_task("read", R"("download/a")", kResultKey, 0, 10'000);
+  scenario.jobs.push_back({.graph = compile_json_lines(download + read).value().graph,
+                           .submit_time = 40 * kSecond,
+                           .predecessor_index = 0});
+  return scenario;
+}
+
+TEST(RegressionTest, TakeoverAdoptsAnIrreplaceableOutputWhileItsHoldersReconnect) {
+  for (TimeUs time = 40 * kSecond; time < 41 * kSecond; time += 10 * kMillisecond) {
+    SCOPED_TRACE(time);
+    const SimulationResult result = run_simulation(
+        make_full_disk_takeover({{time, FaultKind::kConnectionReset, 0}, {time, FaultKind::kConnectionReset, 1}}));
+    ASSERT_EQ(result.violation, "");
+    EXPECT_EQ(result.job_statuses.at(1).adopted_task_count(), 1);
+  }
+}
+
+// Another job evicts one copy of the held output, and the remaining holder then loses its disk.
+TEST(RegressionTest, TakeoverDoesNotRelyOnACopyWhoseSecondWasEvicted) {
   for (const uint32_t worker : {0, 1}) {
-    Scenario scenario = make_scenario(
-        download +
-            R"({"name":"read","inputs":["download/a"],"retries":0,"command":["task","read","--fail-attempts","9"]})",
-        2, {{40 * kSecond + 200 * kMillisecond, FaultKind::kEmptyDisk, worker, kSecond}});
-    for (WorkerSettings& settings : scenario.workers) settings.disk_limit_bytes = 100'000'000;
-    const std::string read = make_task("read", R"("download/a")", kResultKey, 0, 10'000);
+    Scenario scenario =
+        make_full_disk_takeover({{40 * kSecond + 200 * kMillisecond, FaultKind::kEmptyDisk, worker, kSecond}});
     const auto filler = R"({"name":"fill","outputs":["a"],"disk":60000000,"command":["task","fill","a:60000000"]})";
-    scenario.jobs.push_back({.graph = compile_json_lines(download + read).value().graph,
-                             .submit_time = 40 * kSecond,
-                             .predecessor_index = 0});
     scenario.jobs.push_back({.graph = compile_json_lines(filler).value().graph, .submit_time = 20 * kSecond});
     const SimulationResult result = run_simulation(scenario);
     ASSERT_EQ(result.violation, "");
