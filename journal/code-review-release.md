@@ -51,7 +51,7 @@ downloads of disconnected workers too. `a65d844` changes only when the next mapp
 The default, hostile, `--hold` and `--minimal-disks` modes each passed 4,000 seeds from 91000000 before the fixes, and 1,500 from
 92000000 after them.
 
-## Open: a takeover adopts a single irreplaceable copy
+## A takeover adopts a single irreplaceable copy
 
 With `--hold --minimal-disks` together, 9 of 4,000 seeds from 91000000 fail at `70b41b3`, because a task fails without an accepted cause.
 Since `b1e8a74`, a takeover adopts an output with `rerun = "never"` that has one copy, and its consumers may start before the second
@@ -62,7 +62,11 @@ Seeds 91000151, 91000758, 91002082 and 91003760 pass with `has_required_copies` 
 would undo the gain of [held-jobs](held-jobs.md). Adopting the task as `kSaving` might keep both, and was not tried.
 With that line reverted, 4 of the 4,000 seeds fail. Seeds 91002770 and 91003210 failed before. Seeds 91000483 and 91000740 fail only since
 the two fixes above, with which three of the nine pass. Seed 91000483 loses an irreplaceable output after `disks_full`, like the open
-seeds of [simulator-bugs](simulator-bugs.md). The causes of the other three are unknown.
+seeds of [simulator-bugs](simulator-bugs.md). So do the other three.
+
+`10c50ae` adopts a single copy only if no eviction took the other and there is space to restore it. That refused outputs whose holders
+were reconnecting, which `1f3e01b` corrects. **Still open:** an eviction is not journaled, so after a scheduler restart the single copy is
+adopted, and one lost disk during the new copy fails the job.
 
 ## Changed tests
 

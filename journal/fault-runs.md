@@ -379,6 +379,10 @@ cores. In the first two runs, each of 16 workers had a network namespace. Three 
 | Holds, seed 5101 | 3 | 166, 24 | 226 / 37 / 24 / 37 | 5,206 | 0 |
 | Holds, seed 5104 | 1 | 165, 46 | 164 / 35 / 16 / 27 | 4,011 | **1 `needless_rerun`** |
 | Holds, seed 5104 | 3 | 169, 25 | 230 / 45 / 21 / 37 | 5,116 | 0 |
+| Soak, 1,800 s | 1 | 687, 199 | 12,211 / 169 / 48 / 0 | 35,751 | 0 |
+| Soak, 1,800 s | 3 | 677, 87 | 4,155 / 170 / 51 / 0 | 27,250 | 0 |
+
+The soaks ended after that model's review, so only the history checker has judged them.
 
 The first two were checked with `--tight-disks`, and had 59 and 4 interrupted attempts. With two sites, every worker counts as slow,
 which weakens the checks that need a healthy worker. In the congested run, no member logged a loss or exclusion of a worker, and the six

@@ -342,3 +342,8 @@ These seeds were not used during the work, and ran at `96abba3`:
 | 24013882, 24029915 | An irreplaceable object is lost after `disks_full`. Once the stored outputs leave no space for two copies, a job can only drop one or fail, because promise 3 forbids deleting a needed output to recompute it later |
 | 21012867 | A job fails for space. A rerun writes all of its 24.5 kB beside 18.7 kB that are still needed, mostly its own earlier outputs, on a disk of 40 kB |
 | 21010032 | Probably an error of the checker. A `Hello` and a takeover share a turn, and the checker lists that worker's replicas only after the turn's records |
+
+## A temporarily lower disk limit
+
+Seed 30139975 was the only failure of 150,000 from 30000000. Overdue deletes had lowered the limit that a worker reported from 7.6 to
+6.8 MB, and 3.8 MB then exceeded half of it, so finished outputs were discarded. That threshold now uses the configured limit.
