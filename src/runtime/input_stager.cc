@@ -36,11 +36,12 @@ bool needs_host_namespaces(const pb::TaskSpec& spec) {
 class InputStager::Run {
  public:
   Run(InputStager& stager, const std::string& sandbox_path, int input_count, const DiskClaim& claim_disk,
-      StagedInputs& staged)
+      const DiskClaim& reserve_optional_copy, StagedInputs& staged)
       : stager_(stager),
         copies_small_files_(input_count <= kMaxCopiedInputCount),
         working_directory_(sandbox_path + "/work/"),
         claim_disk_(claim_disk),
+        reserve_optional_copy_(reserve_optional_copy),
         staged_(staged) {}
 
   absl::Status stage_input(const ObjectId& id, const ObjectContent& content, const std::string& path,
@@ -58,8 +59,9 @@ class InputStager::Run {
     bool needs_staged_copy = content.is_directory;
     if (staged_.method == StagingMethod::kLinks) {
       // A task can truncate a link before the worker learns of it.
-      needs_staged_copy |=
-          (is_irreplaceable || id.job == stager_.damaging_job_) && stager_.has_ample_disk(content.size_bytes);
+      needs_staged_copy |= (is_irreplaceable || id.job == stager_.damaging_job_) &&
+                           stager_.has_ample_disk(content.size_bytes) && !content.is_directory &&
+                           reserve_optional_copy_(content.size_bytes).ok();
       // A private copy costs no more than a staged one, unless the object has another reader.
       is_private = (needs_staged_copy && !replica->has_been_copied.exchange(true)) ||
                    take_unreserved_bytes(content.size_bytes, kMaxSmallInputBytes);
@@ -142,6 +144,7 @@ class InputStager::Run {
   const bool copies_small_files_;
   const std::string working_directory_;
   const DiskClaim& claim_disk_;
+  const DiskClaim& reserve_optional_copy_;
   StagedInputs& staged_;
   absl::flat_hash_set<std::string> parents_;
   uint64_t unreserved_bytes_ = stager_.options_.unreserved_bytes;
@@ -185,13 +188,21 @@ StagingMethod InputStager::choose_method(const pb::Assign& assign, DiskReservati
 
 absl::Status InputStager::stage_inputs(const pb::Assign& assign, const std::vector<ObjectId>& ids,
                                        const std::string& sandbox_path, const DiskClaim& claim_disk,
-                                       StagedInputs& staged, std::optional<ObjectId>& failed_input) {
+                                       DiskReservation& reservation, StagedInputs& staged,
+                                       std::optional<ObjectId>& failed_input) {
   if (staged.method == StagingMethod::kOverlay) {
     staged.links.is_behind_overlay = true;
     staged.overlay = std::make_unique<Overlay>(*overlay_kind_, sandbox_path);
     HANDOFF_RETURN_IF_ERROR(staged.overlay->make_layers());
   }
-  Run run(*this, sandbox_path, assign.input_contents_size(), claim_disk, staged);
+  // An optional copy must not take the space that is reserved for the outputs.
+  uint64_t reserved_bytes = assign.reserved_disk_bytes();
+  const DiskClaim reserve_optional_copy = [&](uint64_t size_bytes) {
+    HANDOFF_RETURN_IF_ERROR(reservation.ensure_bytes(reserved_bytes + size_bytes, /*is_optional=*/true));
+    reserved_bytes += size_bytes;
+    return absl::OkStatus();
+  };
+  Run run(*this, sandbox_path, assign.input_contents_size(), claim_disk, reserve_optional_copy, staged);
   for (int index = 0; index < assign.input_contents_size(); ++index) {
     const std::string path = "in/" + assign.spec().input_paths(index);
     const bool is_irreplaceable =

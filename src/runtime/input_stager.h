@@ -58,7 +58,8 @@ class InputStager {
   // unless that is kOverlay, whose overlay the caller then mounts. `claim_disk` precedes every copy. If an input is the
   // cause of an error, `failed_input` receives its id.
   absl::Status stage_inputs(const pb::Assign& assign, const std::vector<ObjectId>& ids, const std::string& sandbox_path,
-                            const DiskClaim& claim_disk, StagedInputs& staged, std::optional<ObjectId>& failed_input);
+                            const DiskClaim& claim_disk, DiskReservation& reservation, StagedInputs& staged,
+                            std::optional<ObjectId>& failed_input);
 
   // Verifies the inputs again if the attempt has waited since stage_inputs. To be called before its command starts.
   absl::Status renew_verification(StagedInputs& staged);

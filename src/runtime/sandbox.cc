@@ -156,7 +156,8 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
   if (spec.has_wrapper()) HANDOFF_RETURN_IF_ERROR(make_directories(sandbox.get_auxiliary_directory()));
   HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_input_list_path(), input_list));
   HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_output_list_path(), output_list));
-  return stager.stage_inputs(*sandbox.assign, sandbox.inputs, sandbox.path, claim_disk, sandbox.staged, failed_input);
+  return stager.stage_inputs(*sandbox.assign, sandbox.inputs, sandbox.path, claim_disk, sandbox.reservation,
+                             sandbox.staged, failed_input);
 }
 
 absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, ReplicaStore& store,

@@ -172,3 +172,24 @@ def test_oversized_task_fails_beside_an_uncollected_result(start_cluster, result
     cluster.run("run", cluster.write_job([{"name": "large", "command": command}]), "--results", results, exit_code=1)
     assert "does not fit on a worker's disk" in cluster.get_status(2)["errors"][0]
     cluster.run("cancel", 1)
+
+
+def test_optional_copy_of_an_input_does_not_take_the_space_of_a_hint(start_cluster):
+    cluster = start_cluster(worker_count=0)
+    cluster.start_worker("--disk-limit", "10MB", cpus=1)
+    # The wrapper rules out an overlay, so the worker prefers to copy the irreplaceable input.
+    job_id = cluster.submit("""
+        [tasks.download]
+        rerun = "never"
+        disk = "1100kB"
+        outputs = ["x"]
+        command = "head -c 1000000 /dev/zero > out/x"
+        [tasks.expand]
+        wrapper = ["env"]
+        disk = "8600kB"
+        inputs = ["download/x"]
+        outputs = ["x"]
+        command = "head -c 8500000 /dev/zero > out/x; sleep 0.5"
+    """)
+    cluster.run("wait", job_id)
+    assert cluster.get_status(job_id)["attempt_count"] == 2
