@@ -170,3 +170,10 @@ largest excess was 11 and 14 MB in two series against 21 MB for 0.2.0 on 32 busy
 
 The margin has no measurable cost in time. In three alternating runs on an idle machine, tight-disks on 8 workers took 11.96,
 12.73 and 13.32 s with it and 12.55, 12.46 and 12.79 s without it.
+
+## An optional copy that used up a hint
+
+`test_random_faults_break_no_promise[resume]` failed once with a needless rerun. A worker without an overlay had copied an irreplaceable
+input of 195 kB, because a quarter of its free space sufficed for that. It then could not extend the reservation, and stopped the
+attempt within its hint. Such a copy is now made only if its space is reserved first; otherwise the input is linked. The soaks
+predate this change.
