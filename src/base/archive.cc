@@ -10,7 +10,9 @@
 #include <memory>
 
 #include "base/file.h"
+#include "base/file_close.h"
 #include "base/file_time.h"
+#include "base/parallel.h"
 #include "base/sparse_writer.h"
 
 namespace handoff {
@@ -20,6 +22,8 @@ namespace fs = std::filesystem;
 
 using ArchiveHandle = std::unique_ptr<archive, decltype(&archive_free)>;
 constexpr int kBlockBytes = 128 * 1024;
+// Concurrent syncs share the flushes of the disk's cache.
+constexpr size_t kSyncBatchSize = 16;
 
 // ARCHIVE_WARN is accepted: it reports names that are not valid in the locale, and their bytes are kept.
 absl::Status check_result(archive* handle, la_ssize_t result) {
@@ -161,8 +165,8 @@ absl::Status pack_entry(archive* writer, const PackedEntry& entry, std::span<cha
 // Unpacks an archive in one pass over its bytes, which also yields their checksums.
 class Unpacker {
  public:
-  Unpacker(int descriptor, fs::path root, int64_t modified_at_ns)
-      : descriptor_(descriptor), root_(std::move(root)), modified_at_ns_(modified_at_ns) {}
+  Unpacker(int descriptor, fs::path root, int64_t modified_at_ns, bool syncs_files)
+      : descriptor_(descriptor), root_(std::move(root)), modified_at_ns_(modified_at_ns), syncs_files_(syncs_files) {}
 
   // archive_write_disk is not used, because it changes the umask, which all threads share.
   absl::StatusOr<UnpackedArchive> unpack_entries() && {
@@ -174,6 +178,7 @@ class Unpacker {
       HANDOFF_RETURN_IF_ERROR(check_read(result));
       HANDOFF_RETURN_IF_ERROR(unpack_entry(header));
     }
+    HANDOFF_RETURN_IF_ERROR(sync_written_files());
     // The checksum also covers the bytes after the end marker.
     const void* block = nullptr;
     while (const la_ssize_t count = read_block(reader_.get(), this, &block)) HANDOFF_RETURN_IF_ERROR(check_read(count));
@@ -183,6 +188,12 @@ class Unpacker {
   }
 
  private:
+  struct WrittenFile {
+    fs::path path;
+    FileDescriptor file;
+    absl::Status status;
+  };
+
   static la_ssize_t read_block(archive* reader, void* argument, const void** block) {
     Unpacker& self = *static_cast<Unpacker*>(argument);
     const absl::StatusOr<size_t> count = read_all(self.descriptor_, self.buffer_);
@@ -227,7 +238,7 @@ class Unpacker {
 
   absl::Status unpack_file(const fs::path& path, UnpackedEntry& entry) {
     HANDOFF_ASSIGN_OR_RETURN(
-        const FileDescriptor file,
+        FileDescriptor file,
         open_file(path, O_WRONLY | O_CREAT | O_EXCL, (entry.mode & S_IXUSR) != 0 ? ACCESSPERMS : kUserFileMode));
     SparseWriter writer(file.get(), skips_zeros_);
     Hasher hasher;
@@ -243,12 +254,24 @@ class Unpacker {
     }
     entry.digest.checksum = hasher.get_checksum();
     set_modification_time(file.get(), modified_at_ns_);
+    if (!syncs_files_) return add_context(close_file(std::move(file)), path.native());
+    written_files_.push_back({path, std::move(file)});
+    return written_files_.size() < kSyncBatchSize ? absl::OkStatus() : sync_written_files();
+  }
+
+  absl::Status sync_written_files() {
+    std::vector<WrittenFile> files = std::exchange(written_files_, {});
+    run_in_parallel(files.size(), kSyncBatchSize,
+                    [&](size_t index) { files[index].status = sync_and_close_file(std::move(files[index].file)); });
+    for (const WrittenFile& file : files) HANDOFF_RETURN_IF_ERROR(add_context(file.status, file.path.native()));
     return absl::OkStatus();
   }
 
   const int descriptor_;
   const fs::path root_;
   const int64_t modified_at_ns_;
+  const bool syncs_files_;
+  std::vector<WrittenFile> written_files_;  // Not synced yet.
   const bool skips_zeros_ = has_holes(descriptor_);
   std::vector<char> buffer_ = std::vector<char>(kBlockBytes);
   const ArchiveHandle reader_{archive_read_new(), archive_free};
@@ -289,8 +312,8 @@ absl::Status pack_directory(const fs::path& directory, int archive_descriptor, c
 }
 
 absl::StatusOr<UnpackedArchive> unpack_directory(int archive_descriptor, const fs::path& directory,
-                                                 int64_t modified_at_ns) {
-  return Unpacker(archive_descriptor, directory, modified_at_ns).unpack_entries();
+                                                 int64_t modified_at_ns, bool syncs_files) {
+  return Unpacker(archive_descriptor, directory, modified_at_ns, syncs_files).unpack_entries();
 }
 
 }  // namespace handoff

@@ -31,10 +31,11 @@ struct UnpackedArchive {
   std::vector<UnpackedEntry> entries;  // A directory precedes its entries.
 };
 
-// Creates `directory`, which must not exist, from the archive at the descriptor's current offset. Does not sync.
+// Creates `directory`, which must not exist, from the archive at the descriptor's current offset.
 // Every entry gets `modified_at_ns`, unless that is 0. An entry that would be created outside `directory` or through a
 // symbolic link is kInvalidArgument. After an error, the caller removes the partial tree.
+// `syncs_files` syncs each regular file through the descriptor that wrote it. Directories are never synced.
 absl::StatusOr<UnpackedArchive> unpack_directory(int archive_descriptor, const std::filesystem::path& directory,
-                                                 int64_t modified_at_ns = 0);
+                                                 int64_t modified_at_ns = 0, bool syncs_files = false);
 
 }  // namespace handoff

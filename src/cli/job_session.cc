@@ -22,7 +22,9 @@ JobSession::JobSession(const CommonArguments& common, const Access& access, cons
       access_(access),
       cluster_(cluster),
       client_(access, display_.make_observer()),
-      interrupt_handler_([this](int signal_number) { return handle_interrupt(signal_number); }) {}
+      interrupt_handler_([this](int signal_number) { return handle_interrupt(signal_number); }) {
+  raise_descriptor_limit();
+}
 
 absl::StatusOr<pb::JobStatus> JobSession::submit_job(const CompiledJob& job, const std::string& token,
                                                      const ResultClaim* claim) {

@@ -38,8 +38,14 @@ constexpr std::chrono::milliseconds kOtherCollectorPollInterval{10};
 absl::Status unpack_result(const StagedResult& result) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor archive, open_file(result.staged_path, O_RDONLY));
   HANDOFF_RETURN_IF_ERROR(remove_recursively(result.staged_path));
-  return add_context(unpack_directory(archive.get(), result.staged_path, result.record.content.modified_at_ns).status(),
-                     result.path);
+  const ObjectContent& content = result.record.content;
+  const absl::StatusOr<UnpackedArchive> unpacked =
+      unpack_directory(archive.get(), result.staged_path, content.modified_at_ns, /*syncs_files=*/true);
+  if (!unpacked.ok()) return add_context(unpacked.status(), result.path);
+  if (unpacked->digest.checksum == content.checksum) return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("{}: the results directory's disk returned the archive with checksum {}, expected {}", result.path,
+                  format_checksum(unpacked->digest.checksum), format_checksum(content.checksum)));
 }
 
 // A pipeline of three stages. The calling thread lists results, a pool downloads them to the staging directory, and

@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 #include <deque>
 #include <optional>
 
+#include "base/file_close.h"
 #include "transfer/incoming_file.h"
 #include "transfer/peer_pool.h"
 
@@ -12,6 +15,14 @@ namespace handoff {
 namespace {
 
 constexpr size_t kMaxConcurrentDownloads = 64;
+// Concurrent syncs share the flushes of the disk's cache.
+constexpr size_t kSyncThreadCount = 8;
+
+size_t get_idle_connection_limit() {
+  constexpr long kDescriptorsPerIdleConnection = 128;
+  return std::clamp<size_t>(::sysconf(_SC_OPEN_MAX) / kDescriptorsPerIdleConnection, 1,
+                            DataPortOptions().max_idle_connection_count);
+}
 
 // Downloads one object from the first holder that can deliver it, resuming at each change of holder.
 class FailoverDownload {
@@ -29,6 +40,14 @@ class FailoverDownload {
                           {.on_bytes = [this](std::string_view bytes) { return file_.append_bytes(bytes); },
                            .on_end = [this](const absl::Status& status) { handle_end(status); }});
     if (!stream.ok()) handle_end(stream.status());
+  }
+
+  // Requires a successful download. Callable on any thread.
+  absl::Status sync_download() {
+    const absl::Status status = add_context(sync_and_close_file(file_.take_file()), download_.path.native());
+    if (status.ok()) return status;
+    ::unlink(download_.path.c_str());
+    return absl::InternalError(status.message());
   }
 
  private:
@@ -58,7 +77,7 @@ class FailoverDownload {
 
 struct DataClient::State {
   State(const TlsContext& tls, TimeUs silence_timeout_us)
-      : pool(io_context, tls, {.silence_timeout_us = silence_timeout_us}) {}
+      : pool(io_context, tls, {.silence_timeout_us = silence_timeout_us, .max_idle_connection_count = get_idle_connection_limit()}) {}
 
   asio::io_context io_context{1};
   PeerPool pool;
@@ -74,6 +93,18 @@ std::vector<absl::Status> DataClient::download_objects(
   std::vector<absl::Status> statuses(downloads.size());
   std::map<size_t, FailoverDownload> active_downloads;
   std::deque<size_t> finished_indexes;
+  const auto record_status = [&](size_t index, const absl::Status& status) {
+    statuses[index] = status;
+    finished_indexes.push_back(index);
+  };
+  // A sync on this thread would stall the other downloads.
+  asio::thread_pool sync_threads(std::clamp<size_t>(downloads.size(), 1, kSyncThreadCount));
+  const auto start_sync = [&](size_t index) {
+    asio::post(sync_threads, [&, index, download = &active_downloads.at(index)] {
+      asio::post(state_->io_context, [&, index, status = download->sync_download()] { record_status(index, status); });
+    });
+  };
+  state_->pool.close_idle_peers();
   for (size_t next_index = 0; next_index < downloads.size() || !active_downloads.empty();) {
     if (!finished_indexes.empty()) {
       const size_t index = finished_indexes.front();
@@ -82,11 +113,10 @@ std::vector<absl::Status> DataClient::download_objects(
       if (on_finished) on_finished(index, statuses[index]);
     } else if (next_index < downloads.size() && active_downloads.size() < kMaxConcurrentDownloads) {
       const size_t index = next_index++;
-      const auto record_status = [&, index](const absl::Status& status) {
-        statuses[index] = status;
-        finished_indexes.push_back(index);
+      const auto handle_end = [&, index](const absl::Status& status) {
+        status.ok() ? start_sync(index) : record_status(index, status);
       };
-      active_downloads.try_emplace(index, state_->pool, downloads[index], record_status)
+      active_downloads.try_emplace(index, state_->pool, downloads[index], handle_end)
           .first->second.try_next_holder();
     } else {
       state_->io_context.run_one();
@@ -99,6 +129,7 @@ absl::Status DataClient::push_file(const std::string& address, const ObjectId& i
                                    const std::filesystem::path& path) {
   const absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY);
   if (!file.ok()) return absl::InternalError(file.status().message());
+  state_->pool.close_idle_peers();
   pb::DataMessage request;
   to_proto(id, request.mutable_push_replica()->mutable_id());
   to_proto(content, request.mutable_push_replica()->mutable_content());

@@ -24,7 +24,8 @@ struct ObjectDownload {
 
 enum class LogStream { kStdout, kStderr };
 
-// Keeps connections between calls. Not thread-safe: use one per thread.
+// Keeps connections between calls, up to 1/128 of RLIMIT_NOFILE, so that the 12 threads of a client together leave most
+// descriptors for files. Not thread-safe: use one per thread.
 //
 // Errors: kUnavailable if a worker is unreachable or silent, kNotFound if it does not have or expect the object or
 // attempt, kDataLoss on a checksum mismatch, and kInternal if a local file or the worker's disk failed.
@@ -34,7 +35,7 @@ class DataClient {
   ~DataClient();
 
   // Downloads up to 64 objects at a time, from all their holders concurrently, and returns one status for each. A
-  // file is verified and not synced after a success, and unlinked after a failure. `on_finished` gets each status as
+  // file is verified, synced and closed after a success, and unlinked after a failure. `on_finished` gets each status as
   // soon as it is known.
   std::vector<absl::Status> download_objects(
       std::span<const ObjectDownload> downloads,

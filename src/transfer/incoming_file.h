@@ -20,6 +20,8 @@ class IncomingFile {
   absl::Status append_bytes(std::string_view bytes, bool bypasses_cache = false);
   // Checks the size and the checksum.
   absl::Status verify_content();
+  // Returns the descriptor that wrote the bytes. Requires a successful verify_content.
+  FileDescriptor take_file() { return std::move(file_); }
   // Closes the file. Further bytes start at offset 0, in a new file.
   void discard_bytes() { *this = IncomingFile(std::move(path_), content_); }
 

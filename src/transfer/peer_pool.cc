@@ -124,21 +124,27 @@ StreamCallbacks PeerPool::remove_stream(Peer& peer, StreamId id) {
   return std::move(peer.streams.extract(id).mapped().callbacks);
 }
 
-void PeerPool::check_peers() {
+void PeerPool::close_idle_peers() {
   std::vector<Peer*> idle_peers;
-  std::vector<Peer*> silent_peers;
   for (auto& [name, peer] : peers_) {
-    if (peer.streams.empty()) {
-      idle_peers.push_back(&peer);
-    } else if (peer.silence.add_interval(*peer.connection, check_interval_us_) >= options_.silence_timeout_us) {
-      silent_peers.push_back(&peer);
-    }
+    if (peer.streams.empty()) idle_peers.push_back(&peer);
   }
   std::ranges::sort(idle_peers, std::greater(), &Peer::idle_since_us);
   const TimeUs now_us = get_time_us();
   for (size_t index = 0; Peer* const peer : idle_peers) {
     if (index++ >= options_.max_idle_connection_count || now_us - peer->idle_since_us > kIdleTimeoutUs) {
       peers_.erase(peers_.find(peer->name));
+    }
+  }
+}
+
+void PeerPool::check_peers() {
+  close_idle_peers();
+  std::vector<Peer*> silent_peers;
+  for (auto& [name, peer] : peers_) {
+    if (!peer.streams.empty() &&
+        peer.silence.add_interval(*peer.connection, check_interval_us_) >= options_.silence_timeout_us) {
+      silent_peers.push_back(&peer);
     }
   }
   for (Peer* const peer : silent_peers) {

@@ -31,6 +31,8 @@ class PeerPool {
   void cancel_stream(StreamId id);
   // Requires a stream that has not ended.
   Connection& get_connection(StreamId id) const { return *stream_peers_.at(id)->connection; }
+  // Closes the idle connections that have timed out or exceed `max_idle_connection_count`. A timer also calls it.
+  void close_idle_peers();
 
  private:
   struct Stream {
