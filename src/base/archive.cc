@@ -237,9 +237,8 @@ class Unpacker {
   }
 
   absl::Status unpack_file(const fs::path& path, UnpackedEntry& entry) {
-    HANDOFF_ASSIGN_OR_RETURN(
-        FileDescriptor file,
-        open_file(path, O_WRONLY | O_CREAT | O_EXCL, (entry.mode & S_IXUSR) != 0 ? ACCESSPERMS : kUserFileMode));
+    HANDOFF_ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL,
+                                                            (entry.mode & S_IXUSR) != 0 ? ACCESSPERMS : kUserFileMode));
     SparseWriter writer(file.get(), skips_zeros_);
     Hasher hasher;
     const void* block = nullptr;

@@ -77,7 +77,8 @@ class FailoverDownload {
 
 struct DataClient::State {
   State(const TlsContext& tls, TimeUs silence_timeout_us)
-      : pool(io_context, tls, {.silence_timeout_us = silence_timeout_us, .max_idle_connection_count = get_idle_connection_limit()}) {}
+      : pool(io_context, tls,
+             {.silence_timeout_us = silence_timeout_us, .max_idle_connection_count = get_idle_connection_limit()}) {}
 
   asio::io_context io_context{1};
   PeerPool pool;
@@ -116,8 +117,7 @@ std::vector<absl::Status> DataClient::download_objects(
       const auto handle_end = [&, index](const absl::Status& status) {
         status.ok() ? start_sync(index) : record_status(index, status);
       };
-      active_downloads.try_emplace(index, state_->pool, downloads[index], handle_end)
-          .first->second.try_next_holder();
+      active_downloads.try_emplace(index, state_->pool, downloads[index], handle_end).first->second.try_next_holder();
     } else {
       state_->io_context.run_one();
     }

@@ -35,8 +35,8 @@ class DataClient {
   ~DataClient();
 
   // Downloads up to 64 objects at a time, from all their holders concurrently, and returns one status for each. A
-  // file is verified, synced and closed after a success, and unlinked after a failure. `on_finished` gets each status as
-  // soon as it is known.
+  // file is verified, synced and closed after a success, and unlinked after a failure. `on_finished` gets each status
+  // as soon as it is known.
   std::vector<absl::Status> download_objects(
       std::span<const ObjectDownload> downloads,
       const std::function<void(size_t index, const absl::Status& status)>& on_finished = {});
