@@ -156,6 +156,17 @@ absl::Status make_directories(const fs::path& directory) {
   return error ? make_errno_status(error.value(), "create directory " + directory.string()) : absl::OkStatus();
 }
 
+absl::Status make_private_directories(const fs::path& directory) {
+  if (::mkdir(directory.c_str(), kPrivateDirectoryMode) == 0) return absl::OkStatus();
+  if (errno == ENOENT && directory.parent_path().has_relative_path()) {
+    HANDOFF_RETURN_IF_ERROR(make_private_directories(directory.parent_path()));
+    if (::mkdir(directory.c_str(), kPrivateDirectoryMode) == 0) return absl::OkStatus();
+  }
+  const int error_number = errno;
+  if (std::error_code error; fs::is_directory(directory, error)) return restrict_to_owner(directory);
+  return make_errno_status(error_number, "create directory " + directory.string());
+}
+
 absl::Status make_directory_durably(const fs::path& directory) {
   std::error_code error;
   const fs::path parent = directory.parent_path();

@@ -65,6 +65,9 @@ absl::Status sync_directory(const std::filesystem::path& directory);
 // Creates `directory` and its missing ancestors with kUserDirectoryMode, without a sync.
 absl::Status make_directories(const std::filesystem::path& directory);
 
+// Likewise with kPrivateDirectoryMode. An existing `directory` loses the permissions of the group and of others.
+absl::Status make_private_directories(const std::filesystem::path& directory);
+
 // Creates `directory` and its missing ancestors with kPrivateDirectoryMode, and syncs the entries that lead to it.
 absl::Status make_directory_durably(const std::filesystem::path& directory);
 

@@ -194,10 +194,13 @@ absl::StatusOr<std::string> ReplicaStore::make_job_directory(JobId job) {
     is_job_durable_.try_emplace(job);
   }
   const bool is_new = ::mkdir(path.c_str(), kPrivateDirectoryMode) == 0;
-  if (!is_new) HANDOFF_RETURN_IF_ERROR(make_directories(path));
+  // A scratch cleaner may have removed the ancestors, and a task's `mkdir -p` may have recreated them with its umask.
+  const bool lacks_parent = !is_new && errno == ENOENT;
+  if (lacks_parent) HANDOFF_RETURN_IF_ERROR(make_directory_durably(jobs_directory_));
+  if (!is_new) HANDOFF_RETURN_IF_ERROR(make_private_directories(path));
   set_directory_flags(path);
   const std::lock_guard lock(mutex_);
-  if (is_new) is_job_durable_[job] = false;
+  if (is_new || lacks_parent) is_job_durable_[job] = false;
   return path;
 }
 

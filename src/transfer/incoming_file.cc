@@ -13,7 +13,7 @@ absl::Status IncomingFile::create_file() {
   constexpr int kFlags = O_WRONLY | O_CREAT | O_EXCL;
   absl::StatusOr<FileDescriptor> file = open_file(path_, kFlags, kUserFileMode);
   if (!file.ok()) {
-    HANDOFF_RETURN_IF_ERROR(get_errno(file.status()) == ENOENT ? make_directories(path_.parent_path())
+    HANDOFF_RETURN_IF_ERROR(get_errno(file.status()) == ENOENT ? make_private_directories(path_.parent_path())
                                                                : absl::OkStatus());
     ::unlink(path_.c_str());
     file = open_file(path_, kFlags, kUserFileMode);
