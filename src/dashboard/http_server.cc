@@ -1,11 +1,16 @@
 #include "dashboard/http_server.h"
 
+#include <absl/strings/escaping.h>
 #include <event2/buffer.h>
 #include <event2/bufferevent.h>
 #include <event2/event.h>
 #include <event2/http.h>
 #include <event2/keyvalq_struct.h>
+#include <event2/listener.h>
 #include <openssl/crypto.h>
+#include <openssl/hmac.h>
+
+#include <array>
 
 #include "base/check.h"
 #include "net/socket.h"
@@ -15,28 +20,67 @@ namespace {
 
 constexpr int kTimeoutSeconds = 10;
 constexpr size_t kMaxHeaderBytes = 16 << 10;
+constexpr size_t kMaxBufferedBytes = 2 * kMaxHeaderBytes;
 
 bool matches_secret(const char* text, std::string_view secret) {
   return text != nullptr && std::string_view(text).size() == secret.size() &&
          CRYPTO_memcmp(text, secret.data(), secret.size()) == 0;
 }
 
+// Returns "" if the request has no such query parameter.
+std::string find_parameter(evhttp_request* request, const char* name) {
+  const char* query = evhttp_uri_get_query(evhttp_request_get_evhttp_uri(request));
+  evkeyvalq parameters;
+  if (query == nullptr || evhttp_parse_query_str(query, &parameters) != 0) return "";
+  const char* text = evhttp_find_header(&parameters, name);
+  std::string value = text == nullptr ? "" : text;
+  evhttp_clear_headers(&parameters);
+  return value;
+}
+
+// Makes evhttp drop the connection, if it still uses it. It would not notice the end of a stream that it has stopped
+// reading.
+void abort_connection(bufferevent* connection) {
+  ::shutdown(bufferevent_getfd(connection), SHUT_RDWR);
+  bufferevent_trigger_event(connection, BEV_EVENT_READING | BEV_EVENT_ERROR, 0);
+  bufferevent_disable(connection, EV_READ | EV_WRITE);
+}
+
+// evhttp has no limit for a chunk-size line. At the watermark, libevent would call it for that line without end.
+void abort_if_full(evbuffer* input, const evbuffer_cb_info* /*change*/, void* connection) {
+  if (evbuffer_get_length(input) >= kMaxBufferedBytes) abort_connection(static_cast<bufferevent*>(connection));
+}
+
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::listen(const Address& address, std::string token,
+std::string compute_hmac(std::string_view key, std::string_view text) {
+  std::array<char, EVP_MAX_MD_SIZE> digest{};
+  unsigned size_bytes = 0;
+  HANDOFF_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), reinterpret_cast<const unsigned char*>(text.data()),
+                     text.size(), reinterpret_cast<unsigned char*>(digest.data()), &size_bytes) != nullptr,
+                "cannot compute an HMAC");
+  return absl::BytesToHexString({digest.data(), size_bytes});
+}
+
+absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::listen(const Address& address, Identity identity,
                                                                Handler handler) {
   asio::io_context resolver_context;
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, resolve_address(resolver_context, address));
   HANDOFF_ASSIGN_OR_RETURN(FileDescriptor socket, open_listening_socket(endpoints.at(0)));
-  std::unique_ptr<HttpServer> server(new HttpServer(std::move(token), std::move(handler)));
+  std::unique_ptr<HttpServer> server(new HttpServer(std::move(identity), std::move(handler)));
   server->address_ = get_socket_address(socket.get());
-  if (evhttp_accept_socket(server->http_, socket.get()) != 0) return make_errno_status(errno, "evhttp_accept_socket");
+  evhttp_bound_socket* const bound_socket = evhttp_accept_socket_with_handle(server->http_, socket.get());
+  if (bound_socket == nullptr) return make_errno_status(errno, "evhttp_accept_socket_with_handle");
   socket.release();
+  server->listener_ = evhttp_bound_socket_get_listener(bound_socket);
+  // After EMFILE the socket stays readable, so accept(2) is repeated only by the next serve_requests.
+  evconnlistener_set_error_cb(server->listener_,
+                              [](evconnlistener* listener, void*) { evconnlistener_disable(listener); });
   return server;
 }
 
-HttpServer::HttpServer(std::string token, Handler handler)
-    : token_(std::move(token)), handler_(std::move(handler)), base_(event_base_new()), http_(evhttp_new(base_)) {
+HttpServer::HttpServer(Identity identity, Handler handler)
+    : identity_(std::move(identity)), handler_(std::move(handler)), base_(event_base_new()), http_(evhttp_new(base_)) {
   HANDOFF_CHECK(base_ != nullptr && http_ != nullptr, "cannot initialize libevent");
   evhttp_set_allowed_methods(http_, EVHTTP_REQ_GET | EVHTTP_REQ_HEAD);
   evhttp_set_timeout(http_, kTimeoutSeconds);
@@ -57,6 +101,7 @@ HttpServer::~HttpServer() {
 
 void HttpServer::serve_requests(TimeUs duration_us) {
   const timeval duration{.tv_sec = duration_us / kSecond, .tv_usec = duration_us % kSecond};
+  evconnlistener_enable(listener_);
   event_base_loopexit(base_, &duration);
   event_base_dispatch(base_);
 }
@@ -67,27 +112,30 @@ bufferevent* HttpServer::add_connection() {
   }
   bufferevent* connection = bufferevent_socket_new(base_, -1, BEV_OPT_CLOSE_ON_FREE);
   HANDOFF_CHECK(connection != nullptr, "cannot allocate a bufferevent");
-  bufferevent_setwatermark(connection, EV_READ, 0, 2 * kMaxHeaderBytes);
+  bufferevent_setwatermark(connection, EV_READ, 0, kMaxBufferedBytes);
+  evbuffer_add_cb(bufferevent_get_input(connection), abort_if_full, connection);
   bufferevent_incref(connection);
   return connections_.emplace_back(connection);
 }
 
 void HttpServer::close_oldest_connection() {
-  // If evhttp still uses the connection, it reads the end of the stream and drops its own reference.
-  ::shutdown(bufferevent_getfd(connections_.front()), SHUT_RDWR);
+  abort_connection(connections_.front());
   bufferevent_decref(connections_.front());
   connections_.pop_front();
 }
 
 bool HttpServer::is_authorized(evhttp_request* request) const {
   const char* header = evhttp_find_header(evhttp_request_get_input_headers(request), "Authorization");
-  if (matches_secret(header, "Bearer " + token_)) return true;
-  const char* query = evhttp_uri_get_query(evhttp_request_get_evhttp_uri(request));
-  evkeyvalq parameters;
-  if (query == nullptr || evhttp_parse_query_str(query, &parameters) != 0) return false;
-  const bool has_token = matches_secret(evhttp_find_header(&parameters, "token"), token_);
-  evhttp_clear_headers(&parameters);
-  return has_token;
+  return matches_secret(header, "Bearer " + identity_.token) ||
+         matches_secret(find_parameter(request, "token").c_str(), identity_.token);
+}
+
+std::optional<std::string> HttpServer::answer_challenge(evhttp_request* request) const {
+  const std::string subject = fmt::format("{}/{}", identity_.member_index, find_parameter(request, "challenge"));
+  if (!matches_secret(find_parameter(request, "signature").c_str(),
+                      compute_hmac(identity_.token, "request/" + subject)))
+    return std::nullopt;
+  return compute_hmac(identity_.token, "response/" + subject);
 }
 
 void HttpServer::answer_request(evhttp_request* request) const {
@@ -96,9 +144,10 @@ void HttpServer::answer_request(evhttp_request* request) const {
                         .body =
                             "Missing or wrong token. The URL is in the file dashboard-url in the scheduler's state "
                             "directory.\n"};
-  if (is_authorized(request)) {
+  const std::optional<std::string> proof = answer_challenge(request);
+  if (proof || is_authorized(request)) {
     const char* path = evhttp_uri_get_path(evhttp_request_get_evhttp_uri(request));
-    response = handler_(path == nullptr ? "" : path);
+    response = proof ? HttpResponse{.body = *proof} : handler_(path == nullptr ? "" : path);
     // The page of one member reads the views of the others. It is the token that grants access, and no cookie.
     evhttp_add_header(headers, "Access-Control-Allow-Origin", "*");
   } else {

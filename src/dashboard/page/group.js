@@ -9,6 +9,8 @@ const dashboardUrls = new Map();
 // Only the leader runs a scheduler, and so only it has metrics.
 const hasScheduler = (view) => Object.keys(view.metrics).length > 0;
 
+const isLoopbackHost = (hostname) => /^(127\.|\[::1\])/.test(hostname);
+
 function rememberDashboardUrls(view) {
   for (const { address, state, dashboard_url: url } of view.schedulers) {
     if (state !== "unreachable") dashboardUrls.set(address, url);
@@ -17,12 +19,10 @@ function rememberDashboardUrls(view) {
 
 // Opens the leader's dashboard if it answers. Otherwise returns the current view of another member, if there is one.
 async function searchOtherMembers(ownView) {
-  const urls = ownView.schedulers
-    .filter((_, index) => index !== ownView.member_index)
-    .map(({ address }) => dashboardUrls.get(address))
-    .filter(Boolean);
-  const views = await Promise.all(urls.map(async (url) => {
-    const view = await fetchView(`${url}view/0`, PROBE_TIMEOUT_MS).catch(() => null);
+  const views = await Promise.all(ownView.schedulers.map(async ({ address }, index) => {
+    const url = dashboardUrls.get(address);
+    if (!url || index === ownView.member_index) return null;
+    const view = await fetchView(`${url}view/0`, index, PROBE_TIMEOUT_MS).catch(() => null);
     // Members on different machines may have the same loopback URL.
     if (!view?.schedulers.length || view.member_index === ownView.member_index || view.age_seconds > MAX_AGE_SECONDS) return null;
     if (hasScheduler(view)) location.replace(url + location.search);
@@ -35,7 +35,7 @@ async function searchOtherMembers(ownView) {
 // A dashboard on loopback needs a tunnel from the browser's machine.
 function describeTunnel(address) {
   const { hostname, port } = new URL(dashboardUrls.get(address) || "about:blank");
-  if (!/^(127\.|\[::1\])/.test(hostname)) return [];
+  if (!isLoopbackHost(hostname)) return [];
   const host = address.replace(/:\d+$/, "").replace(/[[\]]/g, "");
   return [createElement("p", "", "From another machine, open a tunnel: ", createCommand(`ssh -L ${port}:${hostname}:${port} ${host}`))];
 }

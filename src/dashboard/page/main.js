@@ -137,17 +137,44 @@ function createColumnHeader(column, index) {
   return header;
 }
 
-async function fetchView(url, timeoutMs) {
-  const response = await fetch(url + location.search, { signal: AbortSignal.timeout(timeoutMs) }).catch(() => null);
+async function fetchText(url, timeoutMs) {
+  const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMs) }).catch(() => null);
   if (!response?.ok) throw new Error(response ? await response.text() : NO_ANSWER);
-  return response.json();
+  return response.text();
+}
+
+const formatHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+// Throws unless the server of `url` proves that it has the token and is the member with `memberIndex`. Another user may
+// own a port whose scheduler or tunnel is not running. http_server.h describes the exchange.
+async function verifyServer(url, memberIndex, timeoutMs) {
+  const token = new URLSearchParams(location.search).get("token");
+  if (!token) return;  // A proxy adds it.
+  // Browsers withhold crypto.subtle from a page that came unencrypted over the network, as its token has.
+  if (!isSecureContext) {
+    if (isLoopbackHost(new URL(url, location).hostname)) throw new Error(NO_ANSWER);
+    return;
+  }
+  const encodeText = (text) => new TextEncoder().encode(text);
+  const key = await crypto.subtle.importKey("raw", encodeText(token), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const challenge = formatHex(crypto.getRandomValues(new Uint8Array(16)));
+  const computeHmac = async (label) =>
+    formatHex(new Uint8Array(await crypto.subtle.sign("HMAC", key, encodeText(`${label}/${memberIndex}/${challenge}`))));
+  const proof = await fetchText(`${url}?challenge=${challenge}&signature=${await computeHmac("request")}`, timeoutMs);
+  if (proof !== await computeHmac("response")) throw new Error("Another program answers at the dashboard's address");
+}
+
+// `memberIndex` is undefined only before the first view from the server that has just delivered this page.
+async function fetchView(url, memberIndex, timeoutMs) {
+  if (memberIndex !== undefined) await verifyServer(url, memberIndex, timeoutMs);
+  return JSON.parse(await fetchText(url + location.search, timeoutMs));
 }
 
 async function refreshView() {
   const range = findElement("range").value;
   let newView = null;
   try {
-    newView = await fetchView(`view/${range}`, FETCH_TIMEOUT_MS);
+    newView = await fetchView(`view/${range}`, view?.member_index, FETCH_TIMEOUT_MS);
     fetchError = "";
   } catch (error) {
     fetchError = error.message.trim().replace(/\.$/, "");
