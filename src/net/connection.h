@@ -4,6 +4,7 @@
 
 #include <asio/io_context.hpp>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <span>
 #include <string_view>
@@ -17,7 +18,8 @@ namespace handoff {
 
 struct ConnectionOptions {
   TimeUs handshake_timeout_us = 10 * kSecond;  // Includes name resolution and the TCP handshake.
-  size_t max_frame_bytes = size_t{256} << 20;  // A larger incoming frame closes the connection.
+  // A larger incoming frame closes the connection. The default is the largest message of Protocol Buffers.
+  size_t max_frame_bytes = std::numeric_limits<int32_t>::max();
   // If both sides set this, what the listening side sends after the handshake is not encrypted.
   bool allow_plaintext_replies = false;
 };

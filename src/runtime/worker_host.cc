@@ -2,7 +2,6 @@
 
 #include <sys/signalfd.h>
 
-#include <climits>
 #include <csignal>
 
 #include "base/log.h"
@@ -14,8 +13,6 @@ namespace {
 
 // The timer's clock stops while the machine is suspended, and the state machine's clock does not.
 constexpr TimeUs kMaxTimerDelayUs = kSecond;
-// One frame holds all the assignments of a turn, so the only limit is that of Protocol Buffers.
-constexpr size_t kMaxSchedulerFrameBytes = INT_MAX;
 
 }  // namespace
 
@@ -132,8 +129,7 @@ void WorkerHost::apply_effect(const Connect& /*effect*/) {
     connection_ = Connection::connect(loop_.io_context, tls_, address, PeerRole::kWorker,
                                       {.on_connected = [this] { handle_event(Connected{get_data_address()}); },
                                        .on_frame = [this](std::string_view frame) { handle_frame(frame); },
-                                       .on_closed = [this](const absl::Status& cause) { handle_close(cause); }},
-                                      {.max_frame_bytes = kMaxSchedulerFrameBytes});
+                                       .on_closed = [this](const absl::Status& cause) { handle_close(cause); }});
   });
 }
 

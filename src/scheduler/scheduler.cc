@@ -63,9 +63,12 @@ std::function<std::string()> Scheduler::take_snapshot() {
   // About what a snapshot needs per row, so that snapshots write no more than the journal does.
   constexpr uint64_t kRowBytes = 24;
   const CoreView view = core_->get_view();
-  uint64_t row_count = 0;
-  for (const Job& job : view.get_jobs()) row_count += job.journaled.tasks.size() + job.journaled.objects.size();
-  snapshot_due_bytes_ = std::max(view.get_options().snapshot_interval_bytes, row_count * kRowBytes / 2);
+  uint64_t size_bytes = 0;
+  for (const Job& job : view.get_jobs()) {
+    size_bytes += (job.journaled.tasks.size() + job.journaled.objects.size()) * kRowBytes;
+    size_bytes += job.journaled.get_history_bytes();
+  }
+  snapshot_due_bytes_ = std::max(view.get_options().snapshot_interval_bytes, size_bytes / 2);
   bytes_since_snapshot_ = 0;
   return core_->take_snapshot();
 }
@@ -79,6 +82,12 @@ pb::ClientReply Scheduler::answer_query(const pb::ClientRequest& request) const 
 std::vector<pb::TaskFailure> Scheduler::list_failures(uint32_t job_id) const {
   const Job* job = core_->get_view().find_job(job_id);
   return job == nullptr ? std::vector<pb::TaskFailure>() : select_failures(*job);
+}
+
+bool Scheduler::has_waited_for_workers() const {
+  const CoreView view = core_->get_view();
+  return view.get_awaited_worker_count() == 0 &&
+         view.get_time() - view.get_start_time() > 2 * view.get_options().lease_us;
 }
 
 uint64_t Scheduler::get_cluster_id() const { return core_->get_view().get_cluster_id(); }

@@ -64,6 +64,8 @@ class Scheduler {
   pb::ClientReply answer_query(const pb::ClientRequest& request) const;
   // Likewise for a few failed attempts of each array; see api/failures.h.
   std::vector<pb::TaskFailure> list_failures(uint32_t job_id) const;
+  // Whether the workers, including any that the journal lacks, have had the time to show that it is an outdated copy.
+  bool has_waited_for_workers() const;
   uint64_t get_cluster_id() const;
   const SchedulerMetrics& get_metrics() const;
   // Recomputes the derived state and compares it with the incremental one. Linear in the whole state; for tests.

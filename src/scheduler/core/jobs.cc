@@ -17,8 +17,10 @@
 namespace handoff {
 namespace {
 
-// Ended jobs keep their graphs and task rows up to this many tasks in all, and the latest one always does.
+// Ended jobs keep their graphs and task rows up to this many tasks, and bytes of events and reports, in all. The latest
+// one always does.
 constexpr size_t kMaxRetainedTaskCount = 250000;
+constexpr size_t kMaxRetainedHistoryBytes = 128 << 20;
 constexpr size_t kMaxEndedJobCount = 1000;
 constexpr uint32_t kMaxArrayCount = 100;
 
@@ -130,7 +132,17 @@ void limit_retention(State& state) {
     });
   };
   size_t& released_count = state.released_job_count;
-  while (state.retained_task_count > kMaxRetainedTaskCount && released_count + 1 < state.ended_jobs.size()) {
+  const auto get_history_bytes = [&](size_t index) {
+    const Job& job = *state.jobs.at(state.ended_jobs[index]);
+    return job.graph == nullptr ? 0 : job.journaled.get_history_bytes();
+  };
+  size_t history_bytes = 0;
+  for (size_t index = released_count; index < state.ended_jobs.size(); ++index) {
+    history_bytes += get_history_bytes(index);
+  }
+  while ((state.retained_task_count > kMaxRetainedTaskCount || history_bytes > kMaxRetainedHistoryBytes) &&
+         released_count + 1 < state.ended_jobs.size()) {
+    history_bytes -= get_history_bytes(released_count);
     release_graph(state.ended_jobs[released_count++]);
   }
   while (state.ended_jobs.size() > kMaxEndedJobCount) {

@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "base/utf8.h"
 #include "protocol/attempt_exit.h"
+#include "protocol/journal_batch.h"
 #include "protocol/task_spec.h"
 
 namespace handoff {
@@ -162,7 +163,7 @@ void encode_removed_jobs(const RemovedJobs::Chunks& chunks, std::string* snapsho
       record.add_jobs(entry.id);
     }
   }
-  batch.AppendToString(snapshot);
+  append_batch(batch, snapshot);
 }
 
 bool apply_removed_jobs(State& state, const pb::RemovedJobsRecord& record) {
@@ -227,7 +228,7 @@ void encode_job(const Job& job, std::string* snapshot) {
       for (const ObjectIndex output : job.get_outputs(task)) encode_object_row(journaled.objects[output], record);
     }
     if (batch.records_size() < kRecordsPerChunk) continue;
-    batch.AppendToString(snapshot);
+    append_batch(batch, snapshot);
     batch.Clear();
   }
   pb::JobTotals* totals = batch.add_records()->mutable_totals();
@@ -258,7 +259,7 @@ void encode_job(const Job& job, std::string* snapshot) {
   }
   if (journaled.final_status) *batch.add_records()->mutable_job_ended() = *journaled.final_status;
   if (journaled.usage.job() != 0) *batch.add_records()->mutable_usage() = journaled.usage;
-  batch.AppendToString(snapshot);
+  append_batch(batch, snapshot);
 }
 
 }  // namespace
@@ -332,12 +333,15 @@ void add_attempt_report(State& state, const Job& job, TaskIndex task, const Work
 }
 
 absl::Status replay_records(State& state, std::string_view bytes) {
-  google::protobuf::Arena arena;
-  auto* batch = google::protobuf::Arena::CreateMessage<pb::JournalBatch>(&arena);
-  if (!batch->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return absl::DataLossError(fmt::format("a journal batch of {} bytes does not parse", bytes.size()));
-  }
-  for (const pb::JournalRecord& record : batch->records()) {
+  const auto make_parse_error = [size_bytes = bytes.size()] {
+    return absl::DataLossError(fmt::format("a journal batch of {} bytes does not parse", size_bytes));
+  };
+  alignas(std::max_align_t) char arena_block[16 << 10];
+  google::protobuf::Arena arena(arena_block, sizeof(arena_block));
+  while (const std::optional<std::string_view> encoded = take_encoded_record(bytes)) {
+    arena.Reset();
+    pb::JournalRecord& record = *google::protobuf::Arena::CreateMessage<pb::JournalRecord>(&arena);
+    if (!record.ParseFromArray(encoded->data(), static_cast<int>(encoded->size()))) return make_parse_error();
     if (const uint32_t version = record.cluster().format_version();
         record.has_cluster() && (version == 0 || version > kJournalRecordVersion)) {
       return absl::FailedPreconditionError(
@@ -349,7 +353,7 @@ absl::Status replay_records(State& state, std::string_view bytes) {
     }
   }
   state.outbox.get_effects().background_work.clear();
-  return absl::OkStatus();
+  return bytes.empty() ? absl::OkStatus() : make_parse_error();
 }
 
 std::function<std::string()> copy_snapshot(State& state) {
@@ -362,13 +366,14 @@ std::function<std::string()> copy_snapshot(State& state) {
     jobs->push_back(std::make_shared<Job>(Job{.journaled = job->journaled, .graph = job->graph}));
   }
   return [header, jobs, removed_jobs = state.removed_jobs.share_entries(), logs = state.logs.get_records()] {
-    std::string snapshot = header->SerializeAsString();
+    std::string snapshot;
+    append_batch(*header, &snapshot);
     encode_removed_jobs(removed_jobs, &snapshot);
     for (const auto& job : *jobs) encode_job(*job, &snapshot);
     for (const auto& log : logs) {
       pb::JournalBatch batch;
       *batch.add_records()->mutable_log() = *log;
-      batch.AppendToString(&snapshot);
+      append_batch(batch, &snapshot);
     }
     return snapshot;
   };

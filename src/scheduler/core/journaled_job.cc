@@ -16,6 +16,10 @@ size_t get_report_bytes(const pb::AttemptReport& report) {
   return report.ByteSizeLong() + kAllocationBytes;
 }
 
+void trim_events(JournaledJob& job, size_t max_count) {
+  for (; job.events.size() > max_count; job.events.pop_front()) job.event_bytes -= job.events.front().ByteSizeLong();
+}
+
 }  // namespace
 
 std::string_view get_array_name(const pb::AttemptReport& report) {
@@ -125,6 +129,10 @@ bool JournaledJob::apply_task(const pb::TaskRecord& record) {
   return true;
 }
 
+size_t JournaledJob::get_history_bytes() const {
+  return event_bytes + failure_reports.get_size_bytes() + success_reports.get_size_bytes();
+}
+
 bool JournaledJob::has_error_capacity() const { return errors.size() < kMaxErrorCount; }
 
 void JournaledJob::add_error(const std::string& message) {
@@ -133,7 +141,8 @@ void JournaledJob::add_error(const std::string& message) {
 
 void JournaledJob::add_event(const pb::JobEvent& event) {
   events.push_back(event);
-  if (events.size() > kMaxEventCount) events.pop_front();
+  event_bytes += event.ByteSizeLong();
+  trim_events(*this, kMaxEventCount);
 }
 
 void JournaledJob::add_report(const pb::AttemptReport& report) {
@@ -146,7 +155,7 @@ void JournaledJob::release_graph() {
   environment.clear();
   environment.shrink_to_fit();
   failure_reports.trim_to(kMaxReleasedReportBytes);
-  while (events.size() > kMaxReleasedEventCount) events.pop_front();
+  trim_events(*this, kMaxReleasedEventCount);
   events.shrink_to_fit();
 }
 

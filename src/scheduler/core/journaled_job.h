@@ -86,6 +86,7 @@ class ReportLog {
   // An `attempt` of 0 selects the task's last report.
   const pb::AttemptReport* find_report(std::string_view task_name, uint32_t attempt) const;
   const std::deque<pb::AttemptReport>& get_reports() const { return reports_; }
+  size_t get_size_bytes() const { return size_bytes_; }
 
  private:
   std::deque<pb::AttemptReport> reports_;
@@ -104,6 +105,7 @@ struct JournaledJob {
   std::string environment;      // EnvironmentRecord.digests.
   std::vector<std::string> errors;
   std::deque<pb::JobEvent> events;
+  size_t event_bytes = 0;  // The encoded size of `events`.
   ReportLog failure_reports;
   ReportLog success_reports;
   std::optional<pb::JobStatus> final_status;
@@ -112,6 +114,9 @@ struct JournaledJob {
   void encode_job(pb::JobRecord* record) const;
   // Returns false if `record` does not fit the job's tables.
   bool apply_task(const pb::TaskRecord& record);
+
+  // The size of the events and the reports.
+  size_t get_history_bytes() const;
 
   // These keep a bounded number of entries.
   bool has_error_capacity() const;

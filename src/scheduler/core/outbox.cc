@@ -1,5 +1,7 @@
 #include "scheduler/core/outbox.h"
 
+#include "protocol/journal_batch.h"
+
 namespace handoff {
 
 using google::protobuf::Arena;
@@ -78,7 +80,7 @@ Effects Outbox::take_effects() {
   }
   addressed_workers_.clear();
   if (has_records()) {
-    effects_.journal_batch = std::exchange(batch_, nullptr)->SerializeAsString();
+    append_batch(*std::exchange(batch_, nullptr), &effects_.journal_batch);
     ++position_;
   }
   effects_.journal_position = position_;
