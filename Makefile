@@ -1,13 +1,14 @@
 # Each target first installs the Debian packages that it needs, unless HANDOFF_SKIP_INSTALL=1.
 #
-#   make               build/handoff
-#   make all           also the test and benchmark programs
-#   make demo          the variant-calling example on a temporary local cluster
-#   make test          unit, simulation and process-level tests; SANITIZER=address,undefined or thread selects a build
-#   make lint          formatting and static checks
-#   make install       to PREFIX
-#   make package       dist/handoff_VERSION_ARCHITECTURE.deb
-#   make test-package  the package, a fresh clone and the service files, outside the checkout
+#   make                  build/handoff
+#   make all              also the test and benchmark programs
+#   make demo             the variant-calling example on a temporary local cluster
+#   make test             unit, simulation and process-level tests, with SANITIZER=address,undefined or thread if set
+#   make test-known-bugs  the scripts that show open bugs, as expected failures
+#   make lint             formatting and static checks
+#   make install          to PREFIX
+#   make package          dist/handoff_VERSION_ARCHITECTURE.deb
+#   make test-package     the package, a fresh clone and the service files, outside the checkout
 
 comma := ,
 SANITIZER ?=
@@ -36,7 +37,7 @@ LIST_FILES := git ls-files --cached --others --exclude-standard
 ifndef RUNS_SUITES
 .NOTPARALLEL:
 endif
-.PHONY: handoff all configure demo test $(SUITES) lint install package test-package clean
+.PHONY: handoff all configure demo test $(SUITES) test-known-bugs lint install package test-package clean
 
 handoff: configure
 	cmake --build $(BUILD_DIRECTORY) --target handoff
@@ -61,10 +62,15 @@ unit-suite:
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --output-on-failure --timeout 900
 
 process-suite:
-	$(PYTEST) --ignore tests/packaging --ignore tests/faults tests
+	$(PYTEST) --ignore tests/packaging --ignore tests/faults --ignore tests/known_bugs tests
 
 fault-suite:
 	$(PYTEST) --numprocesses $(FAULT_TEST_JOBS) tests/faults
+
+# The test runs its scripts concurrently itself, each with a timeout.
+test-known-bugs: handoff
+	@$(INSTALL_DEPENDENCIES) demo test
+	$(PYTEST) --numprocesses 0 --timeout 0 tests/known_bugs
 
 lint: all
 	@$(INSTALL_DEPENDENCIES) lint test

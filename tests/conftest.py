@@ -1,11 +1,9 @@
 """Isolates concurrent tests from each other's CPU load, and deletes their files."""
 
 import os
-import subprocess
-from contextlib import suppress
-from pathlib import Path
 
 import pytest
+from harness import delete_test_files
 
 HAS_FAILED = pytest.StashKey[bool]()
 
@@ -18,17 +16,6 @@ def pytest_configure(config):
     """
     if hasattr(config, "workerinput"):
         os.setsid()
-
-
-def delete_test_files(directory):
-    """Keeps `directory` itself, because pytest would give its name to a later test."""
-    # A worker that was killed together with its supervisor leaves the link through which its tasks reach TMPDIR.
-    for link in Path("/tmp").glob("handoff-*"):
-        with suppress(OSError):  # The path is no link, or its worker has just removed it.
-            if link.readlink().is_relative_to(directory):
-                link.unlink()
-    subprocess.run(["chmod", "--recursive", "--quiet", "u+rwX", directory])
-    subprocess.run(["rm", "--recursive", "--force", "--one-file-system", *directory.iterdir()])
 
 
 @pytest.hookimpl(hookwrapper=True)

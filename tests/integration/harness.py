@@ -59,6 +59,17 @@ def reserve_port() -> socket.socket:
     raise OSError(f"cannot bind any of 100 ports in {ports}")
 
 
+def delete_test_files(directory: Path) -> None:
+    """Keeps `directory` itself, because pytest would give its name to a later test."""
+    # A worker that was killed together with its supervisor leaves the link through which its tasks reach TMPDIR.
+    for link in Path("/tmp").glob("handoff-*"):
+        with contextlib.suppress(OSError):  # The path is no link, or its worker has just removed it.
+            if link.readlink().is_relative_to(directory):
+                link.unlink()
+    subprocess.run(["chmod", "--recursive", "--quiet", "u+rwX", directory])
+    subprocess.run(["rm", "--recursive", "--force", "--one-file-system", *directory.iterdir()])
+
+
 def read_tree(directory: Path) -> dict[str, str]:
     """Returns the text of each file below `directory` by relative path, without hidden top-level entries."""
     # A collector that is exiting removes its staging directory from .handoff, so the walk must not enter it.
