@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import signal
 import subprocess
 import tempfile
 import warnings
@@ -13,7 +14,7 @@ from dataclasses import dataclass, fields
 from pathlib import Path
 from typing import Any, Literal
 
-from handoff.job import Job
+from handoff.job import Job, _to_argument_list
 
 PathArgument = str | os.PathLike[str]
 
@@ -64,10 +65,14 @@ def _parse_status(text: str) -> JobStatus:
     return JobStatus(**{field.name: values[field.name] for field in fields(JobStatus)})
 
 
+def _to_absolute_path(path: PathArgument) -> Path:
+    return Path(os.fsdecode(path)).absolute()
+
+
 @contextmanager
 def _open_job_file(job: Job | PathArgument) -> Iterator[Path]:
     if not isinstance(job, Job):
-        yield Path(job).absolute()
+        yield _to_absolute_path(job)
         return
     with tempfile.TemporaryDirectory(prefix="handoff-") as directory:
         path = Path(directory, "job.jsonl")
@@ -79,17 +84,33 @@ def _format_option(name: str, value: object) -> list[str]:
     return [] if value is None else [name, str(value)]
 
 
-def _format_toml_value(value: object) -> str:
+def _format_toml_value(value: object, has_placeholders: bool = False) -> str:
     if isinstance(value, Mapping):
-        members = (f"{_format_toml_value(name)} = {_format_toml_value(member)}" for name, member in value.items())
+        members = (
+            f"{_format_toml_value(name)} = {_format_toml_value(member, has_placeholders)}"
+            for name, member in value.items()
+        )
         return "{" + ", ".join(members) + "}"
     if isinstance(value, (list, tuple)):
         return "[" + ", ".join(map(_format_toml_value, value)) + "]"
-    return json.dumps(str(Path(value).absolute()) if isinstance(value, os.PathLike) else value, ensure_ascii=False)
+    if isinstance(value, os.PathLike):
+        value = str(_to_absolute_path(value))
+        if has_placeholders:
+            value = value.replace("{", "{{").replace("}", "}}")
+    return json.dumps(value, ensure_ascii=False)
 
 
-def _format_job_options(overrides: Mapping[str, object] | None, only: str | Iterable[str]) -> list[str]:
-    options = [f"--set={key}={_format_toml_value(value)}" for key, value in (overrides or {}).items()]
+def _format_override(job_path: Path, key: str, value: object) -> str:
+    """A path stands for one file: it is neither shell text nor a pattern."""
+    parts = [part.strip(" \"'") for part in key.split(".")]
+    if parts[0] == "tasks" and parts[-1] in ("command", "wrapper") and parts[-2] != "env":
+        value = _to_argument_list(value)
+    has_placeholders = parts[0] == "files" and job_path.suffix.lower() not in (".jsonl", ".ndjson", ".json")
+    return f"--set={key}={_format_toml_value(value, has_placeholders)}"
+
+
+def _format_job_options(job_path: Path, overrides: Mapping[str, object] | None, only: str | Iterable[str]) -> list[str]:
+    options = [_format_override(job_path, key, value) for key, value in (overrides or {}).items()]
     return options + [f"--only={name}" for name in ([only] if isinstance(only, str) else only)]
 
 
@@ -99,9 +120,19 @@ def _format_results_options(
     ignore_env: str | None = None,
     rerun_env: str | None = None,
 ) -> list[str]:
-    options = _format_option("--results", None if results_directory is None else os.fspath(results_directory))
+    options = _format_option("--results", None if results_directory is None else os.fsdecode(results_directory))
     options += ["--resume"] if resume else []
     return options + _format_option("--ignore-env", ignore_env) + _format_option("--rerun-env", rerun_env)
+
+
+def _issue_warning(message: str, *, can_raise: bool) -> None:
+    """If warnings are errors, raising one after a submit would lose the job's id or status, so it is only shown."""
+    try:
+        warnings.warn(message, stacklevel=5)
+    except UserWarning as warning:
+        if can_raise:
+            raise
+        warnings.showwarning(warning, UserWarning, __file__, 0)
 
 
 class Client:
@@ -113,14 +144,14 @@ class Client:
 
     def __init__(self, access_file: PathArgument | None = None, *, program: PathArgument = "handoff") -> None:
         self._program = os.fspath(program)
-        self._environment = {} if access_file is None else {"HANDOFF_ACCESS": str(Path(access_file).absolute())}
+        self._environment = {} if access_file is None else {"HANDOFF_ACCESS": str(_to_absolute_path(access_file))}
 
     def validate_job(
         self, job: Job | PathArgument, *, overrides: Mapping[str, object] | None = None, only: str | Iterable[str] = ()
     ) -> dict[str, Any]:
         """Returns the output of `handoff validate --json`. Needs no scheduler."""
         with _open_job_file(job) as path:
-            return self._run_json_command("validate", str(path), *_format_job_options(overrides, only))
+            return self._run_json_command("validate", str(path), *_format_job_options(path, overrides, only))
 
     def submit_job(
         self,
@@ -136,7 +167,7 @@ class Client:
         """Returns the job id. With `results_directory`, a detached process collects the results."""
         options = _format_results_options(results_directory, resume, ignore_env, rerun_env)
         with _open_job_file(job) as path:
-            return int(self._run_command("submit", str(path), *options, *_format_job_options(overrides, only)))
+            return int(self._run_command("submit", str(path), *options, *_format_job_options(path, overrides, only)))
 
     def run_job(
         self,
@@ -152,9 +183,9 @@ class Client:
     ) -> JobStatus:
         """Submits and collects, on a temporary cluster if `local_worker_count` is set. Raises JobFailedError."""
         options = _format_results_options(results_directory, resume, ignore_env, rerun_env)
-        options += _format_option("--local", local_worker_count) + _format_job_options(overrides, only)
+        options += _format_option("--local", local_worker_count)
         with _open_job_file(job) as path:
-            return self._finish_job("run", str(path), *options)
+            return self._finish_job("run", str(path), *options, *_format_job_options(path, overrides, only))
 
     def plan_resume(
         self,
@@ -170,7 +201,7 @@ class Client:
         """Returns the reason for each task that `resume=True` would run. Changes nothing and needs no scheduler."""
         with _open_job_file(job) as path:
             options = _format_results_options(results_directory, True, ignore_env, rerun_env)
-            options += _format_option("--local", local_worker_count) + _format_job_options(overrides, only)
+            options += _format_option("--local", local_worker_count) + _format_job_options(path, overrides, only)
             plan = json.loads(self._run_command("run", str(path), *options, "--dry-run", "--json"))
         return {task["name"]: task["reason"] for task in plan["tasks"]}
 
@@ -210,16 +241,17 @@ class Client:
         overrides: Mapping[str, object] | None = None,
     ) -> Path:
         """Puts the task's inputs in `directory`, and returns the path of a script that runs its command there."""
-        target = Path(directory).absolute()
+        target = _to_absolute_path(directory)
         options = [
-            *_format_option("--directory", os.fspath(directory)),
+            *_format_option("--directory", os.fsdecode(directory)),
             *_format_results_options(results_directory),
             *_format_option("--compare", failed_job_id),
             *_format_option("--local", local_worker_count),
-            *_format_job_options(overrides, ()),
         ]
         with _open_job_file(job) as path:
-            self._run_command("reproduce", *options, "--", str(path), task_name)
+            self._run_command(
+                "reproduce", *options, *_format_job_options(path, overrides, ()), "--", str(path), task_name
+            )
         return target / "run"
 
     def cancel_job(self, job_id: int) -> JobStatus:
@@ -239,6 +271,9 @@ class Client:
         return self._check_exit_code(self._run_process(*arguments))
 
     def _run_process(self, *arguments: str, timeout_seconds: float | None = None) -> subprocess.CompletedProcess[str]:
+        # The kernel would discard the exit code, and `subprocess` would report 0.
+        if signal.getsignal(signal.SIGCHLD) == signal.SIG_IGN:
+            raise HandoffError("SIGCHLD is ignored, which hides exit codes; call signal.signal(SIGCHLD, SIG_DFL) first")
         try:
             process = subprocess.run(
                 [self._program, *arguments],
@@ -257,7 +292,7 @@ class Client:
         process.stderr = process.stderr.encode("utf-8", "surrogateescape").decode("utf-8", "backslashreplace")
         for line in process.stderr.splitlines():
             if line.startswith(_WARNING_MARKER):
-                warnings.warn(line.removeprefix(_WARNING_MARKER), stacklevel=4)
+                _issue_warning(line.removeprefix(_WARNING_MARKER), can_raise=arguments[0] == "validate")
         return process
 
     @staticmethod

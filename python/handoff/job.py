@@ -56,6 +56,11 @@ def _to_json_value(value: Any) -> Any:
     return sorted(elements) if isinstance(value, set | frozenset) else elements
 
 
+def _to_argument_list(command: object) -> object:
+    """A path names a program, and must not become shell text."""
+    return [command] if isinstance(command, os.PathLike) else command
+
+
 def _convert_arguments(owner: str, arguments: Mapping[str, Any]) -> dict[str, Any]:
     """Returns the JSON values of the arguments that are not None. An error names `owner` and the argument."""
     values = {}
@@ -109,7 +114,7 @@ class Job:
     def add_task(
         self,
         name: str,
-        command: str | Iterable[str | os.PathLike[str]],
+        command: str | os.PathLike[str] | Iterable[str | os.PathLike[str]],
         *,
         inputs: Iterable[str] | None = None,
         optional_inputs: Iterable[str] | None = None,
@@ -126,7 +131,7 @@ class Job:
         background_timeout: float | str | None = None,
         env: Mapping[str, str] | None = None,
         rerun: Literal["consistent", "equivalent", "never"] | None = None,
-        wrapper: str | Iterable[str] | None = None,
+        wrapper: str | os.PathLike[str] | Iterable[str] | None = None,
         keep_logs: bool | None = None,
         copy_inputs: bool | None = None,
         array: str | None = None,
@@ -135,7 +140,7 @@ class Job:
         """Adds a task. A string `command` runs under bash; any other is the list of a program's arguments."""
         keys = {
             "name": name,
-            "command": command,
+            "command": _to_argument_list(command),
             "inputs": inputs,
             "optional_inputs": optional_inputs,
             "outputs": outputs,
@@ -151,7 +156,7 @@ class Job:
             "background_timeout": background_timeout,
             "env": env,
             "rerun": rerun,
-            "wrapper": wrapper,
+            "wrapper": _to_argument_list(wrapper),
             "keep_logs": keep_logs,
             "copy_inputs": copy_inputs,
             "array": array,
