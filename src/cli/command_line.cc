@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <functional>
 #include <map>
+#include <span>
 
 #include "base/units.h"
 #include "cli/commands.h"
@@ -91,6 +92,42 @@ std::string describe_unknown_argument(const std::string& argument) {
       name, name.substr(2));
 }
 
+// Returns the arguments for CLI11, which takes them in reverse order. It would read `[a,b]` in a list as two elements,
+// so the arguments of the program after `--array ... --` go to `program_arguments` instead.
+std::vector<std::string> prepare_arguments(const std::vector<std::string>& arguments,
+                                           std::vector<std::string>* program_arguments) {
+  std::vector<std::string> prepared;
+  const auto separator = std::ranges::find(arguments, "--");
+  for (const std::string& argument : std::span(arguments.begin(), separator)) {
+    // CLI11 would take the next argument for the empty value of `--name=`.
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      prepared.insert(prepared.end(), {argument.substr(0, argument.size() - 1), ""});
+    } else {
+      prepared.push_back(argument);
+    }
+  }
+  const bool is_array = std::ranges::any_of(
+      prepared, [](const std::string& argument) { return argument == "--array" || argument.starts_with("--array="); });
+  const auto end = is_array && arguments.end() - separator > 2 ? separator + 2 : arguments.end();
+  prepared.insert(prepared.end(), separator, end);
+  program_arguments->assign(end, arguments.end());
+  std::ranges::reverse(prepared);
+  return prepared;
+}
+
+// With an unset variable, `--results $DIRECTORY --dry-run` would otherwise run the job.
+void refuse_options_as_values(CLI::App* command) {
+  const auto find_problem = [command](const std::string& value) -> std::string {
+    if (!value.starts_with("--") || command->get_option_no_throw(value.substr(0, value.find('='))) == nullptr)
+      return "";
+    return fmt::format("the value is missing before the option {}", value);
+  };
+  for (CLI::Option* option : command->get_options()) {
+    if (option->nonpositional() && !option->get_name().ends_with("-option")) option->check(find_problem);
+  }
+  std::ranges::for_each(command->get_subcommands(std::function<bool(CLI::App*)>()), refuse_options_as_values);
+}
+
 class CommandLine {
  public:
   CommandLine() {
@@ -106,11 +143,12 @@ class CommandLine {
     add_cluster_commands();
     add_scheduler_command();
     add_worker_command();
+    refuse_options_as_values(&app_);
   }
 
   int run(int argument_count, char** arguments) {
     try {
-      app_.parse(argument_count, arguments);
+      app_.parse(prepare_arguments({arguments + 1, arguments + argument_count}, &job_.job));
     } catch (const CLI::ParseError& error) {
       // CLI11 reports a missing subcommand in preference to the arguments that it did not recognize.
       std::vector<std::string> unknown_arguments = app_.remaining(/*recurse=*/true);
@@ -164,8 +202,13 @@ class CommandLine {
         ->allow_extra_args(false);
   }
 
+  void add_job_argument(CLI::App* command, const std::string& description) {
+    const auto store_word = [this](const std::string& word) { job_.job.insert(job_.job.begin(), word); };
+    command->add_option_function<std::string>("JOB", store_word, description)->required();
+  }
+
   void add_job_source(CLI::App* command) {
-    command->add_option("JOB", job_.job, "The job file (TOML or .jsonl), or with --array: -- COMMAND...")->required();
+    add_job_argument(command, "The job file (TOML or .jsonl), or with --array: -- COMMAND...");
     CLI::Option* only =
         command
             ->add_option("--only", job_.selected_arrays,
@@ -280,7 +323,8 @@ class CommandLine {
     add_listing(Listing::kObjects, "objects", "List a job's objects, their holders and who still needs them",
                 {"pending", "stored", "lost", "deleted"});
     add_listing(Listing::kEvents, "events", "List a job's failures, lost workers and reruns",
-                {"submitted", "attempt_failed", "task_failed", "worker_lost", "rerun", "output_changed", "ended"});
+                {"submitted", "attempt_failed", "task_failed", "worker_lost", "rerun", "output_changed", "mirroring",
+                 "disks_full", "held", "takeover", "ended"});
     add_listing(Listing::kWorkers, "workers", "List the workers",
                 {"connecting", "active", "draining", "suspended", "unreachable", "disconnected", "lost", "drained"});
 
@@ -305,10 +349,7 @@ class CommandLine {
     CLI::App* command =
         add_command(&app_, "reproduce", "Put one task's inputs and a script with its command in a directory",
                     [this] { return run_reproduce_command(common_, job_, reproduce_); });
-    command
-        ->add_option_function<std::string>(
-            "JOB", [this](const std::string& path) { job_.job = {path}; }, "The job file")
-        ->required();
+    add_job_argument(command, "The job file");
     command->add_option("TASK", reproduce_.task, kTaskDescription)->required();
     add_set_option(command);
     add_directory(command, "--directory", reproduce_.directory, "A new directory; DIR/run runs the task")->required();
@@ -358,8 +399,10 @@ class CommandLine {
       start->add_option_function<std::string>(name, add_argument, "Per worker, as for `handoff worker`")
           ->type_name("SIZE");
     }
-    start->add_option("--scheduler-option", scheduler_options_, "Passed on, as in --scheduler-option=--lease=5s");
-    start->add_option("--worker-option", worker_options_, "Passed on, as in --worker-option=--no-sync");
+    start->add_option("--scheduler-option", scheduler_options_, "Passed on, as in --scheduler-option=--lease=5s")
+        ->allow_extra_args(false);
+    start->add_option("--worker-option", worker_options_, "Passed on, as in --worker-option=--no-sync")
+        ->allow_extra_args(false);
     start->final_callback([this] {
       cluster_.scheduler_arguments = scheduler_options_;
       cluster_.worker_arguments.insert(cluster_.worker_arguments.end(), worker_options_.begin(), worker_options_.end());
