@@ -7,6 +7,7 @@
 #include "job/job_error.h"
 #include "job/names.h"
 #include "job/sample_sheet.h"
+#include "job/variable_use.h"
 
 namespace handoff {
 namespace {
@@ -20,27 +21,12 @@ bool is_reserved_variable(std::string_view name) {
          std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return name.starts_with(prefix); });
 }
 
-// Variables whose inherited value bash replaces.
+// Variables that bash sets itself.
 bool is_set_by_shell(std::string_view name) {
-  constexpr std::string_view kNames[] = {"EPOCHREALTIME", "EPOCHSECONDS", "HISTCMD", "LINENO",  "OLDPWD", "OPTERR",
-                                         "OPTIND",        "PPID",         "RANDOM",  "SECONDS", "SHLVL",  "SRANDOM"};
+  constexpr std::string_view kNames[] = {"EPOCHREALTIME", "EPOCHSECONDS", "EUID",   "GROUPS",  "HISTCMD",
+                                         "LINENO",        "OLDPWD",       "OPTERR", "OPTIND",  "PPID",
+                                         "RANDOM",        "SECONDS",      "SHLVL",  "SRANDOM", "UID"};
   return std::ranges::count(kNames, name) > 0;
-}
-
-bool is_word_character(char character) { return absl::ascii_isalnum(character) || character == '_'; }
-
-// Whether `script` expands $NAME or ${NAME} and has no other use of the word, such as an assignment or a default.
-bool requires_variable(std::string_view script, std::string_view name) {
-  bool is_expanded = false;
-  for (size_t start = 0; (start = script.find(name, start)) != script.npos; start += name.size()) {
-    const std::string_view before = script.substr(0, start);
-    const std::string_view after = script.substr(start + name.size());
-    if ((!before.empty() && is_word_character(before.back())) || (!after.empty() && is_word_character(after[0])))
-      continue;
-    if (!before.ends_with('$') && !(before.ends_with("${") && after.starts_with('}'))) return false;
-    is_expanded = true;
-  }
-  return is_expanded;
 }
 
 // Whether `text` has {NAME} without a preceding dollar sign.
@@ -73,17 +59,26 @@ ArrayVariables::ArrayVariables(const ExpandedArray& array, const TaskKeys& keys,
     if (axis == space.get_relation(axis).axes[0])
       groups_.emplace_back(space, space.select_related(axes, {axis}), array.filter);
     for (const std::string& name : {normalize_axis_name(space.get_name(axis)), space.get_name(axis)}) {
+      const VariableUse use = find_variable_use(keys.command.arguments, name);
+      const bool is_used = use != VariableUse::kNone;
       if (!keys.columns || contains_axis(listed_axes, axis)) {
-        if (is_set_by_shell(name) && requires_variable(keys.script, name)) {
+        if (is_set_by_shell(name) && is_used) {
           reject_key({"command"}, "bash sets ${} itself; write ${} for column {}", name, normalize_axis_name(name),
                      quote_text(name));
         }
-        if (add_variable(name, axis) && requires_variable(keys.script, name)) require_column(axis, "command");
-      } else if (is_available_name(name) && !is_set_by_shell(name) && requires_variable(keys.script, name)) {
-        reject_key({"columns"}, "the command uses column {}, which is not in \"columns\"", quote_text(name));
+        if (add_variable(name, axis) && is_used)
+          required_columns_.push_back({axis, "command", /*allows_no_value=*/use == VariableUse::kWithDefault});
+      } else if (is_available_name(name) && is_used) {
+        reject_key({"columns"}, "the command uses column {}, which is not in \"columns\"{}", quote_text(name),
+                   format_other_use_hint(axis));
       }
     }
   }
+}
+
+std::string ArrayVariables::format_other_use_hint(AxisId axis) const {
+  return fmt::format("; if ${0} means something else there, set env.{0} = \"\"",
+                     normalize_axis_name(space_.get_name(axis)));
 }
 
 AxisList ArrayVariables::parse_columns(const std::vector<std::string_view>& names) const {
@@ -101,23 +96,28 @@ void ArrayVariables::check_related(AxisId axis) const {
 
 void ArrayVariables::require_column(AxisId axis, std::string_view key) {
   attribute_errors({key}, [&] { check_related(axis); });
-  required_axes_.emplace_back(axis, key);
+  required_columns_.push_back({axis, key});
 }
 
 Tuple ArrayVariables::select_task_values(Assignment* assignment, const GraphData& data) const {
   for (const RowGroups& groups : groups_) groups.assign_common_values(assignment);
-  for (const auto& [axis, key] : required_axes_) {
-    if ((*assignment)[axis] != kNoValue) continue;
-    reject_key({key}, "the {} uses column {}, but the table rows with {} have {} distinct values for it",
+  for (const auto& [axis, key, allows_no_value] : required_columns_) {
+    const StringId value = (*assignment)[axis];
+    if (value != kSeveralValues && (value != kNoValue || allows_no_value)) continue;
+    reject_key({key}, "the {} uses column {}, but the table rows with {} have {} distinct values for it{}",
                key == "command" ? std::string(key) : "value of " + quote_text(key), quote_text(space_.get_name(axis)),
                format_assignment(space_.select_related(array_.axes, {axis}), *assignment, space_, data),
-               Selection(space_, array_.axes, {axis}, array_.filter).count_matches(*assignment));
+               Selection(space_, array_.axes, {axis}, array_.filter).count_matches(*assignment),
+               key == "command" ? format_other_use_hint(axis) : "");
   }
-  return select_values(*assignment, slot_axes_);
+  Tuple values = select_values(*assignment, slot_axes_);
+  std::ranges::replace(values, kSeveralValues, kNoValue);
+  return values;
 }
 
 bool ArrayVariables::is_available_name(const std::string& name) const {
-  return std::ranges::all_of(name, is_word_character) && !is_reserved_variable(name) && !used_names_.contains(name);
+  return std::ranges::all_of(name, is_word_character) && !is_reserved_variable(name) && !is_set_by_shell(name) &&
+         !used_names_.contains(name);
 }
 
 bool ArrayVariables::add_variable(std::string_view name, AxisId axis) {

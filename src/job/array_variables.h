@@ -25,6 +25,13 @@ class ArrayVariables {
   Tuple select_task_values(Assignment* assignment, const GraphData& data) const;
 
  private:
+  struct RequiredColumn {
+    AxisId axis;
+    std::string_view key;  // That uses it.
+    bool allows_no_value = false;
+  };
+
+  std::string format_other_use_hint(AxisId axis) const;
   AxisList parse_columns(const std::vector<std::string_view>& names) const;
   void check_related(AxisId axis) const;
   bool is_available_name(const std::string& name) const;
@@ -36,7 +43,7 @@ class ArrayVariables {
   std::set<std::string> used_names_;
   std::string names_;
   AxisList slot_axes_;
-  std::vector<std::pair<AxisId, std::string_view>> required_axes_;  // With the key that uses each.
+  std::vector<RequiredColumn> required_columns_;
   std::vector<RowGroups> groups_;
 };
 

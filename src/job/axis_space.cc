@@ -12,26 +12,61 @@
 namespace handoff {
 namespace {
 
+// Returns the rows of `relation` by the subset of `axes` for which they have a value.
+std::map<AxisList, std::vector<size_t>> group_by_present_axes(const Relation& relation, const AxisList& axes) {
+  const std::vector<uint32_t> columns = relation.find_columns(axes);
+  std::map<AxisList, std::vector<size_t>> groups;
+  AxisList present_axes;
+  for (size_t row = 0; row < relation.get_row_count(); ++row) {
+    present_axes.clear();
+    for (size_t index = 0; index < axes.size(); ++index) {
+      if (relation.get_cells(row)[columns[index]] != kNoValue) present_axes.push_back(axes[index]);
+    }
+    groups[present_axes].push_back(row);
+  }
+  return groups;
+}
+
+// Returns for each row of `left` its partners in `right`, in ascending order. Partners agree on each of `shared_axes`
+// that both have, and one of those cells is not empty. A row lacks the axes of a sheet in which it has no partner.
+std::vector<std::vector<size_t>> match_rows(const Relation& left, const Relation& right, const AxisList& shared_axes) {
+  std::vector<std::vector<size_t>> matches(left.get_row_count());
+  uint64_t match_count = 0;
+  const auto right_groups = group_by_present_axes(right, shared_axes);
+  for (const auto& [left_axes, left_rows] : group_by_present_axes(left, shared_axes)) {
+    for (const auto& [right_axes, right_rows] : right_groups) {
+      AxisList key_axes;
+      for (const AxisId axis : left_axes) {
+        if (contains_axis(right_axes, axis)) key_axes.push_back(axis);
+      }
+      const auto left_key = left.find_columns(key_axes);
+      const auto right_key = right.find_columns(key_axes);
+      TupleMap<std::vector<size_t>> rows_by_key;
+      for (const size_t row : right_rows) {
+        const Tuple key = select_values(right.get_cells(row), right_key);
+        if (std::ranges::count(key, kEmptyString) < std::ssize(key)) rows_by_key[key].push_back(row);
+      }
+      for (const size_t row : left_rows) {
+        const auto entry = rows_by_key.find(select_values(left.get_cells(row), left_key));
+        if (entry == rows_by_key.end()) continue;
+        check_limit(match_count += entry->second.size(), kMaxTaskCount,
+                    "or more rows in the join of tables with shared columns");
+        matches[row].insert(matches[row].end(), entry->second.begin(), entry->second.end());
+      }
+    }
+  }
+  for (std::vector<size_t>& rows : matches) std::ranges::sort(rows);
+  return matches;
+}
+
 Relation join_relations(const Relation& left, const Relation& right) {
   Relation joined{left.axes};
   AxisList shared_axes;
   for (const AxisId axis : right.axes) (contains_axis(left.axes, axis) ? shared_axes : joined.axes).push_back(axis);
-  const auto left_key = left.find_columns(shared_axes);
-  const auto right_key = right.find_columns(shared_axes);
   const auto right_columns = joined.find_columns(right.axes);
-
-  TupleMap<std::vector<size_t>> right_rows;
-  for (size_t row = 0; row < right.get_row_count(); ++row) {
-    const Tuple key = select_values(right.get_cells(row), right_key);
-    if (std::ranges::count(key, kNoValue) == 0) right_rows[key].push_back(row);
-  }
-  std::vector<std::span<const size_t>> matches(left.get_row_count());
+  const std::vector<std::vector<size_t>> matches = match_rows(left, right, shared_axes);
   uint64_t row_count = 0;
-  for (size_t row = 0; row < left.get_row_count(); ++row) {
-    const auto entry = right_rows.find(select_values(left.get_cells(row), left_key));
-    if (entry != right_rows.end()) matches[row] = entry->second;
-    row_count += std::max<size_t>(1, matches[row].size());
-  }
+  for (const std::vector<size_t>& rows : matches) row_count += std::max<size_t>(1, rows.size());
   check_limit(row_count, kMaxTaskCount, "rows in the join of tables with shared columns");
   check_limit(row_count * joined.axes.size(), kMaxValueCount, "cells in the join of tables with shared columns");
 
@@ -39,8 +74,9 @@ Relation join_relations(const Relation& left, const Relation& right) {
     const size_t start = joined.cells.size();
     joined.cells.insert(joined.cells.end(), left_cells.begin(), left_cells.end());
     joined.cells.resize(start + joined.axes.size(), kNoValue);
-    for (size_t index = 0; index < right_cells.size(); ++index)
-      joined.cells[start + right_columns[index]] = right_cells[index];
+    for (size_t index = 0; index < right_cells.size(); ++index) {
+      if (right_cells[index] != kNoValue) joined.cells[start + right_columns[index]] = right_cells[index];
+    }
   };
   std::vector<bool> is_matched(right.get_row_count());
   for (size_t row = 0; row < left.get_row_count(); ++row) {
@@ -269,7 +305,7 @@ std::string format_assignment(const AxisList& axes, const Assignment& assignment
 }
 
 Selection::Selection(const AxisSpace& space, const AxisList& bound_axes, const AxisList& target_axes,
-                     const RowFilter& filter) {
+                     const RowFilter& filter, const std::vector<RowGroups>* required_groups) {
   for (const AxisId axis : target_axes) {
     if (contains_axis(bound_axes, axis)) continue;
     auto factor = std::ranges::find_if(
@@ -284,7 +320,11 @@ Selection::Selection(const AxisSpace& space, const AxisList& bound_axes, const A
     axes.insert(axes.end(), factor.free_axes.begin(), factor.free_axes.end());
     const std::vector<uint32_t> columns = relation.find_columns(axes);
     absl::flat_hash_set<Tuple> distinct_rows;
-    for (const uint32_t row : relation.select_rows(filter)) {
+    std::vector<uint32_t> rows = relation.select_rows(filter);
+    if (required_groups != nullptr) {
+      for (const RowGroups& groups : *required_groups) groups.remove_other_rows(relation, &rows);
+    }
+    for (const uint32_t row : rows) {
       const Tuple tuple = select_values(relation.get_cells(row), columns);
       if (std::ranges::count(tuple, kNoValue) > 0) continue;
       if (relation.axes.size() > 1 && !distinct_rows.insert(tuple).second) continue;
@@ -316,7 +356,6 @@ bool Selection::is_unique() const {
 
 RowGroups::RowGroups(const AxisSpace& space, AxisList key_axes, const RowFilter& filter)
     : key_axes_(std::move(key_axes)) {
-  constexpr StringId kDisagreement = kNoValue - 1;
   const Relation& relation = space.get_relation(key_axes_[0]);
   const std::vector<uint32_t> key_columns = relation.find_columns(key_axes_);
   common_values_.axes = relation.axes;
@@ -328,10 +367,16 @@ RowGroups::RowGroups(const AxisSpace& space, AxisList key_axes, const RowFilter&
     for (size_t column = 0; column < values.size(); ++column) {
       StringId& common_value = cells[group->second * values.size() + column];
       if (values[column] == kNoValue || values[column] == common_value) continue;
-      common_value = common_value == kNoValue ? values[column] : kDisagreement;
+      common_value = common_value == kNoValue ? values[column] : kSeveralValues;
     }
   }
-  std::ranges::replace(cells, kDisagreement, kNoValue);
+}
+
+void RowGroups::remove_other_rows(const Relation& relation, std::vector<uint32_t>* rows) const {
+  if (!contains_axis(relation.axes, key_axes_[0])) return;
+  const std::vector<uint32_t> columns = relation.find_columns(key_axes_);
+  std::erase_if(*rows,
+                [&](uint32_t row) { return !group_rows_.contains(select_values(relation.get_cells(row), columns)); });
 }
 
 void RowGroups::assign_common_values(Assignment* assignment) const {

@@ -23,6 +23,8 @@ using AxisList = std::vector<AxisId>;
 using Assignment = std::vector<StringId>;  // A value for each axis, by AxisId.
 using Tuple = absl::InlinedVector<StringId, 4>;
 
+inline constexpr StringId kSeveralValues = kNoValue - 1;
+
 template <typename Value>
 using TupleMap = absl::flat_hash_map<Tuple, Value>;
 
@@ -114,13 +116,15 @@ class AxisSpace {
 std::string format_assignment(const AxisList& axes, const Assignment& assignment, const AxisSpace& space,
                               const GraphData& data);
 
+class RowGroups;
+
 // Enumerates the distinct values of `target_axes` that occur together with given values of `bound_axes`. Within a
 // relation they come in row order; the relation of the first target axis varies slowest. Rows that do not meet
-// `filter` are left out.
+// `filter` are left out, and so are those without a group in an element of `required_groups` for their relation.
 class Selection {
  public:
   Selection(const AxisSpace& space, const AxisList& bound_axes, const AxisList& target_axes,
-            const RowFilter& filter = {});
+            const RowFilter& filter = {}, const std::vector<RowGroups>* required_groups = nullptr);
 
   // Calls `function` with each match written to `assignment`. Target axes that are also bound keep their values.
   template <typename Function>
@@ -162,8 +166,10 @@ class RowGroups {
   bool has_group(const Assignment& assignment) const {
     return group_rows_.contains(select_values(assignment, key_axes_));
   }
-  // Sets each axis of the relation to the value on which the rows of the assignment's group agree, or to kNoValue.
-  // Requires that the group exists.
+  // Removes those of `rows` of `relation` whose key has no group.
+  void remove_other_rows(const Relation& relation, std::vector<uint32_t>* rows) const;
+  // Sets each axis of the relation to the value on which the rows of the assignment's group agree, to kNoValue if they
+  // have none, or to kSeveralValues. Requires that the group exists.
   void assign_common_values(Assignment* assignment) const;
 
  private:

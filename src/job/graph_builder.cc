@@ -148,7 +148,7 @@ void GraphBuilder::add_job_environment(std::string_view environment) {
 
 uint32_t GraphBuilder::add_file_template(size_t axis_count) {
   data_.templates.push_back({.name = intern_string(kFilesName),
-                             .variable_names = intern_string(std::string(axis_count, '\0')),
+                             .variable_names = intern_string(std::string(2 * axis_count, '\0')),
                              .array = add_array(kFilesName, 0),
                              .axis_count = static_cast<uint8_t>(axis_count),
                              .kind = TemplateKind::kFile});
@@ -347,8 +347,9 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
     reject_at(get_location(cycle.front()), "dependency cycle, in which each task reads an output of the next: {}",
               describe_cycle(*graph, cycle));
   }
-  if (const std::optional<OversizedTask> oversized = find_oversized_task(*graph)) {
-    reject_at(get_location(oversized->task), "{}", oversized->message);
+  for (const auto find_task : {find_oversized_task, find_unexecutable_task}) {
+    if (const std::optional<OversizedTask> oversized = find_task(*graph))
+      reject_at(get_location(oversized->task), "{}", oversized->message);
   }
   const std::vector<const File*> used_files = list_used_files(*graph);
   CompiledJob job{.graph = graph, .warnings = std::move(warnings_)};

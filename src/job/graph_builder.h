@@ -43,6 +43,7 @@ class GraphBuilder {
   uint32_t add_template_variant(uint32_t original, const TaskCommand& command);
   // Adds the job's `env` to every template so far.
   void add_job_environment(std::string_view environment);
+  // A file has two values per axis: first those in its path, and then its labels.
   uint32_t add_file_template(size_t axis_count);
   // Marks `result_names` ("*" for all) as results and appends the log outputs.
   uint32_t add_output_list(std::vector<OutputRecord> outputs, std::span<const std::string_view> result_names,

@@ -188,6 +188,7 @@ class GraphValidator {
                     "axis value");
       is_valid_component_[value] = true;
     }
+    require_valid(std::ranges::count(data_.get_axis_labels(task), kNoValue) == 0, "axis label");
     const auto outputs = data_.get_outputs(task);
     const size_t input_count = data_.input_offsets[task + 1] - data_.input_offsets[task];
     object_count_ += outputs.size();

@@ -145,6 +145,14 @@ struct GraphData {
   std::span<const StringId> get_axis_values(TaskIndex task) const {
     return {values.data() + tasks[task].first_value, get_template(task).axis_count};
   }
+  // The axis values that HANDOFF_INPUTS lists. A file's differ from those in its path, and follow them. A graph of an
+  // earlier release has only the latter.
+  std::span<const StringId> get_axis_labels(TaskIndex task) const {
+    const TaskTemplate& source = get_template(task);
+    const bool has_labels = source.kind == TemplateKind::kFile &&
+                            get_string(source.variable_names) == std::string(size_t{2} * source.axis_count, '\0');
+    return {get_axis_values(task).data() + (has_labels ? source.axis_count : 0), source.axis_count};
+  }
 
   // Appends the template's name and the axis values that `mask` selects, separated by slashes.
   void append_task_path(TaskIndex task, AxisMask mask, std::string* path) const {

@@ -23,6 +23,19 @@ struct MatchContext {
 
 enum class ProducerKind { kTasks, kNamedFile, kAnyFile };
 
+// Whether the placeholders of `input` are those over which `producer` declares these outputs, as in {sample}.fq, and
+// not references to them, as in {control}.fq.
+bool matches_declared_pattern(const NamePattern& input, const ExpandedArray& producer) {
+  if (input.get_axes().empty()) return false;
+  return std::ranges::any_of(producer.output_patterns, [&](const NamePattern& output) {
+    const AxisList axes = concatenate_axes(producer.axes, output.get_axes());
+    if (output.get_axes().empty() || concatenate_axes(axes, input.get_axes()) != axes) return false;
+    // The input may have fixed text where the output has a further placeholder.
+    return input.get_parts()[0].first.starts_with(output.get_parts()[0].first) &&
+           input.get_suffix().ends_with(output.get_suffix());
+  });
+}
+
 // One InputElement, for one producer. A match has two steps: the consumer's axes select the placeholders of the
 // bindings, and then its InputScope and the bindings select the producer's axes and the placeholders of the output
 // name.
@@ -54,10 +67,9 @@ class InputMatcher {
     scope_ = find_input_scope(context.consumer, element, target_axes_, brackets, space);
     bound_axes_ = concatenate_axes(binding_axes, scope_.matched_axes);
     placeholder_selection_.emplace(space, context.consumer.axes, placeholders_, context.consumer.filter);
-    RowFilter filter = scope_.filter;
-    // A producer expands its output names over the rows that meet its own conditions.
-    if (target_axes_.size() > producer.axes.size()) std::ranges::copy(producer.filter, std::back_inserter(filter));
-    producer_selection_.emplace(space, bound_axes_, target_axes_, filter);
+    const bool is_declared_pattern = output_ && matches_declared_pattern(*output_, producer);
+    if (!is_file() && !producer.filter.empty()) add_declared_rows(is_declared_pattern ? target_axes_ : producer.axes);
+    producer_selection_.emplace(space, bound_axes_, target_axes_, scope_.filter, &declared_rows_);
     for (const AxisId axis : binding_axes) {
       if (space.select_related(binding_axes, {axis})[0] == axis)
         bound_rows_.emplace_back(space, space.select_related(bound_axes_, {axis}), scope_.filter);
@@ -71,6 +83,9 @@ class InputMatcher {
   const InputElement& get_element() const { return element_; }
   AxisMask get_mask() const { return mask_; }
   bool is_file() const { return kind_ != ProducerKind::kTasks; }
+  bool is_last_of_element() const {
+    return kind_ != ProducerKind::kAnyFile || &producer_ == &context_.arrays.files.back();
+  }
   std::string_view get_directory() const { return is_file() ? kFilesName : producer_.name; }
 
   // Whether the consumer's `condition` affects the matches.
@@ -84,8 +99,7 @@ class InputMatcher {
   uint64_t count_inputs(const Assignment& assignment) {
     if (!placeholders_.empty()) return placeholder_selection_->count_matches(assignment);
     if (producer_.task_count == 0) return 0;
-    const uint64_t match_count =
-        producer_selection_->count_matches(has_brackets_ ? bind_values(assignment) : assignment);
+    const uint64_t match_count = count_producers(has_brackets_ ? bind_values(assignment) : assignment);
     const uint64_t output_count = output_ ? 1 : context_.builder.get_declared_output_count(producer_.first_task);
     return std::min(match_count, kMaxInputCount) * output_count;
   }
@@ -128,7 +142,43 @@ class InputMatcher {
       reject_key(element_.key_path, "unknown input: {}", missing_output_);
   }
 
+  // Returns the value of a gathered axis that starts a part of the path of `object` with a dot, or "".
+  std::string_view find_hidden_value(TaskIndex producer, ObjectIndex object) const {
+    const GraphData& data = context_.builder.get_data();
+    const auto values = data.get_axis_values(producer);
+    for (size_t index = 0; index < values.size(); ++index) {
+      if ((mask_ >> index & 1) != 0 && data.get_string(values[index]).starts_with('.'))
+        return data.get_string(values[index]);
+    }
+    const auto is_matched = [&](AxisId axis) { return contains_axis(scope_.matched_axes, axis); };
+    if (output_ && std::ranges::all_of(output_->get_axes(), is_matched)) return "";
+    const OutputRecord& output = data.get_outputs(producer)[object - context_.builder.get_first_output(producer)];
+    if (data.get_string(output.label).find('.') == std::string_view::npos) return "";
+    const std::string path = fmt::format("/{}", data.get_string(output.name));
+    for (const std::string_view value : split_text(data.get_string(output.label), '\t')) {
+      if (value.starts_with('.') && path.find(fmt::format("/{}", value)) != path.npos) return value;
+    }
+    return "";
+  }
+
  private:
+  // The producer's `where` decides which values of `axes` have an object. It does not restrict the consumer's rows.
+  void add_declared_rows(const AxisList& axes) {
+    const AxisSpace& space = context_.space;
+    for (const AxisId axis : axes) {
+      const AxisList table_axes = space.select_related(axes, {axis});
+      if (table_axes[0] != axis) continue;
+      const auto is_bound = [&](AxisId other) { return contains_axis(bound_axes_, other); };
+      (std::ranges::all_of(table_axes, is_bound) ? bound_rows_ : declared_rows_)
+          .emplace_back(space, table_axes, producer_.filter);
+    }
+  }
+
+  uint64_t count_producers(const Assignment& assignment) const {
+    const auto has_group = [&](const RowGroups& rows) { return rows.has_group(assignment); };
+    return std::ranges::all_of(bound_rows_, has_group) ? producer_selection_->count_matches(assignment) : 0;
+  }
+
   // Sets and returns bound_assignment_, which is `assignment` with the values of the bindings.
   const Assignment& bind_values(const Assignment& assignment) {
     bound_assignment_ = assignment;
@@ -147,7 +197,7 @@ class InputMatcher {
 
   // Whether every filled cell of `column` is a value of `key`, as a control is a sample.
   bool refers_to(AxisId column, AxisId key) {
-    const auto [entry, is_new] = is_reference_by_column_.try_emplace(column, true);
+    const auto [entry, is_new] = is_reference_by_columns_.try_emplace({column, key}, true);
     if (!is_new) return entry->second;
     Assignment assignment(context_.space.get_axis_count());
     Selection(context_.space, {}, {column}, {{column, kEmptyString, /*is_negated=*/true}})
@@ -158,31 +208,53 @@ class InputMatcher {
     return entry->second;
   }
 
-  // A misspelled cell, such as a tumor's control, would otherwise look like a sample without a partner. The reverse
-  // lookup control={sample} finds nothing for most samples.
+  // Whether `value` of the placeholder `column` may stand for a value of `key`: some row has it, or this is a reverse
+  // lookup such as control={sample}, which finds nothing for most samples.
+  bool is_valid_reference(AxisId column, StringId value, AxisId key) {
+    reference_assignment_.resize(context_.space.get_axis_count());
+    reference_assignment_[key] = value;
+    return has_row(key, reference_assignment_) ||
+           (contains_axis(context_.consumer.axes, column) && refers_to(key, column));
+  }
+
+  // A misspelled cell, such as a tumor's control, would otherwise look like a sample without a partner.
+  [[noreturn]] void reject_reference(AxisId column, StringId value, std::string_view cause) const {
+    const AxisSpace& space = context_.space;
+    reject_job("{}={} in {} {}; correct it, or leave the cell empty to run without input {}", space.get_name(column),
+               quote_text(context_.builder.get_data().get_string(value)), space.locate_value(column, value), cause,
+               quote_text(element_.text));
+  }
+
   void check_reference(const Binding& binding, const Assignment& assignment) {
-    const bool is_known = has_row(binding.axis, bound_assignment_);
-    has_known_value_[binding.axis] |= is_known;
     const AxisList& columns = binding.value.get_axes();
     const StringId value = bound_assignment_[binding.axis];
-    if (is_known || columns.size() != 1 || assignment[columns[0]] != value) return;
-    if (contains_axis(context_.consumer.axes, columns[0]) && refers_to(binding.axis, columns[0])) {
-      has_known_value_[binding.axis] = true;
-      return;
+    const bool is_cell = columns.size() == 1 && assignment[columns[0]] == value;
+    if (is_cell && !is_valid_reference(columns[0], value, binding.axis))
+      reject_reference(columns[0], value, "is no value of " + quote_text(context_.space.get_name(binding.axis)));
+    has_known_value_[binding.axis] |= is_cell || has_row(binding.axis, bound_assignment_);
+  }
+
+  // Checks the placeholders of an optional output name that the matched producer does not have.
+  void check_output_references(const Assignment& assignment) {
+    const AxisList& columns = output_->get_axes();
+    if (std::ranges::count(select_values(assignment, columns), kEmptyString) > 0) return;
+    const AxisList keys = concatenate_axes(producer_.axes, producer_.output_axes);
+    for (const AxisId column : columns) {
+      const auto is_valid_key = [&](AxisId key) { return is_valid_reference(column, assignment[column], key); };
+      if (std::ranges::none_of(keys, is_valid_key))
+        reject_reference(column, assignment[column],
+                         "is an unknown input: it names no output of " + quote_text(producer_.name));
     }
-    const AxisSpace& space = context_.space;
-    reject_job("{}={} in {} is no value of {}; correct it, or leave the cell empty to run without input {}",
-               space.get_name(columns[0]), quote_text(context_.builder.get_data().get_string(value)),
-               space.locate_value(columns[0], value), quote_text(space.get_name(binding.axis)),
-               quote_text(element_.text));
   }
 
   // Whether `axis` is a column such as a file's path, which the consumer's row determines and no array varies over.
   bool is_row_attribute(AxisId axis) const {
     const auto is_used = [&](const ExpandedArray& array) { return contains_axis(array.axes, axis); };
+    RowFilter filter = scope_.filter;
+    std::ranges::copy(producer_.filter, std::back_inserter(filter));  // A row with an empty cell has no file.
     return is_file() && !has_brackets_ && std::ranges::none_of(context_.arrays.tasks, is_used) &&
            !context_.space.select_related(bound_axes_, {axis}).empty() &&
-           Selection(context_.space, bound_axes_, {axis}, scope_.filter).is_unique();
+           Selection(context_.space, bound_axes_, {axis}, filter).is_unique();
   }
 
   template <typename Function>
@@ -198,8 +270,8 @@ class InputMatcher {
         if (kind_ == ProducerKind::kNamedFile && !element_.is_optional) reject_empty_cell(task, *assignment);
       }
     };
-    if (std::ranges::all_of(bound_rows_, [&](const RowGroups& rows) { return rows.has_group(*assignment); })) {
-      check_limit(producer_selection_->count_matches(*assignment), kMaxInputsPerTask, "inputs of one task");
+    if (const uint64_t match_count = count_producers(*assignment); match_count > 0) {
+      check_limit(match_count, kMaxInputsPerTask, "inputs of one task");
       producer_selection_->for_each_match(assignment, match_producer);
     }
     if (is_matched || element_.is_optional) return;
@@ -211,8 +283,11 @@ class InputMatcher {
               format_wildcard_input(element_.text, scope_.implicit_axes, context_.space);
     }
     reject_job("task {} has an input that matches nothing: {} has no {}{}{}{}", quote_text(data.get_task_name(task)),
-               quote_text(producer_.name), is_file() ? "file" : "task", axes.empty() ? "" : " with ",
-               format_assignment(axes, *assignment, context_.space, data), hint);
+               quote_text(producer_.name),
+               is_file()                        ? "file"
+               : target_axes_ != producer_.axes ? "task or output"
+                                                : "task",
+               axes.empty() ? "" : " with ", format_assignment(axes, *assignment, context_.space, data), hint);
   }
 
   template <typename Function>
@@ -233,6 +308,7 @@ class InputMatcher {
     }
     if (!element_.is_optional || output_->get_axes().empty())
       reject_job("unknown input: {}", builder.describe_missing_output(producer, text_));
+    check_output_references(assignment);
     if (missing_output_.empty()) missing_output_ = builder.describe_missing_output(producer, text_);
   }
 
@@ -256,15 +332,17 @@ class InputMatcher {
   AxisList bound_axes_;
   std::optional<Selection> placeholder_selection_;
   std::optional<Selection> producer_selection_;
-  // One per table with a binding. A Selection does not look at a table in which all target axes are bound.
+  // These must have the bound values. A Selection does not look at a table in which all target axes are bound.
   std::vector<RowGroups> bound_rows_;
+  std::vector<RowGroups> declared_rows_;  // The other tables in which the producer's `where` applies.
   std::map<AxisId, RowGroups> rows_by_value_;
-  std::map<AxisId, bool> is_reference_by_column_;
+  std::map<std::pair<AxisId, AxisId>, bool> is_reference_by_columns_;
   std::map<AxisId, bool> has_known_value_;  // By the axis of a binding.
   bool has_found_output_ = false;
   std::string missing_output_;  // Describes the first one.
   AxisMask mask_ = 0;
   Assignment bound_assignment_;
+  Assignment reference_assignment_;
   std::string text_;
 };
 
@@ -356,16 +434,14 @@ class SandboxPaths {
   absl::flat_hash_map<std::string, ObjectIndex> objects_;
 };
 
-// Rejects a gathered directory whose name starts with a dot, because a command's `*` would silently skip it.
-void check_not_hidden(const InputElement& element, TaskIndex producer, AxisMask mask, const GraphData& data) {
-  const auto values = data.get_axis_values(producer);
-  for (size_t index = 0; index < values.size(); ++index) {
-    if ((mask >> index & 1) == 0 || !data.get_string(values[index]).starts_with('.')) continue;
-    reject_job(
-        "input {} has the directory {}, which * does not match because it starts with a dot; change that value, "
-        "or read the inputs from $HANDOFF_INPUTS in the command",
-        quote_text(element.text), quote_text(data.get_string(values[index])));
-  }
+// Rejects a gathered name that starts with a dot, because a command's `*` would silently skip it.
+void check_not_hidden(const InputMatcher& matcher, TaskIndex producer, ObjectIndex object) {
+  const std::string_view value = matcher.find_hidden_value(producer, object);
+  if (value.empty()) return;
+  reject_job(
+      "input {} has the file or directory {}, which * does not match because it starts with a dot; change that value, "
+      "or read the inputs from $HANDOFF_INPUTS in the command",
+      quote_text(matcher.get_element().text), quote_text(value));
 }
 
 void check_conditions_used(const ExpandedArray& array, const std::vector<InputMatcher>& matchers,
@@ -416,16 +492,22 @@ void add_array_inputs(const ExpandedArray& consumer, TaskKeys* keys, const Expan
   std::vector<bool> has_matched(matchers.size());
   for_each_task([&](TaskIndex task) {
     SandboxPaths paths(*builder);
+    bool has_input = false;  // For the current element. `files/*` has one matcher per entry.
     for (InputMatcher& matcher : matchers) {
       const InputElement& element = matcher.get_element();
       attribute_errors(element.key_path, [&] {
         matcher.for_each_input(task, &assignment, [&](TaskIndex producer, ObjectIndex object) {
-          has_matched[&matcher - matchers.data()] = true;
-          if (!reads_input_list) check_not_hidden(element, producer, matcher.get_mask(), data);
+          has_input = has_matched[&matcher - matchers.data()] = true;
+          if (!reads_input_list) check_not_hidden(matcher, producer, object);
           if (!is_mixed || paths.add_path(producer, object, matcher.get_mask()))
             builder->add_input(object, matcher.get_mask(), element.is_optional, is_mixed);
         });
       });
+      if (!matcher.is_last_of_element() || std::exchange(has_input, false) || element.is_optional) continue;
+      reject_key(element.key_path,
+                 "task {} has an input that matches nothing: each file of {} has an empty cell in its rows; use "
+                 "\"optional_inputs\" or \"where\"",
+                 quote_text(data.get_task_name(task)), quote_text(element.text));
     }
     paths.check_collisions();
     builder->finish_inputs();

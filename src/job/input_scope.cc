@@ -50,7 +50,8 @@ void apply_brackets(AxisId table_axis, const InputElement& element, const AxisLi
     if (!space.are_related(axis, table_axis)) continue;
     std::erase(unbound_axes, axis);
     literal_count += value.get_axes().empty();
-    has_join_column |= !value.get_axes().empty() && !contains_axis(producer_axes, axis);
+    // A placeholder from another table or from [axes] says as little about the task's rows as a fixed value.
+    has_join_column |= !space.select_related(value.get_axes(), {axis}).empty() && !contains_axis(producer_axes, axis);
   }
   const bool identifies_producers = unbound_axes.empty() || has_join_column;
   const AxisList unnamed_axes = identifies_producers ? AxisList() : subtract_axes(task_axes, named_axes);

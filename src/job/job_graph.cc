@@ -424,7 +424,7 @@ void JobGraph::build_task_spec(TaskIndex task, pb::TaskSpec* spec,
       std::string* label = pad_labels(spec->mutable_input_labels(), spec->input_paths_size());
       label->append(label->empty() ? 0 : 1, '\t').append(data_.get_string(value));
     };
-    std::ranges::for_each(data_.get_axis_values(producer), add_label);
+    std::ranges::for_each(data_.get_axis_labels(producer), add_label);
     if (output.label != kEmptyString) add_label(output.label);
   }
   if (!spec->input_labels().empty()) pad_labels(spec->mutable_input_labels(), spec->input_paths_size());

@@ -100,12 +100,9 @@ void parse_environment(const Value& value, std::string_view key, std::string* en
 }
 
 void parse_command(const Value& value, std::string_view key, TaskKeys* keys) {
-  if (value.IsString()) {
-    keys->script = get_view(value);
-    keys->command.arguments += kShellArguments;
-  }
+  if (value.IsString()) keys->command.arguments += kShellArguments;
   for_each_string(value, key, [&](std::string_view text) { append_element(text, &keys->command.arguments); });
-  if (value.IsString() ? trim_text(keys->script).empty() : value.Empty() || get_view(value[0]).empty()) {
+  if (value.IsString() ? trim_text(get_view(value)).empty() : value.Empty() || get_view(value[0]).empty()) {
     reject_key({key}, "\"command\" is empty");
   }
 }
@@ -303,12 +300,14 @@ const KeyParser<TaskKeys> kTaskParsers[] = {
 };
 
 void parse_files(const Value& value, std::string_view key, JobKeys* keys) {
-  for (const auto& [name, path] : parse_members(value, key)) {
-    if (!path->IsString()) {
+  parse_members(value, key);  // It sorts them by name, but `files/*` needs their declared order.
+  for (const auto& [name_value, path] : value.GetObject()) {
+    const std::string_view name = get_view(name_value);
+    if (!path.IsString()) {
       reject_key({key, {}, name}, "file {} must be a path; in TOML, a name that contains a dot needs quotes",
                  quote_text(name));
     }
-    keys->files.emplace_back(name, parse_string(*path, {key}));
+    keys->files.emplace_back(name, parse_string(path, {key}));
   }
 }
 
@@ -372,7 +371,6 @@ void parse_task_keys(const Value& object, JobFormat format, TaskKeys* keys) {
   keys->retries.reset();
   keys->column_resources.clear();
   keys->warnings.clear();
-  keys->script = {};
   keys->max_concurrent = 0;
   keys->command.settings = {};
   parse_keys(object, kTaskParsers, format, keys);

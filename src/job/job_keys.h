@@ -36,7 +36,6 @@ struct TaskKeys {
   std::vector<std::string_view> optional_inputs;
   std::vector<std::string_view> outputs;
   std::vector<std::string_view> results;
-  std::string_view script;  // The command, if it is a string.
   uint32_t max_concurrent = 0;
   std::optional<uint32_t> retries;
   TaskCommand command;

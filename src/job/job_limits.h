@@ -30,6 +30,8 @@ inline constexpr uint64_t kMaxNameBytes = 1024;
 inline constexpr uint64_t kMaxNameComponentBytes = 255;
 // Linux refuses to execute a program with a longer argument or environment variable.
 inline constexpr uint64_t kMaxArgumentBytes = 128 * 1024 - 1;
+// With the usual stack limit, it allows 2 MiB for all of them. The rest is left for the worker's own variables.
+inline constexpr uint64_t kMaxCommandBytes = 2'000'000;
 inline constexpr uint64_t kMaxRetryDelayMs = 86'400'000;
 
 }  // namespace handoff

@@ -30,10 +30,13 @@ std::string normalize_axis_name(std::string_view name);
 // numbers stay the same. Throws JobError.
 std::string extract_table_text(std::string_view text, const std::string& path, std::optional<std::string_view> name);
 
-// Finds the separator and the header row as those that yield the most of `expected_columns`, which are normalized, and
-// then the most cells. Throws JobError.
+// Whether one of the first rows has one of `known_columns`, which are normalized.
+bool has_known_column(std::string_view text, const std::set<std::string>& known_columns);
+
+// Returns the only valid reading whose header has one of `known_columns`. If no row has one, the widest row stands for
+// the header, so that the caller can name the sheet's columns in its error. Throws JobError.
 SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
-                               const std::set<std::string>& expected_columns);
+                               const std::set<std::string>& known_columns);
 
 // Reads a table without a header row, such as BED, whose first cells are `column_names`. Unless
 // `is_first_row_data` is set, rejects a first row that may be a title or another header. Throws JobError.

@@ -1,5 +1,7 @@
 #include "job/task_array.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "base/checksum.h"
@@ -59,6 +61,7 @@ class ArrayOutputs {
       return expansions;
     };
     outputs_ = parse_patterns("outputs", keys.outputs);
+    for (const Expansion& output : outputs_) array->output_patterns.push_back(output.pattern);
     results_ = parse_patterns("results", keys.results);
     key_axes_ = space.select_related(axes, placeholders);
   }
@@ -210,6 +213,22 @@ class ArrayTemplates {
   TupleMap<uint32_t> templates_;  // By the values of `axes_`.
 };
 
+// Suggests the value of `axis` of which `word` may be a misspelling, or returns "". Short codes and numbered values,
+// such as L1 and L2, are similar on purpose, and so are words that differ by a prefix, such as "male" and "female".
+std::string suggest_similar_word(AxisId axis, std::string_view word, const AxisSpace& space, const GraphData& data) {
+  constexpr size_t kMinWordBytes = 4;
+  if (word.size() < kMinWordBytes || !std::ranges::all_of(word, absl::ascii_isalpha)) return "";
+  SpellingSuggester suggester(word);
+  Assignment assignment(space.get_axis_count());
+  Selection(space, {}, {axis}).for_each_match(&assignment, [&] {
+    const std::string_view value = data.get_string(assignment[axis]);
+    // A word such as "siteA" is a member of a series.
+    if (value.starts_with(word[0]) && std::ranges::all_of(value.substr(1), absl::ascii_islower))
+      suggester.add_candidate(value);
+  });
+  return suggester.format_suggestion();
+}
+
 RowCondition parse_condition(std::string_view text, const AxisSpace& space, GraphBuilder* builder,
                              std::vector<JobError>* warnings) {
   const std::optional<Comparison> comparison = parse_comparison(text);
@@ -223,6 +242,9 @@ RowCondition parse_condition(std::string_view text, const AxisSpace& space, Grap
   // `status!=failed` may exclude no row of this sheet. A placeholder, quotes, a list or a pattern never excludes one.
   const bool has_syntax = comparison->value.find_first_of("{\"',|*") != std::string_view::npos;
   if (!condition.is_negated || has_syntax) reject_job("{}", message);
+  const std::string suggestion = suggest_similar_word(condition.axis, comparison->value, space, builder->get_data());
+  if (!suggestion.empty())
+    reject_job("{}{} If not, select the rows with COLUMN=VALUE, or delete the condition", message, suggestion);
   warnings->push_back({message, "", {"where"}});
   return condition;
 }
@@ -295,6 +317,12 @@ ExpandedArray expand_file_array(std::string_view name, std::string_view path, ui
         Tuple values;
         for (const AxisId axis : array.axes)
           values.push_back(builder->intern_string(encode_as_component(data.get_string((*assignment)[axis]))));
+        for (size_t index = 0; index < array.axes.size(); ++index) {
+          // A line of HANDOFF_INPUTS cannot hold a tab or a line break.
+          const StringId value = (*assignment)[array.axes[index]];
+          const bool fits_line = data.get_string(value).find_first_of("\t\r\n") == std::string_view::npos;
+          values.push_back(fits_line ? value : StringId{values[index]});
+        }
         std::string local_path;
         pattern.render_text(*assignment, data, &local_path);
         builder->add_file(template_index, output_list, values, local_path, location);

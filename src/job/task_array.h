@@ -17,6 +17,7 @@ struct ExpandedArray {
   AxisList axes;
   RowFilter filter;      // From `where`.
   AxisList output_axes;  // The placeholders of the outputs.
+  std::vector<NamePattern> output_patterns;
   TaskIndex first_task = 0;
   uint32_t task_count = 0;
   TupleMap<TaskIndex> tasks;  // By the values of `axes`.

@@ -4,6 +4,7 @@
 
 #include "job/job_error.h"
 #include "job/job_limits.h"
+#include "job/names.h"
 
 namespace handoff {
 namespace {
@@ -11,11 +12,13 @@ namespace {
 // Upper bounds of the tags, lengths and separators of an element, and for an input also of its index and its checksum.
 constexpr uint64_t kElementOverheadBytes = 8;
 constexpr uint64_t kInputOverheadBytes = 48;
+constexpr size_t kMaxQuotedStartBytes = 40;
 
-// An axis value is in the path and in the label.
 uint64_t count_name_bytes(const GraphData& data, TaskIndex task) {
   uint64_t size_bytes = data.get_string(data.get_template(task).name).size();
-  for (const StringId value : data.get_axis_values(task)) size_bytes += 2 * (data.get_string(value).size() + 1);
+  for (const auto values : {data.get_axis_values(task), data.get_axis_labels(task)}) {
+    for (const StringId value : values) size_bytes += data.get_string(value).size() + 1;
+  }
   return size_bytes;
 }
 
@@ -71,6 +74,46 @@ std::optional<OversizedTask> find_oversized_task(const JobGraph& graph) {
                                            "outputs, take {} bytes and exceed the limit of {}",
                                            quote_text(graph.get_task_name(task)), inputs.size(), outputs.size(),
                                            size_bytes, kMaxTaskBytes)};
+  }
+  return std::nullopt;
+}
+
+std::optional<OversizedTask> find_unexecutable_task(const JobGraph& graph) {
+  const GraphData& data = graph.get_data();
+  std::string problem;
+  // Returns what a string takes on the stack of a new program, with its terminator and its pointer.
+  const auto count_string_bytes = [&](std::string_view start, uint64_t size_bytes) {
+    if (size_bytes > kMaxArgumentBytes) {
+      problem = fmt::format("its argument or variable {} has {} bytes and exceeds the limit of {}",
+                            quote_text(start.substr(0, kMaxQuotedStartBytes)), size_bytes, kMaxArgumentBytes);
+    }
+    return size_bytes + 1 + sizeof(char*);
+  };
+  std::vector<std::optional<uint64_t>> template_bytes(data.templates.size());
+  for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
+    std::optional<uint64_t>& common_bytes = template_bytes[data.tasks[task].template_index];
+    if (!common_bytes) {
+      common_bytes = 0;
+      for (const StringId id : {data.get_template(task).arguments, data.get_template(task).environment}) {
+        for (std::string_view list = data.get_string(id); !list.empty();) {
+          const std::string_view element = take_element(&list);
+          *common_bytes += count_string_bytes(element, element.size());
+        }
+      }
+    }
+    uint64_t size_bytes = *common_bytes;
+    graph.for_each_column(task, [&](std::string_view name, std::string_view value) {
+      size_bytes += count_string_bytes(name, name.size() + 1 + value.size());
+    });
+    if (size_bytes > kMaxCommandBytes) {
+      problem = fmt::format("its arguments and variables take {} bytes and exceed the limit of {}", size_bytes,
+                            kMaxCommandBytes);
+    }
+    if (problem.empty()) continue;
+    return OversizedTask{task,
+                         fmt::format("task {} cannot be executed, because {}; pass long text in a file, and leave "
+                                     "a long column out of \"columns\"",
+                                     quote_text(graph.get_task_name(task)), problem)};
   }
   return std::nullopt;
 }

@@ -15,5 +15,7 @@ struct OversizedTask {
 
 // Returns the first task whose assignment may exceed kMaxTaskBytes.
 std::optional<OversizedTask> find_oversized_task(const JobGraph& graph);
+// Returns the first task whose arguments and variables the kernel would refuse. Stored graphs may have one.
+std::optional<OversizedTask> find_unexecutable_task(const JobGraph& graph);
 
 }  // namespace handoff

@@ -23,9 +23,11 @@ void check_key_depth(std::string_view text, const std::string& path) {
     char quote = 0;
     char previous = 0;  // The last character outside quotes that is not a space.
     bool is_after_space = false;
+    bool is_escaped = false;
     for (const char character : line) {
       if (quote != 0 || absl::ascii_isblank(character)) {
-        if (character == quote) quote = 0;
+        if (character == quote && !is_escaped) quote = 0;
+        is_escaped = !is_escaped && quote == '"' && character == '\\';
         is_after_space = true;
         continue;
       }

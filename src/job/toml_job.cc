@@ -9,6 +9,7 @@
 #include "job/names.h"
 #include "job/sample_sheet.h"
 #include "job/toml_document.h"
+#include "job/variable_use.h"
 
 namespace handoff {
 namespace {
@@ -30,6 +31,7 @@ class TomlCompiler {
       add_tasks();
       add_files();
       add_inputs();
+      check_unused_sheets();  // Last, because a misspelled name has a better message.
     });
     for (const auto& [name, node, keys] : definitions_) {
       for (const JobError& warning : keys.warnings)
@@ -87,40 +89,102 @@ class TomlCompiler {
     }
   }
 
-  // The names that the job uses as axes, in `for` and in placeholders, and that [axes] does not define.
+  // The names that the keys of the job use as columns, and that [axes] does not define.
   std::set<std::string> find_expected_columns() const {
     std::set<std::string> names;
+    const auto add_name = [&](std::string_view text) {
+      names.insert(normalize_axis_name(text.substr(0, text.find('='))));
+    };
     const auto add_placeholders = [&](std::string_view text) {
       for (const std::string_view part : split_text(text, '{')) {
-        if (const size_t end = part.find('}'); end != part.npos) names.insert(normalize_axis_name(part.substr(0, end)));
+        if (const size_t end = part.find('}'); end != part.npos) add_name(part.substr(0, end));
       }
     };
+    const auto add_input = [&](std::string_view text) {
+      add_placeholders(text);
+      const size_t start = text.find_first_of("[/");
+      if (start == text.npos || text[start] != '[') return;
+      std::ranges::for_each(split_text(text.substr(start, text.find("]/") - start), ','), add_name);
+    };
     for (const auto& [name, path] : job_keys_.files) add_placeholders(path);
-    for (const ArrayDefinition& definition : definitions_) {
-      for (const std::string_view axis : definition.keys.axes) names.insert(normalize_axis_name(axis));
-      std::ranges::for_each(definition.keys.inputs, add_placeholders);
-      for (const std::string_view text : definition.keys.conditions)
-        names.insert(normalize_axis_name(text.substr(0, text.find('='))));
-      std::ranges::for_each(definition.keys.optional_inputs, add_placeholders);
-      std::ranges::for_each(definition.keys.outputs, add_placeholders);
+    for (const auto& [name, node, keys] : definitions_) {
+      std::ranges::for_each(keys.axes, add_name);
+      std::ranges::for_each(keys.conditions, add_name);
+      if (keys.columns) std::ranges::for_each(*keys.columns, add_name);
+      std::ranges::for_each(keys.inputs, add_input);
+      std::ranges::for_each(keys.optional_inputs, add_input);
+      std::ranges::for_each(keys.outputs, add_placeholders);
+      std::ranges::for_each(keys.results, add_placeholders);
     }
     for (const auto& [name, node] : get_section("axes")) names.erase(normalize_axis_name(name));
     names.erase("");
     return names;
   }
 
+  // Reads each table. A sheet's header has a column that the job uses, or one that joins it with another sheet.
+  std::vector<SampleSheet> read_sheets(std::set<std::string> known_columns) {
+    std::vector<SampleSheet> sheets(job_keys_.tables.size());
+    std::map<size_t, std::string> unread_texts;
+    for (size_t element = 0; element < sheets.size(); ++element) {
+      attribute_errors({"tables", element}, [&] {
+        const std::string path = get_table_path(element);
+        const absl::StatusOr<std::string> file = read_limited_file(path, kMaxSheetBytes);
+        if (!file.ok()) reject_job("cannot read the table: {}", get_message(file.status()));
+        unread_texts[element] = extract_table_text(*file, path, job_keys_.tables[element].section);
+      });
+    }
+    while (!unread_texts.empty()) {
+      auto next = std::ranges::find_if(unread_texts, [&](const auto& entry) {
+        return !job_keys_.tables[entry.first].columns.empty() || has_known_column(entry.second, known_columns);
+      });
+      const bool is_unused = next == unread_texts.end();
+      if (is_unused) next = unread_texts.begin();
+      const size_t element = next->first;
+      const TableKeys& keys = job_keys_.tables[element];
+      const std::string path = get_table_path(element);
+      sheets[element] = attribute_errors({"tables", element}, [&] {
+        return keys.columns.empty()
+                   ? parse_sample_sheet(next->second, path, known_columns)
+                   : parse_headerless_table(next->second, path, keys.columns, keys.has_header == false);
+      });
+      unread_texts.erase(next);
+      const SheetRow& header = sheets[element].header;
+      for (const std::string& name : header.cells) known_columns.insert(normalize_axis_name(name));
+      if (is_unused) unused_sheets_.emplace(element, header);
+    }
+    return sheets;
+  }
+
+  // No task gets a value of a sheet that the job does not name a column of, and that is joined with no other.
+  void check_unused_sheets() const {
+    for (const auto& [element, header] : unused_sheets_) {
+      for (const std::string& column : header.cells) {
+        const auto uses_column = [&](const ArrayDefinition& definition) {
+          const std::string& arguments = definition.keys.command.arguments;
+          const std::string name = normalize_axis_name(column);
+          return find_variable_use(arguments, name) != VariableUse::kNone ||
+                 find_variable_use(arguments, column) != VariableUse::kNone;
+        };
+        if (std::ranges::none_of(definitions_, uses_column)) continue;
+        reject_key({"tables", element},
+                   "a command uses column {} of {}, but no task gets it, because that sheet has no column that the job "
+                   "names or that "
+                   "another sheet has; give its key the same name as there, or remove it from \"tables\"",
+                   quote_text(column), get_table_path(element));
+      }
+    }
+  }
+
+  std::string get_table_path(size_t element) const { return resolve_path(path_, job_keys_.tables[element].path); }
+
   void add_sheets() {
     const std::set<std::string> expected_columns = find_expected_columns();
-    for (size_t element = 0; element < job_keys_.tables.size(); ++element) {
+    std::vector<SampleSheet> sheets = read_sheets(expected_columns);
+    for (size_t element = 0; element < sheets.size(); ++element) {
       attribute_errors({"tables", element}, [&] {
-        const TableKeys& keys = job_keys_.tables[element];
-        AxisTable table{.path = resolve_path(path_, keys.path), .is_sheet = true, .is_partial = keys.is_partial};
-        const absl::StatusOr<std::string> file = read_limited_file(table.path, kMaxSheetBytes);
-        if (!file.ok()) reject_job("cannot read the table: {}", get_message(file.status()));
-        const std::string text = extract_table_text(*file, table.path, keys.section);
-        const SampleSheet sheet =
-            keys.columns.empty() ? parse_sample_sheet(text, table.path, expected_columns)
-                                 : parse_headerless_table(text, table.path, keys.columns, keys.has_header == false);
+        const SampleSheet sheet = std::move(sheets[element]);
+        AxisTable table{
+            .path = get_table_path(element), .is_sheet = true, .is_partial = job_keys_.tables[element].is_partial};
         table.column_names = sheet.header.cells;
         for (const SheetRow& row : sheet.rows) {
           table.row_lines.push_back(row.line);
@@ -199,6 +263,7 @@ class TomlCompiler {
   JobKeys job_keys_;
   std::vector<ArrayDefinition> definitions_;
   uint64_t integer_value_count_ = 0;
+  std::map<size_t, SheetRow> unused_sheets_;  // The header, by the index in `tables`.
   AxisSpace space_;
   ExpandedArrays arrays_;
 };

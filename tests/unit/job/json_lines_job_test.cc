@@ -76,7 +76,7 @@ TEST_F(JsonLinesJobTest, HashesFilesAndDirectoriesThatHaveConsumers) {
 TEST_F(JsonLinesJobTest, WildcardSelectsAllFiles) {
   load_job("job.jsonl", R"({"files":{"b":"job.jsonl","a":"job.jsonl"}}
 {"name":"t","command":"x","inputs":["files/*"],"outputs":["o"]})");
-  EXPECT_THAT(get_input_paths("t"), ElementsAre("files/a", "files/b"));
+  EXPECT_THAT(get_input_paths("t"), ElementsAre("files/b", "files/a"));
 }
 
 TEST_F(JsonLinesJobTest, ReportsLineAndCause) {
