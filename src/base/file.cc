@@ -10,6 +10,7 @@
 
 #include <algorithm>
 
+#include "base/file_close.h"
 #include "base/random.h"
 
 namespace handoff {
@@ -41,9 +42,10 @@ absl::Status write_with(size_t size_bytes, Transfer transfer) {
 
 absl::Status write_and_rename(const fs::path& temporary_path, const fs::path& path, std::string_view contents,
                               mode_t mode) {
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
+  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor file, open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
   HANDOFF_RETURN_IF_ERROR(write_all(file.get(), contents));
   HANDOFF_RETURN_IF_ERROR(sync_file(file.get()));
+  HANDOFF_RETURN_IF_ERROR(close_file(std::move(file)));
   if (::rename(temporary_path.c_str(), path.c_str()) != 0) return make_errno_status(errno, "rename");
   return sync_directory(path.parent_path());
 }
@@ -118,8 +120,9 @@ absl::StatusOr<std::string> read_file(const fs::path& path) {
 }
 
 absl::Status write_file(const fs::path& path, std::string_view contents, mode_t mode) {
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_TRUNC, mode));
-  return add_context(write_all(file.get(), contents), path.native());
+  HANDOFF_ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_TRUNC, mode));
+  HANDOFF_RETURN_IF_ERROR(add_context(write_all(file.get(), contents), path.native()));
+  return add_context(close_file(std::move(file)), path.native());
 }
 
 absl::Status replace_file_durably(const fs::path& path, std::string_view contents, mode_t mode) {

@@ -99,15 +99,28 @@ bool has_results(const JobGraph& graph) {
                              [&](ObjectIndex object) { return graph.is_result(object); });
 }
 
-ClaimRecord make_claim_record(const CompiledJob& job, const std::string& token, bool resume) {
-  const JobGraph& graph = *job.graph;
-  ClaimRecord record{
-      .token = shorten_token(token), .definition_digest = hash_job_definition(graph), .may_overwrite = resume};
+std::vector<std::string> list_results(const JobGraph& graph) {
+  std::vector<std::string> paths;
   for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
-    if (graph.is_result(object)) record.result_paths.push_back(graph.get_object_name(object));
+    if (graph.is_result(object)) paths.push_back(graph.get_object_name(object));
   }
+  return paths;
+}
+
+ClaimRecord make_claim_record(const CompiledJob& job, const std::string& token, bool resume) {
+  ClaimRecord record{.token = shorten_token(token),
+                     .definition_digest = hash_job_definition(*job.graph),
+                     .may_overwrite = resume,
+                     .result_paths = list_results(*job.graph)};
   for (const auto& [object, path] : job.upload_paths) record.upload_paths[object] = fs::absolute(path);
   return record;
+}
+
+JobSources list_sources(const CompiledJob& job) {
+  JobSources sources{.paths = job.source_paths};
+  for (const auto& [object, path] : job.upload_paths) sources.paths.push_back(path);
+  for (const pb::ExternalFile& file : job.graph->list_external_files()) sources.external_paths.push_back(file.path());
+  return sources;
 }
 
 // Returns kUnavailable for any failure.
@@ -154,8 +167,11 @@ absl::StatusOr<std::optional<HeldJob>> fetch_held_job(const CommonArguments& com
   if (arguments.local_worker_count > 0 || manifest.directory_id == 0) return std::nullopt;
   HANDOFF_ASSIGN_OR_RETURN(const auto client,
                            connect_to_scheduler(common, arguments.is_dry_run ? 0 : kFirstConnectDurationUs));
-  absl::StatusOr<std::optional<HeldJob>> held_job = find_held_job(*client, graph, manifest);
-  return held_job.ok() ? held_job : absl::UnavailableError(held_job.status().message());
+  absl::StatusOr<std::optional<HeldJob>> held_job =
+      find_held_job(*client, graph, arguments.results_directory, manifest);
+  return held_job.ok() || absl::IsAlreadyExists(held_job.status())
+             ? held_job
+             : absl::UnavailableError(held_job.status().message());
 }
 
 // Plans the resume of `job` and prints a summary. Returns kUnavailable for any failure to ask the scheduler. A dry run
@@ -166,6 +182,8 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
   HANDOFF_RETURN_IF_ERROR(update_manifest(arguments.results_directory, manifest));
   const absl::StatusOr<std::optional<HeldJob>> held_job = fetch_held_job(common, arguments, *job.graph, *manifest);
   if (!arguments.is_dry_run) HANDOFF_RETURN_IF_ERROR(held_job.status());
+  if (absl::IsAlreadyExists(held_job.status()))
+    print_notice(fmt::format("the resume would be refused: {}", get_message(held_job.status())));
   options.held_job = held_job.value_or(std::nullopt);
   if (!manifest->environments.empty() || options.held_job) {
     const absl::StatusOr<EnvironmentDigests> environment = fetch_environment(common, arguments);
@@ -203,12 +221,19 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
   const fs::path& directory = arguments.results_directory;
   if (directory.empty()) return prepared;
   HANDOFF_RETURN_IF_ERROR(ResultDirectory::prepare(directory));
+  const ClaimRecord record = make_claim_record(job, prepared.token, arguments.resume);
   HANDOFF_ASSIGN_OR_RETURN(
       prepared.claim,
-      ResultClaim::acquire(directory, make_claim_record(job, prepared.token, arguments.resume),
+      ResultClaim::acquire(directory, record,
                            {arguments.resume, [&] { return list_jobs(common, arguments); }, print_notice}));
+  HANDOFF_RETURN_IF_ERROR(
+      ResultDirectory::check_claimed_paths(*prepared.claim, list_sources(job), prepared.manifest.get()));
   if (prepared.is_attached()) {
     Manifest& manifest = *prepared.manifest;
+    HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
+    HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client->poll_status(prepared.claim->get_record().job, 0));
+    HANDOFF_RETURN_IF_ERROR(check_original_directory(status, directory, manifest));
+    HANDOFF_RETURN_IF_ERROR(prepared.claim->update_upload_paths(record.upload_paths));
     HANDOFF_RETURN_IF_ERROR(ResultDirectory::append_lines(
         directory, &manifest, [&] { return format_choice_lines(arguments.variable_choices, manifest); }));
     return prepared;
@@ -216,7 +241,6 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
   prepared.claimed_at_ns = get_change_time_ns(prepared.claim->get_path());
   if (arguments.resume) {
     if (arguments.local_worker_count == 0) {
-      HANDOFF_RETURN_IF_ERROR(update_manifest(directory, prepared.manifest.get()));
       HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
       HANDOFF_RETURN_IF_ERROR(check_legacy_jobs(*client, *prepared.claim, *prepared.manifest));
     }
@@ -246,6 +270,9 @@ CommandResult print_remaining_tasks(const CommonArguments& common, const JobArgu
   if (!job.ok()) return report_invalid_job(job.status());
   Manifest manifest;
   HANDOFF_ASSIGN_OR_RETURN(const ResumedJob resumed, resume_job(common, arguments, *job, &manifest));
+  const absl::Status path_status =
+      check_result_paths(arguments.results_directory, manifest, list_results(*job->graph), list_sources(*job));
+  if (!path_status.ok()) print_notice(fmt::format("the resume would be refused: {}", get_message(path_status)));
   pb::DryRun dry_run;
   dry_run.set_current_result_count(resumed.current_result_count);
   dry_run.set_skipped_task_count(resumed.skipped_task_count);

@@ -18,7 +18,7 @@ absl::StatusOr<bool> shares_result(SchedulerClient& client, JobId job, const Job
 }  // namespace
 
 absl::StatusOr<std::optional<HeldJob>> find_held_job(SchedulerClient& client, const JobGraph& graph,
-                                                     const Manifest& manifest) {
+                                                     const std::filesystem::path& directory, const Manifest& manifest) {
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::JobStatus> jobs, make_job_lister(client)());
   for (const pb::JobStatus& status : jobs | std::views::reverse) {
     if (!is_job_held(status) || manifest.directory_id == 0 || status.results_directory().id() != manifest.directory_id)
@@ -27,6 +27,7 @@ absl::StatusOr<std::optional<HeldJob>> find_held_job(SchedulerClient& client, co
       HANDOFF_ASSIGN_OR_RETURN(const bool is_related, shares_result(client, status.id(), graph));
       if (!is_related) continue;
     }
+    HANDOFF_RETURN_IF_ERROR(check_original_directory(status, directory, manifest));
     pb::ClientRequest request;
     request.mutable_checks()->set_job(status.id());
     request.mutable_checks()->set_limit(1);

@@ -8,8 +8,9 @@
 
 namespace handoff {
 
-// Returns the latest held job that delivered to the directory of `manifest`, and has the name or a result of `graph`.
+// Returns the latest held job that delivered to `directory`, and has the name or a result of `graph`. Returns
+// kAlreadyExists if `directory` is only a copy of that job's.
 absl::StatusOr<std::optional<HeldJob>> find_held_job(SchedulerClient& client, const JobGraph& graph,
-                                                     const Manifest& manifest);
+                                                     const std::filesystem::path& directory, const Manifest& manifest);
 
 }  // namespace handoff

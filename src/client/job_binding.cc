@@ -41,6 +41,7 @@ JobBinding make_binding(const SchedulerClient& client, const pb::JobStatus& stat
 absl::Status register_directory(SchedulerClient& client, const JobBinding& binding, bool moves_directory) {
   pb::ClientRequest request = binding.make_collect_request();
   request.mutable_collect()->set_moves_directory(moves_directory);
+  request.mutable_collect()->set_updates_path(true);
   for (const TimeUs deadline_us = get_time_us() + kMoveTimeoutUs;; std::this_thread::sleep_for(kMoveRetryDelay)) {
     HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request));
     absl::Status status = binding.check_status(reply.job_status());
@@ -82,11 +83,23 @@ absl::StatusOr<std::vector<Element>> fetch_listing(
   return elements;
 }
 
+absl::StatusOr<std::vector<pb::ExternalFile>> fetch_external_files(SchedulerClient& client, JobId job) {
+  return fetch_listing<pb::ExternalFile>(client, job, &pb::ClientRequest::mutable_external_files,
+                                         &pb::ClientReply::external_files);
+}
+
+// The scheduler does not know the paths of the job file, the sheets and [files]. The submitter's claim has the last.
+absl::Status check_overwritten_paths(SchedulerClient& client, const JobBinding& binding) {
+  JobSources sources;
+  for (const auto& [object, path] : binding.claim->get_record().upload_paths) sources.paths.push_back(path);
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::ExternalFile> files, fetch_external_files(client, binding.job.job));
+  for (const pb::ExternalFile& file : files) sources.external_paths.push_back(file.path());
+  return ResultDirectory::check_claimed_paths(*binding.claim, sources, binding.manifest.get());
+}
+
 // For a job that was submitted without a results directory.
 absl::Status record_external_files(SchedulerClient& client, JobKey job, const fs::path& directory, Manifest* manifest) {
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::ExternalFile> files,
-                           fetch_listing<pb::ExternalFile>(client, job.job, &pb::ClientRequest::mutable_external_files,
-                                                           &pb::ClientReply::external_files));
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::ExternalFile> files, fetch_external_files(client, job.job));
   return ResultDirectory::append_lines(directory, manifest,
                                        [&] { return format_external_lines(job.token, files, *manifest); });
 }
@@ -100,6 +113,22 @@ absl::StatusOr<std::unique_ptr<ResultClaim>> claim_result_paths(SchedulerClient&
 }
 
 }  // namespace
+
+absl::Status check_original_directory(const pb::JobStatus& status, const fs::path& directory,
+                                      const Manifest& manifest) {
+  const pb::ResultsDirectory& original = status.results_directory();
+  std::error_code error;
+  if ((has_job_ended(status) && !is_job_held(status)) || original.id() == 0 || original.id() != manifest.directory_id ||
+      fs::equivalent(original.path(), directory, error)) {
+    return absl::OkStatus();
+  }
+  const absl::StatusOr<Manifest> original_manifest = load_manifest(original.path());
+  if (!original_manifest.ok() || original_manifest->directory_id != original.id()) return absl::OkStatus();
+  return absl::AlreadyExistsError(
+      fmt::format("{0} is a copy of {1}, the results directory of job {2}, which is {3}. Continue there, rename or "
+                  "delete {1} to continue in the copy, or end the job with `handoff cancel {2}`",
+                  directory.string(), original.path(), status.id(), status.state()));
+}
 
 absl::StatusOr<std::vector<std::string>> list_result_paths(SchedulerClient& client, JobId job) {
   return fetch_listing<std::string>(client, job, &pb::ClientRequest::mutable_results, &pb::ClientReply::result_paths);
@@ -156,6 +185,7 @@ absl::StatusOr<JobBinding> bind_job(SchedulerClient& client, JobId job, const fs
   const auto manifest = std::make_shared<Manifest>();
   // A claim exists before the manifest names its job, and is released only after the job's end.
   HANDOFF_RETURN_IF_ERROR(ResultDirectory::update_identified_manifest(directory, manifest.get()));
+  if (!overwrite) HANDOFF_RETURN_IF_ERROR(check_original_directory(status, directory, *manifest));
   JobBinding binding = make_binding(client, status, directory, manifest);
   absl::StatusOr<std::unique_ptr<ResultClaim>> claim = ResultClaim::open(directory, binding.job.token);
   const bool is_unclaimed = absl::IsNotFound(claim.status());
@@ -169,10 +199,11 @@ absl::StatusOr<JobBinding> bind_job(SchedulerClient& client, JobId job, const fs
         claim_result_paths(client, binding.job, directory, manifest->overwriting_job == binding.job.without_token());
   }
   HANDOFF_ASSIGN_OR_RETURN(binding.claim, std::move(claim));
-  if (has_job_ended(status)) return binding;
-  // Only the submitter's claim has a definition.
-  if (binding.claim->get_record().definition_digest == 0)
+  // Only the submitter's claim has a definition. A held job can now be taken over from this directory.
+  if (binding.claim->get_record().definition_digest == 0 && (!has_job_ended(status) || is_job_held(status)))
     HANDOFF_RETURN_IF_ERROR(record_external_files(client, binding.job, directory, manifest.get()));
+  if (has_job_ended(status)) return binding;
+  if (overwrite) HANDOFF_RETURN_IF_ERROR(check_overwritten_paths(client, binding));
   HANDOFF_RETURN_IF_ERROR(binding.claim->evict_previous_owners());
   if (overwrite) HANDOFF_RETURN_IF_ERROR(binding.claim->allow_overwrite());
   HANDOFF_RETURN_IF_ERROR(overwrite ? ResultDirectory::allow_overwrite(directory, binding.job)

@@ -28,6 +28,11 @@ struct JobBinding {
 // paths of `claim` to its directory.
 absl::Status check_legacy_jobs(SchedulerClient& client, const ResultClaim& claim, const Manifest& manifest);
 
+// Returns kAlreadyExists if the job of `status` is live or held, and `directory` is a copy of its results directory,
+// which still exists. `manifest` is that of `directory`.
+absl::Status check_original_directory(const pb::JobStatus& status, const std::filesystem::path& directory,
+                                      const Manifest& manifest);
+
 // Returns TASK/OUTPUT for each result of `job`, or nothing once it has ended.
 absl::StatusOr<std::vector<std::string>> list_result_paths(SchedulerClient& client, JobId job);
 

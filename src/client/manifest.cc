@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "client/path_index.h"
 
 namespace handoff {
 namespace {
@@ -152,6 +153,8 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   ResultRecord record;
   if (std::string path; fields.size() == 10 && parse_result(fields, *manifest, &record, &path)) {
     record.index = manifest->result_line_count++;
+    for (std::string_view ancestor = path; remove_last_component(ancestor);)
+      manifest->results.erase(absl::string_view(ancestor.data(), ancestor.size()));
     manifest->results[path] = record;
     manifest->is_superseded.try_emplace(record.job, false);
   }

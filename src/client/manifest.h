@@ -87,7 +87,8 @@ struct ExternalFileState {
 // A record is appended before its file is renamed into the directory, so it does not imply that the file has those
 // bytes. Readers that depend on the bytes verify them.
 struct Manifest {
-  absl::flat_hash_map<std::string, ResultRecord> results;  // The last record of each path.
+  // The last record of each path, unless a later one lies in that path.
+  absl::flat_hash_map<std::string, ResultRecord> results;
   std::optional<JobKey> overwriting_job;  // That of the last overwrite line, unless another job's line follows.
   // For every job that has a line: whether the overwrite line of another job follows its first one.
   std::map<JobKey, bool> is_superseded;

@@ -1,6 +1,5 @@
 #include "client/result_claim.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -12,6 +11,7 @@
 
 #include "base/file.h"
 #include "client/manifest.h"
+#include "client/path_index.h"
 #include "client/result_locations.h"
 #include "job/names.h"
 
@@ -38,14 +38,16 @@ absl::Status remove_claim(const fs::path& directory, uint64_t token) {
   return absl::OkStatus();
 }
 
+std::string format_upload_line(ObjectIndex object, const std::string& path) {
+  return fmt::format("upload\t{}\t{}\n", absl::Utf8SafeCEscape(path), object);
+}
+
 std::string format_record(const ClaimRecord& record) {
   std::string text = fmt::format("{}definition\t{:016x}\n{}", kHeader, record.definition_digest,
                                  record.may_overwrite ? "overwrite\n" : "");
   if (record.job != 0) text += fmt::format("job\t{}\n", record.job);
   for (const std::string& path : record.result_paths) text += fmt::format("result\t{}\n", absl::Utf8SafeCEscape(path));
-  for (const auto& [object, path] : record.upload_paths) {
-    text += fmt::format("upload\t{}\t{}\n", absl::Utf8SafeCEscape(path), object);
-  }
+  for (const auto& [object, path] : record.upload_paths) text += format_upload_line(object, path);
   return text;
 }
 
@@ -91,34 +93,6 @@ absl::StatusOr<std::set<uint64_t>> list_tokens(const fs::path& directory) {
   return tokens;
 }
 
-// Finds the paths that cannot be results of two jobs at once.
-class PathIndex {
- public:
-  explicit PathIndex(const std::vector<std::string>& paths) : paths_(paths.begin(), paths.end()) {
-    for (std::string_view path : paths) {
-      while (remove_last_component(path) && ancestors_.insert(path).second) continue;
-    }
-  }
-
-  bool overlaps_path(std::string_view path) const {
-    if (ancestors_.contains(path)) return true;
-    do {
-      if (paths_.contains(path)) return true;
-    } while (remove_last_component(path));
-    return false;
-  }
-
- private:
-  static bool remove_last_component(std::string_view& path) {
-    const size_t offset = path.rfind('/');
-    path = path.substr(0, offset);
-    return offset != std::string_view::npos;
-  }
-
-  absl::flat_hash_set<std::string_view> paths_;
-  absl::flat_hash_set<std::string_view> ancestors_;
-};
-
 struct OtherClaim {
   ClaimRecord record;
   bool is_open = false;  // In some process.
@@ -152,18 +126,17 @@ Review review_claims(const ClaimRecord& record, bool attaches, const std::vector
   for (const OtherClaim& claim : claims) {
     const auto job = std::ranges::find(jobs, claim.record.token,
                                        [](const pb::JobStatus& status) { return shorten_token(status.token()); });
-    const auto& paths = claim.record.result_paths;
-    const auto path = std::ranges::find_if(paths, [&](const std::string& other) { return index.overlaps_path(other); });
+    const std::optional<std::string> path = index.find_overlapping_path(claim.record.result_paths);
     const bool is_same_job =
         claim.record.token == record.token ||
         (record.definition_digest != 0 && claim.record.definition_digest == record.definition_digest);
-    const bool is_in_the_way = path != paths.end() || (is_same_job && attaches);
+    const bool is_in_the_way = path || (is_same_job && attaches);
     const bool is_live = job != jobs.end() ? !has_job_ended(*job) : claim.is_open;
     if (!is_live && (is_in_the_way || job != jobs.end())) review.dead_tokens.push_back(claim.record.token);
     if (!is_live || !is_in_the_way || review.owner != nullptr) continue;
     review.owner = &claim;
     review.owner_job = job != jobs.end() ? &*job : nullptr;
-    review.shared_path = path != paths.end() ? *path : "";
+    review.shared_path = path.value_or("");
     review.is_same_job = is_same_job;
   }
   return review;
@@ -279,9 +252,7 @@ fs::path ResultClaim::get_path() const { return get_claim_path(directory_, recor
 bool ResultClaim::is_held() const { return has_entry(get_path() / kFileName); }
 
 std::optional<std::string> ResultClaim::find_overlapping_path(const std::vector<std::string>& paths) const {
-  const PathIndex index(record_.result_paths);
-  const auto path = std::ranges::find_if(paths, [&](const std::string& other) { return index.overlaps_path(other); });
-  return path == paths.end() ? std::nullopt : std::optional(*path);
+  return PathIndex(record_.result_paths).find_overlapping_path(paths);
 }
 
 absl::Status ResultClaim::create_file() {
@@ -298,9 +269,13 @@ absl::Status ResultClaim::open_file_shared() {
   return absl::OkStatus();
 }
 
-absl::Status ResultClaim::append_line(std::string_view line) {
+absl::Status ResultClaim::append_lines(std::string_view lines) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
-  absl::Status status = write_all(file_.get(), fmt::format("{}\n", line));
+  HANDOFF_ASSIGN_OR_RETURN(const std::string text, read_file(get_descriptor_path(file_.get())));
+  // A full disk or a crash may have truncated the last line, which could then parse as another one.
+  if (!text.ends_with('\n') && ::ftruncate(file_.get(), static_cast<off_t>(text.rfind('\n') + 1)) != 0)
+    return make_errno_status(errno, get_path().string());
+  absl::Status status = write_all(file_.get(), lines);
   if (status.ok()) status = sync_file(file_.get());
   return add_context(status, get_path().string());
 }
@@ -315,11 +290,19 @@ absl::Status ResultClaim::evict_previous_owners() {
 
 absl::Status ResultClaim::record_job(JobId job) {
   record_.job = job;
-  return append_line(fmt::format("job\t{}", job));
+  return append_lines(fmt::format("job\t{}\n", job));
 }
 
 absl::Status ResultClaim::allow_overwrite() {
-  return std::exchange(record_.may_overwrite, true) ? absl::OkStatus() : append_line("overwrite");
+  return std::exchange(record_.may_overwrite, true) ? absl::OkStatus() : append_lines("overwrite\n");
+}
+
+absl::Status ResultClaim::update_upload_paths(const std::map<ObjectIndex, std::string>& paths) {
+  std::string lines;
+  for (const auto& [object, path] : paths) {
+    if (std::exchange(record_.upload_paths[object], path) != path) lines += format_upload_line(object, path);
+  }
+  return lines.empty() ? absl::OkStatus() : append_lines(lines);
 }
 
 absl::Status ResultClaim::release() {

@@ -56,6 +56,8 @@ class ResultClaim {
   absl::Status evict_previous_owners();
   absl::Status record_job(JobId job);
   absl::Status allow_overwrite();
+  // For a job whose files have moved since its submit.
+  absl::Status update_upload_paths(const std::map<ObjectIndex, std::string>& paths);
   absl::Status release();
 
  private:
@@ -67,7 +69,7 @@ class ResultClaim {
 
   // Fails if a live job reaches a result path from another results directory, as out/qc does for out.
   absl::Status check_other_directories(const ClaimOptions& options);
-  absl::Status append_line(std::string_view line);
+  absl::Status append_lines(std::string_view lines);
 
   const std::filesystem::path directory_;
   ClaimRecord record_;

@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/random.h"
 #include "client/path_sync.h"
+#include "client/result_overlap.h"
 
 namespace handoff {
 namespace {
@@ -48,6 +49,14 @@ absl::Status ResultDirectory::prepare(const fs::path& directory) {
   // The metadata has sample names and partial results. A directory that another user owns keeps its mode.
   ::chmod((directory / kMetadataDirectoryName).c_str(), 0700);
   return sync_paths(changed_directories);
+}
+
+absl::Status ResultDirectory::check_claimed_paths(const ResultClaim& claim, const JobSources& sources,
+                                                  Manifest* manifest) {
+  const fs::path& directory = claim.get_directory();
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory));
+  HANDOFF_RETURN_IF_ERROR(update_manifest(directory, manifest));
+  return check_result_paths(directory, *manifest, claim.get_record().result_paths, sources);
 }
 
 absl::Status ResultDirectory::allow_overwrite(const fs::path& directory, JobKey job) {
@@ -118,9 +127,10 @@ absl::Status ResultDirectory::check_target(const StagedResult& result) const {
     return absl::InvalidArgumentError(fmt::format("result path {} is not inside the results directory", result.path));
   }
   const fs::path target = directory_ / result.path;
-  if (claim_.get_record().may_overwrite || !has_entry(target)) return absl::OkStatus();
   const auto record = manifest_->results.find(result.path);
   if (record != manifest_->results.end() && record->second.job.matches(job_)) return absl::OkStatus();
+  HANDOFF_RETURN_IF_ERROR(check_result_overlap(directory_, *manifest_, result.path));
+  if (claim_.get_record().may_overwrite || !has_entry(target)) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "{} exists and was not delivered by job {}; move it, or collect with --overwrite", target.string(), job_.job));
 }

@@ -14,6 +14,7 @@
 #include "client/digest_tracker.h"
 #include "client/manifest.h"
 #include "client/result_claim.h"
+#include "client/result_overlap.h"
 
 namespace handoff {
 
@@ -41,6 +42,8 @@ class ResultDirectory {
   static absl::Status prepare(const std::filesystem::path& directory);
   // Like update_manifest, but first gives the directory an id if it has none.
   static absl::Status update_identified_manifest(const std::filesystem::path& directory, Manifest* manifest);
+  // Updates `manifest`, and applies check_result_paths to the paths of `claim`.
+  static absl::Status check_claimed_paths(const ResultClaim& claim, const JobSources& sources, Manifest* manifest);
   // Records that `job` has a claim.
   static absl::Status record_job(const std::filesystem::path& directory, JobKey job);
   // Records that `job` may recompute results, which outdates the further results of earlier jobs.

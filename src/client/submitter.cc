@@ -177,6 +177,7 @@ std::string generate_submit_token() { return generate_random_hex(16); }
 uint64_t hash_job_definition(const JobGraph& graph) {
   GraphData data = graph.get_data();
   data.external_files.clear();
+  for (UploadRecord& upload : data.uploads) upload.modified_at_ns = 0;
   const size_t name_bytes = data.get_string(data.job.name).size();
   data.string_bytes.erase(data.string_offsets[data.job.name], name_bytes);
   for (size_t id = data.job.name + 1; id < data.string_offsets.size(); ++id) data.string_offsets[id] -= name_bytes;

@@ -10,7 +10,8 @@ namespace handoff {
 
 std::string generate_submit_token();
 
-// Returns a digest of everything that `graph` specifies, except the job's name and the state of its external files.
+// Returns a digest of everything that `graph` specifies, except the job's name, the times of its uploads and the state
+// of its external files.
 uint64_t hash_job_definition(const JobGraph& graph);
 
 // Returns once the job is journaled. Fails if the scheduler cannot be reached at first. From then on it repeats the

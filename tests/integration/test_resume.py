@@ -102,6 +102,11 @@ def test_modified_result_is_recomputed(pipeline, path):
 
 def test_results_without_manifest_are_not_trusted(pipeline):
     shutil.rmtree(pipeline.results / ".handoff")
+    assert pipeline.resume(exit_code=2) == []
+    assert "would replace a directory" in pipeline.stderr
+    for sample in "ab":
+        shutil.rmtree(pipeline.results / f"merge/{sample}/index")
+        (pipeline.results / f"merge/{sample}/index").mkdir()
     assert len(pipeline.resume()) == 5
 
 

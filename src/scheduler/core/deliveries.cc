@@ -16,7 +16,9 @@ void bind_directory(State& state, Job& job, const pb::CollectRequest& request) {
   const uint64_t bound_id = job.totals.results_directory().id();
   const bool is_in_use =
       job.graph->get_kept_result_count() + job.counts.delivered_result_count > 0 || job.has_collector(state.now);
-  if (bound_id == request.directory().id() || (bound_id != 0 && is_in_use && !request.moves_directory())) return;
+  const bool is_renamed = request.updates_path() && request.directory().path() != job.totals.results_directory().path();
+  const bool may_move = bound_id == 0 || !is_in_use || request.moves_directory();
+  if (bound_id == request.directory().id() ? !is_renamed : !may_move) return;
   *state.change_totals(job).mutable_results_directory() = request.directory();
   record_changed_totals(state);
 }

@@ -121,6 +121,10 @@ TEST_F(ManifestTest, FindsKeptResultsByIndex) {
 TEST_F(ResultDirectoryTest, ReplacesDirectoryByFile) {
   fs::create_directories(directory_ / "t/x/nested");
   ASSERT_OK(open_claim(kJob).allow_overwrite());
+  EXPECT_TRUE(absl::IsAlreadyExists(deliver_file("t/x", "file", make_record("file"))));
+  ResultRecord directory_record = make_record("archive", kOtherJob);
+  directory_record.content.is_directory = true;
+  ASSERT_OK(append_to_manifest(directory_.get_path(), format_result_line("t/x", directory_record)));
   ASSERT_OK(deliver_file("t/x", "file", make_record("file")));
   EXPECT_EQ(get_value(read_file(directory_ / "t/x")), "file");
 }

@@ -1,0 +1,88 @@
+#include "client/result_overlap.h"
+
+#include <fmt/format.h>
+
+#include "client/path_index.h"
+#include "client/result_locations.h"
+
+namespace handoff {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_real_directory(const fs::path& path) {
+  std::error_code error;
+  return fs::is_directory(fs::symlink_status(path, error));
+}
+
+// Whether `path` names anything but an empty directory.
+bool has_content(const fs::path& path) {
+  std::error_code error;
+  return is_real_directory(path) ? !fs::is_empty(path, error) : has_entry(path);
+}
+
+// Returns the location of the entry `path`, which may be a symbolic link, and that of its target.
+std::vector<std::string> locate_source(const fs::path& path) {
+  std::error_code error;
+  const fs::path target = fs::canonical(path, error);
+  if (error) return {};
+  if (!fs::is_symlink(path, error)) return {target};
+  return {target, fs::canonical(fs::absolute(path, error).parent_path(), error) / path.filename()};
+}
+
+// `result_paths` exist.
+absl::Status check_sources(const fs::path& directory, const std::vector<std::string>& result_paths,
+                           const std::vector<std::string>& source_paths) {
+  if (result_paths.empty() || source_paths.empty()) return absl::OkStatus();
+  HANDOFF_ASSIGN_OR_RETURN(const ResultLocations locations, locate_results(directory, result_paths));
+  const PathIndex result_index(locations.result_paths);
+  for (const std::string& source : source_paths) {
+    const std::vector<std::string> source_locations = locate_source(source);
+    if (!result_index.find_overlapping_path(source_locations)) continue;
+    return absl::AlreadyExistsError(
+        fmt::format("the result {} would overwrite {}, which the job reads; move that, rename the output, or choose "
+                    "another --results directory",
+                    PathIndex(source_locations).find_overlapping_path(locations.result_paths).value_or(""), source));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status check_result_overlap(const fs::path& directory, const Manifest& manifest, const std::string& path) {
+  for (std::string_view ancestor = path; remove_last_component(ancestor);) {
+    if (!manifest.results.contains(absl::string_view(ancestor.data(), ancestor.size())) ||
+        !has_content(directory / ancestor)) {
+      continue;
+    }
+    return absl::AlreadyExistsError(
+        fmt::format("the result {} would lie in {}, which is a result of an earlier job; move or delete that one, or "
+                    "choose another --results directory",
+                    (directory / path).string(), (directory / ancestor).string()));
+  }
+  const fs::path target = directory / path;
+  if (!is_real_directory(target) || !has_content(target)) return absl::OkStatus();
+  const auto record = manifest.results.find(path);
+  if (record != manifest.results.end() && record->second.content.is_directory) return absl::OkStatus();
+  return absl::AlreadyExistsError(
+      fmt::format("the result {} would replace a directory that holds other results or files; move or delete it, or "
+                  "choose another --results directory",
+                  target.string()));
+}
+
+absl::Status check_result_paths(const fs::path& directory, const Manifest& manifest,
+                                const std::vector<std::string>& result_paths, const JobSources& sources) {
+  std::vector<std::string> existing_paths;
+  std::vector<std::string> unrecorded_paths;
+  for (const std::string& path : result_paths) {
+    if (!has_entry(directory / path)) continue;
+    existing_paths.push_back(path);
+    if (!manifest.results.contains(path)) unrecorded_paths.push_back(path);
+  }
+  HANDOFF_RETURN_IF_ERROR(check_sources(directory, existing_paths, sources.paths));
+  HANDOFF_RETURN_IF_ERROR(check_sources(directory, unrecorded_paths, sources.external_paths));
+  for (const std::string& path : result_paths) HANDOFF_RETURN_IF_ERROR(check_result_overlap(directory, manifest, path));
+  return absl::OkStatus();
+}
+
+}  // namespace handoff

@@ -1,0 +1,28 @@
+// Refuses result paths whose delivery would destroy or change something other than an earlier version of that result.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "client/manifest.h"
+
+namespace handoff {
+
+// Files that a job reads on this machine.
+struct JobSources {
+  std::vector<std::string> paths;           // The job file, the sheets and the sources of [files].
+  std::vector<std::string> external_paths;  // From cells. A cell may name a result that the job has delivered before.
+};
+
+// Returns kAlreadyExists if `path` lies in another recorded result, or is a directory with entries that is not the
+// recorded result. `manifest` must be as recent as `directory`, which the metadata lock ensures.
+absl::Status check_result_overlap(const std::filesystem::path& directory, const Manifest& manifest,
+                                  const std::string& path);
+
+// Like check_result_overlap for each of `result_paths`. Also refuses one that exists and is, contains or lies in one of
+// `sources`.
+absl::Status check_result_paths(const std::filesystem::path& directory, const Manifest& manifest,
+                                const std::vector<std::string>& result_paths, const JobSources& sources);
+
+}  // namespace handoff
