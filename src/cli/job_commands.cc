@@ -335,7 +335,7 @@ absl::StatusOr<pb::JobStatus> submit_prepared_job(JobSession& session, const Pre
                              status->adopted_task_count()));
   }
   const absl::Status binding_status = bind_submitted_job(session, prepared, *status);
-  if (!binding_status.ok()) session.cancel_incomplete_job(session.get_client());
+  if (!binding_status.ok()) session.stop_incomplete_job(session.get_client(), get_message(binding_status));
   HANDOFF_RETURN_IF_ERROR(binding_status);
   return status;
 }
@@ -423,14 +423,15 @@ CommandResult run_submit_command(const CommonArguments& common, const JobArgumen
   if (!prepared.ok()) return report_preparation_error(prepared.status());
   HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
   JobSession session(common, access);
-  const absl::StatusOr<pb::JobStatus> status = submit_prepared_job(session, *prepared);
+  absl::StatusOr<pb::JobStatus> status = submit_prepared_job(session, *prepared);
   if (!status.ok()) return report_submit_error(status.status());
   const fs::path& directory = arguments.results_directory;
   session.erase_progress();
   warn_about_changed_ancestors(prepared->resumed.job, directory, /*has_ended=*/false);
   const absl::Status collector_status =
       directory.empty() ? absl::OkStatus() : start_detached_collector(common, status->id(), directory);
-  if (!prepared->is_attached()) HANDOFF_RETURN_IF_ERROR(session.upload_job_files());
+  HANDOFF_RETURN_IF_ERROR(session.upload_job_files(status->id()));
+  status->clear_unsaved_file_count();
   session.erase_progress();
   print_output(common.print_json ? format_json(*status) : fmt::format("{}\n", status->id()));
   HANDOFF_RETURN_IF_ERROR(add_context(collector_status, "the job is submitted, but its collector did not start"));

@@ -37,10 +37,23 @@ absl::StatusOr<pb::JobStatus> JobSession::submit_job(const CompiledJob& job, con
   return status;
 }
 
-absl::Status JobSession::upload_job_files() {
-  const absl::Status status =
-      serve_uploads(client_, uploading_job_, upload_sources_, {}, {.stays_attached = false, .on_submitted = [] {}});
-  if (!status.ok()) cancel_incomplete_job(client_);
+bool JobSession::take_upload_lock() {
+  if (!binding_ || upload_sources_.is_empty() || upload_lock_.is_open()) return true;
+  upload_lock_ = lock_directory(binding_->claim->get_path()).value_or(FileDescriptor());
+  return upload_lock_.is_open();
+}
+
+absl::Status JobSession::upload_job_files(JobId id) {
+  for (uint32_t wait_ms = 0; !take_upload_lock(); wait_ms = kLongPollMs) {
+    HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client_.poll_status(id, wait_ms));
+    HANDOFF_RETURN_IF_ERROR(check_upload_error(status));
+    if (status.unsaved_file_count() == 0) return absl::OkStatus();
+  }
+  UploadOptions options{.stays_attached = false};
+  if (uploading_job_ != 0) options.on_submitted = [] {};
+  const absl::Status status = serve_uploads(client_, id, upload_sources_, {}, std::move(options));
+  // After kAborted, the scheduler has stopped or ended the job.
+  if (!status.ok() && !absl::IsAborted(status)) stop_incomplete_job(client_, get_message(status));
   uploading_job_ = 0;
   return status;
 }
@@ -56,23 +69,18 @@ absl::Status JobSession::set_binding(JobBinding binding) {
 }
 
 absl::Status JobSession::run_uploads(SchedulerClient& client, JobId id, const std::stop_token& stop) {
-  while (binding_ && !upload_sources_.is_empty() && !upload_lock_.is_open()) {
-    absl::StatusOr<FileDescriptor> lock = lock_directory(binding_->claim->get_path());
-    if (lock.ok()) {
-      upload_lock_ = *std::move(lock);
-    } else if (!sleep_unless_stopped(stop, kLongPollMs * kMillisecond)) {
-      return absl::OkStatus();
-    }
+  while (!take_upload_lock()) {
+    if (!sleep_unless_stopped(stop, kLongPollMs * kMillisecond)) return absl::OkStatus();
   }
   UploadOptions options;
   if (uploading_job_ != 0) options.on_submitted = [this] { finish_submit(); };
   const absl::Status status = serve_uploads(client, id, upload_sources_, stop, std::move(options));
-  if (status.ok()) return status;
+  if (status.ok() || stop.stop_requested()) return absl::OkStatus();
   if (uploading_job_ != 0) {
-    cancel_incomplete_job(client);
+    stop_incomplete_job(client, get_message(status));
     return status;
   }
-  if (!stop.stop_requested()) display_.show_notice(get_message(status));
+  display_.show_notice(get_message(status));
   upload_lock_.reset();
   return absl::OkStatus();
 }
@@ -88,10 +96,14 @@ CommandResult JobSession::follow_job(JobId id) {
   std::jthread uploader(
       [&, client = client_](const std::stop_token& stop) mutable { upload_status = run_uploads(client, id, stop); });
   const absl::StatusOr<pb::JobStatus> status = wait_for_end(id);
-  if (status.ok()) finish_submit();
   uploader.request_stop();
   uploader.join();
-  HANDOFF_RETURN_IF_ERROR(status.status());
+  if (!status.ok()) {
+    stop_incomplete_job(client_, get_message(status.status()));
+    return status.status();
+  }
+  if (status->upload_error().empty()) finish_submit();
+  uploading_job_ = 0;
   HANDOFF_RETURN_IF_ERROR(upload_status);
   return report_end(*status);
 }
@@ -110,7 +122,7 @@ void JobSession::set_detach_message(JobId id) {
 absl::StatusOr<pb::JobStatus> JobSession::wait_for_end(JobId id) {
   if (!binding_) return client_.wait_for_job(id);
   absl::StatusOr<pb::JobStatus> status = collect_results(client_, *binding_);
-  // After an error during the upload, or on a temporary cluster, the job is cancelled.
+  // After an error during the upload, or on a temporary cluster, the job does not continue.
   if (status.ok() || cluster_ != nullptr || uploading_job_ != 0) return status;
   pb::ClientRequest request;
   request.mutable_status()->set_job(id);
@@ -154,12 +166,19 @@ int JobSession::report_end(pb::JobStatus status) {
   return status.state() == "finished" ? kExitSuccess : kExitFailure;
 }
 
-void JobSession::cancel_incomplete_job(SchedulerClient& client) {
+void JobSession::stop_incomplete_job(SchedulerClient& client, std::string_view error) {
   const JobId id = uploading_job_.exchange(0);
   if (id == 0) return;
-  const absl::Status status = client.cancel_job(id).status();
-  display_.show_notice(fmt::format("job {} was not completely submitted and {}", id,
-                                   status.ok() ? "was cancelled" : "should be cancelled"));
+  const absl::StatusOr<pb::JobStatus> status = abort_submit(client, id, error);
+  std::string message = fmt::format("job {} was not completely submitted and {}", id,
+                                    status.ok() ? "is stopped" : "stops once the scheduler notices that");
+  if (cluster_ == nullptr && (!status.ok() || status->uncollected_result_count() > 0)) {
+    message += fmt::format(
+        "; it fails once its finished results are collected: `handoff collect {0} --results DIR` "
+        "fetches them, and `handoff cancel {0}` drops them",
+        id);
+  }
+  display_.show_notice(message);
 }
 
 int JobSession::handle_interrupt(int signal_number) {
@@ -171,7 +190,7 @@ int JobSession::handle_interrupt(int signal_number) {
   }
   if (uploading_job_ != 0) {
     SchedulerClient client(access_);
-    cancel_incomplete_job(client);
+    stop_incomplete_job(client, "the submitter was interrupted");
     return kExitFailure;
   }
   display_.show_last_notice(is_following_ ? detach_message_

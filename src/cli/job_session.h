@@ -23,13 +23,13 @@ class JobSession {
   SchedulerClient& get_client() { return client_; }
   void erase_progress() { display_.erase_status(); }
 
-  // Returns once the job is journaled. Until its files are uploaded, Ctrl-C or a failed upload cancels it. `claim` is
+  // Returns once the job is journaled. Until its files are uploaded, Ctrl-C or a failed upload stops it. `claim` is
   // null for a job without a results directory.
   absl::StatusOr<pb::JobStatus> submit_job(const CompiledJob& job, const std::string& token, const ResultClaim* claim);
-  // Cancels the submitted job, unless its files are uploaded.
-  void cancel_incomplete_job(SchedulerClient& client);
-  // Returns once the files of the submitted job are uploaded.
-  absl::Status upload_job_files();
+  // Calls abort_submit for the submitted job, unless its files are uploaded.
+  void stop_incomplete_job(SchedulerClient& client, std::string_view error);
+  // Returns once the scheduler confirms that the files of the submitted or attached job are saved.
+  absl::Status upload_job_files(JobId id);
 
   // Collects the job's results to the directory of `binding`, and uploads from there what the job still needs.
   absl::Status set_binding(JobBinding binding);
@@ -37,8 +37,10 @@ class JobSession {
   CommandResult follow_job(JobId id);
 
  private:
-  // Returns an error only if it has cancelled the job.
+  // Returns an error only if it has stopped the job.
   absl::Status run_uploads(SchedulerClient& client, JobId id, const std::stop_token& stop);
+  // Returns false while another client of the job uploads.
+  bool take_upload_lock();
   void finish_submit();
   void set_detach_message(JobId id);
   absl::StatusOr<pb::JobStatus> wait_for_end(JobId id);

@@ -63,8 +63,10 @@ class Uploader {
     while (!stop.stop_requested()) {
       HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client_.call_until_answered(request, stop));
       client_.get_observer().on_status(reply.job_status());
+      const absl::Status upload_status = check_upload_error(reply.job_status());
+      if (!options_.stays_attached) HANDOFF_RETURN_IF_ERROR(upload_status);
       if (has_job_ended(reply.job_status())) return absl::OkStatus();
-      const bool are_files_saved = reply.remaining_upload_count() == 0;
+      const bool are_files_saved = reply.remaining_upload_count() == 0 && upload_status.ok();
       if (are_files_saved && options_.on_submitted) std::exchange(options_.on_submitted, nullptr)();
       if (are_files_saved && !options_.stays_attached) return absl::OkStatus();
       const bool is_idle = are_files_saved && reply.remaining_kept_result_count() == 0;
@@ -203,6 +205,21 @@ absl::Status serve_uploads(SchedulerClient& client, JobId job, const UploadSourc
   if (!sources.is_empty()) return Uploader(client, job, sources, std::move(options)).run(stop);
   if (options.on_submitted) options.on_submitted();
   return absl::OkStatus();
+}
+
+absl::Status check_upload_error(const pb::JobStatus& status) {
+  if (status.upload_error().empty()) return absl::OkStatus();
+  std::string message = fmt::format("job {} was not completely submitted: {}", status.id(), status.upload_error());
+  if (!status.errors().empty() && status.errors(0) != status.upload_error()) message += "; " + status.errors(0);
+  return absl::AbortedError(message);
+}
+
+absl::StatusOr<pb::JobStatus> abort_submit(SchedulerClient& client, JobId job, std::string_view error) {
+  pb::ClientRequest request;
+  request.mutable_upload()->set_job(job);
+  request.mutable_upload()->set_submit_error(replace_invalid_utf8(fmt::format("the submit failed: {}", error)));
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call(request));
+  return reply.job_status();
 }
 
 }  // namespace handoff

@@ -34,8 +34,15 @@ struct UploadOptions {
 
 // Pushes the files that the scheduler asks for, also when their copies are lost later. A file that cannot be read or
 // has changed since it was hashed is an error while `on_submitted` is outstanding, and otherwise fails its consumers.
-// Returns kCancelled after `stop`.
+// Returns kCancelled after `stop`. Unless it stays attached, it succeeds only once the scheduler confirms the files.
 absl::Status serve_uploads(SchedulerClient& client, JobId job, const UploadSources& sources,
                            const std::stop_token& stop, UploadOptions options);
+
+// Fails if the job of `status` will not get all of its [files].
+absl::Status check_upload_error(const pb::JobStatus& status);
+
+// Stops `job`, which fails with `error` once its finished results are collected. Unlike a cancel, that keeps them, and
+// what hold_on_failure holds.
+absl::StatusOr<pb::JobStatus> abort_submit(SchedulerClient& client, JobId job, std::string_view error);
 
 }  // namespace handoff

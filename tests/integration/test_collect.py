@@ -185,7 +185,7 @@ def test_unreachable_holder_is_reported(start_cluster, results, closed_address):
     assert cluster.get_status(1)["state"] == "collecting"
 
 
-def test_file_that_changes_before_its_upload_cancels_job(start_cluster):
+def test_file_that_changes_before_its_upload_fails_job(start_cluster):
     cluster = start_cluster(worker_count=0)
     (cluster.directory / "input").write_text("before")
     job = cluster.write_job('files.input = "input"\ntasks.t = { inputs = ["files/input"], command = "true" }')
@@ -195,7 +195,7 @@ def test_file_that_changes_before_its_upload_cancels_job(start_cluster):
     cluster.start_worker()
     assert submit.wait(TIMEOUT_SECONDS) == 1
     assert "changed after the submit" in cluster.read_log("submit")
-    assert cluster.get_status(1)["state"] == "cancelled"
+    assert cluster.get_status(1)["state"] == "failed"
 
 
 @pytest.mark.parametrize("command", ["run", "submit"])

@@ -70,7 +70,7 @@ def test_directory_that_appears_during_the_job_is_not_replaced(cluster, results)
     assert read_tree(results) == DIRECTORY_RESULTS
 
 
-@pytest.mark.parametrize("source", ["file", "link", "directory", "cell", "job"])
+@pytest.mark.parametrize("source", ["file", "link", "directory", "cell", "sheet", "job"])
 def test_file_that_the_job_reads_is_never_overwritten(cluster, results, source):
     path = results / "t/x"
     path.parent.mkdir(parents=True)

@@ -15,6 +15,8 @@ void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::J
   if (core.get_awaited_worker_count() > 0) {
     status->add_notes(
         fmt::format("waiting for {} workers to report after a scheduler restart", core.get_awaited_worker_count()));
+  } else if (job.is_stopped && !job.totals.submit_error().empty()) {
+    status->add_notes("no further task starts, because " + job.totals.submit_error());
   } else if (job.is_stopped) {
     status->add_notes(
         fmt::format("no further task starts, because max_failed_tasks={}", job.graph->get_max_failed_tasks()));
@@ -33,7 +35,7 @@ void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::J
         job.background_processes.size(), job.graph->get_task_name(task), processes));
   }
   const uint32_t kept_result_count = job.counts.open_kept_result_count;
-  if (job.counts.open_upload_count > kept_result_count) {
+  if (job.counts.open_upload_count > kept_result_count && job.totals.submit_error().empty()) {
     status->add_notes(
         fmt::format("waiting for the upload of {} input files", job.counts.open_upload_count - kept_result_count));
   }

@@ -127,11 +127,7 @@ void Core::handle_slow_tick() {
   expire_held_jobs(state_);
   check_drains(state_);
   for (const JobId id : std::vector(state_.uploading_jobs.begin(), state_.uploading_jobs.end())) {
-    Job& job = *state_.find_live_job(id);
-    if (const std::optional<std::string> error = check_submitter(state_, job)) {
-      add_job_error(state_, job, *error);
-      fail_job(state_, job);
-    }
+    check_submitter(state_, *state_.find_live_job(id));
   }
   std::ranges::copy(std::exchange(lists.unconfirmed_losses, {}), std::back_inserter(lists.lost_objects));
   std::ranges::copy(std::exchange(lists.copy_retries, {}), std::back_inserter(lists.underreplicated_objects));

@@ -171,7 +171,8 @@ struct Job {
   // It would otherwise have failed for space, so it keeps one copy of what is referenced, and nothing for reruns.
   bool is_short_of_space = false;
   bool has_failed_search = false;  // Since its last attempt started, a stall found no space for one of its tasks.
-  bool is_stopped = false;  // By max_failed_tasks. No task is ready, and the job ends once its results are collected.
+  // By max_failed_tasks or a submit_error. No task is ready, and the job ends once its results are collected.
+  bool is_stopped = false;
   bool awaits_holders = false;  // After a takeover, no task is ready until they have reconnected.
   bool defers_reruns = false;   // During the grace period, a worker may yet report the outputs that seem lost.
 

@@ -12,6 +12,7 @@
 #include "scheduler/core/retry_delays.h"
 #include "scheduler/core/takeover.h"
 #include "scheduler/core/tasks.h"
+#include "scheduler/core/uploads.h"
 #include "scheduler/core/usage.h"
 
 namespace handoff {
@@ -195,6 +196,9 @@ absl::StatusOr<JobId> accept_job(State& state, const std::string& token, std::sh
   activate_job(state, *job);
   if (Job* held_job = find_held_job(state, job->graph->get_held_job_token())) {
     take_over_job(state, *job, *held_job);
+    // The next resume must find the adopted outputs, even if this client never binds the job to its directory.
+    *state.change_totals(*job).mutable_results_directory() = held_job->totals.results_directory();
+    record_changed_totals(state);
     end_job(state, *held_job, "failed");
   }
   for (const ObjectIndex object : list_unsaved_uploads(*job)) {
@@ -246,6 +250,7 @@ pb::JobStatus summarize_job(const State& state, const Job& job) {
   counts.set_cancelled(job.counts.cancelled_task_count);
   status.set_adopted_task_count(journaled.takeover.task_count());
   status.set_attempt_count(job.counts.attempt_count - journaled.takeover.task_count());
+  summarize_uploads(job, /*is_ending=*/false, &status);
   status.set_rerun_count(job.counts.rerun_count);
   status.set_bytes_written(job.totals.bytes_written());
   *status.mutable_unreproduced_fingerprints() = job.totals.unreproduced_fingerprints();
@@ -284,6 +289,7 @@ void end_job(State& state, Job& job, const char* final_state) {
   const JobId id = job.get_id();
   pb::JobStatus status = summarize_job(state, job);
   status.set_state(final_state);
+  summarize_uploads(job, /*is_ending=*/true, &status);
   status.set_bytes_stored(0);
   if (status.state() == "failed" && !job.is_held()) {
     status.add_notes(
@@ -321,6 +327,10 @@ void end_job(State& state, Job& job, const char* final_state) {
 
 void fail_job(State& state, Job& job) {
   if (job.graph->get_hold_on_failure_ms() == 0) return end_job(state, job, "failed");
+  // A held job has no open upload.
+  pb::JobStatus status;
+  summarize_uploads(job, /*is_ending=*/true, &status);
+  state.change_totals(job).set_submit_error(status.upload_error());
   hold_job(state, job);
 }
 
@@ -336,19 +346,21 @@ void end_completed_jobs(State& state, const absl::btree_set<JobId>& ids) {
     Job* job = state.find_live_job(id);
     if (job == nullptr || job->is_held()) continue;
     const uint32_t max_failed_tasks = job->graph->get_max_failed_tasks();
-    if (job->counts.open_task_count == 0 && job->counts.pending_result_count == 0) {
+    const std::string submit_error = job->totals.submit_error();
+    if (job->counts.open_task_count == 0 && job->counts.pending_result_count == 0 && submit_error.empty()) {
       const bool has_failed =
           !job->journaled.errors.empty() || job->counts.tasks_by_state[static_cast<int>(TaskState::kFailed)] > 0;
       has_failed ? fail_job(state, *job) : end_job(state, *job, "finished");
-    } else if (max_failed_tasks != 0 && job->exhausted_task_count >= max_failed_tasks) {
+    } else if (!submit_error.empty() || (max_failed_tasks != 0 && job->exhausted_task_count >= max_failed_tasks)) {
       if (may_have_collectable_results(state, *job)) {
         stop_tasks(state, *job);
         state.worklists.changed_jobs.insert(id);
         continue;
       }
       add_job_error(state, *job,
-                    fmt::format("the job was stopped: {} tasks failed and max_failed_tasks={}",
-                                job->exhausted_task_count, max_failed_tasks));
+                    !submit_error.empty() ? submit_error
+                                          : fmt::format("the job was stopped: {} tasks failed and max_failed_tasks={}",
+                                                        job->exhausted_task_count, max_failed_tasks));
       fail_job(state, *job);
     }
   }

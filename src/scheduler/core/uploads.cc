@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "scheduler/core/admission.h"
 #include "scheduler/core/health.h"
+#include "scheduler/core/journal.h"
 #include "scheduler/core/locations.h"
 #include "scheduler/core/missing_objects.h"
 #include "scheduler/core/replicas.h"
@@ -83,6 +84,19 @@ uint32_t review_uploads(State& state, Job& job, bool has_submitter, bool stays_a
   return remaining_count;
 }
 
+void cancel_all_pushes(State& state, Job& job) {
+  while (!job.uploads.in_flight.empty()) cancel_push(state, job, job.uploads.in_flight.begin()->first);
+}
+
+// end_completed_jobs stops the job's tasks, and fails it once its results are collected.
+void abort_submit(State& state, Job& job, const std::string& error) {
+  if (!job.totals.submit_error().empty()) return;
+  state.change_totals(job).set_submit_error(error);
+  record_changed_totals(state);
+  cancel_all_pushes(state, job);
+  state.worklists.changed_jobs.insert(job.get_id());
+}
+
 }  // namespace
 
 void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
@@ -101,6 +115,8 @@ void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
 
 void handle_upload(State& state, Job& job, ConnectionId connection, const pb::UploadRequest& request,
                    pb::ClientReply* reply) {
+  if (!request.submit_error().empty()) abort_submit(state, job, request.submit_error());
+  if (!job.totals.submit_error().empty()) return;
   JobUploads& uploads = job.uploads;
   uploads.last_request_at = state.now;
   if (request.stays_attached()) uploads.attached_until = state.now + kUploadTimeoutUs;
@@ -138,21 +154,31 @@ void cancel_push(State& state, Job& job, ObjectIndex object) {
     delete_replica(state, job, object, find_upload_target(state, job, object), DeleteReason::kIncomplete);
 }
 
-std::optional<std::string> check_submitter(State& state, Job& job) {
+void check_submitter(State& state, Job& job) {
   const JobUploads& uploads = job.uploads;
   if (job.counts.open_upload_count == 0) state.uploading_jobs.erase(job.get_id());
   const TimeUs last_contact_at = std::max({uploads.last_request_at, uploads.last_progress_at, state.no_loss_before});
-  if (state.now < last_contact_at + kUploadTimeoutUs) return std::nullopt;
-  if (count_open_files(job) == 0) {
-    while (!uploads.in_flight.empty()) cancel_push(state, job, uploads.in_flight.begin()->first);
-    return std::nullopt;
-  }
+  if (state.now < last_contact_at + kUploadTimeoutUs || !job.totals.submit_error().empty()) return;
+  if (count_open_files(job) == 0) return cancel_all_pushes(state, job);
   const std::optional<ObjectIndex> object =
       uploads.in_flight.empty() ? find_unplaced_upload(job) : uploads.in_flight.begin()->first;
-  if (!object) return std::nullopt;
-  return fmt::format("{} input files were not uploaded, such as {}: the submitter was silent for {}",
-                     job.counts.open_upload_count, job.graph->get_object_name(*object),
-                     format_duration(kUploadTimeoutUs));
+  if (!object) return;
+  abort_submit(state, job,
+               fmt::format("{} input files were not uploaded, such as {}: the submitter was silent for {}",
+                           job.counts.open_upload_count, job.graph->get_object_name(*object),
+                           format_duration(kUploadTimeoutUs)));
+}
+
+void summarize_uploads(const Job& job, bool is_ending, pb::JobStatus* status) {
+  status->set_unsaved_file_count(count_open_files(job));
+  status->set_upload_error(job.totals.submit_error());
+  // An unavailable upload is not open, so that its consumers can fail.
+  for (const auto& [object, cause] : job.uploads.unavailable) {
+    if (!status->upload_error().empty()) return;
+    if (!job.can_recompute(object)) status->set_upload_error("the client " + cause);
+  }
+  if (is_ending && status->upload_error().empty() && count_open_files(job) > 0)
+    status->set_upload_error(fmt::format("the job ended before the upload of {} input files", count_open_files(job)));
 }
 
 }  // namespace handoff

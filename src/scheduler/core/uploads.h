@@ -1,8 +1,6 @@
 // Input files, which the submitter pushes to workers.
 #pragma once
 
-#include <optional>
-
 #include "protocol/client.pb.h"
 #include "scheduler/core/state.h"
 
@@ -15,7 +13,9 @@ void handle_upload(State& state, Job& job, ConnectionId connection, const pb::Up
 void reopen_lost_upload(State& state, Job& job, ObjectIndex object);
 // For an object that a connecting worker has reported.
 void cancel_push(State& state, Job& job, ObjectIndex object);
-// Returns the job's error if it needs a submitter that has been silent for too long. Kept results wait without a limit.
-std::optional<std::string> check_submitter(State& state, Job& job);
+// Stops the job if it needs a submitter that has been silent for too long. Kept results wait without a limit.
+void check_submitter(State& state, Job& job);
+// Sets `unsaved_file_count` and `upload_error`. With `is_ending`, the unsaved files will never be uploaded.
+void summarize_uploads(const Job& job, bool is_ending, pb::JobStatus* status);
 
 }  // namespace handoff

@@ -71,6 +71,15 @@ TEST(RegressionTest, JobWaitsForASubmitterThatLeftBeforeAnyWorkerConnected) {
   EXPECT_EQ(run_job(scenario).state(), "finished");
 }
 
+TEST(RegressionTest, JobWithASilentSubmitterFailsOnlyOnceItsResultsAreCollected) {
+  const std::string job = kUploadJob + make_task("independent", "", kResultKey);
+  Scenario scenario = make_scenario(job, 2, {{100 * kMillisecond, FaultKind::kClientCrash, 0, 90 * kSecond}});
+  for (WorkerSettings& worker : scenario.workers) worker.start_time = kSecond;
+  const pb::JobStatus status = run_job(scenario);
+  EXPECT_EQ(status.state(), "failed");
+  EXPECT_EQ(status.delivered_result_count(), 1);
+}
+
 TEST(RegressionTest, ShortPartitionsAtAnyMomentOfAnUploadDoNotStopIt) {
   for (TimeUs time = 0; time < 300 * kMillisecond; time += 3 * kMillisecond) {
     SCOPED_TRACE(time);
