@@ -139,8 +139,8 @@ pb::SchedulerStatus describe_member(const Address& address, const pb::MemberStat
   row.set_address(format_address(address));
   row.set_state("unreachable");
   if (status == nullptr) return row;
-  const bool can_take_over =
-      status->is_current() && status->is_voter() && !status->is_stalled() && !status->is_cut_off();
+  const bool can_take_over = status->is_current() && status->is_voter() && !status->is_stalled() &&
+                             !status->is_cut_off() && !status->lacks_graphs();
   row.set_state(status->term() != 0 ? "leader" : can_take_over ? "follower" : "catching-up");
   row.set_journal_position(status->journal().position());
   row.set_dashboard_url(status->dashboard_url());

@@ -18,7 +18,7 @@ void CopyWriter::queue_command(CopyCommand command) {
 
 void CopyWriter::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "journal");
-  while (!stop.stop_requested()) {
+  while (true) {
     std::unique_lock lock(mutex_);
     if (!queue_changed_.wait(lock, stop, [this] { return !queue_.empty(); })) return;
     std::vector<CopyCommand> commands = std::exchange(queue_, {});

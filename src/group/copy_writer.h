@@ -9,7 +9,8 @@
 
 namespace handoff {
 
-// Drives a JournalCopy on a thread of its own, with group commit. Destruction discards the queued commands.
+// Drives a JournalCopy on a thread of its own, with group commit. Destruction completes the queued commands, so that
+// the journal of a leader that stops has every record that it has acknowledged.
 class CopyWriter {
  public:
   // Called on that thread after each batch. An error is final.

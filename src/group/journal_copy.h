@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <future>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -21,6 +22,7 @@ namespace handoff {
 struct JoinGeneration {
   uint64_t number = 0;
   bool is_base = false;
+  pb::JournalVersion base;
 };
 
 // Entries are missing before the next one.
@@ -31,7 +33,12 @@ struct ApplyEntry {
   pb::LogEntry entry;
 };
 
-using CopyCommand = std::variant<JoinGeneration, SkipEntries, ApplyEntry>;
+// The stored graph is damaged. The next full checkpoint replaces it.
+struct RepairGraph {
+  std::string token;
+};
+
+using CopyCommand = std::variant<JoinGeneration, SkipEntries, ApplyEntry, RepairGraph>;
 
 // Everything in it is durable.
 struct CopyState {
@@ -39,15 +46,15 @@ struct CopyState {
   uint64_t cluster_id = 0;           // 0: the journal is empty.
   Revision revision = 0;             // Of the last applied entry. 0: the journal is not current.
   uint64_t reserved_generation = 0;  // The highest number of a generation that this member has joined.
+  bool lacks_graphs = false;         // A graph awaits its repair.
+  uint64_t graph_damage_count = 0;   // Cumulative.
 };
 
-// Whether a member of a group has written the journal in `state_directory`. A single scheduler must not continue it.
-absl::Status check_journal_has_no_group(const std::filesystem::path& state_directory);
-
 // Applies only committed entries, so the journals of one generation are prefixes of each other and none is ever cut
-// back. A journal that is not current stays as it is, until a full checkpoint replaces it atomically. At any time,
-// the directory holds a journal with all graphs that it needs. Not thread-safe; every call blocks on the disk. After
-// an error, the object must not be used again.
+// back. A journal that is not current stays as it is, until a full checkpoint replaces it atomically; it is kept
+// under another name if it may have records that the group lacks. At any time, the directory holds a journal with all
+// graphs that it needs. Not thread-safe; every call blocks on the disk. After an error, the object must not be used
+// again.
 class JournalCopy {
  public:
   static absl::StatusOr<std::unique_ptr<JournalCopy>> open(const std::filesystem::path& state_directory);
@@ -68,28 +75,39 @@ class JournalCopy {
   absl::Status apply_command(const JoinGeneration& command);
   absl::Status apply_command(SkipEntries command);
   absl::Status apply_command(ApplyEntry& command);
+  absl::Status apply_command(const RepairGraph& command);
   absl::Status apply_operation(pb::LogOperation& operation);
+  absl::Status find_missing_graphs(const pb::LogOperation::GraphList& needed_graphs);
+  absl::Status remove_other_graphs(const std::set<std::string>& live_tokens);
   absl::Status add_record(pb::LogOperation::Record& record);
   absl::Status start_checkpoint(const pb::LogOperation::CheckpointStart& start);
   absl::Status add_chunk(const pb::LogOperation::Chunk& chunk);
   absl::Status install_replacement(const std::string& snapshot);
+  // Whether the journal that the replacement continues is known to have every record of this one.
+  bool is_prefix_of_replacement() const;
+  absl::Status keep_replaced_journal();
+  absl::Status remove_previous_journal();
   absl::Status abandon_checkpoint();
   absl::Status sync_records();
   absl::Status wait_for_snapshot();
   // Null while records are ignored.
   Segment* get_target_segment();
 
+  const std::filesystem::path state_directory_;
   const std::filesystem::path directory_;
   const std::filesystem::path replacement_directory_;
   const std::filesystem::path previous_directory_;
-  const std::filesystem::path reservation_path_;
   GraphStore graphs_;
   CopyState state_;
   uint64_t generation_number_ = 0;
+  pb::JournalVersion generation_base_;
   bool is_current_ = false;
   std::optional<Segment> segment_;
   std::optional<Replacement> replacement_;
   std::vector<std::string> unsynced_records_;
+  std::string record_bytes_;  // The parts of the unfinished record.
+  // By token: whether a full checkpoint has started since the damage was found.
+  std::map<std::string, bool> damaged_graphs_;
   std::optional<uint64_t> checkpoint_position_;  // Set until its snapshot has arrived.
   std::string file_bytes_;                       // The chunks of the unfinished file.
   std::future<absl::Status> snapshot_write_;

@@ -3,7 +3,8 @@
 namespace handoff {
 namespace {
 
-constexpr size_t kMaxRecordBytesPerEntry = 2 << 20;  // One record may exceed it.
+// etcd sends up to 1,000 entries in one message, which must stay below 2 GiB.
+constexpr size_t kMaxRecordBytesPerEntry = 1 << 20;
 constexpr size_t kMaxFileBytesPerEntry = 256 << 10;
 // Heartbeats arrive all the time and are not urgent, so they share entries.
 constexpr TimeUs kTicketIntervalUs = 40 * kMillisecond;
@@ -14,7 +15,7 @@ constexpr TimeUs kIdleIntervalUs = 250 * kMillisecond;
 
 void LeaderLog::add_restored_state(uint64_t position, GraphsByToken graphs) {
   added_position_ = sent_position_ = position;
-  pb::LogOperation::GraphList& list = *operations_.emplace_back().mutable_live_graphs();
+  pb::LogOperation::GraphList& list = *operations_.emplace_back().mutable_needed_graphs();
   for (auto& [token, bytes] : graphs) {
     list.add_tokens(token);
     graphs_[token] = {std::move(bytes), 1};
@@ -45,6 +46,11 @@ void LeaderLog::release_graph(const std::string& token) {
   if (graph == graphs_.end() || --graph->second.reference_count > 0) return;
   graphs_.erase(graph);
   file_changes_.push_back({token});
+}
+
+void LeaderLog::remove_garbage() {
+  pb::LogOperation::GraphList& list = file_changes_.emplace_back().live_graphs.emplace();
+  for (const auto& [token, graph] : graphs_) list.add_tokens(token);
 }
 
 void LeaderLog::add_checkpoint_start() {
@@ -85,17 +91,32 @@ std::optional<std::string> LeaderLog::take_entry(TimeUs now_us) {
 
 void LeaderLog::pack_operations(pb::LogEntry& entry, SentEntry& sent) {
   for (; !operations_.empty() && sent.payload_bytes < kMaxRecordBytesPerEntry; operations_.pop_front()) {
-    const pb::LogOperation& operation = *entry.add_operations() = std::move(operations_.front());
-    if (!operation.has_record()) continue;
-    sent_position_ = operation.record().position();
-    sent.payload_bytes += operation.record().payload().size();
-    ++sent.record_count;
+    pb::LogOperation& operation = operations_.front();
+    if (operation.has_record()) {
+      std::string& payload = *operation.mutable_record()->mutable_payload();
+      const size_t free_bytes = kMaxRecordBytesPerEntry - sent.payload_bytes;
+      if (payload.size() - sent_record_bytes_ > free_bytes) {
+        entry.add_operations()->set_record_part(payload.substr(sent_record_bytes_, free_bytes));
+        sent_record_bytes_ += free_bytes;
+        sent.payload_bytes += free_bytes;
+        return;
+      }
+      payload.erase(0, std::exchange(sent_record_bytes_, 0));
+      sent_position_ = operation.record().position();
+      sent.payload_bytes += payload.size();
+      ++sent.record_count;
+    }
+    *entry.add_operations() = std::move(operation);
   }
 }
 
 void LeaderLog::pack_file_changes(pb::LogEntry& entry, SentEntry& sent) {
   for (size_t free_bytes = kMaxFileBytesPerEntry; !file_changes_.empty() && free_bytes > 0; file_changes_.pop_front()) {
     FileChange& change = file_changes_.front();
+    if (change.live_graphs) {
+      *entry.add_operations()->mutable_live_graphs() = *std::move(change.live_graphs);
+      continue;
+    }
     if (!change.bytes) {
       entry.add_operations()->set_removed_graph(change.graph_token);
       continue;
@@ -131,9 +152,9 @@ void LeaderLog::handle_sync(Revision revision, TimeUs now_us) {
     sent_entries_.pop_front();
     durable_revision_ = sent.revision;
     progress_.durable_position = sent.position;
+    progress_.metrics.payload_bytes += sent.payload_bytes;
     if (sent.record_count > 0) {
       progress_.metrics.record_count += sent.record_count;
-      progress_.metrics.payload_bytes += sent.payload_bytes;
       progress_.metrics.sync_time_us += now_us - sent.sent_at_us;
       ++progress_.metrics.sync_count;
     }

@@ -21,8 +21,8 @@ struct LeaderProgress {
   JournalMetrics metrics;
 };
 
-// Packs records and files into entries, one entry at a time. Files travel in chunks beside the records, so that they
-// delay no record for long. Performs no I/O; not thread-safe.
+// Packs records and files into entries, one entry at a time. A large record spans several entries. Files travel in
+// chunks beside the records, so that they delay no record for long. Performs no I/O; not thread-safe.
 class LeaderLog {
  public:
   // The first entry starts the term, at `first_revision`.
@@ -34,9 +34,10 @@ class LeaderLog {
   // `ticket` is confirmed once a later entry has been committed. Tickets increase.
   void add_ticket(uint64_t ticket, bool is_urgent);
 
-  // These two count references, like GraphStore. `on_done` runs once the graph is synced on a majority.
+  // These count references, like GraphStore. `on_done` runs once the graph is synced on a majority.
   void add_graph(const std::string& token, SharedBytes bytes, Consensus::Callback on_done);
   void release_graph(const std::string& token);
+  void remove_garbage();
 
   // A checkpoint starts after the last added record and ends with its snapshot. One runs at a time. A full one has
   // everything that a member without a journal needs.
@@ -60,13 +61,15 @@ class LeaderLog {
   const LeaderProgress& get_progress() const { return progress_; }
 
  private:
-  // A file, or without `bytes` the removal of a graph. Both share a queue, because their order matters.
+  // A file, or without `bytes` the removal of one graph or of all but `live_graphs`. They share a queue, because their
+  // order matters.
   struct FileChange {
     std::string graph_token;
     SharedBytes bytes;
     bool is_repeated = false;
     Consensus::Callback on_done;
     size_t sent_bytes = 0;
+    std::optional<pb::LogOperation::GraphList> live_graphs;
   };
 
   struct SentEntry {
@@ -92,6 +95,7 @@ class LeaderLog {
   Revision last_revision_;
   Revision durable_revision_ = 0;
   std::deque<pb::LogOperation> operations_;
+  size_t sent_record_bytes_ = 0;  // Of the first operation.
   std::deque<FileChange> file_changes_;
   std::deque<SentEntry> sent_entries_;  // Those that are not durable yet.
   std::map<std::string, Graph> graphs_;

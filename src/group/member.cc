@@ -51,10 +51,16 @@ void Member::handle_tick() {
 }
 
 void Member::handle_copy_progress(const CopyState& copy, size_t command_count) {
+  const bool has_new_damage = copy.graph_damage_count != copy_.graph_damage_count;
   copy_ = copy;
   pending_command_count_ -= command_count;
   copy_wait_us_ = 0;
-  if (membership_ && membership_->checkpoint_request != 0 && is_current()) {
+  // A checkpoint that has already started may have passed the graph.
+  if (copy_.lacks_graphs && is_current() && (has_new_damage || membership_->checkpoint_request == 0)) {
+    membership_->checkpoint_request = host_.generate_id();
+    log_warning("a stored graph is corrupt or missing; fetching the graphs from the leader");
+  }
+  if (!copy_.lacks_graphs && is_current() && membership_->checkpoint_request != 0) {
     membership_->checkpoint_request = 0;
     log_info("caught up with the leader at journal_position={}", copy_.version.position());
   }
@@ -86,6 +92,7 @@ pb::MemberStatus Member::get_status() const {
   for (uint64_t incarnation : membership_->admitted_incarnations) status.add_admitted_incarnations(incarnation);
   status.set_is_voter(membership_->consensus->get_state().is_voter);
   status.set_is_current(is_current());
+  status.set_lacks_graphs(copy_.lacks_graphs);
   status.set_contact_count(count_contacts());
   status.set_is_cut_off(status.contact_count() == 0 ||
                         host_.get_time() - membership_->last_entry_at_us > kCutOffTimeoutUs);
@@ -137,6 +144,8 @@ void Member::handle_gap() {
   queue_copy_command(SkipEntries{});
 }
 
+void Member::handle_damaged_graph(std::string token) { queue_copy_command(RepairGraph{std::move(token)}); }
+
 void Member::queue_copy_command(CopyCommand command) {
   ++pending_command_count_;
   host_.queue_copy_command(std::move(command));
@@ -144,7 +153,8 @@ void Member::queue_copy_command(CopyCommand command) {
 
 void Member::advance_log() {
   if (!log_) return;
-  log_->handle_sync(get_majority_revision(), host_.get_time());
+  // The leader acknowledges only what is at least queued for its own journal, which a clean stop then completes.
+  log_->handle_sync(std::min(get_majority_revision(), membership_->received_revision), host_.get_time());
   if (std::optional<std::string> entry = log_->take_entry(host_.get_time())) {
     const auto finish_append = [this, log_count = log_count_](const absl::Status& status) {
       if (!log_ || log_count != log_count_) return;
@@ -159,7 +169,7 @@ void Member::advance_log() {
     has_term_begun_ = true;
     log_info("leading from journal_position={} in generation={}", copy_.version.position(),
              membership_->generation.number());
-    host_.begin_term();
+    host_.begin_term(copy_.version.position());
   }
   for (size_t index = 0; index < kGroupSize; ++index) {
     const pb::MemberStatus* peer = find_peer(index);

@@ -24,8 +24,9 @@ class MemberHost {
   virtual void queue_copy_command(CopyCommand command) = 0;
   virtual void publish_status(const pb::MemberStatus& status) = 0;
 
-  // The journal on disk is complete, and stays unchanged until the host adds to Member::get_log or the term ends.
-  virtual void begin_term() = 0;
+  // The journal on disk is complete and ends at `position`. It stays unchanged until the host adds to Member::get_log
+  // or the term ends.
+  virtual void begin_term(uint64_t position) = 0;
   virtual void report_term_progress(const LeaderProgress& progress, bool is_checkpoint_requested) = 0;
   virtual void end_term() = 0;
   // The member cannot continue.
@@ -50,6 +51,7 @@ class Member {
   void handle_peer_status(size_t index, const pb::MemberStatus& status);
   // The copy has applied `command_count` further commands.
   void handle_copy_progress(const CopyState& copy, size_t command_count);
+  void handle_damaged_graph(std::string token);
 
   // Null outside begin_term and end_term. Call advance_log after adding to it.
   LeaderLog* get_log() { return has_term_begun_ ? &*log_ : nullptr; }
@@ -106,7 +108,7 @@ class Member {
   // member_leadership.cc
   bool is_disk_hung() const;
   bool is_scheduler_hung() const;
-  bool can_lead() const { return is_current() && !is_disk_hung() && !is_scheduler_hung(); }
+  bool can_lead() const;
   size_t count_contacts() const;
   void check_election();
   void seek_term();

@@ -17,14 +17,21 @@ constexpr TimeUs kRestartIntervalUs = kSecond;
 constexpr TimeUs kElectionTimeoutUs = 10 * kSecond;  // No other member leads.
 constexpr TimeUs kCatchUpTimeoutUs = 30 * kSecond;
 
-// Orders journals. All empty ones are equal.
-std::pair<uint64_t, uint64_t> get_sort_key(const pb::JournalVersion& version) {
-  return {version.position() == 0 ? 0 : version.generation(), version.position()};
+uint64_t get_last_generation(const pb::JournalVersion& version) {
+  return std::max(version.generation(), version.ended_generation());
 }
 
-// A journal without a generation is a single scheduler's, from before the group or from after its end.
+// Orders journals. All empty ones are equal.
+std::tuple<uint64_t, bool, uint64_t> get_sort_key(const pb::JournalVersion& version) {
+  if (version.position() == 0) return {};
+  return {get_last_generation(version), version.ended_generation() != 0, version.position()};
+}
+
+// A journal without any generation is that of a single scheduler that has not recorded whether a group preceded it.
 bool is_newer(const pb::JournalVersion& version, const pb::JournalVersion& other) {
-  if (version.generation() == 0 || other.generation() == 0) return version.position() > other.position();
+  if (get_last_generation(version) == 0 || get_last_generation(other) == 0) {
+    return version.position() > other.position();
+  }
   return get_sort_key(version) > get_sort_key(other);
 }
 
@@ -44,7 +51,7 @@ bool has_incarnation(const google::protobuf::RepeatedField<uint64_t>& incarnatio
 
 // A state directory of 0.3.0 has only the journal's number.
 uint64_t Member::get_reserved_number(const pb::MemberStatus& status) {
-  return std::max(status.reserved_generation(), status.journal().generation());
+  return std::max(status.reserved_generation(), get_last_generation(status.journal()));
 }
 
 void Member::handle_peer_status(size_t index, const pb::MemberStatus& status) {
@@ -156,7 +163,7 @@ void Member::join_generation(const pb::Generation& generation, bool is_founder) 
     log_info("joining generation={} to catch up with its leader", generation.number());
   }
   copy_.revision = 0;
-  queue_copy_command(JoinGeneration{generation.number(), is_base});
+  queue_copy_command(JoinGeneration{generation.number(), is_base, generation.base()});
   membership_ = Membership{.generation = generation,
                            .consensus = host_.start_consensus(generation, is_founder),
                            .received_revision = is_base ? kEmptyLogRevision : 0,

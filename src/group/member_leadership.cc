@@ -19,13 +19,25 @@ constexpr TimeUs kHungSchedulerTimeoutUs = 3 * kSecond / 2;
 // The members' worker counts differ for up to a second when workers start or stop.
 constexpr TimeUs kIsolationTimeoutUs = 2 * kSecond;
 
-bool can_peer_lead(const pb::MemberStatus& peer) { return peer.is_current() && !peer.is_stalled(); }
+bool can_peer_lead(const pb::MemberStatus& peer) {
+  return peer.is_current() && !peer.is_stalled() && !peer.lacks_graphs();
+}
 
 }  // namespace
 
 bool Member::is_disk_hung() const { return copy_wait_us_ > kHungDiskTimeoutUs; }
 
 bool Member::is_scheduler_hung() const { return scheduler_wait_us_ > kHungSchedulerTimeoutUs; }
+
+// If no member has all graphs, one must try to restore its journal, which may not need the damaged graph.
+bool Member::can_lead() const {
+  if (!is_current() || is_disk_hung() || is_scheduler_hung()) return false;
+  for (size_t index = 0; index < kGroupSize && copy_.lacks_graphs; ++index) {
+    const pb::MemberStatus* peer = find_peer(index);
+    if (is_in_generation(peer) && can_peer_lead(*peer)) return false;
+  }
+  return true;
+}
 
 size_t Member::count_contacts() const {
   size_t count = 0;

@@ -93,6 +93,10 @@ void MemberService::set_dashboard_url(std::string url) {
   asio::post(io_context_, [this, url = std::move(url)] { dashboard_url_ = url; });
 }
 
+void MemberService::report_damaged_graph(std::string token) {
+  asio::post(io_context_, [this, token = std::move(token)] { member_->handle_damaged_graph(token); });
+}
+
 pb::MemberStatus MemberService::add_dashboard_url(pb::MemberStatus status) const {
   status.set_dashboard_url(dashboard_url_);
   return status;
@@ -155,9 +159,9 @@ std::unique_ptr<Consensus> MemberService::start_consensus(const pb::Generation& 
   return etcd;
 }
 
-void MemberService::begin_term() {
+void MemberService::begin_term(uint64_t position) {
   const std::lock_guard lock(mutex_);
-  term_ = std::make_shared<Term>(std::bind_front(&MemberService::post_log_update, this));
+  term_ = std::make_shared<Term>(position, std::bind_front(&MemberService::post_log_update, this));
   state_changed_.notify_all();
 }
 

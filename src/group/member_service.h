@@ -39,6 +39,7 @@ class MemberService final : private MemberHost {
   absl::StatusOr<std::shared_ptr<Term>> wait_for_term(const std::function<void()>& run_idle_work);
   // For the scheduler's thread, every kHeartbeatIntervalUs of a term.
   void report_heartbeat() { ++heartbeat_count_; }
+  void report_damaged_graph(std::string token);
   // As this member sees them.
   std::vector<pb::SchedulerStatus> list_members() const;
   // Adds the URL to this member's status.
@@ -60,7 +61,7 @@ class MemberService final : private MemberHost {
   std::unique_ptr<Consensus> start_consensus(const pb::Generation& generation, bool is_founder) override;
   void queue_copy_command(CopyCommand command) override { writer_.queue_command(std::move(command)); }
   void publish_status(const pb::MemberStatus& status) override { publisher_.publish_status(add_dashboard_url(status)); }
-  void begin_term() override;
+  void begin_term(uint64_t position) override;
   void report_term_progress(const LeaderProgress& progress, bool is_checkpoint_requested) override;
   void end_term() override;
   void report_failure(const absl::Status& cause) override;

@@ -81,6 +81,11 @@ class Term::Journal final : public JournalBackend {
     return absl::OkStatus();
   }
 
+  absl::Status remove_garbage() override {
+    update_log([](LeaderLog& log) { log.remove_garbage(); });
+    return absl::OkStatus();
+  }
+
   absl::Status get_status() const override { return term_->has_ended() ? make_term_ended_error() : absl::OkStatus(); }
   JournalMetrics get_metrics() const override { return read_progress().metrics; }
 
@@ -114,16 +119,15 @@ class Term::Journal final : public JournalBackend {
   std::jthread snapshot_thread_;
 };
 
-std::unique_ptr<JournalBackend> Term::open_journal(uint64_t position, GraphsByToken graphs,
-                                                   std::function<void()> notify) {
+std::unique_ptr<JournalBackend> Term::open_journal(GraphsByToken graphs, std::function<void()> notify) {
   {
     const std::lock_guard lock(mutex_);
     notify_ = std::move(notify);
   }
-  post_update_(shared_from_this(), [position, graphs = std::move(graphs)](LeaderLog& log) mutable {
+  post_update_(shared_from_this(), [position = synced_position_, graphs = std::move(graphs)](LeaderLog& log) mutable {
     log.add_restored_state(position, std::move(graphs));
   });
-  return std::make_unique<Journal>(shared_from_this(), position);
+  return std::make_unique<Journal>(shared_from_this(), synced_position_);
 }
 
 bool Term::has_ended() const {

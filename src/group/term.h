@@ -19,19 +19,22 @@ class Term : public std::enable_shared_from_this<Term> {
   // Runs the update on the member's thread, in order, unless `term` has ended by then.
   using UpdatePoster = std::function<void(std::shared_ptr<Term> term, LogUpdate update)>;
 
-  explicit Term(UpdatePoster post_update) : post_update_(std::move(post_update)) {}
+  Term(uint64_t synced_position, UpdatePoster post_update)
+      : synced_position_(synced_position), post_update_(std::move(post_update)) {}
 
   // ---- For the scheduler's thread ----
 
+  // Where this member's journal ended when the term began.
+  uint64_t get_synced_position() const { return synced_position_; }
   // Runs the scheduler and its connections.
   asio::io_context& get_io_context() { return io_context_; }
   // Must be called before the io_context runs.
   void set_connection_handler(std::function<void(std::shared_ptr<Connection>)> handler) {
     connection_handler_ = std::move(handler);
   }
-  // Continues the restored journal, which ends at `position` and needs `graphs`. Called once. The journal fails when
+  // Continues the restored journal, which ends there and needs `graphs`. Called once. The journal fails when
   // the term ends. `notify` is called on any thread when it has made progress.
-  std::unique_ptr<JournalBackend> open_journal(uint64_t position, GraphsByToken graphs, std::function<void()> notify);
+  std::unique_ptr<JournalBackend> open_journal(GraphsByToken graphs, std::function<void()> notify);
   bool has_ended() const;
 
   // ---- For the member's thread ----
@@ -44,6 +47,7 @@ class Term : public std::enable_shared_from_this<Term> {
  private:
   class Journal;
 
+  const uint64_t synced_position_;
   const UpdatePoster post_update_;
   std::function<void(std::shared_ptr<Connection>)> connection_handler_;
   asio::io_context io_context_{1};

@@ -25,14 +25,31 @@ absl::Status make_token_conflict_error(const std::string& token) {
   return absl::AlreadyExistsError(fmt::format("submit token={} belongs to another graph", token));
 }
 
-absl::Status GraphStore::remove_garbage(const std::set<std::string>& live_tokens) {
-  HANDOFF_RETURN_IF_ERROR(make_directory_durably(directory_));
-  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory_));
-  for (const std::string& name : names) {
-    if (!live_tokens.contains(name)) HANDOFF_RETURN_IF_ERROR(remove_recursively(directory_ / name));
-  }
+absl::StatusOr<std::vector<std::string>> GraphStore::list_tokens() const {
+  absl::StatusOr<std::vector<std::string>> names = list_directory(directory_);
+  if (absl::IsNotFound(names.status())) return std::vector<std::string>();
+  HANDOFF_RETURN_IF_ERROR(names.status());
+  std::erase_if(*names, [this](const std::string& name) {
+    std::error_code error;
+    return !check_graph_token(name).ok() || !is_regular_file(symlink_status(directory_ / name, error));
+  });
+  return names;
+}
+
+absl::Status GraphStore::reset_references(const std::set<std::string>& live_tokens) {
+  std::lock_guard lock(mutex_);
+  reference_counts_.clear();
   for (const std::string& token : live_tokens) reference_counts_[token] = 1;
-  return absl::OkStatus();
+  return make_directory_durably(directory_);
+}
+
+absl::Status GraphStore::remove_garbage() {
+  std::lock_guard lock(mutex_);
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> tokens, list_tokens());
+  for (const std::string& token : tokens) {
+    if (!reference_counts_.contains(token)) HANDOFF_RETURN_IF_ERROR(remove_recursively(directory_ / token));
+  }
+  return remove_temporary_files(directory_);
 }
 
 absl::Status GraphStore::store_graph(const std::string& token, std::string_view bytes) {

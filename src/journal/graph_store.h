@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 
@@ -27,9 +28,14 @@ class GraphStore {
  public:
   explicit GraphStore(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
-  // Creates the directory and removes everything in it except the graphs of `live_tokens`, which get one reference
-  // each. Precedes store_graph.
-  absl::Status remove_garbage(const std::set<std::string>& live_tokens);
+  const std::filesystem::path& get_directory() const { return directory_; }
+  // Returns the names of the regular files that are tokens. The directory may be missing.
+  absl::StatusOr<std::vector<std::string>> list_tokens() const;
+
+  // Creates the directory, and gives one reference to each of `live_tokens` and none to others. Precedes store_graph.
+  absl::Status reset_references(const std::set<std::string>& live_tokens);
+  // Removes the graphs without a reference, and the files of interrupted writes. Other entries stay.
+  absl::Status remove_garbage();
 
   // On success the graph is durable and has one more reference. A stored graph is never replaced:
   // other bytes for its token are kAlreadyExists.
@@ -47,7 +53,7 @@ class GraphStore {
   absl::StatusOr<std::filesystem::path> get_path(const std::string& token) const;
 
   const std::filesystem::path directory_;
-  std::mutex mutex_;  // Serializes store_graph and release_graph.
+  std::mutex mutex_;  // Serializes the calls that use reference_counts_.
   std::map<std::string, size_t> reference_counts_;
 };
 

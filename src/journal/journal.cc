@@ -6,12 +6,6 @@
 #include "journal/journal_directory.h"
 
 namespace handoff {
-namespace {
-
-// Corruption of the last group looks like a torn write, so a marker follows that group after this idle time.
-constexpr std::chrono::milliseconds kMarkerDelay(100);
-
-}  // namespace
 
 Journal::Journal(Segment segment, const JournalOptions& options, std::function<void()> notify)
     : options_(options),
@@ -68,28 +62,14 @@ absl::Status Journal::close() {
 }
 
 absl::Status Journal::run_commit_loop() {
-  // The recovered records may end without a marker.
-  bool needs_marker = segment_.get_next_position() > segment_.get_first_position();
   while (true) {
     std::unique_lock lock(mutex_);
-    const auto has_work = [this] { return is_closing_ || !queue_.is_empty(); };
-    if (needs_marker) {
-      queue_changed_.wait_for(lock, kMarkerDelay, has_work);
-    } else {
-      queue_changed_.wait(lock, has_work);
-    }
+    queue_changed_.wait(lock, [this] { return is_closing_ || !queue_.is_empty(); });
     HANDOFF_RETURN_IF_ERROR(status_);
     Queue queue = std::exchange(queue_, {});
     lock.unlock();
-
-    if (!queue.is_empty()) {
-      needs_marker = true;
-      HANDOFF_RETURN_IF_ERROR(commit_queue(std::move(queue)));
-    } else if (std::exchange(needs_marker, false)) {
-      HANDOFF_RETURN_IF_ERROR(segment_.commit_group(std::vector<std::string>(1)));
-    } else {
-      return absl::OkStatus();
-    }
+    if (queue.is_empty()) return absl::OkStatus();
+    HANDOFF_RETURN_IF_ERROR(commit_queue(std::move(queue)));
   }
 }
 
@@ -107,7 +87,7 @@ absl::Status Journal::commit_records(std::span<const std::string> records) {
     const auto group = records.first(options_.sync_each_record ? 1 : records.size());
     records = records.subspan(group.size());
     const TimeUs start_us = get_time_us();
-    HANDOFF_RETURN_IF_ERROR(segment_.commit_group(group));
+    HANDOFF_RETURN_IF_ERROR(segment_.commit_marked_group(group));
     std::this_thread::sleep_for(std::chrono::microseconds(options_.fsync_delay_us));
     {
       std::lock_guard lock(mutex_);

@@ -44,6 +44,7 @@ class JournalBackend {
   // As in GraphStore.
   virtual absl::Status store_graph(const std::string& token, std::string_view bytes) = 0;
   virtual absl::Status release_graph(const std::string& token) = 0;
+  virtual absl::Status remove_garbage() = 0;
 
   // After an error, nothing more becomes durable or is confirmed.
   virtual absl::Status get_status() const = 0;

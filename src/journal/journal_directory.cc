@@ -3,10 +3,12 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "base/file.h"
+#include "base/log.h"
 #include "journal/encoding.h"
 
 namespace handoff {
@@ -89,18 +91,53 @@ absl::StatusOr<Segment> read_files(const std::filesystem::path& directory, const
   return replay_segments(directory, snapshot_position, parse_positions(names, kSegmentPrefix), handlers.replay_record);
 }
 
+absl::Status verify_state(const RecoveryHandlers& handlers, uint64_t position) {
+  return handlers.verify_state ? handlers.verify_state(position) : absl::OkStatus();
+}
+
+// Damage that also destroys the last marker looks like a torn write, so the bytes are kept for a repair.
+absl::Status move_tail(Segment& segment) {
+  if (!segment.get_tail().empty()) {
+    const std::filesystem::path path = segment.get_path().parent_path() / "cut-tail";
+    HANDOFF_RETURN_IF_ERROR(replace_file_durably(path, segment.get_tail()));
+    log_warning("{} has an incomplete write at offset={}, after journal_position={}; moved its {} bytes to {}",
+                segment.get_path().string(), segment.get_end_offset(), segment.get_next_position() - 1,
+                segment.get_tail().size(), path.string());
+  }
+  return segment.truncate_tail();
+}
+
 }  // namespace
+
+bool is_journal_file_name(const std::string& name) {
+  return !parse_positions({name}, kSegmentPrefix).empty() || !parse_positions({name}, kSnapshotPrefix).empty();
+}
+
+absl::Status check_graphs_have_journal(const std::filesystem::path& directory, const GraphStore& graphs) {
+  const absl::StatusOr<std::vector<std::string>> names = list_directory(directory);
+  if (!absl::IsNotFound(names.status())) {
+    if (!names.ok() || std::ranges::any_of(*names, is_journal_file_name)) return names.status();
+  }
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> tokens, graphs.list_tokens());
+  if (tokens.empty()) return absl::OkStatus();
+  return absl::DataLossError(fmt::format(
+      "journal segment {} is missing, although {} has stored graphs, such as {}. Restore or mount the "
+      "journal, or pass an empty --state-directory",
+      (directory / format_file_name(kSegmentPrefix, 1)).string(), graphs.get_directory().string(), tokens.front()));
+}
 
 absl::StatusOr<Segment> recover_journal(const std::filesystem::path& directory, const RecoveryHandlers& handlers) {
   HANDOFF_RETURN_IF_ERROR(make_directory_durably(directory));
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(directory));
-  if (parse_positions(names, kSnapshotPrefix).empty() && parse_positions(names, kSegmentPrefix).empty()) {
+  if (std::ranges::none_of(names, is_journal_file_name)) {
+    HANDOFF_RETURN_IF_ERROR(verify_state(handlers, 0));
     return create_segment(directory, 1);
   }
   HANDOFF_ASSIGN_OR_RETURN(Segment segment, read_files(directory, names, handlers));
-  HANDOFF_RETURN_IF_ERROR(segment.truncate_tail());
-  HANDOFF_RETURN_IF_ERROR(remove_obsolete_files(directory, find_snapshot_position(names)));
+  HANDOFF_RETURN_IF_ERROR(verify_state(handlers, segment.get_next_position() - 1));
   HANDOFF_RETURN_IF_ERROR(remove_temporary_files(directory));
+  HANDOFF_RETURN_IF_ERROR(remove_obsolete_files(directory, find_snapshot_position(names)));
+  HANDOFF_RETURN_IF_ERROR(move_tail(segment));
   return segment;
 }
 

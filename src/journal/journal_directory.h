@@ -5,6 +5,7 @@
 #include <functional>
 #include <string_view>
 
+#include "journal/graph_store.h"
 #include "journal/segment.h"
 
 namespace handoff {
@@ -12,14 +13,24 @@ namespace handoff {
 struct RecoveryHandlers {
   std::function<absl::Status(std::string_view snapshot, uint64_t position)> restore_snapshot;
   RecordHandler replay_record;
+  // Optional, and only for recover_journal. Checks what else the journal depends on, after its last record, at
+  // `position`.
+  std::function<absl::Status(uint64_t position)> verify_state;
 };
 
 // Passes the latest snapshot and every later record to `handlers`, and returns the segment to append to. An empty or
-// missing `directory` becomes a new journal. Modifies nothing if the journal is corrupt.
+// missing `directory` becomes a new journal. Modifies nothing if the journal is corrupt or a handler fails. A torn
+// tail is moved to the file `cut-tail`.
 absl::StatusOr<Segment> recover_journal(const std::filesystem::path& directory, const RecoveryHandlers& handlers);
 
 // Like recover_journal for a journal that another object appends to: only reads it, and returns its last position.
 absl::StatusOr<uint64_t> read_journal(const std::filesystem::path& directory, const RecoveryHandlers& handlers);
+
+// Stored graphs without any journal file are kDataLoss, because a new journal would take them for garbage.
+absl::Status check_graphs_have_journal(const std::filesystem::path& directory, const GraphStore& graphs);
+
+// Whether `name` is that of a segment or a snapshot.
+bool is_journal_file_name(const std::string& name);
 
 absl::StatusOr<Segment> create_segment(const std::filesystem::path& directory, uint64_t first_position);
 

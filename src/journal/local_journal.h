@@ -24,6 +24,7 @@ class LocalJournal final : public JournalBackend {
     return graphs_.store_graph(token, bytes);
   }
   absl::Status release_graph(const std::string& token) override { return graphs_.release_graph(token); }
+  absl::Status remove_garbage() override { return graphs_.remove_garbage(); }
   absl::Status get_status() const override { return journal_.get_status(); }
   JournalMetrics get_metrics() const override { return journal_.get_metrics(); }
   absl::Status close() override { return journal_.close(); }

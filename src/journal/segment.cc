@@ -121,12 +121,15 @@ absl::StatusOr<Segment> Segment::read(const std::filesystem::path& path, uint64_
   }
   segment.end_offset_ = offset;
   segment.last_block_ = bytes.substr(offset - offset % kBlockBytes, offset % kBlockBytes);
+  const std::string_view tail = bytes.substr(offset);
+  segment.tail_ = tail.substr(0, tail.find_last_not_of('\0') + 1);
   return segment;
 }
 
 absl::Status Segment::truncate_tail() {
   if (ftruncate(file_.get(), end_offset_) != 0) return make_errno_status(errno, "cannot truncate " + path_.string());
   allocated_bytes_ = end_offset_;
+  std::string().swap(tail_);
   HANDOFF_RETURN_IF_ERROR(add_context(sync_file(file_.get()), path_.string()));
   set_direct_io(file_.get(), true);
   return absl::OkStatus();
@@ -153,6 +156,11 @@ absl::Status Segment::commit_group(std::span<const std::string> payloads) {
   absl::Status status = write_blocks(file_.get(), bytes, write_offset, write_end - write_offset);
   if (status.ok()) status = sync_file(file_.get());
   return status.ok() ? status : add_context(status, fmt::format("{} at offset={}", path_.string(), group_offset));
+}
+
+absl::Status Segment::commit_marked_group(std::span<const std::string> payloads) {
+  HANDOFF_RETURN_IF_ERROR(commit_group(payloads));
+  return commit_group(std::vector<std::string>(1));
 }
 
 }  // namespace handoff

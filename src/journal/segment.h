@@ -26,12 +26,16 @@ class Segment {
   static absl::StatusOr<Segment> read(const std::filesystem::path& path, uint64_t first_position,
                                       const RecordHandler& handle_record);
 
+  // What `read` has found after the last valid record, without the final zeros.
+  const std::string& get_tail() const { return tail_; }
   // Durably removes everything after the last valid record. Required between `read` and commit_group.
   absl::Status truncate_tail();
 
   // Writes one record for each non-empty payload and calls fdatasync once. An empty payload is a marker: it takes no
   // position and only shows that the earlier groups were synced.
   absl::Status commit_group(std::span<const std::string> payloads);
+  // Commits `payloads` and then a marker. Damage to them is then an error, and no longer looks like a torn write.
+  absl::Status commit_marked_group(std::span<const std::string> payloads);
 
   const std::filesystem::path& get_path() const { return path_; }
   uint64_t get_first_position() const { return first_position_; }
@@ -49,6 +53,7 @@ class Segment {
   uint64_t end_offset_ = 0;
   uint64_t allocated_bytes_ = 0;
   std::string last_block_;  // The bytes from the last block boundary to end_offset_, which the next group rewrites.
+  std::string tail_;
 };
 
 }  // namespace handoff

@@ -207,6 +207,7 @@ void EventLoop::apply_effects() {
   if ((scheduler_.is_snapshot_due() || journal_->is_snapshot_requested()) && !journal_->is_snapshot_running()) {
     journal_->start_snapshot(scheduler_.take_snapshot());
   }
+  remove_garbage_if_due();
   for (const std::string& line : effects.log_lines) log_info("{}", line);
   for (BackgroundWork& work : effects.background_work) start_background_work(std::move(work));
   for (const OutgoingFrame& frame : effects.frames) {
@@ -220,6 +221,16 @@ void EventLoop::apply_effects() {
     held_effects_.push_back(
         {effects.journal_position, ticket, std::move(effects.frames), std::move(effects.released_graphs)});
   }
+}
+
+// A graph that the journal does not name may belong to records that the journal has lost.
+void EventLoop::remove_garbage_if_due() {
+  if (has_removed_garbage_ || !scheduler_.has_waited_for_workers()) return;
+  has_removed_garbage_ = true;
+  asio::post(graph_pool_, [this] {
+    const absl::Status status = journal_->remove_garbage();
+    if (!status.ok()) log_warning("unused graphs remain until the next start: {}", get_message(status));
+  });
 }
 
 void EventLoop::start_background_work(BackgroundWork work) {

@@ -75,6 +75,7 @@ class EventLoop final : private ConnectionHandler {
   void flush_connections();
   void record_turn_times(TimeUs start_us, TimeUs effects_time_us);
   void apply_effects();
+  void remove_garbage_if_due();
   void start_background_work(BackgroundWork work);
   void release_durable_effects();
   void release_effects(std::deque<HeldEffects>& queue);
@@ -94,6 +95,7 @@ class EventLoop final : private ConnectionHandler {
   std::deque<HeldEffects> held_heartbeat_acks_;  // They wait only for their ticket.
   absl::Status status_;
   bool is_stopping_ = false;
+  bool has_removed_garbage_ = false;
   EventLoopMetrics metrics_;
 
   TurnPacer pacer_;

@@ -1,6 +1,6 @@
 #include "server/graph_cache.h"
 
-#include "base/file.h"
+#include "base/log.h"
 
 namespace handoff {
 
@@ -15,13 +15,20 @@ absl::StatusOr<LoadedGraph> GraphCache::take_graph(const std::string& token) {
   return entry && entry.mapped().ok() ? std::move(entry.mapped()) : load_and_parse_graph(graphs_, token);
 }
 
-void GraphCache::update_entries() {
+std::vector<std::string> GraphCache::update_entries() {
+  std::vector<std::string> damaged_tokens;
   auto previous_entries = std::exchange(entries_, {});
-  for (const std::string& name : list_directory(directory_).value_or(std::vector<std::string>())) {
-    if (entries_.insert(previous_entries.extract(name)).inserted) continue;
-    absl::StatusOr<LoadedGraph>& entry = entries_[name] = load_and_parse_graph(graphs_, name);
-    if (entry.ok()) entry->parsed.plan = std::make_shared<const JobPlan>(build_job_plan(*entry->parsed.graph));
+  for (const std::string& token : graphs_.list_tokens().value_or(std::vector<std::string>())) {
+    if (entries_.insert(previous_entries.extract(token)).inserted) continue;
+    absl::StatusOr<LoadedGraph>& entry = entries_[token] = load_and_parse_graph(graphs_, token);
+    if (entry.ok()) {
+      entry->parsed.plan = std::make_shared<const JobPlan>(build_job_plan(*entry->parsed.graph));
+    } else if (!absl::IsNotFound(entry.status())) {  // Otherwise it has just been released.
+      log_warning("cannot load a stored graph: {}", get_message(entry.status()));
+      damaged_tokens.push_back(token);
+    }
   }
+  return damaged_tokens;
 }
 
 }  // namespace handoff

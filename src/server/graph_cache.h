@@ -19,17 +19,17 @@ absl::StatusOr<LoadedGraph> load_and_parse_graph(const GraphStore& graphs, const
 // Not thread-safe.
 class GraphCache {
  public:
-  explicit GraphCache(const std::filesystem::path& directory) : directory_(directory), graphs_(directory) {}
+  explicit GraphCache(const std::filesystem::path& directory) : graphs_(directory) {}
 
-  // Loads the new graphs of the directory, and drops the removed ones.
-  void update_entries();
+  // Loads the new graphs of the directory, and drops the removed ones. Returns the tokens of the new ones that are
+  // unreadable or corrupt.
+  std::vector<std::string> update_entries();
   // Loads a graph that is not cached.
   absl::StatusOr<LoadedGraph> take_graph(const std::string& token);
 
  private:
-  const std::filesystem::path directory_;
   const GraphStore graphs_;
-  std::map<std::string, absl::StatusOr<LoadedGraph>> entries_;  // By file name.
+  std::map<std::string, absl::StatusOr<LoadedGraph>> entries_;  // By token.
 };
 
 }  // namespace handoff

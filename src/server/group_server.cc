@@ -90,10 +90,11 @@ class LeaderSampler {
 absl::Status run_term(const ServerOptions& options, Term& term, std::unique_ptr<GraphCache> graphs,
                       LeaderSampler& sampler) {
   Scheduler scheduler(options.scheduler);
-  HANDOFF_ASSIGN_OR_RETURN(RestoredJournal restored,
-                           restore_leader(options.state_directory, std::move(graphs), scheduler));
+  HANDOFF_ASSIGN_OR_RETURN(
+      GraphsByToken needed_graphs,
+      restore_leader(options.state_directory, term.get_synced_position(), std::move(graphs), scheduler));
   const auto open_journal = [&](std::function<void()> notify) {
-    return term.open_journal(restored.position, std::move(restored.graphs), std::move(notify));
+    return term.open_journal(std::move(needed_graphs), std::move(notify));
   };
   EventLoop loop(term.get_io_context(), scheduler, open_journal, options.scheduler.lease_us, options.sync_each_record);
   term.set_connection_handler([&](std::shared_ptr<Connection> peer) { loop.add_connection(std::move(peer)); });
@@ -111,9 +112,7 @@ void release_free_memory() {
   mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
 }
 
-}  // namespace
-
-absl::Status run_group_member(const ServerOptions& options, const Access& access) {
+absl::Status run_member(const ServerOptions& options, const Access& access) {
   MemberOptions member{
       .access = access, .state_directory = options.state_directory, .fsync_delay_us = options.fsync_delay_us};
   HANDOFF_RETURN_IF_ERROR(identify_member(options.listen_address, member));
@@ -131,7 +130,7 @@ absl::Status run_group_member(const ServerOptions& options, const Access& access
   while (true) {
     auto graphs = std::make_unique<GraphCache>(options.state_directory / "graphs");
     const auto run_idle_work = [&] {
-      graphs->update_entries();
+      for (std::string& token : graphs->update_entries()) service->report_damaged_graph(std::move(token));
       release_free_memory();
     };
     HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<Term> term, service->wait_for_term(run_idle_work));
@@ -146,6 +145,16 @@ absl::Status run_group_member(const ServerOptions& options, const Access& access
     }
     return status;
   }
+}
+
+}  // namespace
+
+absl::Status run_group_member(const ServerOptions& options, const Access& access) {
+  const absl::Status status = run_member(options, access);
+  if (absl::IsDataLoss(status)) {
+    log_warning("if another member leads, start this one with an empty --state-directory to fetch the journal");
+  }
+  return status;
 }
 
 }  // namespace handoff

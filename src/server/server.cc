@@ -5,7 +5,7 @@
 
 #include "base/file.h"
 #include "base/log.h"
-#include "group/journal_copy.h"
+#include "group/generation_files.h"
 #include "journal/local_journal.h"
 #include "net/access_file.h"
 #include "net/listener.h"
@@ -33,6 +33,7 @@ absl::Status run_single_scheduler(const ServerOptions& options, const Access& ac
   const auto add_connection = [&](std::shared_ptr<Connection> peer) { loop->add_connection(std::move(peer)); };
   HANDOFF_ASSIGN_OR_RETURN(const auto listener, Listener::listen(io_context, tls, address, add_connection));
   HANDOFF_ASSIGN_OR_RETURN(Segment segment, restore_scheduler(options.state_directory / "journal", graphs, scheduler));
+  HANDOFF_RETURN_IF_ERROR(record_end_of_group(options.state_directory));
   const auto open_journal = [&](std::function<void()> notify) {
     const JournalOptions journal_options{options.fsync_delay_us, options.sync_each_record};
     return std::make_unique<LocalJournal>(graphs, std::move(segment), journal_options, std::move(notify));

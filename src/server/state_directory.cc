@@ -45,31 +45,38 @@ absl::StatusOr<FileDescriptor> lock_state_directory(const std::filesystem::path&
 absl::StatusOr<Segment> restore_scheduler(const std::filesystem::path& journal_directory, GraphStore& graphs,
                                           Scheduler& scheduler) {
   const TimeUs start_us = get_time_us();
-  HANDOFF_ASSIGN_OR_RETURN(Segment segment, recover_journal(journal_directory, make_recovery_handlers(scheduler)));
+  HANDOFF_RETURN_IF_ERROR(check_graphs_have_journal(journal_directory, graphs));
   std::set<std::string> live_tokens;
   const auto load_graph = [&](const std::string& token) -> absl::StatusOr<PlannedGraph> {
     live_tokens.insert(token);
     HANDOFF_ASSIGN_OR_RETURN(const LoadedGraph loaded, load_and_parse_graph(graphs, token));
     return loaded.parsed;
   };
-  HANDOFF_RETURN_IF_ERROR(start_scheduler(scheduler, segment.get_next_position() - 1, start_us, load_graph));
-  HANDOFF_RETURN_IF_ERROR(graphs.remove_garbage(live_tokens));
+  RecoveryHandlers handlers = make_recovery_handlers(scheduler);
+  handlers.verify_state = [&](uint64_t position) { return start_scheduler(scheduler, position, start_us, load_graph); };
+  HANDOFF_ASSIGN_OR_RETURN(Segment segment, recover_journal(journal_directory, handlers));
+  HANDOFF_RETURN_IF_ERROR(graphs.reset_references(live_tokens));
   return segment;
 }
 
-absl::StatusOr<RestoredJournal> restore_leader(const std::filesystem::path& state_directory,
-                                               std::unique_ptr<GraphCache> graphs, Scheduler& scheduler) {
+absl::StatusOr<GraphsByToken> restore_leader(const std::filesystem::path& state_directory, uint64_t synced_position,
+                                             std::unique_ptr<GraphCache> graphs, Scheduler& scheduler) {
   const TimeUs start_us = get_time_us();
-  RestoredJournal restored;
-  HANDOFF_ASSIGN_OR_RETURN(restored.position,
-                           read_journal(state_directory / "journal", make_recovery_handlers(scheduler)));
+  const std::filesystem::path directory = state_directory / "journal";
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t position, read_journal(directory, make_recovery_handlers(scheduler)));
+  if (position != synced_position) {
+    return absl::DataLossError(
+        fmt::format("{} is corrupt: it ends at journal_position={}, and this member has synced journal_position={}",
+                    directory.string(), position, synced_position));
+  }
+  GraphsByToken needed_graphs;
   const auto load_graph = [&](const std::string& token) -> absl::StatusOr<PlannedGraph> {
     HANDOFF_ASSIGN_OR_RETURN(const LoadedGraph loaded, graphs->take_graph(token));
-    restored.graphs[token] = loaded.bytes;
+    needed_graphs[token] = loaded.bytes;
     return loaded.parsed;
   };
-  HANDOFF_RETURN_IF_ERROR(start_scheduler(scheduler, restored.position, start_us, load_graph));
-  return restored;
+  HANDOFF_RETURN_IF_ERROR(start_scheduler(scheduler, position, start_us, load_graph));
+  return needed_graphs;
 }
 
 absl::StatusOr<std::shared_ptr<Job>> store_and_prepare_job(JournalBackend& journal, const std::string& token,

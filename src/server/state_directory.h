@@ -17,18 +17,15 @@ namespace handoff {
 // Creates `directory` if it is missing, and locks it against other schedulers.
 absl::StatusOr<FileDescriptor> lock_state_directory(const std::filesystem::path& directory);
 
-// Restores and starts `scheduler`, removes the graphs that it does not need, and returns the segment to append to.
+// Restores and starts `scheduler`, and returns the segment to append to. Modifies nothing unless the journal and the
+// graphs that it needs are intact.
 absl::StatusOr<Segment> restore_scheduler(const std::filesystem::path& journal_directory, GraphStore& graphs,
                                           Scheduler& scheduler);
 
-struct RestoredJournal {
-  uint64_t position = 0;
-  GraphsByToken graphs;  // Those that the scheduler needs.
-};
-
-// Likewise for the leader of a group, whose files belong to its JournalCopy and are only read.
-absl::StatusOr<RestoredJournal> restore_leader(const std::filesystem::path& state_directory,
-                                               std::unique_ptr<GraphCache> graphs, Scheduler& scheduler);
+// Likewise for the leader of a group, whose files belong to its JournalCopy and are only read. The journal must end at
+// `synced_position`. Returns the graphs that the scheduler needs.
+absl::StatusOr<GraphsByToken> restore_leader(const std::filesystem::path& state_directory, uint64_t synced_position,
+                                             std::unique_ptr<GraphCache> graphs, Scheduler& scheduler);
 
 // Validates a submitted graph, stores it durably and plans it. Slow for a large graph; callable on any thread.
 absl::StatusOr<std::shared_ptr<Job>> store_and_prepare_job(JournalBackend& journal, const std::string& token,

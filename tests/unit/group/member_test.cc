@@ -29,7 +29,7 @@ class MemberTest : public testing::Test, public MemberHost {
   }
   void queue_copy_command(CopyCommand /*command*/) override {}
   void publish_status(const pb::MemberStatus& /*status*/) override {}
-  void begin_term() override {}
+  void begin_term(uint64_t /*position*/) override {}
   void report_term_progress(const LeaderProgress& /*progress*/, bool /*is_checkpoint_requested*/) override {}
   void end_term() override {}
   void report_failure(const absl::Status& cause) override { ADD_FAILURE() << cause; }

@@ -143,12 +143,14 @@ void SimulatedMember::publish_status(const pb::MemberStatus& status) {
   }
 }
 
-void SimulatedMember::begin_term() {
+void SimulatedMember::begin_term(uint64_t position) {
   ++world_.term_count;
   world_.latest_generation_id = member_->get_generation_id();
   application_ = std::make_shared<Application>();
-  schedule_in_term(world_.random.draw_log_uniform(kMillisecond, kSecond), [this] {
+  schedule_in_term(world_.random.draw_log_uniform(kMillisecond, kSecond), [this, position] {
     *application_ = read_directory();
+    SIMULATION_EXPECT(application_->record_ids.size() == position, "member {} has not synced position={}", index_,
+                      position);
     member_->get_log()->add_restored_state(application_->record_ids.size(), application_->graphs);
     pb::JournalRecord record;
     if (application_->record_ids.empty()) record.mutable_cluster()->set_cluster_id(generate_id());
@@ -196,6 +198,7 @@ void SimulatedMember::run_application() {
   } else if (random.draw_bool(0.5)) {
     append_record(record);
   }
+  if (application.last_ticket % 8 == 1) log.remove_garbage();
   const ConsensusModel& consensus = world_.generations.at(member_->get_generation_id());
   application.was_leader_by_ticket[++application.last_ticket] =
       member_->get_generation_id() == world_.latest_generation_id &&

@@ -85,7 +85,7 @@ class SimulatedMember final : private MemberHost {
   std::unique_ptr<Consensus> start_consensus(const pb::Generation& generation, bool is_founder) override;
   void queue_copy_command(CopyCommand command) override;
   void publish_status(const pb::MemberStatus& status) override;
-  void begin_term() override;
+  void begin_term(uint64_t position) override;
   void report_term_progress(const LeaderProgress& progress, bool is_checkpoint_requested) override;
   void end_term() override { application_.reset(); }
   void report_failure(const absl::Status& cause) override;

@@ -11,7 +11,7 @@ const std::string kOtherToken(32, 'b');
 class GraphStoreTest : public JournalFixture {
  protected:
   void SetUp() override {
-    ASSERT_TRUE(graphs_.remove_garbage({}).ok());
+    ASSERT_TRUE(graphs_.reset_references({}).ok());
     ASSERT_TRUE(graphs_.store_graph(kToken, "graph").ok());
   }
 
@@ -33,8 +33,12 @@ TEST_F(GraphStoreTest, RemovesGraphIdempotently) {
 TEST_F(GraphStoreTest, RemovesGarbageOnly) {
   ASSERT_TRUE(graphs_.store_graph(kOtherToken, "garbage").ok());
   ASSERT_TRUE(write_file(directory_ / ".handoff-0.tmp", "partial").ok());
-  ASSERT_TRUE(graphs_.remove_garbage({kToken}).ok());
-  EXPECT_THAT(list_files(), testing::ElementsAre(kToken));
+  const std::string directory_name(32, 'c');
+  ASSERT_TRUE(make_directories(directory_ / directory_name).ok());
+  ASSERT_TRUE(write_file(directory_ / "plot.png", "a file of the user").ok());
+  ASSERT_TRUE(graphs_.reset_references({kToken}).ok());
+  ASSERT_TRUE(graphs_.remove_garbage().ok());
+  EXPECT_THAT(list_files(), testing::ElementsAre(kToken, directory_name, "plot.png"));
 }
 
 TEST_F(GraphStoreTest, RefusesInvalidTokens) {

@@ -15,7 +15,7 @@ TEST(GraphCacheTest, PlansStoredGraphsAndLoadsLaterOnesOnDemand) {
   const std::string late_token(32, 'b');
   const std::string bytes = compile_plain_array("1-3", {"true"}).value().graph->serialize();
   GraphStore store(directory);
-  ASSERT_TRUE(store.remove_garbage({}).ok());
+  ASSERT_TRUE(store.reset_references({}).ok());
   ASSERT_TRUE(store.store_graph(early_token, bytes).ok());
 
   GraphCache cache(directory);

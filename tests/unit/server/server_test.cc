@@ -194,8 +194,13 @@ TEST_F(ServerTest, RestoresSnapshotAndRemovesGarbageAfterSigterm) {
   EXPECT_THAT(list_directory(options_.state_directory / "journal").value(),
               ElementsAre(HasSubstr("segment-"), HasSubstr("snapshot-")));
   ASSERT_TRUE(write_file(options_.state_directory / "graphs" / std::string(32, 'b'), "garbage").ok());
+  options_.scheduler.lease_us = 100 * kMillisecond;  // Garbage stays for two leases.
   start_scheduler();
   EXPECT_EQ(count_jobs(), 1);
+  for (const TimeUs deadline_us = get_time_us() + kTimeoutUs;
+       list_graphs().size() > 1 && get_time_us() < deadline_us;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
   EXPECT_THAT(list_graphs(), ElementsAre(kToken));
 }
 

@@ -1,0 +1,82 @@
+#include "group/generation_files.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include "base/file.h"
+#include "journal/encoding.h"
+#include "journal/journal_directory.h"
+
+namespace handoff {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr FileMagic kGenerationMagic = {'H', 'O', 'F', 'F', 'G', 'E', 'N', 'R'};
+constexpr std::string_view kGenerationFileName = "generation";
+constexpr std::string_view kEndedGenerationFileName = "ended-generation";
+constexpr std::string_view kReservationFileName = "group-generation";
+
+absl::Status store_generation_number(const fs::path& path, uint64_t number) {
+  return write_checksummed_file(path, kGenerationMagic, std::to_string(number));
+}
+
+absl::StatusOr<uint64_t> load_generation_number(const fs::path& path) {
+  const absl::StatusOr<std::string> text = read_checksummed_file(path, kGenerationMagic);
+  if (absl::IsNotFound(text.status())) return 0;
+  HANDOFF_RETURN_IF_ERROR(text.status());
+  if (uint64_t number = 0; absl::SimpleAtoi(*text, &number)) return number;
+  return make_corruption_error(path, sizeof(FileHeader), "the payload is not a number");
+}
+
+}  // namespace
+
+bool is_generation_file_name(std::string_view name) {
+  return name == kGenerationFileName || name == kEndedGenerationFileName;
+}
+
+absl::StatusOr<pb::JournalVersion> load_journal_generations(const fs::path& journal_directory) {
+  pb::JournalVersion version;
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t number, load_generation_number(journal_directory / kGenerationFileName));
+  version.set_generation(number);
+  if (number != 0) return version;
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t ended_number,
+                           load_generation_number(journal_directory / kEndedGenerationFileName));
+  version.set_ended_generation(ended_number);
+  return version;
+}
+
+absl::Status store_journal_generation(const fs::path& journal_directory, uint64_t number) {
+  HANDOFF_RETURN_IF_ERROR(store_generation_number(journal_directory / kGenerationFileName, number));
+  return remove_recursively(journal_directory / kEndedGenerationFileName);
+}
+
+absl::StatusOr<uint64_t> load_reserved_generation(const fs::path& state_directory) {
+  return load_generation_number(state_directory / kReservationFileName);
+}
+
+absl::Status store_reserved_generation(const fs::path& state_directory, uint64_t number) {
+  return store_generation_number(state_directory / kReservationFileName, number);
+}
+
+absl::Status check_journal_has_no_group(const fs::path& state_directory) {
+  const fs::path directory = state_directory / "journal";
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t number, load_generation_number(directory / kGenerationFileName));
+  if (number == 0) return absl::OkStatus();
+  const auto skip_batch = [](auto...) { return absl::OkStatus(); };
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t position, read_journal(directory, {skip_batch, skip_batch}));
+  return absl::FailedPreconditionError(fmt::format(
+      "--state-directory {} belongs to a member of a group, and the access file names one scheduler. Pass the group's "
+      "access file. To end the group, stop all members and repeat this command for each directory. This one has "
+      "generation={} and journal_position={}. Keep the one with the highest generation and then the highest "
+      "journal_position, and remove its file journal/{}",
+      state_directory.string(), number, position, kGenerationFileName));
+}
+
+absl::Status record_end_of_group(const fs::path& state_directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t number, load_reserved_generation(state_directory));
+  if (number == 0) return absl::OkStatus();
+  return store_generation_number(state_directory / "journal" / kEndedGenerationFileName, number);
+}
+
+}  // namespace handoff

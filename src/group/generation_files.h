@@ -1,0 +1,28 @@
+// The files that relate a state directory to the generations of a group. A missing file is the number 0.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "base/status.h"
+#include "protocol/group.pb.h"
+
+namespace handoff {
+
+// Of a file inside the journal's directory, so that both are replaced together.
+bool is_generation_file_name(std::string_view name);
+
+// Returns the version without its position.
+absl::StatusOr<pb::JournalVersion> load_journal_generations(const std::filesystem::path& journal_directory);
+absl::Status store_journal_generation(const std::filesystem::path& journal_directory, uint64_t number);
+
+absl::StatusOr<uint64_t> load_reserved_generation(const std::filesystem::path& state_directory);
+absl::Status store_reserved_generation(const std::filesystem::path& state_directory, uint64_t number);
+
+// Whether a member of a group has written the journal in `state_directory`. A single scheduler must not continue it.
+absl::Status check_journal_has_no_group(const std::filesystem::path& state_directory);
+// For a single scheduler, before its first record: sets JournalVersion.ended_generation if the directory was a
+// member's.
+absl::Status record_end_of_group(const std::filesystem::path& state_directory);
+
+}  // namespace handoff
