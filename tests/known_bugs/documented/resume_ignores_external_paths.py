@@ -1,0 +1,39 @@
+"""--resume keeps a stale result after a change of a file that `env`, the command, or a sheet's directory names.
+
+With --control, the files stay unchanged.
+"""
+
+from scenario import IS_CONTROL, run_job, run_scenario
+
+
+def show_bug(cluster):
+    cluster.start_scheduler()
+    cluster.start_worker()
+    data = cluster.directory / "data"
+    data.mkdir()
+    (data / "reads").write_text("old")
+    (cluster.directory / "samples.csv").write_text(f"sample,run_directory\nS1,{data}\n")
+    outputs = 'outputs = ["x"]\nresults = ["x"]'
+    job = f"""
+        tables = ["samples.csv"]
+        [tasks.command]
+        command = "cp {data}/reads out/x"
+        {outputs}
+        [tasks.variable]
+        env.READS = "{data}/reads"
+        command = "cp $READS out/x"
+        {outputs}
+        [tasks.directory]
+        for = ["sample"]
+        command = "cp $run_directory/reads out/x"
+        {outputs}
+    """
+    run_job(cluster, job)
+    if not IS_CONTROL:
+        (data / "reads").write_text("resequenced")
+    results = run_job(cluster, job, "--resume")
+    if stale_names := [name for name, text in results.items() if text != (data / "reads").read_text()]:
+        return f"the resume exited with 0 and kept {stale_names}"
+
+
+run_scenario(show_bug)

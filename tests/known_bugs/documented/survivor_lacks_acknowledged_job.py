@@ -1,0 +1,31 @@
+"""A recovery from one surviving member silently loses a job that the other two had acknowledged.
+
+The survivor was paused during the submit. With --control, it has the job before the others are lost.
+"""
+
+import signal
+import time
+
+from scenario import IS_CONTROL, Group, make_task, run_scenario, wait_until
+
+
+def show_bug(cluster):
+    group = Group(cluster)
+    group.start_members()
+    leader, follower, survivor = group.wait_for_all_members()
+    if not IS_CONTROL:
+        group.processes[survivor].send_signal(signal.SIGSTOP)
+    job_id = cluster.submit([make_task("task", "touch out/x")])
+    if IS_CONTROL:
+        wait_until(lambda: len({row["journal_position"] for row in cluster.get_json("schedulers")}) == 1)
+    group.kill_members()
+    time.sleep(1)  # Each etcd ends with its member.
+    for index in (leader, follower):
+        group.replace_directory(index, None)
+    group.start_members()
+    group.wait_for_all_members()
+    if not cluster.get_json("jobs"):
+        return f"the group serves without the acknowledged job_id={job_id}"
+
+
+run_scenario(show_bug)
