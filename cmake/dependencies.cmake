@@ -24,6 +24,13 @@ if(HANDOFF_SANITIZER)
   add_link_options(-fsanitize=${HANDOFF_SANITIZER})
 endif()
 
+add_library(handoff_vptr_check STATIC EXCLUDE_FROM_ALL ${CMAKE_CURRENT_LIST_DIR}/vptr_check.cc)
+if(HANDOFF_SANITIZER MATCHES undefined)
+  set(vptr_handler __ubsan_handle_dynamic_type_cache_miss_abort)
+  target_link_options(handoff_vptr_check INTERFACE LINKER:--wrap=${vptr_handler},--undefined=__wrap_${vptr_handler})
+  link_libraries(handoff_vptr_check)
+endif()
+
 add_library(handoff_fmt STATIC ${CMAKE_CURRENT_LIST_DIR}/fmt.cc)
 
 add_library(handoff_dependencies INTERFACE)
