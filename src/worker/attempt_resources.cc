@@ -76,6 +76,10 @@ void AttemptTable::start_attempts() {
       }
       prepare_attempt(attempt);
     }
+    if (attempt.phase == Phase::kPrepared && !secure_hinted_space(attempt)) {
+      waits_for_disk = true;
+      continue;
+    }
     cpus_to_prepare -= attempt.cpus;
     is_blocked = is_blocked || attempt.cpus > free_cpus || attempt.memory_bytes > free_memory_bytes;
     if (is_blocked) continue;
@@ -187,7 +191,26 @@ void AttemptTable::reserve_staged_bytes(Attempt& attempt, uint64_t staged_bytes)
     const bool is_reserved = assign.copy_inputs() || content.is_directory();
     if (is_reserved) unreserved_bytes = subtract_saturating(unreserved_bytes, content.size_bytes());
   }
-  if (unreserved_bytes > 0) extend_reservation(attempt, assign.reserved_disk_bytes() + unreserved_bytes);
+  if (unreserved_bytes == 0) return;
+  const uint64_t total_bytes = assign.reserved_disk_bytes() + unreserved_bytes;
+  if (assign.has_disk_hint()) attempt.required_bytes = total_bytes;
+  extend_reservation(attempt, total_bytes);
+}
+
+bool AttemptTable::secure_hinted_space(Attempt& attempt) {
+  if (attempt.reserved_bytes >= attempt.required_bytes) return true;
+  if (context_.has_disk_space(attempt.required_bytes - attempt.reserved_bytes)) {
+    extend_reservation(attempt, attempt.required_bytes);
+    return true;
+  }
+  if (!running_.empty()) {
+    attempt.has_waited_for_disk = true;
+    return false;
+  }
+  // Alone on the worker, it could get no more space later, and its hint may be generous.
+  if (!attempt.has_waited_for_disk) return true;
+  finish_attempt(attempt, pb::OUTCOME_NOT_STARTED, "");
+  return false;
 }
 
 void AttemptTable::handle_event(const DiskRequested& event) {

@@ -100,6 +100,8 @@ class AttemptTable {
     std::vector<ObjectId> stored_outputs;
     std::vector<ObjectId> lost_outputs;
     uint64_t reserved_bytes = 0;  // The scheduler's reservation, or more after a GrantDisk.
+    uint64_t required_bytes = 0;  // With a `disk` hint: the scheduler's reservation and the copies that it lacks.
+    bool has_waited_for_disk = false;
     uint64_t sandbox_bytes = 0;
     TimeUs grown_at_us = 0;            // When sandbox_bytes last grew.
     uint64_t deleted_input_bytes = 0;  // Of inputs whose last link is in the sandbox.
@@ -132,6 +134,9 @@ class AttemptTable {
   void extend_reservation(Attempt& attempt, uint64_t total_bytes);
   // Adds the copies that the scheduler did not plan to the reservation, so that they take no space from the outputs.
   void reserve_staged_bytes(Attempt& attempt, uint64_t staged_bytes);
+  // Returns whether a prepared attempt may start. While copies take the space of its hint, it waits for the running
+  // attempts, and then ends as NOT_STARTED, because an input that one of them had changed can be linked afterwards.
+  bool secure_hinted_space(Attempt& attempt);
   // Returns the retained bytes above which an attempt that has grown by `growth_bytes` causes a kill or a discard.
   uint64_t get_disk_threshold(bool is_within_hint, uint64_t growth_bytes) const;
   bool is_growing(const Attempt& attempt) const;

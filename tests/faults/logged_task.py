@@ -112,6 +112,8 @@ def merge_headers(headers: list[Record]) -> tuple[dict[str, int], dict[str, int]
 def put_output(name: str, path: str) -> int:
     # LeakSanitizer hangs at exit if the SIGCONT that thaws the task discards the SIGSTOP of its ptrace attach.
     environment = {**os.environ, "LSAN_OPTIONS": "detect_leaks=0"}
+    # ThreadSanitizer writes 512 KiB to TMPDIR at its start, which in the sandbox would exceed compute_disk_bytes.
+    environment["TMPDIR"] = "/tmp"
     return os.spawnvpe(os.P_WAIT, "handoff", ["handoff", "put", name, path], environment)
 
 
