@@ -2,13 +2,51 @@
 
 import os
 import subprocess
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
+import stall_watchdog
+from _pytest.runner import runtestprotocol
 from fault_cluster import LEASE_SECONDS, FaultCluster
-from harness import Argument, wait_until
+from harness import Argument, enter_network_namespace, wait_until
 from workload import Workload
+
+MAX_PAUSED_RUN_COUNT = 3
+WAS_PAUSED = pytest.StashKey[bool]()
+
+
+@pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]
+def pytest_runtest_makereport(item: pytest.Function, call: pytest.CallInfo[None]) -> Generator[None, Any, None]:
+    """A pause by the stall watchdog extends the product's timeouts and can hide a bug, so such a run cannot pass."""
+    report = (yield).get_result()
+    directory = item.funcargs.get("tmp_path")
+    if call.when != "call" or not report.passed or not isinstance(directory, Path):
+        return
+    if any(directory.glob(f"*/{stall_watchdog.MARKER_NAME}")):
+        item.stash[WAS_PAUSED] = True
+        report.outcome = "skipped"
+        report.longrepr = (*item.location[:2], f"the stall watchdog paused {MAX_PAUSED_RUN_COUNT} runs of {item.name}")
+
+
+def pytest_runtest_protocol(item: pytest.Item, nextitem: pytest.Item | None) -> bool:
+    """Repeats a test that passed with such a pause. A failure is final, with or without one."""
+    item.ihook.pytest_runtest_logstart(nodeid=item.nodeid, location=item.location)
+    for _ in range(MAX_PAUSED_RUN_COUNT):
+        item.stash[WAS_PAUSED] = False
+        reports = runtestprotocol(item, log=False, nextitem=nextitem)
+        if not item.stash[WAS_PAUSED] or any(report.failed for report in reports):
+            break
+    for report in reports:
+        item.ihook.pytest_runtest_logreport(report=report)
+    item.ihook.pytest_runtest_logfinish(nodeid=item.nodeid, location=item.location)
+    return True
+
+
+@pytest.fixture(scope="session", autouse=True)
+def private_ports() -> None:
+    enter_network_namespace()
 
 
 @pytest.fixture

@@ -113,7 +113,8 @@ class FaultCluster(Cluster):
         Otherwise it is a partition of every link that the test did not inject. A scheduler excludes a pause from its
         timeouts if it exceeds a fifth of the lease, so each pause lasts longer than that.
         """
-        arguments = [BINARY, LEASE_SECONDS / 4, *(process.pid for process in exempt_processes)]
+        marker = self.directory / stall_watchdog.MARKER_NAME
+        arguments = [BINARY, marker, LEASE_SECONDS / 4, *(process.pid for process in exempt_processes)]
         command = [sys.executable, stall_watchdog.__file__, *map(str, arguments)]
         watchdog = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
         assert watchdog.stdout is not None and watchdog.stdout.readline()

@@ -6,7 +6,12 @@ from pathlib import Path
 
 import pytest
 from group_harness import Group
-from harness import Argument, Cluster, reserve_port
+from harness import Argument, Cluster, enter_network_namespace, reserve_port
+
+
+@pytest.fixture(scope="session", autouse=True)
+def private_ports() -> None:
+    enter_network_namespace()
 
 
 @pytest.fixture

@@ -1,6 +1,7 @@
 """Runs real scheduler and worker processes on loopback. The fixtures are in conftest.py."""
 
 import contextlib
+import ctypes
 import json
 import os
 import random
@@ -19,6 +20,10 @@ TIMEOUT_SECONDS = float(os.environ.get("HANDOFF_TEST_TIMEOUT", 90))
 
 Argument = str | int | Path
 Value = TypeVar("Value")
+
+
+def has_sanitizer() -> bool:
+    return b"san_init\0" in BINARY.read_bytes()
 
 
 def wait_until(condition: Callable[[], Value], description: str = "", timeout: float = TIMEOUT_SECONDS) -> Value:
@@ -40,6 +45,16 @@ def run_handoff(
         f"{command} exited with {result.returncode}, expected {exit_code}\n{result.stdout}\n{result.stderr}"
     )
     return result
+
+
+def enter_network_namespace() -> None:
+    """Gives this thread and its later threads and children their own loopback ports, if it has CAP_SYS_ADMIN.
+
+    reserve_port cannot keep a port from an unrelated server that names it.
+    """
+    clone_newnet = 0x40000000
+    if ctypes.CDLL(None).unshare(clone_newnet) == 0:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 def reserve_port() -> socket.socket:
@@ -226,7 +241,12 @@ class Cluster:
         wait_until(lambda: bool(self.get_tasks(job_id)[name]["state"] == state), f"task {name} has state={state}")
 
     def wait_for_command(self, command: subprocess.Popen[bytes]) -> int:
-        """Returns the exit code of a CPU-bound command. Its timeout excludes the cluster's waits for a CPU."""
+        """Returns the exit code of a CPU-bound command.
+
+        A sanitizer multiplies the CPU time, so with one the timeout excludes the cluster's waits for a CPU.
+        """
+        if not has_sanitizer():
+            return command.wait(TIMEOUT_SECONDS)
         elapsed_seconds = 0.0
         thread_times, sample_time = read_thread_times(self._processes), time.monotonic()
         while command.poll() is None:
@@ -260,12 +280,21 @@ class Cluster:
             timeout=30,
         )
 
+    def _kill_detached_collectors(self) -> None:
+        """Ends those that `submit --results` has left, which would wait for the scheduler's return without a limit."""
+        for path in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                arguments = os.fsdecode((path / "cmdline").read_bytes()).split("\0")[:-1]
+                if arguments[1:2] == ["collect"] and Path(arguments[-1]).parent == self.directory:
+                    os.kill(int(path.name), signal.SIGKILL)
+
     def close(self) -> None:
         """Kills every process that this object started, and asserts that none has logged a sanitizer report."""
         for process in self._processes:
             process.send_signal(signal.SIGKILL)
         for process in self._processes:
             process.wait()
+        self._kill_detached_collectors()
         for reservation in self._port_reservations:
             reservation.close()
         for path in sorted(self.directory.glob("*.log")):

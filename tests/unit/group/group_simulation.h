@@ -26,9 +26,6 @@ class GroupSimulation {
   // Runs until a further record is acknowledged and all members are current.
   void wait_for_recovery();
 
-  // The 5 s start again. For a momentary fault that affects every pair of members.
-  void restart_liveness_check() { pair_healthy_since_us_.fill(world_.events.get_time()); }
-
   void start_members();
   void stop_members();
   // These two require that the member is stopped. An empty `backup` is an empty disk.

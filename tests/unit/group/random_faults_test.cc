@@ -79,7 +79,7 @@ class RandomFaults {
         return member.crash_consensus();
       case FaultKind::kElection:
         for (auto& [id, generation] : world_.generations) generation.hold_election();
-        return simulation_.restart_liveness_check();
+        return;
       case FaultKind::kDelayedStatuses:
         return member.delay_statuses((index + random.draw_integer(1, kGroupSize - 1)) % kGroupSize, duration_us);
       case FaultKind::kBlockedLinks:  // Any subset of the member's links, by direction.

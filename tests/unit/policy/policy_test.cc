@@ -1,6 +1,7 @@
 // Properties of placement, disk admission and transfers. All times are simulated, so they are deterministic.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -211,10 +212,21 @@ TEST(PlacementTest, PlansUseEachWorkersLinkRate) {
   EXPECT_LT(measure_seconds(make_slow_receiver_scenario(3)), 15.7);
 }
 
-TEST(PlacementTest, ProducersWithHalfTheLinkRateDoNotSetTail) {
+Scenario make_slow_producer_scenario() {
   Scenario scenario = make_scenario(8, make_cohorts(1, 8 * kMegabyte, kMegabyte, 0, 16, 64));
   for (const size_t index : {2, 5}) scenario.workers[index].link_bytes_per_second /= 2;
-  EXPECT_LT(measure_seconds(scenario), 19.5);
+  return scenario;
+}
+
+TEST(PlacementTest, ProducersWithHalfTheLinkRateDoNotSetTail) {
+  EXPECT_LT(measure_seconds(make_slow_producer_scenario()), 19.5);
+}
+
+TEST(PlacementTest, ProducersWithHalfTheLinkRateReceiveLess) {
+  const SimulationResult result = run_to_success(make_slow_producer_scenario());
+  const uint64_t received_bytes = std::max(result.workers[2].received_bytes, result.workers[5].received_bytes);
+  // An expected failure: the planner misses this limit. An even share is 896 MB.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(received_bytes, 600 * kMegabyte), "received_bytes");
 }
 
 TEST(PlacementTest, TasksThatNeedTheLargestMemoryDoNotBlockSlightlySmallerOnes) {
