@@ -22,7 +22,7 @@ constexpr uint64_t kUnreservedBytes = 1 << 20;
 constexpr uint64_t kMinEarlyReportBytes = 256 << 10;
 // A start that takes longer is verifying its inputs again, or waiting for a lease.
 constexpr TimeUs kStartTimeoutUs = 10 * kMillisecond;
-constexpr const char* kInvalidationMessage = "a process may have changed a linked input";
+constexpr const char* kInvalidationMessage = "a process or a disk error may have changed a linked input";
 
 size_t get_max_lease_count() {
   rlimit limit{};
@@ -52,7 +52,9 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
       pool_(store, kIdleSandboxesPerCpu * config.cpus, allows_unreserved_copies_),
       temporary_directories_(worker_directory, config.incarnation),
       resource_units_(std::move(resource_units)),
-      runner_(launcher, store.get_free_space(), worker_directory, config),
+      disturbance_check_(launcher.get_supervisor(), store.get_free_space(),
+                         FileDescriptor(::open(worker_directory.c_str(), O_RDONLY | O_CLOEXEC)), replicas.skips_sync()),
+      runner_(launcher, disturbance_check_, worker_directory, config),
       put_server_(loop.io_context, std::move(put_listener), std::bind_front(&AttemptHost::handle_put, this)),
       monitor_(loop, launcher, store.get_free_space(), config.disk_limit_bytes, [this] { run_periodic_work(); }) {}
 
@@ -114,9 +116,15 @@ void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
   std::optional<ObjectId> failed_input;
   absl::Status status = build_sandbox(sandbox, pool_, stager_, failed_input);
   if (status.ok()) status = temporary_directories_.create_directory(sandbox);
-  if (status.ok() && sandbox.staged.overlay) status = sandbox.staged.overlay->mount_layers();
+  if (status.ok() && sandbox.staged.overlay) {
+    status = sandbox.staged.overlay->mount_layers();
+    // After a failed writeback, Linux refuses a volatile overlay until a sync of the file system has reported it.
+    if (!status.ok())
+      asio::post(loop_.sync_pool, [this, now_us = get_time_us()] { disturbance_check_.sync_file_system(now_us); });
+  }
   if (status.ok()) return loop_.post_event(AttemptPrepared{sandbox.id, sandbox.staged_bytes});
   pb::AttemptExit exit = make_error_exit(status);
+  if (exit.outcome() == pb::OUTCOME_DISK_FULL) disturbance_check_.excuse_by_full_disk(sandbox, exit);
   if (failed_input && (replicas_.report_if_corrupt(*failed_input) || absl::IsDataLoss(status))) {
     exit.set_outcome(pb::OUTCOME_NOT_STARTED);
   }
@@ -132,13 +140,20 @@ AttemptExited AttemptHost::run_attempt(Sandbox& sandbox, const TaskRunner::Envir
   }
   AttemptExited event = runner_.run_task(sandbox, variables);
   pb::AttemptExit& exit = event.exit;
+  // A success is checked for disk errors after its outputs have been read.
+  if (exit.outcome() != pb::OUTCOME_SUCCEEDED && exit.outcome() != pb::OUTCOME_KILLED && !sandbox.process.is_killed()) {
+    if (disturbance_check_.needs_sync(sandbox)) disturbance_check_.sync_file_system(get_time_us());
+    if (const absl::Status status = disturbance_check_.check_writeback(sandbox); !status.ok()) {
+      exit.MergeFrom(make_error_exit(status));
+    }
+  }
   // The query also precedes a success, which must not overtake a pending invalidation.
   stager_.get_linker().check_links(sandbox.links);
   if (sandbox.links.is_invalidated) {
     exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
     exit.set_message(kInvalidationMessage);
   } else if (sandbox.links.was_input_opened_for_writing && exit.outcome() == pb::OUTCOME_FAILED) {
-    // Opening a leased file with O_NONBLOCK, as truncate(1) does, fails instead of waiting for the copy.
+    // The InputLinker overlooks an open that the lease has made fail if another open was blocked at the same time.
     exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
     exit.set_message("the command failed after a linked input was opened for writing");
   }
@@ -203,6 +218,11 @@ void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder
   if (!attempt.put_responders.try_emplace(index, respond).second) {
     return respond(absl::AlreadyExistsError("this attempt has already put the output, and the first bytes stay"));
   }
+  if (!request.source_error().empty()) {
+    const std::lock_guard lock(attempt.sandbox->puts_mutex);
+    attempt.sandbox->put_source_error = absl::UnavailableError(request.source_error());
+    return attempt.put_responders.extract(index).mapped()(attempt.sandbox->put_source_error);
+  }
   ++attempt.storing_put_count;
   asio::post(loop_.file_pool, [this, sandbox = attempt.sandbox, index, request] {
     const auto finish = [this, sandbox_id = sandbox->id, index](const absl::StatusOr<ObjectContent>& content) {
@@ -238,25 +258,33 @@ void AttemptHost::apply_effect(const AcknowledgePut& effect) {
 }
 
 void AttemptHost::apply_effect(const CollectOutputs& effect) {
-  post_after_start([this, sandbox = attempts_.at(effect.sandbox).sandbox] { collect_outputs(sandbox); });
+  const std::shared_ptr<Sandbox>& sandbox = attempts_.at(effect.sandbox).sandbox;
+  if (!disturbance_check_.needs_sync(*sandbox)) return post_after_start([this, sandbox] { collect_outputs(sandbox); });
+  asio::post(loop_.sync_pool, [this, sandbox, exited_at_us = get_time_us()] {
+    disturbance_check_.sync_file_system(exited_at_us);
+    asio::post(loop_.file_pool, [this, sandbox] { collect_outputs(sandbox); });
+  });
+}
+
+void AttemptHost::fail_outputs(const Sandbox& sandbox, const absl::Status& status) {
+  pb::AttemptExit exit = make_error_exit(status);
+  if (absl::IsInvalidArgument(status)) exit.set_outcome(pb::OUTCOME_MISSING_OUTPUT);
+  if (exit.outcome() != pb::OUTCOME_WORKER_ERROR) disturbance_check_.excuse_by_full_disk(sandbox, exit);
+  read_logs(sandbox, &exit);
+  loop_.post_event(OutputsFailed{sandbox.id, exit.outcome(), exit.message(), exit});
 }
 
 void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
   std::vector<ObjectId> stored_ids;
   absl::StatusOr<std::vector<ObjectContent>> contents = store_outputs(*sandbox, store_, stored_ids);
+  if (absl::Status status = disturbance_check_.check_writeback(*sandbox); !status.ok()) contents = std::move(status);
   // An output may be a link to an input, and was then copied while another process could write to it.
   stager_.get_linker().check_links(sandbox->links);
   sandbox->links.phase = Phase::kFinished;
   const SandboxId id = sandbox->id;
   if (!contents.ok()) {
     replicas_.discard_replicas(stored_ids);
-    pb::AttemptExit exit = make_error_exit(contents.status());
-    if (absl::IsInvalidArgument(contents.status())) {
-      exit.set_outcome(pb::OUTCOME_MISSING_OUTPUT);
-      runner_.attribute_to_full_disk(*sandbox, exit);
-    }
-    read_logs(*sandbox, &exit);
-    return loop_.post_event(OutputsFailed{id, exit.outcome(), exit.message(), exit});
+    return fail_outputs(*sandbox, contents.status());
   }
   if (sandbox->links.is_invalidated) {
     replicas_.discard_replicas(stored_ids);

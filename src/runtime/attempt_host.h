@@ -35,7 +35,7 @@ class AttemptHost {
 
   // To be called after SIGIO.
   void handle_lease_breaks();
-  void record_worker_signal() { runner_.record_worker_signal(); }
+  void record_worker_signal() { disturbance_check_.record_worker_signal(); }
   void set_free_disk_bytes(uint64_t free_bytes, uint64_t releasing_bytes);
   // Removes the idle copies of inputs that occupy reserved space. To be called after the effects.
   void trim_input_cache(uint64_t free_bytes, uint64_t reserved_bytes);
@@ -55,6 +55,7 @@ class AttemptHost {
   void prepare_sandbox(Sandbox& sandbox);
   AttemptExited run_attempt(Sandbox& sandbox, const TaskRunner::Environment& variables);
   void collect_outputs(const std::shared_ptr<Sandbox>& sandbox);
+  void fail_outputs(const Sandbox& sandbox, const absl::Status& status);
   void report_exit_if_due(Attempt& attempt);
   void handle_put(const pb::PutRequest& request, PutServer::Responder respond);
   void finish_put(SandboxId id, uint32_t output_index, const absl::StatusOr<ObjectContent>& content);
@@ -73,6 +74,7 @@ class AttemptHost {
   SandboxPool pool_;
   const TemporaryDirectories temporary_directories_;
   ResourceUnits resource_units_;
+  DisturbanceCheck disturbance_check_;
   TaskRunner runner_;
   PutServer put_server_;
   UsageMonitor monitor_;

@@ -177,7 +177,6 @@ std::optional<TaskError> BackgroundWaiter::wait_for_processes() {
   if (sandbox_.get_spec().kills_background()) return std::nullopt;
   const TimeUs timeout_us =
       compute_background_timeout(sandbox_.get_spec().background_timeout_ms(), get_time_us() - sandbox_.started_at_us);
-  has_waited_ = true;
   oom_kill_count_ = read_oom_kill_count();
   const ProcessSet initial_processes = launcher_.list_processes(sandbox_.process);
   launcher_.take_orphan_statuses(sandbox_.process);

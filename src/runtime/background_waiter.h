@@ -38,8 +38,6 @@ class BackgroundWaiter {
   // output is unfinished.
   std::optional<TaskError> wait_for_processes();
 
-  bool has_waited() const { return has_waited_; }
-
   // The signals that have ended processes during the wait.
   const std::set<int>& get_fatal_signals() const { return fatal_signals_; }
 
@@ -76,7 +74,6 @@ class BackgroundWaiter {
   ProcessSet ignored_processes_;          // Their exit statuses say nothing about the outputs.
   std::set<int> fatal_signals_;
   uint64_t oom_kill_count_ = 0;  // At the start of the wait.
-  bool has_waited_ = false;
 };
 
 }  // namespace handoff::worker

@@ -20,7 +20,8 @@ EventLoop::EventLoop(uint32_t cpus, std::function<void(Event)> event_handler)
       file_pool(std::min(2 * cpus + 1, 64U)),
       cleanup_pool(std::clamp(cpus, 2U, 8U)),
       download_pool(1),
-      background_pool(1) {}
+      background_pool(1),
+      sync_pool(1) {}
 
 void EventLoop::post_event(Event event) {
   asio::post(io_context, [this, event = std::move(event)]() mutable { handle_event(std::move(event)); });
@@ -39,7 +40,7 @@ void EventLoop::retry_until_success(std::function<absl::Status()> operation, Tim
 }
 
 void EventLoop::stop_pools() {
-  const auto pools = {&task_pool, &file_pool, &cleanup_pool, &download_pool, &background_pool};
+  const auto pools = {&task_pool, &file_pool, &cleanup_pool, &download_pool, &background_pool, &sync_pool};
   for (asio::thread_pool* pool : pools) pool->stop();
   for (asio::thread_pool* pool : pools) pool->join();
 }

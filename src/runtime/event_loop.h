@@ -33,6 +33,7 @@ struct EventLoop {
   asio::thread_pool cleanup_pool;     // Deletes and the identity file.
   asio::thread_pool download_pool;    // One thread: the disk calls that follow events of the data port, in their order.
   asio::thread_pool background_pool;  // Scans and verifications.
+  asio::thread_pool sync_pool;        // One thread: syncs of the whole file system.
 };
 
 }  // namespace handoff::worker

@@ -13,6 +13,7 @@
 
 #include "base/file_time.h"
 #include "base/log.h"
+#include "store/writeback.h"
 
 // The alias of clone(2) that sanitizers do not mistake for a fork.
 extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
@@ -153,11 +154,13 @@ class Overlay::Mounter {
            call_kernel(layers, SYS_fchdir, covered_directory_.get()) &&
            call_kernel("mount overlay", SYS_mount, "handoff", "../work", "overlay", 0L, overlay_.kind_.options) &&
            open_path("/proc/self/ns/mnt", O_RDONLY, overlay_.mount_namespace_) &&
+           open_path(working_path_.c_str(), O_RDONLY, overlay_.working_directory_) &&
            open_path("/", O_PATH, overlay_.root_directory_);
   }
 
   Overlay& overlay_;
   const std::string layers_path_ = overlay_.sandbox_path_ + "/layers";
+  const std::string working_path_ = overlay_.sandbox_path_ + "/work";
   const std::string user_map_ = fmt::format("{0} {0} 1", ::geteuid());
   const std::string group_map_ = fmt::format("{0} {0} 1", ::getegid());
   FileDescriptor covered_directory_;
@@ -218,6 +221,12 @@ absl::StatusOr<std::string> Overlay::resolve_path(const std::string& path) const
   const std::string target = std::filesystem::read_symlink(get_descriptor_path(file.get()), error);
   if (error) return make_errno_status(error.value(), inner_path);
   return root_path + target;
+}
+
+absl::Status Overlay::check_writeback() const {
+  // On a volatile overlay, a sync only reports these errors.
+  const int error_number = ::fsync(working_directory_.get()) == 0 ? 0 : errno;
+  return make_writeback_status(error_number, "a file of the worker's file system");
 }
 
 bool Overlay::has_overlay_attributes(const std::string& path) {

@@ -56,6 +56,9 @@ class Overlay {
   // reaches the same file. `path` may also be below an earlier result.
   absl::StatusOr<std::string> resolve_path(const std::string& path) const;
 
+  // Returns an error if any writeback on the sandbox's file system has failed since the mount. No I/O.
+  absl::Status check_writeback() const;
+
   // Whether a file of the upper layer has attributes of the overlay, and so may have its bytes in another layer.
   static bool has_overlay_attributes(const std::string& path);
 
@@ -68,6 +71,7 @@ class Overlay {
   FileDescriptor user_namespace_;
   FileDescriptor mount_namespace_;
   FileDescriptor root_directory_;
+  FileDescriptor working_directory_;
 };
 
 }  // namespace handoff::worker

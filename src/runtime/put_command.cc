@@ -14,6 +14,7 @@
 #include "runtime/put_socket.h"
 #include "runtime/put_wait.h"
 #include "runtime/worker_main.h"
+#include "store/writeback.h"
 
 namespace handoff::worker {
 namespace {
@@ -52,6 +53,7 @@ absl::Status put_output(const std::string& name, const std::string& file) {
   const uint64_t timeout_ms = timeout_text == nullptr ? 0 : std::strtoull(timeout_text, nullptr, 10);
   if (file != "-") HANDOFF_RETURN_IF_ERROR(wait_for_writers(file, timeout_ms));
   HANDOFF_RETURN_IF_ERROR(stage_bytes(file, request.is_directory(), staged_path));
+  if (file != "-") request.set_source_error(std::string(get_message(take_writeback_errors(file))));
   return send_put_request(socket_path, request);
 }
 

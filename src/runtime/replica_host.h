@@ -20,6 +20,7 @@ class ReplicaHost {
   ReplicaHost(EventLoop& loop, ReplicaStore& store, const Config& config, bool skip_sync, uint64_t log_capacity_bytes)
       : loop_(loop),
         store_(store),
+        skip_sync_(skip_sync),
         max_early_report_count_(config.get_max_early_report_count()),
         page_cache_(loop.background_pool, store, config.cpus, skip_sync,
                     [this](bool bypasses_cache) { data_port_->set_cache_bypass(bypasses_cache); }),
@@ -30,6 +31,7 @@ class ReplicaHost {
   // Must succeed before any other call.
   absl::Status open_data_port(const TlsContext& tls, const DataPortOptions& options);
   DataPort& get_data_port() { return *data_port_; }
+  bool skips_sync() const { return skip_sync_; }
   PageCache& get_page_cache() { return page_cache_; }
 
   // Offers a complete replica on the data port.
@@ -67,6 +69,7 @@ class ReplicaHost {
 
   EventLoop& loop_;
   ReplicaStore& store_;
+  const bool skip_sync_;
   const uint32_t max_early_report_count_;
   uint32_t early_report_count_ = 0;
   absl::flat_hash_set<ObjectId> downloading_ids_;

@@ -46,6 +46,7 @@ struct Sandbox {
   std::string path;                       // Empty until the pool has provided it.
   std::string short_temporary_directory;  // See TemporaryDirectories.
   bool may_reuse_directory = false;
+  const TimeUs created_at_us = get_time_us();
   TimeUs started_at_us = 0;
   std::atomic<uint64_t> reported_bytes = 0;     // In the last UsageMeasured, with the puts.
   std::atomic<uint64_t> peak_memory_bytes = 0;  // Both peaks are maxima over the samples.
@@ -54,9 +55,10 @@ struct Sandbox {
   StagedInputs staged;
   InputLinks& links = staged.links;
   ProcessHandle process;
-  mutable std::mutex puts_mutex;           // Guards the next two while the command runs.
+  mutable std::mutex puts_mutex;           // Guards the next three while the command runs.
   std::map<uint32_t, ObjectContent> puts;  // By output index.
   std::map<ino_t, uint64_t> put_sizes;     // By the inode of the staged file, from before it leaves the sandbox.
+  absl::Status put_source_error;           // See PutRequest.source_error.
 };
 
 struct SandboxUsage {

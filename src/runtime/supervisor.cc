@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
 #include <sys/wait.h>
@@ -12,6 +13,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/file.h"
 #include "base/log.h"
 
 namespace handoff::worker {
@@ -26,6 +28,7 @@ constexpr TimeUs kExitDeadlineUs = -1;
 constexpr int kEmptyScanCount = 3;
 // Less than the time for which the next worker waits for the directory lock.
 constexpr TimeUs kKillTimeoutUs = kSecond;
+constexpr int kTerminationSignals[] = {SIGTERM, SIGINT, SIGHUP};
 
 // The last close of the socket's peer sends `signal_number` to the socket's owner.
 absl::Status set_close_signal(int socket, int signal_number) {
@@ -80,6 +83,7 @@ absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count,
   if (process_id < 0) return make_errno_status(errno, "cannot fork the supervisor");
   if (process_id == 0) supervisor->supervise(child_socket.get(), free_space);
   supervisor->process_id_ = process_id;
+  HANDOFF_ASSIGN_OR_RETURN(supervisor->status_file_, open_file(fmt::format("/proc/{}/status", process_id), O_RDONLY));
   return supervisor;
 }
 
@@ -102,6 +106,25 @@ void Supervisor::set_deadline(TimeUs deadline_us) {
   shared_->deadline_us.store(deadline_us);
   // If the socket is full, the supervisor already has a wakeup pending.
   ::send(socket_.get(), "", 1, MSG_NOSIGNAL);
+}
+
+bool Supervisor::was_signaled_since(TimeUs time_us) const {
+  // The supervisor may not have run since the signal. It records one before it takes it, hence this order.
+  char text[16 << 10];
+  const ssize_t size_bytes = ::pread(status_file_.get(), text, sizeof(text) - 1, 0);
+  text[std::max<ssize_t>(size_bytes, 0)] = '\0';
+  constexpr std::string_view kLabel = "\nShdPnd:";
+  const size_t offset = std::string_view(text).find(kLabel);
+  const uint64_t mask =
+      offset == std::string_view::npos ? 0 : std::strtoull(text + offset + kLabel.size(), nullptr, 16);
+  const auto is_pending = [mask](int signal_number) { return (mask >> (signal_number - 1) & 1) != 0; };
+  return std::ranges::any_of(kTerminationSignals, is_pending) || shared_->signaled_at_us >= time_us;
+}
+
+void Supervisor::record_signals(int signals) {
+  shared_->signaled_at_us = get_time_us();
+  signalfd_siginfo information;
+  while (::read(signals, &information, sizeof(information)) > 0) shared_->signaled_at_us = get_time_us();
 }
 
 void Supervisor::supervise(int socket, FreeSpace& free_space) {
@@ -131,8 +154,12 @@ void Supervisor::enforce_lease(int socket, const DiskWatchdog& watchdog) {
   // Resumes this process in time for the deadline if it is stopped.
   timer_t resume_timer{};
   sigevent resume_event{.sigev_signo = SIGCONT, .sigev_notify = SIGEV_SIGNAL};
-  if (timer < 0 || ::timer_create(CLOCK_BOOTTIME, &resume_event, &resume_timer) != 0) {
-    log_error("{}", get_message(make_errno_status(errno, "the supervisor cannot create its timers")));
+  sigset_t termination_signals;
+  sigemptyset(&termination_signals);
+  for (const int signal_number : kTerminationSignals) sigaddset(&termination_signals, signal_number);
+  const int signals = ::signalfd(-1, &termination_signals, SFD_NONBLOCK);
+  if (timer < 0 || signals < 0 || ::timer_create(CLOCK_BOOTTIME, &resume_event, &resume_timer) != 0) {
+    log_error("{}", get_message(make_errno_status(errno, "the supervisor cannot create its timers and its signalfd")));
     ::_exit(1);
   }
   TimeUs next_scan_us = 0;
@@ -152,8 +179,10 @@ void Supervisor::enforce_lease(int socket, const DiskWatchdog& watchdog) {
     }
     const itimerspec expiry = make_expiry(is_frozen ? next_scan_us : std::min(deadline_us, next_scan_us));
     ::timerfd_settime(timer, TFD_TIMER_ABSTIME, &expiry, nullptr);
-    pollfd descriptors[] = {{socket, POLLIN, 0}, {timer, POLLIN, 0}, {watchdog.get_descriptor(), POLLIN, 0}};
+    pollfd descriptors[] = {
+        {signals, POLLIN, 0}, {socket, POLLIN, 0}, {timer, POLLIN, 0}, {watchdog.get_descriptor(), POLLIN, 0}};
     ::poll(descriptors, std::size(descriptors), -1);
+    if (descriptors[0].revents != 0) record_signals(signals);
     errno = 0;
   }
 }

@@ -46,6 +46,10 @@ class Supervisor {
   DiskAllowance& get_disk_allowance() const { return shared_->disk_allowance; }
   bool are_tasks_frozen() const { return !has_lease() || shared_->is_frozen; }
 
+  // Whether the supervisor has received SIGTERM, SIGINT or SIGHUP at or after `time_us`. It is in a session of its own,
+  // so the signal has probably gone to every process. Thread-safe.
+  bool was_signaled_since(TimeUs time_us) const;
+
   // A task's first process stores its id in a slot and then checks has_lease(), before it runs the command. 0: free.
   std::span<std::atomic<pid_t>> get_slots() const { return slots_; }
 
@@ -65,6 +69,7 @@ class Supervisor {
   struct SharedState {
     std::atomic<TimeUs> deadline_us = 0;
     std::atomic<bool> is_frozen = false;
+    std::atomic<TimeUs> signaled_at_us = INT64_MIN;
     DiskAllowance disk_allowance;
   };
 
@@ -75,6 +80,8 @@ class Supervisor {
   [[noreturn]] void supervise(int socket, FreeSpace& free_space);
   // Returns when the worker has closed `socket`.
   void enforce_lease(int socket, const DiskWatchdog& watchdog);
+  // Takes the pending signals of the signalfd `signals`.
+  void record_signals(int signals);
   ProcessSet list_sessions() const;
   // Gives each process group that a task has created a pair of kill sockets, and closes those of the ended groups.
   void update_group_sockets();
@@ -92,6 +99,7 @@ class Supervisor {
   std::vector<FileDescriptor> kill_sockets_;
   std::map<pid_t, std::vector<FileDescriptor>> group_sockets_;  // Only in the supervisor.
   FileDescriptor socket_;
+  FileDescriptor status_file_;  // The supervisor's /proc/PID/status.
   pid_t process_id_ = 0;
 };
 

@@ -20,13 +20,6 @@ constexpr char kJavaOptionsVariable[] = "JAVA_TOOL_OPTIONS";
 // A longer task gains nothing from a reused sandbox.
 constexpr TimeUs kMaxRunTimeForReuseUs = kSecond;
 constexpr size_t kSuccessTailBytes = 1 << 10;
-// A command that reports ENOSPC may have removed its partial output, so it is believed below this much free space.
-constexpr uint64_t kNearlyFullFileSystemBytes = 1 << 30;
-constexpr TimeUs kFullDiskMemoryUs = 5 * kSecond;
-// A signal for all processes of a worker may reach a task first. A failure waits this long for the worker's own signal,
-// and longer if such a signal has ended the command.
-constexpr TimeUs kFailureGraceUs = 250 * kMillisecond;
-constexpr TimeUs kSignalGraceUs = 500 * kMillisecond;
 
 bool is_termination_signal(int signal_number) {
   return signal_number == SIGTERM || signal_number == SIGINT || signal_number == SIGHUP || signal_number == SIGKILL;
@@ -52,10 +45,10 @@ bool is_resource_error(int error_number) {
 
 }  // namespace
 
-TaskRunner::TaskRunner(ProcessLauncher& launcher, FreeSpace& free_space, const std::filesystem::path& worker_directory,
-                       const Config& config)
+TaskRunner::TaskRunner(ProcessLauncher& launcher, const DisturbanceCheck& disturbance_check,
+                       const std::filesystem::path& worker_directory, const Config& config)
     : launcher_(launcher),
-      free_space_(free_space),
+      disturbance_check_(disturbance_check),
       worker_directory_(worker_directory.string()),
       incarnation_(config.incarnation),
       older_oom_kill_count_(read_oom_kill_count()),
@@ -123,14 +116,13 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   if (!error && process_exit.exit_code == 0 && process_exit.signal_number == 0)
     error = find_undeclared_outputs(sandbox);
   AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, error)};
-  // A background writer cannot report its errors through the exit code.
-  if (waiter.has_waited()) attribute_to_full_disk(sandbox, event.exit);
+  const bool has_terminated_process =
+      is_termination_signal(get_fatal_signal(process_exit.exit_code, process_exit.signal_number)) ||
+      std::ranges::any_of(waiter.get_fatal_signals(), is_termination_signal);
+  disturbance_check_.check_exit(sandbox, has_terminated_process, event.exit);
   const bool succeeded = event.exit.outcome() == pb::OUTCOME_SUCCEEDED;
   sandbox.may_reuse_directory = succeeded && !process_exit.may_have_left_processes &&
                                 get_time_us() - sandbox.started_at_us < kMaxRunTimeForReuseUs;
-  if (!succeeded || std::ranges::any_of(waiter.get_fatal_signals(), is_termination_signal)) {
-    attribute_to_worker_signal(sandbox, event.exit);
-  }
   event.cpu_time_us = process_exit.cpu_time_us;
   // The samples miss short peaks, and the kernel's own figure is for one process and includes its mapped files.
   event.peak_memory_bytes = std::max<uint64_t>(
@@ -162,32 +154,8 @@ pb::AttemptExit TaskRunner::classify_exit(const Sandbox& sandbox, const ProcessE
       exit.set_outcome(pb::OUTCOME_OUT_OF_MEMORY);
       exit.set_message("the kernel killed the command for lack of memory");
     }
-    attribute_to_full_disk(sandbox, exit);
   }
   return exit;
-}
-
-void TaskRunner::attribute_to_worker_signal(Sandbox& sandbox, pb::AttemptExit& exit) const {
-  const bool was_terminated = is_termination_signal(get_fatal_signal(exit.exit_code(), exit.signal()));
-  const TimeUs deadline_us = get_time_us() + (was_terminated ? kSignalGraceUs : kFailureGraceUs);
-  while (!was_worker_signaled_ && get_time_us() < deadline_us && !sandbox.process.wait_for_kill(kFailureGraceUs)) {
-  }
-  if (!was_worker_signaled_) return;
-  exit.set_outcome(pb::OUTCOME_KILLED);
-  exit.set_message("the command ended after its worker had received a signal to exit");
-}
-
-void TaskRunner::attribute_to_full_disk(const Sandbox& sandbox, pb::AttemptExit& exit) {
-  const uint64_t free_bytes = free_space_.measure_bytes();
-  const bool reports_no_space =
-      exit.stderr_tail().find("No space left on device",
-                              subtract_saturating(exit.stderr_tail().size(), kLogTailBytes)) != std::string::npos;
-  if (free_space_.was_full_since(std::min(sandbox.started_at_us, get_time_us() - kFullDiskMemoryUs)) ||
-      (reports_no_space && free_bytes < kNearlyFullFileSystemBytes)) {
-    exit.set_outcome(pb::OUTCOME_DISK_FULL);
-    exit.set_message(
-        fmt::format("the command failed while the worker's file system was full; {} bytes are free now", free_bytes));
-  }
 }
 
 void TaskRunner::age_oom_kills() { older_oom_kill_count_ = recent_oom_kill_count_.exchange(read_oom_kill_count()); }
@@ -216,6 +184,7 @@ pb::AttemptExit make_error_exit(const absl::Status& status) {
   const int error_number = get_errno(status);
   pb::AttemptExit exit;
   exit.set_outcome(error_number == ENOSPC || error_number == EDQUOT ? pb::OUTCOME_DISK_FULL : pb::OUTCOME_WORKER_ERROR);
+  exit.set_was_file_system_full(error_number == EDQUOT);
   exit.set_message(std::string(get_message(status)));
   return exit;
 }

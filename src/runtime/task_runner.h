@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/background_waiter.h"
+#include "runtime/disturbance_check.h"
 #include "runtime/process_launcher.h"
 #include "runtime/sandbox.h"
 
@@ -19,38 +20,29 @@ class TaskRunner {
   using Environment = std::map<std::string, std::string>;
 
   // A sandbox's HANDOFF_PUT_TOKEN is its id plus `config.incarnation`.
-  TaskRunner(ProcessLauncher& launcher, FreeSpace& free_space, const std::filesystem::path& worker_directory,
-             const Config& config);
+  TaskRunner(ProcessLauncher& launcher, const DisturbanceCheck& disturbance_check,
+             const std::filesystem::path& worker_directory, const Config& config);
 
   // Blocks until the attempt's processes are gone. `unit_variables` name its counted resources.
   AttemptExited run_task(Sandbox& sandbox, const Environment& unit_variables);
 
-  // From now on, a failure counts as a kill. The tasks may have received the same signal, as from scancel(1).
-  void record_worker_signal() { was_worker_signaled_ = true; }
-
   // Forgets the kernel's out-of-memory kills so far, so that later exits are not attributed to them. To be called
   // periodically.
   void age_oom_kills();
-
-  // Turns the failure of the sandbox's command into DISK_FULL if the file system has been full since shortly before its
-  // start. The command's own message cannot tell, because writing that may have failed too.
-  void attribute_to_full_disk(const Sandbox& sandbox, pb::AttemptExit& exit);
 
  private:
   // Returns the variables that are added to the inherited ones, or replace them.
   Environment make_environment(const Sandbox& sandbox, const Environment& unit_variables) const;
   pb::AttemptExit classify_exit(const Sandbox& sandbox, const ProcessExit& process_exit,
                                 const std::optional<TaskError>& error);
-  void attribute_to_worker_signal(Sandbox& sandbox, pb::AttemptExit& exit) const;
 
   ProcessLauncher& launcher_;
-  FreeSpace& free_space_;
+  const DisturbanceCheck& disturbance_check_;
   const std::string worker_directory_;
   const uint64_t incarnation_;
   std::string inherited_search_path_;
   std::string inherited_java_options_;
   std::vector<std::pair<std::string, std::string>> inherited_assignments_;  // NAME and NAME=VALUE.
-  std::atomic<bool> was_worker_signaled_ = false;
   std::atomic<uint64_t> older_oom_kill_count_;
   std::atomic<uint64_t> recent_oom_kill_count_;
 };

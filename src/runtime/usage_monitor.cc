@@ -143,8 +143,9 @@ void UsageMonitor::run_disk_measurements(const std::stop_token& stop_token) {
   DiskAllowance& allowance = launcher_.get_supervisor().get_disk_allowance();
   while (!stop_token.stop_requested()) {
     priority.update_priority();
+    const uint64_t file_system_bytes = free_space_.measure_bytes();
     // The other half covers what the tasks have written since their last measurements.
-    const uint64_t min_free_bytes = subtract_saturating(free_space_.measure_bytes(), free_disk_bytes_ / 2);
+    const uint64_t min_free_bytes = subtract_saturating(file_system_bytes, free_disk_bytes_ / 2);
     std::unique_lock lock(mutex_);
     assumed_free_disk_bytes_ = measurements_.empty() ? 0 : free_disk_bytes_.load();
     const auto next = std::ranges::min_element(measurements_, {},
@@ -157,7 +158,11 @@ void UsageMonitor::run_disk_measurements(const std::stop_token& stop_token) {
       allowance.renewal_due_us = std::max(now_us, disk_wakeup_us_);
     }
     if (now_us < disk_wakeup_us_) {
-      disk_wakeup_.wait_for(lock, stop_token, std::chrono::microseconds(disk_wakeup_us_ - now_us),
+      // A program that fills the file system often deletes its file at once, and a success must not miss that moment.
+      const TimeUs fill_time_us = std::max(static_cast<TimeUs>(file_system_bytes / kWriteBytesPerUs), kMillisecond);
+      const TimeUs delay_us =
+          std::min(disk_wakeup_us_ - now_us, measurements_.empty() ? kTickIntervalUs : fill_time_us);
+      disk_wakeup_.wait_for(lock, stop_token, std::chrono::microseconds(delay_us),
                             [this] { return disk_wakeup_us_ == 0; });
       continue;
     }

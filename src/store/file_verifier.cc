@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/file.h"
+#include "store/writeback.h"
 
 namespace handoff::worker {
 
@@ -60,6 +61,19 @@ absl::Status check_digest(const absl::StatusOr<FileDigest>& digest, SharedFile& 
   if (digest.ok() && *digest == file.digest) return absl::OkStatus();
   file.is_damaged = true;
   return digest.ok() ? absl::DataLossError(fmt::format("{} fails its checksum", file.path)) : digest.status();
+}
+
+absl::Status check_writeback(SharedFile& file, int descriptor) {
+  const std::lock_guard lock(file.writeback_mutex);
+  if (descriptor >= 0) file.writeback_error.Update(take_writeback_error(descriptor, file.path));
+  return file.writeback_error;
+}
+
+absl::Status sync_shared_file(SharedFile& file, int descriptor) {
+  const absl::Status status = sync_file(descriptor);
+  const std::lock_guard lock(file.writeback_mutex);
+  file.writeback_error.Update(status);
+  return file.writeback_error;
 }
 
 FileVerifier::FileVerifier() : page_map_(::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)) {}

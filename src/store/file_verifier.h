@@ -30,11 +30,20 @@ struct SharedFile {
   std::atomic<bool> is_deleted = false;
   std::atomic<bool> has_been_copied = false;  // For an attempt, instead of being linked.
 
+  // Linux reports a failed writeback once, so it is kept here. The cached pages may be right and the disk wrong.
+  std::mutex writeback_mutex;
+  absl::Status writeback_error;
+
   std::mutex mutex;         // Guards the rest, which belongs to the FileVerifier.
   bool has_reader = false;  // It has been verified for an attempt.
   TimeUs next_mapping_at_us = 0;
   std::shared_ptr<const Verification> verification;
 };
+
+// Returns the first writeback error of the file. `descriptor` is open on it, or -1.
+absl::Status check_writeback(SharedFile& file, int descriptor);
+// fdatasync(2), which fails for good once any writeback of the file has failed.
+absl::Status sync_shared_file(SharedFile& file, int descriptor);
 
 // Returns kDataLoss, and marks the file as damaged, if `digest` is not the expected one.
 absl::Status check_digest(const absl::StatusOr<FileDigest>& digest, SharedFile& file);

@@ -22,10 +22,13 @@ class FreeSpace {
 
   // Whether a measurement at or after `time_us` has found the file system full.
   bool was_full_since(TimeUs time_us) const { return full_at_us_ >= time_us; }
+  // Likewise, but the blocks that ext4 reserves for root count as free if this process is root.
+  bool was_exhausted_since(TimeUs time_us) const { return exhausted_at_us_ >= time_us; }
 
  private:
   const std::string path_;
   std::atomic<TimeUs> full_at_us_ = INT64_MIN;
+  std::atomic<TimeUs> exhausted_at_us_ = INT64_MIN;
   std::atomic<TimeUs> has_space_until_us_ = INT64_MIN;
 };
 

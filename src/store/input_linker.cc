@@ -29,6 +29,10 @@ namespace {
 // after the kernel has revoked a lease whose break was not handled within /proc/sys/fs/lease-break-time.
 bool has_lease(const LeasedFile& lease) { return ::fcntl(lease.descriptor.get(), F_GETLEASE) == F_RDLCK; }
 
+// Whether a process waits in open(2) for the break of the lease. Such a process already counts as a writer, which
+// makes the kernel refuse a read lease. An open with O_NONBLOCK, as that of truncate(1), has failed instead.
+bool has_blocked_writer(const LeasedFile& lease) { return ::fcntl(lease.descriptor.get(), F_SETLEASE, F_RDLCK) != 0; }
+
 std::vector<InputLinks*> list_running_users(const LeasedFile& lease) {
   std::vector<InputLinks*> users = lease.users;
   std::erase_if(users, [](const InputLinks* user) { return user->phase != InputLinks::Phase::kRunning; });
@@ -79,6 +83,8 @@ std::shared_ptr<LeasedFile> InputLinker::find_or_add_lease(const std::shared_ptr
 
 bool InputLinker::link_file(const std::shared_ptr<SharedFile>& file, const std::string& path, int64_t modified_at_ns,
                             InputLinks& links) {
+  // Its pages could turn into zeros while the attempt reads them. A copy is verified as it is made.
+  if (!check_writeback(*file, -1).ok()) return false;
   const std::shared_ptr<LeasedFile> lease = find_or_add_lease(file);
   std::unique_lock<std::mutex> lock;
   if (lease != nullptr) {
@@ -131,10 +137,17 @@ void InputLinker::check_links(InputLinks& links) {
     break_lease_if_pending(*lease);
     const std::lock_guard lock(lease->mutex);
     check_attributes(*lease, &links);
+    const bool is_user = std::ranges::count(lease->users, &links) > 0;
+    if (is_user && !check_writeback(*lease->file, lease->descriptor.get()).ok()) {
+      mark_damaged(*lease->file);
+      invalidate_user(links);
+    }
   }
   for (const auto& [file, path, watch] : links.watched_links) {
+    const FileDescriptor descriptor(::open(file->path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    const bool is_stored = check_writeback(*file, descriptor.get()).ok();
     // The task may have removed its link, and the store may have deleted the replica.
-    if (watch->is_unchanged(path) || watch->is_unchanged(file->path)) continue;
+    if (is_stored && (watch->is_unchanged(path) || watch->is_unchanged(file->path))) continue;
     mark_damaged(*file);
     invalidate_user(links);
   }
@@ -180,6 +193,8 @@ void InputLinker::break_lease_if_pending(LeasedFile& lease) {
   if (std::exchange(lease.is_broken, true)) return;
   SharedFile& file = *lease.file;
   file.is_damaged = true;
+  // Asked before and after the copy: a failing open is a writer for a moment, and a blocking one may follow it.
+  bool has_failed_open = !has_blocked_writer(lease);
   absl::Status status;
   if (file.is_replica) {
     status = callbacks_.claim_unreserved(file.digest.size_bytes);
@@ -188,12 +203,16 @@ void InputLinker::break_lease_if_pending(LeasedFile& lease) {
     if (absl::IsDataLoss(status)) mark_damaged(file);
   }
 
+  has_failed_open = has_failed_open || !has_blocked_writer(lease);
+  const bool is_intact = check_writeback(file, lease.descriptor.get()).ok();
+
   // The writer is blocked, so if only one user is running, it is the writer and may keep the inode.
   const std::vector<InputLinks*> running_users = list_running_users(lease);
   for (InputLinks* user : lease.users) {
     user->was_input_opened_for_writing = true;
     const bool is_writer = !user->is_behind_overlay && running_users == std::vector{user};
-    if (user->phase != InputLinks::Phase::kFinished && !(status.ok() && is_writer)) invalidate_user(*user);
+    if (user->phase != InputLinks::Phase::kFinished && !(status.ok() && is_writer && is_intact && !has_failed_open))
+      invalidate_user(*user);
   }
   // Without a copy, the lease protects the replica until the invalidated attempts have been killed.
   if (status.ok()) lease.descriptor.reset();

@@ -134,7 +134,11 @@ absl::Status replay_log_segment(JobId job, const std::filesystem::path& path) {
     rest.remove_prefix(line_end + 1 + bytes.size());
 
     const std::filesystem::path replica_path = path.parent_path() / file_name;
-    if (hash_file(replica_path).value_or(FileDigest{UINT64_MAX}) == digest) continue;
+    if (hash_file(replica_path).value_or(FileDigest{UINT64_MAX}) == digest) {
+      // The pages may be clean after a failed writeback, and the next sync would then not write them.
+      const absl::StatusOr<FileDescriptor> file = open_file(replica_path, O_WRONLY | O_NONBLOCK);
+      if (file.ok() && write_all(file->get(), bytes).ok()) continue;
+    }
     HANDOFF_RETURN_IF_ERROR(remove_recursively(replica_path));
     HANDOFF_RETURN_IF_ERROR(write_file(replica_path, bytes, kReplicaMode));
   }

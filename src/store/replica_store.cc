@@ -13,6 +13,7 @@
 #include "base/parallel.h"
 #include "base/random.h"
 #include "store/replica_log.h"
+#include "store/writeback.h"
 
 namespace handoff::worker {
 namespace {
@@ -87,6 +88,11 @@ absl::StatusOr<FileDigest> hash_from_disk(int descriptor) {
     offset += count;
   }
   return FileDigest{size_bytes, hasher.get_checksum()};
+}
+
+bool is_lost_on_disk(const SharedFile& replica) {
+  const absl::StatusOr<FileDescriptor> file = open_replica(replica.path);
+  return file.ok() && hash_from_disk(file->get()).value_or(FileDigest{UINT64_MAX}) != replica.digest;
 }
 
 // Copies the whole file at `descriptor` to `path`, which is absent after a failure.
@@ -175,7 +181,8 @@ absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& re
   // A process that was killed leaves complete replicas that are not synced.
   const std::vector<absl::Status> statuses = sync_replicas(ids);
   for (size_t index = 0; index < ids.size(); ++index) {
-    if (!statuses[index].ok() && is_corrupt(ids[index])) {
+    // The next start would repeat the sync, which then succeeds without the bytes.
+    if (!statuses[index].ok() && (is_corrupt(ids[index]) || is_lost_on_disk(*find_replica(ids[index])))) {
       delete_replica(ids[index]).IgnoreError();
       continue;
     }
@@ -229,6 +236,7 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
   // A read lease is granted only while no process has the file open for writing.
   if (!must_copy && !is_symbolic_link && status.st_nlink == 1 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0) {
     HANDOFF_ASSIGN_OR_RETURN(digest, hash_file(file.get()));
+    HANDOFF_RETURN_IF_ERROR(take_writeback_error(file.get(), path));
     const std::string replica_path = get_path({id, digest});
     if (rename_file(path, replica_path).ok()) {
       if (::fcntl(file.get(), F_GETLEASE) == F_RDLCK) {
@@ -245,6 +253,10 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
   }
   if (claim_disk) HANDOFF_RETURN_IF_ERROR(claim_disk(status.st_size));
   HANDOFF_ASSIGN_OR_RETURN(digest, copy_to_file(file.get(), get_path({id})));
+  if (const absl::Status source_status = take_writeback_error(file.get(), path); !source_status.ok()) {
+    ::unlink(get_path({id}).c_str());
+    return source_status;
+  }
   HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path({id, digest})));
   verifier_.record_hash(register_replica({id, digest}), FileVerifier::HashedOn::kWrite);
   return digest;
@@ -271,7 +283,10 @@ absl::Status ReplicaStore::rename_replica(const ObjectId& old_id, const ObjectId
   if (!replica) return absl::NotFoundError("the replica is not complete");
   HANDOFF_RETURN_IF_ERROR(make_job_directory(id.job).status());
   HANDOFF_RETURN_IF_ERROR(rename_file(replica->path, get_path({id, replica->digest, is_cache})));
-  register_replica({id, replica->digest, is_cache});
+  const std::shared_ptr<SharedFile> renamed = register_replica({id, replica->digest, is_cache});
+  const absl::Status writeback_error = check_writeback(*replica, -1);
+  if (const std::lock_guard lock(renamed->writeback_mutex); !writeback_error.ok())
+    renamed->writeback_error = writeback_error;
   return delete_replica(old_id);
 }
 
@@ -293,16 +308,18 @@ std::vector<absl::Status> ReplicaStore::sync_replicas(std::span<const ObjectId> 
   while (statuses.size() < ids.size()) {
     // Starting every write before the first wait lets the disk and the file system's journal batch them.
     std::vector<absl::StatusOr<FileDescriptor>> files;
+    std::vector<std::shared_ptr<SharedFile>> replicas;
     for (const ObjectId& id :
          ids.subspan(statuses.size(), std::min(ids.size() - statuses.size(), kMaxOpenFilesPerSync))) {
-      const std::shared_ptr<SharedFile> replica = find_replica(id);
+      const std::shared_ptr<SharedFile> replica = replicas.emplace_back(find_replica(id));
       files.push_back(replica ? open_replica(replica->path) : absl::NotFoundError("the replica is not complete"));
       if (files.back().ok()) ::sync_file_range(files.back()->get(), 0, 0, SYNC_FILE_RANGE_WRITE);
     }
     const size_t first_index = statuses.size();
     statuses.resize(first_index + files.size());
     run_in_parallel(files.size(), files.size() / kFilesPerSyncThread, [&](size_t index) {
-      statuses[first_index + index] = files[index].ok() ? sync_file(files[index]->get()) : files[index].status();
+      statuses[first_index + index] =
+          files[index].ok() ? sync_shared_file(*replicas[index], files[index]->get()) : files[index].status();
     });
   }
   std::map<JobId, absl::Status> directory_statuses;
@@ -327,7 +344,7 @@ absl::Status ReplicaStore::promote_replica(const ObjectId& id) {
   const std::shared_ptr<SharedFile> replica = find_replica(id);
   if (!replica) return absl::NotFoundError("the replica is not complete");
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_replica(replica->path));
-  HANDOFF_RETURN_IF_ERROR(sync_file(file.get()));
+  HANDOFF_RETURN_IF_ERROR(sync_shared_file(*replica, file.get()));
   HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest, hash_from_disk(file.get()));
   {
     const std::lock_guard lock(mutex_);

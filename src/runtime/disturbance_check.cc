@@ -1,0 +1,78 @@
+#include "runtime/disturbance_check.h"
+
+#include <fmt/format.h>
+
+#include "protocol/attempt_exit.h"
+#include "worker/context.h"
+
+namespace handoff::worker {
+namespace {
+
+// A command that reports ENOSPC may have removed its partial output, so it is believed below this much free space.
+constexpr uint64_t kNearlyFullFileSystemBytes = 1 << 30;
+constexpr TimeUs kFullDiskMemoryUs = 5 * kSecond;
+// A signal for all processes may reach a task before the supervisor. A failure waits this long for the latter, and
+// longer if such a signal has ended a process. A success waits only if the worker has just had a signal.
+constexpr TimeUs kFailureGraceUs = 250 * kMillisecond;
+constexpr TimeUs kSignalGraceUs = 500 * kMillisecond;
+constexpr TimeUs kSignalPollIntervalUs = 10 * kMillisecond;
+// The age at which Linux writes a dirty page by default. The files of a shorter attempt rarely reach the disk, and a
+// sync of the file system would cost more than the attempt.
+constexpr TimeUs kMinAgeForSyncUs = 30 * kSecond;
+
+}  // namespace
+
+void DisturbanceCheck::check_exit(Sandbox& sandbox, bool has_terminated_process, pb::AttemptExit& exit) const {
+  const bool succeeded = exit.outcome() == pb::OUTCOME_SUCCEEDED;
+  if (succeeded) {
+    free_space_.measure_bytes();
+    if (free_space_.was_exhausted_since(sandbox.started_at_us)) {
+      exit.set_outcome(pb::OUTCOME_DISK_FULL);
+      exit.set_was_file_system_full(true);
+      exit.set_message("the command exited with code 0, but the worker's file system was full while it ran");
+    }
+  } else {
+    excuse_by_full_disk(sandbox, exit);
+  }
+
+  const TimeUs deadline_us = has_terminated_process ? get_time_us() + kSignalGraceUs
+                             : succeeded            ? worker_signaled_at_us_ + kSignalGraceUs
+                                                    : get_time_us() + kFailureGraceUs;
+  while (!supervisor_.was_signaled_since(sandbox.started_at_us)) {
+    if (get_time_us() >= deadline_us || sandbox.process.wait_for_kill(kSignalPollIntervalUs)) return;
+  }
+  exit.set_outcome(pb::OUTCOME_KILLED);
+  exit.set_follows_signal(true);
+  exit.set_message("the command ended after all processes of its worker had received a signal to exit");
+}
+
+void DisturbanceCheck::excuse_by_full_disk(const Sandbox& sandbox, pb::AttemptExit& exit) const {
+  const uint64_t free_bytes = free_space_.measure_bytes();
+  const bool reports_no_space =
+      exit.stderr_tail().find("No space left on device",
+                              subtract_saturating(exit.stderr_tail().size(), kLogTailBytes)) != std::string::npos;
+  if (!free_space_.was_full_since(std::min(sandbox.created_at_us, get_time_us() - kFullDiskMemoryUs)) &&
+      !(reports_no_space && free_bytes < kNearlyFullFileSystemBytes)) {
+    return;
+  }
+  exit.set_was_file_system_full(true);
+  if (exit.outcome() == pb::OUTCOME_DISK_FULL) return;
+  exit.set_outcome(pb::OUTCOME_DISK_FULL);
+  exit.set_message(
+      fmt::format("the command failed while the worker's file system was full; {} bytes are free now", free_bytes));
+}
+
+bool DisturbanceCheck::needs_sync(const Sandbox& sandbox) const {
+  return !skip_sync_ && !sandbox.staged.overlay && get_time_us() - sandbox.created_at_us >= kMinAgeForSyncUs;
+}
+
+absl::Status DisturbanceCheck::check_writeback(const Sandbox& sandbox) const {
+  if (const std::lock_guard lock(sandbox.puts_mutex); !sandbox.put_source_error.ok()) return sandbox.put_source_error;
+  HANDOFF_RETURN_IF_ERROR(writeback_.find_error_since(sandbox.created_at_us));
+  if (sandbox.staged.overlay) return sandbox.staged.overlay->check_writeback();
+  return take_writeback_errors(sandbox.path, [&links = sandbox.links](const struct stat& status) {
+    return !links.inodes.contains(status.st_ino) || links.was_input_opened_for_writing;
+  });
+}
+
+}  // namespace handoff::worker
