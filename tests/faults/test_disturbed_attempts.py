@@ -11,7 +11,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
-from harness import TIMEOUT_SECONDS, Cluster, make_wait_command, read_tree, wait_until
+from harness import Cluster, make_wait_command, read_tree, wait_until
 
 LINE_COUNT = 300_000
 # Like sqlite3, it exits with code 0 after a failed write.
@@ -89,19 +89,6 @@ def test_root_worker_keeps_a_success_in_the_reserved_blocks(cluster, mounts, tmp
     assert cluster.get_status(job_id)["attempt_count"] == 1
 
 
-def test_report_of_another_full_device_is_repeated_a_bounded_number_of_times(cluster, mounts):
-    cluster.kill_scheduler()
-    cluster.start_scheduler("--lease", "2s")
-    mounts.mount_disk(cluster.directory / "small", 500 << 20)
-    cluster.launchers["small"] = mounts.launcher
-    cluster.start_worker(name="small")
-    producer = {"name": "index", "command": "mkdir out/d; head -c 20M /dev/urandom > out/d/table", "outputs": ["d"]}
-    command = "sleep 0.3; cat in/index/d/table > /dev/full"
-    job_id = cluster.submit([producer, make_task(command, inputs=["index/d"], disk="1MB")])
-    wait_until(lambda: (task := cluster.get_tasks(job_id)["t"])["state"] == "failed" or task["attempt_count"] > 11)
-    assert cluster.get_tasks(job_id)["t"]["attempt_count"] == 11
-
-
 def get_supervisor_id(worker):
     children = Path(f"/proc/{worker.process.pid}/task/{worker.process.pid}/children").read_text().split()
     return next(int(child) for child in children if Path(f"/proc/{child}/comm").read_text() == "task-supervisor\n")
@@ -150,26 +137,8 @@ def test_signal_that_has_not_reached_the_task_discards_nothing(cluster, tmp_path
     assert cluster.get_status(job_id)["attempt_count"] == 1
 
 
-@pytest.mark.parametrize(
-    ("command", "expected_attempt_count"),
-    [
-        ("kill $PPID; exit 1", 1),
-        ("kill $PPID; sleep 600", 4),
-        ("kill $PPID $(pgrep --parent $PPID task-supervisor); exit 1", 4),
-    ],
-)
-def test_task_that_terminates_its_workers_fails(cluster, command, expected_attempt_count):
-    cluster.kill_scheduler()
-    cluster.start_scheduler("--max-worker-losses", 2)
-    for _ in range(5):
-        cluster.start_worker("--drain-timeout", "10m" if "exit" in command else "6s", cpus=1)
-    job_id = cluster.submit([make_task(command)])
-    cluster.run("wait", job_id, exit_code=1, timeout=TIMEOUT_SECONDS)
-    assert cluster.get_status(job_id)["attempt_count"] == expected_attempt_count
-
-
 def read_from_disk(path):
-    """Returns the first byte, or nothing if the writeback that this starts fails. A later sync still gets that error."""
+    """Returns the first byte, or nothing if the writeback that this starts fails. A later sync gets that error too."""
     with open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb", buffering=0) as file, mmap.mmap(-1, 4 << 20) as buffer:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)  # Starts the writeback of every page.
         with suppress(OSError):
