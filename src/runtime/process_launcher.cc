@@ -268,6 +268,7 @@ ProcessLauncher::Orphans ProcessLauncher::collect_orphans_of(const ProcessHandle
       if (reap_orphan(orphan, owner)) {
         has_reaped = has_reaped || owner == nullptr || owner->handle == handle;
       } else if (owner == nullptr) {
+        if (supervisor_.get_foreign_processes().contains_process(orphan)) continue;
         orphans.has_unknown_processes = true;
         const auto may_own_orphan = [started_at_us = read_start_time(orphan)](const Run& run) {
           return run.handle != nullptr && run.started_at_us <= started_at_us.value_or(run.started_at_us);

@@ -62,8 +62,8 @@ class ProcessHandle {
 };
 
 // Makes this process a child subreaper. Thread-safe. There is at most one instance, and the main thread has no other
-// children than orphans and the supervisor. Signal handlers must not be installed, because a child shares the memory
-// of the process until it executes its program.
+// children than orphans, the supervisor and ForeignProcesses. Signal handlers must not be installed, because a child
+// shares the memory of the process until it executes its program.
 class ProcessLauncher {
  public:
   // Tasks get `descriptor_limit` as their RLIMIT_NOFILE.

@@ -60,6 +60,7 @@ absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count,
   if (memory == MAP_FAILED) return make_errno_status(errno, "cannot map the supervisor's table");
   std::unique_ptr<Supervisor> supervisor(new Supervisor(tags, std::move(on_exit)));
   supervisor->worker_ = ::getpid();
+  supervisor->foreign_processes_ = ForeignProcesses::record_descendants();
   supervisor->shared_memory_ = {static_cast<std::byte*>(memory), size_bytes};
   supervisor->shared_ = new (memory) SharedState;
   supervisor->slots_ = {new (supervisor->shared_ + 1) std::atomic<pid_t>[slot_count], slot_count};
@@ -201,7 +202,7 @@ void Supervisor::update_group_sockets() {
   if (sessions.empty() || ::getppid() != worker_) return;
   // A task's first process is in the worker's session and group until it calls setsid.
   const ProcessSet other_sessions = {-1, ::getsid(worker_), ::getpid()};
-  for (pid_t process : list_process_trees({worker_})) {
+  for (pid_t process : foreign_processes_.list_own_processes(worker_)) {
     if (other_sessions.contains(::getsid(process))) continue;
     const pid_t group = ::getpgid(process);
     if (group <= 0 || sessions.contains(group) || group_sockets_.contains(group)) continue;
@@ -221,9 +222,10 @@ ProcessSet Supervisor::signal_tasks(int signal_number) const {
     return !tags_.find_slot(process) && !sessions.contains(::getsid(process)) &&
            !group_sockets_.contains(::getpgid(process));
   });
-  // The worker adopts the orphans of its tasks, including those that have changed both their session and their tag.
-  if (worker_ != 0 && (::getppid() == worker_ || ::getpid() == worker_)) roots.push_back(worker_);
   ProcessSet processes = list_process_trees(std::move(roots));
+  // The worker adopts the orphans of its tasks, including those that have changed both their session and their tag.
+  if (worker_ != 0 && (::getppid() == worker_ || ::getpid() == worker_))
+    processes.merge(foreign_processes_.list_own_processes(worker_));
   processes.erase(worker_);
   processes.erase(::getpid());
   for (pid_t process : processes) {

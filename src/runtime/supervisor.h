@@ -15,6 +15,7 @@
 #include "base/file_descriptor.h"
 #include "base/status.h"
 #include "runtime/disk_watchdog.h"
+#include "runtime/foreign_processes.h"
 #include "runtime/process_tag.h"
 #include "runtime/process_tree.h"
 
@@ -60,6 +61,7 @@ class Supervisor {
   }
 
   const ProcessTags& get_tags() const { return tags_; }
+  const ForeignProcesses& get_foreign_processes() const { return foreign_processes_; }
   pid_t get_process_id() const { return process_id_; }
   // Becomes readable if the supervisor dies.
   int get_descriptor() const { return socket_.get(); }
@@ -93,6 +95,7 @@ class Supervisor {
   const ProcessTags tags_;
   const ExitHandler on_exit_;
   pid_t worker_ = 0;
+  ForeignProcesses foreign_processes_;
   std::span<std::byte> shared_memory_;
   SharedState* shared_ = nullptr;
   std::span<std::atomic<pid_t>> slots_;
