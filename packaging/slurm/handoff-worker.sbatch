@@ -10,13 +10,32 @@
 #SBATCH --ntasks 1
 set -euo pipefail
 
-directory=$(mktemp -d "${HANDOFF_SCRATCH:-${TMPDIR:-/tmp}}/handoff-XXXXXX")
+# Tasks may have left read-only directories, or mounts, whose files are not the worker's.
+remove_tree() {
+  if findmnt --list --noheadings --output TARGET | grep --fixed-strings "/${1##*/}/" > /dev/null; then
+    find "$1" -mindepth 1 -type d -exec mountpoint --quiet {} \; -prune \
+      -o -type d -exec chmod u+rwX {} \; -o -exec rm -f {} +
+  else
+    rm -rf "$1" 2> /dev/null || { chmod -R u+rwX "$1" && rm -rf "$1"; }
+  fi
+}
 
-# The worker's supervisor holds the lock until the tasks are dead. They may have left read-only directories.
+# The script locks its directory before the worker starts. An unlocked one with a worker's files was left by a crash.
+prefix=${HANDOFF_SCRATCH:-${TMPDIR:-/tmp}}/handoff-$SLURMD_NODENAME
+for directory in "$prefix"-slurm-??????; do
+  [[ -O $directory && ! -L $directory && -e $directory/identity ]] || continue
+  exec 9< "$directory" || continue
+  if flock --nonblock 9 && flock --nonblock "$directory/lock" true; then remove_tree "$directory" || true; fi
+done
+directory=$(mktemp -d "$prefix-slurm-XXXXXX")
+exec 9< "$directory"
+flock 9
+
+# The worker's supervisor holds its lock until the tasks are dead.
 remove_directory() {
   trap '' TERM
   flock --wait 1 "$directory/lock" true || true
-  rm -rf "$directory" 2> /dev/null || { chmod -R u+rwX "$directory" && rm -rf "$directory"; }
+  remove_tree "$directory"
 }
 trap remove_directory EXIT
 
@@ -27,8 +46,10 @@ memory_mib=${SLURM_MEM_PER_NODE:-$((${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_ON_NODE
 
 # The worker is to have exited this long before Slurm ends the allocation.
 margin_seconds=15
-if [[ $(squeue --noheader --job "$SLURM_JOB_ID" --Format TimeLimit | head -n 1) != UNLIMITED* ]]; then
-  end_time=$(SLURM_TIME_FORMAT=%s squeue --noheader --job "$SLURM_JOB_ID" --Format EndTime | head -n 1)
+# The last element of an array has the id of the whole array.
+job=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
+if [[ $(squeue --noheader --job "$job" --Format TimeLimit) != UNLIMITED* ]]; then
+  end_time=$(SLURM_TIME_FORMAT=%s squeue --noheader --job "$job" --Format EndTime)
   options+=(--time-limit "$((end_time - $(date +%s) - margin_seconds))s")
 fi
 
@@ -40,7 +61,7 @@ kill_wait_seconds=$(scontrol show config | awk '$1 == "KillWait" { print $3 }')
 echo "handoff worker ${options[*]} $*"
 is_cancelled=false
 trap is_cancelled=true TERM
-handoff worker "${options[@]}" "$@" &
+handoff worker "${options[@]}" "$@" 9<&- &
 worker_id=$!
 wait "$worker_id" && exit || exit_code=$?
 $is_cancelled || exit "$exit_code"

@@ -1,0 +1,81 @@
+"""The Slurm script's handling of its directory and of arrays, with scripts in place of Slurm's commands."""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, wait_until
+
+# Job 7 is the whole array, whose first element is about to end. 7_2 is its last element.
+SQUEUE = """#!/bin/bash
+[[ $* == *TimeLimit* ]] && { echo 10:00; exit; }
+[[ $* == *"--job 7_2 "* ]] || date +%s
+echo $(($(date +%s) + 600))
+"""
+
+
+@pytest.fixture
+def start_allocation(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=0)
+    (tmp_path / "scratch").mkdir()
+    for name, text in {"squeue": SQUEUE, "scontrol": "#!/bin/sh\necho 'KillWait = 30 sec'\n"}.items():
+        (tmp_path / name).write_text(text)
+        (tmp_path / name).chmod(0o755)
+    environment = cluster.environment | {
+        "PATH": f"{tmp_path}:{BINARY.parent}:{os.environ['PATH']}",
+        "HANDOFF_SCRATCH": str(tmp_path / "scratch"),
+        "SLURMD_NODENAME": "node",
+        "SLURM_CPUS_ON_NODE": "1",
+        "SLURM_ARRAY_JOB_ID": "7",
+        "SLURM_ARRAY_TASK_ID": "2",
+    }
+    processes = []
+
+    def start(*prefix):
+        """Returns the process and the directory of its worker."""
+        job_id = str(7 + len(processes))
+        command = [*prefix, "bash", REPOSITORY / "packaging/slurm/handoff-worker.sbatch", "--listen", "127.0.0.1:0"]
+        job_environment = environment | {"SLURM_JOB_ID": job_id}
+        processes.append(subprocess.Popen(command, env=job_environment, stdout=subprocess.PIPE, start_new_session=True))
+        options = re.search(r"--directory (\S+) .*--time-limit (\S+)s ", processes[-1].stdout.readline().decode())
+        assert int(options[2]) > 400, "the end time is that of this element of the array"
+        cluster.wait_for_workers([f"node-{job_id}"])
+        return processes[-1], Path(options[1])
+
+    yield cluster, start
+    for process in processes:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.communicate()
+
+
+def test_next_allocation_removes_only_the_directory_of_a_crashed_one(start_allocation):
+    _, start = start_allocation
+    _, live_directory = start()
+    crashed, crashed_directory = start()
+    os.killpg(crashed.pid, signal.SIGKILL)
+    crashed.wait()
+    subprocess.run(["flock", crashed_directory / "lock", "true"], check=True)  # Waits for the supervisor.
+    start()
+    assert not crashed_directory.exists()
+    assert (live_directory / "identity").exists()
+
+
+@pytest.mark.skipif(subprocess.run(["unshare", "--mount", "true"]).returncode != 0, reason="needs a mount namespace")
+def test_files_behind_a_mount_survive_the_cleanup(start_allocation, tmp_path):
+    cluster, start = start_allocation
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/reads.fq").write_text("ACGT")
+    allocation, directory = start("unshare", "--mount")
+    command = f"mkdir reads; mount --bind {tmp_path}/data reads; touch scratch {tmp_path}/started; sleep 600"
+    job_id = cluster.submit([{"name": "t", "command": command}])
+    wait_until((tmp_path / "started").exists)
+    os.kill(int(Path(f"/proc/{allocation.pid}/task/{allocation.pid}/children").read_text()), signal.SIGKILL)
+    allocation.wait(TIMEOUT_SECONDS)
+    cluster.run("cancel", job_id)
+    assert (tmp_path / "data/reads.fq").read_text() == "ACGT"
+    assert [path for path in directory.rglob("*") if not path.is_dir()] == []
