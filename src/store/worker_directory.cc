@@ -16,7 +16,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kDirectoryVersion = 1;
+// Version 2 has the same files. It keeps out the releases that delete a promoted cache copy as a stray file.
+constexpr uint64_t kDirectoryVersion = 2;
 constexpr std::string_view kJobKeyPrefix = "job_";
 // The supervisor of a dead worker holds the lock until it has killed that worker's tasks.
 constexpr TimeUs kLockTimeoutUs = 2 * kSecond;
@@ -37,9 +38,9 @@ absl::StatusOr<Identity> read_identity(const fs::path& path) {
     return fields.contains(key) && absl::SimpleAtoi(fields.at(key), value);
   };
   uint64_t version = 0;
-  if (parse_field("version", &version) && version != kDirectoryVersion) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} has version={}, and this program reads version={}", path.string(), version, kDirectoryVersion));
+  if (parse_field("version", &version) && version > kDirectoryVersion) {
+    return absl::FailedPreconditionError(fmt::format("{} has version={}, and this program reads versions 1 to {}",
+                                                     path.string(), version, kDirectoryVersion));
   }
   Identity identity;
   if (version == 0 || !parse_field("worker_id", &identity.worker_id) ||

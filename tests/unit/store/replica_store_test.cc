@@ -206,7 +206,7 @@ TEST_F(StoreTest, DirectoryKeepsIdentityUntilReset) {
 TEST_F(StoreTest, DirectoryWithForeignFilesOrOtherVersionIsRefused) {
   const std::string replica_path = get_replica_path(add_replica(1, "bytes"));
   EXPECT_TRUE(absl::IsFailedPrecondition(open_worker_directory(directory_.get_path(), false).status()));
-  ASSERT_OK(write_file(directory_ / "identity", "version=2\n"));
+  ASSERT_OK(write_file(directory_ / "identity", "version=3\n"));
   EXPECT_TRUE(absl::IsFailedPrecondition(open_worker_directory(directory_.get_path(), false).status()));
   EXPECT_TRUE(fs::exists(replica_path));
 }
