@@ -1,5 +1,6 @@
 #include "base/log.h"
 
+#include <google/protobuf/stubs/logging.h>
 #include <spdlog/logger.h>
 #include <spdlog/sinks/base_sink.h>
 #include <unistd.h>
@@ -101,7 +102,13 @@ StderrSink& get_sink() { return static_cast<StderrSink&>(*get_logger().sinks().f
 
 }  // namespace
 
-AsyncLogScope::AsyncLogScope() { get_sink().start_queueing(); }
+AsyncLogScope::AsyncLogScope() {
+  // By default, libprotobuf writes to stderr on the thread that parses a message.
+  google::protobuf::SetLogHandler([](google::protobuf::LogLevel, const char*, int, const std::string& message) {
+    log_warning("protobuf: {}", message);
+  });
+  get_sink().start_queueing();
+}
 
 AsyncLogScope::~AsyncLogScope() { get_sink().stop_queueing(); }
 

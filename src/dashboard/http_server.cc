@@ -13,6 +13,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/log.h"
 #include "net/socket.h"
 
 namespace handoff {
@@ -82,6 +83,8 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::listen(const Address& ad
 HttpServer::HttpServer(Identity identity, Handler handler)
     : identity_(std::move(identity)), handler_(std::move(handler)), base_(event_base_new()), http_(evhttp_new(base_)) {
   HANDOFF_CHECK(base_ != nullptr && http_ != nullptr, "cannot initialize libevent");
+  // By default, libevent writes to stderr, which may block.
+  event_set_log_callback([](int, const char* message) { log_warning("libevent: {}", message); });
   evhttp_set_allowed_methods(http_, EVHTTP_REQ_GET | EVHTTP_REQ_HEAD);
   evhttp_set_timeout(http_, kTimeoutSeconds);
   evhttp_set_max_headers_size(http_, kMaxHeaderBytes);

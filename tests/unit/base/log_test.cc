@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <google/protobuf/stubs/common.h>
+#include <google/protobuf/stubs/logging.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -55,6 +57,14 @@ TEST(LogDeathTest, ChildProcessLogsAfterTheScopeOfItsParentHasEnded) {
   };
   log_in_scope("parent line");
   EXPECT_EXIT((log_in_scope("child line"), _exit(0)), testing::ExitedWithCode(0), "child line");
+}
+
+TEST(LogDeathTest, ProtobufLogsThroughTheQueue) {
+  const auto log_in_scope = [] {
+    const AsyncLogScope async_log;
+    GOOGLE_LOG(ERROR) << "invalid UTF-8";
+  };
+  EXPECT_EXIT((log_in_scope(), _exit(0)), testing::ExitedWithCode(0), "warning: protobuf: invalid UTF-8");
 }
 
 TEST(LogDeathTest, FailedCheckEndsTheProcessWhileStderrIsBlocked) {
