@@ -75,7 +75,10 @@ CommandResult run_schedulers_command(const CommonArguments& common) {
       if (!row.dashboard_url().empty()) *row.mutable_dashboard_url() += "?token=" + derive_group_token(access.secret);
     }
   } else {
-    const absl::Status status = SchedulerClient(access).connect();
+    // A follower of a group completes the handshake too, but answers no request.
+    pb::ClientRequest request;
+    request.mutable_workers();
+    const absl::Status status = SchedulerClient(access).call(request).status();
     if (absl::IsUnauthenticated(status)) return status;
     rows.push_back(describe_member(access.schedulers.front(), nullptr));
     if (status.ok()) rows.back().set_state("leader");
@@ -100,7 +103,9 @@ CommandResult run_cluster_start_command(const CommonArguments& common, const Loc
     if (path != own_path) print_notice("using the address and the secret of the existing access file " + path.string());
   }
   HANDOFF_ASSIGN_OR_RETURN(const Access access, start_local_cluster(options, previous_access));
-  if (!has_entry(named_path)) {
+  // A copy from before the cluster became a group has only the first address.
+  const absl::StatusOr<Access> copy = read_access_file(named_path);
+  if (!has_entry(named_path) || (copy.ok() && copy->secret == access.secret && copy->is_group() != access.is_group())) {
     if (const absl::Status status = write_access_file(named_path, access); !status.ok()) {
       print_notice(get_message(status));
     }
@@ -127,7 +132,7 @@ CommandResult run_cluster_stop_command(const CommonArguments& common, const fs::
   HANDOFF_ASSIGN_OR_RETURN(const fs::path path,
                            directory.empty() ? get_access_path(common) : get_cluster_access_path(directory));
   HANDOFF_ASSIGN_OR_RETURN(const Access access, read_access_file(path));
-  HANDOFF_RETURN_IF_ERROR(stop_local_cluster(access));
+  HANDOFF_RETURN_IF_ERROR(stop_local_cluster(access, directory));
   if (common.print_json) print_output(format_json(describe_cluster(path, access)));
   return kExitSuccess;
 }

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -27,6 +28,7 @@ constexpr TimeUs kStartTimeoutUs = 120 * kSecond;
 constexpr TimeUs kExitTimeoutUs = 10 * kSecond;
 constexpr std::string_view kReadyMessage = "ready";
 constexpr size_t kMaxMessageBytes = 4096;
+constexpr int kStopRequestTimeoutMs = 10'000;
 
 // Returns whether `condition` became true within `timeout_us`.
 bool wait_until(const std::function<bool()>& condition, TimeUs timeout_us) {
@@ -55,6 +57,7 @@ class Launcher {
   Launcher(const LocalClusterOptions& options, const Access& access) : options_(options), client_(access) {}
 
   absl::Status start_processes(const Access& access) {
+    HANDOFF_RETURN_IF_ERROR(write_access_file(get_cluster_access_path(options_.directory), access));
     // The supervisors and tasks of a killed worker become children, so their exit can be awaited.
     prctl(PR_SET_CHILD_SUBREAPER, 1);
     for (size_t index = 0; index < access.schedulers.size(); ++index) {
@@ -157,8 +160,9 @@ class Launcher {
   fs::path exited_log_path_;
 };
 
-// Blocks until a process of this user or of root connects to `listener`. The connection stays open until the exit.
-void wait_for_stop_request(int listener, Launcher& launcher) {
+// Blocks until a process of this user or of root connects to `listener`, and sends this cluster's directory id or none.
+// The connection stays open until the exit.
+void wait_for_stop_request(int listener, const std::string& directory_id, Launcher& launcher) {
   while (true) {
     launcher.reap_children();
     pollfd request{listener, POLLIN};
@@ -168,6 +172,13 @@ void wait_for_stop_request(int listener, Launcher& launcher) {
     socklen_t size = sizeof(peer);
     if (getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) continue;
     if (peer.uid != geteuid() && peer.uid != 0) continue;
+    pollfd message{connection.get(), POLLIN};
+    poll(&message, 1, kStopRequestTimeoutMs);
+    if (const std::string id = receive_launcher_message(connection.get(), MSG_DONTWAIT);
+        !id.empty() && id != directory_id) {
+      write_all(connection.get(), "other directory").IgnoreError();
+      continue;
+    }
     connection.release();
     return;
   }
@@ -200,13 +211,19 @@ void watch_temporary_cluster(int parent_socket, Launcher& launcher) {
     for (const int signal_number : {SIGTERM, SIGINT, SIGHUP, SIGPIPE}) sigaddset(&signals, signal_number);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   }
+  // Only the process that removes the directory creates it, so that no signal to the parent can leave it behind.
+  if (is_temporary && mkdir(options.directory.c_str(), S_IRWXU) != 0) {
+    const absl::Status status = make_errno_status(errno, "cannot create " + options.directory.string());
+    write_all(parent_socket, get_message(status)).IgnoreError();
+    _exit(0);
+  }
   Launcher launcher(options, access);
   const absl::Status status = launcher.start_processes(access);
   const bool is_reported = write_all(parent_socket, status.ok() ? kReadyMessage : get_message(status)).ok();
   if (status.ok() && is_temporary) {
     watch_temporary_cluster(parent_socket, launcher);
   } else if (status.ok() && is_reported) {
-    wait_for_stop_request(stop_listener, launcher);
+    wait_for_stop_request(stop_listener, get_directory_id(options.directory), launcher);
     launcher.drain_idle_workers();
   }
   launcher.kill_processes();
@@ -224,7 +241,6 @@ absl::StatusOr<FileDescriptor> start_launcher(const LocalClusterOptions& options
   for (Address& address : access->schedulers) {
     HANDOFF_ASSIGN_OR_RETURN(reservations.emplace_back(), reserve_port(&address));
   }
-  HANDOFF_RETURN_IF_ERROR(write_access_file(get_cluster_access_path(options.directory), *access));
   int sockets[2];
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets) != 0)
     return make_errno_status(errno, "socketpair");
@@ -243,6 +259,11 @@ absl::StatusOr<FileDescriptor> start_launcher(const LocalClusterOptions& options
   if (message == kReadyMessage) return own_socket;
   waitpid(launcher_id, nullptr, 0);
   return absl::AbortedError("cannot start the local cluster: " + message);
+}
+
+std::string get_directory_id(const fs::path& directory) {
+  struct stat status {};
+  return stat(directory.c_str(), &status) == 0 ? fmt::format("{}:{}", status.st_dev, status.st_ino) : "";
 }
 
 std::string receive_launcher_message(int socket, int flags) {

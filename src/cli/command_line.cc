@@ -1,6 +1,7 @@
 // Declares every command and option. This is the only file that includes CLI11, which is slow to compile.
 #include "cli/command_line.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -12,7 +13,9 @@
 #include "cli/commands.h"
 #include "cli/notices.h"
 #include "cli/printer.h"
+#include "job/job_error.h"
 #include "job/job_limits.h"
+#include "job/names.h"
 #include "runtime/worker_main.h"
 #include "server/server.h"
 
@@ -52,6 +55,12 @@ CLI::Option* add_text(CLI::App* command, const std::string& name, const std::str
       ->add_option_function<std::string>(
           name, [&value](const std::string& text) { value = text; }, description)
       ->type_name(type_name);
+}
+
+// For text that is sent to the scheduler, which accepts only UTF-8.
+std::string find_name_problem(const std::string& text) {
+  const char* problem = text.empty() ? nullptr : find_text_problem(text);
+  return problem == nullptr ? "" : fmt::format("{} {}", quote_text(text), problem);
 }
 
 // Returns why `text` cannot be the path of a directory, or an empty string.
@@ -115,8 +124,15 @@ std::vector<std::string> prepare_arguments(const std::vector<std::string>& argum
   return prepared;
 }
 
-// With an unset variable, `--results $DIRECTORY --dry-run` would otherwise run the job.
-void refuse_options_as_values(CLI::App* command) {
+// CLI11 would read 010 as an octal number.
+std::string normalize_decimal(const std::string& text) {
+  int64_t value = 0;
+  if (!absl::SimpleAtoi(text, &value)) throw CLI::ValidationError(text + " is not a decimal integer");
+  return std::to_string(value);
+}
+
+void add_value_checks(CLI::App* command) {
+  // With an unset variable, `--results $DIRECTORY --dry-run` would otherwise run the job.
   const auto find_problem = [command](const std::string& value) -> std::string {
     if (!value.starts_with("--") || command->get_option_no_throw(value.substr(0, value.find('='))) == nullptr)
       return "";
@@ -124,8 +140,10 @@ void refuse_options_as_values(CLI::App* command) {
   };
   for (CLI::Option* option : command->get_options()) {
     if (option->nonpositional() && !option->get_name().ends_with("-option")) option->check(find_problem);
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("INT") || type_name.starts_with("UINT")) option->transform(normalize_decimal);
   }
-  std::ranges::for_each(command->get_subcommands(std::function<bool(CLI::App*)>()), refuse_options_as_values);
+  std::ranges::for_each(command->get_subcommands(std::function<bool(CLI::App*)>()), add_value_checks);
 }
 
 class CommandLine {
@@ -143,7 +161,7 @@ class CommandLine {
     add_cluster_commands();
     add_scheduler_command();
     add_worker_command();
-    refuse_options_as_values(&app_);
+    add_value_checks(&app_);
   }
 
   int run(int argument_count, char** arguments) {
@@ -307,7 +325,8 @@ class CommandLine {
         ->check(CLI::IsMember(states));
     add_text(
         command, "--prefix", "TEXT", list_.name_prefix,
-        is_events ? "List only events of tasks whose names start with TEXT" : "List only names that start with TEXT");
+        is_events ? "List only events of tasks whose names start with TEXT" : "List only names that start with TEXT")
+        ->check(find_name_problem);
     command->add_option("--limit", list_.limit,
                         "The most rows to list; 0 is no limit (default: 1000, or 0 with --json)");
     command->add_option("--offset", list_.offset, "Continue a listing, with the value that it printed on stderr");
@@ -339,7 +358,8 @@ class CommandLine {
     logs->add_flag("--follow,!--no-follow", follow_, "With --no-follow, print a running task's output so far and exit");
     CLI::App* explain = add_command_on_job("explain", "Say why a task is waiting, has failed or was rerun",
                                            [this] { return run_explain_command(common_, job_id_, name_); });
-    for (CLI::App* command : {logs, explain}) command->add_option("TASK", name_, kTaskDescription)->required();
+    for (CLI::App* command : {logs, explain})
+      command->add_option("TASK", name_, kTaskDescription)->required()->check(find_name_problem);
     add_command_on_job("usage", "Compare run time, CPU time, peak memory and output size with what the job requested",
                        [this] { return run_usage_command(common_, job_id_); });
     add_reproduce_command();
@@ -461,14 +481,15 @@ class CommandLine {
     });
     CLI::App* drain = add_command(command, "drain", "Have a worker hand its objects to its peers and exit",
                                   [this] { return run_drain_command(common_, name_, kill_after_us_, wait_); });
-    drain->add_option("NAME", name_, "The worker's --name")->required();
+    drain->add_option("NAME", name_, "The worker's --name")->required()->check(find_name_problem);
     add_duration(drain, "--kill-after", kill_after_us_,
                  "Move the tasks that still run after this long (default: never)");
     drain->add_flag("--wait", wait_, "Return only once the worker is drained");
 
     add_text(command, "--directory", "DIR", worker_.directory, "Required. Job data lies under DIR/jobs");
-    add_text(command, "--name", "TEXT", worker_.name, "Default: the host name");
-    add_text(command, "--zone", "NAME", worker_.zone, "Its rack or site (default: learned from transfer rates)");
+    add_text(command, "--name", "TEXT", worker_.name, "Default: the host name")->check(find_name_problem);
+    add_text(command, "--zone", "NAME", worker_.zone, "Its rack or site (default: learned from transfer rates)")
+        ->check(find_name_problem);
     command->add_option("--cpus", worker_.cpus, "CPUs for tasks (default: all that the process may use)");
     add_size(command, "--memory", worker_.memory_bytes, "Memory for tasks (default: all that the process may use)");
     command->add_option("--resource", worker_.resources, "Units of a counted resource, such as gpu=2. Repeatable")

@@ -1,14 +1,18 @@
 #include "cli/local_cluster.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "base/checksum.h"
 #include "base/file.h"
+#include "base/random.h"
 #include "cli/cluster_launcher.h"
+#include "group/etcd_program.h"
 #include "runtime/machine_limits.h"
 
 namespace handoff {
@@ -59,13 +63,27 @@ absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, s
   if (listen(listener->get(), SOMAXCONN) != 0) return make_errno_status(errno, "listen");
   HANDOFF_RETURN_IF_ERROR(
       make_private_directory(options.directory, {"access", "scheduler", "scheduler.log", "worker-[0-9]*"}));
+  // Once the access file names three schedulers, the directory cannot start with one.
+  if (access->is_group()) {
+    const fs::path log_path = options.directory / "etcd-version.log";
+    const absl::Status status = find_etcd_program(log_path).status();
+    HANDOFF_RETURN_IF_ERROR(remove_recursively(log_path));
+    HANDOFF_RETURN_IF_ERROR(status);
+  }
   HANDOFF_RETURN_IF_ERROR(start_launcher(options, &*access, *listener).status());
   return *access;
 }
 
-absl::Status stop_local_cluster(const Access& access) {
+absl::Status stop_local_cluster(const Access& access, const fs::path& directory) {
   const absl::StatusOr<FileDescriptor> connection = open_stop_socket(access, &connect);
-  if (connection.ok()) wait_for_end_of_stream(connection->get());
+  if (connection.ok()) {
+    write_all(connection->get(), get_directory_id(directory)).IgnoreError();
+    shutdown(connection->get(), SHUT_WR);
+    if (!receive_launcher_message(connection->get(), 0).empty()) {
+      return absl::NotFoundError(fmt::format(
+          "no cluster runs in {}; the one with the same access file runs in another directory", directory.string()));
+    }
+  }
   if (connection.ok() && open_stop_socket(access, &connect).ok()) {
     return absl::PermissionDeniedError("the local cluster belongs to another user");
   }
@@ -76,26 +94,42 @@ absl::Status stop_local_cluster(const Access& access) {
 
 absl::StatusOr<std::unique_ptr<TemporaryCluster>> TemporaryCluster::start(LocalClusterOptions options) {
   std::error_code error;
-  std::string directory = fs::absolute(fs::temp_directory_path(error) / "handoff-XXXXXX", error);
-  if (mkdtemp(directory.data()) == nullptr) return make_errno_status(errno, "cannot create " + directory);
-  options.directory = directory;
+  const fs::path parent = fs::temp_directory_path(error);
+  if (error) return make_errno_status(error.value(), "cannot create a directory in $TMPDIR");
+  options.directory = fs::absolute(parent / ("handoff-" + generate_random_hex(4)), error);
   options.scheduler_arguments.emplace_back("--http=off");
   std::unique_ptr<TemporaryCluster> cluster(new TemporaryCluster);
   cluster->access_ = generate_loopback_access();
-  absl::StatusOr<FileDescriptor> launcher_socket = start_launcher(options, &cluster->access_, {});
-  if (!launcher_socket.ok()) remove_recursively(directory).IgnoreError();
-  HANDOFF_ASSIGN_OR_RETURN(cluster->launcher_socket_, std::move(launcher_socket));
+  HANDOFF_ASSIGN_OR_RETURN(cluster->launcher_socket_, start_launcher(options, &cluster->access_, {}));
+  cluster->directory_ = options.directory;
+  // The thread inherits the mask, and must not receive the signals that the command waits for.
+  sigset_t all_signals, signal_mask;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &signal_mask);
+  cluster->watcher_ = std::jthread(&TemporaryCluster::watch_launcher, cluster.get());
+  pthread_sigmask(SIG_SETMASK, &signal_mask, nullptr);
   return cluster;
 }
 
+void TemporaryCluster::watch_launcher() {
+  pollfd closure{launcher_socket_.get(), POLLRDHUP};
+  TEMP_FAILURE_RETRY(poll(&closure, 1, -1));
+  if (is_stopping_) return;
+  has_lost_launcher_ = true;
+  kill(getpid(), SIGTERM);
+}
+
 std::optional<std::string> TemporaryCluster::read_failure() const {
-  const std::string message = receive_launcher_message(launcher_socket_.get(), MSG_DONTWAIT);
+  std::string message = receive_launcher_message(launcher_socket_.get(), MSG_DONTWAIT);
+  if (message.empty() && has_lost_launcher_) message = "its launcher process was killed";
   return message.empty() ? std::nullopt : std::optional("the temporary cluster failed: " + message);
 }
 
 void TemporaryCluster::stop() const {
+  is_stopping_ = true;
   shutdown(launcher_socket_.get(), SHUT_WR);
   wait_for_end_of_stream(launcher_socket_.get());
+  if (has_lost_launcher_) remove_recursively(directory_).IgnoreError();
 }
 
 }  // namespace handoff

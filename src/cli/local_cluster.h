@@ -3,8 +3,10 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
+#include <thread>
 
 #include "base/file_descriptor.h"
 #include "cli/commands.h"
@@ -26,11 +28,12 @@ uint64_t get_memory_share(uint32_t worker_count);
 absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, std::optional<Access> access);
 
 // Returns once the processes of the cluster that start_local_cluster started with `access` have exited. Jobs that have
-// not ended continue when the cluster is started again. Returns kNotFound if no such cluster runs.
-absl::Status stop_local_cluster(const Access& access);
+// not ended continue when the cluster is started again. Returns kNotFound if no such cluster runs, or if `directory` is
+// neither empty nor that cluster's.
+absl::Status stop_local_cluster(const Access& access, const std::filesystem::path& directory);
 
 // A cluster in a temporary directory. Its processes end and the directory is removed when this process ends, even by
-// SIGKILL. If its scheduler or its last worker exits, this process gets SIGTERM.
+// SIGKILL. If its launcher, its scheduler or its last worker exits, this process gets SIGTERM.
 class TemporaryCluster {
  public:
   // Ignores options.directory. Must be called while the process has one thread.
@@ -46,8 +49,14 @@ class TemporaryCluster {
  private:
   TemporaryCluster() = default;
 
+  void watch_launcher();
+
   Access access_;
+  std::filesystem::path directory_;
   FileDescriptor launcher_socket_;
+  mutable std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_lost_launcher_ = false;
+  std::jthread watcher_;
 };
 
 }  // namespace handoff

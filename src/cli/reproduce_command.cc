@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <csignal>
 #include <set>
 
 #include "base/archive.h"
@@ -95,9 +96,12 @@ class Reproducer {
       HANDOFF_ASSIGN_OR_RETURN(const int exit_code, recompute_inputs());
       if (exit_code == kExitInvalid) return exit_code;
     }
+    // While the download directory exists and the script does not, the same command may replace what this one writes.
+    HANDOFF_RETURN_IF_ERROR(make_directories(get_download_directory()));
+    HANDOFF_RETURN_IF_ERROR(remove_recursively(arguments_.directory / "work"));
     HANDOFF_RETURN_IF_ERROR(install_inputs());
-    HANDOFF_RETURN_IF_ERROR(remove_recursively(get_download_directory()));
     HANDOFF_RETURN_IF_ERROR(write_scripts());
+    HANDOFF_RETURN_IF_ERROR(remove_recursively(get_download_directory()));
     pb::ReproducedTask reproduced;
     reproduced.set_script(fs::absolute(arguments_.directory / "run"));
     reproduced.set_recomputed_task_count(reproduction_.task_count);
@@ -119,18 +123,24 @@ class Reproducer {
 
   // With `resume`, the same command continues after an interruption.
   CommandResult recompute_inputs() const {
+    const bool is_repeated = has_entry(get_download_directory());
+    if (is_repeated) HANDOFF_RETURN_IF_ERROR(remove_outdated_inputs(reproduction_, get_download_directory()));
     print_notice(
         fmt::format("running {} tasks to recompute the inputs of {}", reproduction_.task_count, arguments_.task));
-    return run_compiled_job({.access_path = common_.access_path},
-                            {.results_directory = get_download_directory(),
-                             .resume = has_entry(get_download_directory()),
-                             .local_worker_count = job_arguments_.local_worker_count},
-                            reproduction_.job);
+    sigset_t signal_mask;
+    pthread_sigmask(SIG_SETMASK, nullptr, &signal_mask);
+    CommandResult result = run_compiled_job({.access_path = common_.access_path},
+                                            {.results_directory = get_download_directory(),
+                                             .resume = is_repeated,
+                                             .local_worker_count = job_arguments_.local_worker_count},
+                                            reproduction_.job);
+    pthread_sigmask(SIG_SETMASK, &signal_mask, nullptr);  // The job leaves SIGINT and SIGTERM blocked.
+    return result;
   }
 
   absl::Status install_inputs() {
     const JobGraph& graph = *job_.graph;
-    std::map<ObjectIndex, std::string> local_paths = reproduction_.job.upload_paths;
+    const std::map<ObjectIndex, std::string>& local_paths = reproduction_.job.upload_paths;
     const auto get_download_path = [&](ObjectIndex input) {
       return get_download_directory() / graph.get_object_name(input);
     };
@@ -147,14 +157,23 @@ class Reproducer {
     graph.build_task_spec(task_, &spec_, &inputs, is_absent);
     if (report_.has_spec()) spec_.set_memory_bytes(report_.spec().memory_bytes());
     HANDOFF_RETURN_IF_ERROR(make_directories(arguments_.directory / "work/in"));
+    // The downloads move last, so that an interrupted copy does not cost their recomputation.
+    std::map<ObjectIndex, fs::path> moved_paths;
     for (int index = 0; index < inputs.size(); ++index) {
       const fs::path target = get_input_path(index);
       HANDOFF_RETURN_IF_ERROR(make_directories(target.parent_path()));
-      if (const auto [source, is_download] = local_paths.try_emplace(inputs[index], target); !is_download) {
+      if (const auto source = local_paths.find(inputs[index]); source != local_paths.end()) {
         HANDOFF_RETURN_IF_ERROR(copy_input(source->second, target));
-      } else if (::rename(get_download_path(inputs[index]).c_str(), target.c_str()) != 0) {
-        return make_errno_status(errno, "cannot create " + target.string());
+      } else if (!moved_paths.try_emplace(inputs[index], target).second) {
+        HANDOFF_RETURN_IF_ERROR(copy_input(get_download_path(inputs[index]), target));
       }
+    }
+    for (const auto& [input, target] : moved_paths) {
+      if (::rename(get_download_path(input).c_str(), target.c_str()) != 0)
+        return make_errno_status(errno, "cannot create " + target.string());
+    }
+    for (int index = 0; index < inputs.size(); ++index) {
+      const fs::path target = get_input_path(index);
       // In a sandbox, every input file is executable.
       std::error_code error;
       fs::permissions(target, fs::perms::owner_exec, fs::perm_options::add, error);
@@ -219,7 +238,8 @@ CommandResult run_reproduce_command(const CommonArguments& common, const JobArgu
                                     const ReproduceArguments& arguments) {
   if (has_entry(arguments.directory)) {
     HANDOFF_ASSIGN_OR_RETURN(std::vector<std::string> names, list_directory(arguments.directory));
-    std::erase(names, kDownloadDirectoryName);
+    if (std::erase(names, kDownloadDirectoryName) > 0)
+      std::erase_if(names, [](const std::string& name) { return name == "work" || name == "bin"; });
     if (!names.empty()) {
       return report_invalid_job(
           absl::AlreadyExistsError(fmt::format("--directory {} is not empty", arguments.directory.string())));

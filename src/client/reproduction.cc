@@ -1,5 +1,6 @@
 #include "client/reproduction.h"
 
+#include "base/file.h"
 #include "client/resume_plan.h"
 #include "job/resumed_graph.h"
 
@@ -46,6 +47,17 @@ absl::StatusOr<Reproduction> plan_reproduction(const CompiledJob& job, TaskIndex
       reproduction.job.upload_paths.try_emplace(input, results_directory / graph.get_object_name(input));
   }
   return reproduction;
+}
+
+absl::Status remove_outdated_inputs(const Reproduction& reproduction, const std::filesystem::path& directory) {
+  const JobGraph& graph = *reproduction.job.graph;
+  HANDOFF_ASSIGN_OR_RETURN(const Contents contents,
+                           find_current_results(graph, std::vector<bool>(graph.get_task_count(), true), directory));
+  for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
+    if (graph.is_result(object) && !contents.contains(object))
+      HANDOFF_RETURN_IF_ERROR(remove_recursively(directory / graph.get_object_name(object)));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace handoff

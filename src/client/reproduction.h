@@ -19,4 +19,7 @@ struct Reproduction {
 absl::StatusOr<Reproduction> plan_reproduction(const CompiledJob& job, TaskIndex task,
                                                const std::filesystem::path& results_directory);
 
+// Removes those results of `reproduction` from `directory` that an earlier version of the job has left there.
+absl::Status remove_outdated_inputs(const Reproduction& reproduction, const std::filesystem::path& directory);
+
 }  // namespace handoff

@@ -23,6 +23,8 @@ constexpr TimeUs kLeaderCheckIntervalUs = kSecond;
 // A group answers a submit only after it has copied the graph to a second member.
 constexpr int64_t kMinReplicationBytesPerSecond = 1 << 20;
 constexpr size_t kPayloadFrameBytes = 1 << 20;
+// A handshake that was damaged in transit fails like one with another secret.
+constexpr int kMaxRejectionCount = 3;
 
 // The delay is a fraction of the outage so far, so a scheduler that returns quickly is noticed quickly.
 void sleep_before_retry(TimeUs outage_us) {
@@ -72,9 +74,11 @@ absl::Status SchedulerClient::connect_once() {
 
 absl::Status SchedulerClient::connect(TimeUs retry_duration_us) {
   const TimeUs start_us = get_time_us();
+  int rejection_count = 0;
   while (connection_ == nullptr) {
     const absl::Status status = connect_once();
     if (status.ok()) break;
+    if (absl::IsUnauthenticated(status) && ++rejection_count < kMaxRejectionCount) continue;
     const TimeUs outage_us = get_time_us() - start_us;
     if (can_group_elect_ && retry_duration_us > 0) retry_duration_us = std::max(retry_duration_us, kFailoverTimeoutUs);
     if (absl::IsUnauthenticated(status) || outage_us >= retry_duration_us) return describe_failure(status);

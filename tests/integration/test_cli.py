@@ -35,7 +35,7 @@ def test_command_has_help_and_documented_options(command):
         (["submit", "--cpus", "2", "--array", "1-3", "--", "true"], "no option --cpus; for tasks, `cpus` is a key"),
         (["submit", "--array", "1-3", "--nodes", "2", "--", "ls", "-l"], "argument --nodes;"),
         (["status"], "ID"),
-        (["status", "x"], "ID = x"),
+        (["status", "x"], "ID: x is not a decimal integer"),
         (["worker"], "--directory"),
         (["worker", "--directory=d", "--disk-limit=lots"], "lots"),
         (["collect", "1", "--results", ""], "--results: the path is empty"),
