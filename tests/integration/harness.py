@@ -5,6 +5,7 @@ import ctypes
 import json
 import os
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -23,7 +24,7 @@ Value = TypeVar("Value")
 
 
 def has_sanitizer() -> bool:
-    return b"san_init\0" in BINARY.read_bytes()
+    return re.search(rb"lib(a|t|ub)san\.so", BINARY.read_bytes()) is not None
 
 
 def wait_until(condition: Callable[[], Value], description: str = "", timeout: float = TIMEOUT_SECONDS) -> Value:
