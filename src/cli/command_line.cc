@@ -343,7 +343,7 @@ class CommandLine {
                 {"pending", "stored", "lost", "deleted"});
     add_listing(Listing::kEvents, "events", "List a job's failures, lost workers and reruns",
                 {"submitted", "attempt_failed", "task_failed", "worker_lost", "rerun", "output_changed", "mirroring",
-                 "disks_full", "held", "takeover", "ended"});
+                 "disks_full", "single_copy", "held", "takeover", "ended"});
     add_listing(Listing::kWorkers, "workers", "List the workers",
                 {"connecting", "active", "draining", "suspended", "unreachable", "disconnected", "lost", "drained"});
 

@@ -175,6 +175,7 @@ void Worker::send_frame() {
     heartbeat->set_bytes_sent(statistics_.bytes_sent);
     heartbeat->set_bytes_received(statistics_.bytes_received);
     heartbeat->set_orphan_count(orphan_count_);
+    heartbeat->set_is_idle(context_.now_us >= get_idle_deadline());
     heartbeat->set_busy_us(statistics_.busy_us);
     // The scheduler counts a deleted replica as free at once.
     replicas_.mark_overdue_deletes();

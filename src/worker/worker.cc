@@ -165,7 +165,7 @@ void Worker::handle_message(pb::SchedulerMessage& message) {
                                                                   message.check_digest().digest());
       return replicas_.start_scan();
     case pb::SchedulerMessage::kShutdown:
-      return start_shutdown();
+      return start_shutdown(message.shutdown().keeps_replicas());
     default:
       return;
   }
@@ -234,10 +234,15 @@ bool Worker::is_cleanup_complete() const {
          std::ranges::all_of(context_.jobs, [](const auto& job) { return job.second == JobDirectoryState::kInUse; });
 }
 
+TimeUs Worker::get_idle_deadline() const {
+  return context_.config.idle_timeout_us > 0 && attempts_.is_empty() ? last_busy_us_ + context_.config.idle_timeout_us
+                                                                     : kNever;
+}
+
 TimeUs Worker::get_drain_start() const {
   const Config& config = context_.config;
-  TimeUs start_us = kNever;
-  if (config.idle_timeout_us > 0 && attempts_.is_empty()) start_us = last_busy_us_ + config.idle_timeout_us;
+  // A drain has a timeout, so an idle worker with replicas leaves the decision to the scheduler: see Heartbeat.is_idle.
+  TimeUs start_us = replicas_.has_verified_replicas() ? kNever : get_idle_deadline();
   if (config.time_limit_us > 0) {
     start_us = std::min(start_us, started_at_us_ + config.time_limit_us - config.get_final_drain_us());
   }
@@ -263,7 +268,9 @@ void Worker::start_drain(TimeUs timeout_us, const std::string& reason) {
 
 void Worker::report_drain() {
   const TimeUs remaining_us = std::max<TimeUs>(0, drain_kill_us_ - context_.now_us);
-  context_.add_report()->mutable_drain_request()->set_kill_after_ms(remaining_us / kMillisecond);
+  pb::DrainRequest* request = context_.add_report()->mutable_drain_request();
+  request->set_kill_after_ms(remaining_us / kMillisecond);
+  request->set_was_signaled(was_drain_signaled_);
 }
 
 void Worker::advance_drain() {
@@ -271,22 +278,25 @@ void Worker::advance_drain() {
   if (run_state_ == RunState::kDraining) {
     attempts_.end_attempts(context_.now_us >= drain_kill_us_);
     const bool holds_nothing = attempts_.is_empty() && !replicas_.has_verified_replicas();
-    if (holds_nothing && session_state_ == SessionState::kDisconnected) start_shutdown();
+    if (holds_nothing && session_state_ == SessionState::kDisconnected) start_shutdown(/*keeps_replicas=*/false);
   }
   if (run_state_ == RunState::kShuttingDown && is_cleanup_complete()) {
-    exit_process(0, "the drain is complete");
+    exit_process(0, context_.jobs.empty()
+                        ? "the drain is complete"
+                        : "the drain is complete; second copies that no peer can take stay in the worker directory");
   } else if (context_.now_us >= drain_exit_us_) {
     exit_process(1, "the drain reached its deadline; the remaining replicas stay in the worker directory");
   }
 }
 
-void Worker::start_shutdown() {
+void Worker::start_shutdown(bool keeps_replicas) {
   run_state_ = RunState::kShuttingDown;
   drain_exit_us_ = std::min(drain_exit_us_, context_.now_us + context_.config.drain_timeout_us);
   if (std::exchange(session_state_, SessionState::kDisconnected) != SessionState::kDisconnected) {
     context_.effects.emplace_back(Disconnect{});
   }
   session_deadline_us_ = kNever;
+  if (keeps_replicas) return;
   for (const auto& [job, state] : context_.jobs) drop_job(job);
 }
 

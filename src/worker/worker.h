@@ -59,11 +59,12 @@ class Worker {
   void remove_job_directories();
   void save_identity();
   bool is_cleanup_complete() const;
+  TimeUs get_idle_deadline() const;
   TimeUs get_drain_start() const;
   void start_drain(TimeUs timeout_us, const std::string& reason);
   void advance_drain();
   void report_drain();
-  void start_shutdown();
+  void start_shutdown(bool keeps_replicas);
   void exit_process(int exit_code, std::string message);
 
   // session.cc

@@ -169,12 +169,15 @@ def check_scans(history: History, worker: str, scans: list[Record]) -> Iterator[
 
 
 def check_drains(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
-    """A drain ends with exit code 0 and an empty directory, unless another fault delays it past its timeout."""
+    """A drain ends with exit code 0 and an empty directory.
+
+    Another fault may delay it past its timeout, or leave no peer for the second copies, which the worker then keeps.
+    """
     for scan in (scan for scan in scans if scan["exit_code"] is not None):
         time, exit_code = scan["time"], scan["exit_code"]
         drains = [fault for fault in history.find_faults(time, time, worker) if fault.kind == "drain"]
         is_delayed = any(len(history.find_faults(drain.start, time)) > 1 for drain in drains)
-        if not (not scan["jobs"] if exit_code == 0 else exit_code == 1 and is_delayed):
+        if not (not scan["jobs"] or is_delayed if exit_code == 0 else exit_code == 1 and is_delayed):
             yield Violation("failed_drain", f"{worker} exited at {time} with exit_code={exit_code} jobs={scan['jobs']}")
 
 

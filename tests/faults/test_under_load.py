@@ -25,7 +25,11 @@ def test_drain_repeats_no_task(cluster, method):
                 cluster.get_process(name).terminate()
         for name in drained:
             assert cluster.wait_for_exit(name) == 0
-            assert cluster.workers[name].list_job_entries() == []
+        # With one peer left, a signaled worker keeps the second copies of the input files for its next start.
+        keepers = [name for name in drained if cluster.workers[name].list_job_entries()]
+        assert keepers == [] or (method == "signal" and len(drained) == 2)
+        for name in keepers:
+            cluster.add_worker(name, shape=1)
     assert cluster.finish_workload(workload)["rerun_count"] == 0
     assert all(attempt.exit_code is not None for attempt in cluster.load_history().jobs["job"].list_attempts())
     cluster.check_promises()

@@ -216,6 +216,22 @@ void PromiseChecker::observe_refused_submit(uint32_t job_index, TimeUs request_t
                     disk_limit_bytes);
 }
 
+// has_minimal_disks does not suffice: add_held_jobs reorders the tasks, which may raise the peak.
+bool PromiseChecker::has_room_for_two_copies(const JobHistory& job) const {
+  const DiskDemand demand(job.graph);
+  return !job.scenario.may_exceed_disks ||
+         (job.scenario.has_minimal_disks &&
+          demand.get_peak_factor() * demand.compute_peak_bytes() <= get_smallest_disk(world_.scenario));
+}
+
+void PromiseChecker::observe_space_wait(JobId id) {
+  JobHistory& job = get_job(id);
+  const std::string fit = describe_fit(job);
+  SIMULATION_EXPECT(!has_room_for_two_copies(job) && fit.empty(), "admission: job={} waits for space without end. {}",
+                    id, fit);
+  job.awaits_larger_disks = true;
+}
+
 std::string PromiseChecker::describe_fit(const JobHistory& job) const {
   const uint64_t disk_limit_bytes = find_largest_disk(job, job.graph.get_topological_order());
   const DiskDemand demand(job.graph);

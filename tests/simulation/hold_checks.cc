@@ -102,7 +102,8 @@ void PromiseChecker::check_held_task(JobHistory& job, TaskIndex task, const Task
   if (job.graph.get_settings(task).is_upload) {
     is_expected = row.state == TaskState::kDone;
   } else if (previous.state == TaskState::kSaving) {
-    is_expected = row.state == TaskState::kPending && row.committed_attempt == 0;
+    const bool is_kept = job.get_rerun_mode(task) == RerunMode::kNever && row.state == TaskState::kDone;
+    is_expected = is_kept ? is_expected : row.state == TaskState::kPending && row.committed_attempt == 0;
   } else if (is_open(previous.state)) {
     is_expected &=
         row.is_stale == previous.is_stale &&
@@ -116,7 +117,8 @@ void PromiseChecker::check_held_task(JobHistory& job, TaskIndex task, const Task
                     "the held job={} changes task={} from state {} to {}", job.journaled.id, task,
                     static_cast<int>(previous.state), static_cast<int>(row.state));
   if (previous.state == TaskState::kAssigned) job.dropped_tasks.insert(task);
-  if (job.graph.get_settings(task).is_upload) get_attempt({job.journaled.id, task, 1}).is_committed = true;
+  if (job.graph.get_settings(task).is_upload || (previous.state == TaskState::kSaving && row.has_committed()))
+    get_attempt({job.journaled.id, task, std::max(row.committed_attempt, 1U)}).is_committed = true;
   for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_release_if_unneeded(input, turn_time_);
 }
 
@@ -153,6 +155,11 @@ void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
   const std::vector<int64_t> output_bytes = count_held_output_bytes(job);
   const int64_t adoptable_bytes = count_adoptable_bytes(job);
   for (int index = 0; index < record.objects_size(); ++index) {
+    const ObjectIndex held_object = record.held_objects(index);
+    if (!absent_holder_ids_.empty() &&
+        !replicas_.has_listed_copy(record.held_job(), held_object, held_job.get_content(held_object),
+                                   /*accepts_cache=*/true))
+      job.absent_objects.insert(record.objects(index));
     replicas_.rename_object(record.held_job(), record.held_objects(index),
                             held_job.get_content(record.held_objects(index)), {record.job(), record.objects(index), 1});
   }
@@ -204,9 +211,7 @@ void PromiseChecker::apply_adoption(JobHistory& job, TaskIndex task) {
 bool PromiseChecker::must_keep_for_takeover(const JobHistory& job, ObjectIndex object) const {
   const auto has_failed = [&](TaskIndex consumer) { return job.journaled.tasks[consumer].has_omitted_outputs(); };
   const bool has_large_disks = world_.scenario.workers[0].disk_limit_bytes == WorkerSettings().disk_limit_bytes;
-  // A drained worker may have had no peer.
   return job.graph.get_hold_on_failure_ms() > 0 && has_large_disks &&
-         count_faults({FaultKind::kDrain, FaultKind::kDrainRequest}) == 0 &&
          !job.journaled.tasks[job.graph.get_producer(object)].is_partial &&
          std::ranges::any_of(job.graph.get_consumers(object), has_failed);
 }

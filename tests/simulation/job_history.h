@@ -73,7 +73,12 @@ struct JobHistory {
   std::map<ObjectIndex, TimeUs> reuse_times;    // When it was needed again.
   std::set<ObjectIndex> reopened_objects;       // Unneeded after the turn's last commit, or at its start.
   std::set<TaskIndex> unadmitted_tasks;         // The current scheduler process has discarded their outputs for space.
-  bool has_dropped_copies = false;              // It has had the event disks_full.
+  std::set<TaskIndex> rewritten_tasks;          // Their stored outputs have yielded to their reruns.
+  std::set<ObjectIndex> absent_objects;  // Adopted without a copy, while a worker was expected to return with replicas.
+  std::set<ObjectIndex> thinned_objects;  // The scheduler has at some time chosen to keep fewer than two copies.
+  bool awaits_larger_disks = false;
+  bool risks_never_outputs = false;                 // A disks_full event has said so.
+  bool has_dropped_copies = false;                  // It has had the event disks_full.
   std::set<ObjectIndex> unneeded_unsynced_objects;  // Nothing needed them when their task was saved.
   std::optional<TimeUs> hold_time;
   std::set<TaskIndex> dropped_tasks;     // They were assigned when the job became held.

@@ -77,9 +77,14 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
                       "promise 2: {} has two different puts of object={}", id, object);
   } else if (record.has_event() && record.event().event().kind() == "disks_full") {
     get_job(record.event().job()).has_dropped_copies = true;
+    get_job(record.event().job()).risks_never_outputs |= record.event().event().message().ends_with("rerun=never");
     check_space_shortage(get_job(record.event().job()));
   } else if (record.has_event() && record.event().event().kind() == "mirroring") {
     check_space_shortage(get_job(record.event().job()));
+  } else if (record.event().event().message().starts_with("the rerun needs the space")) {
+    JobHistory& job = get_job(record.event().job());
+    job.rewritten_tasks.insert(job.graph.find_task(record.event().event().task()).value());
+    check_space_shortage(job);
   } else if (record.has_event() && record.event().event().kind() == "held") {
     apply_hold(get_job(record.event().job()));
   } else if (record.has_takeover()) {
@@ -94,7 +99,9 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
 void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
   const uint64_t worker_id = record.worker_id();
   session_epochs_[worker_id] = record.session_epoch();
-  if (record.is_live()) return;
+  absent_holder_ids_.erase(worker_id);
+  if (!record.is_live() && record.may_have_replicas()) absent_holder_ids_.insert(worker_id);
+  if (!std::exchange(is_live_[worker_id], record.is_live()) || record.is_live()) return;
   replicas_.record_loss(worker_id);
   const uint32_t worker = world_.get_worker(record.name() + ":1").index;
   // Other faults can delay a drain beyond its timeout. Each drain requested of the current process ends one session.
@@ -136,6 +143,12 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
   }
   if (row.has_committed()) get_attempt({record.job(), task, row.committed_attempt}).is_committed = true;
   if (row.state == previous.state) return;
+  if (previous.state == TaskState::kSaving && job.has_dropped_copies) {
+    for (const ObjectIndex output : job.list_outputs(task)) {
+      if (replicas_.count_durable_copies(record.job(), output, job.get_content(output)) < 2)
+        job.thinned_objects.insert(output);
+    }
+  }
   if (previous.state == TaskState::kSaving && job.get_rerun_mode(task) != RerunMode::kNever)
     check_end_of_sync(job, task);
   if (row.failure_count > previous.failure_count) {
@@ -144,6 +157,7 @@ void PromiseChecker::apply_task_record(const pb::TaskRecord& record) {
                       "{} uses a retry although it did not start", AttemptId{record.job(), task, row.attempt_count});
     job.failure_times[task].push_back(attempt ? attempt->exit_time : first_event_time_);
   }
+  if (previous.state == TaskState::kPending) job.rewritten_tasks.erase(task);
   if (row.state == TaskState::kAssigned) check_retry_delay(job, task);
   for (const ObjectIndex input : job.graph.get_inputs(task)) job.record_release_if_unneeded(input, turn_time_);
   if (row.state == TaskState::kFailed && !is_oversized) {
@@ -294,11 +308,13 @@ bool PromiseChecker::may_be_unrecoverable(const JobHistory& job, ObjectIndex obj
   if (row.state == TaskState::kFailed) return !row.has_committed() || row.is_stale || !find_healthy_holder(job, object);
   if (job.graph.get_settings(producer).is_skipped) return false;
   if (job.get_rerun_mode(producer) != RerunMode::kNever || find_healthy_holder(job, object)) return false;
+  if (job.absent_objects.contains(object)) return true;
   // Such an object has two copies, so the faults of one worker cannot destroy it.
   const Scenario& scenario = world_.scenario;
   const bool has_two_workers = std::ranges::count(scenario.workers, 0, &WorkerSettings::start_time) >= 2;
-  const bool has_tight_disks = job.scenario.may_exceed_disks && !job.scenario.has_minimal_disks;
-  return !has_two_workers || (has_tight_disks && job.has_dropped_copies) || replicas_.count_affected_workers() >= 2;
+  const bool is_released = job.has_dropped_copies && job.thinned_objects.contains(object) &&
+                           (job.graph.get_settings(producer).is_upload || job.risks_never_outputs);
+  return !has_two_workers || (is_released && !has_room_for_two_copies(job)) || replicas_.count_affected_workers() >= 2;
 }
 
 void PromiseChecker::check_failure(JobHistory& job, TaskIndex task) {
@@ -365,7 +381,7 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
   job.end_time = world_.get_time();
   job.journaled.final_status = status;
   if (status.state() == "cancelled") {
-    SIMULATION_EXPECT(job.scenario.cancel_time && job.scenario.cancel_time <= job.end_time,
+    SIMULATION_EXPECT(job.awaits_larger_disks || (job.scenario.cancel_time && job.scenario.cancel_time <= job.end_time),
                       "job={} is cancelled without a request", status.id());
     return;
   }
@@ -394,9 +410,11 @@ void PromiseChecker::check_job_end(JobHistory& job, const pb::JobStatus& status)
 }
 
 void PromiseChecker::check_delete_order(const ObjectId& id, const ObjectContent& content, bool is_cache) {
-  const JobHistory& job = get_job(id.job);
+  JobHistory& job = get_job(id.job);
   const TaskRow& producer = job.journaled.tasks[job.graph.get_producer(id.object)];
+  if (replicas_.count_durable_copies(id.job, id.object, content) < 2) job.thinned_objects.insert(id.object);
   if (!job.is_live() || !producer.has_committed() || producer.is_stale || job.get_content(id.object) != content) return;
+  if (job.rewritten_tasks.contains(job.graph.get_producer(id.object))) return;
   SIMULATION_EXPECT(!(job.is_needed(id.object) || must_keep_for_takeover(job, id.object)) ||
                         replicas_.has_listed_copy(id.job, id.object, content, /*accepts_cache=*/is_cache),
                     "promise 3: the scheduler deletes {}, the last {}copy of a needed object", id,

@@ -63,6 +63,8 @@ class Observer {
   virtual void observe_job_status(uint32_t /*job_index*/, const pb::JobStatus&) {}
   // A submit that was first sent at `request_time` is refused for the size of its input files.
   virtual void observe_refused_submit(uint32_t /*job_index*/, TimeUs /*request_time*/) {}
+  // At the deadline, the job still waits for the space to keep two copies, and is about to be cancelled.
+  virtual void observe_space_wait(JobId) {}
   // The collector has synced a result.
   virtual void observe_result(const ObjectId&, const ObjectContent&) {}
 };

@@ -40,6 +40,7 @@ class PromiseChecker : public Observer {
   void observe_delete(uint32_t worker, const ObjectId& id) override;
   void observe_job_status(uint32_t job_index, const pb::JobStatus& status) override;
   void observe_refused_submit(uint32_t job_index, TimeUs request_time) override;
+  void observe_space_wait(JobId id) override;
   void observe_result(const ObjectId& id, const ObjectContent& content) override;
 
  private:
@@ -77,6 +78,7 @@ class PromiseChecker : public Observer {
   std::optional<uint32_t> find_healthy_holder(const JobHistory& job, ObjectIndex object) const;
   // Whether `task` has committed, and each needed output has a listed copy on a worker that is not silent.
   bool is_rerun_unneeded(const JobHistory& job, TaskIndex task) const;
+  bool has_room_for_two_copies(const JobHistory& job) const;
   bool may_be_unrecoverable(const JobHistory& job, ObjectIndex object) const;
   size_t count_faults(std::initializer_list<FaultKind> kinds) const;
 
@@ -127,6 +129,8 @@ class PromiseChecker : public Observer {
   TimeUs first_event_time_ = 0;
   TimeUs last_event_time_ = 0;
   std::vector<pb::JournalRecord> turn_events_;
+  std::map<uint64_t, bool> is_live_;  // By worker id, as journaled.
+  std::set<uint64_t> absent_holder_ids_;
   std::vector<Action> batch_end_checks_;
   std::vector<Action> turn_end_updates_;  // Run after those checks.
 };

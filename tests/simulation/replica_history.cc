@@ -111,7 +111,7 @@ void ReplicaHistory::apply_orders(uint64_t worker_id, const pb::SchedulerFrame& 
       for (const auto& [id, content] : listing.last_inventory) {
         if (!kept_ids.contains(id)) delete_replica(id);
       }
-    } else if (message.has_shutdown()) {
+    } else if (message.has_shutdown() && !message.shutdown().keeps_replicas()) {
       // A drained worker deletes what it has, which excludes what it has reported as lost.
       for (const auto& [id, content] : std::map(listing.replicas)) {
         if (!listing.reported_losses.contains(id)) delete_replica(id);
@@ -162,6 +162,13 @@ bool ReplicaHistory::has_listed_copy(JobId job, ObjectIndex object, const Object
   return std::ranges::any_of(listings_ | std::views::values, [&](const Listing& listing) {
     return std::ranges::any_of(listing.find_ids(job, object, content),
                                [&](const ObjectId& id) { return accepts_cache || !listing.cache_ids.contains(id); });
+  });
+}
+
+size_t ReplicaHistory::count_durable_copies(JobId job, ObjectIndex object, const ObjectContent& content) const {
+  return std::ranges::count_if(listings_ | std::views::values, [&](const Listing& listing) {
+    return std::ranges::any_of(listing.find_ids(job, object, content),
+                               [&](const ObjectId& id) { return !listing.cache_ids.contains(id); });
   });
 }
 

@@ -41,6 +41,7 @@ class ReplicaHistory {
   bool is_listed(uint64_t worker_id, const ObjectId& id) const {
     return listings_.contains(worker_id) && listings_.at(worker_id).replicas.contains(id);
   }
+  size_t count_durable_copies(JobId job, ObjectIndex object, const ObjectContent& content) const;
   bool has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content, bool accepts_cache) const;
 
   // Returns when the scheduler last heard a worker with a listed replica.

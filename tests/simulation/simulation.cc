@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "scheduler/core/absences.h"
 #include "simulation/clients.h"
 #include "simulation/fault_injector.h"
 #include "simulation/promise_checker.h"
@@ -66,10 +67,40 @@ class Simulation {
     return stored_bytes;
   }
 
+  // The scheduler may wait for a worker whose directory has been replaced, and which therefore never returns.
+  TimeUs get_deadline() const {
+    const bool replaces_directory = std::ranges::any_of(scenario_.faults, [](const Fault& fault) {
+      return fault.kind == FaultKind::kEmptyDisk || fault.kind == FaultKind::kStaleDisk;
+    });
+    return scenario_.deadline + (replaces_directory ? get_absence_timeout(scenario_.scheduler_options) : 0);
+  }
+
+  // Cancels a job that waits for larger disks to keep two copies, as its user could. Returns whether there was one.
+  bool cancel_waiting_job() {
+    if (!scheduler_.get_scheduler()) return false;
+    for (const JobClient& client : clients_) {
+      const JobId job = client.get_job_id();
+      const pb::ClientReply reply = send_query([&](auto& request) { request.mutable_status()->set_job(job); });
+      const auto is_space_note = [](const std::string& note) {
+        return note.find("to keep two copies") != std::string::npos;
+      };
+      if (job == 0 || std::ranges::none_of(reply.job_status().notes(), is_space_note)) continue;
+      world_.observer->observe_space_wait(job);
+      pb::ClientRequest request;
+      request.set_protocol_version(kProtocolVersion);
+      request.mutable_cancel()->set_job(job);
+      scheduler_.handle_local_request(request);
+      return true;
+    }
+    return false;
+  }
+
   void run_jobs() {
+    TimeUs deadline = get_deadline();
     for (const JobClient& client : clients_) {
       while (!client.get_final_status()) {
-        SIMULATION_EXPECT(world_.get_time() < scenario_.deadline, "job={} does not end: {}", client.get_job_id(),
+        if (world_.get_time() >= deadline && cancel_waiting_job()) deadline += scenario_.deadline;
+        SIMULATION_EXPECT(world_.get_time() < deadline, "job={} does not end: {}", client.get_job_id(),
                           describe_state(client.get_job_id()));
         run_until(world_.get_time() + std::max(kMillisecond, world_.get_time() / 2000));
         result_.peak_cluster_bytes = std::max(result_.peak_cluster_bytes, count_stored_bytes());

@@ -144,6 +144,7 @@ void WorkerHost::receive_frame(const std::string& payload) {
   SIMULATION_EXPECT(event.frame.ParseFromString(payload), "{} cannot parse a frame", machine.name);
   for (const pb::SchedulerMessage& message : event.frame.messages()) {
     if (message.has_welcome()) store.mark_unlisted_replicas(message.welcome());
+    keeps_replicas_ |= message.shutdown().keeps_replicas();
   }
   deliver_event(std::move(event));
 }
@@ -225,8 +226,8 @@ void WorkerHost::run_effect(const worker::Log&) {}
 
 void WorkerHost::run_effect(const worker::Exit& effect) {
   SIMULATION_EXPECT(machine.restart_delay_after_drain_us, "{} exits without a drain: {}", machine.name, effect.message);
-  SIMULATION_EXPECT(effect.exit_code != 0 || machine.disk.files.empty(), "{} exits with exit_code=0 and file_count={}",
-                    machine.name, machine.disk.files.size());
+  SIMULATION_EXPECT(effect.exit_code != 0 || keeps_replicas_ || machine.disk.files.empty(),
+                    "{} exits with exit_code=0 and file_count={}", machine.name, machine.disk.files.size());
   // A pause can delay the exit beyond the end of the drain fault.
   world.observer->observe_fault(
       {world.get_time(), FaultKind::kWorkerCrash, machine.index, *machine.restart_delay_after_drain_us});

@@ -60,6 +60,7 @@ class WorkerHost {
 
   worker::Worker state_machine_;
   Socket* socket_ = nullptr;
+  bool keeps_replicas_ = false;  // As the Shutdown said.
   bool is_hello_next_ = false;
   absl::btree_set<TimeUs> timer_times_;
   TimeUs lease_deadline_ = 0;

@@ -37,15 +37,29 @@ void list_results(const CoreView& core, const Job& job, const pb::CollectRequest
 }  // namespace
 
 void RequestHandler::handle_submit(ConnectionId connection, const std::string& token, std::shared_ptr<Job> job) {
-  PendingSubmit submit = {connection, token, std::move(job)};
-  if (core_.can_submit_job(token)) return answer_submit(std::move(submit));
+  // The client waits 60 s for the reply.
+  const TimeUs timeout_us = std::min(3 * view_.get_options().lease_us, 40 * kSecond);
+  PendingSubmit submit = {connection, token, std::move(job), view_.get_time() + timeout_us};
+  if (is_submit_due(submit)) return answer_submit(std::move(submit));
   pending_submits_.push_back(std::move(submit));
 }
 
+bool RequestHandler::is_submit_due(PendingSubmit& submit) const {
+  constexpr TimeUs kCheckIntervalUs = 200 * kMillisecond;
+  const TimeUs now = view_.get_time();
+  if (!core_.can_submit_job(submit.token) || now < submit.next_check_at) return false;
+  submit.next_check_at = now + kCheckIntervalUs;
+  return now >= submit.takeover_deadline || !core_.awaits_held_copies(*submit.job);
+}
+
 void RequestHandler::answer_pending_submits() {
-  for (; !pending_submits_.empty() && core_.can_submit_job(pending_submits_.front().token);
-       pending_submits_.pop_front()) {
-    answer_submit(std::move(pending_submits_.front()));
+  if (pending_submits_.empty()) return;
+  for (PendingSubmit& submit : std::exchange(pending_submits_, {})) {
+    if (is_submit_due(submit)) {
+      answer_submit(std::move(submit));
+    } else {
+      pending_submits_.push_back(std::move(submit));
+    }
   }
 }
 

@@ -32,8 +32,11 @@ class RequestHandler {
     ConnectionId connection = 0;
     std::string token;
     std::shared_ptr<Job> job;
+    TimeUs takeover_deadline = 0;  // Until then, it may wait for the held job to restore its copies.
+    TimeUs next_check_at = 0;
   };
 
+  bool is_submit_due(PendingSubmit& submit) const;
   void answer_submit(PendingSubmit submit);
   void add_pending_request(ConnectionId connection, const pb::ClientRequest& request);
   void remove_pending_request(ConnectionId connection);

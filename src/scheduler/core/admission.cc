@@ -2,6 +2,7 @@
 
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
+#include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 
 namespace handoff {
@@ -88,8 +89,6 @@ void measure_pool(State& state) {
   for (const auto& [need_bytes, id] : get_started_jobs(state)) {
     admission.max_output_bytes = std::max(admission.max_output_bytes, state.live_jobs.at(id)->booking.max_output_bytes);
   }
-  // Keeps the sum within int64_t, whatever a worker says.
-  constexpr uint64_t kMaxDiskBytes = uint64_t{1} << 48;
   uint64_t packed_bytes = 0;
   uint64_t total_bytes = 0;
   uint64_t largest_bytes = 0;
@@ -114,7 +113,9 @@ void measure_pool(State& state) {
   for (Job* job : state.list_live_jobs()) {
     admission.outdated_profiles.insert(job->get_id());
     // A second disk has space for the copies that the job gave up on a single one.
-    if (worker_count > 1 && std::exchange(job->is_short_of_space, false)) queue_replication(state, *job);
+    if (worker_count == 1 || !std::exchange(job->is_short_of_space, false)) continue;
+    job->risks_never_outputs = false;
+    queue_replication(state, *job);
   }
 }
 
@@ -188,11 +189,30 @@ bool is_takeover_admitted(State& state, Job& job, const Job& held_job, int64_t s
   return need_bytes <= free_bytes;
 }
 
+bool is_move_admitted(State& state, uint64_t bytes, WorkerIndex leaving_worker) {
+  const AdmissionState& admission = state.admission;
+  int64_t need_bytes = 0;
+  for (const auto& [job_need_bytes, id] : get_started_jobs(state)) {
+    const Job& job = *state.live_jobs.at(id);
+    if (job.counts.open_task_count == 0) continue;
+    need_bytes = std::min(job_need_bytes, admission.largest_disk_bytes);
+    break;
+  }
+  if (need_bytes == 0 || (leaving_worker == kNone && admission.held_bytes + need_bytes <= admission.capacity_bytes))
+    return true;
+  uint64_t free_bytes = 0;
+  for (const WorkerIndex index : state.live_workers) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (index == leaving_worker || !worker.keeps_replicas()) continue;
+    free_bytes += std::min(worker.get_free_bytes(), kMaxDiskBytes);
+  }
+  return free_bytes >= bytes + static_cast<uint64_t>(need_bytes);
+}
+
 uint64_t get_sandbox_input_bytes(const Job& job, TaskIndex task) {
   uint64_t bytes = 0;
-  for (const ObjectIndex input : job.get_inputs(task)) {
-    if (job.copies_inputs(task) || job.get_object_row(input).is_directory) bytes += job.get_size(input);
-  }
+  for (const ObjectIndex input : job.get_inputs(task))
+    bytes += get_sandbox_bytes(job.get_object_row(input), job.copies_inputs(task));
   return bytes;
 }
 

@@ -15,6 +15,9 @@
 
 namespace handoff {
 
+// Keeps sums of disk sizes within int64_t, whatever a worker says.
+inline constexpr uint64_t kMaxDiskBytes = uint64_t{1} << 48;
+
 // Recomputes the capacity of the pool. Linear in the workers.
 void measure_pool(State& state);
 
@@ -28,6 +31,8 @@ bool is_commit_admitted(State& state, Job& job, TaskIndex task, uint64_t output_
 // Whether `job`, which has not started, may adopt outputs of `stored_bytes` from `held_job`. Of those, `ahead_bytes`
 // lie ahead of its serial order, so they must leave the space with which the job is promised to finish.
 bool is_takeover_admitted(State& state, Job& job, const Job& held_job, int64_t stored_bytes, int64_t ahead_bytes);
+// Whether the workers that stay, without `leaving_worker`, can take `bytes` more and still run the next job to its end.
+bool is_move_admitted(State& state, uint64_t bytes, WorkerIndex leaving_worker);
 // Returns the jobs that hold disk space, the one that needs the least further space first.
 const absl::btree_set<std::pair<int64_t, JobId>>& get_started_jobs(State& state);
 

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "base/utf8.h"
 #include "protocol/attempt_exit.h"
+#include "scheduler/core/absences.h"
 #include "scheduler/core/admission.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/commit.h"
@@ -52,7 +53,7 @@ void raise_min_disk_bytes(State& state, Job& job, TaskIndex task, uint64_t bytes
 
 bool exceeds_every_disk(const State& state, const Job& job, TaskIndex task) {
   const uint64_t bytes = count_input_bytes(job, task) + job.tasks[task].min_disk_bytes;
-  return std::ranges::all_of(state.live_workers, [&](WorkerIndex index) {
+  return !has_absent_worker(state) && std::ranges::all_of(state.live_workers, [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
     return worker.session != SessionState::kAwaited && bytes > worker.configured_capacity_bytes;
   });
@@ -144,6 +145,10 @@ Verdict validate_report(const State& state, const Job& job, TaskIndex task, cons
   if (row.has_committed() && !row.is_stale && (!is_complete || changes_outputs(job, task, report))) {
     if (can_discard_rerun(state, job, task)) return Verdict::kDiscard;
     if (job.silent_replica_count > 0 || state.may_have_unprocessed_loss() || is_rerun_unneeded(job, task))
+      return Verdict::kDefer;
+    // A rollback that reaches a task with rerun=never fails the job.
+    if (is_complete && job.booking.has_never_task && has_absent_holder(state) &&
+        job.graph->get_settings(task).rerun == RerunMode::kConsistent)
       return Verdict::kDefer;
   }
   if (!is_complete) return Verdict::kFailure;

@@ -25,6 +25,10 @@ int64_t get_booked_size(const Job& job, TaskIndex task, ObjectIndex output) {
   return sizes.empty() ? 0 : sizes[(output - job.graph->get_first_output(task)) % sizes.size()];
 }
 
+int64_t get_booked_sandbox_bytes(const Job& job, TaskIndex task, const ObjectRow& input) {
+  return static_cast<int64_t>(get_sandbox_bytes(input, job.graph->get_settings(task).copy_inputs));
+}
+
 void add_allocation(Job& job, TaskIndex task, int64_t bytes) {
   job.booking.profile.add_value(2 * size_t{job.get_rank(task)}, bytes);
   job.booking.future_bytes += bytes;
@@ -42,6 +46,14 @@ void add_held_bytes(Job& job, TaskIndex task, int64_t bytes) {
 void add_task(Job& job, TaskIndex task, int sign) {
   const TaskState state = job.get_row(task).state;
   if (state > TaskState::kAssigned) return;
+  if (const int64_t input_bytes = sign * job.tasks[task].sandbox_input_bytes; input_bytes != 0) {
+    add_release(job, job.get_rank(task), input_bytes);
+    if (state == TaskState::kPending) {
+      add_allocation(job, task, input_bytes);
+    } else {
+      job.booking.held_bytes += input_bytes;
+    }
+  }
   int64_t bytes = get_booked_bytes(job, task);
   if (bytes == 0) return;
   if (state == TaskState::kPending) {
@@ -227,33 +239,41 @@ std::optional<double> estimate_size(const Job& job, ObjectIndex object) {
          samples.sample_count;
 }
 
-int64_t estimate_single_copy_peak(const Job& job) {
+int64_t estimate_single_copy_peak(const Job& job, bool is_whole_job) {
   std::vector<int64_t> changes(job.tasks.size() + 1);  // By rank.
   const auto add_interval = [&](uint32_t first_rank, uint32_t last_rank, int64_t bytes) {
     changes[first_rank] += bytes;
     changes[last_rank + 1] -= bytes;
   };
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
-    const bool will_write = job.get_row(task).state <= TaskState::kAssigned;
+    const bool will_write = is_whole_job || job.get_row(task).state <= TaskState::kAssigned;
     const bool is_hinted =
         job.graph->get_settings(task).disk_hint_bytes > 0 && job.get_row(task).committed_attempt == 0;
     const uint32_t first_rank = will_write ? job.get_rank(task) : 0;
-    const int64_t task_bytes = will_write ? get_booked_bytes(job, task) / job.get_booked_copy_count(task) : 0;
+    const bool is_unknown = is_whole_job && job.get_row(task).committed_attempt == 0;
+    const auto known_bytes = static_cast<int64_t>(std::min(
+        std::max(job.graph->get_settings(task).disk_hint_bytes, job.tasks[task].min_disk_bytes), kMaxBookedBytes));
+    const int64_t task_bytes = is_whole_job ? known_bytes
+                               : will_write ? get_booked_bytes(job, task) / job.get_booked_copy_count(task)
+                                            : 0;
     int64_t scratch_bytes = task_bytes;
     for (const ObjectIndex output : job.get_outputs(task)) {
       const Object& entry = job.objects[output];
       if (!will_write && (entry.booking == Booking::kNone || entry.reference_count == 0)) continue;
       uint32_t last_rank = first_rank;
       for (const TaskIndex consumer : job.graph->get_consumers(output)) {
-        if (is_open(job.get_row(consumer).state)) last_rank = std::max(last_rank, job.get_rank(consumer));
+        if (is_whole_job || is_open(job.get_row(consumer).state))
+          last_rank = std::max(last_rank, job.get_rank(consumer));
       }
       // A hint does not say how it divides among several outputs.
-      const int64_t bytes =
-          is_hinted && job.graph->get_output_count(task) == 1 ? task_bytes : get_booked_size(job, task, output);
+      const int64_t bytes = is_hinted && job.graph->get_output_count(task) == 1 ? task_bytes
+                            : is_unknown                                        ? 0
+                                                                                : get_booked_size(job, task, output);
       add_interval(first_rank, last_rank, bytes);
       scratch_bytes -= bytes;
     }
-    add_interval(first_rank, first_rank, std::max<int64_t>(scratch_bytes, 0));
+    add_interval(first_rank, first_rank,
+                 std::max<int64_t>(scratch_bytes, 0) + (will_write ? job.tasks[task].sandbox_input_bytes : 0));
   }
   std::partial_sum(changes.begin(), changes.end(), changes.begin());
   return std::ranges::max(changes);
@@ -276,8 +296,12 @@ void derive_booking(Job& job) {
     ++booking.classes[job.plan->task_classes[task]].task_count;
     booking.max_output_bytes = std::max(booking.max_output_bytes, hint_bytes);
     booking.has_irreplaceable_output |= !job.can_rerun(task);
+    booking.has_never_task |= !job.can_rerun(task) && !job.is_upload(task);
     booking.has_unhinted_task |=
         hint_bytes == 0 && !job.is_upload(task) && job.graph->get_declared_output_count(task) > 0;
+    job.tasks[task].sandbox_input_bytes = 0;
+    for (const ObjectIndex input : job.graph->get_inputs(task))
+      job.tasks[task].sandbox_input_bytes += get_booked_sandbox_bytes(job, task, job.get_object_row(input));
     if (job.get_row(task).committed_attempt == 0) continue;
     sizes.clear();
     for (const ObjectIndex output : job.get_outputs(task)) sizes.push_back(job.get_size(output));
@@ -312,6 +336,20 @@ void book_object(State& state, Job& job, ObjectIndex object) {
   job.objects[object].booking = booking;
   add_object(job, object, 1);
   book_job(state, job, 1);
+}
+
+void book_sandbox_inputs(State& state, Job& job, TaskIndex task, std::span<const ObjectRow> outputs) {
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    const ObjectRow& row = outputs[output - job.graph->get_first_output(task)];
+    for (const TaskIndex consumer : job.graph->get_consumers(output)) {
+      const int64_t added_bytes = get_booked_sandbox_bytes(job, consumer, row) -
+                                  get_booked_sandbox_bytes(job, consumer, job.get_object_row(output));
+      if (added_bytes == 0) continue;
+      book_task(state, job, consumer, -1);
+      job.tasks[consumer].sandbox_input_bytes += added_bytes;
+      book_task(state, job, consumer, 1);
+    }
+  }
 }
 
 void learn_sizes(State& state, Job& job, TaskIndex task, std::span<const uint64_t> output_sizes, uint64_t peak_bytes) {

@@ -102,13 +102,13 @@ bool Commands::evict_replica(Key object, WorkerIndex worker_index) {
       (download->source == kClientSource || (download->source != kNone && download->is_durable))) {
     return false;
   }
-  if (!can_drop_replica(state_, job, get_index(object), *worker)) return false;
+  const std::optional<EvictionCost> cost = get_eviction_cost(state_, job, get_index(object), *worker);
+  if (!cost || *cost > EvictionCost::kKeptIrreplaceableLastCopy) return false;
   if (job.objects[get_index(object)].reference_count == 0 && is_kept_for_takeover(job, get_index(object)) &&
       is_half_empty(*worker))
     return false;
   if (!state_.stall.evicted_replicas.emplace(object, worker_index).second) return false;
-  delete_replica(state_, job, get_index(object), *worker, DeleteReason::kEvicted);
-  ++state_.metrics.eviction_count;
+  handoff::evict_replica(state_, job, get_index(object), *worker, *cost);
   return true;
 }
 
@@ -117,7 +117,7 @@ bool Commands::move_replica(Key object, WorkerIndex worker) {
   if (job == nullptr || is_paused()) return false;
   const Object& entry = job->objects[get_index(object)];
   return entry.present_count > 0 && entry.is_needed() && !state_.stall.moved_replicas.contains({object, worker}) &&
-         add_durable_copy(state_, *job, get_index(object), worker) &&
+         add_durable_copy(state_, *job, get_index(object), worker, EvictionCost::kSpareCopy) &&
          state_.stall.moved_replicas.emplace(object, worker).second;
 }
 

@@ -1,5 +1,6 @@
 #include "scheduler/core/commit.h"
 
+#include "scheduler/core/booking.h"
 #include "scheduler/core/digests.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/recovery.h"
@@ -106,17 +107,6 @@ void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry&
   if (job.objects[output].reference_count == 0) state.worklists.released_objects.push_back(key);
 }
 
-bool is_saved(const State& state, const Job& job, ObjectIndex output) {
-  const Object& entry = job.objects[output];
-  if (!job.can_rerun(job.graph->get_producer(output))) {
-    return job.uploads.unavailable.contains(output) || !needs_durable_copies(state, job, output) ||
-           has_required_copies(state, job, output);
-  }
-  return entry.reference_count == 0 || std::ranges::any_of(entry.holders, [&](WorkerIndex holder) {
-           return state.get_worker(holder).get_replica_state(job.get_key(output)) == ReplicaState::kDurable;
-         });
-}
-
 }  // namespace
 
 void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report) {
@@ -175,6 +165,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   for (size_t index = 0; index < outputs.size(); ++index) {
     outputs[index].delivery = job.get_object_row(job.graph->get_first_output(task) + index).delivery;
   }
+  book_sandbox_inputs(state, job, task, outputs);
   update_task(state, job, task, row, outputs);
   for (const ObjectIndex output : job.get_outputs(task)) {
     add_output_replica(state, job, output, worker, row.attempt_count);
@@ -185,6 +176,17 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   ++state.metrics.commit_count;
   state.metrics.rerun_count += is_rerun ? 1 : 0;
   if (row.state == TaskState::kSaving) finish_saving(state, job, task);
+}
+
+bool is_saved(const State& state, const Job& job, ObjectIndex output) {
+  const Object& entry = job.objects[output];
+  if (!job.can_rerun(job.graph->get_producer(output))) {
+    return job.uploads.unavailable.contains(output) || !needs_durable_copies(state, job, output) ||
+           (has_required_copies(state, job, output) && !awaits_second_holder(state, job, output));
+  }
+  return entry.reference_count == 0 || std::ranges::any_of(entry.holders, [&](WorkerIndex holder) {
+           return state.get_worker(holder).get_replica_state(job.get_key(output)) == ReplicaState::kDurable;
+         });
 }
 
 void finish_saving(State& state, Job& job, TaskIndex task) {
@@ -199,6 +201,12 @@ void finish_saving(State& state, Job& job, TaskIndex task) {
 void mark_saved(State& state, Job& job, TaskIndex task) {
   TaskRow row = job.get_row(task);
   row.state = TaskState::kDone;
+  const auto has_single_copy = [&](ObjectIndex output) {
+    return job.is_never_output(output) && needs_durable_copies(state, job, output) &&
+           count_durable_copies(state, job, output, [](const WorkerEntry&) { return true; }) < 2;
+  };
+  if (state.live_workers.size() > 1 && std::ranges::any_of(job.get_outputs(task), has_single_copy))
+    add_job_event(state, job, "single_copy", task, "its outputs have one copy until another worker can take a second");
   job.tasks[task].has_stale_ancestor = job.counts.stale_task_count > 0 && has_outdated_producer(job, task);
   update_task(state, job, task, row, job.is_upload(task) ? copy_output_rows(job, task) : std::vector<ObjectRow>());
   if (job.tasks[task].has_stale_ancestor) review_inputs(state, job, task);

@@ -1,6 +1,7 @@
 #include "scheduler/core/core.h"
 
 #include "base/status.h"
+#include "scheduler/core/absences.h"
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/commit.h"
 #include "scheduler/core/deliveries.h"
@@ -52,7 +53,7 @@ void handle_worker_message(State& state, WorkerEntry& worker, const pb::WorkerMe
     case pb::WorkerMessage::kDigestResult:
       return handle_digest_result(state, worker, message.digest_result());
     case pb::WorkerMessage::kDrainRequest:
-      return start_drain(state, worker, message.drain_request().kill_after_ms());
+      return handle_drain_request(state, worker, message.drain_request());
     default:
       return;
   }
@@ -90,6 +91,7 @@ absl::Status Core::start(uint64_t new_cluster_id, const GraphLoader& load_graph)
   });
   HANDOFF_RETURN_IF_ERROR(restore_jobs(state_, load_graph));
   restore_sessions(state_);
+  restore_absences(state_);
   return absl::OkStatus();
 }
 
@@ -100,6 +102,7 @@ void Core::set_time(TimeUs now, int64_t unix_ms) {
 
 void Core::handle_tick() {
   check_sessions(state_);
+  expire_absences(state_);
   postpone_missing_deadlines(state_);
   revise_large_orders(state_);
   expire_retry_delays(state_);
@@ -171,6 +174,8 @@ bool Core::can_submit_job(const std::string& token) const {
   return state_.unreported_workers.empty() || state_.last_tick_at >= state_.no_submit_before ||
          state_.jobs_by_token.contains(token);
 }
+
+bool Core::awaits_held_copies(const Job& job) const { return handoff::awaits_held_copies(state_, job); }
 
 void Core::abandon_submit(const std::string& token) { state_.outbox.get_effects().released_graphs.push_back(token); }
 

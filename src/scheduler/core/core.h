@@ -29,6 +29,8 @@ class Core {
   // What clients may ask. A job id that is not live is ignored.
   // After a restart, a worker that has yet to report may show that this journal has already used the next job id.
   bool can_submit_job(const std::string& token) const;
+  // Whether `job` would take over from a held job that may yet restore a second copy. Linear in the held job.
+  bool awaits_held_copies(const Job& job) const;
   // Requires can_submit_job.
   absl::StatusOr<JobId> submit_job(const std::string& token, std::shared_ptr<Job> job);
   void abandon_submit(const std::string& token);

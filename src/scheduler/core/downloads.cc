@@ -3,6 +3,7 @@
 #include "scheduler/core/commit.h"
 #include "scheduler/core/health.h"
 #include "scheduler/core/replicas.h"
+#include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 
 namespace handoff {

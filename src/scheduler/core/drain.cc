@@ -1,6 +1,8 @@
 #include "scheduler/core/drain.h"
 
+#include "scheduler/core/admission.h"
 #include "scheduler/core/journal.h"
+#include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/sessions.h"
 #include "scheduler/core/tasks.h"
@@ -8,21 +10,90 @@
 namespace handoff {
 namespace {
 
-// Copies the objects that `worker` keeps only for a takeover to its peers, as far as that evicts nothing. Returns
-// whether a copy is under way.
-bool copy_kept_objects(State& state, const WorkerEntry& worker) {
-  bool is_copying = false;
-  for (const Key key : worker.list_replicas()) {
-    Job& job = state.get_job(key);
-    const ObjectIndex object = get_index(key);
-    if (job.objects[object].is_needed() || !is_kept_for_takeover(job, object) ||
-        has_required_copies(state, job, object) || !has_free_copy_target(state, job, object)) {
-      continue;
-    }
-    if (!worker.is_window_open(worker.outgoing)) return true;
-    is_copying |= add_durable_copy(state, job, object, worker.index);
+// What the departure of a worker would do to the object of one of its replicas, in ascending order of harm.
+enum class DepartureEffect : uint8_t {
+  kNone,
+  kSingleCopy,   // An irreplaceable object keeps one copy, and no peer can take a second.
+  kMissingCopy,  // The object needs another copy first, or something reads this one.
+};
+
+DepartureEffect get_departure_effect(const State& state, Key key, const WorkerEntry& worker) {
+  const Job& job = state.get_job(key);
+  const ObjectIndex object = get_index(key);
+  if (!can_drop_replica(state, job, object, worker)) return DepartureEffect::kMissingCopy;
+  if (!is_retained(job, object)) return DepartureEffect::kNone;
+  const ReplicaState replica_state = worker.get_replica_state(key);
+  const uint32_t safe_count = count_safe_copies(state, job, object, worker.index);
+  if (safe_count == 0 && replica_state != ReplicaState::kIncoming) return DepartureEffect::kMissingCopy;
+  if (job.can_recompute(object) || safe_count >= get_target_copy_count(state, job, object))
+    return DepartureEffect::kNone;
+  if (replica_state == ReplicaState::kIncoming) {
+    return worker.downloads.at(key).source == kNone ? DepartureEffect::kNone : DepartureEffect::kMissingCopy;
   }
-  return is_copying;
+  return replica_state == ReplicaState::kSyncing || has_free_copy_target(state, job, object)
+             ? DepartureEffect::kMissingCopy
+             : DepartureEffect::kSingleCopy;
+}
+
+DepartureEffect get_worst_departure_effect(const State& state, const WorkerEntry& worker) {
+  DepartureEffect effect = DepartureEffect::kNone;
+  for (const auto& [key, replica] : worker.replicas) {
+    effect = std::max(effect, get_departure_effect(state, key, worker));
+    if (effect == DepartureEffect::kMissingCopy) break;
+  }
+  return effect;
+}
+
+// A drain may end at its timeout, so last copies come first, and irreplaceable objects before the others.
+void queue_replicas(State& state, const WorkerEntry& worker) {
+  std::vector<std::tuple<bool, bool, Key>> order;
+  for (const auto& [key, replica] : worker.replicas) {
+    const Job& job = state.get_job(key);
+    order.emplace_back(count_safe_copies(state, job, get_index(key), worker.index) > 0,
+                       job.can_recompute(get_index(key)), key);
+  }
+  std::ranges::sort(order);
+  std::ranges::copy(order | std::views::elements<2>, std::back_inserter(state.worklists.underreplicated_objects));
+}
+
+void shut_down_worker(State& state, WorkerEntry& worker, bool keeps_replicas) {
+  state.log_line(fmt::format("worker {} is drained{}", worker.get_name(),
+                             keeps_replicas ? ", and keeps the second copies that no peer can take" : ""));
+  state.outbox.add_message(worker)->mutable_shutdown()->set_keeps_replicas(keeps_replicas);
+  worker.leaves_with_replicas = keeps_replicas;
+  remove_worker(state, worker, true);
+}
+
+void check_drain(State& state, WorkerEntry& worker) {
+  for (const Key key : worker.list_attempts()) {
+    if (!worker.attempts.at(key).is_forced || worker.is_stopping()) retract_attempt(state, worker, key);
+    if (worker.drain_deadline != 0 && state.now >= worker.drain_deadline) {
+      revoke_attempt(state, state.get_job(key), get_index(key));
+    }
+  }
+  if (!worker.attempts.empty() || state.may_have_unprocessed_loss() || state.stall.is_last_resort) return;
+  const DepartureEffect effect = get_worst_departure_effect(state, worker);
+  if (effect != DepartureEffect::kMissingCopy) {
+    return shut_down_worker(state, worker, effect == DepartureEffect::kSingleCopy && worker.is_restart_expected());
+  }
+  if (worker.outgoing.transfer_count == 0) queue_replicas(state, worker);
+}
+
+// A worker past its --idle-timeout stays active while its replicas are copied, so it can still take those of a peer.
+void check_idle_worker(State& state, WorkerEntry& worker) {
+  if (!worker.attempts.empty() || worker.incoming.transfer_count > 0 || state.stall.is_last_resort ||
+      state.may_have_unprocessed_loss())
+    return;
+  bool can_leave = true;
+  for (const Key key : worker.list_replicas()) {
+    if (get_departure_effect(state, key, worker) == DepartureEffect::kNone) continue;
+    can_leave = false;
+    if (!worker.is_window_open(worker.outgoing)) break;
+    copy_to_peer(state, state.get_job(key), get_index(key), worker);
+  }
+  if (!can_leave) return;
+  update_worker_record(state, worker, [](pb::WorkerRecord& record) { record.set_is_draining(true); });
+  shut_down_worker(state, worker, false);
 }
 
 }  // namespace
@@ -37,29 +108,25 @@ void start_drain(State& state, WorkerEntry& worker, std::optional<uint64_t> kill
   state.log_line(fmt::format("worker {} is draining", worker.get_name()));
   update_worker_record(state, worker, [](pb::WorkerRecord& record) { record.set_is_draining(true); });
   state.notify_change({Change::kWorkerChanged, 0, worker.index});
-  for (const Key key : worker.list_replicas()) state.worklists.underreplicated_objects.push_back(key);
+  measure_pool(state);
+  queue_replicas(state, worker);
+}
+
+void handle_drain_request(State& state, WorkerEntry& worker, const pb::DrainRequest& request) {
+  worker.stopping_incarnation = worker.record.incarnation();
+  worker.was_signaled = request.was_signaled();
+  start_drain(state, worker, request.kill_after_ms());
 }
 
 void check_drains(State& state) {
   for (const WorkerIndex index : std::vector(state.live_workers)) {
     WorkerEntry& worker = state.get_worker(index);
-    if (!worker.record.is_draining() || !worker.can_serve()) continue;
-    for (const Key key : worker.list_attempts()) {
-      retract_attempt(state, worker, key);
-      if (worker.drain_deadline != 0 && state.now >= worker.drain_deadline) {
-        revoke_attempt(state, state.get_job(key), get_index(key));
-      }
+    if (!worker.can_serve()) continue;
+    if (worker.record.is_draining()) {
+      check_drain(state, worker);
+    } else if (worker.last_heartbeat.is_idle() && state.is_responsive(worker)) {
+      check_idle_worker(state, worker);
     }
-    const auto is_redundant = [&](const auto& entry) {
-      return can_drop_replica(state, state.get_job(entry.first), get_index(entry.first), worker);
-    };
-    if (copy_kept_objects(state, worker) || !worker.attempts.empty() || state.may_have_unprocessed_loss() ||
-        !std::ranges::all_of(worker.replicas, is_redundant)) {
-      continue;
-    }
-    state.log_line(fmt::format("worker {} is drained", worker.get_name()));
-    state.outbox.add_message(worker)->mutable_shutdown();
-    remove_worker(state, worker, true);
   }
 }
 

@@ -30,6 +30,7 @@ void exclude_worker(State& state, WorkerEntry& worker, Exclusion exclusion, Time
 // Treats the worker's replicas and attempts as lost while it stays connected, so that job ends still reach it.
 void exclude_source(State& state, WorkerEntry& worker) {
   WorkerHealth& health = worker.health;
+  if (health.unreachable_count == 0) health.first_excluded_at = state.now;
   exclude_worker(state, worker, Exclusion::kUnreachable, get_exclusion_duration(state, health.unreachable_count),
                  fmt::format("at {} it cannot exchange data with its peers", worker.data_address));
   for (const Key key : worker.list_attempts()) revoke_attempt(state, state.get_job(key), get_index(key));
@@ -46,6 +47,7 @@ void exclude_source(State& state, WorkerEntry& worker) {
 // Cancels the worker's downloads. Its running attempts go on, and it still serves its replicas.
 void exclude_receiver(State& state, WorkerEntry& worker, const WorkerEntry& source, pb::FetchFailed::Cause cause) {
   WorkerHealth& health = worker.health;
+  if (health.download_exclusion_count == 0) health.first_excluded_at = state.now;
   exclude_worker(
       state, worker, Exclusion::kFailingDownloads, get_exclusion_duration(state, health.download_exclusion_count++),
       fmt::format("its downloads from worker {} at {} keep failing", source.get_name(), source.data_address));

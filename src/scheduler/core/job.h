@@ -21,6 +21,7 @@ namespace handoff {
 struct Task {
   uint64_t min_disk_bytes = 0;       // An attempt ran out of disk with less for its outputs.
   int64_t stored_bytes = 0;          // Its outputs' share of DiskBooking::held_bytes.
+  int64_t sandbox_input_bytes = 0;   // Booked for the inputs that its sandbox copies or unpacks.
   uint32_t missing_input_count = 0;  // Inputs that are neither available nor omitted.
   uint32_t component = 0;
   WorkerIndex failed_worker = kNone;  // Where the last failed attempt ran.
@@ -43,7 +44,6 @@ struct Object {
   uint32_t present_count = 0;                   // Complete replicas on workers that are not silent.
   uint32_t silent_count = 0;                    // The other complete replicas.
   bool is_available = false;                    // Consumers may be assigned.
-  bool is_evicted = false;  // While it was unreferenced, an eviction left it with fewer than two safe copies.
   Booking booking = Booking::kNone;
 
   bool is_needed() const { return reference_count + hold_count > 0; }
@@ -117,6 +117,7 @@ struct DiskBooking {
   int64_t copy_count = 2;          // Booked for an object that cannot be recomputed.
   bool has_unhinted_task = false;
   bool has_irreplaceable_output = false;
+  bool has_never_task = false;      // Other than an upload.
   bool has_output_copies = false;   // Every referenced object is booked with `copy_count` copies. See mirroring.h.
   bool has_new_class_size = false;  // Since the serial order was chosen.
   bool is_revising_order = false;
@@ -168,9 +169,12 @@ struct Job {
   TimeUs next_copy_review_at = 0;
   uint32_t shortage_count = 0;    // Of the stalls in which it has given up second copies.
   uint32_t min_restore_rank = 0;  // It does not restore them before its first open task has this rank.
-  // It would otherwise have failed for space, so it keeps one copy of what is referenced, and nothing for reruns.
+  TimeUs next_restore_at = 0;     // After an eviction, it makes no optional copies until then.
+  // It would otherwise have failed for space, so a stall may evict the required copies that block a task.
   bool is_short_of_space = false;
-  bool has_failed_search = false;  // Since its last attempt started, a stall found no space for one of its tasks.
+  bool risks_never_outputs = false;  // Those include the copies that protect the outputs of rerun=never.
+  bool may_undercut_hints = false;   // A stall may start a task with less space than its `disk` hint.
+  bool has_failed_search = false;    // Since its last attempt started, a stall found no space for one of its tasks.
   // By max_failed_tasks or a submit_error. No task is ready, and the job ends once its results are collected.
   bool is_stopped = false;
   bool awaits_holders = false;  // After a takeover, no task is ready until they have reconnected.
@@ -223,17 +227,16 @@ struct Job {
   }
   // It has lacked the space for the irreplaceable inputs of its possible reruns. Instead it keeps two copies of every
   // referenced object, so that the loss of one worker causes no rerun.
-  bool mirrors_outputs() const { return totals.mirrors_outputs() && !is_short_of_space; }
+  bool mirrors_outputs() const { return totals.mirrors_outputs(); }
   // It mirrors its outputs, or is expected to, so every referenced object gets two copies.
-  bool replicates_outputs() const {
-    return (totals.mirrors_outputs() || booking.has_output_copies) && !is_short_of_space;
-  }
-  bool needs_two_copies(ObjectIndex object) const {
-    return replicates_outputs() || (!can_recompute(object) && !is_short_of_space);
-  }
+  bool replicates_outputs() const { return mirrors_outputs() || booking.has_output_copies; }
+  bool needs_two_copies(ObjectIndex object) const { return replicates_outputs() || !can_recompute(object); }
   // Whether an unreferenced object keeps two copies for as long as any of its consumers may rerun.
   bool has_required_hold(ObjectIndex object) const {
-    return objects[object].hold_count > 0 && !can_recompute(object) && !totals.mirrors_outputs() && !is_short_of_space;
+    return objects[object].hold_count > 0 && !can_recompute(object) && !mirrors_outputs();
+  }
+  bool is_never_output(ObjectIndex object) const {
+    return !can_recompute(object) && !is_upload(graph->get_producer(object));
   }
   // The results that --resume kept are restored by another upload.
   bool can_recompute_outputs(TaskIndex task) const { return can_rerun(task) || is_skipped(task); }

@@ -1,6 +1,7 @@
 #include "scheduler/core/mirroring.h"
 
 #include "scheduler/core/booking.h"
+#include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 
 namespace handoff {
@@ -21,7 +22,6 @@ void review_output_copies(State& state, Job& job) {
 
   const bool can_replicate = !job.mirrors_outputs() && booking.front_rank >= job.min_restore_rank &&
                              estimate_single_copy_peak(job) <= state.admission.mirror_capacity_bytes;
-  if (can_replicate) job.is_short_of_space = false;
   const bool has_output_copies = job.mirrors_outputs() || (can_replicate && exceeds_pool);
   if (has_output_copies && !booking.has_output_copies) queue_replication(state, job);
   book_output_copies(state, job, has_output_copies);

@@ -8,7 +8,7 @@
 namespace handoff {
 
 // Gives every referenced object of `job` two copies if the job would fit that way, and its serial order exceeds the
-// pool. Also ends Job::is_short_of_space once the copies fit again. Call after the job has changed.
+// pool. Call after the job has changed.
 void review_output_copies(State& state, Job& job);
 // Gives up those copies after a stall, until the job has advanced in its serial order.
 void suspend_output_copies(State& state, Job& job);

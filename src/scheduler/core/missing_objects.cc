@@ -1,5 +1,6 @@
 #include "scheduler/core/missing_objects.h"
 
+#include "scheduler/core/absences.h"
 #include "scheduler/core/journal.h"
 
 namespace handoff {
@@ -60,6 +61,10 @@ void postpone_missing_deadlines(State& state) {
 void restart_unreachable_waits(State& state) {
   if (state.missing_objects.empty()) return;
   const TimeUs deadline = state.now + std::max<TimeUs>(state.options.missing_input_timeout_us, 1);
+  if (has_absent_holder(state)) {
+    for (auto& [key, object_deadline] : state.missing_objects) object_deadline = deadline;
+    return;
+  }
   for (const WorkerIndex index : state.live_workers) {
     for (const Key key : state.get_worker(index).health.unreachable_replicas) {
       if (const auto wait = state.missing_objects.find(key); wait != state.missing_objects.end())

@@ -3,6 +3,7 @@
 #include "scheduler/core/journal.h"
 #include "scheduler/core/missing_objects.h"
 #include "scheduler/core/replicas.h"
+#include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/tasks.h"
 #include "scheduler/core/uploads.h"

@@ -120,7 +120,7 @@ void erase_job_replicas(State& state, const Job& job, WorkerEntry& worker) {
 bool has_other_durable_copy(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
   return std::ranges::any_of(job.objects[object].holders, [&](WorkerIndex index) {
     const WorkerEntry& holder = state.get_worker(index);
-    return index != worker.index && holder.keeps_replicas() &&
+    return index != worker.index && state.keeps_replicas(holder) &&
            holder.get_replica_state(job.get_key(object)) == ReplicaState::kDurable;
   });
 }
@@ -143,6 +143,11 @@ bool is_delete_allowed(const State& state, const Job& job, ObjectIndex object, c
       return !state.is_in_grace_period() && !worker.input_user_counts.contains(job.get_key(object)) &&
              (!is_required || is_outdated || has_other_durable_copy(state, job, object, worker));
     }
+    case DeleteReason::kReleased:
+      return !state.is_in_grace_period() && entry.reference_count == 0 && job.is_short_of_space;
+    case DeleteReason::kRewritten:
+      return job.tasks[producer].is_ready && job.can_rerun(producer) &&
+             !worker.input_user_counts.contains(job.get_key(object));
     case DeleteReason::kSuperseded:
       return row.state == TaskState::kAssigned && !row.is_revoked;
     case DeleteReason::kUnsaved:
@@ -275,15 +280,6 @@ void delete_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
                 job.objects[object].hold_count, job.objects[object].present_count);
   state.outbox.add_delete(worker, {job.get_id(), object, worker.replicas.at(job.get_key(object)).attempt});
   forget_replica(state, job, object, worker);
-  Object& entry = job.objects[object];
-  if (reason != DeleteReason::kEvicted || entry.reference_count > 0) return;
-  // Object::is_evicted keeps replicate_object from restoring this copy.
-  const auto has_safe_copy = [&](WorkerIndex index) {
-    const WorkerEntry& holder = state.get_worker(index);
-    return state.is_safe_holder(holder) && holder.get_replica_state(job.get_key(object)) == ReplicaState::kDurable;
-  };
-  entry.is_evicted |=
-      std::ranges::distance(entry.holders | std::views::filter(has_safe_copy) | std::views::take(2)) < 2;
 }
 
 void delete_all_replicas(State& state, Job& job, ObjectIndex object, DeleteReason reason) {

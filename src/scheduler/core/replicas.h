@@ -10,6 +10,8 @@ enum class DeleteReason : uint8_t {
   kIncomplete,  // Its download has not finished.
   kUnneeded,    // No open task, undelivered result or possible rerun needs the object.
   kEvicted,     // Nothing reads it, and the object keeps a durable copy elsewhere if it needs one.
+  kReleased,    // Only a rerun would read it, and its job would otherwise fail for space.
+  kRewritten,   // Its producer is ready to rerun, and has no space beside it.
   kSuperseded,  // An attempt of its producer is committing other bytes.
   kUnsaved,     // No consumer can have read it, and its producer runs again.
 };

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/units.h"
+#include "scheduler/core/absences.h"
 #include "scheduler/core/admission.h"
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
@@ -452,6 +453,7 @@ void disconnect_worker(State& state, WorkerEntry& worker) {
 void remove_worker(State& state, WorkerEntry& worker, bool is_drained) {
   // The attempts of a worker that never reported may have been lost with the scheduler's own machine.
   const bool counts_against_tasks = !is_drained && worker.session != SessionState::kAwaited;
+  record_departure(state, worker, is_drained);
   disconnect_worker(state, worker);
   set_session(state, worker, SessionState::kLost);
   update_worker_record(state, worker, [&](pb::WorkerRecord& record) {

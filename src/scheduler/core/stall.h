@@ -1,5 +1,5 @@
 // Liveness without the policy. While nothing runs or moves, the core itself starts the next task of the serial order,
-// and moves objects to make space for it. Only if that fails too does a task or a job fail for space.
+// and moves objects to make space for it. If that fails too, shortage.h decides.
 #pragma once
 
 #include "scheduler/core/state.h"

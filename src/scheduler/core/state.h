@@ -56,15 +56,19 @@ struct AdmissionState {
 // The core's own search for a task that can run, while nothing does.
 struct StallState {
   TimeUs idle_since = 0;
+  TimeUs search_started_at = 0;
   TimeUs next_search_at = 0;
   TimeUs exhausted_at = 0;  // Non-zero: then the last candidate failed.
   std::deque<std::pair<Key, WorkerIndex>> candidates;
   bool is_forcing = false;       // The search ignores admission.
   bool is_making_space = false;  // For the first candidate. Meanwhile the policy's commands are refused.
+  bool is_last_resort = false;   // The search may evict required copies, and use draining workers.
   bool has_waited = false;       // A candidate failed for a reason that may pass.
   // Since the last attempt started. The policy may not repeat these, so its transfers end and the search can begin.
   absl::btree_set<std::pair<Key, WorkerIndex>> evicted_replicas;
   absl::btree_set<std::pair<Key, WorkerIndex>> moved_replicas;
+  absl::btree_set<Key> released_objects;  // They have lost a copy of value to an eviction, and do not get it back yet.
+  absl::btree_map<JobId, std::string> space_notes;  // What the jobs wait for, once a search has failed.
 };
 
 struct State {
@@ -111,7 +115,8 @@ struct State {
   uint32_t awaited_worker_count = 0;
   // Also has the awaited workers that exited without a Hello. Their directories may prove the journal outdated.
   absl::btree_set<WorkerIndex> unreported_workers;
-  uint64_t activity_count = 0;  // Attempts, downloads with a source, and promotions.
+  absl::btree_map<WorkerIndex, TimeUs> absence_timeouts;  // The remaining times. See absences.h.
+  uint64_t activity_count = 0;                            // Attempts, downloads with a source, and promotions.
   uint64_t next_fetch_id = 1;
   uint64_t target_choice_count = 0;
   bool is_mass_silence = false;
@@ -155,7 +160,15 @@ struct State {
   bool is_usable(const WorkerEntry& worker) const { return worker.accepts_work() && is_responsive(worker); }
   bool is_source(const WorkerEntry& worker) const { return worker.can_serve() && is_responsive(worker); }
   // Whether another replica may be deleted in reliance on a durable one that `worker` has.
-  bool is_safe_holder(const WorkerEntry& worker) const { return worker.keeps_replicas() && is_source(worker); }
+  bool is_safe_holder(const WorkerEntry& worker) const { return keeps_replicas(worker) && is_source(worker); }
+  // A drain without a timeout pauses for the last resort of a stall, which then uses the worker like any other.
+  bool can_pause_drain(const WorkerEntry& worker) const {
+    return worker.record.is_draining() && !worker.is_stopping() && is_source(worker) &&
+           worker.health.exclusion == Exclusion::kNone && (worker.drain_deadline == 0 || now < worker.drain_deadline);
+  }
+  bool is_drain_paused(const WorkerEntry& worker) const { return stall.is_last_resort && can_pause_drain(worker); }
+  bool keeps_replicas(const WorkerEntry& worker) const { return worker.keeps_replicas() || is_drain_paused(worker); }
+  bool can_take_replicas(const WorkerEntry& worker) const { return is_usable(worker) || is_drain_paused(worker); }
 
   void notify_change(const Change& change) { changes.push_back(change); }
   void notify_load(WorkerEntry& worker) {

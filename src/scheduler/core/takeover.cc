@@ -3,11 +3,13 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/units.h"
+#include "scheduler/core/absences.h"
 #include "scheduler/core/admission.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/digests.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/replicas.h"
+#include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/sessions.h"
 #include "scheduler/core/tasks.h"
@@ -91,15 +93,18 @@ class SourceFinder {
     return std::ranges::equal(job_.graph->get_inputs(task), held_job_.graph->get_inputs(sources_[task]), is_same);
   }
 
-  // One copy suffices if a lost worker took the other and there is space to restore it, as in a running job. If the
-  // copy was released for space instead, the first lost worker could fail the new job.
+  // With one copy, the first lost worker could fail the new job. That risk is taken only while the second copy is under
+  // way, or while a restart hides which copies exist.
   bool can_adopt_irreplaceable_output(ObjectIndex held_output) const {
-    if (has_required_copies(state_, held_job_, held_output)) return true;
-    // A worker that is reconnecting may have the second copy, or space for it.
-    const auto is_reconnecting = [&](WorkerIndex index) { return !state_.is_source(state_.get_worker(index)); };
-    return has_responsive_holder(state_, held_job_, held_output) && !held_job_.objects[held_output].is_evicted &&
-           (has_free_copy_target(state_, held_job_, held_output) ||
-            std::ranges::any_of(state_.live_workers, is_reconnecting));
+    const auto has_pending_copy = [&](WorkerIndex index) {
+      const WorkerEntry& holder = state_.get_worker(index);
+      const Download* download = holder.find_download(held_job_.get_key(held_output));
+      return state_.is_source(holder) &&
+             (download != nullptr ? download->source != kNone : holder.record.is_draining());
+    };
+    return has_required_copies(state_, held_job_, held_output) ||
+           (has_absent_holder(state_) && is_kept_for_takeover(held_job_, held_output)) ||
+           std::ranges::any_of(held_job_.objects[held_output].holders, has_pending_copy);
   }
 
   // A task with rerun=never runs anew unless each output that the new job needs, or holds for a possible rerun, can be
@@ -208,6 +213,7 @@ void adopt_commit(State& state, Job& job, TaskIndex task, const Job& held_job, T
   raise_modification_times(job, task, held_job, source, outputs);
   const TaskRow& held_row = held_job.get_row(source);
   learn_sizes(state, job, task, sizes, 0);
+  book_sandbox_inputs(state, job, task, outputs);
   update_task(state, job, task,
               {.attempt_count = kAdoptedAttempt,
                .committed_attempt = kAdoptedAttempt,
@@ -272,9 +278,29 @@ void set_holder_wait(State& state, Job& job, bool awaits_holders) {
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) update_readiness(state, job, task);
 }
 
-// Returns the id that `entry` has in `job`, if that job has taken it over.
-std::optional<ObjectId> find_new_id(const Job& job, const pb::InventoryEntry& entry) {
-  const pb::TakeoverRecord& takeover = job.journaled.takeover;
+// Adds the mappings of the jobs before `held_job`, for a worker that has been away since one of those.
+void add_earlier_takeovers(const Job& held_job, const absl::btree_map<ObjectIndex, ObjectIndex>& objects,
+                           pb::TakeoverRecord& takeover) {
+  constexpr int kMaxTakeoverCount = 32;
+  const auto add_takeover = [&](const pb::TakeoverRecord& earlier) {
+    pb::TakeoverRecord composed;
+    composed.set_held_job(earlier.held_job());
+    for (int index = 0; index < earlier.objects_size(); ++index) {
+      const auto object = objects.find(earlier.objects(index));
+      if (object == objects.end()) continue;
+      composed.add_held_objects(earlier.held_objects(index));
+      composed.add_objects(object->second);
+    }
+    if (!composed.objects().empty() && takeover.earlier_takeovers_size() < kMaxTakeoverCount)
+      *takeover.add_earlier_takeovers() = std::move(composed);
+  };
+  add_takeover(held_job.journaled.takeover);
+  std::ranges::for_each(held_job.journaled.takeover.earlier_takeovers(), add_takeover);
+}
+
+// Returns the id that `entry` has in `job`, if that job has taken it over by `takeover`.
+std::optional<ObjectId> find_new_id(const Job& job, const pb::TakeoverRecord& takeover,
+                                    const pb::InventoryEntry& entry) {
   const auto held_object = std::ranges::lower_bound(takeover.held_objects(), entry.id().object());
   if (held_object == takeover.held_objects().end() || *held_object != entry.id().object()) return std::nullopt;
   const ObjectIndex object = takeover.objects(static_cast<int>(held_object - takeover.held_objects().begin()));
@@ -284,6 +310,23 @@ std::optional<ObjectId> find_new_id(const Job& job, const pb::InventoryEntry& en
 }
 
 }  // namespace
+
+bool awaits_held_copies(const State& state, const Job& job) {
+  const auto entry = state.jobs_by_token.find(job.graph->get_held_job_token());
+  if (entry == state.jobs_by_token.end() || !state.held_jobs.contains(entry->second)) return false;
+  const Job& held_job = *state.find_live_job(entry->second);
+  if (!held_job.booking.has_never_task) return false;
+  // Such a worker may have a copy, or the space for one.
+  const bool has_uncertain_worker = std::ranges::any_of(
+      state.live_workers, [&](WorkerIndex index) { return !state.is_source(state.get_worker(index)); });
+  return std::ranges::any_of(
+      std::views::iota(ObjectIndex{0}, held_job.graph->get_object_count()), [&](ObjectIndex object) {
+        return held_job.is_never_output(object) && is_kept_for_takeover(held_job, object) &&
+               !has_required_copies(state, held_job, object) &&
+               (has_uncertain_worker ||
+                (held_job.objects[object].present_count > 0 && has_free_copy_target(state, held_job, object)));
+      });
+}
 
 void take_over_job(State& state, Job& job, const Job& held_job) {
   const std::vector<TaskIndex> sources = SourceFinder(state, job, held_job).find_sources();
@@ -298,6 +341,8 @@ void take_over_job(State& state, Job& job, const Job& held_job) {
       takeover.add_held_objects(held_object);
       takeover.add_objects(object);
     }
+    const auto is_active = [](const auto& worker) { return worker->session == SessionState::kActive; };
+    if (!std::ranges::all_of(state.workers, is_active)) add_earlier_takeovers(held_job, objects, takeover);
   });
   for (const TaskIndex task : job.graph->get_topological_order()) {
     if (sources[task] != kNone) adopt_commit(state, job, task, held_job, sources[task]);
@@ -331,9 +376,12 @@ void end_holder_waits(State& state) {
 }
 
 std::optional<pb::Hello> rename_held_replicas(const State& state, const pb::Hello& hello, pb::Welcome* welcome) {
-  absl::flat_hash_map<JobId, const Job*> successors;
+  absl::flat_hash_map<JobId, std::pair<const Job*, const pb::TakeoverRecord*>> successors;
   for (const auto& [id, job] : state.live_jobs) {
-    if (job->journaled.takeover.held_job() != 0) successors[job->journaled.takeover.held_job()] = job;
+    const pb::TakeoverRecord& takeover = job->journaled.takeover;
+    if (takeover.held_job() != 0) successors[takeover.held_job()] = {job, &takeover};
+    for (const pb::TakeoverRecord& earlier : takeover.earlier_takeovers())
+      successors[earlier.held_job()] = {job, &earlier};
   }
   const auto has_successor = [&](const pb::InventoryEntry& entry) { return successors.contains(entry.id().job()); };
   if (std::ranges::none_of(hello.replicas(), has_successor)) return std::nullopt;
@@ -345,7 +393,8 @@ std::optional<pb::Hello> rename_held_replicas(const State& state, const pb::Hell
                         [](const pb::InventoryEntry* entry) { return !entry->is_cache(); });
   for (pb::InventoryEntry& entry : *renamed.mutable_replicas()) {
     if (!has_successor(entry)) continue;
-    const std::optional<ObjectId> id = find_new_id(*successors.at(entry.id().job()), entry);
+    const auto& [job, takeover] = successors.at(entry.id().job());
+    const std::optional<ObjectId> id = find_new_id(*job, *takeover, entry);
     if (!id || !used_ids.insert(*id).second) continue;
     pb::ReplicaRename& rename = *welcome->add_renames();
     *rename.mutable_old_id() = entry.id();

@@ -7,6 +7,7 @@
 #include "scheduler/core/locations.h"
 #include "scheduler/core/missing_objects.h"
 #include "scheduler/core/replicas.h"
+#include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/tasks.h"
 

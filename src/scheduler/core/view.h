@@ -1,10 +1,12 @@
 // Read-only access to the core, for the model, the policy and the client API.
 #pragma once
 
+#include "scheduler/core/absences.h"
 #include "scheduler/core/admission.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/jobs.h"
 #include "scheduler/core/missing_objects.h"
+#include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/state.h"
 
@@ -46,9 +48,19 @@ class CoreView {
     return state_.jobs | std::views::transform([](const auto& entry) -> const Job& { return *entry.second; });
   }
   pb::JobStatus summarize_job(const Job& job) const { return handoff::summarize_job(state_, job); }
+  // Returns the disk space that the job waits for, or an empty string.
+  std::string get_space_note(const Job& job) const {
+    const auto note = state_.stall.space_notes.find(job.get_id());
+    return note == state_.stall.space_notes.end() ? "" : note->second;
+  }
+  // Returns the names of the workers that are expected to return.
+  std::vector<std::string> list_absent_workers() const { return handoff::list_absent_workers(state_); }
   // Returns the keys of the job's objects that are lost and cannot be recomputed, each with the end of its wait.
   auto get_missing_objects(const Job& job) const { return handoff::get_missing_objects(state_, job); }
 
+  std::optional<EvictionCost> get_eviction_cost(Key key, const WorkerEntry& worker) const {
+    return handoff::get_eviction_cost(state_, get_job(key), get_index(key), worker);
+  }
   bool can_drop_replica(Key key, const WorkerEntry& worker) const {
     return handoff::can_drop_replica(state_, get_job(key), get_index(key), worker);
   }

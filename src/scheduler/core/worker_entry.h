@@ -77,6 +77,7 @@ struct Attempt {
   uint32_t slot_count = 0;
   bool is_guessed = false;  // No size was known for its reservation.
   bool is_retracted = false;
+  bool is_forced = false;  // A stall has started it on a draining worker.
   // The report of a speculative rerun that failed or wrote other bytes. It waits for the verdict on the silent worker.
   std::shared_ptr<const pb::AttemptFinished> deferred_report;
 };
@@ -116,6 +117,7 @@ enum class Exclusion : uint8_t {
 struct WorkerHealth {
   Exclusion exclusion = Exclusion::kNone;
   TimeUs excluded_until = 0;
+  TimeUs first_excluded_at = 0;           // For failing transfers, without a success since.
   bool is_awaited_for_copies = false;     // With kFailingDownloads: objects still wait for a second copy on it.
   uint32_t task_exclusion_count = 0;      // Since its last successful attempt.
   uint32_t download_exclusion_count = 0;  // Since its last download from a peer.
@@ -164,8 +166,11 @@ struct WorkerEntry {
   bool is_changed = false;         // It is listed in State::changed_workers.
   pb::Heartbeat last_heartbeat;
   uint64_t peak_bytes_stored = 0;
-  TimeUs drain_deadline = 0;           // 0: running attempts may take any time.
-  std::optional<TimeUs> lifetime_end;  // When its --time-limit ends the running attempts.
+  TimeUs drain_deadline = 0;                     // 0: running attempts may take any time.
+  std::optional<TimeUs> lifetime_end;            // When its --time-limit ends the running attempts.
+  std::optional<uint64_t> stopping_incarnation;  // That process has started a drain itself, and exits at its timeout.
+  bool was_signaled = false;                     // The cause of that drain.
+  bool leaves_with_replicas = false;             // As its last Shutdown said.
   WorkerHealth health;
   TimeUs digest_due_at = 0;
   bool is_digest_pending = false;
@@ -192,6 +197,8 @@ struct WorkerEntry {
   bool can_serve() const { return session == SessionState::kActive && !is_unreachable(); }
   // Whether its replicas are expected to stay, even if it is disconnected at the moment.
   bool keeps_replicas() const { return is_live() && !is_unreachable() && !record.is_draining(); }
+  bool is_stopping() const { return stopping_incarnation == record.incarnation(); }
+  bool is_restart_expected() const { return is_stopping() && was_signaled; }
   bool accepts_work() const { return can_serve() && !record.is_draining() && health.exclusion == Exclusion::kNone; }
   bool can_fit(const Demand& demand) const {
     return demand.cpus <= cpus && demand.memory_bytes <= memory_bytes && has_resources(demand, {});

@@ -126,6 +126,7 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
   // Few durable replicas may go, and it takes several lookups to find out.
   const bool skips_durable = !is_stuck && entry.scan_count++ % 16 != 0;
   std::vector<std::pair<Priority, Key>> candidates;
+  std::vector<std::pair<EvictionCost, Key>> kept_candidates;  // Replicas of value that no open task needs.
   state.commands.count_lookups(worker.replicas.size() / 8 + inputs.size());
   for (const auto& [key, replica] : worker.replicas) {
     if ((replica.is_only_copy && !may_move) || (replica.state == ReplicaState::kDurable && skips_durable) ||
@@ -133,6 +134,14 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
       continue;
     if (!replica.is_present() && worker.downloads.at(key).source != kNone) continue;
     if (replica.is_present() && is_needed_copy(state.get_job(key), get_index(key))) continue;
+    if (state.get_job(key).job.objects[get_index(key)].reference_count == 0) {
+      const std::optional<EvictionCost> cost = state.core.get_eviction_cost(key, worker);
+      if (cost > EvictionCost::kNone) {
+        if (*cost <= (is_stuck ? EvictionCost::kKeptIrreplaceableLastCopy : EvictionCost::kSpareCopy))
+          kept_candidates.emplace_back(*cost, key);
+        continue;
+      }
+    }
     // A replica that a task will read here is evicted only if waiting would not free space.
     const Priority next_use = find_next_use(state, key, worker.index);
     if (next_use == kNoUse || (is_stuck && get_space_order(state, get_job_id(key), next_use) > order))
@@ -142,6 +151,14 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
   std::erase_if(candidates, [&](const auto& candidate) {
     return has_space(0) || state.commands.evict_replica(candidate.second, worker.index);
   });
+  uint64_t kept_bytes = 0;
+  for (const auto& [cost, key] : kept_candidates) kept_bytes += worker.replicas.at(key).size_bytes;
+  std::ranges::sort(kept_candidates);
+  for (const auto& [cost, key] : kept_candidates) {
+    if (has_space(0) || !has_space(kept_bytes)) break;
+    kept_bytes -= worker.replicas.at(key).size_bytes;
+    state.commands.evict_replica(key, worker.index);
+  }
   if (has_space(0)) return true;
   entry.scan_delay = 1 + std::ssize(worker.replicas) / 32;
   next_scan_at = state.core.get_time() + std::min(2 * kSecond, kPausePerReplicaUs * std::ssize(worker.replicas));

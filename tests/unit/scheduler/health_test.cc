@@ -126,7 +126,7 @@ TEST_P(TransferFailureTest, LongSuspensionOfOneWorkerDoesNotProlongAStall) {
   EXPECT_EQ(assigned_attempts_[kHolderId].back().job(), 2);
 }
 
-TEST_P(TransferFailureTest, IrreplaceableOutputAwaitsASuspendedReceiverOnlyWhileTheSourceMayBeFaulty) {
+TEST_P(TransferFailureTest, IrreplaceableOutputAwaitsASuspendedReceiver) {
   start_job("never");
   const bool is_corrupt = GetParam() == pb::FetchFailed::CAUSE_CORRUPT;
   // This ends during the receiver's first suspension.
@@ -139,7 +139,7 @@ TEST_P(TransferFailureTest, IrreplaceableOutputAwaitsASuspendedReceiverOnlyWhile
   ASSERT_EQ(assigned_attempts_[kHolderId].back().job(), 2);
   send_attempt_succeeded(kHolderId, {2, 0, 1}, {1000});
   advance_time(kSecond);
-  EXPECT_EQ(query_status(2).job_status().task_counts().finished(), is_corrupt ? 1 : 0);
+  EXPECT_EQ(query_status(2).job_status().task_counts().finished(), 0);
 }
 
 TEST_P(TransferFailureTest, ProgressExcusesStallsButNotCorruption) {

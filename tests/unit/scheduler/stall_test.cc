@@ -101,8 +101,16 @@ TEST_F(CommitAdmissionTest, UnexpectedOutputThatDoesNotFitIsDiscarded) {
 }
 
 TEST_F(CommitAdmissionTest, AttemptWithinItsHintCommitsAlthoughItWasStartedWithLess) {
-  start_second_job(R"({"name":"large","command":"true","outputs":["x"],"disk":1000000000})");
+  start_second_job(R"({"name":"large","command":"true","outputs":["x"],"disk":1200000000})");
   EXPECT_EQ(report_large_output(), "finished");
+}
+
+TEST_F(CommitAdmissionTest, TaskWaitsForTheSpaceOfAHintThatFitsTheDisk) {
+  start_second_job(R"({"name":"large","command":"true","outputs":["x"],"disk":1000000000})");
+  advance_time(100 * kSecond);
+  const pb::JobStatus status = query_status(2).job_status();
+  EXPECT_EQ(status.state(), "running");
+  EXPECT_EQ(status.attempt_count(), 0);
 }
 
 TEST_F(CommitAdmissionTest, DiskOfAWorkerCountsFromItsHello) {

@@ -379,7 +379,7 @@ TEST_P(AdmissionTest, EarlyCopiesPreventARerunThatWouldDisplaceAnIrreplaceableCo
 }
 
 // The first job holds a download for reruns, and waits for the second worker. That copies the download if it exists.
-TEST_P(AdmissionTest, JobThatAwaitsAWorkerReleasesItsHoldsOnlyForAJobThatFits) {
+TEST_P(AdmissionTest, JobThatAwaitsAWorkerKeepsItsHoldsWhileAnotherWaitsItsTurn) {
   for (const uint64_t size_bytes : {6 * kMegabyte, 12 * kMegabyte}) {
     SCOPED_TRACE(size_bytes);
     const std::string summary = add_downloads(1);
@@ -395,15 +395,38 @@ TEST_P(AdmissionTest, JobThatAwaitsAWorkerReleasesItsHoldsOnlyForAJobThatFits) {
     ASSERT_EQ(result.violation, "");
     const bool fits_disk = size_bytes == 6 * kMegabyte;
     EXPECT_EQ(result.job_statuses.at(1).state(), fits_disk ? "finished" : "failed");
-    EXPECT_EQ(result.job_statuses.at(0).bytes_transferred(), fits_disk ? 1 : 10 * kMegabyte + 1);
+    EXPECT_EQ(result.job_statuses.at(0).bytes_transferred(), 10 * kMegabyte + 1);
   }
 }
 
+// The workers share a machine, so the job gives up second copies instead of waiting.
 TEST_P(AdmissionTest, JobRestoresItsSecondCopiesAfterAShortage) {
   add_long_task(add_overlapping_downloads());
   const JobScenario job = take_job(0, 0);
-  for (const uint32_t worker : {0, 1})
-    EXPECT_EQ(run_on_minimal_disks(job, {{40 * kSecond, FaultKind::kEmptyDisk, worker, kSecond}}), "") << worker;
+  const WorkerSettings settings = {
+      .disk_limit_bytes = 19 * kMegabyte, .link_bytes_per_second = 2e7, .machine_id = 1, .reports_exit = false};
+  for (const uint32_t worker : {0, 1}) {
+    const SimulationResult result = run_simulation({.policy = GetParam(),
+                                                    .workers = {settings, settings},
+                                                    .jobs = {job},
+                                                    .faults = {{60 * kSecond, FaultKind::kEmptyDisk, worker, kSecond}},
+                                                    .deadline = 1000 * kSecond});
+    ASSERT_EQ(result.violation, "") << worker;
+    EXPECT_EQ(result.job_statuses.at(0).state(), "finished") << worker;
+  }
+}
+
+TEST_P(AdmissionTest, JobWaitsForAThirdMachineInsteadOfKeepingOneCopy) {
+  add_long_task(add_overlapping_downloads());
+  const WorkerSettings settings = {.disk_limit_bytes = 19 * kMegabyte};
+  const SimulationResult result = run_simulation({.policy = GetParam(),
+                                                  .workers = {settings, settings, {.start_time = 300 * kSecond}},
+                                                  .jobs = {take_job(0, 0)},
+                                                  .deadline = 1000 * kSecond,
+                                                  .status_interval_us = 200 * kSecond});
+  ASSERT_EQ(result.violation, "");
+  EXPECT_EQ(result.job_statuses.at(0).state(), "finished");
+  EXPECT_THAT(result.sampled_statuses.at(1).notes(), testing::ElementsAre(testing::HasSubstr("to keep two copies")));
 }
 
 TEST_P(AdmissionTest, JobThatStoresNothingKeepsItsRedundancyInTheShortageOfAnother) {
@@ -500,7 +523,7 @@ TEST_P(AdmissionTest, EarlyCopiesOfAnotherJobDoNotLimitATakeover) {
 }
 
 // The failed task keeps the download for a takeover, and the job holds it for reruns until `large` needs its space.
-TEST_P(AdmissionTest, MirroringJobDoesNotRestoreAnEvictedCopyForATakeover) {
+TEST_P(AdmissionTest, MirroringJobRestoresAnEvictedCopyForATakeoverOnce) {
   if (GetParam() == PolicyKind::kHostile) GTEST_SKIP() << "This policy copies any object that is held for reruns.";
   add_task({add_downloads(1)}, 1, true, /*failure_count=*/9);
   job_text_ +=
@@ -513,10 +536,11 @@ TEST_P(AdmissionTest, MirroringJobDoesNotRestoreAnEvictedCopyForATakeover) {
                       .jobs = {take_job(0, 0, R"(,"hold_on_failure":10)")},
                       .deadline = 1000 * kSecond});
   ASSERT_EQ(result.violation, "");
-  EXPECT_LT(result.job_statuses.at(0).bytes_transferred(), 11 * kMegabyte);
+  EXPECT_EQ(result.job_statuses.at(0).bytes_transferred() / kMegabyte, 20);
 }
 
-TEST_P(AdmissionTest, HeldJobDoesNotRestoreAnEvictedCopy) {
+TEST_P(AdmissionTest, HeldJobRestoresAnEvictedCopyOnce) {
+  if (GetParam() == PolicyKind::kHostile) GTEST_SKIP() << "This policy may evict both copies.";
   rerun_mode_ = "never";
   const std::string download = add_task({}, 10 * kMegabyte, true);
   rerun_mode_ = "consistent";
@@ -529,7 +553,7 @@ TEST_P(AdmissionTest, HeldJobDoesNotRestoreAnEvictedCopy) {
                       .jobs = {held_job, take_job(0, 50 * kSecond)},
                       .deadline = 1000 * kSecond});
   ASSERT_EQ(result.violation, "");
-  EXPECT_EQ(result.job_statuses.at(0).bytes_transferred(), 10 * kMegabyte);
+  EXPECT_EQ(result.job_statuses.at(0).bytes_transferred(), 20 * kMegabyte);
   EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
 }
 

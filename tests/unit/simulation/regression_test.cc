@@ -150,12 +150,13 @@ TEST(RegressionTest, TakeoverAdoptsAnIrreplaceableOutputWhileItsHoldersReconnect
   }
 }
 
-// Another job evicts one copy of the held output, and the remaining holder then loses its disk.
+// Another job evicts one copy of the held output and keeps that space, and the remaining holder then loses its disk.
 TEST(RegressionTest, TakeoverDoesNotRelyOnACopyWhoseSecondWasEvicted) {
   for (const uint32_t worker : {0, 1}) {
     Scenario scenario =
         make_full_disk_takeover({{40 * kSecond + 200 * kMillisecond, FaultKind::kEmptyDisk, worker, kSecond}});
-    const auto filler = R"({"name":"fill","outputs":["a"],"disk":60000000,"command":["task","fill","a:60000000"]})";
+    const auto filler =
+        R"({"name":"fill","outputs":["a"],"disk":60000000,"command":["task","fill","--sleep-ms","60000","a:60000000"]})";
     scenario.jobs.push_back({.graph = compile_json_lines(filler).value().graph, .submit_time = 20 * kSecond});
     const SimulationResult result = run_simulation(scenario);
     ASSERT_EQ(result.violation, "");

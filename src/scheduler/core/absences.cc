@@ -1,0 +1,64 @@
+#include "scheduler/core/absences.h"
+
+#include "scheduler/core/journal.h"
+
+namespace handoff {
+
+void record_departure(State& state, const WorkerEntry& worker, bool is_drained) {
+  const bool is_unreported = worker.session == SessionState::kAwaited;
+  const bool has_replicas = is_unreported || (is_drained ? worker.leaves_with_replicas : !worker.replicas.empty());
+  const bool is_absent = is_unreported || worker.is_restart_expected() || (worker.record.is_draining() && has_replicas);
+  update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
+    record.set_is_absent(is_absent);
+    record.set_may_have_replicas(is_absent && has_replicas);
+  });
+  state.absence_timeouts.erase(worker.index);
+  if (is_absent) state.absence_timeouts[worker.index] = get_absence_timeout(state.options);
+}
+
+void restore_absences(State& state) {
+  for (const auto& worker : state.workers) {
+    if (worker->record.is_absent() && !worker->is_live())
+      state.absence_timeouts[worker->index] = get_absence_timeout(state.options);
+  }
+}
+
+void expire_absences(State& state) {
+  const TimeUs elapsed_us = state.was_paused() || state.live_workers.empty() ? 0 : state.now - state.last_tick_at;
+  for (auto entry = state.absence_timeouts.begin(); entry != state.absence_timeouts.end();) {
+    const WorkerEntry& worker = state.get_worker(entry->first);
+    entry->second -= elapsed_us;
+    if (entry->second > 0 && !worker.is_live()) {
+      ++entry;
+      continue;
+    }
+    if (!worker.is_live()) state.log_line(fmt::format("worker {} is no longer expected to return", worker.get_name()));
+    update_worker_record(state, worker, [](pb::WorkerRecord& record) {
+      record.set_is_absent(false);
+      record.set_may_have_replicas(false);
+    });
+    entry = state.absence_timeouts.erase(entry);
+  }
+}
+
+std::vector<std::string> list_absent_workers(const State& state) {
+  std::vector<std::string> names;
+  for (const auto& [index, timeout_us] : state.absence_timeouts) {
+    if (!state.get_worker(index).is_live()) names.push_back(state.get_worker(index).get_name());
+  }
+  return names;
+}
+
+bool has_absent_worker(const State& state) {
+  return std::ranges::any_of(state.absence_timeouts,
+                             [&](const auto& entry) { return !state.get_worker(entry.first).is_live(); });
+}
+
+bool has_absent_holder(const State& state) {
+  return std::ranges::any_of(state.absence_timeouts, [&](const auto& entry) {
+    const WorkerEntry& worker = state.get_worker(entry.first);
+    return !worker.is_live() && worker.record.may_have_replicas();
+  });
+}
+
+}  // namespace handoff

@@ -1,0 +1,25 @@
+// A worker is absent if it has left in a way that suggests a restart: it did not report after a scheduler restart, it
+// exited in mid-drain, or it drained on a signal. It counts as lost, so its outputs are recomputed. But until it
+// returns or the absence timeout ends, no step is taken that its return could not undo.
+#pragma once
+
+#include "scheduler/core/state.h"
+
+namespace handoff {
+
+// Long enough for a reboot.
+inline TimeUs get_absence_timeout(const SchedulerOptions& options) { return 30 * options.missing_input_timeout_us; }
+
+// Journals whether `worker` is absent. Call before its session becomes kLost.
+void record_departure(State& state, const WorkerEntry& worker, bool is_drained);
+// After a scheduler restart, each journaled absence gets the whole timeout.
+void restore_absences(State& state);
+// Counts only the time in which the scheduler runs and has a worker. Call before the tick sets last_tick_at.
+void expire_absences(State& state);
+
+std::vector<std::string> list_absent_workers(const State& state);
+bool has_absent_worker(const State& state);
+// Whether an absent worker may return with replicas.
+bool has_absent_holder(const State& state);
+
+}  // namespace handoff

@@ -1,0 +1,210 @@
+"""The scheduler deletes no saved output by its own choice, and takes no short absence of a worker as final."""
+
+import signal
+import time
+
+import pytest
+from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, wait_until
+
+SIZE_BYTES = 1_000_000
+FAST_DRAIN = ("--drain-timeout", "1s")
+
+
+def make_job(cluster, analyze_command="true", hold=False):
+    """`acquire` cannot rerun, and appends a line to the file `starts`."""
+    return f"""
+{'hold_on_failure = "1h"' if hold else ""}
+[tasks.acquire]
+rerun = "never"
+outputs = "raw"
+command = "echo >> {cluster.directory}/starts; head -c {SIZE_BYTES} /dev/urandom > out/raw"
+
+[tasks.analyze]
+inputs = "acquire/raw"
+outputs = "size"
+results = "size"
+retries = 0
+command = "{analyze_command}; wc -c < in/acquire/raw > out/size"
+"""
+
+
+def count_starts(cluster):
+    return len((cluster.directory / "starts").read_text().splitlines())
+
+
+def count_copies(worker):
+    return sum(path.is_file() and path.stat().st_size == SIZE_BYTES for path in worker.list_job_entries())
+
+
+def stop_workers(workers):
+    """Returns the exit codes."""
+    for worker in workers:
+        worker.process.terminate()
+    return [worker.process.wait(TIMEOUT_SECONDS) for worker in workers]
+
+
+def resume_job(cluster, results, command, exit_code=0):
+    job = cluster.write_job(make_job(cluster, command, hold=True))
+    cluster.run("run", job, "--results", results, "--resume", exit_code=exit_code)
+
+
+def collect_size(cluster, job_id, results):
+    cluster.run("collect", job_id, "--results", results)
+    assert read_tree(results) == {"analyze/size": f"{SIZE_BYTES}\n"}
+    assert count_starts(cluster) == 1
+
+
+def test_held_output_survives_the_restart_of_all_workers(start_cluster, results):
+    cluster = start_cluster(worker_arguments=FAST_DRAIN)
+    resume_job(cluster, results, "exit 1", exit_code=1)
+    workers = list(cluster.workers.values())
+    stop_workers(workers)
+    assert [count_copies(worker) for worker in workers] == [1, 1]
+    for worker in workers:
+        cluster.start_worker(name=worker.name)
+    resume_job(cluster, results, "true")
+    assert count_starts(cluster) == 1
+
+
+def test_resume_adopts_an_output_whose_holders_are_restarting(start_cluster, results):
+    cluster = start_cluster(worker_arguments=FAST_DRAIN)
+    resume_job(cluster, results, "exit 1", exit_code=1)
+    workers = list(cluster.workers.values())
+    stop_workers(workers)
+    cluster.start_worker()
+    job = cluster.write_job(make_job(cluster, hold=True))
+    command = cluster.spawn("run", "run", job, "--results", results, "--resume")
+    wait_until(lambda: len(cluster.get_json("jobs")) == 2)
+    for worker in workers:
+        cluster.start_worker(name=worker.name)
+    assert cluster.wait_for_command(command) == 0
+    assert count_starts(cluster) == 1
+
+
+def test_held_job_keeps_an_output_whose_reader_failed_before_it_was_saved(cluster, results):
+    def run_job(prepare_command, exit_code):
+        text = f"""
+hold_on_failure = "1h"
+[tasks.acquire]
+rerun = "never"
+outputs = ["raw", "metadata"]
+command = "echo >> {cluster.directory}/starts; {make_wait_command(gate)}; echo 1 > out/raw; echo 2 > out/metadata"
+[tasks.prepare]
+outputs = "settings"
+retries = 0
+command = "{prepare_command}"
+[tasks.summarize]
+inputs = "acquire/metadata"
+command = "true"
+[tasks.analyze]
+inputs = ["acquire/raw", "prepare/settings"]
+outputs = "copy"
+results = "copy"
+command = "cat in/acquire/raw > out/copy"
+"""
+        command = cluster.spawn("run", "run", cluster.write_job(text), "--results", results, "--resume")
+        wait_until(lambda: cluster.get_json("jobs") and cluster.get_status(1)["task_counts"]["failed"] > 0)
+        gate.touch()
+        assert cluster.wait_for_command(command) == exit_code
+
+    gate = cluster.directory / "gate"
+    run_job("exit 1", 1)
+    run_job("touch out/settings", 0)
+    assert count_starts(cluster) == 1
+
+
+def test_worker_that_missed_two_takeovers_keeps_its_replica(cluster, results):
+    first, second = cluster.workers.values()
+    resume_job(cluster, results, "exit 1", exit_code=1)
+    first.kill()
+    cluster.wait_for_workers([first.name], "lost")
+    resume_job(cluster, results, "exit 2", exit_code=1)
+    gate = cluster.directory / "gate"
+    job = cluster.write_job(make_job(cluster, make_wait_command(gate), hold=True))
+    command = cluster.spawn("run", "run", job, "--results", results, "--resume")
+    wait_until(lambda: len(cluster.get_json("jobs")) == 3)
+    cluster.wait_for_task(3, "analyze", "running")
+    second.kill()
+    cluster.start_worker(name=first.name)
+    gate.touch()
+    assert cluster.wait_for_command(command) == 0
+    assert count_starts(cluster) == 1
+    cluster.start_worker(name=second.name)
+
+
+def test_restarting_worker_keeps_the_second_copy(cluster, results):
+    first, second = cluster.workers.values()
+    job_id = cluster.submit(make_job(cluster) + "resources = { license = 1 }\n")
+    cluster.wait_for_task(job_id, "acquire", "finished")
+    assert stop_workers([second]) == [0]
+    assert count_copies(second) == 1
+    first.kill()
+    cluster.start_worker("--resource", "license=1", name=second.name)
+    collect_size(cluster, job_id, results)
+    cluster.start_worker(name=first.name)
+
+
+def test_output_is_not_read_with_one_copy_while_the_peer_restarts(cluster, results):
+    _, second = cluster.workers.values()
+    assert stop_workers([second]) == [0]
+    job_id = cluster.submit(make_job(cluster))
+    wait_until(lambda: any("expected to return" in note for note in cluster.get_status(job_id).get("notes", [])))
+    wait_until(lambda: any(count_copies(worker) for worker in cluster.workers.values()))
+    time.sleep(1)
+    assert cluster.get_tasks(job_id)["analyze"]["state"] == "waiting"
+    cluster.start_worker(name=second.name)
+    collect_size(cluster, job_id, results)
+
+
+def test_idle_workers_with_needed_copies_stay_until_the_results_are_collected(start_cluster, results):
+    cluster = start_cluster(worker_count=0)
+    job_id = cluster.submit(make_job(cluster))
+    worker = cluster.start_worker("--idle-timeout", "2s", *FAST_DRAIN)
+    cluster.wait_for_task(job_id, "analyze", "finished")
+    time.sleep(4)
+    cluster.wait_for_workers([worker.name])
+    collect_size(cluster, job_id, results)
+    assert worker.process.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_idle_worker_leaves_once_a_peer_has_its_results(start_cluster, results):
+    cluster = start_cluster(worker_count=0)
+    job_id = cluster.submit('[tasks.make]\noutputs = "o"\nresults = "o"\ncommand = "echo 1 > out/o"')
+    worker = cluster.start_worker("--idle-timeout", "2s")
+    cluster.wait_for_task(job_id, "make", "finished")
+    cluster.start_worker()
+    assert worker.process.wait(TIMEOUT_SECONDS) == 0
+    cluster.run("collect", job_id, "--results", results)
+    assert cluster.get_status(job_id)["attempt_count"] == 1
+
+
+@pytest.mark.parametrize("restarts_scheduler", [False, True])
+def test_job_outlasts_the_missing_input_timeout_while_its_workers_restart(start_cluster, results, restarts_scheduler):
+    arguments = ("--lease", "2s", "--missing-input-timeout", "2s")
+    cluster = start_cluster(scheduler_arguments=arguments, worker_arguments=FAST_DRAIN)
+    workers = list(cluster.workers.values())
+    job_id = cluster.submit(make_job(cluster) + "resources = { license = 1 }\n")
+    cluster.wait_for_task(job_id, "acquire", "finished")
+    if restarts_scheduler:
+        cluster.kill_scheduler()
+    stop_workers(workers)
+    if restarts_scheduler:
+        cluster.start_scheduler()
+    cluster.start_worker("--resource", "license=1")
+    wait_until(lambda: any("cannot be recomputed" in note for note in cluster.get_status(job_id).get("notes", [])))
+    time.sleep(4)
+    for worker in workers:
+        cluster.start_worker(name=worker.name)
+    collect_size(cluster, job_id, results)
+
+
+def test_consumer_fails_once_the_absence_timeout_has_passed(start_cluster):
+    cluster = start_cluster(1, scheduler_arguments=("--missing-input-timeout", "100ms"), worker_arguments=FAST_DRAIN)
+    (worker,) = cluster.workers.values()
+    job_id = cluster.submit(make_job(cluster) + "resources = { license = 1 }\n")
+    cluster.wait_for_task(job_id, "acquire", "finished")
+    worker.process.send_signal(signal.SIGTERM)
+    assert worker.process.wait(TIMEOUT_SECONDS) == 1
+    cluster.start_worker("--resource", "license=1")
+    assert "acquire/raw has replica_count=0" in cluster.run("wait", job_id, exit_code=1).stderr
+    cluster.start_worker(name=worker.name)
