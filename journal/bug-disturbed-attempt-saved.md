@@ -10,6 +10,7 @@ Testers, which are models, found each case. All ended with exit code 0 and a val
 | `kill $PPID` drained every worker, without end | Such attempts were discarded without a count | Its failure uses a retry. A task whose attempts end with a signal to their worker fails at twice `--max-worker-losses` |
 | "No space left" about another device repeated a task without end | Each report raised the reservation by a byte, and was not counted | A report that blames the file system always counts as a worker error, of which a task has 10 |
 | After a failed writeback on XFS, zeros were saved or given as input | Only the `fdatasync` of a large, moved output reported the error | See below |
+| A command that failed on a shut-down file system used a retry | Only a full one was an excuse | A failure is a worker error if a `mkdir` in its sandbox then fails with EIO or EROFS |
 | `find -exec truncate` ignored the EAGAIN of the worker's file lease | Only a failure was repeated with copies | A lease break without a blocked writer restarts the attempt with copies |
 
 ## Failed writebacks

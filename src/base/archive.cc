@@ -106,6 +106,7 @@ class TreeLister {
         return absl::OkStatus();
       }
       const absl::StatusOr<std::string> target_path = resolve_link_ ? resolve_link_(path) : path.native();
+      if (!target_path.ok() && get_errno(target_path.status()) == 0) return target_path.status();
       if (!target_path.ok() || ::stat(target_path->c_str(), &attributes) != 0) {
         const absl::Status cause =
             make_errno_status(target_path.ok() ? errno : get_errno(target_path.status()), target.native());
@@ -141,9 +142,18 @@ uint64_t estimate_archive_bytes(const std::vector<PackedEntry>& entries) {
 
 absl::Status pack_file_contents(archive* writer, const fs::path& path, uint64_t size_bytes, std::span<char> buffer) {
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY | O_NONBLOCK));
+  // The header has the size, which in /proc and /sys is not the length of the content.
+  const auto check_length = [&, listed_bytes = size_bytes] {
+    if (get_file_size(file.get()).value_or(UINT64_MAX) != listed_bytes) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        fmt::format("the content of {} does not have its size of {} bytes; copy it into the directory", path.native(),
+                    listed_bytes));
+  };
+  if (char byte = 0; size_bytes == 0 && ::read(file.get(), &byte, 1) != 0) return check_length();
   while (size_bytes > 0) {
     HANDOFF_ASSIGN_OR_RETURN(const size_t count,
                              read_all(file.get(), buffer.first(std::min<uint64_t>(buffer.size(), size_bytes))));
+    if (count == 0) HANDOFF_RETURN_IF_ERROR(check_length());
     if (count == 0) return absl::AbortedError(fmt::format("{} was truncated while it was read", path.native()));
     HANDOFF_RETURN_IF_ERROR(check_result(writer, archive_write_data(writer, buffer.data(), count)));
     size_bytes -= count;

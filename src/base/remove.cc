@@ -25,8 +25,8 @@ std::string read_mount_id(int parent, const std::filesystem::path& path) {
 }
 
 bool detach_mount(int parent, const char* name) {
-  const FileDescriptor directory(::openat(parent, name, O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  const std::string path = get_descriptor_path(directory.get());
+  const FileDescriptor mount_root(::openat(parent, name, O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  const std::string path = get_descriptor_path(mount_root.get());
   // The unmount of a recursive bind mount would otherwise propagate to the submounts of its source.
   return ::mount(nullptr, path.c_str(), nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
          ::umount2(path.c_str(), MNT_DETACH) == 0;
@@ -52,7 +52,7 @@ absl::StatusOr<FileDescriptor> open_for_removal(int parent, const char* name, bo
 }
 
 // Unlinks the entries of `directory` except its subdirectories, whose names it returns.
-absl::StatusOr<std::vector<std::string>> unlink_files(int directory) {
+absl::StatusOr<std::vector<std::string>> unlink_files(int directory, bool detaches_mounts) {
   std::vector<std::string> subdirectories;
   alignas(dirent64) char buffer[16384];
   while (const ssize_t size_bytes = ::getdents64(directory, buffer, sizeof(buffer))) {
@@ -65,7 +65,11 @@ absl::StatusOr<std::vector<std::string>> unlink_files(int directory) {
       const std::string_view name = entry->d_name;
       if (name == "." || name == "..") continue;
       if (entry->d_type != DT_DIR) {
-        if (::unlinkat(directory, entry->d_name, 0) == 0 || errno == ENOENT) continue;
+        int result = ::unlinkat(directory, entry->d_name, 0);
+        while (result != 0 && errno == EBUSY && detaches_mounts && detach_mount(directory, entry->d_name)) {
+          result = ::unlinkat(directory, entry->d_name, 0);
+        }
+        if (result == 0 || errno == ENOENT) continue;
         if (errno != EISDIR) return make_errno_status(errno, name);
       }
       subdirectories.emplace_back(name);
@@ -83,7 +87,7 @@ absl::Status remove_tree(const std::filesystem::path& root, bool detaches_mounts
         open_for_removal(levels.empty() ? AT_FDCWD : current.get(), level.name.c_str(), detaches_mounts, &level.inode);
     if (!directory.ok()) return absl::IsNotFound(directory.status()) ? absl::OkStatus() : directory.status();
     current = *std::move(directory);
-    HANDOFF_ASSIGN_OR_RETURN(level.subdirectories, unlink_files(current.get()));
+    HANDOFF_ASSIGN_OR_RETURN(level.subdirectories, unlink_files(current.get(), detaches_mounts));
     levels.push_back(std::move(level));
     return absl::OkStatus();
   };

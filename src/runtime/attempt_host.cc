@@ -143,9 +143,9 @@ AttemptExited AttemptHost::run_attempt(Sandbox& sandbox, const TaskRunner::Envir
   // A success is checked for disk errors after its outputs have been read.
   if (exit.outcome() != pb::OUTCOME_SUCCEEDED && exit.outcome() != pb::OUTCOME_KILLED && !sandbox.process.is_killed()) {
     if (disturbance_check_.needs_sync(sandbox)) disturbance_check_.sync_file_system(get_time_us());
-    if (const absl::Status status = disturbance_check_.check_writeback(sandbox); !status.ok()) {
-      exit.MergeFrom(make_error_exit(status));
-    }
+    absl::Status status = DisturbanceCheck::probe_file_system(sandbox);
+    if (status.ok()) status = disturbance_check_.check_writeback(sandbox);
+    if (!status.ok()) exit.MergeFrom(make_error_exit(status));
   }
   // The query also precedes a success, which must not overtake a pending invalidation.
   stager_.get_linker().check_links(sandbox.links);

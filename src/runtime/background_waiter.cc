@@ -16,14 +16,22 @@ namespace handoff::worker {
 namespace {
 
 constexpr TimeUs kMaxSampleIntervalUs = 50 * kMillisecond;
-// `>(grep ...)` without a match exits with code 1 before the first inspection.
+// A process that the command's last `kill` has signaled usually ends before the first inspection.
 constexpr TimeUs kFirstInspectionUs = 250 * kMillisecond;
 constexpr TimeUs kInspectionIntervalUs = kSecond;
 constexpr size_t kMaxProcessListBytes = 1000;
 
 // Scripts send the other signals to the daemons that they no longer need.
 bool is_crash_signal(int signal_number) {
-  return std::set{SIGKILL, SIGSEGV, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGXCPU, SIGXFSZ}.contains(signal_number);
+  return std::set{SIGSEGV, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGXCPU, SIGXFSZ}.contains(signal_number);
+}
+
+bool has_pending_termination(pid_t process) {
+  constexpr uint64_t kMask = 1 << (SIGTERM - 1) | 1 << (SIGINT - 1) | 1 << (SIGHUP - 1) | 1 << (SIGKILL - 1);
+  constexpr std::string_view kLabel = "\nShdPnd:";
+  const std::string status = read_file(fmt::format("/proc/{}/status", process)).value_or("");
+  const size_t offset = status.find(kLabel);
+  return offset != std::string::npos && (std::strtoull(&status[offset + kLabel.size()], nullptr, 16) & kMask) != 0;
 }
 
 std::string describe_processes(const ProcessSet& processes) {
@@ -127,8 +135,10 @@ void BackgroundWaiter::ignore_input_producers(const ProcessSet& processes) {
     const bool writes_pipe = stdout_target.starts_with("pipe:") && !stdin_targets.contains(stdout_target);
     // In a `while read` loop, a producer inherits the loop's pipe as its stdin.
     if (writes_pipe && (!reads_pipe || is_broken_pipe(process, STDOUT_FILENO))) producers.insert(process);
-    // It has no descriptors left, and counts as having ended before the command.
-    if (has_exited(process)) ignored_processes_.insert(process);
+  }
+  // Last, because a producer may have lost its descriptors during the loop.
+  for (pid_t process : processes) {
+    if (has_pending_termination(process) || has_exited(process)) ended_processes_.insert(process);
   }
   if (producers.empty()) return;
   const Outputs outputs = scan_outputs();
@@ -152,20 +162,19 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
 std::optional<TaskError> BackgroundWaiter::find_failed_writer() {
   std::optional<TaskError> error;
   for (const auto& [process, status] : launcher_.take_orphan_statuses(sandbox_.process)) {
-    if (ignored_processes_.erase(process) > 0) continue;
+    const bool is_ignored = ignored_processes_.erase(process) + ended_processes_.erase(process) > 0;
     const int exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 0;
     const int signal_number = get_fatal_signal(exit_code, WIFSIGNALED(status) ? WTERMSIG(status) : 0);
     const bool is_signal = signal_number > 0 && signal_number < NSIG;
     if (is_signal) fatal_signals_.insert(signal_number);
-    // Before the first inspection, any process may be a writer. But SIGKILL may be the command's own last `kill -9`,
-    // and code 1 that of `>(grep ...)` without a match.
-    const bool may_be_intended =
-        exit_code == 1 || (signal_number == SIGKILL && read_oom_kill_count() == oom_kill_count_);
-    const bool may_be_writer = outputs_ ? unfinished_output_ || has_pending_reader_
-                                        : sandbox_.get_declared_output_count() > 0 && !may_be_intended;
-    if (!may_be_writer || (is_signal && !is_crash_signal(signal_number))) continue;
+    if (is_ignored || sandbox_.get_declared_output_count() == 0) continue;
+    // The command's own `kill` may have caused this, with a delay if the process handles the signal.
+    const bool may_be_intended = is_signal && (signal_number == SIGKILL ? read_oom_kill_count() == oom_kill_count_
+                                                                        : !is_crash_signal(signal_number));
+    if (may_be_intended && !unfinished_output_ && !has_pending_reader_) continue;
     error = {.message = fmt::format(
-                 "{} may be incomplete: the command exited with code 0 and left {} running, and process {} then {} {}",
+                 "{} may be incomplete: the command exited with code 0 and left {} running, and process {} then {} {}. "
+                 "If that is harmless, as for `>(grep ...)` without a match, append `|| true` to its command",
                  unfinished_output_ ? "out/" + sandbox_.get_spec().output_names(*unfinished_output_) : "an output",
                  process_names_.empty() ? "other processes" : process_names_, process,
                  is_signal ? "was killed by signal" : "exited with code", is_signal ? signal_number : exit_code)};

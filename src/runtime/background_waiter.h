@@ -34,8 +34,8 @@ class BackgroundWaiter {
  public:
   BackgroundWaiter(ProcessLauncher& launcher, Sandbox& sandbox) : launcher_(launcher), sandbox_(sandbox) {}
 
-  // Returns once the processes have exited, or with an error: at `background_timeout`, or if a process fails while an
-  // output is unfinished.
+  // Returns once the processes have exited, or with an error: at `background_timeout`, or if a process of a task with
+  // outputs fails. One that a signal such as SIGTERM ends counts only while an output is unfinished.
   std::optional<TaskError> wait_for_processes();
 
   // The signals that have ended processes during the wait.
@@ -60,7 +60,8 @@ class BackgroundWaiter {
   std::optional<int> find_writable_output(pid_t process, const Outputs& outputs, bool includes_stderr) const;
   // Excludes stderr, which a `<(...)` inherits after `> out/x 2>&1`.
   bool can_tree_write_output(pid_t root, const Outputs& outputs) const;
-  // Adds to `ignored_processes_` the orphans that only supplied input to the command, as `<(...)` does.
+  // Adds to `ignored_processes_` the orphans that only supplied input to the command, as `<(...)` does, and fills
+  // `ended_processes_`.
   void ignore_input_producers(const ProcessSet& processes);
   // Evaluates the exit statuses since the last call.
   std::optional<TaskError> find_failed_writer();
@@ -72,6 +73,7 @@ class BackgroundWaiter {
   bool has_pending_reader_ = false;       // At the last inspection, a process had a pipe without a writer as its stdin.
   std::string process_names_;             // At the last inspection.
   ProcessSet ignored_processes_;          // Their exit statuses say nothing about the outputs.
+  ProcessSet ended_processes_;            // At the command's exit, they were exiting or had its `kill` pending.
   std::set<int> fatal_signals_;
   uint64_t oom_kill_count_ = 0;  // At the start of the wait.
 };

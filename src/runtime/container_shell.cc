@@ -40,8 +40,12 @@ JAVA_TOOL_OPTIONS=${JAVA_TOOL_OPTIONS/"$3"/"${TMPDIR:-/tmp}"}
 // The command's processes inherit a pipe as descriptor 199, which reaches EOF when all have exited. Launchers such as
 // Python's close it, so a new process also counts if it has the shell's `ulimit -x`, as in process_tag.h. A scan can
 // miss the child of a process that exits meanwhile, so the wait ends after two empty scans. Counting iterations leaves
-// out the time in which the task is frozen.
-constexpr char kWaitScript[] = R"sh([[ $5 == 0 || $(readlink /proc/self/ns/pid) == "$0" ]] && exec "${@:7}"
+// out the time in which the task is frozen. An exported SHELLOPTS may have set -e and -u, which the command must keep.
+constexpr char kWaitScript[] = R"sh(if [[ $(readlink /proc/self/ns/pid 2>&-) == "$0" ]]; then
+  [[ /proc/self/ns/mnt -ef $handoff_worker/ns/mnt && / -ef $handoff_worker/root ]] && { : > .handoff/same-mounts; } 2>&-
+  exec "${@:7}"
+fi
+[[ $5 == 0 ]] && exec "${@:7}"
 [[ $(ulimit -x) == unlimited ]] && ulimit -Sx "1$RANDOM$RANDOM"
 handoff_earlier=(/proc/[0-9]*)
 handoff_read_tag() {
@@ -62,7 +66,8 @@ handoff_find_processes() {
   [[ -n $names ]]
 } 2>&-
 handoff_wait() {
-  read -r exit_code
+  set +eu
+  TMOUT=0 read -r exit_code || { echo "handoff: the shell that waits for the command was killed" >&2; return 1; }
   ((exit_code == 0)) || return "$exit_code"
   remaining_seconds=$(($2 && SECONDS > $1 ? SECONDS : $1))
   handoff_read_tag /proc/self 2>&- && own_tag=$tag
@@ -78,7 +83,7 @@ handoff_wait() {
   done
   return 0
 }
-{ { "${@:7}" 199>&1 >&198 198>&-; echo $?; } | handoff_wait "$5" "$6"; } 198>&1)sh";
+{ { "${@:7}" 199>&1 >&198 198>&- && echo 0 || echo $?; } | handoff_wait "$5" "$6"; } 198>&1)sh";
 
 }  // namespace
 
@@ -97,7 +102,8 @@ absl::Status ContainerShell::insert_shell(std::vector<const char*>* arguments) {
   const TimeUs timeout_us = spec.kills_background() ? 0 : compute_background_timeout(spec.background_timeout_ms(), 0);
   shell_arguments_ = {"bash",
                       "-c",
-                      std::string(kStartScript) + kTemporaryDirectoryScript + kWaitScript,
+                      "handoff_worker=/proc/" + std::to_string(::getpid()) + "\n" + kStartScript +
+                          kTemporaryDirectoryScript + kWaitScript,
                       kOwnNamespace,
                       start_marker_path_,
                       get_real_temporary_directory(sandbox_),

@@ -75,4 +75,11 @@ absl::Status DisturbanceCheck::check_writeback(const Sandbox& sandbox) const {
   });
 }
 
+absl::Status DisturbanceCheck::probe_file_system(const Sandbox& sandbox) {
+  const std::string path = sandbox.path + "/probe";
+  if (::mkdir(path.c_str(), S_IRWXU) == 0 || (errno != EIO && errno != EROFS && errno != EUCLEAN))
+    return absl::OkStatus();
+  return make_errno_status(errno, "the command failed, and so does the worker's file system: mkdir " + path);
+}
+
 }  // namespace handoff::worker

@@ -37,6 +37,9 @@ class DisturbanceCheck {
   // the last read. InputLinker::check_links covers the linked inputs.
   absl::Status check_writeback(const Sandbox& sandbox) const;
 
+  // Returns an error if the file system has been shut down or has turned read-only, which explains any failure.
+  static absl::Status probe_file_system(const Sandbox& sandbox);
+
  private:
   const Supervisor& supervisor_;
   FreeSpace& free_space_;

@@ -88,6 +88,21 @@ absl::StatusOr<std::string> reject_process_links(const std::string& path) {
   return path;
 }
 
+// A wrapper may show the command other files at the paths outside its sandbox, unless its shell has seen the worker's
+// mounts; see container_shell.cc.
+absl::StatusOr<std::string> reject_container_links(const Sandbox& sandbox, const std::string& path) {
+  HANDOFF_RETURN_IF_ERROR(reject_process_links(path).status());
+  std::error_code error;
+  const std::string target = std::filesystem::canonical(path, error);
+  if (error) return make_errno_status(error.value(), path);
+  if (target.starts_with(std::filesystem::weakly_canonical(sandbox.path, error).native() + "/") ||
+      ::access((sandbox.get_auxiliary_directory() + "/same-mounts").c_str(), F_OK) == 0) {
+    return path;
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "{} is outside the sandbox, where \"wrapper\" may show other files; copy it instead of linking to it", target));
+}
+
 absl::StatusOr<ObjectContent> store_output(const Sandbox& sandbox, const PendingOutput& output, ReplicaStore& store,
                                            const DiskClaim& claim_disk) {
   const ObjectId id = sandbox.get_output_id(output.index);
@@ -96,6 +111,7 @@ absl::StatusOr<ObjectContent> store_output(const Sandbox& sandbox, const Pending
   LinkResolver resolve_path = reject_process_links;
   if (!output.is_movable) {
     if (sandbox.staged.overlay) resolve_path = std::bind_front(&Overlay::resolve_path, sandbox.staged.overlay.get());
+    if (sandbox.get_spec().has_wrapper()) resolve_path = std::bind_front(reject_container_links, std::cref(sandbox));
     HANDOFF_ASSIGN_OR_RETURN(path, resolve_path(path));
   }
   struct stat status = output.status;

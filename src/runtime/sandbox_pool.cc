@@ -22,9 +22,10 @@ absl::Status make_directory(const std::string& path) {
 }
 
 // Keeps a file for the next attempt, which costs less than a new inode, and truncates it if it exceeds
-// `max_size_bytes`. Fails if the task has linked it or changed its mode, or if it is open, as a log is for `handoff
-// logs`.
+// `max_size_bytes`. Fails if the task has linked it, mounted on it or changed its mode, or if it is open, as a log is
+// for `handoff logs`.
 bool recycle_file(int parent, const std::string& name, off_t max_size_bytes = 0) {
+  if (is_mount_point(parent, name.c_str())) return false;
   const FileDescriptor file(::openat(parent, name.c_str(), O_WRONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
   struct stat status;
   if (::fstat(file.get(), &status) != 0 || status.st_nlink != 1 ||
@@ -39,8 +40,8 @@ bool recycle_file(int parent, const std::string& name, off_t max_size_bytes = 0)
 bool recycle_input_copy(int parent, const std::string& name) {
   struct stat status;
   return ::fstatat(parent, name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 && S_ISREG(status.st_mode) &&
-         status.st_nlink == 1 && ::fchmodat(parent, name.c_str(), S_IRUSR | S_IWUSR, 0) == 0 &&
-         recycle_file(parent, name);
+         status.st_nlink == 1 && !is_mount_point(parent, name.c_str()) &&
+         ::fchmodat(parent, name.c_str(), S_IRUSR | S_IWUSR, 0) == 0 && recycle_file(parent, name);
 }
 
 // Empties a sandbox down to its reusable directories and files. A method fails if a task has changed a directory.
@@ -176,6 +177,31 @@ std::optional<SandboxPool::IdleSandbox> SandboxPool::take_idle_sandbox(JobId job
   return sandbox;
 }
 
+std::string SandboxPool::register_path(const std::string& job_directory) {
+  const std::lock_guard lock(mutex_);
+  return *paths_.insert(fmt::format("{}/sandbox-{}", job_directory, ++last_serial_)).first;
+}
+
+bool SandboxPool::recycle_sandbox(JobId job, StagingMethod method, const std::string& path) {
+  // A program outside the attempt may know the old path, and its late write must not reach the next attempt.
+  const std::string new_path = register_path(path.substr(0, path.rfind('/')));
+  if (::rename(path.c_str(), new_path.c_str()) == 0) {
+    SandboxCleaner cleaner(new_path, method, keeps_list_pages_ ? kPageBytes : 0);
+    if (cleaner.clean_sandbox()) {
+      const std::lock_guard lock(mutex_);
+      if (static_cast<size_t>(std::ranges::count(idle_sandboxes_, job, &IdleSandbox::job)) < max_idle_count_) {
+        idle_sandboxes_.push_back({job, new_path, method == StagingMethod::kOverlay, cleaner.take_input_layout()});
+        return true;
+      }
+    }
+    // The periodic scan removes it if this fails.
+    ::rename(new_path.c_str(), path.c_str());
+  }
+  const std::lock_guard lock(mutex_);
+  paths_.erase(new_path);
+  return false;
+}
+
 absl::Status SandboxPool::acquire_sandbox(JobId job, StagingMethod method, const InputLayout& input_layout,
                                           std::string& path) {
   const bool has_overlay = method == StagingMethod::kOverlay;
@@ -188,11 +214,7 @@ absl::Status SandboxPool::acquire_sandbox(JobId job, StagingMethod method, const
     paths_.erase(idle->path);
   }
   HANDOFF_ASSIGN_OR_RETURN(const std::string job_directory, store_.make_job_directory(job));
-  {
-    const std::lock_guard lock(mutex_);
-    path = fmt::format("{}/sandbox-{}", job_directory, ++last_serial_);
-    paths_.insert(path);
-  }
+  path = register_path(job_directory);
   // The tasks of a dead worker may have kept this name from being removed.
   HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
   for (const char* suffix : {"", "/work", "/work/out"}) HANDOFF_RETURN_IF_ERROR(make_directory(path + suffix));
@@ -202,15 +224,9 @@ absl::Status SandboxPool::acquire_sandbox(JobId job, StagingMethod method, const
 
 absl::Status SandboxPool::release_sandbox(JobId job, StagingMethod method, const std::string& path, bool may_reuse) {
   store_.get_free_space().measure_before_delete();
-  SandboxCleaner cleaner(path, method, keeps_list_pages_ ? kPageBytes : 0);
-  if (may_reuse && cleaner.clean_sandbox()) {
-    const std::lock_guard lock(mutex_);
-    if (static_cast<size_t>(std::ranges::count(idle_sandboxes_, job, &IdleSandbox::job)) < max_idle_count_) {
-      idle_sandboxes_.push_back({job, path, method == StagingMethod::kOverlay, cleaner.take_input_layout()});
-      return absl::OkStatus();
-    }
+  if (!may_reuse || !recycle_sandbox(job, method, path)) {
+    HANDOFF_RETURN_IF_ERROR(remove_recursively(path, /*detaches_mounts=*/true));
   }
-  HANDOFF_RETURN_IF_ERROR(remove_recursively(path, /*detaches_mounts=*/true));
   const std::lock_guard lock(mutex_);
   paths_.erase(path);
   return absl::OkStatus();

@@ -48,6 +48,10 @@ class SandboxPool {
   };
 
   std::optional<IdleSandbox> take_idle_sandbox(JobId job, bool has_overlay, size_t input_name_count);
+  // Returns a path that no sandbox of this process has had.
+  std::string register_path(const std::string& job_directory);
+  // Returns false, with the sandbox still at `path`, if it cannot be reused.
+  bool recycle_sandbox(JobId job, StagingMethod method, const std::string& path);
 
   ReplicaStore& store_;
   const size_t max_idle_count_;  // Per job.

@@ -55,10 +55,10 @@ TaskRunner::TaskRunner(ProcessLauncher& launcher, const DisturbanceCheck& distur
       recent_oom_kill_count_(older_oom_kill_count_.load()) {
   Environment inherited = {{"PATH", "/usr/local/bin:/usr/bin:/bin"}};
   for (char** variable = environ; *variable != nullptr; ++variable) add_variable(inherited, *variable);
-  // The worker may itself run in a task.
+  // The worker may itself run in a task. TMOUT is meant for login shells, and makes a script's `read` return early.
   std::erase_if(inherited, [](const auto& variable) {
     const std::string& name = variable.first;
-    return name == "HANDOFF_ACCESS" || name == "HANDOFF_MEMORY" || name == "HANDOFF_TASK_INDEX" ||
+    return name == "HANDOFF_ACCESS" || name == "HANDOFF_MEMORY" || name == "HANDOFF_TASK_INDEX" || name == "TMOUT" ||
            name.starts_with("HANDOFF_RESOURCE_");
   });
   inherited["HANDOFF_WORKER"] = config.name;

@@ -13,17 +13,20 @@ namespace {
 
 constexpr size_t kMaxListedCount = 10;
 
-// Adds the paths below `root`/`directory` that match `pattern`, without searching the `declared` ones. `root` ends with
-// a slash, and so does `directory` unless it is empty.
-void add_matches(const std::string& root, const std::string& directory, std::string_view pattern,
+// Adds the paths below out/`directory` that match `pattern`, without searching the `declared` ones. `directory` is
+// empty or ends with a slash.
+void add_matches(const Sandbox& sandbox, const std::string& directory, std::string_view pattern,
                  const std::set<std::string>& declared, std::set<std::string>* matches) {
+  std::string listed_path = sandbox.get_working_directory() + "/out/" + directory;
+  // A directory that the task has moved or linked from its inputs has its entries only in the overlay.
+  if (sandbox.staged.overlay) listed_path = sandbox.staged.overlay->resolve_path(listed_path).value_or(listed_path);
   const size_t slash = pattern.find('/');
   const std::string component(pattern.substr(0, slash));
-  for (const std::string& name : list_directory(root + directory).value_or(std::vector<std::string>())) {
+  for (const std::string& name : list_directory(listed_path).value_or(std::vector<std::string>())) {
     const std::string path = directory + name;
     if (declared.contains(path) || ::fnmatch(component.c_str(), name.c_str(), 0) != 0) continue;
     if (slash != std::string_view::npos) {
-      add_matches(root, path + "/", pattern.substr(slash + 1), declared, matches);
+      add_matches(sandbox, path + "/", pattern.substr(slash + 1), declared, matches);
     } else if (const auto next = declared.lower_bound(path + "/");
                next == declared.end() || !next->starts_with(path + "/")) {
       matches->insert("out/" + path);
@@ -40,7 +43,7 @@ std::optional<TaskError> find_undeclared_outputs(const Sandbox& sandbox) {
                                        spec.output_names().begin() + sandbox.get_declared_output_count());
   std::set<std::string> matches;
   for (const std::string& pattern : spec.output_patterns()) {
-    add_matches(sandbox.get_working_directory() + "/out/", "", pattern, declared, &matches);
+    add_matches(sandbox, "", pattern, declared, &matches);
   }
   if (matches.empty()) return std::nullopt;
   const size_t listed_count = std::min(matches.size(), kMaxListedCount);

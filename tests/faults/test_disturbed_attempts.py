@@ -1,9 +1,11 @@
 """An attempt that a full disk, a signal or a failed writeback has disturbed is discarded, whatever its exit code."""
 
+import fcntl
 import mmap
 import os
 import shutil
 import signal
+import struct
 import subprocess
 import time
 from collections.abc import Iterator
@@ -11,8 +13,10 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
-from harness import Cluster, make_wait_command, read_tree, wait_until
+from harness import TIMEOUT_SECONDS, Cluster, make_wait_command, read_tree, wait_until
 
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 LINE_COUNT = 300_000
 # Like sqlite3, it exits with code 0 after a failed write.
 UNCHECKED_WRITER = f"""perl -e 'open(OUT, ">", "out/x"); print OUT "$_\\n" for 1..{LINE_COUNT}; close(OUT)'"""
@@ -89,6 +93,19 @@ def test_root_worker_keeps_a_success_in_the_reserved_blocks(cluster, mounts, tmp
     assert cluster.get_status(job_id)["attempt_count"] == 1
 
 
+def test_report_of_another_full_device_is_repeated_a_bounded_number_of_times(cluster, mounts):
+    cluster.kill_scheduler()
+    cluster.start_scheduler("--lease", "2s")
+    mounts.mount_disk(cluster.directory / "small", 500 << 20)
+    cluster.launchers["small"] = mounts.launcher
+    cluster.start_worker(name="small")
+    producer = {"name": "index", "command": "mkdir out/d; head -c 20M /dev/urandom > out/d/table", "outputs": ["d"]}
+    command = "sleep 0.3; cat in/index/d/table > /dev/full"
+    job_id = cluster.submit([producer, make_task(command, inputs=["index/d"], disk="1MB")])
+    wait_until(lambda: (task := cluster.get_tasks(job_id)["t"])["state"] == "failed" or task["attempt_count"] > 11)
+    assert cluster.get_tasks(job_id)["t"]["attempt_count"] == 11
+
+
 def get_supervisor_id(worker):
     children = Path(f"/proc/{worker.process.pid}/task/{worker.process.pid}/children").read_text().split()
     return next(int(child) for child in children if Path(f"/proc/{child}/comm").read_text() == "task-supervisor\n")
@@ -135,6 +152,24 @@ def test_signal_that_has_not_reached_the_task_discards_nothing(cluster, tmp_path
     (tmp_path / "release").touch()
     assert collect_results(cluster, job_id) == {"t/x": "1\n2\n"}
     assert cluster.get_status(job_id)["attempt_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_attempt_count"),
+    [
+        ("kill $PPID; exit 1", 1),
+        ("kill $PPID; sleep 600", 4),
+        ("kill $PPID $(pgrep --parent $PPID task-supervisor); exit 1", 4),
+    ],
+)
+def test_task_that_terminates_its_workers_fails(cluster, command, expected_attempt_count):
+    cluster.kill_scheduler()
+    cluster.start_scheduler("--max-worker-losses", 2)
+    for _ in range(5):
+        cluster.start_worker("--drain-timeout", "10m" if "exit" in command else "6s", cpus=1)
+    job_id = cluster.submit([make_task(command)])
+    cluster.run("wait", job_id, exit_code=1, timeout=TIMEOUT_SECONDS)
+    assert cluster.get_status(job_id)["attempt_count"] == expected_attempt_count
 
 
 def read_from_disk(path):
@@ -246,3 +281,16 @@ def test_file_lease_does_not_change_the_result(cluster, command, expected_size):
     job_id = cluster.submit([producer, task])
     assert collect_results(cluster, job_id) == {"t/x": f"{expected_size}\n"}
     assert cluster.get_tasks(job_id)["t"]["attempt_count"] == (2 if "truncate" in command else 1)
+
+
+def test_failure_on_a_file_system_that_has_shut_down_uses_no_retry(cluster, mounts, tmp_path):
+    disk, _ = start_worker_on_image(cluster, mounts, ["mkfs.ext4", "-q"], 64 << 20)
+    command = f"touch {tmp_path}/started; {make_wait_command(tmp_path / 'failed')}; echo a > out/x"
+    job_id = cluster.submit([make_task(command)])
+    wait_until((tmp_path / "started").exists)
+    cluster.start_worker()
+    with (disk / "lock").open() as file:
+        assert os.fstat(file.fileno()).st_dev != tmp_path.stat().st_dev, "the image is not mounted"
+        fcntl.ioctl(file, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+    (tmp_path / "failed").touch()
+    assert collect_results(cluster, job_id) == {"t/x": "a\n"}

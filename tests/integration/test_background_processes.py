@@ -109,7 +109,7 @@ def test_process_that_sleeps_before_it_opens_an_output_finishes(start_cluster, r
         "blocked-reader": "exec > >(sort > t; cat t >> out/x); "
         "while :; do echo b; sh -c 'touch started; exec sleep 3'; done & "
         f"{make_wait_command(Path('started'))}; kill $!",
-        "blocked-grep": "exec 2> >(grep ERROR >&2); echo b >> out/x; sleep 3 &",
+        "blocked-grep": "exec 2> >(grep ERROR >&2 || true); echo b >> out/x; sleep 3 &",
         "python": f'{sys.executable} -c "{append}" &',
     }
     commands = {name: f"echo a > out/x; {command}" for name, command in commands.items()}

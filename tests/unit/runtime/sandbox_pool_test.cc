@@ -18,15 +18,17 @@ TEST(SandboxPoolTest, OpenLogKeepsItsBytesWhenItsSandboxIsReused) {
   ASSERT_TRUE(pool.acquire_sandbox(1, StagingMethod::kCopies, {}, path).ok());
   std::ofstream(path + "/stdout") << "first";
   std::ifstream reader(path + "/stdout");
+  const FileDescriptor sandbox = get_value(open_file(path, O_PATH));
   ASSERT_TRUE(pool.release_sandbox(1, StagingMethod::kCopies, path, true).ok());
   std::string next_path;
   ASSERT_TRUE(pool.acquire_sandbox(1, StagingMethod::kCopies, {}, next_path).ok());
-  ASSERT_EQ(next_path, path);
-  std::ofstream(path + "/stdout", std::ios::app) << "second";
+  ASSERT_NE(next_path, path);
+  ASSERT_TRUE(std::filesystem::equivalent(next_path, get_descriptor_path(sandbox.get())));
+  std::ofstream(next_path + "/stdout", std::ios::app) << "second";
   std::string text;
   reader >> text;
   EXPECT_EQ(text, "first");
-  EXPECT_EQ(get_value(read_file(path + "/stdout")), "second");
+  EXPECT_EQ(get_value(read_file(next_path + "/stdout")), "second");
 }
 
 TEST(SandboxPoolTest, RecyclesOnlyInputCopiesThatNothingElseReferences) {
@@ -38,7 +40,7 @@ TEST(SandboxPoolTest, RecyclesOnlyInputCopiesThatNothingElseReferences) {
   const InputLayout layout = {{"linked", "x"}, {"open", "x"}, {"renamed", "x"}, {"unneeded", "x"}};
   std::string path;
   ASSERT_TRUE(pool.acquire_sandbox(1, StagingMethod::kCopies, layout, path).ok());
-  const fs::path inputs = path + "/work/in";
+  fs::path inputs = path + "/work/in";
   for (const auto& [name, file_name] : layout)
     ASSERT_TRUE(write_file(inputs / name / file_name, name, kReplicaMode).ok());
   fs::create_hard_link(inputs / "linked/x", directory / "link");
@@ -47,6 +49,7 @@ TEST(SandboxPoolTest, RecyclesOnlyInputCopiesThatNothingElseReferences) {
   ASSERT_TRUE(pool.acquire_sandbox(1, StagingMethod::kCopies,
                                    {{"linked", "x"}, {"open", "x"}, {"new", "y"}, {"unneeded", ""}}, path)
                   .ok());
+  inputs = path + "/work/in";
 
   std::vector<std::string> entries;
   for (const auto& entry : fs::recursive_directory_iterator(inputs)) entries.push_back(fs::relative(entry, inputs));

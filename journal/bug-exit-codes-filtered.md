@@ -1,0 +1,21 @@
+# Exit codes were filtered by guesses
+
+Testers, which are models, found each case. The tests are in `tests/integration/test_exit_codes.py`.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A failed command in a container succeeded, with `TMOUT` or after `kill $PPID` | The waiting shell read no exit code, and Bash takes an empty value for 0 | A missing code is a failure, and that `read` has no timeout |
+| `TMOUT` cut a task's `while read` loop short | The worker passed it on | It does not |
+| With `SHELLOPTS` exported, a late writer failed its task | The waiting shell inherited `-e` | It clears `-e` and `-u` for itself |
+| `echo a > out/o; (sleep 1; false; echo b >> out/o) &` succeeded, as did code 1 in the first 250 ms | An error counted only while an output looked unfinished | Every error or crash of a process that outlives the command fails a task with outputs |
+| A writer that died of SIGTERM was ignored | Only the signals of a crash counted | Any signal counts while an output is unfinished, unless it was pending at the command's exit |
+
+**Cost:** `>(grep ...)` without a match can now fail its task, and needs `|| true`.
+
+**Why some inspection stays.** `server & ...; kill $!` is the documented way to end a daemon. One with a handler exits with code 143
+at any later time, and nothing tells that from a signal from outside. So these deaths still count only beside an unfinished output.
+
+**What cannot be fixed.** In `fail > out/x & wait`, Bash is the parent and reaps the process. Linux gives its exit code to no other
+unprivileged process, except to a tracer or, on recent kernels, to the holder of a pidfd, which would have to be opened before each
+short-lived process ends. Even with the code, the worker could not tell this line from `fail > out/x & wait || true`; see
+[background-processes](background-processes.md). In a container with its own process ids, its first process reaps the orphans likewise.
