@@ -167,7 +167,8 @@ absl::Status link_own_program(const std::filesystem::path& worker_directory) {
   if (error) return make_errno_status(error.value(), "/proc/self/exe");
   if (std::filesystem::equivalent(program, link_path, error)) return absl::OkStatus();
   HANDOFF_RETURN_IF_ERROR(make_directory_durably(link_path.parent_path()));
-  ::unlink(link_path.c_str());
+  // Any other file is the user's, and makes the next call fail.
+  if (std::filesystem::is_symlink(link_path, error)) ::unlink(link_path.c_str());
   return ::symlink(program.c_str(), link_path.c_str()) == 0 ? absl::OkStatus()
                                                             : make_errno_status(errno, link_path.string());
 }

@@ -70,9 +70,30 @@ absl::StatusOr<Identity> create_identity(const fs::path& directory) {
   return identity;
 }
 
+// The worker replaces or restricts these entries. Without an identity, they may be the user's.
+absl::Status check_reserved_names(const fs::path& directory) {
+  std::error_code error;
+  if (fs::exists(directory / "identity", error)) return absl::OkStatus();
+  const auto get_type = [&](const char* name) { return fs::symlink_status(directory / name, error).type(); };
+  const std::vector<std::string> programs = list_directory(directory / "bin").value_or(std::vector<std::string>());
+  const std::pair<const char*, bool> entries[] = {
+      {"bin", get_type("bin") == fs::file_type::directory &&
+                  (programs.empty() || (programs.size() == 1 && get_type("bin/handoff") == fs::file_type::symlink))},
+      {"probe", get_type("probe") == fs::file_type::regular && fs::file_size(directory / "probe", error) <= 1},
+      {"put.socket", get_type("put.socket") == fs::file_type::socket}};
+  for (const auto& [name, is_from_worker] : entries) {
+    if (is_from_worker || !fs::exists(fs::symlink_status(directory / name, error))) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("{} is not from a worker, which would change it; choose another --directory, such as {}",
+                    (directory / name).string(), (directory / "handoff").string()));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<WorkerDirectory> open_worker_directory(const fs::path& path, bool reset) {
+  HANDOFF_RETURN_IF_ERROR(check_reserved_names(path));
   HANDOFF_RETURN_IF_ERROR(make_private_directory(path, {"lock", "identity", "jobs", "bin", "probe", "put.socket"}));
   std::error_code error;
   WorkerDirectory directory{.path = fs::canonical(path, error)};
