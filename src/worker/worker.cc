@@ -39,10 +39,9 @@ void Worker::advance_time(TimeUs now_us) {
 void Worker::handle_event(TimeUs now_us, Event event) {
   if (run_state_ == RunState::kExited) return;
   advance_time(now_us);
-  // A batch system such as Slurm sends its SIGTERM to the tasks too, and that failure must not use a retry.
-  if (auto* exited = std::get_if<AttemptExited>(&event);
-      exited != nullptr && was_drain_signaled_ && exited->exit.outcome() == pb::OUTCOME_FAILED) {
-    exited->exit.set_outcome(pb::OUTCOME_KILLED);
+  // The drain's deadline may have killed the attempt, and the task itself may have sent the signal.
+  if (auto* exited = std::get_if<AttemptExited>(&event); exited != nullptr && was_drain_signaled_) {
+    exited->exit.set_follows_signal(true);
   }
   std::visit(
       [this](auto& value) {

@@ -64,12 +64,15 @@ bool handle_failure_cause(State& state, Job& job, TaskIndex task, WorkerEntry& w
                           const pb::AttemptFinished& report, uint64_t reserved_bytes) {
   const pb::Outcome outcome = report.exit().outcome();
   Task& entry = job.tasks[task];
-  if (outcome == pb::OUTCOME_INPUT_WRITTEN) {
-    entry.needs_input_copies = true;
-  } else if (outcome == pb::OUTCOME_DISK_FULL && report.peak_disk_bytes() >= reserved_bytes - reserved_bytes / 8) {
+  if (outcome == pb::OUTCOME_DISK_FULL && report.peak_disk_bytes() >= reserved_bytes - reserved_bytes / 8) {
     // Both numbers include the inputs in the sandbox, which a reservation adds separately.
     const uint64_t input_bytes = get_sandbox_input_bytes(job, task);
     raise_min_disk_bytes(state, job, task, std::max(report.peak_disk_bytes(), input_bytes) - input_bytes);
+    // No reservation may help against a full file system, so those attempts count.
+    if (!report.exit().was_file_system_full()) return false;
+  }
+  if (outcome == pb::OUTCOME_INPUT_WRITTEN) {
+    entry.needs_input_copies = true;
   } else if ((outcome == pb::OUTCOME_WORKER_ERROR || outcome == pb::OUTCOME_DISK_FULL) &&
              entry.worker_error_count < kMaxWorkerErrors) {
     ++entry.worker_error_count;
@@ -124,6 +127,19 @@ void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
     if (uses_retry) start_retry_delay(state, job, task, &row);
     requeue_task(state, job, task, row);
   }
+}
+
+// Requeues the task without using a retry. But it may be what makes its workers exit, as by a shutdown of the machine.
+void discard_attempt(State& state, Job& job, TaskIndex task, const WorkerEntry& worker, const pb::AttemptExit& exit) {
+  const uint64_t max_signal_count = std::min<uint64_t>(uint64_t{2} * state.options.max_worker_losses, UINT8_MAX);
+  const bool was_signaled = exit.outcome() == pb::OUTCOME_KILLED && exit.follows_signal();
+  if (!was_signaled || ++job.tasks[task].signal_count < max_signal_count) {
+    return requeue_task(state, job, task, job.get_row(task));
+  }
+  fail_task(
+      state, job, task, job.get_row(task),
+      fmt::format("a signal made {} workers exit while it ran on them (twice max_worker_losses={}); the last was {}",
+                  max_signal_count, state.options.max_worker_losses, worker.get_name()));
 }
 
 bool has_partial_inputs(const Job& job, TaskIndex task) {
@@ -335,7 +351,7 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
     case Verdict::kFailure:
       return handle_failure(state, job, task, worker, report, reserved_bytes);
     default:
-      return requeue_task(state, job, task, job.get_row(task));
+      return discard_attempt(state, job, task, worker, report.exit());
   }
 }
 

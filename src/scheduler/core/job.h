@@ -26,6 +26,7 @@ struct Task {
   uint32_t component = 0;
   WorkerIndex failed_worker = kNone;  // Where the last failed attempt ran.
   uint8_t worker_error_count = 0;
+  uint8_t signal_count = 0;         // Attempts that ended because a signal made their worker exit.
   uint8_t rollback_count = 0;       // Reruns that changed its outputs although its inputs were the same. Saturates.
   bool is_ready = false;            // Pending, neither delayed nor deferred, and no input is missing.
   bool is_delayed = false;          // By its retry_delay.
