@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/wait.h>
 
 #include <ranges>
 
@@ -53,11 +54,13 @@ void print_resume_plan(const ResumedJob& resumed, const fs::path& directory) {
                              fmt::join(resumed.changed_variables, ",")));
   }
   if (!resumed.changed_files.empty()) {
-    const auto& [path, column] = *resumed.changed_files.begin();
+    const ChangedFile& file = *resumed.changed_files.begin();
     print_notice(
-        fmt::format("results are outdated because {} files that the sheet names have changed, such as {}; if "
-                    "no result depends on the files of that column, --ignore-env {} keeps them",
-                    resumed.changed_files.size(), path, column));
+        fmt::format("results are outdated because of {} changes outside the job's files: for example, {}{}",
+                    resumed.changed_files.size(), file.description,
+                    file.variable.empty()
+                        ? ""
+                        : fmt::format("; if no result depends on that, --ignore-env {} keeps them", file.variable)));
   }
   if (!resumed.unrelated_results.empty()) {
     print_notice(fmt::format("{} results of earlier jobs, such as {}, are not part of this job and are not removed",
@@ -83,12 +86,28 @@ void warn_about_changed_ancestors(const CompiledJob& job, const fs::path& direct
                            has_ended ? "to recompute them" : "after this job to check them"));
 }
 
+// Keeps the current results outside --only newer than those that `job` has recomputed or dated later.
+void date_unselected_results(const CompiledJob& job, const fs::path& directory) {
+  if (job.complete_graph == nullptr || directory.empty()) return;
+  Manifest manifest;
+  const absl::StatusOr<ResumedJob> resumed =
+      plan_resume({.graph = job.complete_graph}, directory, &manifest, {.reads_results = false});
+  if (resumed.ok()) return set_result_times(resumed->raised_times_ns);
+  print_notice(fmt::format("warning: cannot date the results outside --only: {}", get_message(resumed.status())));
+}
+
+struct JobComparison {
+  absl::Status status;        // From check_live_job_current.
+  bool lacks_worker = false;  // The environment could not be compared.
+};
+
 struct PreparedJob {
   ResumedJob resumed;  // Without --resume, only `job` is set.
   std::string token = generate_submit_token();
   std::shared_ptr<ResultClaim> claim;  // Null without --results.
   int64_t claimed_at_ns = 0;           // The file system's time, before any result was read.
   std::shared_ptr<Manifest> manifest = std::make_shared<Manifest>();  // As in JobBinding.
+  JobComparison comparison;                                           // If it is attached.
 
   // Whether `claim` is that of the same job, which is still live.
   bool is_attached() const { return claim != nullptr && claim->get_record().token != shorten_token(token); }
@@ -121,6 +140,23 @@ JobSources list_sources(const CompiledJob& job) {
   for (const auto& [object, path] : job.upload_paths) sources.paths.push_back(path);
   for (const pb::ExternalFile& file : job.graph->list_external_files()) sources.external_paths.push_back(file.path());
   return sources;
+}
+
+// The job's own results and metadata would change the content of such an upload.
+absl::Status check_directory_outside_uploads(const CompiledJob& job, const fs::path& directory) {
+  std::error_code error;
+  const fs::path location = fs::weakly_canonical(fs::absolute(directory, error), error);
+  for (const auto& [object, path] : job.upload_paths) {
+    if (!fs::is_directory(path, error)) continue;
+    for (fs::path ancestor = location; ancestor.has_relative_path(); ancestor = ancestor.parent_path()) {
+      if (!fs::equivalent(ancestor, path, error)) continue;
+      return absl::InvalidArgumentError(
+          fmt::format("--results {} lies in {}, the directory of {}, which must not change; choose a --results "
+                      "directory outside it",
+                      directory.string(), path, job.graph->get_object_name(object)));
+    }
+  }
+  return absl::OkStatus();
 }
 
 // Returns kUnavailable for any failure.
@@ -213,6 +249,21 @@ absl::StatusOr<ResumedJob> resume_job(const CommonArguments& common, const JobAr
   return resumed;
 }
 
+absl::StatusOr<JobComparison> compare_attached_job(const CommonArguments& common, const JobArguments& arguments,
+                                                   const PreparedJob& prepared) {
+  HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
+  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client->poll_status(prepared.claim->get_record().job, 0));
+  HANDOFF_RETURN_IF_ERROR(check_original_directory(status, arguments.results_directory, *prepared.manifest));
+  ResumeOptions options{.choices = arguments.variable_choices};
+  HANDOFF_ASSIGN_OR_RETURN(options.held_job, fetch_job_records(*client, status));
+  const bool needs_worker = !prepared.manifest->environments.empty() || options.held_job->environment.is_known();
+  if (needs_worker) {
+    HANDOFF_ASSIGN_OR_RETURN(options.environment, fetch_environment(common, arguments));
+  }
+  return JobComparison{check_live_job_current(prepared.resumed.job, *prepared.manifest, options),
+                       needs_worker && !options.environment.is_known()};
+}
+
 // Claims the job's result paths and checks it against the results directory.
 absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const JobArguments& arguments,
                                         CompiledJob compiled_job) {
@@ -220,6 +271,9 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
   const CompiledJob& job = prepared.resumed.job;
   const fs::path& directory = arguments.results_directory;
   if (directory.empty()) return prepared;
+  HANDOFF_RETURN_IF_ERROR(check_directory_outside_uploads(job, directory));
+  // A directory of an unknown version must stay unchanged.
+  HANDOFF_RETURN_IF_ERROR(update_manifest(directory, prepared.manifest.get()));
   HANDOFF_RETURN_IF_ERROR(ResultDirectory::prepare(directory));
   const ClaimRecord record = make_claim_record(job, prepared.token, arguments.resume);
   HANDOFF_ASSIGN_OR_RETURN(
@@ -230,20 +284,18 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
       ResultDirectory::check_claimed_paths(*prepared.claim, list_sources(job), prepared.manifest.get()));
   if (prepared.is_attached()) {
     Manifest& manifest = *prepared.manifest;
-    HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
-    HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client->poll_status(prepared.claim->get_record().job, 0));
-    HANDOFF_RETURN_IF_ERROR(check_original_directory(status, directory, manifest));
+    HANDOFF_ASSIGN_OR_RETURN(prepared.comparison, compare_attached_job(common, arguments, prepared));
     HANDOFF_RETURN_IF_ERROR(prepared.claim->update_upload_paths(record.upload_paths));
     HANDOFF_RETURN_IF_ERROR(ResultDirectory::append_lines(
         directory, &manifest, [&] { return format_choice_lines(arguments.variable_choices, manifest); }));
     return prepared;
   }
   prepared.claimed_at_ns = get_change_time_ns(prepared.claim->get_path());
+  if (arguments.local_worker_count == 0 && (arguments.resume || prepared.manifest->directory_id != 0)) {
+    HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
+    HANDOFF_RETURN_IF_ERROR(check_unclaimed_jobs(*client, *prepared.claim, *prepared.manifest));
+  }
   if (arguments.resume) {
-    if (arguments.local_worker_count == 0) {
-      HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
-      HANDOFF_RETURN_IF_ERROR(check_legacy_jobs(*client, *prepared.claim, *prepared.manifest));
-    }
     HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, resume_job(common, arguments, job, prepared.manifest.get()));
     set_result_times(prepared.resumed.raised_times_ns);
   } else {
@@ -340,12 +392,28 @@ absl::StatusOr<pb::JobStatus> submit_prepared_job(JobSession& session, const Pre
   return status;
 }
 
-absl::Status start_detached_collector(const CommonArguments& common, JobId job, const fs::path& directory) {
-  const fs::path log_path = directory / kMetadataDirectoryName / fmt::format("collect-{}.log", job);
+fs::path get_collector_log_path(JobId job, const fs::path& directory) {
+  return directory / kMetadataDirectoryName / fmt::format("collect-{}.log", job);
+}
+
+absl::StatusOr<pid_t> start_detached_collector(const CommonArguments& common, JobId job, const fs::path& directory) {
   return spawn_handoff({"collect", fmt::to_string(job), "--results", fs::absolute(directory), "--access",
                         fs::absolute(common.access_path)},
-                       log_path, ChildLifetime::kDetached)
-      .status();
+                       get_collector_log_path(job, directory), ChildLifetime::kDetached);
+}
+
+// Returns once a collector uses the directory of `claim`, or has finished. The access file is then no longer needed.
+absl::Status wait_for_collector_start(pid_t process_id, JobId job, const ResultClaim& claim) {
+  constexpr auto kPollInterval = std::chrono::milliseconds(10);
+  const fs::path& directory = claim.get_directory();
+  const fs::path log_path = get_collector_log_path(job, directory);
+  const fs::path staging_path = ResultDirectory::get_staging_path(directory, claim.get_record().token);
+  for (bool has_exited = false; !has_entry(staging_path) && claim.is_held();) {
+    if (has_exited) return absl::UnavailableError(fmt::format("it has exited; {} has its error", log_path.string()));
+    std::this_thread::sleep_for(kPollInterval);
+    has_exited = ::waitpid(process_id, nullptr, WNOHANG) != 0;
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -388,6 +456,9 @@ CommandResult run_run_command(const CommonArguments& common, const JobArguments&
 CommandResult run_compiled_job(const CommonArguments& common, const JobArguments& arguments, CompiledJob job) {
   absl::StatusOr<PreparedJob> prepared = prepare_job(common, arguments, std::move(job));
   if (!prepared.ok()) return report_preparation_error(prepared.status());
+  if (!prepared->comparison.status.ok())
+    print_notice(
+        fmt::format("warning: this command will exit with code 1: {}", get_message(prepared->comparison.status)));
   if (arguments.local_worker_count > 0) {
     // No larger worker can join, so a retry must neither get nor wait for more memory than the machine has.
     HANDOFF_ASSIGN_OR_RETURN(prepared->resumed.job.graph,
@@ -412,6 +483,12 @@ CommandResult run_compiled_job(const CommonArguments& common, const JobArguments
   // After a signal or an error, the job may still be running.
   const bool has_ended = result.ok() && (*result == kExitSuccess || *result == kExitFailure);
   warn_about_changed_ancestors(prepared->resumed.job, arguments.results_directory, has_ended);
+  date_unselected_results(prepared->resumed.job, arguments.results_directory);
+  if (!result.ok() || *result != kExitSuccess) return result;
+  if (prepared->comparison.status.ok() && prepared->comparison.lacks_worker) {
+    HANDOFF_ASSIGN_OR_RETURN(prepared->comparison, compare_attached_job(common, arguments, *prepared));
+  }
+  HANDOFF_RETURN_IF_ERROR(prepared->comparison.status);
   return result;
 }
 
@@ -419,8 +496,13 @@ CommandResult run_submit_command(const CommonArguments& common, const JobArgumen
   if (arguments.is_dry_run) return print_remaining_tasks(common, arguments);
   absl::StatusOr<CompiledJob> job = compile_job(arguments, /*hash_files=*/true);
   if (!job.ok()) return report_invalid_job(job.status());
+  if (std::error_code error; !arguments.results_directory.empty() && fs::is_other(common.access_path, error)) {
+    return report_invalid_job(absl::InvalidArgumentError(fmt::format(
+        "--access {} is not a regular file, so the detached collector cannot read it", common.access_path.string())));
+  }
   const absl::StatusOr<PreparedJob> prepared = prepare_job(common, arguments, *std::move(job));
   if (!prepared.ok()) return report_preparation_error(prepared.status());
+  if (!prepared->comparison.status.ok()) return report_invalid_job(prepared->comparison.status);
   HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
   JobSession session(common, access);
   absl::StatusOr<pb::JobStatus> status = submit_prepared_job(session, *prepared);
@@ -428,12 +510,16 @@ CommandResult run_submit_command(const CommonArguments& common, const JobArgumen
   const fs::path& directory = arguments.results_directory;
   session.erase_progress();
   warn_about_changed_ancestors(prepared->resumed.job, directory, /*has_ended=*/false);
-  const absl::Status collector_status =
-      directory.empty() ? absl::OkStatus() : start_detached_collector(common, status->id(), directory);
+  date_unselected_results(prepared->resumed.job, directory);
+  const absl::StatusOr<pid_t> collector_id =
+      directory.empty() ? 0 : start_detached_collector(common, status->id(), directory);
   HANDOFF_RETURN_IF_ERROR(session.upload_job_files(status->id()));
   status->clear_unsaved_file_count();
   session.erase_progress();
   print_output(common.print_json ? format_json(*status) : fmt::format("{}\n", status->id()));
+  const absl::Status collector_status = collector_id.value_or(0) == 0
+                                            ? collector_id.status()
+                                            : wait_for_collector_start(*collector_id, status->id(), *prepared->claim);
   HANDOFF_RETURN_IF_ERROR(add_context(collector_status, "the job is submitted, but its collector did not start"));
   return kExitSuccess;
 }

@@ -62,9 +62,10 @@ absl::Status JobSession::set_binding(JobBinding binding) {
   const ResultClaim& claim = *binding_.emplace(std::move(binding)).claim;
   if (uploading_job_ != 0) return absl::OkStatus();
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client_.poll_status(binding_->job.job, 0));
-  // Only the submitter's claim, which has a definition, lists the files.
-  if (claim.get_record().definition_digest == 0) return absl::OkStatus();
-  upload_sources_ = {claim.get_record().upload_paths, status.kept_result_count() > 0 ? claim.get_directory() : ""};
+  // Release 0.2.0 has not counted the kept results of its jobs. Only the submitter's claim lists the files.
+  const bool may_keep_results =
+      status.kept_result_count() > 0 || binding_->manifest->is_superseded.contains(binding_->job.without_token());
+  upload_sources_ = {claim.get_record().upload_paths, may_keep_results ? claim.get_directory() : ""};
   return absl::OkStatus();
 }
 

@@ -1,49 +1,126 @@
 #include "client/external_changes.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <filesystem>
+
+#include "job/external_inputs.h"
+#include "job/sample_sheet.h"
 
 namespace handoff {
 namespace {
 
-using Revisions = absl::flat_hash_map<std::string_view, uint64_t>;
+class OwnChangeFinder {
+ public:
+  OwnChangeFinder(const JobGraph& graph, const ExternalRevisions& revisions, const VariableChoices& choices)
+      : graph_(graph),
+        revisions_(revisions),
+        choices_(choices),
+        has_spelling_change_(
+            std::ranges::any_of(revisions, [](const auto& entry) { return !entry.first.starts_with('/'); })) {}
 
-// Returns the revision of each path that has changed at any time.
-Revisions find_revisions(const JobGraph& graph, const Manifest& manifest) {
-  Revisions revisions;
-  for (const auto& [path, record] : manifest.external_files) {
-    if (record.revision != 0) revisions[path] = record.revision;
+  // Returns the latest change of what `task` itself gets.
+  ExternalChange find_change(TaskIndex task) {
+    ExternalChange latest;
+    const auto add_path = [&](std::string_view variable, std::string_view path, bool is_column) {
+      const uint64_t revision = path.starts_with('/') ? get_revision(path) : 0;
+      if (revision <= latest.revision) return;
+      const VariableChoice choice = is_column ? find_column_choice(task, variable) : find_choice(variable);
+      if (choice == VariableChoice::kIgnore) return;
+      latest = {revision, variable, path, is_column, is_directory(path)};
+      latest.lacks_choice = choice == VariableChoice::kNone && (latest.is_directory || !is_column);
+    };
+    const GraphData& data = graph_.get_data();
+    graph_.for_each_column(task, [&](std::string_view name, std::string_view value) {
+      add_path(name, value, /*is_column=*/true);
+      if (!has_spelling_change_) return;
+      const uint64_t revision = get_revision(make_spelling_key(data, data.get_template(task), name));
+      if (revision > latest.revision) latest = {revision, name};
+    });
+    for_each_environment_path(graph_.get_environment_list(task), [&](std::string_view name, std::string_view path) {
+      add_path(name, path, /*is_column=*/false);
+    });
+    return latest;
   }
+
+ private:
+  uint64_t get_revision(std::string_view path) const {
+    const auto entry = revisions_.find(absl::string_view(path.data(), path.size()));
+    return entry == revisions_.end() ? 0 : entry->second;
+  }
+
+  bool is_directory(std::string_view path) {
+    const auto [entry, is_new] = is_directory_.try_emplace(path);
+    if (std::error_code error; is_new) entry->second = std::filesystem::is_directory(path, error);
+    return entry->second;
+  }
+
+  // A pattern that was meant for a shell's variables must not keep the results of replaced files.
+  VariableChoice find_choice(std::string_view name) const {
+    const VariableChoice choice = find_variable_choice(choices_, std::string(name));
+    return choice == VariableChoice::kIgnore && !choices_.contains(name) ? VariableChoice::kNone : choice;
+  }
+
+  // A column can have two variables, of which the user names one.
+  VariableChoice find_column_choice(TaskIndex task, std::string_view variable) const {
+    const std::string column = normalize_axis_name(variable);
+    VariableChoice choice = VariableChoice::kNone;
+    graph_.for_each_column(task, [&](std::string_view name, std::string_view) {
+      if (choice == VariableChoice::kIgnore || normalize_axis_name(name) != column) return;
+      if (const VariableChoice own_choice = find_choice(name); own_choice != VariableChoice::kNone) choice = own_choice;
+    });
+    return choice;
+  }
+
+  const JobGraph& graph_;
+  const ExternalRevisions& revisions_;
+  const VariableChoices& choices_;
+  const bool has_spelling_change_;
+  absl::flat_hash_map<std::string_view, bool> is_directory_;
+};
+
+void add_present_changes(const JobGraph& graph, const absl::flat_hash_map<std::string, ExternalFileState>& states,
+                         ExternalRevisions* revisions) {
   for (const pb::ExternalFile& file : graph.list_external_files()) {
-    const auto entry = manifest.external_files.find(file.path());
-    if (entry != manifest.external_files.end() && !entry->second.matches(file)) revisions[entry->first] = UINT64_MAX;
+    const auto entry = states.find(file.path());
+    if (entry != states.end() && !entry->second.matches(ExternalFileState::from_proto(file)))
+      (*revisions)[file.path()] = UINT64_MAX;
   }
-  return revisions;
-}
-
-ExternalChange find_own_change(const JobGraph& graph, TaskIndex task, const Revisions& revisions,
-                               const VariableChoices& choices) {
-  std::vector<ExternalChange> changes;
-  std::vector<std::string_view> ignored_paths;  // A column can have two variables, of which the user names one.
-  graph.for_each_column(task, [&](std::string_view name, std::string_view value) {
-    const auto revision = revisions.find(value);
-    if (revision == revisions.end()) return;
-    changes.push_back({revision->second, name, value});
-    if (const auto choice = choices.find(name); choice != choices.end() && choice->second == VariableChoice::kIgnore)
-      ignored_paths.push_back(value);
-  });
-  std::erase_if(changes, [&](const ExternalChange& change) { return std::ranges::count(ignored_paths, change.path); });
-  return changes.empty() ? ExternalChange() : std::ranges::max(changes, {}, &ExternalChange::revision);
 }
 
 }  // namespace
 
-ExternalChanges::ExternalChanges(const JobGraph& graph, const Manifest& manifest, const VariableChoices& choices)
-    : manifest_(manifest) {
-  const Revisions revisions = find_revisions(graph, manifest);
+std::string ExternalChange::format_text() const {
+  if (path.empty()) return fmt::format("the letter case of column {} has changed", variable);
+  return fmt::format("{} {} of {}{} has changed", is_directory ? "directory" : "file", path,
+                     is_column ? "column " : "env.", variable);
+}
+
+ExternalRevisions find_external_revisions(const JobGraph& graph, const Manifest& manifest) {
+  ExternalRevisions revisions;
+  for (const auto& [path, record] : manifest.external_files) {
+    if (record.revision != 0) revisions[path] = record.revision;
+  }
+  add_present_changes(graph, manifest.external_files, &revisions);
+  return revisions;
+}
+
+ExternalRevisions find_external_revisions(const JobGraph& graph, const std::vector<pb::ExternalFile>& earlier_files) {
+  absl::flat_hash_map<std::string, ExternalFileState> states;
+  for (const pb::ExternalFile& file : earlier_files) states[file.path()] = ExternalFileState::from_proto(file);
+  ExternalRevisions revisions;
+  add_present_changes(graph, states, &revisions);
+  return revisions;
+}
+
+ExternalChanges::ExternalChanges(const JobGraph& graph, const ExternalRevisions& revisions,
+                                 const VariableChoices& choices) {
   if (revisions.empty()) return;
+  OwnChangeFinder finder(graph, revisions, choices);
   latest_changes_.resize(graph.get_task_count());
   for (const TaskIndex task : graph.get_topological_order()) {
-    ExternalChange& latest = latest_changes_[task] = find_own_change(graph, task, revisions, choices);
+    ExternalChange& latest = latest_changes_[task] = finder.find_change(task);
     for (const ObjectIndex input : graph.get_inputs(task)) {
       const ExternalChange& inherited = latest_changes_[graph.get_producer(input)];
       if (inherited.revision > latest.revision) latest = inherited;
@@ -51,10 +128,8 @@ ExternalChanges::ExternalChanges(const JobGraph& graph, const Manifest& manifest
   }
 }
 
-const ExternalChange* ExternalChanges::find_change(TaskIndex task, uint64_t token) const {
-  const bool has_changed =
-      !latest_changes_.empty() && latest_changes_[task].revision > manifest_.get_external_revision(token);
-  return has_changed ? &latest_changes_[task] : nullptr;
+const ExternalChange* ExternalChanges::find_change(TaskIndex task, uint64_t revision) const {
+  return !latest_changes_.empty() && latest_changes_[task].revision > revision ? &latest_changes_[task] : nullptr;
 }
 
 }  // namespace handoff

@@ -1,6 +1,9 @@
-// Finds the tasks that depend on a changed external file: one that a cell of the sheet names by its absolute path.
+// Finds the tasks that depend on a changed external file; see job/external_inputs.h.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -11,22 +14,34 @@ namespace handoff {
 
 struct ExternalChange {
   uint64_t revision = 0;  // As in ExternalFileState. UINT64_MAX if the manifest does not have the change yet.
-  std::string_view column;
-  std::string_view path;
+  std::string_view variable;
+  std::string_view path;  // Empty if the letter case of the column has changed.
+  bool is_column = true;  // Otherwise `variable` is from `env`.
+  bool is_directory = false;
+  // Tasks often write to a directory or to a path in `env`, so its change needs --ignore-env or --rerun-env.
+  bool lacks_choice = false;
+
+  std::string format_text() const;
 };
+
+// By path, the ExternalChange::revision of each external file that has changed.
+using ExternalRevisions = absl::flat_hash_map<std::string, uint64_t>;
+
+// Returns the changes at any time in `manifest`, and since then.
+ExternalRevisions find_external_revisions(const JobGraph& graph, const Manifest& manifest);
+// Returns the changes since `earlier_files`.
+ExternalRevisions find_external_revisions(const JobGraph& graph, const std::vector<pb::ExternalFile>& earlier_files);
 
 class ExternalChanges {
  public:
-  // Leaves out the columns that `choices` ignores by name. `graph` and `manifest` must outlive the object.
-  ExternalChanges(const JobGraph& graph, const Manifest& manifest, const VariableChoices& choices);
+  // Leaves out the variables that `choices` ignores by name. `graph` must outlive the object.
+  ExternalChanges(const JobGraph& graph, const ExternalRevisions& revisions, const VariableChoices& choices);
 
-  // Returns the latest change of a file of `task` or of an ancestor, or null unless it followed the submit of the job
-  // with `token`.
-  const ExternalChange* find_change(TaskIndex task, uint64_t token) const;
+  // Returns the latest change of a file of `task` or of an ancestor, or null unless it follows `revision`.
+  const ExternalChange* find_change(TaskIndex task, uint64_t revision) const;
 
  private:
-  const Manifest& manifest_;
-  std::vector<ExternalChange> latest_changes_;  // By task. Empty if no file has ever changed.
+  std::vector<ExternalChange> latest_changes_;  // By task. Empty if no file has changed.
 };
 
 }  // namespace handoff

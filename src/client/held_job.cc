@@ -17,6 +17,15 @@ absl::StatusOr<bool> shares_result(SchedulerClient& client, JobId job, const Job
 
 }  // namespace
 
+absl::StatusOr<HeldJob> fetch_job_records(SchedulerClient& client, const pb::JobStatus& status) {
+  pb::ClientRequest request;
+  request.mutable_checks()->set_job(status.id());
+  request.mutable_checks()->set_limit(1);
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request));
+  HANDOFF_ASSIGN_OR_RETURN(std::vector<pb::ExternalFile> files, fetch_external_files(client, status.id()));
+  return HeldJob{status.id(), status.token(), EnvironmentDigests::parse_text(reply.environment()), std::move(files)};
+}
+
 absl::StatusOr<std::optional<HeldJob>> find_held_job(SchedulerClient& client, const JobGraph& graph,
                                                      const std::filesystem::path& directory, const Manifest& manifest) {
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::JobStatus> jobs, make_job_lister(client)());
@@ -28,11 +37,7 @@ absl::StatusOr<std::optional<HeldJob>> find_held_job(SchedulerClient& client, co
       if (!is_related) continue;
     }
     HANDOFF_RETURN_IF_ERROR(check_original_directory(status, directory, manifest));
-    pb::ClientRequest request;
-    request.mutable_checks()->set_job(status.id());
-    request.mutable_checks()->set_limit(1);
-    HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request));
-    return HeldJob{status.id(), status.token(), EnvironmentDigests::parse_text(reply.environment())};
+    return fetch_job_records(client, status);
   }
   return std::nullopt;
 }

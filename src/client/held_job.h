@@ -8,6 +8,9 @@
 
 namespace handoff {
 
+// The job of `status` may also be live.
+absl::StatusOr<HeldJob> fetch_job_records(SchedulerClient& client, const pb::JobStatus& status);
+
 // Returns the latest held job that delivered to `directory`, and has the name or a result of `graph`. Returns
 // kAlreadyExists if `directory` is only a copy of that job's.
 absl::StatusOr<std::optional<HeldJob>> find_held_job(SchedulerClient& client, const JobGraph& graph,

@@ -83,11 +83,6 @@ absl::StatusOr<std::vector<Element>> fetch_listing(
   return elements;
 }
 
-absl::StatusOr<std::vector<pb::ExternalFile>> fetch_external_files(SchedulerClient& client, JobId job) {
-  return fetch_listing<pb::ExternalFile>(client, job, &pb::ClientRequest::mutable_external_files,
-                                         &pb::ClientReply::external_files);
-}
-
 // The scheduler does not know the paths of the job file, the sheets and [files]. The submitter's claim has the last.
 absl::Status check_overwritten_paths(SchedulerClient& client, const JobBinding& binding) {
   JobSources sources;
@@ -102,6 +97,23 @@ absl::Status record_external_files(SchedulerClient& client, JobKey job, const fs
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::ExternalFile> files, fetch_external_files(client, job.job));
   return ResultDirectory::append_lines(directory, manifest,
                                        [&] { return format_external_lines(job.token, files, *manifest); });
+}
+
+// Fails if the job of `status` is live and has a path of `claim`, in a directory that was restored to a time before it.
+absl::Status check_unrecorded_job(SchedulerClient& client, const pb::JobStatus& status, const ResultClaim& claim,
+                                  const Manifest& manifest) {
+  if (has_job_ended(status) || manifest.directory_id == 0 || status.results_directory().id() != manifest.directory_id ||
+      manifest.is_superseded.contains({client.get_cluster_id(), status.id(), shorten_token(status.token())}) ||
+      !check_original_directory(status, claim.get_directory(), manifest).ok()) {
+    return absl::OkStatus();
+  }
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> paths, list_result_paths(client, status.id()));
+  const std::optional<std::string> shared_path = claim.find_overlapping_path(paths);
+  if (!shared_path) return absl::OkStatus();
+  return absl::AlreadyExistsError(
+      fmt::format("job {0} ({1}) has not ended and also delivers {2} to {3}, which is older than its submit; `handoff "
+                  "collect {0} --results DIR --overwrite` continues it, and `handoff cancel {0}` stops it",
+                  status.id(), status.name(), *shared_path, claim.get_directory().string()));
 }
 
 absl::StatusOr<std::unique_ptr<ResultClaim>> claim_result_paths(SchedulerClient& client, JobKey job,
@@ -134,6 +146,11 @@ absl::StatusOr<std::vector<std::string>> list_result_paths(SchedulerClient& clie
   return fetch_listing<std::string>(client, job, &pb::ClientRequest::mutable_results, &pb::ClientReply::result_paths);
 }
 
+absl::StatusOr<std::vector<pb::ExternalFile>> fetch_external_files(SchedulerClient& client, JobId job) {
+  return fetch_listing<pb::ExternalFile>(client, job, &pb::ClientRequest::mutable_external_files,
+                                         &pb::ClientReply::external_files);
+}
+
 pb::ClientRequest JobBinding::make_collect_request() const {
   pb::ClientRequest request;
   request.mutable_collect()->set_job(job.job);
@@ -147,11 +164,12 @@ absl::Status JobBinding::check_status(const pb::JobStatus& status) const {
   return is_bound ? absl::OkStatus() : describe_other_directory(status);
 }
 
-absl::Status check_legacy_jobs(SchedulerClient& client, const ResultClaim& claim, const Manifest& manifest) {
+absl::Status check_unclaimed_jobs(SchedulerClient& client, const ResultClaim& claim, const Manifest& manifest) {
   pb::ClientRequest request;
   request.mutable_jobs();
   HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request));
   for (const pb::JobStatus& status : reply.jobs()) {
+    HANDOFF_RETURN_IF_ERROR(check_unrecorded_job(client, status, claim, manifest));
     // A job that a collector has bound to a directory has a claim there.
     if (std::ranges::count(reply.legacy_jobs(), status.id()) == 0 || status.results_directory().id() != 0) continue;
     const bool is_in_manifest = manifest.is_superseded.contains({client.get_cluster_id(), status.id()});

@@ -24,9 +24,9 @@ struct JobBinding {
   absl::Status check_status(const pb::JobStatus& status) const;
 };
 
-// Returns kAlreadyExists if a live job of release 0.2.0 or earlier, which has no claim, may deliver one of the result
-// paths of `claim` to its directory.
-absl::Status check_legacy_jobs(SchedulerClient& client, const ResultClaim& claim, const Manifest& manifest);
+// Returns kAlreadyExists if a live job without a claim may deliver one of the result paths of `claim` to its directory:
+// one of release 0.2.0 or earlier, or one whose claim was lost when the directory was restored from a backup.
+absl::Status check_unclaimed_jobs(SchedulerClient& client, const ResultClaim& claim, const Manifest& manifest);
 
 // Returns kAlreadyExists if the job of `status` is live or held, and `directory` is a copy of its results directory,
 // which still exists. `manifest` is that of `directory`.
@@ -35,6 +35,8 @@ absl::Status check_original_directory(const pb::JobStatus& status, const std::fi
 
 // Returns TASK/OUTPUT for each result of `job`, or nothing once it has ended.
 absl::StatusOr<std::vector<std::string>> list_result_paths(SchedulerClient& client, JobId job);
+
+absl::StatusOr<std::vector<pb::ExternalFile>> fetch_external_files(SchedulerClient& client, JobId job);
 
 // Binds the job of `status`, which has `claim`.
 absl::StatusOr<JobBinding> bind_claimed_job(SchedulerClient& client, const pb::JobStatus& status,

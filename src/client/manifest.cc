@@ -94,11 +94,21 @@ void parse_environment_line(const Fields& fields, Manifest* manifest) {
 
 void parse_external_line(const Fields& fields, Manifest* manifest) {
   ExternalFileState state;
-  if (std::string path; fields.size() == 5 && fields[0] == "external" &&
-                        absl::SimpleAtoi(fields[1], &state.size_bytes) &&
-                        absl::SimpleAtoi(fields[2], &state.modified_at_ns) && absl::CUnescape(fields[3], &path)) {
-    if (manifest->external_files.contains(path)) state.revision = ++manifest->external_revision;
-    manifest->external_files[path] = state;
+  if (std::string path;
+      fields[0] == "external" &&
+      (fields.size() == 5 || (fields.size() == 6 && absl::SimpleHexAtoi(fields[4], &state.content_digest))) &&
+      absl::SimpleAtoi(fields[1], &state.size_bytes) && absl::SimpleAtoi(fields[2], &state.modified_at_ns) &&
+      absl::CUnescape(fields[3], &path)) {
+    ExternalFileState& previous = manifest->external_files.try_emplace(path, state).first->second;
+    state.revision = previous.matches(state) ? previous.revision : ++manifest->external_revision;
+    previous = state;
+  }
+  SuppliedTask task;
+  if (uint64_t token = 0; fields.size() == 5 && fields[0] == "supplied" && absl::SimpleHexAtoi(fields[1], &token) &&
+                          absl::SimpleHexAtoi(fields[2], &task.token)) {
+    for (const absl::string_view digits : absl::StrSplit(fields[3], ',')) {
+      if (absl::SimpleHexAtoi(digits, &task.fingerprint)) manifest->supplied_tasks[token].push_back(task);
+    }
   }
   if (uint64_t token = 0; fields.size() == 3 && fields[0] == "submitted" && absl::SimpleHexAtoi(fields[1], &token))
     manifest->external_revisions_at_submit[token] = manifest->external_revision;
@@ -206,6 +216,13 @@ absl::StatusOr<FileDescriptor> lock_metadata(const fs::path& directory) {
   return lock;
 }
 
+absl::Status describe_unknown_version(const fs::path& path, std::string_view kind, std::string_view text) {
+  constexpr size_t kMaxHeaderBytes = 40;
+  const std::string header(text.substr(0, std::min(text.find('\n'), kMaxHeaderBytes)));
+  return absl::FailedPreconditionError(
+      fmt::format("{} is not {} of version 1; its header is \"{}\"", path.string(), kind, absl::CEscape(header)));
+}
+
 absl::StatusOr<Manifest> load_manifest(const fs::path& results_directory) {
   Manifest manifest;
   HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, &manifest));
@@ -223,9 +240,8 @@ absl::Status update_manifest(const fs::path& results_directory, Manifest* manife
   }
   std::string text(size_bytes - manifest->parsed_bytes, '\0');
   HANDOFF_RETURN_IF_ERROR(add_context(read_all_at(file->get(), text, manifest->parsed_bytes).status(), path.string()));
-  if (manifest->parsed_bytes == 0 && !text.starts_with(kHeader)) {
-    return absl::FailedPreconditionError(fmt::format("{} is not a results manifest of version 1", path.string()));
-  }
+  if (manifest->parsed_bytes == 0 && !text.starts_with(kHeader))
+    return describe_unknown_version(path, "a results manifest", text);
   // A line without its newline may still be being written.
   text.resize(text.rfind('\n') + 1);
   for (const absl::string_view line : absl::StrSplit(text, '\n')) parse_line(line, manifest);
@@ -273,12 +289,27 @@ std::string format_external_lines(uint64_t token, const std::vector<pb::External
   std::string lines;
   for (const pb::ExternalFile& file : files) {
     const auto entry = manifest.external_files.find(file.path());
-    if (entry != manifest.external_files.end() && entry->second.matches(file)) continue;
-    lines += fmt::format("external\t{}\t{}\t{}\t{}\n", file.size_bytes(), file.modified_at_ns(),
-                         absl::Utf8SafeCEscape(file.path()), kEndField);
+    if (entry != manifest.external_files.end() && entry->second.size_bytes == file.size_bytes() &&
+        entry->second.modified_at_ns == file.modified_at_ns() &&
+        (file.content_digest() == 0 || file.content_digest() == entry->second.content_digest)) {
+      continue;
+    }
+    lines += fmt::format("external\t{}\t{}\t{}\t{:x}\t{}\n", file.size_bytes(), file.modified_at_ns(),
+                         absl::Utf8SafeCEscape(file.path()), file.content_digest(), kEndField);
   }
   if (lines.empty() && manifest.external_revision == 0) return lines;
   return lines + fmt::format("submitted\t{:016x}\t{}\n", token, kEndField);
+}
+
+std::string format_supplied_lines(uint64_t token, const std::vector<SuppliedTask>& tasks) {
+  std::map<uint64_t, std::vector<uint64_t>> fingerprints_by_token;
+  for (const SuppliedTask& task : tasks) fingerprints_by_token[task.token].push_back(task.fingerprint);
+  std::string lines;
+  for (const auto& [earlier_token, fingerprints] : fingerprints_by_token) {
+    lines += fmt::format("supplied\t{:016x}\t{:016x}\t{:016x}\t{}\n", token, earlier_token,
+                         fmt::join(fingerprints, ","), kEndField);
+  }
+  return lines;
 }
 
 std::string format_overwrite_line(JobKey job) {

@@ -77,11 +77,24 @@ struct AssumedEnvironment {
 struct ExternalFileState {
   uint64_t size_bytes = 0;
   int64_t modified_at_ns = 0;
+  uint32_t content_digest = 0;
   uint64_t revision = 0;  // Manifest::external_revision after its last change. 0: it has never changed.
 
-  bool matches(const pb::ExternalFile& file) const {
-    return size_bytes == file.size_bytes() && modified_at_ns == file.modified_at_ns();
+  static ExternalFileState from_proto(const pb::ExternalFile& file) {
+    return {file.size_bytes(), file.modified_at_ns(), file.content_digest()};
   }
+  // Compares the contents if both are known, and otherwise the times.
+  bool matches(const ExternalFileState& other) const {
+    if (content_digest != 0 && other.content_digest != 0)
+      return size_bytes == other.size_bytes && content_digest == other.content_digest;
+    return size_bytes == other.size_bytes && modified_at_ns == other.modified_at_ns;
+  }
+};
+
+// A task whose outputs a resumed job has kept or adopted, although an ignored variable or file had changed since.
+struct SuppliedTask {
+  uint64_t token = 0;  // Of the job that ran it.
+  uint64_t fingerprint = 0;
 };
 
 // A record is appended before its file is renamed into the directory, so it does not imply that the file has those
@@ -99,8 +112,9 @@ struct Manifest {
   std::map<uint64_t, AssumedEnvironment> assumed_environments;  // By token.
   VariableChoices choices;                                      // Only names.
   absl::flat_hash_map<std::string, ExternalFileState> external_files;  // By path.
-  uint64_t external_revision = 0;                             // Increases with each change of an external file.
-  std::map<uint64_t, uint64_t> external_revisions_at_submit;  // By token.
+  uint64_t external_revision = 0;                                // Increases with each change of an external file.
+  std::map<uint64_t, uint64_t> external_revisions_at_submit;     // By token.
+  std::map<uint64_t, std::vector<SuppliedTask>> supplied_tasks;  // By the token of the resumed job.
   uint64_t parsed_bytes = 0;
   uint64_t directory_id = 0;  // Random. 0: none is assigned yet.
   uint64_t result_line_count = 0;
@@ -124,6 +138,9 @@ int64_t get_change_time_ns(const std::filesystem::path& path);
 // Creates the metadata directory and waits for its lock, which clients hold while they change the directory.
 absl::StatusOr<FileDescriptor> lock_metadata(const std::filesystem::path& results_directory);
 
+// `text` is the content of `path`, and `kind` has an article.
+absl::Status describe_unknown_version(const std::filesystem::path& path, std::string_view kind, std::string_view text);
+
 // A missing manifest is empty. Lines that a crash has truncated are ignored. An unknown version is an error.
 absl::StatusOr<Manifest> load_manifest(const std::filesystem::path& results_directory);
 // Applies the lines that follow manifest->parsed_bytes.
@@ -140,6 +157,7 @@ std::string format_assumption_line(uint64_t token, const AssumedEnvironment& ass
 std::string format_choice_lines(const VariableChoices& choices, const Manifest& manifest);
 // Returns the lines by which `manifest` records that the job with `token` was submitted with `files`.
 std::string format_external_lines(uint64_t token, const std::vector<pb::ExternalFile>& files, const Manifest& manifest);
+std::string format_supplied_lines(uint64_t token, const std::vector<SuppliedTask>& tasks);
 std::string format_overwrite_line(JobKey job);
 // Must precede the other lines of `job` in each append.
 std::string format_job_line(JobKey job);

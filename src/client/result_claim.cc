@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "client/letter_case.h"
 #include "client/manifest.h"
 #include "client/path_index.h"
 #include "client/result_locations.h"
@@ -66,8 +67,7 @@ bool parse_line(absl::string_view line, ClaimRecord* record) {
 absl::StatusOr<ClaimRecord> read_record(const fs::path& directory, uint64_t token) {
   const fs::path path = get_claim_path(directory, token) / kFileName;
   HANDOFF_ASSIGN_OR_RETURN(std::string text, read_file(path));
-  const absl::Status error =
-      absl::FailedPreconditionError(fmt::format("{} is not a claim of version 1", path.string()));
+  const absl::Status error = describe_unknown_version(path, "a claim", text);
   if (!text.starts_with(kHeader)) return error;
   text.resize(text.rfind('\n'));  // A crash can truncate an appended line.
   ClaimRecord record{.token = token};
@@ -209,6 +209,7 @@ absl::StatusOr<std::unique_ptr<ResultClaim>> ResultClaim::acquire(const fs::path
     if (std::ranges::includes(cleared_tokens, tokens)) {
       HANDOFF_RETURN_IF_ERROR(claim->create_file());
       lock.reset();
+      HANDOFF_RETURN_IF_ERROR(check_letter_case(directory, claim->record_.result_paths, claim->get_path() / "probe"));
       HANDOFF_RETURN_IF_ERROR(claim->check_other_directories(options));
       return claim;
     }

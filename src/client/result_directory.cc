@@ -37,6 +37,10 @@ bool is_safe_relative_path(const fs::path& path) {
 
 }  // namespace
 
+fs::path ResultDirectory::get_staging_path(const fs::path& directory, uint64_t token) {
+  return directory / kMetadataDirectoryName / fmt::format("{}{:016x}", kStagingPrefix, token);
+}
+
 absl::Status ResultDirectory::prepare(const fs::path& directory) {
   // The entries of new directories must be durable before any result in them is confirmed.
   std::vector<fs::path> changed_directories;
@@ -91,7 +95,7 @@ absl::StatusOr<std::unique_ptr<ResultDirectory>> ResultDirectory::open(const Res
   const fs::path metadata_directory = directory / kMetadataDirectoryName;
   HANDOFF_RETURN_IF_ERROR(remove_stale_staging_directories(metadata_directory));
   HANDOFF_RETURN_IF_ERROR(remove_temporary_files(metadata_directory));
-  const fs::path staging = metadata_directory / fmt::format("{}{:016x}", kStagingPrefix, job.token);
+  const fs::path staging = get_staging_path(directory, job.token);
   if (has_entry(staging)) {
     return absl::AlreadyExistsError(
         fmt::format("another collector of job {} is writing to {}", job.job, directory.string()));

@@ -38,6 +38,8 @@ class ResultDirectory {
   // Removes the staging directory.
   ~ResultDirectory();
 
+  // Exists while a collector of the job with `token` uses `directory`.
+  static std::filesystem::path get_staging_path(const std::filesystem::path& directory, uint64_t token);
   // Creates `directory` and checks that it is writable.
   static absl::Status prepare(const std::filesystem::path& directory);
   // Like update_manifest, but first gives the directory an id if it has none.

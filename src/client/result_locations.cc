@@ -77,8 +77,7 @@ absl::Status add_linking_directories(const fs::path& target, std::set<std::strin
     if (!name.starts_with(kLinkPrefix) || name.size() != get_link_name({}).size()) continue;
     const fs::path path = target / kMetadataDirectoryName / name;
     HANDOFF_ASSIGN_OR_RETURN(const std::string text, read_file(path));
-    if (!text.starts_with(kLinkHeader))
-      return absl::FailedPreconditionError(fmt::format("{} is not a link record of version 1", path.string()));
+    if (!text.starts_with(kLinkHeader)) return describe_unknown_version(path, "a link record", text);
     if (const std::string directory = text.substr(kLinkHeader.size()); has_writable_metadata(directory))
       directories->insert(directory);
   }

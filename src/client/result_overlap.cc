@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/letter_case.h"
 #include "client/path_index.h"
 #include "client/result_locations.h"
 
@@ -79,6 +80,7 @@ absl::Status check_result_paths(const fs::path& directory, const Manifest& manif
     existing_paths.push_back(path);
     if (!manifest.results.contains(path)) unrecorded_paths.push_back(path);
   }
+  HANDOFF_RETURN_IF_ERROR(check_recorded_letter_case(directory, manifest, unrecorded_paths));
   HANDOFF_RETURN_IF_ERROR(check_sources(directory, existing_paths, sources.paths));
   HANDOFF_RETURN_IF_ERROR(check_sources(directory, unrecorded_paths, sources.external_paths));
   for (const std::string& path : result_paths) HANDOFF_RETURN_IF_ERROR(check_result_overlap(directory, manifest, path));

@@ -11,12 +11,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Unlike the change time, the birth time is unaffected by chmod, chown and ln. Not every file system records it.
+// Unlike the change time, the birth time is unaffected by chmod, chown and ln. Returns 0 if the file system lacks it.
 int64_t get_delivery_time_ns(const fs::path& path) {
   struct statx status;
   if (::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &status) != 0 ||
       !(status.stx_mask & STATX_BTIME)) {
-    return get_change_time_ns(path);
+    return 0;
   }
   return status.stx_btime.tv_sec * kNanosecondsPerSecond + status.stx_btime.tv_nsec;
 }

@@ -43,6 +43,10 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> select_results(const CompiledJob
 absl::Status plan_takeover(const HeldJob& held_job, const JobGraph& graph, const ResumePlan& plan,
                            const Manifest& manifest, ResumedJob& resumed) {
   HeldJobTakeover takeover{held_job.token, plan.get_outdated_held_tasks()};
+  if (!resumed.supplied_tasks.empty()) {
+    resumed.held_environment_line =
+        format_environment_line(shorten_token(held_job.token), held_job.environment.format_text());
+  }
   for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
     if (!resumed.job.graph->is_result(object) || !plan.is_intact(object)) continue;
     takeover.delivered_results[object] = plan.get_content(object);
@@ -93,6 +97,7 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
                      .choices = plan.get_choices(),
                      .changed_variables = plan.get_changed_variables(),
                      .changed_files = plan.get_changed_files(),
+                     .supplied_tasks = plan.get_supplied_tasks(),
                      .definition_change_counts = plan.count_definition_changes()};
   std::map<ObjectIndex, ObjectContent> supplied_contents;
   for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
@@ -146,7 +151,18 @@ std::set<std::string> list_arrays_with_changed_ancestors(const JobGraph& graph, 
 }
 
 absl::Status check_variables_chosen(const ResumedJob& resumed) {
-  std::set<std::string> names = resumed.changed_variables;
+  std::set<std::string> names;
+  const ChangedFile* example = nullptr;
+  for (const ChangedFile& file : resumed.changed_files) {
+    if (file.lacks_choice && names.insert(file.variable).second && example == nullptr) example = &file;
+  }
+  if (example != nullptr) {
+    return absl::FailedPreconditionError(fmt::format(
+        "results may be outdated, because {0}. Pass --rerun-env {1} to recompute them if tasks read what those "
+        "variables name, or --ignore-env {1} to keep them. The results directory remembers each name",
+        example->description, fmt::join(names, ",")));
+  }
+  names = resumed.changed_variables;
   std::erase_if(names,
                 [&](const auto& name) { return find_variable_choice(resumed.choices, name) != VariableChoice::kNone; });
   if (names.empty()) return absl::OkStatus();
@@ -157,12 +173,44 @@ absl::Status check_variables_chosen(const ResumedJob& resumed) {
       fmt::join(names, ",")));
 }
 
+absl::Status check_live_job_current(const CompiledJob& job, const Manifest& manifest, const ResumeOptions& options) {
+  const JobGraph& graph = job.complete_graph ? *job.complete_graph : *job.graph;
+  OutsideChanges changes(graph, manifest, merge_choices(options.choices, manifest.choices), options.held_job);
+  changes.set_environment(options.environment);
+  const HeldJob& live_job = options.held_job.value();
+  const auto check_task = [&](TaskIndex task, uint64_t token) {
+    if (!changes.has_change(task, token)) return absl::OkStatus();
+    std::string names = fmt::to_string(fmt::join(changes.list_changed_variables(task, token), ","));
+    std::string cause = "the workers' environment has changed in " + names;
+    if (const ExternalChange* change = changes.find_file_change(task, token)) {
+      names = ChangedFile(*change).variable;
+      cause = change->format_text();
+    }
+    return absl::FailedPreconditionError(
+        fmt::format("results of job {0} may be outdated, because {1}. To recompute them, resume once it has ended; "
+                    "`handoff cancel {0}` ends it now{2}",
+                    live_job.id, cause, names.empty() ? "" : ". To keep them, pass --ignore-env " + names));
+  };
+  const uint64_t token = shorten_token(live_job.token);
+  for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
+    if (!job.graph->get_settings(task).is_upload) HANDOFF_RETURN_IF_ERROR(check_task(task, token));
+  }
+  for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
+    if (!graph.is_result(object)) continue;
+    const auto record = manifest.results.find(graph.get_object_name(object));
+    if (record != manifest.results.end() && manifest.is_kept(token, record->second))
+      HANDOFF_RETURN_IF_ERROR(check_task(graph.get_producer(object), record->second.job.token));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status record_submit(const ResumedJob& resumed, uint64_t token, const std::filesystem::path& results_directory,
                            Manifest* manifest) {
   HANDOFF_RETURN_IF_ERROR(append_definitions(*resumed.job.graph, results_directory));
   return ResultDirectory::append_lines(results_directory, manifest, [&] {
     std::string lines = format_choice_lines(resumed.choices, *manifest) +
-                        format_external_lines(token, resumed.job.graph->list_external_files(), *manifest);
+                        format_external_lines(token, resumed.job.graph->list_external_files(), *manifest) +
+                        resumed.held_environment_line + format_supplied_lines(token, resumed.supplied_tasks);
     if (resumed.assumed_token != 0) lines += format_assumption_line(token, {resumed.assumed_token, resumed.choices});
     if (!resumed.kept_indexes.empty()) lines += format_kept_line(token, resumed.kept_indexes);
     return lines;

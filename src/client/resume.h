@@ -22,11 +22,13 @@ struct ResumedJob {
   uint64_t remaining_task_count = 0;
   uint64_t current_result_count = 0;
   uint64_t manifest_bytes = 0;  // The part of the manifest that the plan is based on.
-  VariableChoices choices;      // These four are as in ResumePlan.
+  VariableChoices choices;      // These five are as in ResumePlan.
   std::set<std::string> changed_variables;
-  std::map<std::string, std::string> changed_files;
+  std::set<ChangedFile> changed_files;
+  std::vector<SuppliedTask> supplied_tasks;
   std::map<std::string, uint64_t> definition_change_counts;
-  uint64_t assumed_token = 0;  // As in AssumedEnvironment. 0: the plan needs no assumption.
+  std::string held_environment_line;  // The manifest may lack the environment that `supplied_tasks` refer to.
+  uint64_t assumed_token = 0;         // As in AssumedEnvironment. 0: the plan needs no assumption.
   std::map<std::filesystem::path, int64_t> raised_times_ns;  // For set_result_times.
 };
 
@@ -42,8 +44,12 @@ std::set<std::string> list_arrays_with_changed_ancestors(const JobGraph& graph, 
                                                          const std::filesystem::path& results_directory,
                                                          const JobGraph* unfinished_graph);
 
-// Fails, and names them, if a result is outdated only by variables for which the user has made no choice.
+// Fails, and names them, if a result is outdated by variables or paths for which the user has made no choice.
 absl::Status check_variables_chosen(const ResumedJob& resumed);
+
+// Fails if `options.held_job`, a live job with the definition of `job`, was given other variables or external files
+// than a new submit would get, or keeps results that were. `manifest` is that of its results directory.
+absl::Status check_live_job_current(const CompiledJob& job, const Manifest& manifest, const ResumeOptions& options);
 
 // Records in `results_directory` what later commands must know about `resumed`, which is about to be submitted with
 // `token`.

@@ -6,26 +6,19 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/file_time.h"
 #include "client/definition_log.h"
 #include "job/local_files.h"
 #include "job/resumed_graph.h"
 
 namespace handoff {
-namespace {
-
-VariableChoices merge_choices(VariableChoices choices, const VariableChoices& earlier_choices) {
-  choices.insert(earlier_choices.begin(), earlier_choices.end());
-  return choices;
-}
-
-}  // namespace
 
 ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const std::filesystem::path& results_directory,
                        const ResumeOptions& options, std::vector<bool> is_selected)
     : graph_(graph),
       manifest_(manifest),
       choices_(merge_choices(options.choices, manifest.choices)),
-      external_changes_(graph, manifest, choices_),
+      outside_changes_(graph, manifest, choices_, options.held_job),
       results_(graph.get_object_count()),
       check_states_(graph.get_task_count()),
       is_selected_(std::move(is_selected)),
@@ -33,11 +26,12 @@ ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const st
   is_selected_.resize(graph.get_task_count(), true);
   find_records(results_directory);
   compare_external_files();
-  verify_results(results_directory);
+  verify_results(results_directory, options.reads_results);
   select_skipped_tasks();
   if (compare_environments(options.environment)) select_skipped_tasks();
   collect_outside_changes();
-  if (options.held_job) compare_held_job(*options.held_job, options.environment);
+  if (options.held_job) compare_held_job(*options.held_job);
+  find_supplied_tasks(options);
   const auto has_changed = [&](TaskIndex task) { return !is_skipped_[task] && is_new_or_changed(task); };
   if (std::ranges::any_of(graph.get_topological_order(), has_changed) ||
       std::ranges::count(results_, State::kOtherFingerprint, &Result::state) > 0)
@@ -95,26 +89,24 @@ void ResumePlan::for_each_record(State state, absl::FunctionRef<void(TaskIndex, 
 
 void ResumePlan::compare_external_files() {
   for_each_record(State::kCurrent, [&](TaskIndex task, uint64_t token, State& state) {
-    if (external_changes_.find_change(task, token) != nullptr) state = State::kOtherExternalFile;
+    if (outside_changes_.find_file_change(task, token) != nullptr) state = State::kOtherExternalFile;
   });
 }
 
 // Comes last, so that only what would otherwise be kept needs a choice.
 bool ResumePlan::compare_environments(const EnvironmentDigests& environment) {
-  for_each_record(State::kCurrent,
-                  [&](TaskIndex, uint64_t token, State&) { changed_variables_by_token_.try_emplace(token); });
+  std::set<uint64_t> tokens;
+  for_each_record(State::kCurrent, [&](TaskIndex, uint64_t token, State&) { tokens.insert(token); });
   for (const auto& [token, record] : manifest_.environments) {
-    if (!environment.is_known() && changed_variables_by_token_.contains(token) &&
+    if (!environment.is_known() && tokens.contains(token) &&
         record.index >= manifest_.get_environment(assumed_token_).index)
       assumed_token_ = token;
   }
-  const EnvironmentDigests& present =
-      assumed_token_ == 0 ? environment : manifest_.get_environment(assumed_token_).digests;
-  for (auto& [token, names] : changed_variables_by_token_)
-    names = list_variable_changes(manifest_.get_environment(token).digests, present);
+  outside_changes_.set_environment(assumed_token_ == 0 ? environment
+                                                       : manifest_.get_environment(assumed_token_).digests);
   bool has_marked = false;
   for_each_record(State::kCurrent, [&](TaskIndex task, uint64_t token, State& state) {
-    if (changed_variables_by_token_.at(token).empty() || !is_skipped_[task]) return;
+    if (outside_changes_.list_changed_variables(task, token).empty() || !is_skipped_[task]) return;
     state = State::kOtherEnvironment;
     has_marked = true;
   });
@@ -123,41 +115,58 @@ bool ResumePlan::compare_environments(const EnvironmentDigests& environment) {
 
 // The outdated results of skipped tasks are not selected, so their changes do not matter.
 void ResumePlan::collect_outside_changes() {
-  std::set<uint64_t> tokens;
+  std::set<const std::set<std::string>*> name_sets;
   for_each_record(State::kOtherEnvironment, [&](TaskIndex task, uint64_t token, State&) {
-    const std::set<std::string>& names = changed_variables_by_token_.at(token);
-    if (!is_skipped_[task] && tokens.insert(token).second) changed_variables_.insert(names.begin(), names.end());
+    if (!is_skipped_[task]) name_sets.insert(&outside_changes_.list_changed_variables(task, token));
   });
+  for (const std::set<std::string>* names : name_sets) changed_variables_.insert(names->begin(), names->end());
   for_each_record(State::kOtherExternalFile, [&](TaskIndex task, uint64_t token, State&) {
-    const ExternalChange& change = *external_changes_.find_change(task, token);
-    if (!is_skipped_[task]) changed_files_.emplace(change.path, change.column);
+    if (!is_skipped_[task]) changed_files_.emplace(*outside_changes_.find_file_change(task, token));
   });
 }
 
-std::set<std::string> ResumePlan::list_variable_changes(const EnvironmentDigests& earlier,
-                                                        const EnvironmentDigests& present) const {
-  std::set<std::string> names = earlier.list_changes(present);
-  std::erase_if(names,
-                [&](const auto& name) { return find_variable_choice(choices_, name) == VariableChoice::kIgnore; });
-  return names;
-}
-
-void ResumePlan::compare_held_job(const HeldJob& held_job, const EnvironmentDigests& environment) {
-  const std::set<std::string> names = list_variable_changes(held_job.environment, environment);
-  changed_variables_.insert(names.begin(), names.end());
+void ResumePlan::compare_held_job(const HeldJob& held_job) {
   const uint64_t token = shorten_token(held_job.token);
   for (TaskIndex task = 0; task < graph_.get_task_count(); ++task) {
-    const ExternalChange* change = is_skipped_[task] ? nullptr : external_changes_.find_change(task, token);
-    if (change != nullptr) changed_files_.emplace(change->path, change->column);
+    const std::set<std::string>& names = outside_changes_.list_changed_variables(task, token);
+    changed_variables_.insert(names.begin(), names.end());
+    const ExternalChange* change = is_skipped_[task] ? nullptr : outside_changes_.find_file_change(task, token);
+    if (change != nullptr) changed_files_.emplace(*change);
     if (change != nullptr || !names.empty()) outdated_held_tasks_.push_back(task);
   }
 }
 
-void ResumePlan::verify_results(const std::filesystem::path& results_directory) {
+// Only the scheduler knows which tasks it adopts, so each one that it may adopt counts.
+void ResumePlan::find_supplied_tasks(const ResumeOptions& options) {
+  if (list_chosen_variables(choices_, VariableChoice::kIgnore).empty()) return;
+  OutsideChanges all_changes(graph_, manifest_, {}, options.held_job);
+  all_changes.set_environment(assumed_token_ == 0 ? options.environment
+                                                  : manifest_.get_environment(assumed_token_).digests);
+  const auto add_task = [&](TaskIndex task, uint64_t token) {
+    if (all_changes.has_change(task, token)) supplied_tasks_.push_back({token, graph_.get_fingerprint(task)});
+  };
+  for (TaskIndex task = 0; task < graph_.get_task_count(); ++task) {
+    for (const ObjectIndex object : graph_.get_outputs(task)) {
+      if (!is_kept(object) || !find_remaining_consumer(object)) continue;
+      add_task(task, results_[object].record->job.token);
+      break;
+    }
+    if (options.held_job && !is_skipped_[task] && !graph_.get_settings(task).is_upload &&
+        !std::ranges::binary_search(outdated_held_tasks_, task))
+      add_task(task, shorten_token(options.held_job->token));
+  }
+}
+
+void ResumePlan::verify_results(const std::filesystem::path& results_directory, bool reads_results) {
   std::vector<ObjectIndex> candidates;
   std::vector<std::string> paths;
   for (ObjectIndex object = 0; object < results_.size(); ++object) {
     if (results_[object].state != State::kCurrent) continue;
+    if (struct stat status;
+        !reads_results && ::stat((results_directory / graph_.get_object_name(object)).c_str(), &status) == 0) {
+      results_[object].modified_at_ns = get_modification_time(status);
+      continue;
+    }
     candidates.push_back(object);
     paths.push_back(results_directory / graph_.get_object_name(object));
   }
@@ -197,7 +206,10 @@ std::optional<ObjectIndex> ResumePlan::find_required_output(TaskIndex task) cons
     const auto& [record, modified_at_ns, state] = results_[object];
     if (state > State::kCurrent) return object;
     if (state == State::kCurrent) {
-      if (previous != nullptr && (previous->job != record->job || previous->attempt != record->attempt)) return object;
+      if (previous != nullptr && (previous->attempt != record->attempt ||
+                                  !(previous->job.matches(record->job) || record->job.matches(previous->job)))) {
+        return object;
+      }
       previous = record;
     } else if (!other_output && find_remaining_consumer(object)) {
       other_output = object;
@@ -285,10 +297,9 @@ std::string ResumePlan::describe_change(TaskIndex task) const {
 std::string ResumePlan::describe_outside_change(State state, TaskIndex task, uint64_t token) const {
   if (state == State::kOtherEnvironment) {
     return fmt::format("the workers' environment has changed in {}",
-                       fmt::join(changed_variables_by_token_.at(token), ", "));
+                       fmt::join(outside_changes_.list_changed_variables(task, token), ", "));
   }
-  const ExternalChange& change = *external_changes_.find_change(task, token);
-  return fmt::format("file {} of column {} has changed", change.path, change.column);
+  return outside_changes_.find_file_change(task, token)->format_text();
 }
 
 std::string ResumePlan::explain_task(TaskIndex task) const {

@@ -6,16 +6,23 @@
 #include <string>
 #include <vector>
 
-#include "client/external_changes.h"
 #include "client/manifest.h"
+#include "client/outside_changes.h"
 #include "job/job_graph.h"
 
 namespace handoff {
 
-struct HeldJob {
-  JobId id = 0;
-  std::string token;
-  EnvironmentDigests environment;  // Of the workers that have run its tasks.
+// An ExternalChange that outlives the graph.
+struct ChangedFile {
+  std::string variable;  // Empty if --ignore-env does not apply.
+  std::string description;
+  bool lacks_choice = false;
+
+  explicit ChangedFile(const ExternalChange& change)
+      : variable(change.path.empty() ? "" : change.variable),
+        description(change.format_text()),
+        lacks_choice(change.lacks_choice) {}
+  auto operator<=>(const ChangedFile&) const = default;
 };
 
 struct ResumeOptions {
@@ -23,6 +30,7 @@ struct ResumeOptions {
   EnvironmentDigests environment;   // Of the present workers. If it is unknown, that of the latest results is assumed.
   VariableChoices choices;          // They override those of the manifest.
   bool explains_tasks = false;
+  bool reads_results = true;  // Otherwise every result is assumed to have its recorded bytes.
 };
 
 // A result is current if the manifest has its producer's fingerprint and its bytes match the manifest, and a check
@@ -32,8 +40,8 @@ struct ResumeOptions {
 // So is everything that was made with another environment or from an earlier state of an external file.
 class ResumePlan {
  public:
-  // Reads every result. `graph` and `manifest` must outlive the plan. `is_selected` is empty or as in CompiledJob; the
-  // results of the other tasks are used where they are current, and never required.
+  // Reads every result. `graph`, `manifest` and `options` must outlive the plan. `is_selected` is empty or as in
+  // CompiledJob; the results of the other tasks are used where they are current, and never required.
   ResumePlan(const JobGraph& graph, const Manifest& manifest, const std::filesystem::path& results_directory,
              const ResumeOptions& options, std::vector<bool> is_selected = {});
 
@@ -68,8 +76,10 @@ class ResumePlan {
   const VariableChoices& get_choices() const { return choices_; }
   // The inherited variables whose changes alone have outdated a result or a check. They may lack a choice.
   const std::set<std::string>& get_changed_variables() const { return changed_variables_; }
-  // The column of each external file whose change has outdated a result or a check, by path.
-  const std::map<std::string, std::string>& get_changed_files() const { return changed_files_; }
+  // The external files whose changes have outdated a result or a check.
+  const std::set<ChangedFile>& get_changed_files() const { return changed_files_; }
+  // The tasks that the job is supplied with only because a change is ignored.
+  const std::vector<SuppliedTask>& get_supplied_tasks() const { return supplied_tasks_; }
   // Returns how many tasks that run have each of the changes of list_definition_changes.
   std::map<std::string, uint64_t> count_definition_changes() const;
   // The token of the job whose environment replaced an unknown ResumeOptions::environment. 0: none.
@@ -104,11 +114,9 @@ class ResumePlan {
   bool compare_environments(const EnvironmentDigests& environment);
   void collect_outside_changes();
   void select_skipped_tasks();
-  void compare_held_job(const HeldJob& held_job, const EnvironmentDigests& environment);
-  // Without the variables that are ignored.
-  std::set<std::string> list_variable_changes(const EnvironmentDigests& earlier,
-                                              const EnvironmentDigests& present) const;
-  void verify_results(const std::filesystem::path& results_directory);
+  void compare_held_job(const HeldJob& held_job);
+  void find_supplied_tasks(const ResumeOptions& options);
+  void verify_results(const std::filesystem::path& results_directory, bool reads_results);
   // Returns nothing for a task whose outputs may differ between runs without affecting its descendants.
   std::optional<DigestRecord> find_digest(TaskIndex task) const;
   // Returns an output for which `task` must run. Requires that `is_skipped_` is final for its consumers.
@@ -124,16 +132,16 @@ class ResumePlan {
   const JobGraph& graph_;
   const Manifest& manifest_;
   const VariableChoices choices_;
-  const ExternalChanges external_changes_;
+  OutsideChanges outside_changes_;
   std::vector<Result> results_;      // By object.
   std::vector<State> check_states_;  // By task.
   std::vector<bool> is_selected_;
   std::vector<bool> is_skipped_;
   std::map<TaskIndex, std::vector<std::string>> definition_changes_;
   std::vector<TaskIndex> outdated_held_tasks_;
-  std::map<uint64_t, std::set<std::string>> changed_variables_by_token_;  // Without the ignored ones.
   std::set<std::string> changed_variables_;
-  std::map<std::string, std::string> changed_files_;
+  std::set<ChangedFile> changed_files_;
+  std::vector<SuppliedTask> supplied_tasks_;
   uint64_t assumed_token_ = 0;
 };
 

@@ -8,6 +8,11 @@ namespace handoff {
 
 bool is_variable_pattern(std::string_view text) { return text.find_first_of("*?[") != std::string_view::npos; }
 
+VariableChoices merge_choices(VariableChoices choices, const VariableChoices& earlier_choices) {
+  choices.insert(earlier_choices.begin(), earlier_choices.end());
+  return choices;
+}
+
 VariableChoice find_variable_choice(const VariableChoices& choices, const std::string& name) {
   if (const auto entry = choices.find(name); entry != choices.end()) return entry->second;
   // Of two patterns with one length, kRerun wins, because it cannot keep a wrong result.

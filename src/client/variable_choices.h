@@ -15,6 +15,9 @@ using VariableChoices = std::map<std::string, VariableChoice, std::less<>>;
 
 bool is_variable_pattern(std::string_view text);
 
+// `choices` overrides `earlier_choices`.
+VariableChoices merge_choices(VariableChoices choices, const VariableChoices& earlier_choices);
+
 // Returns the choice for `name` itself, or else that of the longest pattern that matches it.
 VariableChoice find_variable_choice(const VariableChoices& choices, const std::string& name);
 

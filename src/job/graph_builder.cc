@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/parallel.h"
+#include "job/external_inputs.h"
 #include "job/job_error.h"
 #include "job/job_limits.h"
 #include "job/local_files.h"
@@ -304,7 +305,8 @@ std::vector<bool> GraphBuilder::find_index_readers(std::span<const File* const> 
   std::vector<uint8_t> is_reader(files.size());
   run_in_parallel(files.size(), kMaxThreadCount, [&](size_t index) {
     const File& file = *files[index];
-    is_reader[index] = options_.hash_files && !file.known_content && has_script_with_text(file.path, kIndexVariable);
+    is_reader[index] =
+        options_.hash_files && !file.known_content && does_upload_contain_text(file.path, kIndexVariable);
   });
   std::vector<bool> readers;
   for (size_t index = 0; index < files.size(); ++index) {
@@ -342,6 +344,7 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   data_.job.max_failed_tasks = options_.max_failed_tasks.value_or(data_.job.max_failed_tasks);
   data_.input_offsets.resize(data_.tasks.size() + 1, data_.input_objects.size());
   if (!data_.is_input_optional.empty()) data_.is_input_optional.resize(data_.input_objects.size());
+  if (options_.hash_files) add_external_inputs(&data_);
   const std::shared_ptr<JobGraph> graph(new JobGraph(std::move(data_)));
   if (const std::vector<TaskIndex> cycle = graph->sort_topologically(); !cycle.empty()) {
     reject_at(get_location(cycle.front()), "dependency cycle, in which each task reads an output of the next: {}",
@@ -354,7 +357,7 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   const std::vector<const File*> used_files = list_used_files(*graph);
   CompiledJob job{.graph = graph, .warnings = std::move(warnings_)};
   add_uploads(used_files, graph.get(), &job);
-  if (options_.hash_files) graph->data_.external_files = find_external_files(graph->data_, job.upload_paths);
+  add_content_digests(job.upload_paths, &graph->data_);
   graph->compute_fingerprints(find_index_readers(used_files), is_plain_array_);
   return job;
 }

@@ -80,12 +80,12 @@ struct UploadRecord {
   int64_t modified_at_ns = 0;
 };
 
-// As pb::ExternalFile.
+// The state at the submit of a file or directory on the submitter's machine, or of the spelling of a column.
 struct ExternalFileRecord {
   uint64_t size_bytes = 0;
-  int64_t modified_at_ns = 0;
+  int64_t modified_at_ns = 0;  // For a directory or a spelling, a digest of its state.
   StringId path = kEmptyString;
-  uint32_t padding = 0;
+  uint32_t content_digest = 0;  // 0 unless the file is also a source of [files].
 };
 
 struct JobRecord {

@@ -285,7 +285,7 @@ void JobGraph::compute_fingerprints(const std::vector<bool>& does_object_name_in
         fingerprint.add_text(text);
       }
     }
-    // Neither the order of a table's columns nor the letter case of its header matters.
+    // The order of a table's columns does not matter. The letter case of its header is among the external files.
     variable_hashes.clear();
     for_each_variable(data_, task, [&](std::string_view name, std::string_view value) {
       variable_hashes.push_back(
@@ -347,6 +347,7 @@ pb::ExternalFile JobGraph::get_external_file(size_t index) const {
   file.set_path(std::string(data_.get_string(record.path)));
   file.set_size_bytes(record.size_bytes);
   file.set_modified_at_ns(record.modified_at_ns);
+  file.set_content_digest(record.content_digest);
   return file;
 }
 

@@ -1,9 +1,9 @@
 #include "job/local_files.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cstring>
 #include <filesystem>
 #include <future>
 
@@ -18,7 +18,9 @@
 namespace handoff {
 namespace {
 
-absl::StatusOr<FileDigest> hash_directory(const std::string& path) {
+// Returns read(descriptor) for a pipe with the archive of the directory `path`. `read` must read to its end.
+template <typename Function>
+std::invoke_result_t<Function, int> read_archive(const std::string& path, const Function& read) {
   int descriptors[2];
   if (pipe2(descriptors, O_CLOEXEC) != 0) return make_errno_status(errno, "pipe2");
   const FileDescriptor read_end(descriptors[0]);
@@ -26,9 +28,26 @@ absl::StatusOr<FileDigest> hash_directory(const std::string& path) {
     const FileDescriptor write_end(descriptors[1]);
     return pack_directory(path, write_end.get());
   });
-  const absl::StatusOr<FileDigest> digest = hash_file(read_end.get());
+  auto result = read(read_end.get());
   HANDOFF_RETURN_IF_ERROR(packed.get());
-  return digest;
+  return result;
+}
+
+absl::StatusOr<FileDigest> hash_directory(const std::string& path) {
+  return read_archive(path, [](int descriptor) { return hash_file(descriptor); });
+}
+
+// Reads `descriptor` to its end.
+absl::StatusOr<bool> search_text(int descriptor, std::string_view text) {
+  constexpr size_t kBlockBytes = 64 * 1024;
+  // The last bytes of the previous block precede the next one.
+  std::string buffer(text.size() + kBlockBytes, '\0');
+  for (bool is_found = false;;) {
+    HANDOFF_ASSIGN_OR_RETURN(const size_t count, read_all(descriptor, std::span(buffer).subspan(text.size())));
+    is_found = is_found || memmem(buffer.data(), text.size() + count, text.data(), text.size()) != nullptr;
+    if (count < kBlockBytes) return is_found;
+    buffer.replace(0, text.size(), buffer.substr(kBlockBytes));
+  }
 }
 
 absl::StatusOr<ObjectContent> hash_upload(const std::string& path) {
@@ -79,41 +98,12 @@ std::vector<absl::StatusOr<ObjectContent>> hash_uploads(const std::vector<std::s
   return contents;
 }
 
-std::vector<ExternalFileRecord> find_external_files(const GraphData& data,
-                                                    const std::map<ObjectIndex, std::string>& upload_paths) {
-  constexpr size_t kStatThreadCount = 8;
-  absl::flat_hash_set<std::string_view> known_paths;
-  for (const auto& [object, path] : upload_paths) known_paths.insert(path);
-  std::vector<ExternalFileRecord> files;
-  for (const StringId value : data.values) {
-    if (value != kNoValue && data.get_string(value).starts_with('/') &&
-        known_paths.insert(data.get_string(value)).second)
-      files.push_back({.path = value});
-  }
-  run_in_parallel(files.size(), kStatThreadCount, [&](size_t index) {
-    ExternalFileRecord& file = files[index];
-    struct stat status;
-    if (stat(std::string(data.get_string(file.path)).c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return;
-    file.size_bytes = status.st_size;
-    file.modified_at_ns = get_modification_time(status);
-  });
-  std::erase_if(files, [](const ExternalFileRecord& file) { return file.modified_at_ns == 0; });
-  return files;
-}
-
-bool has_script_with_text(const std::string& path, std::string_view text) {
-  namespace fs = std::filesystem;
-  constexpr uint64_t kMaxScriptBytes = 1 << 20;
-  std::error_code error;
-  const auto contains_text = [&](const fs::path& file) {
-    return fs::is_regular_file(file, error) &&
-           read_limited_file(file, kMaxScriptBytes).value_or("").find(text) != std::string::npos;
-  };
-  if (!fs::is_directory(path, error)) return contains_text(path);
-  for (fs::recursive_directory_iterator entry(path, error); entry != end(entry); entry.increment(error)) {
-    if (contains_text(*entry)) return true;
-  }
-  return false;
+bool does_upload_contain_text(const std::string& path, std::string_view text) {
+  const auto search = [&](int descriptor) { return search_text(descriptor, text); };
+  if (std::error_code error; std::filesystem::is_directory(path, error))
+    return read_archive(path, search).value_or(false);
+  const absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY);
+  return file.ok() && search(file->get()).value_or(false);
 }
 
 }  // namespace handoff

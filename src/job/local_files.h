@@ -25,11 +25,7 @@ absl::Status check_upload(const std::string& path);
 // Hashes each file, or the archive of each directory, on several threads.
 std::vector<absl::StatusOr<ObjectContent>> hash_uploads(const std::vector<std::string>& paths);
 
-// Returns the regular files that a value of a task names by an absolute path, except those in `upload_paths`.
-std::vector<ExternalFileRecord> find_external_files(const GraphData& data,
-                                                    const std::map<ObjectIndex, std::string>& upload_paths);
-
-// Whether the file `path`, or a file in that directory, is small enough to be a script and contains `text`.
-bool has_script_with_text(const std::string& path, std::string_view text);
+// Whether the file `path`, or the archive of that directory, contains `text`. False after an error.
+bool does_upload_contain_text(const std::string& path, std::string_view text);
 
 }  // namespace handoff

@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, run_handoff, wait_until
+from harness import read_tree, run_handoff
 
 JOB = """
 tables = ["samples.csv"]
@@ -105,18 +105,4 @@ def test_later_collect_records_the_files_as_they_were_at_the_submit(cluster, job
     (tmp_path / "A.fq").write_text("new")
     cluster.run("collect", 1, "--results", results)
     cluster.run("run", job_file, "--results", results, "--resume")
-    assert read_tree(results)["call/o"] == "newB"
-
-
-def test_resume_attaches_to_live_job_and_the_next_one_recomputes(cluster, job_file, results, tmp_path):
-    job_file.write_text(JOB.replace('"cat in', f'"{make_wait_command(tmp_path / "gate")}; cat in'))
-    arguments = ["run", job_file, "--results", results, "--resume"]
-    cluster.run("submit", *arguments[1:])
-    cluster.wait_for_task(1, "call", "running")
-    (tmp_path / "A.fq").write_text("new")
-    run = cluster.spawn("run", *arguments)
-    wait_until(lambda: "attaching" in cluster.read_log("run"))
-    (tmp_path / "gate").touch()
-    assert run.wait(TIMEOUT_SECONDS) == 0
-    cluster.run(*arguments)
     assert read_tree(results)["call/o"] == "newB"

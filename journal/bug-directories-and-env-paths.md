@@ -1,0 +1,18 @@
+# Directories and paths in `env` were not compared
+
+Found by a review of the documents by a model.
+
+**How it showed.** A resume kept the results of a replaced index directory or `env.REFERENCE` file.
+
+**Cause.** Only regular files in cells were recorded.
+
+**Fix.** Both are recorded; a directory by the names, sizes and times of its files. Tasks often write to such paths, so a
+change asks for a choice instead of recomputing a campaign. The rest cannot be seen from outside a task. A command can
+compute a path, a relative path depends on where the command changes to, a URL has no state without a request to a foreign
+server, and programs are installed on the workers, where the client has no access. Tracing the reads of each task would see
+only the machine that ran it, which may be gone at the resume.
+`tests/known_bugs/documented/resume_ignores_external_paths.py` shows what remains.
+
+**Test.** `tests/integration/test_resume_outside_changes.py`.
+
+**Cost.** Each submit lists up to 10,000 entries per directory, and does not see changes beyond those.

@@ -1,0 +1,140 @@
+#include "job/external_inputs.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <deque>
+#include <filesystem>
+#include <set>
+
+#include "base/checksum.h"
+#include "base/file.h"
+#include "base/file_time.h"
+#include "base/parallel.h"
+#include "job/names.h"
+#include "job/sample_sheet.h"
+#include "protocol/exempt_variables.h"
+
+namespace handoff {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kStatThreadCount = 8;
+// Bounds the time for a value such as /data, and for a cycle of symbolic links.
+constexpr size_t kMaxDirectoryEntryCount = 10'000;
+
+// Never 0.
+int64_t hash_state(std::string_view text) { return static_cast<int64_t>(hash_bytes(text).low | 1); }
+
+// Returns a digest of the names, sizes and times of the files below `root`, or 0 if it has none. Leaves out mounts and
+// results directories.
+int64_t hash_directory_state(const fs::path& root, dev_t device) {
+  std::string listing;
+  size_t entry_count = 0;
+  for (std::deque<fs::path> queue = {""}; !queue.empty() && entry_count < kMaxDirectoryEntryCount; queue.pop_front()) {
+    const std::vector<std::string> names = list_directory(root / queue.front()).value_or(std::vector<std::string>());
+    if (std::ranges::binary_search(names, ".handoff")) continue;
+    for (const std::string& name : names) {
+      if (++entry_count > kMaxDirectoryEntryCount) break;
+      const fs::path path = queue.front() / name;
+      struct stat status;
+      if (stat((root / path).c_str(), &status) != 0) continue;
+      if (S_ISDIR(status.st_mode) && status.st_dev == device) queue.push_back(path);
+      if (S_ISREG(status.st_mode))
+        listing += fmt::format("{}//{}/{}/", path.native(), status.st_size, get_modification_time(status));
+    }
+  }
+  return listing.empty() ? 0 : hash_state(listing);
+}
+
+void read_file_state(const std::string& path, ExternalFileRecord* file) {
+  struct stat status;
+  if (stat(path.c_str(), &status) != 0) return;
+  if (S_ISDIR(status.st_mode)) file->modified_at_ns = hash_directory_state(path, status.st_dev);
+  if (!S_ISREG(status.st_mode)) return;
+  file->size_bytes = status.st_size;
+  file->modified_at_ns = get_modification_time(status);
+}
+
+StringId append_string(std::string_view text, GraphData* data) {
+  data->string_bytes += text;
+  data->string_offsets.push_back(data->string_bytes.size());
+  return data->string_offsets.size() - 2;
+}
+
+std::vector<ExternalFileRecord> list_path_values(GraphData* data) {
+  absl::flat_hash_set<std::string_view> known_paths;
+  std::vector<ExternalFileRecord> files;
+  for (const StringId value : data->values) {
+    if (value != kNoValue && data->get_string(value).starts_with('/') &&
+        known_paths.insert(data->get_string(value)).second)
+      files.push_back({.path = value});
+  }
+  absl::flat_hash_set<StringId> environments;
+  std::vector<std::string> environment_paths;
+  for (const TaskTemplate& source : data->templates) {
+    if (!environments.insert(source.environment).second) continue;
+    for_each_environment_path(data->get_string(source.environment), [&](std::string_view, std::string_view path) {
+      if (known_paths.insert(path).second) environment_paths.emplace_back(path);
+    });
+  }
+  for (const std::string& path : environment_paths) files.push_back({.path = append_string(path, data)});
+  return files;
+}
+
+void add_spellings(GraphData* data) {
+  std::map<std::string, std::set<std::string>> spellings;
+  for (const TaskTemplate& source : data->templates) {
+    for (std::string_view names = data->get_string(source.variable_names); !names.empty();) {
+      if (const std::string_view name = take_element(&names); !name.empty())
+        spellings[make_spelling_key(*data, source, name)].emplace(name);
+    }
+  }
+  for (const auto& [key, names] : spellings) {
+    data->external_files.push_back(
+        {.modified_at_ns = hash_state(fmt::to_string(fmt::join(names, ","))), .path = append_string(key, data)});
+  }
+}
+
+}  // namespace
+
+std::string make_spelling_key(const GraphData& data, const TaskTemplate& task_template, std::string_view column) {
+  return fmt::format("{}${}", data.get_string(task_template.name), normalize_axis_name(column));
+}
+
+void for_each_environment_path(std::string_view environment,
+                               absl::FunctionRef<void(std::string_view, std::string_view)> function) {
+  while (!environment.empty()) {
+    const std::string_view variable = take_element(&environment);
+    const std::string_view name = variable.substr(0, variable.find('='));
+    if (variable.substr(name.size()).starts_with("=/") && !is_exempt_variable(std::string(name)))
+      function(name, variable.substr(name.size() + 1));
+  }
+}
+
+void add_external_inputs(GraphData* data) {
+  std::vector<ExternalFileRecord> files = list_path_values(data);
+  run_in_parallel(files.size(), kStatThreadCount, [&](size_t index) {
+    read_file_state(std::string(data->get_string(files[index].path)), &files[index]);
+  });
+  std::erase_if(files, [](const ExternalFileRecord& file) { return file.modified_at_ns == 0; });
+  data->external_files = std::move(files);
+  add_spellings(data);
+}
+
+void add_content_digests(const std::map<ObjectIndex, std::string>& upload_paths, GraphData* data) {
+  absl::flat_hash_map<std::string_view, uint32_t> digests;
+  for (const UploadRecord& upload : data->uploads)
+    digests[upload_paths.at(upload.object)] = std::max(static_cast<uint32_t>(upload.checksum.low), 1U);
+  for (ExternalFileRecord& file : data->external_files) {
+    if (const auto digest = digests.find(data->get_string(file.path)); digest != digests.end())
+      file.content_digest = digest->second;
+  }
+}
+
+}  // namespace handoff

@@ -1,0 +1,30 @@
+// Records the state of what a task depends on although its fingerprint does not cover it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "job/graph_data.h"
+
+namespace handoff {
+
+// Returns the ExternalFileRecord::path of the record whose state is the letter case of the variables that `column`
+// gives to the tasks of `task_template`. It is not absolute.
+std::string make_spelling_key(const GraphData& data, const TaskTemplate& task_template, std::string_view column);
+
+// Calls function(name, value) for each variable of the list `environment` that is an absolute path and not exempt.
+void for_each_environment_path(std::string_view environment,
+                               absl::FunctionRef<void(std::string_view, std::string_view)> function);
+
+// Sets `data->external_files` to the spelling of each column, and to each regular file and directory whose absolute
+// path is a value of a task or of its `env`. Appends strings to `data`.
+void add_external_inputs(GraphData* data);
+
+// Sets the content digest of the external files of `data` that are also the sources of its uploads.
+void add_content_digests(const std::map<ObjectIndex, std::string>& upload_paths, GraphData* data);
+
+}  // namespace handoff
