@@ -88,6 +88,21 @@ absl::Status print_logs_as_json(DataClient& data_client, pb::TaskDetails details
   return absl::OkStatus();
 }
 
+// A restarted scheduler learns the address of an attempt's worker only when that reconnects.
+absl::Status wait_for_worker_address(SchedulerClient& client, pb::ClientRequest& request, pb::ClientReply& reply) {
+  constexpr int kMaxPollCount = 300;
+  for (int count = 0; reply.task().has_running_attempt() && reply.task().worker_address().empty(); ++count) {
+    if (count == kMaxPollCount) {
+      return absl::UnavailableError(
+          fmt::format("worker {} has the logs, and has not reconnected since the scheduler started",
+                      reply.task().summary().worker()));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    HANDOFF_ASSIGN_OR_RETURN(reply, client.call_until_answered(request));
+  }
+  return absl::OkStatus();
+}
+
 void copy_log_bytes(LogStream stream, std::string_view bytes) {
   stream == LogStream::kStdout ? print_output(bytes) : write_all(STDERR_FILENO, bytes).IgnoreError();
 }
@@ -143,6 +158,7 @@ CommandResult run_logs_command(const CommonArguments& common, uint32_t job, cons
   pb::ClientRequest request = make_task_request(job, task, /*includes_full_logs=*/true);
   request.mutable_task()->set_attempt(attempt);
   HANDOFF_ASSIGN_OR_RETURN(pb::ClientReply reply, client.call(request));
+  HANDOFF_RETURN_IF_ERROR(wait_for_worker_address(client, request, reply));
   if (common.print_json) {
     HANDOFF_RETURN_IF_ERROR(print_logs_as_json(data_client, reply.task()));
     return kExitSuccess;
@@ -160,6 +176,7 @@ CommandResult run_logs_command(const CommonArguments& common, uint32_t job, cons
     if (!follow) break;
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
     HANDOFF_ASSIGN_OR_RETURN(reply, client.call_until_answered(request));
+    HANDOFF_RETURN_IF_ERROR(wait_for_worker_address(client, request, reply));
   }
   pb::AttemptReport& report = *reply.mutable_task()->mutable_last_report();
   if (copied_attempt > report.attempt() ||

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <toml++/toml.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -100,7 +101,13 @@ absl::Status write_access_file(const std::filesystem::path& path, const Access& 
       access.is_group() ? fmt::format("schedulers = [\"{}\"]", format_addresses(access.schedulers, "\", \""))
                         : fmt::format("scheduler = \"{}\"", format_address(access.schedulers.front())),
       access.secret);
-  return replace_file_durably(path, text);
+  // Root may rewrite the file of a service's user.
+  struct stat previous = {};
+  const bool keeps_owner = ::lstat(path.c_str(), &previous) == 0 && S_ISREG(previous.st_mode) && ::geteuid() == 0;
+  HANDOFF_RETURN_IF_ERROR(replace_file_durably(path, text));
+  if (keeps_owner && ::lchown(path.c_str(), previous.st_uid, previous.st_gid) != 0)
+    return absl::ErrnoToStatus(errno, fmt::format("cannot give {} back to uid={}", path.string(), previous.st_uid));
+  return absl::OkStatus();
 }
 
 absl::StatusOr<Access> read_access_file(const std::filesystem::path& path) {

@@ -1,10 +1,11 @@
 """The scheduler deletes no saved output by its own choice, and takes no short absence of a worker as final."""
 
+import os
 import signal
 import time
 
 import pytest
-from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, wait_until
+from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, run_handoff, wait_until
 
 SIZE_BYTES = 1_000_000
 FAST_DRAIN = ("--drain-timeout", "1s")
@@ -208,3 +209,32 @@ def test_consumer_fails_once_the_absence_timeout_has_passed(start_cluster):
     cluster.start_worker("--resource", "license=1")
     assert "acquire/raw has replica_count=0" in cluster.run("wait", job_id, exit_code=1).stderr
     cluster.start_worker(name=worker.name)
+
+
+def test_logs_waits_for_the_worker_after_a_scheduler_restart(start_cluster):
+    cluster = start_cluster(1)
+    (worker,) = cluster.workers.values()
+    gate = cluster.directory / "gate"
+    job_id = cluster.submit([{"name": "task", "command": f"echo started; {make_wait_command(gate)}"}])
+    wait_until(lambda: "started" in cluster.run("logs", job_id, "task", "--no-follow", exit_code=None).stdout)
+    worker.process.send_signal(signal.SIGSTOP)
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    command = cluster.spawn("logs", "logs", job_id, "task", "--no-follow")
+    time.sleep(1)
+    worker.process.send_signal(signal.SIGCONT)
+    assert command.wait(TIMEOUT_SECONDS) == 0
+    gate.touch()
+    cluster.run("wait", job_id)
+
+
+def test_access_file_that_root_rewrites_keeps_its_owner(tmp_path):
+    path = tmp_path / "access"
+    run_handoff("access", "create", "--scheduler", "127.0.0.1:1", "--output", path)
+    try:
+        os.chown(path, 65534, 65534)
+        path.read_bytes()
+    except OSError:
+        pytest.skip("needs root with CAP_CHOWN and CAP_DAC_OVERRIDE")
+    run_handoff("access", "create", "--scheduler", "127.0.0.1:2", "--secret-from", path, "--output", path)
+    assert (path.stat().st_uid, path.stat().st_gid) == (65534, 65534)

@@ -42,12 +42,13 @@ std::vector<bool> find_reusable_tasks(const JobHistory& job, const JobHistory& h
   return is_reusable;
 }
 
-// A reusable task runs anew only if a producer does, if it has rerun=never, whose outputs may lack a copy, or for
+// A reusable task runs anew only if a producer does, if it has rerun=never and not `has_two_copies`, or for
 // space. In the last case it must have `output_bytes`, and one such task must not fit beside those that are adopted. A
 // smaller one might, because a task that runs anew can move the front of the serial order and displace an earlier
 // choice.
 void check_adopted_tasks(const JobHistory& job, const std::vector<bool>& is_reusable,
-                         const std::vector<int64_t>& output_bytes, int64_t adoptable_bytes) {
+                         const std::vector<bool>& has_two_copies, const std::vector<int64_t>& output_bytes,
+                         int64_t adoptable_bytes) {
   // By task, whether it is not adopted and has rerun=never, or descends from such a task.
   std::vector<bool> may_lack_copies(job.graph.get_task_count());
   const auto is_adopted = [&](TaskIndex task) {
@@ -63,8 +64,9 @@ void check_adopted_tasks(const JobHistory& job, const std::vector<bool>& is_reus
     const bool can_adopt = is_reusable[task] && !has_producer(std::not_fn(is_adopted));
     SIMULATION_EXPECT(can_adopt || !is_adopted(task), "job={} task={} has is_adopted=true", job.journaled.id, task);
     if (!is_reusable[task]) continue;
-    may_lack_copies[task] = (!is_adopted(task) && job.get_rerun_mode(task) == RerunMode::kNever) ||
-                            has_producer([&](TaskIndex producer) -> bool { return may_lack_copies[producer]; });
+    may_lack_copies[task] =
+        (!is_adopted(task) && job.get_rerun_mode(task) == RerunMode::kNever && !has_two_copies[task]) ||
+        has_producer([&](TaskIndex producer) -> bool { return may_lack_copies[producer]; });
     if (is_adopted(task) || may_lack_copies[task]) {
       admitted_bytes += output_bytes[task];
     } else if (can_adopt) {
@@ -136,7 +138,8 @@ std::vector<int64_t> PromiseChecker::count_held_output_bytes(const JobHistory& j
     const TaskIndex source = held_job.graph.get_producer(object);
     const ObjectContent content = held_job.get_content(object);
     if (held_job.graph.get_settings(source).is_upload || held_job.graph.get_consumers(object).empty() ||
-        !replicas_.has_listed_copy(held_job.journaled.id, object, content, /*accepts_cache=*/true)) {
+        !(replicas_.has_listed_copy(held_job.journaled.id, object, content, /*accepts_cache=*/true) ||
+          replicas_.has_reported_copy(held_job.journaled.id, object, content))) {
       continue;
     }
     const int64_t copy_count = held_job.get_rerun_mode(source) == RerunMode::kNever ? 2 : 1;
@@ -154,18 +157,26 @@ void PromiseChecker::apply_takeover_record(const pb::TakeoverRecord& record) {
   job.collected_results = map_contents(job, held_job, held_job.collected_results);
   const std::vector<int64_t> output_bytes = count_held_output_bytes(job);
   const int64_t adoptable_bytes = count_adoptable_bytes(job);
+  std::vector<bool> has_two_copies(job.graph.get_task_count());
+  for (TaskIndex task = 0; task < has_two_copies.size(); ++task) {
+    if (job.graph.get_settings(task).is_upload) continue;
+    has_two_copies[task] =
+        std::ranges::all_of(held_job.graph.get_outputs(find_task_in(held_job, job, task)), [&](ObjectIndex output) {
+          return (held_job.graph.get_consumers(output).empty() && !held_job.graph.is_result(output)) ||
+                 replicas_.count_healthy_holders(record.held_job(), output, held_job.get_content(output), turn_time_) >=
+                     2;
+        });
+  }
   for (int index = 0; index < record.objects_size(); ++index) {
     const ObjectIndex held_object = record.held_objects(index);
-    if (!absent_holder_ids_.empty() &&
-        !replicas_.has_listed_copy(record.held_job(), held_object, held_job.get_content(held_object),
-                                   /*accepts_cache=*/true))
+    if (!absent_holder_ids_.empty() && !find_healthy_holder(held_job, held_object))
       job.absent_objects.insert(record.objects(index));
     replicas_.rename_object(record.held_job(), record.held_objects(index),
                             held_job.get_content(record.held_objects(index)), {record.job(), record.objects(index), 1});
   }
   batch_end_checks_.push_back([=, &job, &held_job, is_reusable = find_reusable_tasks(job, held_job)] {
     SIMULATION_EXPECT(!held_job.is_live(), "job={} stays held after its takeover", held_job.journaled.id);
-    check_adopted_tasks(job, is_reusable, output_bytes, adoptable_bytes);
+    check_adopted_tasks(job, is_reusable, has_two_copies, output_bytes, adoptable_bytes);
   });
 }
 

@@ -165,6 +165,14 @@ bool ReplicaHistory::has_listed_copy(JobId job, ObjectIndex object, const Object
   });
 }
 
+bool ReplicaHistory::has_reported_copy(JobId job, ObjectIndex object, const ObjectContent& content) const {
+  return std::ranges::any_of(listings_ | std::views::values, [&](const Listing& listing) {
+    return listing.has_sent_hello && std::ranges::any_of(listing.last_inventory, [&](const auto& entry) {
+             return entry.first.job == job && entry.first.object == object && entry.second == content;
+           });
+  });
+}
+
 size_t ReplicaHistory::count_durable_copies(JobId job, ObjectIndex object, const ObjectContent& content) const {
   return std::ranges::count_if(listings_ | std::views::values, [&](const Listing& listing) {
     return std::ranges::any_of(listing.find_ids(job, object, content),
@@ -185,6 +193,19 @@ std::optional<uint32_t> ReplicaHistory::find_healthy_holder(JobId job, ObjectInd
     }
   }
   return std::nullopt;
+}
+
+size_t ReplicaHistory::count_healthy_holders(JobId job, ObjectIndex object, const ObjectContent& content,
+                                             TimeUs time) const {
+  return std::ranges::count_if(world_.workers, [&](const auto& machine) {
+    const auto listing = listings_.find(get_worker_id(machine->index));
+    if (listing == listings_.end() || !is_healthy(machine->index, time) || listing->second.disconnect_time)
+      return false;
+    return std::ranges::any_of(listing->second.find_ids(job, object, content), [&](const ObjectId& id) {
+      const auto file = machine->disk.files.find(id);
+      return file != machine->disk.files.end() && !file->second.is_corrupt && !listing->second.cache_ids.contains(id);
+    });
+  });
 }
 
 std::optional<TimeUs> ReplicaHistory::find_last_contact(JobId job, ObjectIndex object,

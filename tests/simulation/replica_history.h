@@ -41,6 +41,8 @@ class ReplicaHistory {
   bool is_listed(uint64_t worker_id, const ObjectId& id) const {
     return listings_.contains(worker_id) && listings_.at(worker_id).replicas.contains(id);
   }
+  // Whether a Hello that no Welcome has answered yet lists these bytes.
+  bool has_reported_copy(JobId job, ObjectIndex object, const ObjectContent& content) const;
   size_t count_durable_copies(JobId job, ObjectIndex object, const ObjectContent& content) const;
   bool has_listed_copy(JobId job, ObjectIndex object, const ObjectContent& content, bool accepts_cache) const;
 
@@ -58,6 +60,8 @@ class ReplicaHistory {
   // handled a frame after `heard_after`.
   std::optional<uint32_t> find_healthy_holder(JobId job, ObjectIndex object, const ObjectContent& content, TimeUs time,
                                               TimeUs heard_after = -1) const;
+  // Counts the healthy workers that have an intact, listed and durable replica with these bytes.
+  size_t count_healthy_holders(JobId job, ObjectIndex object, const ObjectContent& content, TimeUs time) const;
   // The workers that a fault so far could have cost a replica.
   size_t count_affected_workers() const;
   // When the last fault so far that can delay the worker's cleanup ends.

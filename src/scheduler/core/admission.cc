@@ -81,9 +81,29 @@ int64_t count_unchecked_bytes(const State& state, const Job& job, TaskIndex task
   return bytes;
 }
 
+// The copies that share the only machine are spread once a second one has joined.
+void queue_copies_for_new_machine(State& state) {
+  const bool is_one_machine = has_one_machine(state);
+  bool was_one_machine = false;
+  for (const WorkerIndex index : state.live_workers)
+    was_one_machine |= std::exchange(state.get_worker(index).shared_only_machine, is_one_machine);
+  if (is_one_machine || !was_one_machine) return;
+  for (const Job* job : state.list_live_jobs()) {
+    if (job->booking.has_irreplaceable_output) queue_replication(state, *job);
+  }
+}
+
 }  // namespace
 
+bool has_one_machine(const State& state) {
+  return std::ranges::all_of(state.live_workers, [&](WorkerIndex index) {
+    const uint64_t machine_id = state.get_worker(index).machine_id;
+    return machine_id != 0 && machine_id == state.get_worker(state.live_workers.front()).machine_id;
+  });
+}
+
 void measure_pool(State& state) {
+  queue_copies_for_new_machine(state);
   AdmissionState& admission = state.admission;
   admission.max_output_bytes = 0;
   for (const auto& [need_bytes, id] : get_started_jobs(state)) {

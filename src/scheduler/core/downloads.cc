@@ -146,6 +146,7 @@ void handle_fetch_finished(State& state, WorkerEntry& worker, const pb::FetchFin
     record_transfer_success(state, worker, source);
     if (!download->is_redirected) source.outgoing.finished_bytes += size_bytes;
   }
+  if (!message.is_cache()) worker.health.disk_error_count = 0;
   notify_transfer(state, Change::kDownloadFinished, key, worker, *download);
   set_replica_state(state, job, object, worker, message.is_cache() ? ReplicaState::kCache : ReplicaState::kDurable);
   handle_new_copy(state, job, object, worker);
@@ -160,7 +161,7 @@ void handle_fetch_failed(State& state, WorkerEntry& worker, const pb::FetchFaile
     if (download->source == kClientSource) record_push_failure(state, worker);
     delete_replica(state, job, get_index(key), worker, DeleteReason::kIncomplete);
     if (message.cause() == pb::FetchFailed::CAUSE_LOCAL_DISK) {
-      suspend_worker(state, worker, "a download failed on its disk");
+      record_disk_error(state, worker);
     }
     return;
   }

@@ -10,7 +10,9 @@ namespace handoff {
 // What is lost with a replica, in ascending order.
 enum class EvictionCost : uint8_t {
   kNone,
-  kSpareCopy,     // Of an irreplaceable object that no open task needs: a second copy, or one that mirroring released.
+  // Of an irreplaceable object: the only one on a second machine, a second one that no open task needs, or one that
+  // mirroring has released.
+  kSpareCopy,
   kKeptLastCopy,  // Of an object that is kept for a takeover.
   kKeptIrreplaceableLastCopy,
   // can_drop_replica refuses the following. Only a stall takes them, from a job with Job::is_short_of_space.

@@ -117,6 +117,11 @@ void suspend_worker(State& state, WorkerEntry& worker, std::string_view reason) 
                  state.options.lease_us / 10 << std::min(worker.health.task_exclusion_count++, 5U), reason);
 }
 
+void record_disk_error(State& state, WorkerEntry& worker) {
+  if (worker.health.disk_error_count++ == 0) worker.health.first_excluded_at = state.now;
+  suspend_worker(state, worker, "a download failed on its disk");
+}
+
 void end_exclusion(State& state, WorkerEntry& worker) {
   worker.health.exclusion = Exclusion::kNone;
   state.notify_change({Change::kWorkerChanged, 0, worker.index});

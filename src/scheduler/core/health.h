@@ -10,6 +10,8 @@ void record_attempt_success(State& state, const Job& job, TaskIndex task, Worker
 void suspend_worker(State& state, WorkerEntry& worker, std::string_view reason);
 void end_exclusion(State& state, WorkerEntry& worker);
 
+// For a download that failed on the disk of its receiver.
+void record_disk_error(State& state, WorkerEntry& worker);
 // May exclude either worker.
 void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& source, pb::FetchFailed::Cause cause);
 // For a download that advanced and then stalled, as on a congested link.

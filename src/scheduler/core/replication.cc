@@ -75,6 +75,30 @@ bool copy_to_target(State& state, Job& job, ObjectIndex object, WorkerEntry& tar
   return true;
 }
 
+// Gives an irreplaceable object whose two copies share a machine a third on another. Admission has not booked it,
+// so it leaves half of that disk free.
+void copy_to_second_machine(State& state, Job& job, ObjectIndex object) {
+  if (job.can_recompute(object) || count_safe_copies(state, job, object) < 2 ||
+      spans_two_machines(state, job, object) || has_one_machine(state))
+    return;
+  const Key key = job.get_key(object);
+  state.worklists.copy_retries.insert(key);
+  if (state.stall.released_objects.contains(key) || state.now < job.next_restore_at || state.is_in_grace_period())
+    return;
+  WorkerEntry* target = nullptr;
+  const auto get_order = [&](const WorkerEntry& worker) {
+    return std::pair(worker.replicas.contains(key), worker.get_free_bytes());
+  };
+  for (const WorkerIndex index : state.live_workers) {
+    WorkerEntry& worker = state.get_worker(index);
+    if (!state.is_usable(worker) || has_copy_on_machine(state, job, object, worker)) continue;
+    if (!worker.replicas.contains(key) && worker.get_free_bytes() < job.get_size(object) + worker.capacity_bytes / 2)
+      continue;
+    if (target == nullptr || get_order(worker) > get_order(*target)) target = &worker;
+  }
+  if (target != nullptr) copy_to_target(state, job, object, *target);
+}
+
 bool has_draining_holder(const State& state, const Job& job, ObjectIndex object) {
   return count_durable_copies(state, job, object,
                               [](const WorkerEntry& holder) { return holder.record.is_draining(); }) > 0;
@@ -229,7 +253,7 @@ void replicate_object(State& state, Job& job, ObjectIndex object) {
     return state.keeps_replicas(holder) &&
            (job.can_recompute(object) ? !holder.is_silent : state.is_responsive(holder));
   });
-  if (copy_count >= get_target_copy_count(state, job, object)) return;
+  if (copy_count >= get_target_copy_count(state, job, object)) return copy_to_second_machine(state, job, object);
   // The holder of a durable copy may still report it.
   const bool awaits_report = state.is_in_grace_period() &&
                              (job.can_recompute(object) || state.now < state.started_at + state.options.lease_us / 3);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "scheduler/core/absences.h"
+#include "scheduler/core/eviction.h"
 #include "scheduler/core/replicas.h"
 
 namespace handoff {
@@ -20,7 +21,7 @@ bool is_replaced_by_rerun(const Job& job, ObjectIndex object) {
 bool lacks_second_holder(const State& state, const Job& job, ObjectIndex object, uint64_t min_capacity_bytes) {
   return std::ranges::none_of(state.live_workers, [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
-    return worker.keeps_replicas() &&
+    return worker.keeps_replicas() && !worker.health.has_failing_disk() &&
            (worker.health.exclusion != Exclusion::kFailingDownloads || worker.health.is_awaited_for_copies) &&
            worker.get_replica_state(job.get_key(object)) != ReplicaState::kDurable &&
            (worker.session == SessionState::kAwaited || worker.configured_capacity_bytes >= min_capacity_bytes);
@@ -204,8 +205,9 @@ bool awaits_second_holder(const State& state, const Job& job, ObjectIndex object
   if (!job.is_never_output(object) || count_durable_copies(state, job, object, may_stay) == 2) return false;
   const auto may_take_copy = [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
-    const bool is_excluded = worker.health.exclusion >= Exclusion::kFailingDownloads &&
-                             state.now - worker.health.first_excluded_at < get_absence_timeout(state.options);
+    const bool is_excluded =
+        (worker.health.exclusion >= Exclusion::kFailingDownloads || worker.health.has_failing_disk()) &&
+        state.now - worker.health.first_excluded_at < get_absence_timeout(state.options);
     return (worker.is_restart_expected() || (is_excluded && !worker.record.is_draining())) &&
            worker.configured_capacity_bytes >= job.get_size(object) &&
            worker.get_replica_state(job.get_key(object)) != ReplicaState::kDurable;
@@ -216,6 +218,20 @@ bool awaits_second_holder(const State& state, const Job& job, ObjectIndex object
 uint32_t get_target_copy_count(const State& state, const Job& job, ObjectIndex object) {
   if (needs_durable_copies(state, job, object)) return get_required_copy_count(job, object);
   return !job.can_recompute(object) && is_kept_for_takeover(job, object) ? 2 : 1;
+}
+
+bool spans_two_machines(const State& state, const Job& job, ObjectIndex object, WorkerIndex excluded) {
+  const WorkerEntry* first_holder = nullptr;
+  for (const WorkerIndex index : job.objects[object].holders) {
+    const WorkerEntry& holder = state.get_worker(index);
+    if (index == excluded || !state.is_safe_holder(holder) ||
+        holder.get_replica_state(job.get_key(object)) != ReplicaState::kDurable)
+      continue;
+    if (first_holder != nullptr && (holder.machine_id == 0 || holder.machine_id != first_holder->machine_id))
+      return true;
+    first_holder = &holder;
+  }
+  return false;
 }
 
 bool has_responsive_holder(const State& state, const Job& job, ObjectIndex object) {
@@ -244,7 +260,8 @@ void collect_garbage(State& state, Job& job, ObjectIndex object) {
   if (is_kept) return state.worklists.underreplicated_objects.push_back(job.get_key(object));
   for (size_t index = entry.holders.size(); index-- > 0 && entry.present_count > kHeldCopyCount;) {
     WorkerEntry& worker = state.get_worker(entry.holders[index]);
-    if (count_safe_copies(state, job, object, worker.index) > 0 && can_drop_replica(state, job, object, worker)) {
+    if (count_safe_copies(state, job, object, worker.index) > 0 &&
+        get_eviction_cost(state, job, object, worker) == EvictionCost::kNone) {
       delete_replica(state, job, object, worker, DeleteReason::kEvicted);
     }
   }

@@ -33,13 +33,6 @@ DiskTotals sum_disks(const State& state) {
   return totals;
 }
 
-bool has_one_machine(const State& state) {
-  const uint64_t machine_id = state.get_worker(state.live_workers.front()).machine_id;
-  return machine_id != 0 && std::ranges::all_of(state.live_workers, [&](WorkerIndex index) {
-           return state.get_worker(index).machine_id == machine_id;
-         });
-}
-
 // Admission covers no task that takes over half of a disk unannounced.
 bool is_oversized(const State& state, const Job& job, TaskIndex task) {
   return job.tasks[task].is_ready &&

@@ -122,6 +122,7 @@ struct WorkerHealth {
   uint32_t task_exclusion_count = 0;      // Since its last successful attempt.
   uint32_t download_exclusion_count = 0;  // Since its last download from a peer.
   uint32_t unreachable_count = 0;         // Since a peer last downloaded from it.
+  uint32_t disk_error_count = 0;          // Downloads that failed on its disk, since the last that succeeded.
   uint32_t consecutive_failure_count = 0;
   uint32_t proven_failure_count = 0;  // Consecutive failures of tasks that then succeeded elsewhere.
   TimeUs last_received_at = 0;        // From a peer, as is the next.
@@ -129,6 +130,8 @@ struct WorkerHealth {
   TimeUs push_failed_until = 0;  // After a failed push from a client, uploads and copies go elsewhere until then.
   absl::btree_map<WorkerIndex, FailurePeriod> failed_sources;
   std::vector<Key> unreachable_replicas;  // They cannot be recomputed, and their consumers wait for the next handshake.
+
+  bool has_failing_disk() const { return disk_error_count >= 3; }
 };
 
 // What an attempt needs of a worker, besides disk space.
@@ -171,6 +174,7 @@ struct WorkerEntry {
   std::optional<uint64_t> stopping_incarnation;  // That process has started a drain itself, and exits at its timeout.
   bool was_signaled = false;                     // The cause of that drain.
   bool leaves_with_replicas = false;             // As its last Shutdown said.
+  bool shared_only_machine = false;              // When the pool was last measured, no worker was on another machine.
   WorkerHealth health;
   TimeUs digest_due_at = 0;
   bool is_digest_pending = false;

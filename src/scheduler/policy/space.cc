@@ -126,7 +126,7 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
   // Few durable replicas may go, and it takes several lookups to find out.
   const bool skips_durable = !is_stuck && entry.scan_count++ % 16 != 0;
   std::vector<std::pair<Priority, Key>> candidates;
-  std::vector<std::pair<EvictionCost, Key>> kept_candidates;  // Replicas of value that no open task needs.
+  std::vector<std::pair<EvictionCost, Key>> kept_candidates;  // Replicas of value that no task here needs.
   state.commands.count_lookups(worker.replicas.size() / 8 + inputs.size());
   for (const auto& [key, replica] : worker.replicas) {
     if ((replica.is_only_copy && !may_move) || (replica.state == ReplicaState::kDurable && skips_durable) ||
@@ -134,10 +134,12 @@ bool make_space(PolicyState& state, const WorkerEntry& worker, uint64_t bytes, c
       continue;
     if (!replica.is_present() && worker.downloads.at(key).source != kNone) continue;
     if (replica.is_present() && is_needed_copy(state.get_job(key), get_index(key))) continue;
-    if (state.get_job(key).job.objects[get_index(key)].reference_count == 0) {
+    if (const Job& owner = state.get_job(key).job;
+        owner.objects[get_index(key)].reference_count == 0 || !owner.can_recompute(get_index(key))) {
       const std::optional<EvictionCost> cost = state.core.get_eviction_cost(key, worker);
       if (cost > EvictionCost::kNone) {
-        if (*cost <= (is_stuck ? EvictionCost::kKeptIrreplaceableLastCopy : EvictionCost::kSpareCopy))
+        if (find_next_use(state, key, worker.index) == kNoUse &&
+            *cost <= (is_stuck ? EvictionCost::kKeptIrreplaceableLastCopy : EvictionCost::kSpareCopy))
           kept_candidates.emplace_back(*cost, key);
         continue;
       }

@@ -206,6 +206,30 @@ TEST(RegressionTest, EvictionsDoNotKeepRestartingARollback) {
   EXPECT_LE(max_rerun_count, 4 * kStepCount);
 }
 
+// Workers 0 and 1 share a machine, which loses its disks. Worker 2 has restarted before that, or has joined late.
+TEST(RegressionTest, InputFileKeepsACopyOnASecondMachine) {
+  const std::string job = kUploadJob + make_task("slow", R"("read/a")", "", 0, 100'000) +
+                          make_task("last", R"("slow/a","files/file")", kResultKey);
+  for (const bool joins_late : {false, true}) {
+    SCOPED_TRACE(joins_late);
+    Scenario scenario = make_scenario(job, 3,
+                                      {{80 * kSecond, FaultKind::kClientCrash, 0, 100 * kSecond},
+                                       {80 * kSecond, FaultKind::kEmptyDisk, 0, kSecond},
+                                       {80 * kSecond, FaultKind::kEmptyDisk, 1, kSecond}});
+    if (!joins_late)
+      scenario.faults.insert(scenario.faults.begin(), {10 * kSecond, FaultKind::kWorkerCrash, 2, 20 * kSecond});
+    scenario.workers = {
+        {.machine_id = 1}, {.machine_id = 1}, {.start_time = joins_late ? 10 * kSecond : 0, .machine_id = 2}};
+    EXPECT_EQ(run_job(scenario).state(), "finished");
+  }
+}
+
+TEST(RegressionTest, JobWithAnInputFileFinishesWhileOneOfTwoDisksFails) {
+  const pb::JobStatus status = run_job(make_scenario(kUploadJob, 2, {{0, FaultKind::kFailingDisk, 1, 500 * kSecond}}));
+  EXPECT_EQ(status.state(), "finished");
+  EXPECT_LT(status.elapsed_seconds(), 60);
+}
+
 TEST(RegressionTest, ReceiverThatCorruptsItsDownloadsCausesNoRerun) {
   // Only worker 1 fits `wide` and `merge`, so both workers hold an only copy and the job must wait for the fault's end.
   const std::string wide_key = R"(,"cpus":2)";
