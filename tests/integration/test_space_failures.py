@@ -76,13 +76,15 @@ def test_job_waits_for_the_space_of_a_job_that_needs_another_worker(start_cluste
 def test_tasks_that_run_ahead_leave_space_for_the_inputs_in_a_sandbox(start_cluster, is_directory):
     cluster = start_cluster(1, scheduler_arguments=SHORT_LEASE, worker_arguments=("--disk-limit", "100MB"))
     gate = cluster.directory / "gate"
-    index = make_task("index", 20)
+    index = make_task("index", 20, prefix="touch out/flag", outputs=["o", "flag"])
     if is_directory:
-        index.update(disk="41MB", command=f"mkdir out/o; head -c {20 * MEGABYTE} /dev/zero > out/o/data")
+        index.update(
+            disk="41MB", command=f"touch out/flag; mkdir out/o; head -c {20 * MEGABYTE} /dev/zero > out/o/data"
+        )
     tasks = [index, make_task("config", prefix=make_wait_command(gate))]
     for sample in range(20):
         inputs = ["index/o", "config/o", f"trim{sample}/o"]
-        tasks += [make_task(f"trim{sample}", 5, ["index/o"] if sample else [], copy_inputs=False)]
+        tasks += [make_task(f"trim{sample}", 5, ["index/flag"])]
         tasks += [make_task(f"align{sample}", 0, inputs, copy_inputs=not is_directory)]
     job_id = cluster.submit(tasks)
     wait_for_finished_tasks(cluster, job_id, 8)
@@ -164,3 +166,29 @@ def test_small_output_keeps_two_copies_after_the_disks_were_full(start_cluster):
     wait_until(lambda: count_holders("acquire/o") == 2, "the evicted copy is restored")
     gate.touch()
     cluster.run("wait", job_id)
+
+
+def test_eviction_takes_a_cache_copy_before_a_held_output(start_cluster, results):
+    cluster = start_cluster(0, scheduler_arguments=("--replication", "none"))
+    for name, disk_limit in [("a", "55MB"), ("b", "100MB"), ("c", "100MB")]:
+        cluster.start_worker("--disk-limit", disk_limit, "--resource", f"{name}=1", name=name, cpus=1)
+    align = make_task("align", 40, resources={"b": 1})
+    call = make_task("call", 0, ["align/o"], "exit 1", resources={"b": 1}, results=["o"], retries=0)
+    held_job = cluster.write_job([{"hold_on_failure": "1h"}, align, call])
+    cluster.run("run", held_job, "--results", results, exit_code=1)
+    gate = cluster.directory / "gate"
+    job_id = cluster.submit(
+        [
+            make_task("reference", 30, resources={"a": 1}),
+            make_task("reader", 0, ["reference/o"], resources={"b": 1}),
+            make_task("moved", 31, resources={"c": 1}),
+            make_task("delay", 0, ["reader/o"], make_wait_command(gate), resources={"a": 1}),
+            make_task("last", 0, ["reference/o", "moved/o", "delay/o"]),
+        ]
+    )
+    cluster.wait_for_task(job_id, "delay", "running")
+    cluster.wait_for_task(job_id, "moved", "finished")
+    cluster.run("worker", "drain", "c", "--wait")
+    assert cluster.get_status(1)["bytes_stored"] == 40 * MEGABYTE
+    for cancelled_id in (1, job_id):
+        cluster.run("cancel", cancelled_id)

@@ -1,0 +1,9 @@
+# Both copies of an input file ended on one machine
+
+- **Found by:** A tester (a model).
+- **Symptom:** A restarted worker's copy was deleted although the other two shared a machine, whose loss failed the job.
+- **Cause:** Garbage collection and evictions ignored `machine_id`, and two copies always counted as enough.
+- **Fix:** The only copy on a second machine has an eviction cost. Copies that share a machine get a third elsewhere, on
+  a disk that stays half free.
+- **Tests:** `InputFileKeepsACopyOnASecondMachine`.
+- **Cost:** One more transfer for such an object.
