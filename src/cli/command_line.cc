@@ -459,6 +459,8 @@ class CommandLine {
     add_duration(command, "--digest-interval", options.digest_interval_us,
                  "How often each worker's replicas are compared with the scheduler's list");
     add_size(command, "--snapshot-interval", options.snapshot_interval_bytes, "Journal bytes between snapshots");
+    add_text(command, "--confirm-journal", "CODE", options.confirmation_code,
+             "Continue a journal that a worker has marked as outdated; the error prints CODE");
 
     command->option_defaults()->group(kComparisonGroup);
     add_choice(command, "--replication", options.replication,

@@ -7,6 +7,7 @@
 #include <map>
 #include <thread>
 
+#include "base/checksum.h"
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/random.h"
@@ -31,6 +32,15 @@ absl::StatusOr<FileDescriptor> wait_for_lock(const fs::path& directory) {
   }
 }
 
+// The lines between the version and the checksum.
+std::string format_identity(const Identity& identity) {
+  std::string text =
+      fmt::format("worker_id={}\ncluster_id={}\njournal_position={}\nconfirmation_count={}\n", identity.worker_id,
+                  identity.cluster_id, identity.journal_position, identity.confirmation_count);
+  for (const auto& [job, token] : identity.job_tokens) text += fmt::format("{}{}={}\n", kJobKeyPrefix, job, token);
+  return text;
+}
+
 absl::StatusOr<Identity> read_identity(const fs::path& path) {
   HANDOFF_ASSIGN_OR_RETURN(const std::string text, read_file(path));
   const std::map<std::string, std::string> fields = absl::StrSplit(text, absl::ByAnyChar("=\n"));
@@ -42,18 +52,23 @@ absl::StatusOr<Identity> read_identity(const fs::path& path) {
     return absl::FailedPreconditionError(fmt::format("{} has version={}, and this program reads versions 1 to {}",
                                                      path.string(), version, kDirectoryVersion));
   }
+  absl::Status damage_error =
+      absl::DataLossError(fmt::format("{} is damaged; pass --reset to delete the directory's data", path.string()));
   Identity identity;
   if (version == 0 || !parse_field("worker_id", &identity.worker_id) ||
       !parse_field("cluster_id", &identity.cluster_id) ||
       !parse_field("journal_position", &identity.journal_position)) {
-    return absl::DataLossError(
-        fmt::format("{} is damaged; pass --reset to delete the directory's data", path.string()));
+    return damage_error;
   }
+  parse_field("confirmation_count", &identity.confirmation_count);  // Releases up to 0.4.0 lack it and the checksum.
   for (const auto& [key, value] : fields) {
     JobId job = 0;
     if (key.starts_with(kJobKeyPrefix) && absl::SimpleAtoi(key.substr(kJobKeyPrefix.size()), &job)) {
       identity.job_tokens[job] = value;
     }
+  }
+  if (fields.contains("checksum") && fields.at("checksum") != format_checksum(hash_bytes(format_identity(identity)))) {
+    return damage_error;
   }
   return identity;
 }
@@ -112,10 +127,9 @@ absl::StatusOr<WorkerDirectory> open_worker_directory(const fs::path& path, bool
 }
 
 absl::Status save_identity(const fs::path& directory, const Identity& identity) {
-  std::string text = fmt::format("version={}\nworker_id={}\ncluster_id={}\njournal_position={}\n", kDirectoryVersion,
-                                 identity.worker_id, identity.cluster_id, identity.journal_position);
-  for (const auto& [job, token] : identity.job_tokens) text += fmt::format("{}{}={}\n", kJobKeyPrefix, job, token);
-  return replace_file_durably(directory / "identity", text);
+  const std::string lines = format_identity(identity);
+  return replace_file_durably(directory / "identity", fmt::format("version={}\n{}checksum={}\n", kDirectoryVersion,
+                                                                  lines, format_checksum(hash_bytes(lines))));
 }
 
 }  // namespace handoff::worker

@@ -19,6 +19,7 @@ struct Identity {
   uint64_t cluster_id = 0;  // 0 until the directory has joined a cluster.
   uint64_t journal_position = 0;
   std::map<JobId, std::string> job_tokens;  // Of the live jobs.
+  uint64_t confirmation_count = 0;          // From the last Welcome.
 
   bool operator==(const Identity&) const = default;
 };

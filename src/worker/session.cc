@@ -40,6 +40,7 @@ void Worker::dispatch_event(const Connected& event) {
   hello->set_protocol_version(kProtocolVersion);
   hello->set_cluster_id(identity_.cluster_id);
   hello->set_journal_position(identity_.journal_position);
+  hello->set_confirmation_count(identity_.confirmation_count);
   hello->set_worker_id(identity_.worker_id);
   hello->set_incarnation(context_.config.incarnation);
   hello->set_machine_id(context_.config.machine_id);
@@ -95,6 +96,7 @@ void Worker::handle_welcome(const pb::Welcome& welcome, const pb::SchedulerFrame
                                        identity_.cluster_id, welcome.cluster_id()));
   }
   identity_.cluster_id = welcome.cluster_id();
+  identity_.confirmation_count = welcome.confirmation_count();
   session_state_ = SessionState::kWelcomed;
   session_epoch_ = frame.session_epoch();
   backoff_us_ = 0;

@@ -10,6 +10,7 @@
 #include "scheduler/core/drain.h"
 #include "scheduler/core/invariants.h"
 #include "scheduler/core/journal.h"
+#include "scheduler/core/journal_conflicts.h"
 #include "scheduler/core/mirroring.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
@@ -81,7 +82,7 @@ absl::Status Core::replay_batch(std::string_view journal_batch) {
 }
 
 absl::Status Core::start(uint64_t new_cluster_id, const GraphLoader& load_graph) {
-  if (!state_.cluster.outdated_error().empty()) return absl::FailedPreconditionError(state_.cluster.outdated_error());
+  HANDOFF_RETURN_IF_ERROR(resolve_journal_conflict(state_));
   state_.started_at = state_.last_tick_at = state_.now;
   commit_record(state_, [&](pb::JournalRecord& record) {
     pb::ClusterRecord& cluster = *record.mutable_cluster() = state_.cluster;

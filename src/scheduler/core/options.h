@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string>
 
 #include "protocol/ids.h"
 
@@ -25,6 +26,8 @@ struct SchedulerOptions {
   TimeUs digest_interval_us = 60 * kSecond;
   // A snapshot is due once the journal since the last one exceeds both this and about half a snapshot.
   uint64_t snapshot_interval_bytes = 16 << 20;
+  // From the error of a journal that a worker has marked as outdated. It clears only that mark.
+  std::string confirmation_code;
   // Outputs whose sync takes longer may be prefetched before it ends. 0: never. See journal/early-copies.md.
   TimeUs early_report_delay_us = 50 * kMillisecond;
   // A task can overfill a smaller disk before its worker's next sample, so there a task without an estimate reserves

@@ -9,6 +9,7 @@
 #include "scheduler/core/booking.h"
 #include "scheduler/core/health.h"
 #include "scheduler/core/journal.h"
+#include "scheduler/core/journal_conflicts.h"
 #include "scheduler/core/recovery.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/takeover.h"
@@ -38,31 +39,17 @@ void set_session(State& state, WorkerEntry& worker, SessionState session) {
   state.notify_change({Change::kWorkerChanged, 0, worker.index});
 }
 
-// Returns what the worker has seen and this journal lacks, if anything.
-std::optional<std::string> find_outdated_evidence(const State& state, const pb::Hello& hello) {
-  if (hello.cluster_id() == 0) return std::nullopt;
-  const auto known = state.workers_by_id.find(hello.worker_id());
-  if (known == state.workers_by_id.end()) return "a session with this cluster that this journal does not have";
-  // Records that were added since the restart that followed its last session do not cover what it saw before.
-  const uint64_t max_position = state.get_worker(known->second).record.max_journal_position();
-  const uint64_t position = max_position != 0 ? max_position : state.outbox.get_position();
-  if (hello.journal_position() > position) {
-    return fmt::format("journal_position={} where this journal ended at {}", hello.journal_position(), position);
-  }
-  for (const pb::JobToken& job_token : hello.job_tokens()) {
-    if (state.has_other_token(job_token)) return fmt::format("another job {} than this journal", job_token.job());
-  }
-  return std::nullopt;
-}
-
 // Returns whether `hello` may start a session, and refuses it otherwise.
 bool check_hello(State& state, ConnectionId connection, const pb::Hello& hello) {
   const bool is_foreign = hello.cluster_id() != 0 && hello.cluster_id() != state.cluster.cluster_id();
-  const bool is_newly_foreign = is_foreign && state.foreign_worker_ids.insert(hello.worker_id()).second;
   const auto refuse = [&](const std::string& message, bool is_permanent) {
-    if (is_permanent || is_newly_foreign) state.log_line(message);
+    if (is_permanent) state.log_line(message);
     state.outbox.add_refusal(connection, message, is_permanent);
     return false;
+  };
+  const auto refuse_foreign_worker = [&](const std::string& message) {
+    if (state.foreign_worker_ids.insert(hello.worker_id()).second) state.log_line(message);
+    return refuse(message, false);
   };
   if (hello.protocol_version() != kProtocolVersion) {
     return refuse(fmt::format("worker {} has protocol_version={}, and the scheduler has {}", hello.name(),
@@ -70,23 +57,21 @@ bool check_hello(State& state, ConnectionId connection, const pb::Hello& hello) 
                   true);
   }
   if (is_foreign) {
-    return refuse(fmt::format("worker {} belongs to cluster_id={:016x}, and this scheduler's journal has "
-                              "cluster_id={:016x}. The worker's data is untouched. Start the scheduler with the "
-                              "original --state-directory, or discard the worker's data with `handoff worker --reset`",
-                              hello.name(), hello.cluster_id(), state.cluster.cluster_id()),
-                  false);
+    return refuse_foreign_worker(
+        fmt::format("worker {} belongs to cluster_id={:016x}, and this scheduler's journal has "
+                    "cluster_id={:016x}. The worker's data is untouched. Start the scheduler with the "
+                    "original --state-directory, or discard the worker's data with `handoff worker --reset`",
+                    hello.name(), hello.cluster_id(), state.cluster.cluster_id()));
   }
-  if (const std::optional<std::string> evidence = find_outdated_evidence(state, hello)) {
-    commit_record(state, [&](pb::JournalRecord& record) {
-      (*record.mutable_cluster() = state.cluster)
-          .set_outdated_error(fmt::format(
-              "worker {} has seen {}, so --state-directory is an outdated copy. Nothing was deleted. Start the "
-              "scheduler with the current state directory, or start it with an empty one and each worker with "
-              "--reset",
-              hello.name(), *evidence));
-    });
-    state.outbox.get_effects().fatal_error = state.cluster.outdated_error();
-    return false;
+  if (const std::optional<std::string> evidence = find_journal_conflict(state, hello)) {
+    if (!is_confirmed_against(state, hello)) {
+      record_journal_conflict(state, hello, *evidence);
+      return false;
+    }
+    return refuse_foreign_worker(
+        fmt::format("worker {} has joined another copy of the scheduler's state directory: it has seen {}. Its data "
+                    "is untouched. Discard that with `handoff worker --reset`",
+                    hello.name(), *evidence));
   }
   const auto known = state.workers_by_id.find(hello.worker_id());
   if (known == state.workers_by_id.end()) return true;
@@ -359,6 +344,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
 
   pb::Welcome welcome;
   welcome.set_cluster_id(state.cluster.cluster_id());
+  welcome.set_confirmation_count(state.cluster.confirmation_count());
   welcome.set_lease_us(state.options.lease_us);
   welcome.set_heartbeat_interval_us(state.options.lease_us / 10);
   for (const Job* job : state.list_live_jobs()) welcome.add_live_jobs(job->get_id());

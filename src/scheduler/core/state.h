@@ -111,7 +111,7 @@ struct State {
   std::vector<WorkerIndex> live_workers;
   absl::flat_hash_map<uint64_t, WorkerIndex> workers_by_id;
   absl::flat_hash_map<ConnectionId, WorkerIndex> workers_by_connection;
-  absl::btree_set<uint64_t> foreign_worker_ids;  // Refused for their cluster id, which is logged once.
+  absl::btree_set<uint64_t> foreign_worker_ids;  // Refused for their cluster id or history, which is logged once.
   uint32_t awaited_worker_count = 0;
   // Also has the awaited workers that exited without a Hello. Their directories may prove the journal outdated.
   absl::btree_set<WorkerIndex> unreported_workers;
