@@ -11,6 +11,7 @@
 #include "cli/printer.h"
 #include "cli/process.h"
 #include "cli/progress.h"
+#include "client/collector.h"
 #include "client/held_job.h"
 #include "client/result_directory.h"
 #include "client/result_times.h"
@@ -104,10 +105,11 @@ struct JobComparison {
 struct PreparedJob {
   ResumedJob resumed;  // Without --resume, only `job` is set.
   std::string token = generate_submit_token();
-  std::shared_ptr<ResultClaim> claim;  // Null without --results.
-  int64_t claimed_at_ns = 0;           // The file system's time, before any result was read.
+  std::shared_ptr<ResultClaim> claim;                                 // Null without --results.
+  ChangeStamps stamps;                                                // Of the existing results, before any was read.
   std::shared_ptr<Manifest> manifest = std::make_shared<Manifest>();  // As in JobBinding.
   JobComparison comparison;                                           // If it is attached.
+  bool has_connected = false;  // The scheduler has answered, so the submit continues through any outage.
 
   // Whether `claim` is that of the same job, which is still live.
   bool is_attached() const { return claim != nullptr && claim->get_record().token != shorten_token(token); }
@@ -290,12 +292,15 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
         directory, &manifest, [&] { return format_choice_lines(arguments.variable_choices, manifest); }));
     return prepared;
   }
-  prepared.claimed_at_ns = get_change_time_ns(prepared.claim->get_path());
   if (arguments.local_worker_count == 0 && (arguments.resume || prepared.manifest->directory_id != 0)) {
     HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
+    prepared.has_connected = true;
     HANDOFF_RETURN_IF_ERROR(check_unclaimed_jobs(*client, *prepared.claim, *prepared.manifest));
+    HANDOFF_RETURN_IF_ERROR(record_ended_jobs(*client, directory, prepared.manifest));
   }
   if (arguments.resume) {
+    for (const std::string& path : list_results(job.complete_graph ? *job.complete_graph : *job.graph))
+      prepared.stamps[path] = compute_change_stamp(directory / path);
     HANDOFF_ASSIGN_OR_RETURN(prepared.resumed, resume_job(common, arguments, job, prepared.manifest.get()));
     set_result_times(prepared.resumed.raised_times_ns);
   } else {
@@ -361,7 +366,7 @@ absl::Status bind_submitted_job(JobSession& session, const PreparedJob& prepared
   if (prepared.claim->get_record().may_overwrite) {
     HANDOFF_RETURN_IF_ERROR(claim_results(prepared.resumed, binding.job, prepared.claim->get_directory()));
   }
-  binding.kept_results_verified_at_ns = prepared.claimed_at_ns;
+  for (const std::string& path : prepared.resumed.kept_results) binding.kept_stamps[path] = prepared.stamps.at(path);
   return session.set_binding(std::move(binding));
 }
 
@@ -380,6 +385,7 @@ absl::StatusOr<pb::JobStatus> attach_to_job(JobSession& session, const PreparedJ
 // Returns kInvalidArgument if the scheduler refuses the job.
 absl::StatusOr<pb::JobStatus> submit_prepared_job(JobSession& session, const PreparedJob& prepared) {
   if (prepared.is_attached()) return attach_to_job(session, prepared);
+  if (!prepared.has_connected) HANDOFF_RETURN_IF_ERROR(session.get_client().connect(kFirstConnectDurationUs));
   absl::StatusOr<pb::JobStatus> status = session.submit_job(prepared.resumed.job, prepared.token, prepared.claim.get());
   if (!status.ok() || prepared.claim == nullptr) return status;
   if (!prepared.resumed.job.graph->get_held_job_token().empty()) {

@@ -15,6 +15,7 @@
 #include "client/result_check.h"
 #include "client/result_directory.h"
 #include "client/work_queue.h"
+#include "protocol/result_hash.h"
 #include "transfer/data_client.h"
 
 namespace handoff {
@@ -216,8 +217,24 @@ class Collector {
   absl::Status error_;
 };
 
+absl::StatusOr<pb::ClientReply> fetch_deliveries(SchedulerClient& client, JobId job) {
+  pb::ClientRequest request;
+  request.mutable_deliveries()->set_job(job);
+  return client.call_until_answered(request);
+}
+
+absl::Status renew_rerun_records(SchedulerClient& client, JobId job, ResultDirectory& directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, fetch_deliveries(client, job));
+  absl::flat_hash_set<uint64_t> hashes;
+  for (const uint64_t hash : reply.result_hashes()) {
+    if ((hash & kRerunResultBit) != 0) hashes.insert(hash & ~kRerunResultBit);
+  }
+  directory.get_digest_tracker().add_digests(reply.task_fingerprints(), reply.task_digests());
+  return directory.renew_records(hashes);
+}
+
 absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const JobBinding& binding,
-                                                VerifiedResults* verified) {
+                                                ChangeStamps* verified) {
   auto directory = ResultDirectory::open(*binding.claim, binding.job, binding.manifest);
   if (absl::IsAlreadyExists(directory.status())) {
     client.get_observer().on_notice(fmt::format("{}; waiting for it", get_message(directory.status())));
@@ -233,29 +250,57 @@ absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const J
     directory = ResultDirectory::open(*binding.claim, binding.job, binding.manifest);
   }
   HANDOFF_RETURN_IF_ERROR(directory.status());
-  CheckRecorder check_recorder(client, binding.job, binding.claim->get_directory());
+  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus first_status, client.poll_status(binding.job.job, 0));
+  if (binding.is_read_only) return first_status;
+  const bool has_kept_results = first_status.kept_result_count() > 0;
+  (*directory)->set_has_kept_results(has_kept_results);
+  CheckRecorder check_recorder(client, binding.job, *binding.claim, has_kept_results);
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, Collector(client, binding, **directory).run());
   HANDOFF_RETURN_IF_ERROR((*directory)->invalidate_digests(status.unreproduced_fingerprints()));
+  if (status.state() == "finished" && status.rerun_count() > 0)
+    HANDOFF_RETURN_IF_ERROR(renew_rerun_records(client, binding.job.job, **directory));
   HANDOFF_RETURN_IF_ERROR(check_recorder.finish_recording());
-  verified->installed_at_ns = (*directory)->take_install_times();
+  for (const auto& [path, stamp] : (*directory)->take_install_stamps()) (*verified)[path] = stamp;
   return status;
+}
+
+absl::Status check_finished_job(SchedulerClient& client, const JobBinding& binding, const pb::JobStatus& status,
+                                const ChangeStamps& verified) {
+  const std::filesystem::path& directory = binding.claim->get_directory();
+  HANDOFF_RETURN_IF_ERROR(update_manifest(directory, binding.manifest.get()));
+  HANDOFF_RETURN_IF_ERROR(check_results_complete(directory, *binding.manifest, binding.job, status, verified));
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, fetch_deliveries(client, binding.job.job));
+  return check_result_versions(directory, *binding.manifest, binding.job, reply.result_hashes());
 }
 
 }  // namespace
 
 absl::StatusOr<pb::JobStatus> collect_results(SchedulerClient& client, const JobBinding& binding) {
-  VerifiedResults verified{.kept_results_verified_at_ns = binding.kept_results_verified_at_ns};
+  ChangeStamps verified = binding.kept_stamps;
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, collect_until_end(client, binding, &verified));
   absl::Status check_status;
-  if (status.state() == "finished") {
-    const std::filesystem::path& directory = binding.claim->get_directory();
-    check_status = update_manifest(directory, binding.manifest.get());
-    if (check_status.ok())
-      check_status = check_results_complete(directory, *binding.manifest, binding.job, status, verified);
-  }
+  if (status.state() == "finished") check_status = check_finished_job(client, binding, status, verified);
   check_status.Update(binding.claim->release());
   HANDOFF_RETURN_IF_ERROR(check_status);
   return status;
+}
+
+absl::Status record_ended_jobs(SchedulerClient& client, const std::filesystem::path& directory,
+                               const std::shared_ptr<Manifest>& manifest) {
+  HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::JobStatus> jobs, make_job_lister(client)());
+  for (const pb::JobStatus& status : jobs) {
+    if (!has_job_ended(status) || status.results_directory().id() != manifest->directory_id) continue;
+    const JobKey job{client.get_cluster_id(), status.id(), shorten_token(status.token())};
+    // A collector that has seen the end has released the claim, and so has any later job.
+    absl::StatusOr<std::unique_ptr<ResultClaim>> claim = ResultClaim::open(directory, job.token);
+    if (absl::IsNotFound(claim.status())) continue;
+    HANDOFF_RETURN_IF_ERROR(claim.status());
+    const JobBinding binding{
+        .job = job, .directory = status.results_directory(), .claim = *std::move(claim), .manifest = manifest};
+    ChangeStamps stamps;
+    HANDOFF_RETURN_IF_ERROR(collect_until_end(client, binding, &stamps).status());
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace handoff

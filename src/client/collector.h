@@ -12,4 +12,9 @@ namespace handoff {
 // results and its claim.
 absl::StatusOr<pb::JobStatus> collect_results(SchedulerClient& client, const JobBinding& binding);
 
+// For the jobs of `directory` that have ended without a collector, records what one would have: their checks, and the
+// tasks that failed to reproduce their outputs. `manifest` must be up to date.
+absl::Status record_ended_jobs(SchedulerClient& client, const std::filesystem::path& directory,
+                               const std::shared_ptr<Manifest>& manifest);
+
 }  // namespace handoff

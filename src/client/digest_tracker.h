@@ -15,17 +15,20 @@ namespace handoff {
 // Thread-safe.
 class DigestTracker {
  public:
+  // `is_for_checks` is for digests that no result is known to descend from.
+  explicit DigestTracker(bool is_for_checks = false) : is_for_checks_(is_for_checks) {}
+
   // Queues the parallel `fingerprints` and `digests`. Returns how often reruns have changed a digest so far.
   uint64_t add_digests(absl::Span<const uint64_t> fingerprints, absl::Span<const uint64_t> digests);
   // Queues a format_environment_line, unless it equals the previous one.
   void set_environment_line(const std::string& line);
 
-  // Sets the digests of `manifest` to the job's, also where another job has changed them since the last call.
-  // The caller appends the returned lines, and excludes other writers from its read of `manifest` until then.
-  std::string apply_digests(Manifest* manifest);
-  // Returns the revision of `manifest` at which its digests were the job's after `change_count` changes. Requires an
+  // Returns the lines that set the digests of `manifest` to the job's, also where another job has changed them since
+  // the last call. The caller appends them, and excludes other writers from its read of `manifest` until then.
+  std::string apply_digests(const Manifest& manifest);
+  // Returns the revision of the manifest at which its digests were the job's after `change_count` changes. Requires an
   // apply_digests since add_digests returned that count.
-  uint64_t get_revision(const Manifest& manifest, uint64_t change_count);
+  uint64_t get_revision(uint64_t change_count = UINT64_MAX);
 
  private:
   struct Entry {
@@ -34,6 +37,7 @@ class DigestTracker {
     bool is_change = false;  // A rerun has replaced an earlier digest of this job.
   };
 
+  const bool is_for_checks_;
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, uint64_t> digests_;  // By fingerprint.
   std::vector<Entry> queued_entries_;

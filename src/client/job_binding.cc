@@ -218,8 +218,10 @@ absl::StatusOr<JobBinding> bind_job(SchedulerClient& client, JobId job, const fs
   }
   HANDOFF_ASSIGN_OR_RETURN(binding.claim, std::move(claim));
   // Only the submitter's claim has a definition. A held job can now be taken over from this directory.
-  if (binding.claim->get_record().definition_digest == 0 && (!has_job_ended(status) || is_job_held(status)))
+  if (binding.claim->get_record().definition_digest == 0 &&
+      (!has_job_ended(status) || (is_job_held(status) && !manifest->is_superseded.contains(binding.job))))
     HANDOFF_RETURN_IF_ERROR(record_external_files(client, binding.job, directory, manifest.get()));
+  binding.is_read_only = is_unclaimed && has_job_ended(status);
   if (has_job_ended(status)) return binding;
   if (overwrite) HANDOFF_RETURN_IF_ERROR(check_overwritten_paths(client, binding));
   HANDOFF_RETURN_IF_ERROR(binding.claim->evict_previous_owners());

@@ -16,7 +16,9 @@ struct JobBinding {
   std::shared_ptr<ResultClaim> claim;
   // The lines that this process has parsed. A large manifest is slow to parse, so each step continues from the last.
   std::shared_ptr<Manifest> manifest;
-  int64_t kept_results_verified_at_ns = 0;  // As in VerifiedResults.
+  ChangeStamps kept_stamps;  // Of the results that this process has kept, from before it verified them.
+  // The job had ended and had no claim in the directory, which may be another job's by now. Nothing is recorded for it.
+  bool is_read_only = false;
 
   // Returns a request that confirms nothing, does not wait, and lists at most one result.
   pb::ClientRequest make_collect_request() const;

@@ -115,13 +115,20 @@ void parse_external_line(const Fields& fields, Manifest* manifest) {
 }
 
 void apply_digest(uint64_t fingerprint, DigestRecord digest, Manifest* manifest) {
-  DigestRecord& previous = manifest->digests[fingerprint];
+  const auto [entry, is_first] = manifest->digests.try_emplace(fingerprint);
+  DigestRecord& previous = entry->second;
+  const bool is_change = !is_first && digest.revision != previous.revision;
+  if (!is_first && !is_change && digest.digest == previous.digest) {
+    previous.is_only_checked = digest.is_only_checked;
+    return;
+  }
   digest.token = manifest->last_token;
+  if (is_change) manifest->change_revisions[digest.token] = digest.revision;
   const bool has_same_environment =
       manifest->get_environment(digest.token).hash == manifest->get_environment(previous.token).hash &&
       manifest->get_external_revision(digest.token) == manifest->get_external_revision(previous.token);
   digest.is_nondeterministic =
-      previous.is_nondeterministic || digest.digest == 0 || (digest.revision != 0 && has_same_environment);
+      previous.is_nondeterministic || digest.digest == 0 || (is_change && has_same_environment);
   previous = digest;
   manifest->revision = std::max(manifest->revision, digest.revision);
 }
@@ -145,17 +152,24 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   }
   if (uint64_t token = 0; fields.size() == 4 && fields[0] == "kept" && absl::SimpleHexAtoi(fields[1], &token)) {
     parse_kept_ranges(fields[2], &manifest->kept_ranges[token]);
+    manifest->planned_revisions.try_emplace(token, manifest->revision);
+  }
+  if (uint64_t token = 0, revision = 0; fields.size() == 4 && fields[0] == "planned" &&
+                                        absl::SimpleHexAtoi(fields[1], &token) &&
+                                        absl::SimpleAtoi(fields[2], &revision)) {
+    manifest->planned_revisions[token] = revision;
   }
   if (uint64_t id = 0; fields.size() == 3 && fields[0] == "id" && absl::SimpleHexAtoi(fields[1], &id)) {
     manifest->directory_id = id;
   }
   uint64_t fingerprint = 0;
-  if (DigestRecord digest;
-      fields.size() == 5 && fields[0] == "digest" && absl::SimpleHexAtoi(fields[1], &fingerprint) &&
-      absl::SimpleHexAtoi(fields[2], &digest.digest) && absl::SimpleAtoi(fields[3], &digest.revision)) {
+  if (DigestRecord digest{.is_only_checked = fields[0] == "checked_digest"};
+      fields.size() == 5 && (fields[0] == "digest" || digest.is_only_checked) &&
+      absl::SimpleHexAtoi(fields[1], &fingerprint) && absl::SimpleHexAtoi(fields[2], &digest.digest) &&
+      absl::SimpleAtoi(fields[3], &digest.revision)) {
     apply_digest(fingerprint, digest, manifest);
   }
-  if (fields.size() == 5 && fields[0] == "check" && absl::SimpleHexAtoi(fields[1], &fingerprint)) {
+  if (fields.size() == 5 && fields[0] == "checked" && absl::SimpleHexAtoi(fields[1], &fingerprint)) {
     CheckRecord& check = manifest->checks[fingerprint];
     if (!absl::SimpleAtoi(fields[2], &check.revision) || !absl::SimpleHexAtoi(fields[3], &check.token))
       manifest->checks.erase(fingerprint);
@@ -170,9 +184,30 @@ void parse_line(absl::string_view line, Manifest* manifest) {
   }
 }
 
+uint64_t compute_tree_stamp(const fs::path& path, int stat_flags) {
+  struct stat status;
+  if (::fstatat(AT_FDCWD, path.c_str(), &status, stat_flags) != 0) return 0;
+  uint64_t stamp =
+      mix_bits(mix_bits(mix_bits(status.st_ino) + status.st_ctim.tv_sec) + status.st_ctim.tv_nsec) + status.st_size;
+  if (!S_ISDIR(status.st_mode)) return stamp | 1;
+  const absl::StatusOr<std::vector<std::string>> names = list_directory(path);
+  if (!names.ok()) return 0;
+  for (const std::string& name : *names) stamp = mix_bits(stamp) + compute_tree_stamp(path / name, AT_SYMLINK_NOFOLLOW);
+  return stamp | 1;
+}
+
 }  // namespace
 
+uint64_t compute_change_stamp(const fs::path& path) { return compute_tree_stamp(path, 0); }
+
 uint64_t shorten_token(std::string_view token) { return std::max<uint64_t>(hash_bytes(token).low, 1); }
+
+bool Manifest::has_changed_since_plan(uint64_t token, bool has_kept_results) const {
+  const auto planned = planned_revisions.find(token);
+  if (planned == planned_revisions.end()) return has_kept_results;
+  return std::ranges::any_of(
+      change_revisions, [&](const auto& change) { return change.first != token && change.second > planned->second; });
+}
 
 bool Manifest::is_kept(uint64_t token, const ResultRecord& record) const {
   const auto ranges = kept_ranges.find(token);
@@ -258,11 +293,12 @@ std::string format_result_line(std::string_view path, const ResultRecord& record
 }
 
 std::string format_digest_line(uint64_t fingerprint, const DigestRecord& record) {
-  return fmt::format("digest\t{:016x}\t{:016x}\t{}\t{}\n", fingerprint, record.digest, record.revision, kEndField);
+  return fmt::format("{}\t{:016x}\t{:016x}\t{}\t{}\n", record.is_only_checked ? "checked_digest" : "digest",
+                     fingerprint, record.digest, record.revision, kEndField);
 }
 
 std::string format_check_line(uint64_t fingerprint, std::optional<CheckRecord> record) {
-  return fmt::format("check\t{:016x}\t{}\t{}\n", fingerprint,
+  return fmt::format("checked\t{:016x}\t{}\t{}\n", fingerprint,
                      record ? fmt::format("{}\t{:016x}", record->revision, record->token) : "-\t-", kEndField);
 }
 
@@ -328,6 +364,10 @@ std::string format_kept_line(uint64_t token, std::vector<uint64_t> result_indexe
     ranges += fmt::format("{}{}-{}", first == 0 ? "" : ",", result_indexes[first], result_indexes[last]);
   }
   return fmt::format("kept\t{:016x}\t{}\t{}\n", token, ranges, kEndField);
+}
+
+std::string format_planned_line(uint64_t token, uint64_t revision) {
+  return fmt::format("planned\t{:016x}\t{}\t{}\n", token, revision, kEndField);
 }
 
 std::string format_directory_line(uint64_t directory_id) {

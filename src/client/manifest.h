@@ -47,12 +47,13 @@ struct ResultRecord {
   bool operator==(const ResultRecord&) const = default;
 };
 
-// The outputs of a task that a delivered result descends from.
+// The outputs or the logs of a task that a delivered result or a recorded check descends from.
 struct DigestRecord {
   uint64_t digest = 0;               // 0: unknown.
-  uint64_t revision = 0;             // Of the manifest at the last change of `digest`. 0: it has never changed.
+  uint64_t revision = 0;             // Of the manifest when it got `digest`. 0 for a first one up to release 0.4.0.
   uint64_t token = 0;                // Of the job that recorded `digest`.
   bool is_nondeterministic = false;  // It has changed although neither the environment nor an external file had.
+  bool is_only_checked = false;      // No result has been made from these outputs, so no rerun has to reproduce them.
 };
 
 struct CheckRecord {
@@ -106,7 +107,7 @@ struct Manifest {
   // For every job that has a line: whether the overwrite line of another job follows its first one.
   std::map<JobKey, bool> is_superseded;
   absl::flat_hash_map<uint64_t, DigestRecord> digests;          // By fingerprint.
-  uint64_t revision = 0;                                        // Increases with each change of a digest.
+  uint64_t revision = 0;                                        // Increases with each new or changed digest.
   absl::flat_hash_map<uint64_t, CheckRecord> checks;            // By fingerprint. Only those that have succeeded.
   std::map<uint64_t, EnvironmentRecord> environments;           // By token.
   std::map<uint64_t, AssumedEnvironment> assumed_environments;  // By token.
@@ -122,7 +123,12 @@ struct Manifest {
   uint64_t last_token = 0;                    // From the last job line.
   // By token, the ResultRecord::index of the results that a resumed job keeps, as the first and last of each range.
   std::map<uint64_t, std::map<uint64_t, uint64_t>> kept_ranges;
+  std::map<uint64_t, uint64_t> planned_revisions;  // By token, the `revision` at which a resume has kept results.
+  std::map<uint64_t, uint64_t> change_revisions;   // By token, that of the last digest that the job has replaced.
 
+  // Whether the kept results that the job with `token` reads, or their ancestors, may have changed since its plan. It
+  // has no digests for those. Also true if it `has_kept_results`, and this manifest is not that of its plan.
+  bool has_changed_since_plan(uint64_t token, bool has_kept_results) const;
   bool is_kept(uint64_t token, const ResultRecord& record) const;
   // The environment is unknown for a job of release 0.2.0, and for one that has recorded no result or check.
   const EnvironmentRecord& get_environment(uint64_t token) const;
@@ -132,6 +138,10 @@ struct Manifest {
 
 // Returns whether `path` names anything, including a dangling symbolic link.
 bool has_entry(const std::filesystem::path& path);
+// Returns a value that changes whenever `path` or anything below it is replaced or modified, or 0 after an error.
+// Follows `path` itself if it is a symbolic link.
+uint64_t compute_change_stamp(const std::filesystem::path& path);
+using ChangeStamps = absl::flat_hash_map<std::string, uint64_t>;  // By TASK/OUTPUT.
 // Returns the latest ctime of `path` and of everything below it, or 0 after an error.
 int64_t get_change_time_ns(const std::filesystem::path& path);
 
@@ -162,6 +172,7 @@ std::string format_overwrite_line(JobKey job);
 // Must precede the other lines of `job` in each append.
 std::string format_job_line(JobKey job);
 std::string format_kept_line(uint64_t token, std::vector<uint64_t> result_indexes);
+std::string format_planned_line(uint64_t token, uint64_t revision);
 std::string format_directory_line(uint64_t directory_id);
 
 // Appends `lines` and syncs them. The metadata directory must exist, and the caller must exclude other writers.

@@ -1,5 +1,6 @@
 #include "client/result_check.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -7,6 +8,7 @@
 
 #include "base/parallel.h"
 #include "job/local_files.h"
+#include "protocol/result_hash.h"
 
 namespace handoff {
 namespace {
@@ -16,14 +18,14 @@ constexpr size_t kStatThreadCount = 8;
 struct Result {
   std::string path;
   ObjectContent content;
-  int64_t verified_at_ns = 0;
+  uint64_t verified_stamp = 0;
   bool is_intact = false;
 };
 
 void check_files(std::vector<Result>& results) {
   run_in_parallel(results.size(), kStatThreadCount, [&](size_t index) {
-    const int64_t changed_at_ns = get_change_time_ns(results[index].path);
-    results[index].is_intact = changed_at_ns != 0 && changed_at_ns <= results[index].verified_at_ns;
+    Result& result = results[index];
+    result.is_intact = result.verified_stamp != 0 && result.verified_stamp == compute_change_stamp(result.path);
   });
   std::vector<Result*> hashed_results;
   std::vector<std::string> paths;
@@ -56,15 +58,13 @@ absl::Status check_assumed_environment(const Manifest& manifest, JobKey job) {
 }  // namespace
 
 absl::Status check_results_complete(const std::filesystem::path& directory, const Manifest& manifest, JobKey job,
-                                    const pb::JobStatus& status, const VerifiedResults& verified) {
+                                    const pb::JobStatus& status, const ChangeStamps& verified) {
   std::vector<Result> results;
   for (const auto& [path, record] : manifest.results) {
     const bool is_kept = manifest.is_kept(job.token, record);
     if (!is_kept && !record.job.matches(job)) continue;
-    const auto installed = verified.installed_at_ns.find(path);
-    const int64_t installed_at_ns = installed == verified.installed_at_ns.end() ? 0 : installed->second;
-    results.push_back(
-        {directory / path, record.content, is_kept ? verified.kept_results_verified_at_ns : installed_at_ns});
+    const auto stamp = verified.find(path);
+    results.push_back({directory / path, record.content, stamp == verified.end() ? 0 : stamp->second});
   }
   // Release 0.2.0 did not record which results a job kept.
   const bool has_unknown_kept_results = manifest.is_superseded.contains(job.without_token());
@@ -86,6 +86,22 @@ absl::Status check_results_complete(const std::filesystem::path& directory, cons
       fmt::format("job {} finished, but {} of its results, such as {}, were deleted or modified after their delivery; "
                   "`run --resume` recomputes them",
                   job.job, results.size(), std::ranges::min(results, {}, &Result::path).path));
+}
+
+absl::Status check_result_versions(const std::filesystem::path& directory, const Manifest& manifest, JobKey job,
+                                   absl::Span<const uint64_t> result_hashes) {
+  absl::flat_hash_set<uint64_t> recorded_hashes;
+  for (const auto& [path, record] : manifest.results) {
+    if (record.job.matches(job) || manifest.is_kept(job.token, record))
+      recorded_hashes.insert(hash_result(record.fingerprint, record.content.checksum));
+  }
+  const auto count = std::ranges::count_if(
+      result_hashes, [&](uint64_t hash) { return !recorded_hashes.contains(hash & ~kRerunResultBit); });
+  if (count == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "job {} finished, but {} of its results in {} are from other attempts than the scheduler's: one of the "
+      "two was restored from a backup. `run --resume` recomputes those that do not match the others",
+      job.job, count, directory.string()));
 }
 
 }  // namespace handoff

@@ -1,7 +1,7 @@
 // Checks that a directory has every result of a finished job.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/types/span.h>
 
 #include <filesystem>
 #include <string>
@@ -11,16 +11,15 @@
 
 namespace handoff {
 
-// Results whose bytes this process has already verified, with the file system's time then. They are hashed again only
-// if they have changed since.
-struct VerifiedResults {
-  absl::flat_hash_map<std::string, int64_t> installed_at_ns;  // By TASK/OUTPUT.
-  int64_t kept_results_verified_at_ns = 0;
-};
-
 // Returns an error unless every result that the job of `status` has delivered or kept is in `directory` and matches
-// `manifest`. `job` is that job's key.
+// `manifest`. `job` is that job's key. `verified` has the results whose bytes this process has verified, which are
+// hashed again only if their stamps have changed.
 absl::Status check_results_complete(const std::filesystem::path& directory, const Manifest& manifest, JobKey job,
-                                    const pb::JobStatus& status, const VerifiedResults& verified);
+                                    const pb::JobStatus& status, const ChangeStamps& verified);
+
+// Returns an error unless `manifest` has a result of `job` for each of `result_hashes`, which are from the scheduler.
+// Either of the two may have been restored from a backup.
+absl::Status check_result_versions(const std::filesystem::path& directory, const Manifest& manifest, JobKey job,
+                                   absl::Span<const uint64_t> result_hashes);
 
 }  // namespace handoff

@@ -12,6 +12,7 @@
 #include "base/random.h"
 #include "client/path_sync.h"
 #include "client/result_overlap.h"
+#include "protocol/result_hash.h"
 
 namespace handoff {
 namespace {
@@ -121,11 +122,6 @@ ResultDirectory::~ResultDirectory() {
   }
 }
 
-bool ResultDirectory::is_superseded() const {
-  return std::ranges::any_of(manifest_->is_superseded,
-                             [&](const auto& entry) { return entry.second && entry.first.matches(job_); });
-}
-
 absl::Status ResultDirectory::check_target(const StagedResult& result) const {
   if (!is_safe_relative_path(result.path)) {
     return absl::InvalidArgumentError(fmt::format("result path {} is not inside the results directory", result.path));
@@ -134,6 +130,7 @@ absl::Status ResultDirectory::check_target(const StagedResult& result) const {
   const auto record = manifest_->results.find(result.path);
   if (record != manifest_->results.end() && record->second.job.matches(job_)) return absl::OkStatus();
   HANDOFF_RETURN_IF_ERROR(check_result_overlap(directory_, *manifest_, result.path));
+  HANDOFF_RETURN_IF_ERROR(check_nested_metadata(target, "manifest"));
   if (claim_.get_record().may_overwrite || !has_entry(target)) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "{} exists and was not delivered by job {}; move it, or collect with --overwrite", target.string(), job_.job));
@@ -143,12 +140,12 @@ absl::Status ResultDirectory::append_records(std::span<const StagedResult> resul
   HANDOFF_RETURN_IF_ERROR(update_manifest(directory_, manifest_.get()));
   if (!results.empty() && !claim_.is_held()) return describe_lost_claim(directory_, job_.job);
   for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(check_target(result));
-  std::string lines = format_job_line(job_) + digest_tracker_.apply_digests(manifest_.get());
+  std::string lines = format_job_line(job_) + digest_tracker_.apply_digests(*manifest_);
+  // Revision 0 outdates a result that has a digest among its ancestors.
+  const bool is_superseded = manifest_->has_changed_since_plan(job_.token, has_kept_results_);
   for (const StagedResult& result : results) {
     ResultRecord record = result.record;
-    // A later job may have recomputed the results that this one was given. Revision 0 outdates a result if any of its
-    // ancestors has ever changed.
-    record.revision = is_superseded() ? 0 : digest_tracker_.get_revision(*manifest_, result.digest_change_count);
+    record.revision = is_superseded ? 0 : digest_tracker_.get_revision(result.digest_change_count);
     lines += format_result_line(result.path, record);
   }
   HANDOFF_RETURN_IF_ERROR(append_to_manifest(directory_, lines));
@@ -189,9 +186,8 @@ absl::Status ResultDirectory::install_results(std::span<const StagedResult> resu
     for (const fs::path& path : target_directories) HANDOFF_RETURN_IF_ERROR(make_directories(path));
     for (const StagedResult& result : results) HANDOFF_RETURN_IF_ERROR(rename_result(result));
   }
-  // The last rename has set the latest ctime.
-  const int64_t time_ns = results.empty() ? 0 : get_change_time_ns(directory_ / results.back().path);
-  for (const StagedResult& result : results) installed_at_ns_[result.path] = time_ns;
+  for (const StagedResult& result : results)
+    install_stamps_[result.path] = compute_change_stamp(directory_ / result.path);
   return sync_paths({target_directories.begin(), target_directories.end()});
 }
 
@@ -199,7 +195,26 @@ absl::Status ResultDirectory::invalidate_digests(absl::Span<const uint64_t> fing
   if (fingerprints.empty()) return absl::OkStatus();
   digest_tracker_.add_digests(fingerprints, std::vector<uint64_t>(fingerprints.size()));
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_metadata(directory_));
-  return append_records({});
+  return claim_.is_held() ? append_records({}) : absl::OkStatus();
+}
+
+absl::Status ResultDirectory::renew_records(const absl::flat_hash_set<uint64_t>& result_hashes) {
+  if (result_hashes.empty()) return absl::OkStatus();
+  return append_lines(directory_, manifest_.get(), [&]() -> std::string {
+    if (!claim_.is_held() || manifest_->has_changed_since_plan(job_.token, has_kept_results_)) return "";
+    std::string lines = format_job_line(job_) + digest_tracker_.apply_digests(*manifest_);
+    for (auto [path, record] : manifest_->results) {
+      if ((!record.job.matches(job_) && !manifest_->is_kept(job_.token, record)) ||
+          !result_hashes.contains(hash_result(record.fingerprint, record.content.checksum))) {
+        continue;
+      }
+      record.job = job_;
+      record.attempt = 0;  // Whichever attempt wrote them first, they are the outputs of the last one.
+      record.revision = digest_tracker_.get_revision();
+      lines += format_result_line(path, record);
+    }
+    return lines;
+  });
 }
 
 absl::Status describe_lost_claim(const fs::path& directory, JobId job) {

@@ -1,7 +1,7 @@
 // Installs downloaded results in the user's directory, atomically and durably.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 #include <absl/types/span.h>
 
@@ -48,7 +48,7 @@ class ResultDirectory {
   static absl::Status check_claimed_paths(const ResultClaim& claim, const JobSources& sources, Manifest* manifest);
   // Records that `job` has a claim.
   static absl::Status record_job(const std::filesystem::path& directory, JobKey job);
-  // Records that `job` may recompute results, which outdates the further results of earlier jobs.
+  // Records that `job` may recompute results.
   static absl::Status allow_overwrite(const std::filesystem::path& directory, JobKey job);
   // Updates `manifest`, and appends what `format_lines` then returns. No other client writes in between.
   static absl::Status append_lines(const std::filesystem::path& directory, Manifest* manifest,
@@ -62,16 +62,22 @@ class ResultDirectory {
   // claim, or a path holds something that it may not replace.
   absl::Status install_results(std::span<const StagedResult> results);
 
+  // Records that the job has kept results, which this directory's manifest may not know.
+  void set_has_kept_results(bool has_kept_results) { has_kept_results_ = has_kept_results; }
+
+  // Requires that the job has finished, and that the tracker has its final digests. Records the results with
+  // `result_hashes` again, because a rerun delivers only the outputs that it has changed.
+  absl::Status renew_records(const absl::flat_hash_set<uint64_t>& result_hashes);
+
   // Durably outdates the results that descend from the tasks with `fingerprints`.
   absl::Status invalidate_digests(absl::Span<const uint64_t> fingerprints);
 
-  // Returns the file system's time at which each result was installed, by its path.
-  absl::flat_hash_map<std::string, int64_t> take_install_times() { return std::move(installed_at_ns_); }
+  // Returns the stamps of the results just after their installation.
+  ChangeStamps take_install_stamps() { return std::move(install_stamps_); }
 
  private:
   explicit ResultDirectory(const ResultClaim& claim) : claim_(claim) {}
 
-  bool is_superseded() const;
   // Requires the metadata lock.
   absl::Status append_records(std::span<const StagedResult> results);
   absl::Status check_target(const StagedResult& result) const;
@@ -84,7 +90,8 @@ class ResultDirectory {
   JobKey job_;
   std::shared_ptr<Manifest> manifest_;
   DigestTracker digest_tracker_;
-  absl::flat_hash_map<std::string, int64_t> installed_at_ns_;
+  ChangeStamps install_stamps_;
+  bool has_kept_results_ = false;
 };
 
 absl::Status describe_lost_claim(const std::filesystem::path& directory, JobId job);

@@ -71,12 +71,27 @@ absl::Status check_result_overlap(const fs::path& directory, const Manifest& man
                   target.string()));
 }
 
+absl::Status check_nested_metadata(const fs::path& target, std::string_view prefix) {
+  if (!is_real_directory(target)) return absl::OkStatus();
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(target, error); entry != end(entry); entry.increment(error)) {
+    const fs::path parent = entry->path().parent_path();
+    if (parent.filename() != kMetadataDirectoryName || !entry->path().filename().native().starts_with(prefix)) continue;
+    return absl::AlreadyExistsError(fmt::format(
+        "the result {} would replace {}, which is the results directory of another job; move that, or choose "
+        "another --results directory",
+        target.string(), parent.parent_path().string()));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status check_result_paths(const fs::path& directory, const Manifest& manifest,
                                 const std::vector<std::string>& result_paths, const JobSources& sources) {
   std::vector<std::string> existing_paths;
   std::vector<std::string> unrecorded_paths;
   for (const std::string& path : result_paths) {
     if (!has_entry(directory / path)) continue;
+    HANDOFF_RETURN_IF_ERROR(check_nested_metadata(directory / path, "claim-"));
     existing_paths.push_back(path);
     if (!manifest.results.contains(path)) unrecorded_paths.push_back(path);
   }

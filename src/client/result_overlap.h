@@ -20,8 +20,11 @@ struct JobSources {
 absl::Status check_result_overlap(const std::filesystem::path& directory, const Manifest& manifest,
                                   const std::string& path);
 
+// Returns kAlreadyExists if a metadata directory below the result `target` has an entry that starts with `prefix`.
+absl::Status check_nested_metadata(const std::filesystem::path& target, std::string_view prefix);
+
 // Like check_result_overlap for each of `result_paths`. Also refuses one that exists and is, contains or lies in one of
-// `sources`.
+// `sources`, or that contains the results directory of an unfinished job.
 absl::Status check_result_paths(const std::filesystem::path& directory, const Manifest& manifest,
                                 const std::vector<std::string>& result_paths, const JobSources& sources);
 

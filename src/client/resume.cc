@@ -137,8 +137,12 @@ std::set<std::string> list_arrays_with_changed_ancestors(const JobGraph& graph, 
       const bool may_change = unfinished_graph != nullptr && !unfinished_graph->get_settings(task).is_upload;
       revisions[task] = may_change ? UINT64_MAX : digest->second.revision;
     }
-    for (const ObjectIndex input : graph.get_inputs(task))
-      revisions[task] = std::max(revisions[task], revisions[graph.get_producer(input)]);
+    for (const ObjectIndex input : graph.get_inputs(task)) {
+      const TaskIndex producer = graph.get_producer(input);
+      const bool may_run = unfinished_graph != nullptr && !unfinished_graph->get_settings(producer).is_upload;
+      revisions[task] =
+          std::max({revisions[task], revisions[producer], get_log_revision(graph, manifest, input, may_run)});
+    }
     for (const ObjectIndex object : graph.get_outputs(task)) {
       if (!graph.is_result(object) || (unfinished_graph != nullptr && unfinished_graph->is_result(object))) continue;
       const auto record = manifest.results.find(graph.get_object_name(object));
@@ -207,12 +211,14 @@ absl::Status check_live_job_current(const CompiledJob& job, const Manifest& mani
 absl::Status record_submit(const ResumedJob& resumed, uint64_t token, const std::filesystem::path& results_directory,
                            Manifest* manifest) {
   HANDOFF_RETURN_IF_ERROR(append_definitions(*resumed.job.graph, results_directory));
+  const uint64_t planned_revision = manifest->revision;
   return ResultDirectory::append_lines(results_directory, manifest, [&] {
     std::string lines = format_choice_lines(resumed.choices, *manifest) +
                         format_external_lines(token, resumed.job.graph->list_external_files(), *manifest) +
                         resumed.held_environment_line + format_supplied_lines(token, resumed.supplied_tasks);
     if (resumed.assumed_token != 0) lines += format_assumption_line(token, {resumed.assumed_token, resumed.choices});
-    if (!resumed.kept_indexes.empty()) lines += format_kept_line(token, resumed.kept_indexes);
+    if (!resumed.kept_indexes.empty())
+      lines += format_kept_line(token, resumed.kept_indexes) + format_planned_line(token, planned_revision);
     return lines;
   });
 }

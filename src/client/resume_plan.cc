@@ -10,8 +10,17 @@
 #include "client/definition_log.h"
 #include "job/local_files.h"
 #include "job/resumed_graph.h"
+#include "protocol/result_hash.h"
 
 namespace handoff {
+
+uint64_t get_log_revision(const JobGraph& graph, const Manifest& manifest, ObjectIndex input, bool will_run) {
+  const TaskIndex producer = graph.get_producer(input);
+  if (input - graph.get_first_output(producer) < graph.get_declared_output_count(producer)) return 0;
+  if (will_run) return UINT64_MAX;
+  const auto digest = manifest.digests.find(make_log_fingerprint(graph.get_fingerprint(producer)));
+  return digest == manifest.digests.end() ? 0 : digest->second.revision;
+}
 
 ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const std::filesystem::path& results_directory,
                        const ResumeOptions& options, std::vector<bool> is_selected)
@@ -227,8 +236,8 @@ bool ResumePlan::mark_changed_ancestors() {
     uint64_t& revision = revisions[task];
     if (const std::optional<DigestRecord> digest = find_digest(task)) {
       // Logs usually contain times.
-      const bool is_deterministic =
-          digest->digest != 0 && !digest->is_nondeterministic && !graph_.has_consumed_log(task);
+      const bool is_deterministic = digest->digest != 0 && !digest->is_nondeterministic && !digest->is_only_checked &&
+                                    !graph_.has_consumed_log(task);
       revision = is_skipped_[task] || is_deterministic ? digest->revision : UINT64_MAX;
     }
     for (const ObjectIndex object : graph_.get_outputs(task)) {
@@ -236,8 +245,11 @@ bool ResumePlan::mark_changed_ancestors() {
       if (!is_skipped_[task] && (state == State::kOtherEnvironment || state == State::kOtherExternalFile))
         revision = UINT64_MAX;
     }
-    for (const ObjectIndex input : graph_.get_inputs(task))
-      revision = std::max(revision, revisions[graph_.get_producer(input)]);
+    for (const ObjectIndex input : graph_.get_inputs(task)) {
+      const TaskIndex producer = graph_.get_producer(input);
+      revision =
+          std::max({revision, revisions[producer], get_log_revision(graph_, manifest_, input, !is_skipped_[producer])});
+    }
     const auto mark_if_older = [&](uint64_t own_revision, State* state) {
       if (own_revision >= revision) return;
       *state = State::kChangedAncestor;

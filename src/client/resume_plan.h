@@ -33,6 +33,10 @@ struct ResumeOptions {
   bool reads_results = true;  // Otherwise every result is assumed to have its recorded bytes.
 };
 
+// Returns the revision of the last change of `input` if it is a log, and 0 otherwise. A log is expected to change if
+// its task `will_run`, even with rerun=equivalent.
+uint64_t get_log_revision(const JobGraph& graph, const Manifest& manifest, ObjectIndex input, bool will_run);
+
 // A result is current if the manifest has its producer's fingerprint and its bytes match the manifest, and a check
 // (JobGraph::get_checks) if the manifest records its success. Each task either runs or has all the outputs that are
 // read supplied from one earlier attempt, so no consumer mixes two attempts of a producer. A task that runs again must

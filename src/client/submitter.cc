@@ -191,7 +191,6 @@ absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGra
   pb::ClientRequest request;
   request.mutable_submit()->set_token(token);
   request.mutable_submit()->set_graph_bytes(graph_bytes.size());
-  HANDOFF_RETURN_IF_ERROR(client.connect(kFirstConnectDurationUs));
   HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request, {}, graph_bytes));
   if (reply.removed_job() == 0) return reply.job_status();
   return absl::FailedPreconditionError(

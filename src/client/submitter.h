@@ -14,8 +14,7 @@ std::string generate_submit_token();
 // of its external files.
 uint64_t hash_job_definition(const JobGraph& graph);
 
-// Returns once the job is journaled. Fails if the scheduler cannot be reached at first. From then on it repeats the
-// request through any outage, which creates no second job.
+// Returns once the job is journaled. Repeats the request through any outage, which creates no second job.
 absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGraph& graph, const std::string& token);
 
 // Where this machine has the inputs of a job.

@@ -1,5 +1,6 @@
 """A submit that cannot be completed stops its job, which keeps its finished results and what it has taken over."""
 
+import os
 import resource
 import signal
 
@@ -126,3 +127,18 @@ def test_attached_submit_waits_for_the_upload(start_cluster, results, is_file_ch
     assert submit.wait(TIMEOUT_SECONDS) == is_file_changed
     assert ("changed after the submit" in cluster.read_log("submit")) == is_file_changed
     assert is_file_changed or cluster.get_status(1)["unsaved_file_count"] == 0
+
+
+def test_resume_continues_through_an_outage_that_starts_during_its_plan(cluster, results):
+    definitions = results / ".handoff/definitions"
+    definitions.parent.mkdir(parents=True)
+    os.mkfifo(definitions)  # The plan reads it.
+    job = cluster.write_job([{"name": "t", "command": "echo a > out/x", "outputs": ["x"], "results": ["x"]}])
+    client = cluster.spawn("run", "run", job, "--results", results, "--resume")
+    with definitions.open("w"):
+        definitions.unlink()
+        cluster.kill_scheduler()
+    wait_until(lambda: "cannot reach the scheduler" in cluster.read_log("run"))
+    cluster.start_scheduler()
+    assert client.wait(TIMEOUT_SECONDS) == 0
+    assert read_tree(results) == {"t/x": "a\n"}

@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "protocol/environment.h"
 #include "scheduler/api/status.h"
+#include "scheduler/core/digests.h"
 #include "scheduler/core/usage.h"
 
 namespace handoff {
@@ -226,14 +227,17 @@ void list_checks(const Job& job, const pb::ListRequest& request, pb::ClientReply
   if (job.graph == nullptr) return;
   reply->set_environment(job.journaled.environment);
   const std::span<const TaskIndex> checks = job.graph->get_checks();
+  std::vector<TaskIndex> succeeded_checks;
   list_page(
       request, checks.size(), reply, [&](size_t index) { return get_task_state(job, checks[index]); },
       [&](size_t index) { return job.graph->get_task_name(checks[index]); },
       [&](size_t index) {
-        const bool has_succeeded = job.get_row(checks[index]).state == TaskState::kDone;
+        const bool has_succeeded = is_current_check(job, checks[index]);
+        if (has_succeeded) succeeded_checks.push_back(checks[index]);
         (has_succeeded ? reply->mutable_succeeded_checks() : reply->mutable_other_checks())
             ->Add(job.get_fingerprint(checks[index]));
       });
+  add_check_digests(job, succeeded_checks, reply);
 }
 
 std::string merge_worker_environments(const CoreView& core) {
@@ -300,6 +304,9 @@ void answer_query(const Core& core, const pb::ClientRequest& request, pb::Client
       break;
     case pb::ClientRequest::kEvents:
       if (const Job* job = find_job(request.events().job())) list_events(*job, request.events(), reply);
+      break;
+    case pb::ClientRequest::kDeliveries:
+      if (const Job* job = find_job(request.deliveries().job())) list_deliveries(*job, reply);
       break;
     case pb::ClientRequest::kChecks:
       if (const Job* job = find_job(request.checks().job())) list_checks(*job, request.checks(), reply);

@@ -1,6 +1,9 @@
 #include "scheduler/core/digests.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "protocol/environment.h"
+#include "protocol/result_hash.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/recovery.h"
 
@@ -10,17 +13,82 @@ namespace {
 // Bounds the size of a reply and the duration of a turn.
 constexpr int kMaxDigestsPerReply = 32768;
 
-// `get_content` takes a position among the outputs of `task`. The digest is never 0.
+// Bounds the size of a journal record. A collector compares only that many results with the scheduler's.
+constexpr int kMaxResultHashCount = 4 << 20;
+
+// `get_content` takes an index among the outputs of a task. The digest is never 0.
 template <typename Function>
-uint64_t compute_digest(const Job& job, TaskIndex task, const Function& get_content) {
+uint64_t hash_outputs(uint32_t first_index, uint32_t end_index, const Function& get_content) {
   uint64_t digest = 0;
-  const uint32_t count = job.graph->has_consumed_log(task) ? job.graph->get_outputs(task).size()
-                                                           : job.graph->get_declared_output_count(task);
-  for (uint32_t index = 0; index < count; ++index) {
+  for (uint32_t index = first_index; index < end_index; ++index) {
     const ObjectContent content = get_content(index);
     digest = mix_bits(digest + content.checksum.low) + content.checksum.high;
   }
   return digest | 1;
+}
+
+template <typename Function>
+uint64_t compute_digest(const Job& job, TaskIndex task, const Function& get_content) {
+  const uint32_t count = job.graph->has_consumed_log(task) ? job.graph->get_outputs(task).size()
+                                                           : job.graph->get_declared_output_count(task);
+  return hash_outputs(0, count, get_content);
+}
+
+// Returns 0 if `task` does not keep its logs.
+uint64_t compute_log_digest(const Job& job, TaskIndex task) {
+  const uint32_t first_index = job.graph->get_declared_output_count(task);
+  const uint32_t end_index = job.get_outputs(task).size();
+  const auto get_content = [&](uint32_t index) {
+    return job.get_object_row(job.graph->get_first_output(task) + index).get_content();
+  };
+  return first_index == end_index ? 0 : hash_outputs(first_index, end_index, get_content);
+}
+
+uint64_t get_element(const google::protobuf::RepeatedField<uint64_t>& digests, TaskIndex task) {
+  return std::cmp_less(task, digests.size()) ? digests[static_cast<int>(task)] : 0;
+}
+
+bool has_current_commit(const Job& job, TaskIndex task) {
+  if (!job.is_live()) return get_element(job.journaled.totals.task_digests(), task) != 0;
+  return !job.is_upload(task) && job.get_row(task).has_committed() && job.is_current(task);
+}
+
+void add_task_digests(const Job& job, TaskIndex task, pb::ClientReply* reply) {
+  const pb::JobTotals& totals = job.journaled.totals;
+  reply->add_task_fingerprints(job.get_fingerprint(task));
+  reply->add_task_digests(job.is_live() ? compute_committed_digest(job, task)
+                                        : get_element(totals.task_digests(), task));
+  const uint64_t log_digest = job.is_live() ? compute_log_digest(job, task) : get_element(totals.log_digests(), task);
+  if (log_digest == 0) return;
+  reply->add_task_fingerprints(make_log_fingerprint(job.get_fingerprint(task)));
+  reply->add_task_digests(log_digest);
+}
+
+// Returns for each task whether it or an ancestor has been rerun.
+std::vector<bool> find_rerun_descendants(const Job& job) {
+  std::vector<bool> has_rerun(job.graph->get_task_count());
+  for (const TaskIndex task : job.graph->get_topological_order()) {
+    has_rerun[task] = job.get_row(task).rerun_count > 0 ||
+                      std::ranges::any_of(job.graph->get_inputs(task),
+                                          [&](ObjectIndex input) { return has_rerun[job.graph->get_producer(input)]; });
+  }
+  return has_rerun;
+}
+
+void add_result_hashes(const Job& job, pb::JobTotals* totals) {
+  const std::vector<bool> has_rerun =
+      job.counts.rerun_count > 0 ? find_rerun_descendants(job) : std::vector<bool>(job.tasks.size());
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    // Such a rerun may have kept the delivered results, whose checksums the rows then no longer have.
+    if (job.is_upload(task) ||
+        (job.graph->get_settings(task).rerun == RerunMode::kEquivalent && job.get_row(task).rerun_count > 0))
+      continue;
+    for (const ObjectIndex output : job.get_outputs(task)) {
+      if (!job.graph->is_result(output) || totals->result_hashes_size() == kMaxResultHashCount) continue;
+      totals->add_result_hashes(hash_result(job.get_fingerprint(task), job.get_object_row(output).checksum) |
+                                (has_rerun[task] ? kRerunResultBit : 0));
+    }
+  }
 }
 
 }  // namespace
@@ -72,13 +140,59 @@ void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* re
   for (const pb::ObjectLocation& location : reply->locations()) push_producer(location.id().object());
   if (!reply->locations().empty()) reply->set_environment(job.journaled.environment);
   while (!stack.empty()) {
-    if (reply->task_digests_size() == kMaxDigestsPerReply) return reply->clear_locations();
+    if (reply->task_digests_size() >= kMaxDigestsPerReply) return reply->clear_locations();
     const TaskIndex task = stack.back();
     stack.pop_back();
-    reply->add_task_fingerprints(job.get_fingerprint(task));
-    reply->add_task_digests(compute_committed_digest(job, task));
+    add_task_digests(job, task, reply);
     for (const ObjectIndex input : job.get_inputs(task)) push_producer(input);
   }
+}
+
+bool is_current_check(const Job& job, TaskIndex task) {
+  return job.get_row(task).state == TaskState::kDone && has_current_commit(job, task);
+}
+
+void add_check_digests(const Job& job, const std::vector<TaskIndex>& checks, pb::ClientReply* reply) {
+  absl::flat_hash_set<TaskIndex> visited_tasks;
+  for (std::vector<TaskIndex> stack = checks; !stack.empty();) {
+    const TaskIndex task = stack.back();
+    stack.pop_back();
+    for (const ObjectIndex input : job.graph->get_inputs(task)) {
+      const TaskIndex producer = job.graph->get_producer(input);
+      if (!visited_tasks.insert(producer).second || !has_current_commit(job, producer)) continue;
+      add_task_digests(job, producer, reply);
+      stack.push_back(producer);
+    }
+  }
+}
+
+void list_deliveries(const Job& job, pb::ClientReply* reply) {
+  const auto& hashes = job.journaled.totals.result_hashes();
+  *reply->mutable_result_hashes() = hashes;
+  if (std::ranges::none_of(hashes, [](uint64_t hash) { return (hash & kRerunResultBit) != 0; })) return;
+  std::vector<bool> leads_to_result(job.graph->get_task_count());
+  for (const TaskIndex task : job.graph->get_topological_order() | std::views::reverse) {
+    const auto is_result = [&](ObjectIndex output) { return job.graph->is_result(output); };
+    if (!leads_to_result[task] && std::ranges::none_of(job.get_outputs(task), is_result)) continue;
+    if (has_current_commit(job, task)) add_task_digests(job, task, reply);
+    for (const ObjectIndex input : job.graph->get_inputs(task)) leads_to_result[job.graph->get_producer(input)] = true;
+  }
+}
+
+void record_final_digests(State& state, Job& job, bool is_finished) {
+  pb::JobTotals& totals = state.change_totals(job);
+  if (is_finished) add_result_hashes(job, &totals);
+  if (!job.graph->get_checks().empty() || (is_finished && job.counts.rerun_count > 0)) {
+    for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+      const bool is_current = has_current_commit(job, task);
+      totals.add_task_digests(is_current ? compute_committed_digest(job, task) : 0);
+      const uint64_t log_digest = is_current ? compute_log_digest(job, task) : 0;
+      if (log_digest == 0) continue;
+      totals.mutable_log_digests()->Resize(static_cast<int>(task), 0);
+      totals.add_log_digests(log_digest);
+    }
+  }
+  record_changed_totals(state);
 }
 
 void invalidate_sent_digests(Job& job, TaskIndex task) {

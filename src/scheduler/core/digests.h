@@ -19,6 +19,19 @@ void fail_unreproduced_task(State& state, Job& job, TaskIndex task);
 // If they exceed one reply, removes the locations, which a later request lists again.
 void add_ancestor_digests(Job& job, ConnectionId connection, pb::ClientReply* reply);
 
+// Whether the check `task` has succeeded, and none of its ancestors has changed its outputs since. Like the next two
+// functions, it also works for an ended job that has its graph.
+bool is_current_check(const Job& job, TaskIndex task);
+
+// Adds the digests of the ancestors of `checks`.
+void add_check_digests(const Job& job, const std::vector<TaskIndex>& checks, pb::ClientReply* reply);
+
+// Answers ClientRequest.deliveries.
+void list_deliveries(const Job& job, pb::ClientReply* reply);
+
+// Journals what those three need. Call just before the job ends.
+void record_final_digests(State& state, Job& job, bool is_finished);
+
 // Call after the outputs of `task` have changed, so that add_ancestor_digests reaches it again.
 void invalidate_sent_digests(Job& job, TaskIndex task);
 

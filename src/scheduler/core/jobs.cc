@@ -6,6 +6,7 @@
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
 #include "scheduler/core/commit.h"
+#include "scheduler/core/digests.h"
 #include "scheduler/core/held_jobs.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/replicas.h"
@@ -302,6 +303,7 @@ void end_job(State& state, Job& job, const char* final_state) {
   counts.set_ready(0);
   counts.set_running(0);
   for (pb::ArrayStatus& array : *status.mutable_arrays()) array.set_running(0);
+  record_final_digests(state, job, status.state() == "finished");
   add_job_event(state, job, "ended", kNone, final_state);
   state.log_line(fmt::format("job {} {} after {:.1f}s", id, final_state, status.elapsed_seconds()));
 

@@ -152,6 +152,10 @@ void JournaledJob::add_report(const pb::AttemptReport& report) {
 void JournaledJob::release_graph() {
   tasks = std::vector<TaskRow>();
   success_reports = {};
+  totals.clear_task_digests();
+  totals.clear_log_digests();
+  totals.clear_result_hashes();
+  totals = pb::JobTotals(totals);  // Frees their capacity.
   environment.clear();
   environment.shrink_to_fit();
   failure_reports.trim_to(kMaxReleasedReportBytes);

@@ -216,7 +216,7 @@ TEST_F(SplitResumeTest, RestoresOwnDigestAfterConcurrentJobChangesIt) {
 TEST_F(SplitResumeTest, OutdatesLateResultOfSupersededJob) {
   // The earlier job skips `split`, so it has no digest for it.
   ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), kJob));
-  ASSERT_OK(ResultDirectory::allow_overwrite(directory_.get_path(), kOtherJob));
+  ASSERT_OK(append_to_manifest(directory_.get_path(), format_planned_line(kJob.token, 0)));
   const auto later = open_directory(kOtherJob);
   add_split_digest(*later, 1);
   install_copy(*later, kOtherJob, "a", add_split_digest(*later, 3));
