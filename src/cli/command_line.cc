@@ -481,11 +481,13 @@ class CommandLine {
       HANDOFF_ASSIGN_OR_RETURN(worker_.access_path, get_access_path(common_));
       return run_worker(worker_);
     });
-    CLI::App* drain = add_command(command, "drain", "Have a worker hand its objects to its peers and exit",
-                                  [this] { return run_drain_command(common_, name_, kill_after_us_, wait_); });
+    CLI::App* drain = add_command(command, "drain", "Have a worker hand its objects to its peers and exit", [this] {
+      return run_drain_command(common_, name_, has_kill_after_ ? std::optional(kill_after_us_) : std::nullopt, wait_);
+    });
     drain->add_option("NAME", name_, "The worker's --name")->required()->check(find_name_problem);
     add_duration(drain, "--kill-after", kill_after_us_,
-                 "Move the tasks that still run after this long (default: never)");
+                 "Move the tasks that still run after this long (default: never)")
+        ->each([this](const std::string&) { has_kill_after_ = true; });
     drain->add_flag("--wait", wait_, "Return only once the worker is drained");
 
     add_text(command, "--directory", "DIR", worker_.directory, "Required. Job data lies under DIR/jobs");
@@ -532,6 +534,7 @@ class CommandLine {
   std::vector<std::string> scheduler_options_;
   std::vector<std::string> worker_options_;
   TimeUs kill_after_us_ = 0;
+  bool has_kill_after_ = false;
   bool overwrite_ = false;
   bool follow_ = true;
   bool wait_ = false;

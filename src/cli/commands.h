@@ -84,8 +84,8 @@ CommandResult run_status_command(const CommonArguments& common, uint32_t job);
 // `job` is ignored for kJobs and kWorkers.
 CommandResult run_list_command(const CommonArguments& common, Listing listing, uint32_t job,
                                const ListArguments& arguments);
-CommandResult run_drain_command(const CommonArguments& common, const std::string& name, TimeUs kill_after_us,
-                                bool wait);
+CommandResult run_drain_command(const CommonArguments& common, const std::string& name,
+                                std::optional<TimeUs> kill_after_us, bool wait);
 
 // ---- usage_command.cc ----
 

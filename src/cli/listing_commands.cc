@@ -165,28 +165,25 @@ CommandResult run_list_command(const CommonArguments& common, Listing listing, u
   return kExitSuccess;
 }
 
-CommandResult run_drain_command(const CommonArguments& common, const std::string& name, TimeUs kill_after_us,
-                                bool wait) {
+CommandResult run_drain_command(const CommonArguments& common, const std::string& name,
+                                std::optional<TimeUs> kill_after_us, bool wait) {
   HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common));
   SchedulerClient client(access);
   pb::ClientRequest request;
   request.mutable_drain_worker()->set_name(name);
-  request.mutable_drain_worker()->set_kill_after_ms(kill_after_us / kMillisecond);
+  if (kill_after_us) request.mutable_drain_worker()->set_kill_after_ms(*kill_after_us / kMillisecond);
   HANDOFF_ASSIGN_OR_RETURN(pb::ClientReply reply, client.call(request));
   const auto is_gone = [](const pb::WorkerStatus& worker) {
     return worker.state() == "drained" || worker.state() == "lost";
   };
-  request.mutable_workers();
+  *request.mutable_drain_worker()->mutable_followed_workers() = reply.draining_workers();
   while (wait && !std::ranges::all_of(reply.workers(), is_gone)) {
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
     HANDOFF_ASSIGN_OR_RETURN(reply, client.call_until_answered(request));
-    auto& workers = *reply.mutable_workers();
-    workers.erase(std::remove_if(workers.begin(), workers.end(), [&](const auto& row) { return row.name() != name; }),
-                  workers.end());
   }
   print_rows(common, Listing::kWorkers, reply);
   if (wait && std::ranges::count(reply.workers(), "lost", &pb::WorkerStatus::state) > 0) {
-    return absl::AbortedError(fmt::format("worker {} was lost before its drain was complete", name));
+    return absl::AbortedError(fmt::format("worker {} was lost or restarted before its drain was complete", name));
   }
   return kExitSuccess;
 }

@@ -5,6 +5,7 @@
 
 #include "base/timeout.h"
 #include "base/units.h"
+#include "protocol/ids.h"
 
 namespace handoff {
 namespace {
@@ -124,6 +125,13 @@ void MemberWatcher::handle_frame(size_t index, std::string_view frame) {
                                  fmt::format("it is at index={} in its own access file and at index={} in this one",
                                              status.member_index(), index)));
   }
+  // A member of another release may be unable to read the journal, and so must not count as one that can lead.
+  if (options_.own_index && status.protocol_version() != kProtocolVersion) {
+    return disconnect(
+        index, absl::UnavailableError(fmt::format(
+                   "it runs another release, with protocol_version={} instead of {}; upgrade all members together",
+                   status.protocol_version(), kProtocolVersion)));
+  }
   watches_[index] = {std::move(watches_[index].connection), std::move(status)};
   if (options_.is_worker) watches_[index].connection->send_frame({});
   if (options_.on_change) options_.on_change(index);
@@ -142,6 +150,7 @@ pb::SchedulerStatus describe_member(const Address& address, const pb::MemberStat
   const bool can_take_over = status->is_current() && status->is_voter() && !status->is_stalled() &&
                              !status->is_cut_off() && !status->lacks_graphs();
   row.set_state(status->term() != 0 ? "leader" : can_take_over ? "follower" : "catching-up");
+  if (status->protocol_version() != kProtocolVersion) row.set_state("incompatible");
   row.set_journal_position(status->journal().position());
   row.set_dashboard_url(status->dashboard_url());
   return row;

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/units.h"
+#include "protocol/ids.h"
 
 namespace handoff {
 namespace {
@@ -81,6 +82,7 @@ pb::MemberStatus Member::get_status() const {
   status.set_reserved_generation(copy_.reserved_generation);
   status.set_worker_count(worker_count_);
   status.set_etcd_release(etcd_release_);
+  status.set_protocol_version(kProtocolVersion);
   status.set_time_us(host_.get_time());
   status.set_is_stalled(is_disk_hung() || is_scheduler_hung());
   for (size_t index = 0; index < kGroupSize; ++index) {

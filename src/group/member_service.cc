@@ -7,6 +7,11 @@
 #include "base/random.h"
 
 namespace handoff {
+namespace {
+
+constexpr TimeUs kMaxMemberListAgeUs = 500 * kMillisecond;  // Less than an election takes.
+
+}  // namespace
 
 absl::StatusOr<std::unique_ptr<MemberService>> MemberService::start(MemberOptions options) {
   HANDOFF_ASSIGN_OR_RETURN(EtcdProgram etcd_program, find_etcd_program(options.state_directory / kEtcdLogName));
@@ -72,7 +77,12 @@ absl::StatusOr<std::shared_ptr<Term>> MemberService::wait_for_term(const std::fu
 
 std::vector<pb::SchedulerStatus> MemberService::list_members() const {
   const std::lock_guard lock(mutex_);
-  return members_;
+  std::vector<pb::SchedulerStatus> members = members_;
+  // After a pause of this process, another member may lead.
+  pb::SchedulerStatus& own_row = members[options_.index];
+  if (own_row.state() == "leader" && get_time_us() - members_time_us_ > kMaxMemberListAgeUs)
+    own_row.set_state("catching-up");
+  return members;
 }
 
 void MemberService::handle_tick() {
@@ -80,8 +90,10 @@ void MemberService::handle_tick() {
   if (std::exchange(scheduler_progress_, progress) != progress) member_->handle_scheduler_progress();
   member_->set_worker_count(publisher_.count_workers());
   member_->handle_tick();
+  const TimeUs status_time_us = get_time_us();
   const pb::MemberStatus own_status = add_dashboard_url(member_->get_status());
   const std::lock_guard lock(mutex_);
+  members_time_us_ = status_time_us;
   members_.clear();
   for (size_t index = 0; index < kGroupSize; ++index) {
     members_.push_back(describe_member(watcher_.get_access().schedulers[index],

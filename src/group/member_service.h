@@ -75,6 +75,7 @@ class MemberService final : private MemberHost {
 
   mutable std::mutex mutex_;    // Guards the next four members.
   std::shared_ptr<Term> term_;  // The member's thread writes it, and so reads it without the lock.
+  TimeUs members_time_us_ = 0;
   std::vector<pb::SchedulerStatus> members_;
   bool has_stopped_ = false;
   absl::Status failure_;

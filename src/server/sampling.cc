@@ -25,7 +25,8 @@ std::vector<Metric> collect_metrics(const SchedulerMetrics& scheduler, const Eve
   add_metric("transfers_total", "Transfers between workers.", scheduler.transfer_count);
   add_metric("evictions_total", "Redundant replicas deleted under disk pressure.", scheduler.eviction_count);
   add_metric("stolen_tasks_total", "Queued tasks moved to another worker.", scheduler.moved_task_count);
-  add_metric("lost_workers_total", "Workers declared lost.", scheduler.lost_worker_count);
+  add_metric("lost_workers_total", "Workers that were declared lost, or crashed and restarted before that.",
+             scheduler.lost_worker_count + scheduler.crashed_worker_count);
   add_metric("digest_mismatches_total", "Replica digests that differed.", scheduler.digest_mismatch_count);
 
   const JournalMetrics journal = loop.get_journal().get_metrics();

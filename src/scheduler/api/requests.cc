@@ -105,16 +105,42 @@ void RequestHandler::handle_request(ConnectionId connection, const pb::ClientReq
 }
 
 void RequestHandler::handle_drain(const pb::DrainWorkerRequest& request, pb::ClientReply* reply) {
-  const auto kill_after_ms = request.kill_after_ms() > 0 ? std::optional(request.kill_after_ms()) : std::nullopt;
-  for (const WorkerIndex index : view_.get_live_workers()) {
-    if (view_.get_worker(index).get_name() == request.name()) core_.drain_worker(index, kill_after_ms);
+  auto& workers = *reply->mutable_draining_workers() = request.followed_workers();
+  if (workers.empty()) {
+    const auto kill_after_ms = request.has_kill_after_ms() ? std::optional(request.kill_after_ms()) : std::nullopt;
+    const auto add_worker = [&](const WorkerEntry& worker) {
+      pb::DrainingWorker* draining = workers.Add();
+      draining->set_index(worker.index);
+      draining->set_loss_count(worker.record.loss_count());
+    };
+    const WorkerEntry* latest = nullptr;
+    for (WorkerIndex index = 0; index < view_.get_worker_count(); ++index) {
+      const WorkerEntry& worker = view_.get_worker(index);
+      if (worker.get_name() != request.name()) continue;
+      latest = &worker;
+      if (!worker.is_live()) continue;
+      core_.drain_worker(index, kill_after_ms);
+      add_worker(worker);
+    }
+    if (latest == nullptr) return reply->set_error(fmt::format("there is no worker named {}", request.name()));
+    if (workers.empty() && !latest->record.is_drained()) {
+      return reply->set_error(
+          fmt::format("worker {} is lost, so it cannot be drained; repeat the command if it returns", request.name()));
+    }
+    if (workers.empty()) add_worker(*latest);
   }
-  pb::ClientReply all;
-  list_workers(view_, core_.get_policy(), &all);
-  for (const pb::WorkerStatus& worker : all.workers()) {
-    if (worker.name() == request.name()) *reply->add_workers() = worker;
+  for (const pb::DrainingWorker& draining : workers) {
+    if (draining.index() >= view_.get_worker_count())
+      return reply->set_error(fmt::format("there is no worker with index={}", draining.index()));
+    const WorkerEntry& worker = view_.get_worker(draining.index());
+    pb::WorkerStatus& status = *reply->add_workers() = describe_worker(worker, core_.get_policy());
+    // The worker may have returned since its drain ended.
+    if (worker.record.loss_count() != draining.loss_count()) {
+      status.set_state("lost");
+    } else if (!worker.record.is_draining()) {
+      status.set_state("drained");
+    }
   }
-  if (reply->workers().empty()) reply->set_error(fmt::format("there is no worker named {}", request.name()));
 }
 
 void RequestHandler::handle_disconnect(ConnectionId connection) {

@@ -127,6 +127,26 @@ pb::JobStatus build_job_status(const Core& core, const Job& job) {
   return status;
 }
 
+pb::WorkerStatus describe_worker(const WorkerEntry& worker, const Policy& policy) {
+  pb::WorkerStatus status;
+  status.set_name(worker.get_name());
+  status.set_state(get_worker_state(worker));
+  status.set_bytes_stored(worker.last_heartbeat.bytes_stored());
+  status.set_bytes_sent(std::max(worker.last_heartbeat.bytes_sent(), worker.outgoing.finished_bytes));
+  status.set_bytes_received(std::max(worker.last_heartbeat.bytes_received(), worker.incoming.finished_bytes));
+  status.set_orphan_count(worker.last_heartbeat.orphan_count());
+  status.set_address(worker.data_address);
+  status.set_zone(policy.describe_zone(worker));
+  status.set_cpus(worker.cpus);
+  status.set_memory_bytes(worker.memory_bytes);
+  status.set_disk_limit_bytes(worker.capacity_bytes);
+  status.set_attempt_count(worker.attempts.size());
+  status.set_replica_count(worker.replicas.size());
+  status.set_peak_bytes_stored(worker.peak_bytes_stored);
+  status.set_loss_count(worker.record.loss_count());
+  return status;
+}
+
 void list_workers(const CoreView& core, const Policy& policy, pb::ClientReply* reply) {
   // A worker that is gone is hidden by a later one with its name, which takes over its count of losses.
   absl::flat_hash_map<std::string_view, WorkerIndex> latest_indexes;
@@ -142,21 +162,7 @@ void list_workers(const CoreView& core, const Policy& policy, pb::ClientReply* r
     if (is_hidden(*worker)) hidden_loss_counts[worker->get_name()] += worker->record.loss_count();
     if (!worker->is_live() && departed_count-- > kMaxDepartedWorkerCount) continue;
     if (is_hidden(*worker)) continue;
-    pb::WorkerStatus& status = *reply->add_workers();
-    status.set_name(worker->get_name());
-    status.set_state(get_worker_state(*worker));
-    status.set_bytes_stored(worker->last_heartbeat.bytes_stored());
-    status.set_bytes_sent(std::max(worker->last_heartbeat.bytes_sent(), worker->outgoing.finished_bytes));
-    status.set_bytes_received(std::max(worker->last_heartbeat.bytes_received(), worker->incoming.finished_bytes));
-    status.set_orphan_count(worker->last_heartbeat.orphan_count());
-    status.set_address(worker->data_address);
-    status.set_zone(policy.describe_zone(*worker));
-    status.set_cpus(worker->cpus);
-    status.set_memory_bytes(worker->memory_bytes);
-    status.set_disk_limit_bytes(worker->capacity_bytes);
-    status.set_attempt_count(worker->attempts.size());
-    status.set_replica_count(worker->replicas.size());
-    status.set_peak_bytes_stored(worker->peak_bytes_stored);
+    pb::WorkerStatus& status = *reply->add_workers() = describe_worker(*worker, policy);
     status.set_loss_count(worker->record.loss_count() + std::exchange(hidden_loss_counts[worker->get_name()], 0));
   }
 }

@@ -186,7 +186,9 @@ uint64_t count_input_bytes(const Job& job, TaskIndex task) {
 
 void fail_oversized_task(State& state, Job& job, TaskIndex task) {
   ++job.exhausted_task_count;
-  fail_task(state, job, task, job.get_row(task),
+  TaskRow row = job.get_row(task);
+  row.failure_count = job.graph->get_settings(task).retries + 1;  // A restart counts the exhausted tasks by this.
+  fail_task(state, job, task, row,
             fmt::format("it does not fit on a worker's disk: it needs {} for its inputs and more than {} for its "
                         "outputs, and the largest disk limit is {}. Raise --disk-limit if the task is right",
                         format_size(count_input_bytes(job, task)), format_size(job.tasks[task].min_disk_bytes),

@@ -101,8 +101,14 @@ void check_idle_worker(State& state, WorkerEntry& worker) {
 void start_drain(State& state, WorkerEntry& worker, std::optional<uint64_t> kill_after_ms) {
   if (kill_after_ms) {
     constexpr uint64_t kMaxDelayMs = uint64_t{1} << 40;  // Keeps the deadline from overflowing.
-    const TimeUs deadline = state.now + static_cast<TimeUs>(std::min(*kill_after_ms, kMaxDelayMs)) * kMillisecond + 1;
-    if (worker.drain_deadline == 0 || deadline < worker.drain_deadline) worker.drain_deadline = deadline;
+    const auto delay_ms = static_cast<int64_t>(std::min(*kill_after_ms, kMaxDelayMs));
+    const TimeUs deadline = state.now + delay_ms * kMillisecond + 1;
+    if (worker.drain_deadline == 0 || deadline < worker.drain_deadline) {
+      worker.drain_deadline = deadline;
+      update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
+        record.set_drain_deadline_unix_ms(state.unix_ms + delay_ms);
+      });
+    }
   }
   if (worker.record.is_draining()) return;
   state.log_line(fmt::format("worker {} is draining", worker.get_name()));

@@ -223,6 +223,7 @@ absl::Status restore_jobs(State& state, const GraphLoader& load_graph) {
     job->plan = loaded.plan;
     derive_job(*job);
     activate_job(state, *job);
+    if (job->totals.has_attached_client()) await_attached_client(state, *job);
   }
   return absl::OkStatus();
 }

@@ -19,6 +19,7 @@ struct SchedulerMetrics {
   uint64_t eviction_count = 0;
   uint64_t moved_task_count = 0;
   uint64_t lost_worker_count = 0;
+  uint64_t crashed_worker_count = 0;  // Restarted before they were declared lost.
   uint64_t digest_mismatch_count = 0;
   uint64_t lookup_count = 0;  // Table entries that placement and the worklists examined.
 

@@ -284,6 +284,8 @@ void restore_sessions(State& state) {
         record.set_max_journal_position(state.outbox.get_position());
       });
     }
+    if (const int64_t deadline_ms = worker->record.drain_deadline_unix_ms(); deadline_ms != 0)
+      worker->drain_deadline = state.now + std::max<int64_t>(0, deadline_ms - state.unix_ms) * kMillisecond + 1;
     worker->last_heard_at = state.now;
     worker->is_ready_pending = worker->record.has_long_handshake();
     if (worker->record.is_live()) set_session(state, *worker, SessionState::kAwaited);
@@ -314,7 +316,13 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
     worker.last_heartbeat = {};
     discard_syncing_outputs(state, worker);
   }
+  // A worker that restarts together with the scheduler has not crashed, but its drain is incomplete all the same.
+  const bool has_crashed =
+      is_restarted && worker.is_live() && (worker.session != SessionState::kAwaited || worker.record.is_draining());
+  state.metrics.crashed_worker_count += has_crashed ? 1 : 0;
   update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
+    record.set_loss_count(record.loss_count() + (has_crashed ? 1 : 0));
+    if (is_restarted) record.clear_drain_deadline_unix_ms();
     record.set_incarnation(hello.incarnation());
     record.set_lock_id(hello.lock_id());
     record.set_max_journal_position(0);

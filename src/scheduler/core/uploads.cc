@@ -114,13 +114,21 @@ void reopen_lost_upload(State& state, Job& job, ObjectIndex object) {
   }
 }
 
+void await_attached_client(const State& state, Job& job) { job.uploads.attached_until = state.now + kUploadTimeoutUs; }
+
 void handle_upload(State& state, Job& job, ConnectionId connection, const pb::UploadRequest& request,
                    pb::ClientReply* reply) {
   if (!request.submit_error().empty()) abort_submit(state, job, request.submit_error());
   if (!job.totals.submit_error().empty()) return;
   JobUploads& uploads = job.uploads;
   uploads.last_request_at = state.now;
-  if (request.stays_attached()) uploads.attached_until = state.now + kUploadTimeoutUs;
+  if (request.stays_attached()) {
+    await_attached_client(state, job);
+    if (!job.totals.has_attached_client()) {
+      state.change_totals(job).set_has_attached_client(true);
+      record_changed_totals(state);
+    }
+  }
   for (const pb::UnavailableUpload& upload : request.unavailable()) {
     if (!uploads.in_flight.contains(upload.object())) continue;
     uploads.unavailable[upload.object()] = upload.cause();

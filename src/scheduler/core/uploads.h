@@ -17,5 +17,7 @@ void cancel_push(State& state, Job& job, ObjectIndex object);
 void check_submitter(State& state, Job& job);
 // Sets `unsaved_file_count` and `upload_error`. With `is_ending`, the unsaved files will never be uploaded.
 void summarize_uploads(const Job& job, bool is_ending, pb::JobStatus* status);
+// Gives the job's attached client its whole timeout from now on, before a lost input file fails its readers.
+void await_attached_client(const State& state, Job& job);
 
 }  // namespace handoff
