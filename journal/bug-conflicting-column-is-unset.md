@@ -16,3 +16,6 @@ default allows for no value, but never for several. A column named `UID` no long
 
 **Cost.** `$NAME` in another language's text can be refused wrongly; `env.NAME = ""` overrides the column. A script file
 that reads the variable is still not seen.
+
+**A second tester, also a model,** found assignments that counted as uses: `for (( lane = 1`, a loop inside `sh -c
+'...'`, and `lane=1 bam=$lane.bam`. They are recognized now.

@@ -12,3 +12,7 @@ barcode got the file of a row without one.
 **Test.** `TaskInputsTest.JoinDoesNotDependOnOrderOfSheets` and `TaskInputsTest.EmptyKeysDoNotMatchEachOther`.
 
 **Cost.** Rows with an empty key need `partial = true` on the other sheet.
+
+**A second tester, also a model,** showed that this rule alone gave a sample without a kit every kit of its site. A row
+now takes a column that it lacks only from a partner whose key includes the one under which that column is missing
+(`SampleThatPartialSheetLacksGetsNoValueOfOtherSamples`).

@@ -11,4 +11,7 @@ placeholders, unless the lookup is a reverse one.
 
 **Test.** `TaskInputsTest.CellInOptionalOutputNameMustNameAnOutput`.
 
-**Cost.** A job whose optional input names a fixed output that does not exist for some cells is now refused.
+**Cost.** None. If the producer spells all of its outputs out, a misspelled cell cannot be told from an absent file.
+
+**Tried first.** Refusing those too. A second tester, also a model, showed that this refused `panel/{status}.pon` beside the
+only output `tumor.pon`.

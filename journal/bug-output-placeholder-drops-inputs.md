@@ -21,3 +21,7 @@ resume recomputes them.
 **Tried first.** On paper, semi-joining on every placeholder of the input. That silently drops `{control}.fq`, whose
 column is not the one that the producer declares its outputs over, so only a pattern that fits a declared one takes
 part.
+
+**A second tester, also a model,** showed that `{sample}.bam` still omitted a file that the producer declares as
+`{normal}.bam`. If a second pattern can give the name, each name is looked up
+(`OutputOfAnotherPatternOrWithFixedNameIsFound`).

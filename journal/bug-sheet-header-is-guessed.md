@@ -21,3 +21,9 @@ after.
 empty cells. The rows are held twice while a sheet is read.
 
 **Tried first.** Refusing every sheet of which the job names no column. That broke jobs with a harmless unused sheet.
+
+**A second tester, also a model,** showed three flaws of the first version. It took any extra physical line for an empty
+row below a title, and any row with a space and an empty cell for a title; both dropped sorted rows again. A number made
+an appended header data. It also refused ordinary sheets: a comment that names one column competed with the header, and
+`first,treatment,control` counted as a header. A reading now loses to one with more of its known columns. All are cases
+of the same tests.

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import re
 import signal
 import subprocess
 import tempfile
@@ -84,29 +85,29 @@ def _format_option(name: str, value: object) -> list[str]:
     return [] if value is None else [name, str(value)]
 
 
-def _format_toml_value(value: object, has_placeholders: bool = False) -> str:
+def _format_toml_value(value: object, key: list[str], is_toml_job: bool) -> str:
+    """`key` has the parts of the value's key. A path stands for one file: it is neither shell text nor a pattern."""
+    if len(key) == 3 and key[0] == "tasks" and key[2] in ("command", "wrapper"):
+        value = _to_argument_list(value)
     if isinstance(value, Mapping):
         members = (
-            f"{_format_toml_value(name)} = {_format_toml_value(member, has_placeholders)}"
+            f"{json.dumps(name, ensure_ascii=False)} = {_format_toml_value(member, [*key, name], is_toml_job)}"
             for name, member in value.items()
         )
         return "{" + ", ".join(members) + "}"
     if isinstance(value, (list, tuple)):
-        return "[" + ", ".join(map(_format_toml_value, value)) + "]"
+        return "[" + ", ".join(_format_toml_value(element, [*key, ""], is_toml_job) for element in value) + "]"
     if isinstance(value, os.PathLike):
         value = str(_to_absolute_path(value))
-        if has_placeholders:
+        if key[0] == "files" and is_toml_job:
             value = value.replace("{", "{{").replace("}", "}}")
     return json.dumps(value, ensure_ascii=False)
 
 
 def _format_override(job_path: Path, key: str, value: object) -> str:
-    """A path stands for one file: it is neither shell text nor a pattern."""
-    parts = [part.strip(" \"'") for part in key.split(".")]
-    if parts[0] == "tasks" and parts[-1] in ("command", "wrapper") and parts[-2] != "env":
-        value = _to_argument_list(value)
-    has_placeholders = parts[0] == "files" and job_path.suffix.lower() not in (".jsonl", ".ndjson", ".json")
-    return f"--set={key}={_format_toml_value(value, has_placeholders)}"
+    parts = [part.strip("\"'") for part in re.findall(r""""[^"]*"|'[^']*'|[^.\s]+""", key)] or [""]
+    is_toml_job = job_path.suffix.lower() not in (".jsonl", ".ndjson", ".json")
+    return f"--set={key}={_format_toml_value(value, parts, is_toml_job)}"
 
 
 def _format_job_options(job_path: Path, overrides: Mapping[str, object] | None, only: str | Iterable[str]) -> list[str]:

@@ -176,6 +176,8 @@ class CommandLine {
       std::erase(unknown_arguments, "--");
       if (error.get_exit_code() != 0 && !unknown_arguments.empty()) {
         print_notice(describe_unknown_argument(unknown_arguments[0]));
+        if (std::count(arguments, arguments + argument_count, std::string_view("--array")) > 0)
+          print_notice("with --array, put -- before the command");
         return kExitInvalid;
       }
       return app_.exit(error) == 0 ? kExitSuccess : kExitInvalid;

@@ -12,33 +12,52 @@
 namespace handoff {
 namespace {
 
-// Returns the rows of `relation` by the subset of `axes` for which they have a value.
-std::map<AxisList, std::vector<size_t>> group_by_present_axes(const Relation& relation, const AxisList& axes) {
-  const std::vector<uint32_t> columns = relation.find_columns(axes);
+// Returns the rows of `relation` by the axes for which they have a value. A row lacks those of a sheet in which it has
+// no partner.
+std::map<AxisList, std::vector<size_t>> group_by_present_axes(const Relation& relation) {
   std::map<AxisList, std::vector<size_t>> groups;
   AxisList present_axes;
   for (size_t row = 0; row < relation.get_row_count(); ++row) {
     present_axes.clear();
-    for (size_t index = 0; index < axes.size(); ++index) {
-      if (relation.get_cells(row)[columns[index]] != kNoValue) present_axes.push_back(axes[index]);
+    for (size_t column = 0; column < relation.axes.size(); ++column) {
+      if (relation.get_cells(row)[column] != kNoValue) present_axes.push_back(relation.axes[column]);
     }
     groups[present_axes].push_back(row);
   }
   return groups;
 }
 
+AxisList intersect_axes(AxisList axes, const AxisList& others) {
+  std::erase_if(axes, [&](AxisId axis) { return !contains_axis(others, axis); });
+  return axes;
+}
+
+// Whether rows of `relation` with `present_axes` may take the `shared_axes` that they lack from a partner with the same
+// `key_axes`. That key must include the one under which such a column is missing: a sample without a kit may get its
+// kit from another sheet of samples, but not every kit of its site.
+bool can_complete_rows(const Relation& relation, const AxisList& present_axes, const AxisList& shared_axes,
+                       const AxisList& key_axes) {
+  return std::ranges::all_of(shared_axes, [&](AxisId axis) {
+    return contains_axis(present_axes, axis) || std::ranges::any_of(relation.sheet_axes, [&](const AxisList& sheet) {
+             const AxisList missing_key = intersect_axes(sheet, present_axes);
+             return contains_axis(sheet, axis) && !missing_key.empty() &&
+                    intersect_axes(missing_key, key_axes) == missing_key;
+           });
+  });
+}
+
 // Returns for each row of `left` its partners in `right`, in ascending order. Partners agree on each of `shared_axes`
-// that both have, and one of those cells is not empty. A row lacks the axes of a sheet in which it has no partner.
+// that both have, and one of those cells is not empty.
 std::vector<std::vector<size_t>> match_rows(const Relation& left, const Relation& right, const AxisList& shared_axes) {
   std::vector<std::vector<size_t>> matches(left.get_row_count());
   uint64_t match_count = 0;
-  const auto right_groups = group_by_present_axes(right, shared_axes);
-  for (const auto& [left_axes, left_rows] : group_by_present_axes(left, shared_axes)) {
+  const auto right_groups = group_by_present_axes(right);
+  for (const auto& [left_axes, left_rows] : group_by_present_axes(left)) {
     for (const auto& [right_axes, right_rows] : right_groups) {
-      AxisList key_axes;
-      for (const AxisId axis : left_axes) {
-        if (contains_axis(right_axes, axis)) key_axes.push_back(axis);
-      }
+      const AxisList key_axes = intersect_axes(left_axes, right_axes);
+      if (!can_complete_rows(left, left_axes, shared_axes, key_axes) ||
+          !can_complete_rows(right, right_axes, shared_axes, key_axes))
+        continue;
       const auto left_key = left.find_columns(key_axes);
       const auto right_key = right.find_columns(key_axes);
       TupleMap<std::vector<size_t>> rows_by_key;
@@ -60,7 +79,8 @@ std::vector<std::vector<size_t>> match_rows(const Relation& left, const Relation
 }
 
 Relation join_relations(const Relation& left, const Relation& right) {
-  Relation joined{left.axes};
+  Relation joined{.axes = left.axes, .sheet_axes = left.sheet_axes};
+  std::ranges::copy(right.sheet_axes, std::back_inserter(joined.sheet_axes));
   AxisList shared_axes;
   for (const AxisId axis : right.axes) (contains_axis(left.axes, axis) ? shared_axes : joined.axes).push_back(axis);
   const auto right_columns = joined.find_columns(right.axes);
@@ -207,6 +227,7 @@ void AxisSpace::add_table(AxisTable table) {
   }
   check_limit(axes_.size(), kMaxSheetColumnCount, "axes and table columns");
   index_rows(table, relation);
+  relation.sheet_axes = {relation.axes};
   tables_.emplace_back(std::move(table), relation);
   for (const size_t index : joined_relations) relation = join_relations(std::exchange(relations_[index], {}), relation);
   for (const AxisId axis : relation.axes) axes_[axis].relation = relations_.size();

@@ -53,7 +53,8 @@ using RowFilter = std::vector<RowCondition>;
 // Rows of values for some axes.
 struct Relation {
   AxisList axes;
-  std::vector<StringId> cells;  // By row. kNoValue where a row of one table has no match in another.
+  std::vector<StringId> cells;       // By row. kNoValue where a row of one table has no match in another.
+  std::vector<AxisList> sheet_axes;  // Of the tables that it joins.
 
   size_t get_row_count() const { return cells.size() / axes.size(); }
   std::span<const StringId> get_cells(size_t row) const {
@@ -166,6 +167,7 @@ class RowGroups {
   bool has_group(const Assignment& assignment) const {
     return group_rows_.contains(select_values(assignment, key_axes_));
   }
+  const AxisList& get_key_axes() const { return key_axes_; }
   // Removes those of `rows` of `relation` whose key has no group.
   void remove_other_rows(const Relation& relation, std::vector<uint32_t>* rows) const;
   // Sets each axis of the relation to the value on which the rows of the assignment's group agree, to kNoValue if they

@@ -23,17 +23,32 @@ struct MatchContext {
 
 enum class ProducerKind { kTasks, kNamedFile, kAnyFile };
 
-// Whether the placeholders of `input` are those over which `producer` declares these outputs, as in {sample}.fq, and
-// not references to them, as in {control}.fq.
-bool matches_declared_pattern(const NamePattern& input, const ExpandedArray& producer) {
-  if (input.get_axes().empty()) return false;
-  return std::ranges::any_of(producer.output_patterns, [&](const NamePattern& output) {
+// How the placeholders of an input's output name relate to the outputs that its producer declares.
+enum class PatternKind {
+  kReference,  // They name outputs that are declared over other columns, as {control}.fq does for {sample}.fq.
+  kDeclared,   // The producer declares these outputs over them.
+  kBoth,       // It does, and another of its outputs may have such a name too.
+};
+
+PatternKind classify_pattern(const NamePattern& input, const ExpandedArray& producer) {
+  bool is_declared = false;
+  bool is_reference = false;
+  for (const NamePattern& output : producer.output_patterns) {
+    const std::string& input_prefix = input.get_parts()[0].first;
+    const std::string& input_suffix = input.get_suffix();
+    const std::string& prefix = output.get_parts().empty() ? output.get_suffix() : output.get_parts()[0].first;
+    const std::string& suffix = output.get_suffix();
+    // Either may have fixed text where the other has a placeholder.
+    const bool is_narrower = input_prefix.starts_with(prefix) && input_suffix.ends_with(suffix);
     const AxisList axes = concatenate_axes(producer.axes, output.get_axes());
-    if (output.get_axes().empty() || concatenate_axes(axes, input.get_axes()) != axes) return false;
-    // The input may have fixed text where the output has a further placeholder.
-    return input.get_parts()[0].first.starts_with(output.get_parts()[0].first) &&
-           input.get_suffix().ends_with(output.get_suffix());
-  });
+    if (is_narrower && !output.get_axes().empty() && concatenate_axes(axes, input.get_axes()) == axes) {
+      is_declared = true;
+    } else {
+      is_reference |= (input_prefix.starts_with(prefix) || prefix.starts_with(input_prefix)) &&
+                      (input_suffix.ends_with(suffix) || suffix.ends_with(input_suffix));
+    }
+  }
+  return !is_declared ? PatternKind::kReference : is_reference ? PatternKind::kBoth : PatternKind::kDeclared;
 }
 
 // One InputElement, for one producer. A match has two steps: the consumer's axes select the placeholders of the
@@ -67,8 +82,7 @@ class InputMatcher {
     scope_ = find_input_scope(context.consumer, element, target_axes_, brackets, space);
     bound_axes_ = concatenate_axes(binding_axes, scope_.matched_axes);
     placeholder_selection_.emplace(space, context.consumer.axes, placeholders_, context.consumer.filter);
-    const bool is_declared_pattern = output_ && matches_declared_pattern(*output_, producer);
-    if (!is_file() && !producer.filter.empty()) add_declared_rows(is_declared_pattern ? target_axes_ : producer.axes);
+    if (!is_file() && !producer.filter.empty()) apply_producer_filter();
     producer_selection_.emplace(space, bound_axes_, target_axes_, scope_.filter, &declared_rows_);
     for (const AxisId axis : binding_axes) {
       if (space.select_related(binding_axes, {axis})[0] == axis)
@@ -162,15 +176,24 @@ class InputMatcher {
   }
 
  private:
-  // The producer's `where` decides which values of `axes` have an object. It does not restrict the consumer's rows.
-  void add_declared_rows(const AxisList& axes) {
-    const AxisSpace& space = context_.space;
+  // Returns, for each table of `axes`, the values of those axes in the rows that meet the producer's `where`.
+  std::vector<RowGroups> group_declared_rows(const AxisList& axes) const {
+    std::vector<RowGroups> groups;
     for (const AxisId axis : axes) {
-      const AxisList table_axes = space.select_related(axes, {axis});
-      if (table_axes[0] != axis) continue;
-      const auto is_bound = [&](AxisId other) { return contains_axis(bound_axes_, other); };
-      (std::ranges::all_of(table_axes, is_bound) ? bound_rows_ : declared_rows_)
-          .emplace_back(space, table_axes, producer_.filter);
+      const AxisList table_axes = context_.space.select_related(axes, {axis});
+      if (table_axes[0] == axis) groups.emplace_back(context_.space, table_axes, producer_.filter);
+    }
+    return groups;
+  }
+
+  // The producer's `where` decides which objects exist. It does not restrict the consumer's rows.
+  void apply_producer_filter() {
+    const bool has_placeholder = output_ && !output_->get_axes().empty();
+    const PatternKind kind = has_placeholder ? classify_pattern(*output_, producer_) : PatternKind::kReference;
+    if (kind == PatternKind::kBoth) expected_rows_ = group_declared_rows(target_axes_);
+    for (RowGroups& rows : group_declared_rows(kind == PatternKind::kDeclared ? target_axes_ : producer_.axes)) {
+      const auto is_bound = [&](AxisId axis) { return contains_axis(bound_axes_, axis); };
+      (std::ranges::all_of(rows.get_key_axes(), is_bound) ? bound_rows_ : declared_rows_).push_back(std::move(rows));
     }
   }
 
@@ -237,7 +260,9 @@ class InputMatcher {
   // Checks the placeholders of an optional output name that the matched producer does not have.
   void check_output_references(const Assignment& assignment) {
     const AxisList& columns = output_->get_axes();
-    if (std::ranges::count(select_values(assignment, columns), kEmptyString) > 0) return;
+    // Without a placeholder in its outputs, the producer has no list of the values that are valid.
+    if (producer_.output_axes.empty() || std::ranges::count(select_values(assignment, columns), kEmptyString) > 0)
+      return;
     const AxisList keys = concatenate_axes(producer_.axes, producer_.output_axes);
     for (const AxisId column : columns) {
       const auto is_valid_key = [&](AxisId key) { return is_valid_reference(column, assignment[column], key); };
@@ -263,8 +288,7 @@ class InputMatcher {
     const auto match_producer = [&] {
       if (const auto entry = producer_.tasks.find(select_values(*assignment, producer_.axes));
           entry != producer_.tasks.end()) {
-        is_matched = true;
-        match_outputs(entry->second, *assignment, function);
+        is_matched |= match_outputs(entry->second, *assignment, function);
       } else if (is_file()) {
         is_matched = true;
         if (kind_ == ProducerKind::kNamedFile && !element_.is_optional) reject_empty_cell(task, *assignment);
@@ -290,8 +314,9 @@ class InputMatcher {
                axes.empty() ? "" : " with ", format_assignment(axes, *assignment, context_.space, data), hint);
   }
 
+  // Returns whether there is one.
   template <typename Function>
-  void match_outputs(TaskIndex producer, const Assignment& assignment, const Function& function) {
+  bool match_outputs(TaskIndex producer, const Assignment& assignment, const Function& function) {
     const GraphBuilder& builder = context_.builder;
     if (!output_) {
       const uint32_t output_count = builder.get_declared_output_count(producer);
@@ -299,17 +324,21 @@ class InputMatcher {
         reject_job("task {} has no outputs", quote_text(builder.get_data().get_task_name(producer)));
       for (uint32_t index = 0; index < output_count; ++index)
         function(producer, builder.get_first_output(producer) + index);
-      return;
+      return true;
     }
     output_->render_text(assignment, builder.get_data(), &text_);
     if (const std::optional<ObjectIndex> object = builder.find_output(producer, text_)) {
       has_found_output_ = true;
-      return function(producer, *object);
+      function(producer, *object);
+      return true;
     }
+    if (!std::ranges::all_of(expected_rows_, [&](const RowGroups& rows) { return rows.has_group(assignment); }))
+      return false;
     if (!element_.is_optional || output_->get_axes().empty())
       reject_job("unknown input: {}", builder.describe_missing_output(producer, text_));
     check_output_references(assignment);
     if (missing_output_.empty()) missing_output_ = builder.describe_missing_output(producer, text_);
+    return false;
   }
 
   [[noreturn]] void reject_empty_cell(TaskIndex task, const Assignment& assignment) const {
@@ -335,6 +364,7 @@ class InputMatcher {
   // These must have the bound values. A Selection does not look at a table in which all target axes are bound.
   std::vector<RowGroups> bound_rows_;
   std::vector<RowGroups> declared_rows_;  // The other tables in which the producer's `where` applies.
+  std::vector<RowGroups> expected_rows_;  // With PatternKind::kBoth, a name that these lack need not exist.
   std::map<AxisId, RowGroups> rows_by_value_;
   std::map<std::pair<AxisId, AxisId>, bool> is_reference_by_columns_;
   std::map<AxisId, bool> has_known_value_;  // By the axis of a binding.

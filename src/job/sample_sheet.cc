@@ -19,7 +19,7 @@ namespace {
 size_t count_known_names(const SheetRow& row, const std::set<std::string>& known_columns) {
   const auto is_separator = [](char character) { return kSheetSeparators.find(character) != std::string_view::npos; };
   return std::ranges::count_if(row.cells, [&](const std::string& cell) {
-    return !cell.empty() && !is_separator(cell.front()) && !is_separator(cell.back()) &&
+    return !cell.empty() && !is_separator(cell.front()) && !is_separator(cell.back()) && cell.find('\t') == cell.npos &&
            known_columns.contains(normalize_axis_name(cell));
   });
 }
@@ -78,7 +78,7 @@ class SheetReader {
                              names_.insert({spellings_[position], normalize_axis_name(header_.cells[position])});
                            for (size_t index = 0; index < rows_above_.size(); ++index) {
                              line = rows_above_[index].line;
-                             check_title(rows_above_[index], rows_above_.size() - index);
+                             check_title(rows_above_[index], is_set_apart(index));
                            }
                            SampleSheet sheet{select_cells(header_, positions_)};
                            width_ = header_.cells.size();
@@ -114,9 +114,16 @@ class SheetReader {
     return has_space(row) && std::ranges::none_of(rows_below_, is_value_with_space);
   }
 
+  // Whether an empty row lies between that row and the header. Sorting leaves none there, but some files have one after
+  // every row.
+  bool is_set_apart(size_t index) const {
+    const auto follows_empty_row = &SheetRow::follows_empty_row;
+    return (header_.follows_empty_row || std::ranges::any_of(rows_above_.subspan(index + 1), follows_empty_row)) &&
+           !std::ranges::all_of(rows_below_, follows_empty_row);
+  }
+
   // Rejects a row above the header that can be data, as in a sheet that was sorted with its header, or the real header.
-  // `distance` counts the non-empty rows from `row` to the header.
-  void check_title(const SheetRow& row, size_t distance) const {
+  void check_title(const SheetRow& row, bool is_above_empty_row) const {
     const std::string& text = *std::ranges::find_if_not(row.cells, &std::string::empty);
     if (text.starts_with('#') || text.starts_with("sep=") || text.ends_with(':')) return;
     const size_t filled_count = count_filled_cells(row);
@@ -125,10 +132,9 @@ class SheetReader {
         filled_count >= positions_.size() && name_count > 0 && name_count >= count_known_names(header_, known_columns_);
     if (!may_be_header) {
       if (!fits_header(row)) return;
-      // A spreadsheet pads a title with empty cells. Sorting leaves no empty row between the data and the header.
-      const bool is_set_apart = header_.line - row.line > distance;
-      if (filled_count < positions_.size() && is_set_apart) return;
-      if ((filled_count < positions_.size() || filled_count == 1) && starts_with_phrase(row)) return;
+      // A spreadsheet pads a title with empty cells.
+      if (filled_count < positions_.size() && is_above_empty_row) return;
+      if (filled_count == 1 && starts_with_phrase(row)) return;
     }
     reject_job(
         "the row that starts with {} is above the header on line {}, so it may be a title or data; move it below "
@@ -146,15 +152,21 @@ class SheetReader {
       }
       return true;
     }
-    const size_t name_count =
-        std::ranges::count_if(cells, [&](const std::string& cell) { return names_.contains(cell); });
-    if (name_count == 0 || is_comment(row)) return false;
+    std::set<std::string_view> names;
+    bool has_moved_name = false;
+    for (size_t position = 0; position < cells.size(); ++position) {
+      if (!names_.contains(cells[position])) continue;
+      names.insert(cells[position]);
+      has_moved_name |= position >= spellings_.size() || cells[position] != spellings_[position];
+    }
+    if (names.empty() || is_comment(row)) return false;
     if (std::ranges::is_permutation(cells, spellings_))
       reject_job("the row repeats the header in another order; give all rows the same order of columns");
+    // A value may equal the name of its column, as "control" often does, or of one other column.
     const size_t key = positions_[0];
     const bool has_key_name = key < cells.size() && cells[key] == normalize_axis_name(header_.cells[key]);
-    if (has_number(row) || !(has_key_name || (name_count > 1 && 2 * name_count >= count_filled_cells(row))))
-      return false;
+    const bool has_mostly_names = names.size() > 1 && 2 * names.size() >= count_filled_cells(row);
+    if (!(has_key_name && !has_number(row)) && !(has_mostly_names && (has_key_name || has_moved_name))) return false;
     reject_job(
         "the row has names of the header on line {}, so it may be data or another header; give all rows one header, or "
         "rename those columns",
@@ -201,6 +213,22 @@ bool has_same_cells(const SampleSheet& left, const SampleSheet& right) {
          std::ranges::equal(left.rows, right.rows, {}, &SheetRow::cells, &SheetRow::cells);
 }
 
+// Whether `sheet` reads a comment or a title as its header, given that `other` is valid too: it has only some of the
+// known columns of `other`, or splits no line although `other` does.
+bool is_inferior(const SampleSheet& sheet, const SampleSheet& other, const std::set<std::string>& known_columns) {
+  const auto list_known_names = [&](const SheetRow& header) {
+    std::set<std::string> names;
+    for (const std::string& cell : header.cells) {
+      if (known_columns.contains(normalize_axis_name(cell))) names.insert(normalize_axis_name(cell));
+    }
+    return names;
+  };
+  const std::set<std::string> names = list_known_names(sheet.header);
+  const std::set<std::string> other_names = list_known_names(other.header);
+  return (names != other_names && std::ranges::includes(other_names, names)) ||
+         (sheet.header.cells.size() == 1 && other.header.cells.size() > 1);
+}
+
 std::string describe_layout(const Layout& layout) {
   return fmt::format("on line {} with the separator {}", layout.header_line, quote_text({&layout.separator, 1}));
 }
@@ -241,16 +269,18 @@ SampleSheet parse_sample_sheet(std::string_view text, const std::string& path,
   for (const Layout& layout : layouts) {
     SampleSheet sheet;
     try {
-      std::vector<SheetRow>& rows = rows_by_separator[layout.separator];
-      if (rows.empty()) rows = parse_all_rows(text, layout.separator, path);
+      const auto [entry, is_new] = rows_by_separator.try_emplace(layout.separator);
+      std::vector<SheetRow>& rows = entry->second;
+      if (is_new) rows = parse_all_rows(text, layout.separator, path);
+      if (rows.empty()) continue;  // The quotes are invalid with this separator.
       sheet = SheetReader(rows, layout.header_index, known_columns, path).read_sheet();
     } catch (JobError& error) {
       if (!first_error) first_error = std::move(error);
       continue;
     }
-    if (!reading) {
+    if (!reading || is_inferior(reading->second, sheet, known_columns)) {
       reading.emplace(layout, std::move(sheet));
-    } else if (!has_same_cells(reading->second, sheet)) {
+    } else if (!has_same_cells(reading->second, sheet) && !is_inferior(sheet, reading->second, known_columns)) {
       reject_at(format_location(path, std::min(reading->first.header_line, layout.header_line)),
                 "the header may be {} or {}; make the header the first line, without \"#\"",
                 describe_layout(reading->first), describe_layout(layout));

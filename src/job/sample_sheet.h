@@ -13,6 +13,7 @@ namespace handoff {
 struct SheetRow {
   uint32_t line = 0;
   std::vector<std::string> cells;  // Trimmed UTF-8 text.
+  bool follows_empty_row = false;
 };
 
 // Has at least one row, and every row has one cell per column. Columns without a name are left out.

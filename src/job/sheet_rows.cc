@@ -51,8 +51,9 @@ class RowParser {
         return "double quotes join this line and the next into one row, but each may also be a row of its own; replace "
                "a ditto mark with its value, or remove the line break from the cell";
       }
-      if (count_filled_cells(row_) > 0) rows_.push_back(std::move(row_));
-      row_ = {};
+      const bool is_empty = count_filled_cells(row_) == 0;
+      if (!is_empty) rows_.push_back(std::move(row_));
+      row_ = {.follows_empty_row = is_empty};
     }
     return parser_.quoted != 0 ? kUnbalancedQuote : nullptr;
   }

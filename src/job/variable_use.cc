@@ -42,15 +42,26 @@ bool is_one_of(const std::string& word, std::initializer_list<std::string_view> 
 // Whether the word between `before` and `after` gets a value that does not depend on its inherited one.
 bool is_assignment(std::string_view before, std::string_view name, std::string_view after) {
   before.remove_prefix(before.size() - std::min(before.size(), kMaxCommandPrefixBytes));
-  const std::string prefix(before.substr(before.find_last_of(kCommandSeparators) + 1));
+  std::string prefix(before.substr(before.find_last_of(kCommandSeparators) + 1));
+  // The quoted text after `sh -c` starts a command.
+  for (const std::string_view start : {"-c '"sv, "-c \""sv}) {
+    if (const size_t position = prefix.rfind(start); position != prefix.npos) prefix.erase(0, position + start.size());
+  }
   if (!prefix.empty() && !absl::ascii_isblank(prefix.back())) return false;
+  const bool is_arithmetic = before.substr(0, before.size() - prefix.size()).ends_with("((");
+  if (is_arithmetic && after.starts_with(" = ")) after.remove_prefix(1);
   std::vector<std::string> words = absl::StrSplit(prefix, absl::ByAnyChar(" \t"), absl::SkipEmpty());
   std::erase_if(words, [](const std::string& word) {
     return word.find('=') != word.npos || is_one_of(word, {"do", "then", "else", "if", "while", "until", "!", "{"});
   });
 
+  // An assigned value without quotes or parentheses ends at a blank.
+  std::string_view value = after.substr(0, after.find_first_of("\0\n;&"sv));
+  if (const size_t end = value.find_first_of(" \t\"'(`{");
+      after.starts_with('=') && end != value.npos && absl::ascii_isblank(value[end]))
+    value = value.substr(0, end);
   bool reads_own_value = false;
-  for_each_occurrence(after.substr(0, after.find_first_of("\0\n;&"sv)), name,
+  for_each_occurrence(value, name,
                       [&](std::string_view text, std::string_view) { return !(reads_own_value = is_expansion(text)); });
   if (!words.empty() && is_one_of(words.back(), {"for", "select"})) return !reads_own_value;
   if (after.starts_with('=')) {

@@ -48,6 +48,9 @@ def test_python_paths_stay_paths(cluster: Cluster, tmp_path: Path, results: Path
     )
     client.run_job(job_file, tmp_path / "second", overrides={"files.f": program, "tasks.step.command": program})
     assert read_tree(tmp_path / "second") == {"step/o": "aligned\n"}
+    step = {"command": program, "outputs": "o", "results": "o"}
+    client.run_job(job_file, tmp_path / "third", overrides={"files": {}, "tasks.step": step})
+    assert read_tree(tmp_path / "third") == {"step/o": "aligned\n"}
 
 
 def test_python_refuses_to_run_without_exit_codes(tmp_path: Path) -> None:

@@ -33,18 +33,21 @@ TEST_F(SheetReadingTest, ReadsTheOnlyValidHeader) {
            "# Only the \"good\" samples\nsample,sex\nS1,F\nS2,M\n",
            "# Plates,\"5 or 6\nsample,sex\nS1,F\n# second batch,\nS2,M\n",
            "[Header],\nDescription,4\" plate\n[Data],\nsample,sex\nS1,F\nS2,M\n",
+           "# sample\nsample\tsex\nS1\tF\nS2\tM\n",
            "Cohort,\n,\nsample,sex\nS1,F\nS2,M\n",
            "Cohort of May,,\nsample,sex,\nS1,F,\nS2,M\n",
        }) {
     EXPECT_EQ(read_variables(sheet), "sample=S1 sex=F / sample=S2 sex=M") << sheet;
   }
-  for (const char* sheet : {"sample;;\r\nS1;;\r\nS2;;\r\n;;\r\n", ";sample\n0;S1\n1;S2\n", "sample\nS1,\nS2\n"})
+  for (const char* sheet : {"sample;;\r\nS1;;\r\nS2;;\r\n;;\r\n", ";sample\n0;S1\n1;S2\n", "#\tsample\n1\tS1\n2\tS2\n",
+                            "sample\nS1,\nS2\n"})
     EXPECT_EQ(read_variables(sheet), "sample=S1 / sample=S2") << sheet;
 }
 
 TEST_F(SheetReadingTest, KeepsValuesThatResembleSyntax) {
   EXPECT_EQ(read_variables("sample,type\nS1,sample\nS2,4\" plate\n"),
             "sample=S1 type=sample / sample=S2 type=4\" plate");
+  EXPECT_EQ(read_variables("sample,case,control\nS1,case,control\n"), "sample=S1 case=case control=control");
   EXPECT_EQ(read_variables("sample,tumor,status\nS1,T1,tumor\n"), "sample=S1 tumor=T1 status=tumor");
   EXPECT_EQ(read_variables("sample,note,n\nS1,\"a\nb\",1\n"), "sample=S1 note=a\nb n=1");
 }
@@ -64,6 +67,10 @@ TEST_F(SheetReadingTest, NamesTheLineThatPreventsOneReading) {
       {"N1,\nN2,\nsample,control\nT1,N1\n", "s.csv:1: the row that starts with \"N1\" is above the header"},
       {"sample\tnote\tfq\nS1\ta\t1.fq\nS2\t\"\t2.fq\nS3\t\"\t3.fq\n", "s.csv:3: double quotes join this line"},
       {"sample,tumor,normal,note\nP1,T,N,\nsample,normal,tumor,comment\nP2,N,T,\n", "s.csv:3: the row has names of"},
+      {"N1,,\"a\nb\"\nsample,control,note\nT1,N1,c\n", "s.csv:1: the row that starts with \"N1\" is above"},
+      {"N1,\r\r\nsample,control\r\r\nT1,N1\r\r\n", "s.csv:1: the row that starts with \"N1\" is above"},
+      {"Control pool,,blood\nsample,control,tissue\nT1,N1,lung\n", "s.csv:1: the row that starts with"},
+      {"sample,tumor,normal,2023\nP1,T,N,a\nsample,normal,tumor,2024\nP2,N,T,b\n", "s.csv:3: the row has names of"},
       {"sample,note\nS1,\n#1,\nS2,\n", "s.csv:3: the row starts with \"#1\""},
       {"#sample,type\nS1,sample\nS2,control\n", "s.csv:1: the header may be on line"},
   };

@@ -133,7 +133,8 @@ TEST_F(TaskInputsTest, AnyExpansionOfColumnWithSeveralValuesIsRefused) {
        {"command = 'kit=a; x $kit'", "command = 'for kit in a b; do x $kit; done'", "command = 'x $kit'\nenv.kit = ''",
         "command = '''while IFS=$'\\t' read -r path kit; do x $kit; done'''",
         "command = 'f() { local kit=$1; x $kit; }'", "command = 'x $kits --kit'",
-        "command = ['sh', '-c', 'kit=a && x $kit']"}) {
+        "command = 'for (( kit = 1; kit < 3; ++kit )); do x $kit; done'", "command = 'kit=1 bam=$kit.bam'",
+        R"(command = 'sh -c "for kit in a; do x \$kit; done"')", "command = ['sh', '-c', 'kit=a && x $kit']"}) {
     EXPECT_NO_FATAL_FAILURE(compile_job(make_task(keys))) << keys;
   }
 }
@@ -176,6 +177,29 @@ TEST_F(TaskInputsTest, JoinDoesNotDependOnOrderOfSheets) {
     ASSERT_NO_FATAL_FAILURE(compile_job(job)) << job;
     EXPECT_THAT(get_task_names(), ElementsAre("t/S1")) << job;
   } while (std::ranges::next_permutation(tables).found);
+}
+
+TEST_F(TaskInputsTest, SampleThatPartialSheetLacksGetsNoValueOfOtherSamples) {
+  write_text("s.csv", "sample,site\nS1,A\nS2,A\n");
+  write_text("k.csv", "sample,kit\nS1,K1\n");
+  write_text("t.csv", "site,kit,bed\nA,K1,1.bed\n");
+  load_job("job.toml", R"(tables = ['s.csv', {path = 'k.csv', partial = true}, {path = 't.csv', partial = true}]
+tasks.t = {for = 'sample', command = 'x'})");
+  EXPECT_THAT(get_environment("t/S1"), Contains("bed=1.bed"));
+  EXPECT_THAT(get_environment("t/S2"), ElementsAre("sample=S2", "site=A"));
+}
+
+TEST_F(TaskInputsTest, OutputOfAnotherPatternOrWithFixedNameIsFound) {
+  write_text("s.csv", "sample,normal,status\nN1,,normal\nT1,N1,tumor\nN2,,normal\n");
+  ASSERT_NO_FATAL_FAILURE(compile_job(make_job(R"(
+tasks.realign = {where = 'status=tumor', outputs = ['{sample}.bam', '{normal}.bam'], command = 'x'}
+tasks.panel = {outputs = 'tumor.pon', command = 'x'}
+tasks.all = {inputs = 'realign/{sample}.bam', command = 'x'}
+tasks.one = {for = 'sample', optional_inputs = ['realign/{sample}.bam', 'panel/{status}.pon'], command = 'x'})")));
+  EXPECT_THAT(get_input_paths("all"), ElementsAre("realign/N1.bam", "realign/T1.bam"));
+  EXPECT_THAT(get_input_paths("one/N1"), ElementsAre("realign/N1.bam"));
+  EXPECT_THAT(get_input_paths("one/T1"), ElementsAre("realign/T1.bam", "panel/tumor.pon"));
+  EXPECT_THAT(get_input_paths("one/N2"), IsEmpty());
 }
 
 TEST_F(TaskInputsTest, EmptyKeysDoNotMatchEachOther) {
