@@ -213,6 +213,8 @@ WRITERS = {
 
 def run_writers_with_failed_writeback(cluster, mounts, tmp_path, writers, inputs=(), min_age_seconds=0):
     disk, backing = start_worker_on_image(cluster, mounts, ["mkfs.xfs", "-qK"], 420 << 20, cpus=len(writers))
+    if inputs and "through an overlay" not in cluster.read_log("disk"):
+        pytest.skip("the worker cannot mount an overlay, as without CAP_DAC_OVERRIDE")
     tasks = [{"name": "large", "command": "head -c 4M /dev/zero > out/x", "outputs": ["x"]}] if inputs else []
     for name, (line_count, path, last_command) in writers.items():
         command = (
