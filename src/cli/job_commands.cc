@@ -180,6 +180,14 @@ absl::StatusOr<std::vector<pb::JobStatus>> list_jobs(const CommonArguments& comm
   return jobs.ok() ? jobs : absl::UnavailableError(jobs.status().message());
 }
 
+absl::StatusOr<uint64_t> fetch_definition_digest(const CommonArguments& common, JobId job) {
+  HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
+  pb::ClientRequest request;
+  request.set_definition_of_job(job);
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client->call_until_answered(request));
+  return reply.definition_digest();
+}
+
 // Returns the environment of the workers that would run the job, which is unknown if none is connected.
 absl::StatusOr<EnvironmentDigests> fetch_environment(const CommonArguments& common, const JobArguments& arguments) {
   // Covers a worker that was started just before this command.
@@ -281,7 +289,8 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
   HANDOFF_ASSIGN_OR_RETURN(
       prepared.claim,
       ResultClaim::acquire(directory, record,
-                           {arguments.resume, [&] { return list_jobs(common, arguments); }, print_notice}));
+                           {arguments.resume, [&] { return list_jobs(common, arguments); }, print_notice,
+                            [&](JobId id) { return fetch_definition_digest(common, id); }}));
   HANDOFF_RETURN_IF_ERROR(
       ResultDirectory::check_claimed_paths(*prepared.claim, list_sources(job), prepared.manifest.get()));
   if (prepared.is_attached()) {

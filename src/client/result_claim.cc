@@ -216,12 +216,16 @@ absl::StatusOr<std::unique_ptr<ResultClaim>> ResultClaim::acquire(const fs::path
     HANDOFF_ASSIGN_OR_RETURN(const std::vector<OtherClaim> claims, read_claims(directory, tokens));
     lock.reset();
     HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::JobStatus> jobs, options.list_jobs());
-    const Review review = review_claims(claim->record_, options.attaches, claims, jobs);
+    Review review = review_claims(claim->record_, options.attaches, claims, jobs);
     claim->previous_claims_.clear();
     for (const uint64_t token : review.dead_tokens) claim->previous_claims_.emplace_back(directory, token);
     cleared_tokens = review.owner == nullptr ? std::move(tokens) : std::set<uint64_t>();
     if (review.owner == nullptr) continue;
     if (review.owner_job != nullptr) {
+      if (review.owner->record.definition_digest == 0 && options.fetch_definition_digest) {
+        HANDOFF_ASSIGN_OR_RETURN(const uint64_t digest, options.fetch_definition_digest(review.owner_job->id()));
+        review.is_same_job = digest == claim->record_.definition_digest;
+      }
       if (!review.is_same_job || !options.attaches) return describe_conflict(directory, review);
       absl::StatusOr<std::unique_ptr<ResultClaim>> attached = open(directory, review.owner->record.token);
       if (attached.ok()) (*attached)->record_.job = review.owner_job->id();

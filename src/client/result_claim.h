@@ -29,6 +29,8 @@ struct ClaimOptions {
   // Lists the jobs of the scheduler in use. A job that it does not list is live while a process has its claim open.
   std::function<absl::StatusOr<std::vector<pb::JobStatus>>()> list_jobs;
   std::function<void(std::string_view)> on_notice;
+  // Returns the definition digest of a live job, which the claim of a collector lacks. May be null.
+  std::function<absl::StatusOr<uint64_t>(JobId)> fetch_definition_digest = nullptr;
 };
 
 // An open claim. The claim itself outlives the process, until it is released or a later job evicts it.

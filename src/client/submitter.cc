@@ -176,16 +176,6 @@ class Uploader {
 
 std::string generate_submit_token() { return generate_random_hex(16); }
 
-uint64_t hash_job_definition(const JobGraph& graph) {
-  GraphData data = graph.get_data();
-  data.external_files.clear();
-  for (UploadRecord& upload : data.uploads) upload.modified_at_ns = 0;
-  const size_t name_bytes = data.get_string(data.job.name).size();
-  data.string_bytes.erase(data.string_offsets[data.job.name], name_bytes);
-  for (size_t id = data.job.name + 1; id < data.string_offsets.size(); ++id) data.string_offsets[id] -= name_bytes;
-  return hash_bytes(encode_graph(data)).low;
-}
-
 absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGraph& graph, const std::string& token) {
   const std::string graph_bytes = graph.serialize();
   pb::ClientRequest request;

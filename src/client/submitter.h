@@ -10,10 +10,6 @@ namespace handoff {
 
 std::string generate_submit_token();
 
-// Returns a digest of everything that `graph` specifies, except the job's name, the times of its uploads and the state
-// of its external files.
-uint64_t hash_job_definition(const JobGraph& graph);
-
 // Returns once the job is journaled. Repeats the request through any outage, which creates no second job.
 absl::StatusOr<pb::JobStatus> submit_graph(SchedulerClient& client, const JobGraph& graph, const std::string& token);
 

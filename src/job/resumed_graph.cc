@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/checksum.h"
 
 namespace handoff {
 namespace {
@@ -161,6 +162,16 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> limit_retry_memory(std::shared_p
     data.string_offsets.push_back(data.string_bytes.size());
   }
   return JobGraph::create(std::move(data));
+}
+
+uint64_t hash_job_definition(const JobGraph& graph) {
+  GraphData data = graph.get_data();
+  data.external_files.clear();
+  for (UploadRecord& upload : data.uploads) upload.modified_at_ns = 0;
+  const size_t name_bytes = data.get_string(data.job.name).size();
+  data.string_bytes.erase(data.string_offsets[data.job.name], name_bytes);
+  for (size_t id = data.job.name + 1; id < data.string_offsets.size(); ++id) data.string_offsets[id] -= name_bytes;
+  return hash_bytes(encode_graph(data)).low;
 }
 
 }  // namespace handoff

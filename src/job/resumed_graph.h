@@ -52,4 +52,8 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> replace_results(const JobGraph& 
 absl::StatusOr<std::shared_ptr<const JobGraph>> limit_retry_memory(std::shared_ptr<const JobGraph> graph,
                                                                    uint64_t max_bytes);
 
+// Returns a digest of everything that `graph` specifies, except the job's name, the times of its uploads and the state
+// of its external files.
+uint64_t hash_job_definition(const JobGraph& graph);
+
 }  // namespace handoff

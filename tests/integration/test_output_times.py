@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from harness import BINARY, TIMEOUT_SECONDS, run_handoff
+from harness import BINARY, TIMEOUT_SECONDS, make_wait_command, run_handoff, wait_until
 
 JOB = """
 files.reference = "reference"
@@ -69,3 +69,26 @@ def test_index_is_dated_after_a_touched_result_without_birth_times(stopped_clust
     """
     command = [BINARY, "run", write_job(stopped_cluster), "--results", ".", "--local", "1", "--resume"]
     subprocess.run([*launcher, "sh", "-ec", script, "sh", results, *command], check=True, timeout=TIMEOUT_SECONDS)
+
+
+def test_takeover_after_a_touched_input_keeps_the_index_newer(cluster, results):
+    cluster.run("run", write_job(cluster, results="[]", prefix="false"), "--results", results, exit_code=1)
+    output = cluster.run("run", write_job(cluster, results="[]"), "--results", results, "--resume")
+    assert "took over 1 " in output.stderr
+    assert (results / "call/order").read_text().split() == ["align/bam", "index/bai"]
+
+
+def test_rollback_keeps_an_index_with_unchanged_bytes_newer(start_cluster, results, tmp_path):
+    cluster = start_cluster(worker_count=1, scheduler_arguments=["--lease", "2s"])
+    job = write_job(cluster, content="date +%s%N", prefix=make_wait_command(tmp_path / "gate"))
+    job.write_text(job.read_text().replace('inputs = "files/reference"', ""))
+    client = cluster.spawn("run", "run", job, "--results", results)
+    wait_until(lambda: (results / "index/bai").exists() and (results / "align/bam").exists())
+    first_content = (results / "align/bam").read_text()
+    cluster.workers["worker-0"].kill()
+    cluster.start_worker()
+    (tmp_path / "gate").touch()
+    assert client.wait(TIMEOUT_SECONDS) == 0
+    assert (results / "align/bam").read_text() != first_content
+    assert (results / "call/order").read_text().split() == ["align/bam", "index/bai"]
+    assert is_index_newer(results)

@@ -118,3 +118,22 @@ def test_access_file_can_be_deleted_after_submit(cluster, results, tmp_path, com
     cluster.run("submit", job, "--results", results, "--access", access_file)
     os.unlink(access_file)
     cluster.run("wait", 1, exit_code=int(command == "false"))
+
+
+def test_resume_attaches_to_job_that_only_a_collector_has_claimed(cluster, results, tmp_path):
+    (cluster.directory / "data").touch()
+    text = f'files.data = "data"\ntasks.t = {TASK}'.replace("{ ", '{ inputs = "files/data", ')
+    job = cluster.write_job(text.replace("echo", make_wait_command(tmp_path / "gate") + "; echo"))
+    cluster.run("submit", job)
+    collector = cluster.spawn("collect", "collect", 1, "--results", results)
+    wait_until(lambda: list(results.glob(".handoff/partial-*")))
+    collector.kill()
+    collector.wait()
+    assert (
+        "differs" in cluster.run("run", cluster.write_job(text), "--results", results, "--resume", exit_code=2).stderr
+    )
+    client = cluster.spawn("run", "run", job, "--results", results, "--resume")
+    wait_until(lambda: client.poll() is not None or "attaching" in cluster.read_log("run"))
+    (tmp_path / "gate").touch()
+    assert cluster.wait_for_command(client) == 0
+    assert read_tree(results) == {"t/o": "1\n"} and len(cluster.get_json("jobs")) == 1

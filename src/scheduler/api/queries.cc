@@ -1,6 +1,7 @@
 #include "scheduler/api/queries.h"
 
 #include "base/units.h"
+#include "job/resumed_graph.h"
 #include "protocol/environment.h"
 #include "scheduler/api/status.h"
 #include "scheduler/core/digests.h"
@@ -301,6 +302,10 @@ void answer_query(const Core& core, const pb::ClientRequest& request, pb::Client
     case pb::ClientRequest::kExternalFiles:
       if (const Job* job = find_job(request.external_files().job()))
         list_external_files(*job, request.external_files(), reply);
+      break;
+    case pb::ClientRequest::kDefinitionOfJob:
+      if (const Job* job = find_job(request.definition_of_job()); job != nullptr && job->graph != nullptr)
+        reply->set_definition_digest(hash_job_definition(*job->graph));
       break;
     case pb::ClientRequest::kEvents:
       if (const Job* job = find_job(request.events().job())) list_events(*job, request.events(), reply);

@@ -76,19 +76,6 @@ std::vector<ObjectRow> build_output_rows(State& state, Job& job, TaskIndex task,
   return rows;
 }
 
-// Moves the modification times of `rows` to `limit_ns` or earlier, and keeps their order.
-void limit_modification_times(std::vector<ObjectRow>& rows, int64_t limit_ns) {
-  if (limit_ns == INT64_MAX) return;
-  std::vector<int64_t*> times_ns;
-  for (ObjectRow& row : rows) times_ns.push_back(&row.modified_at_ns);
-  std::ranges::sort(times_ns, std::greater(), [](const int64_t* time_ns) { return *time_ns; });
-  for (size_t index = 0; index < times_ns.size() && *times_ns[index] > limit_ns; ++index) {
-    const int64_t original_ns = std::exchange(*times_ns[index], limit_ns);
-    if (index + 1 < times_ns.size() && *times_ns[index + 1] < original_ns && limit_ns > kOutputTimeStepNs)
-      limit_ns -= kOutputTimeStepNs;
-  }
-}
-
 void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry& worker, uint32_t attempt) {
   const Key key = job.get_key(output);
   const ReplicaState replica_state = worker.get_replica_state(key);
@@ -109,6 +96,18 @@ void add_output_replica(State& state, Job& job, ObjectIndex output, WorkerEntry&
 
 }  // namespace
 
+void limit_modification_times(std::vector<ObjectRow>& rows, int64_t limit_ns) {
+  if (limit_ns == INT64_MAX) return;
+  std::vector<int64_t*> times_ns;
+  for (ObjectRow& row : rows) times_ns.push_back(&row.modified_at_ns);
+  std::ranges::sort(times_ns, std::greater(), [](const int64_t* time_ns) { return *time_ns; });
+  for (size_t index = 0; index < times_ns.size() && *times_ns[index] > limit_ns; ++index) {
+    const int64_t original_ns = std::exchange(*times_ns[index], limit_ns);
+    if (index + 1 < times_ns.size() && *times_ns[index + 1] < original_ns && limit_ns > kOutputTimeStepNs)
+      limit_ns -= kOutputTimeStepNs;
+  }
+}
+
 void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report) {
   TaskRow row = job.get_row(task);
   const bool is_rerun = row.has_committed();
@@ -123,11 +122,9 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   std::vector<ObjectIndex> changed_outputs;
   std::vector<ObjectRow> outputs = build_output_rows(state, job, task, report, &changed_outputs);
   limit_modification_times(outputs, job.graph->get_output_time_limit_ns(task));
-  if (keeps_consumers) {
-    // The outputs of the consumers, such as an index, stay newer.
-    for (const ObjectIndex output : changed_outputs)
-      outputs[output - job.graph->get_first_output(task)].modified_at_ns = job.get_object_row(output).modified_at_ns;
-  }
+  // What descends from a changed output stays newer, even if it keeps its commit or its bytes, as an index may.
+  for (const ObjectIndex output : changed_outputs)
+    outputs[output - job.graph->get_first_output(task)].modified_at_ns = job.get_object_row(output).modified_at_ns;
   // Like any consumer, the collector gets all results from one attempt, so it keeps only a complete set.
   const bool keeps_results = keeps_consumers && std::ranges::none_of(job.get_outputs(task), [&](ObjectIndex output) {
                                return job.is_pending_result(output);

@@ -5,6 +5,8 @@
 
 namespace handoff {
 
+// Moves the modification times of `rows` to `limit_ns` or earlier, and keeps their order.
+void limit_modification_times(std::vector<ObjectRow>& rows, int64_t limit_ns);
 // Requires that the attempt is the task's current one, is not revoked, and has reported every output.
 void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report);
 // Whether `report`, which has every output, differs from the task's committed attempt.

@@ -6,6 +6,7 @@
 #include "scheduler/core/absences.h"
 #include "scheduler/core/admission.h"
 #include "scheduler/core/booking.h"
+#include "scheduler/core/commit.h"
 #include "scheduler/core/digests.h"
 #include "scheduler/core/journal.h"
 #include "scheduler/core/replicas.h"
@@ -211,6 +212,7 @@ void adopt_commit(State& state, Job& job, TaskIndex task, const Job& held_job, T
     sizes.push_back(output.size_bytes);
   }
   raise_modification_times(job, task, held_job, source, outputs);
+  limit_modification_times(outputs, job.graph->get_output_time_limit_ns(task));
   const TaskRow& held_row = held_job.get_row(source);
   learn_sizes(state, job, task, sizes, 0);
   book_sandbox_inputs(state, job, task, outputs);

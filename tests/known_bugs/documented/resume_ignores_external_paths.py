@@ -1,4 +1,4 @@
-"""--resume keeps a stale result after a change of a file that `env`, the command, or a sheet's directory names.
+"""--resume keeps a stale result after a change of a file that only the text of the command names.
 
 With --control, the files stay unchanged.
 """
@@ -12,20 +12,10 @@ def show_bug(cluster):
     data = cluster.directory / "data"
     data.mkdir()
     (data / "reads").write_text("old")
-    (cluster.directory / "samples.csv").write_text(f"sample,run_directory\nS1,{data}\n")
     outputs = 'outputs = ["x"]\nresults = ["x"]'
     job = f"""
-        tables = ["samples.csv"]
         [tasks.command]
         command = "cp {data}/reads out/x"
-        {outputs}
-        [tasks.variable]
-        env.READS = "{data}/reads"
-        command = "cp $READS out/x"
-        {outputs}
-        [tasks.directory]
-        for = ["sample"]
-        command = "cp $run_directory/reads out/x"
         {outputs}
     """
     run_job(cluster, job)
