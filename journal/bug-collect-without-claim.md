@@ -11,3 +11,6 @@ Found by a tester, which is a model.
 **Test.** `tests/integration/test_results_directory_states.py`.
 
 **Cost.** None.
+
+**Still open.** If the restore has also removed the `kept` line of the job, `collect` delivers everything and then exits
+with 1, because nothing says which results the job has kept. The script of the tester expects 0.
