@@ -17,3 +17,6 @@ their `close` too. The manifest and the claims already synced their own descript
 **Cost.** A result is synced twice, and an archive reaches the disk before it is unpacked. The syncs run on other threads,
 because one on the download's thread would stall 63 other downloads. Passing the open descriptors to the installing thread
 would have saved a sync, but needs up to 2,048 descriptors.
+
+A local run with 3,000 small results took 6.5, 6.8 and 3.9 s, against 5.5, 4.4 and 3.6 s for release 0.4.0, alternately. The machine
+was overloaded and the build had other changes too, so this does not isolate the cost of the syncs.
