@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <future>
+#include <regex>
 
 #include "store_fixture.h"
 
@@ -24,8 +25,20 @@ class InputLinkerTest : public StoreTest {
     ASSERT_TRUE(linker_.link_file(store_.find_replica(id), get_input_path(sandbox), 0, links_[sandbox]));
   }
 
-  void overwrite_input(SandboxId sandbox) {
-    auto write = std::async(std::launch::async, [&] { return write_file(get_input_path(sandbox), "changed"); });
+  // Returns once the writer is blocked by the lease.
+  std::future<absl::Status> start_write(SandboxId sandbox) const {
+    const fs::path path = get_input_path(sandbox);
+    struct stat status {};
+    EXPECT_EQ(::stat(path.c_str(), &status), 0);
+    auto write = std::async(std::launch::async, [path] { return write_file(path, "changed"); });
+    const std::regex breaking_lease(fmt::format("BREAKING .* {} \\S+:{} ", ::getpid(), status.st_ino));
+    for (std::string locks; !std::regex_search(locks, breaking_lease);) locks = get_value(read_file("/proc/locks"));
+    return write;
+  }
+
+  void overwrite_input(SandboxId sandbox) { finish_write(start_write(sandbox)); }
+
+  void finish_write(std::future<absl::Status> write) {
     while (write.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready) linker_.handle_lease_breaks();
     ASSERT_OK(write.get());
   }
@@ -104,9 +117,9 @@ TEST_F(InputLinkerTest, LinkBeyondLeaseLimitIsWatched) {
 TEST_F(InputLinkerTest, UserThatLinksDuringPendingBreakIsInvalidated) {
   const ObjectId id = add_replica(1, bytes_);
   link_input(id, 1, kRunning);
-  ASSERT_FALSE(open_file(get_input_path(1), O_WRONLY | O_NONBLOCK).ok());
+  std::future<absl::Status> write = start_write(1);
   link_input(id, 2, kNotStarted);
-  overwrite_input(1);
+  finish_write(std::move(write));
   EXPECT_EQ(invalidated_, std::vector<SandboxId>{2});
 }
 
