@@ -15,6 +15,10 @@ Testers, which are models, found each case. The tests are in `tests/integration/
 **Why some inspection stays.** `server & ...; kill $!` is the documented way to end a daemon. One with a handler exits with code 143
 at any later time, and nothing tells that from a signal from outside. So these deaths still count only beside an unfinished output.
 
+**A race in the first version.** The test failed once under TSan: the writer died during an inspection, which found its output closed
+before its exit status arrived. An output now counts as finished only after two inspections in a row, so a daemon's death by a signal
+can fail its task for one more second after the last write.
+
 **What cannot be fixed.** In `fail > out/x & wait`, Bash is the parent and reaps the process. Linux gives its exit code to no other
 unprivileged process, except to a tracer or, on recent kernels, to the holder of a pidfd, which would have to be opened before each
 short-lived process ends. Even with the code, the worker could not tell this line from `fail > out/x & wait || true`; see

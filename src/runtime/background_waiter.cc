@@ -149,14 +149,20 @@ void BackgroundWaiter::ignore_input_producers(const ProcessSet& processes) {
 }
 
 void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
-  unfinished_output_ = update_outputs();
-  has_pending_reader_ = false;
+  std::optional<int> unfinished_output = update_outputs();
+  bool has_pending_reader = false;
   std::erase_if(ignored_processes_, [&](pid_t process) { return can_tree_write_output(process, *outputs_); });
   for (pid_t process : processes) {
-    has_pending_reader_ |= !outputs_->digests.empty() && is_broken_pipe(process, STDIN_FILENO);
+    has_pending_reader |= !outputs_->digests.empty() && is_broken_pipe(process, STDIN_FILENO);
     const std::optional<int> output_index = find_writable_output(process, *outputs_, /*includes_stderr=*/true);
-    if (output_index) unfinished_output_ = output_index;
+    if (output_index) unfinished_output = output_index;
   }
+  // A dying writer closes its files before its exit status arrives, so one inspection does not show that it had
+  // finished.
+  const bool is_finished = !unfinished_output && !has_pending_reader;
+  if (!std::exchange(was_finished_, is_finished) && is_finished) return;
+  unfinished_output_ = unfinished_output;
+  has_pending_reader_ = has_pending_reader;
 }
 
 std::optional<TaskError> BackgroundWaiter::find_failed_writer() {

@@ -71,6 +71,7 @@ class BackgroundWaiter {
   std::optional<Outputs> outputs_;
   std::optional<int> unfinished_output_;  // At the last inspection, it was missing, changing or open for writing.
   bool has_pending_reader_ = false;       // At the last inspection, a process had a pipe without a writer as its stdin.
+  bool was_finished_ = false;             // The last inspection found neither of those.
   std::string process_names_;             // At the last inspection.
   ProcessSet ignored_processes_;          // Their exit statuses say nothing about the outputs.
   ProcessSet ended_processes_;            // At the command's exit, they were exiting or had its `kill` pending.
