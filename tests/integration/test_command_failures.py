@@ -81,7 +81,7 @@ def test_local_run_fails_when_its_launcher_is_killed(tmp_path):
 def test_signal_at_the_start_of_local_run_leaves_no_directory(tmp_path):
     for _ in range(5):
         with start_local_run(tmp_path) as (process, temporary_directory):
-            while not os.listdir(temporary_directory):  # The interval of interest lasts a few milliseconds.
+            while not list(temporary_directory.glob("handoff-*")):  # The interval of interest lasts milliseconds.
                 assert process.poll() is None
             process.kill()
         wait_until(lambda: not os.listdir(tmp_path / "temporary"), "the directory is removed")

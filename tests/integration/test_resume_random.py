@@ -110,7 +110,7 @@ for = ["sample"]
 columns = ["reads"]
 outputs = ["o"]
 retries = 0
-command = 'test $reads != unreadable; echo $sample $reads ${note-} > out/o'
+command = 'test $reads != unreadable; echo $sample $reads $(printenv note || :) > out/o'
 
 [tasks.check]
 for = ["sample"]
