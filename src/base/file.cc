@@ -12,6 +12,7 @@
 
 #include "base/file_close.h"
 #include "base/random.h"
+#include "base/shortage.h"
 
 namespace handoff {
 namespace {
@@ -63,10 +64,12 @@ absl::Status restrict_to_owner(const fs::path& path) {
 }  // namespace
 
 absl::StatusOr<FileDescriptor> open_file(const fs::path& path, int flags, mode_t mode) {
-  FileDescriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, mode)));
-  if (file.is_open()) return file;
-  const int error_number = errno;
-  return make_errno_status(error_number, "open " + path.string());
+  return retry_during_shortage([&]() -> absl::StatusOr<FileDescriptor> {
+    FileDescriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, mode)));
+    if (file.is_open()) return file;
+    const int error_number = errno;
+    return make_errno_status(error_number, "open " + path.string());
+  });
 }
 
 FileDescriptor open_restricted(int directory, const std::string& path, uint64_t flags, uint64_t resolve_flags) {
@@ -201,14 +204,16 @@ absl::Status make_private_directory(const fs::path& directory, std::initializer_
 }
 
 absl::StatusOr<std::vector<std::string>> list_directory(const fs::path& directory) {
-  std::vector<std::string> names;
-  std::error_code error;
-  for (fs::directory_iterator entry(directory, error), end; !error && entry != end; entry.increment(error)) {
-    names.push_back(entry->path().filename());
-  }
-  if (error) return make_errno_status(error.value(), "list directory " + directory.string());
-  std::ranges::sort(names);
-  return names;
+  return retry_during_shortage([&]() -> absl::StatusOr<std::vector<std::string>> {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (fs::directory_iterator entry(directory, error), end; !error && entry != end; entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) return make_errno_status(error.value(), "list directory " + directory.string());
+    std::ranges::sort(names);
+    return names;
+  });
 }
 
 absl::StatusOr<FileDescriptor> lock_directory(const fs::path& directory) {
@@ -216,6 +221,12 @@ absl::StatusOr<FileDescriptor> lock_directory(const fs::path& directory) {
   if (::flock(file.get(), LOCK_EX | LOCK_NB) == 0) return file;
   if (errno != EWOULDBLOCK) return add_context(make_errno_status(errno, "flock"), directory.native());
   return absl::FailedPreconditionError(fmt::format("directory {} is in use by another process", directory.native()));
+}
+
+size_t get_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
 }
 
 void raise_descriptor_limit() {

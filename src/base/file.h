@@ -86,6 +86,8 @@ absl::StatusOr<FileDescriptor> lock_directory(const std::filesystem::path& direc
 
 // Raises the soft RLIMIT_NOFILE to the hard limit. Child processes inherit it.
 void raise_descriptor_limit();
+// Returns the soft limit.
+size_t get_descriptor_limit();
 
 // Removes a file or a tree of any depth, including directories without read or write permission. Follows no symbolic
 // link in the tree. A missing `path` is not an error. The contents of a mount always stay: it is EBUSY, unless

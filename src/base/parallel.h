@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -26,7 +27,10 @@ void run_in_parallel(size_t count, size_t thread_count, const Function& function
     for (size_t index = next_index++; index < count; index = next_index++) function(index);
   };
   std::vector<std::jthread> threads;
-  for (size_t started = 1; started < std::min(count, thread_count); ++started) threads.emplace_back(run_calls);
+  try {
+    while (threads.size() + 1 < std::min(count, thread_count)) threads.emplace_back(run_calls);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): at the process limit, fewer threads suffice.
+  }
   run_calls();
 }
 

@@ -32,4 +32,10 @@ absl::Status add_context(const absl::Status& status, std::string_view context) {
   return result;
 }
 
+absl::Status replace_code(const absl::Status& status, absl::StatusCode code) {
+  absl::Status result(code, status.message());
+  if (const auto payload = status.GetPayload(kErrnoPayloadKey)) result.SetPayload(kErrnoPayloadKey, *payload);
+  return result;
+}
+
 }  // namespace handoff

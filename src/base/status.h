@@ -19,6 +19,9 @@ int get_errno(const absl::Status& status);
 // Prefixes the message of an error with "CONTEXT: " and keeps its code and error number.
 absl::Status add_context(const absl::Status& status, std::string_view context);
 
+// Keeps the message and the error number of an error.
+absl::Status replace_code(const absl::Status& status, absl::StatusCode code);
+
 // Returns the message of `status` as a type that fmt can format.
 inline std::string_view get_message(const absl::Status& status) {
   return {status.message().data(), status.message().size()};

@@ -1,5 +1,7 @@
 #include "net/connector.h"
 
+#include "base/shortage.h"
+
 namespace handoff {
 namespace {
 
@@ -38,7 +40,9 @@ void Connector::start_next_attempt() {
     last_error_ = status;
   }
   is_next_attempt_due_ = true;
-  if (attempts_.empty() && unresolved_count_ == 0) report_result(absl::UnavailableError(last_error_.message()));
+  if (attempts_.empty() && unresolved_count_ == 0)
+    report_result(is_shortage(last_error_) ? replace_code(last_error_, absl::StatusCode::kUnavailable)
+                                           : absl::UnavailableError(last_error_.message()));
 }
 
 absl::Status Connector::start_attempt(const Endpoint& endpoint) {

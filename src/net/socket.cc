@@ -66,11 +66,18 @@ void resolve_address_async(asio::io_context& io_context, const Address& address,
   }
   restrict_name_services();
   const auto resolver = std::make_shared<Resolver>(io_context);
-  resolver->async_resolve(address.host, std::to_string(address.port), Resolver::numeric_service,
-                          [resolver, host = address.host, on_resolved = std::move(on_resolved)](
-                              const asio::error_code& error, const Resolver::results_type& results) {
-                            on_resolved(make_endpoints(host, error, results));
-                          });
+  try {
+    resolver->async_resolve(address.host, std::to_string(address.port), Resolver::numeric_service,
+                            [resolver, host = address.host, on_resolved](const asio::error_code& error,
+                                                                         const Resolver::results_type& results) {
+                              on_resolved(make_endpoints(host, error, results));
+                            });
+  } catch (const std::system_error& error) {
+    // The first lookup of an io_context starts a thread.
+    const absl::Status status =
+        make_errno_status(error.code().value(), "cannot start a thread to resolve " + address.host);
+    asio::post(io_context, [status, on_resolved = std::move(on_resolved)] { on_resolved(status); });
+  }
 }
 
 absl::StatusOr<FileDescriptor> open_connecting_socket(const Endpoint& endpoint) {

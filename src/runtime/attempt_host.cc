@@ -1,11 +1,10 @@
 #include "runtime/attempt_host.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 
 #include "base/file.h"
 #include "base/log.h"
+#include "base/shortage.h"
 #include "runtime/machine_limits.h"
 #include "worker/context.h"
 
@@ -24,12 +23,6 @@ constexpr uint64_t kMinEarlyReportBytes = 256 << 10;
 constexpr TimeUs kStartTimeoutUs = 10 * kMillisecond;
 constexpr const char* kInvalidationMessage = "a process or a disk error may have changed a linked input";
 
-size_t get_max_lease_count() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur / 2;
-}
-
 }  // namespace
 
 AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& replicas, ProcessLauncher& launcher,
@@ -44,7 +37,7 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
       stager_(store,
               {.scratch_path = worker_directory / "jobs" / "probe",
                .cpus = config.cpus,
-               .max_lease_count = get_max_lease_count(),
+               .max_lease_count = get_descriptor_limit() / 2,
                .unreserved_bytes = allows_unreserved_copies_ ? kUnreservedBytes : 0},
               {.on_invalidated = [this](SandboxId id) { loop_.post_event(SharedInputWritten{id}); },
                .on_replica_damaged = [this](const ObjectId& id) { replicas_.apply_effect(VerifyReplica{id}); },
@@ -113,6 +106,7 @@ void AttemptHost::post_after_start(std::function<void()> work) {
 }
 
 void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
+  const ShortageScope shortage;
   std::optional<ObjectId> failed_input;
   absl::Status status = build_sandbox(sandbox, pool_, stager_, failed_input);
   if (status.ok()) status = temporary_directories_.create_directory(sandbox);
@@ -228,6 +222,7 @@ void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder
     const auto finish = [this, sandbox_id = sandbox->id, index](const absl::StatusOr<ObjectContent>& content) {
       asio::post(loop_.io_context, [=, this] { finish_put(sandbox_id, index, content); });
     };
+    const ShortageScope shortage;
     const ObjectId id = sandbox->get_output_id(index);
     absl::StatusOr<ObjectContent> content = store_put(*sandbox, index, request.staged_name(), store_);
     if (!content.ok()) return finish(content);
@@ -275,6 +270,7 @@ void AttemptHost::fail_outputs(const Sandbox& sandbox, const absl::Status& statu
 }
 
 void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
+  const ShortageScope shortage;
   std::vector<ObjectId> stored_ids;
   absl::StatusOr<std::vector<ObjectContent>> contents = store_outputs(*sandbox, store_, stored_ids);
   if (absl::Status status = disturbance_check_.check_writeback(*sandbox); !status.ok()) contents = std::move(status);

@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "base/file.h"
+#include "base/shortage.h"
 #include "base/units.h"
 #include "protocol/attempt_exit.h"
 
@@ -192,10 +193,14 @@ std::optional<TaskError> BackgroundWaiter::wait_for_processes() {
   if (sandbox_.get_spec().kills_background()) return std::nullopt;
   const TimeUs timeout_us =
       compute_background_timeout(sandbox_.get_spec().background_timeout_ms(), get_time_us() - sandbox_.started_at_us);
+  launcher_.take_orphan_statuses(sandbox_.process);
+  // A process that ends during a wait for descriptors has outlived the command.
+  const auto is_delayed = [count = ShortageScope::get_wait_count()] { return ShortageScope::get_wait_count() > count; };
   oom_kill_count_ = read_oom_kill_count();
   const ProcessSet initial_processes = launcher_.list_processes(sandbox_.process);
-  launcher_.take_orphan_statuses(sandbox_.process);
+  if (!is_delayed()) launcher_.take_orphan_statuses(sandbox_.process);
   ignore_input_producers(initial_processes);
+  if (is_delayed()) ended_processes_.clear();
   TimeUs waited_us = 0;  // Without the time in which the tasks are frozen.
   TimeUs next_inspection_us = kFirstInspectionUs;
   for (TimeUs interval_us = kMillisecond;; interval_us = std::min(2 * interval_us, kMaxSampleIntervalUs)) {

@@ -203,6 +203,7 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
     context.slot = 0;
     ::wait4(leader, nullptr, 0, &usage);
   }
+  context.exit.has_short_write = supervisor_.take_short_write(slot_index);
   std::unique_lock lock(mutex_);
   ProcessExit exit = std::exchange(runs_[slot_index], {}).exit;
   lock.unlock();

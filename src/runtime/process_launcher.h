@@ -36,6 +36,7 @@ struct ProcessExit {
   int exit_code = 0;
   int signal_number = 0;
   bool may_have_left_processes = true;  // Without its session, its tag and its working directory.
+  bool has_short_write = false;         // See Supervisor::take_short_write.
   TimeUs cpu_time_us = 0;
   uint64_t max_resident_bytes = 0;  // Of one process, with mapped files. 0: no more than the worker's own.
 };

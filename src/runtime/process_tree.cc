@@ -39,12 +39,6 @@ std::vector<pid_t> list_numeric_entries(const std::string& directory) {
   return parse_numbers(list_directory(directory).value_or(std::vector<std::string>()));
 }
 
-// Returns the number that follows `label` in `text`, or 0.
-uint64_t parse_labeled_number(const std::string& text, const std::string& label) {
-  const size_t offset = text.find(label);
-  return offset == std::string::npos ? 0 : std::strtoull(text.c_str() + offset + label.size(), nullptr, 10);
-}
-
 std::string read_link(const std::string& path) {
   std::error_code error;
   return std::filesystem::read_symlink(path, error);
@@ -60,14 +54,19 @@ std::optional<uint64_t> read_stat_field(pid_t process, pid_t thread, size_t fiel
   return number;
 }
 
-std::vector<pid_t> list_threads(pid_t process) { return list_numeric_entries(fmt::format("/proc/{}/task", process)); }
-
 // `text` is /proc/PID/status with prefix="\nRss", or smaps_rollup with prefix="\nPss_".
 uint64_t parse_memory_bytes(const std::string& text, const std::string& prefix) {
   return (parse_labeled_number(text, prefix + "Anon:") + parse_labeled_number(text, prefix + "Shmem:")) << 10;
 }
 
 }  // namespace
+
+uint64_t parse_labeled_number(const std::string& text, const std::string& label, int base) {
+  const size_t offset = text.find(label);
+  return offset == std::string::npos ? 0 : std::strtoull(text.c_str() + offset + label.size(), nullptr, base);
+}
+
+std::vector<pid_t> list_threads(pid_t process) { return list_numeric_entries(fmt::format("/proc/{}/task", process)); }
 
 std::vector<pid_t> parse_process_ids(const std::string& text) { return parse_numbers(absl::StrSplit(text, ' ')); }
 
@@ -115,8 +114,9 @@ std::vector<std::string> read_arguments(pid_t process) {
 bool is_broken_pipe(pid_t process, int descriptor) {
   if (!read_descriptor_target(process, descriptor).starts_with("pipe:")) return false;
   const int flags = (descriptor == STDIN_FILENO ? O_RDONLY : O_WRONLY) | O_NONBLOCK | O_CLOEXEC;
-  const FileDescriptor pipe(::open(fmt::format("/proc/{}/fd/{}", process, descriptor).c_str(), flags));
-  pollfd request{pipe.get(), 0, 0};  // POLLHUP and POLLERR are always reported.
+  const absl::StatusOr<FileDescriptor> pipe = open_file(fmt::format("/proc/{}/fd/{}", process, descriptor), flags);
+  if (!pipe.ok()) return false;
+  pollfd request{pipe->get(), 0, 0};  // POLLHUP and POLLERR are always reported.
   return ::poll(&request, 1, 0) == 1;
 }
 
@@ -146,10 +146,15 @@ std::vector<OpenFile> list_open_files(pid_t process) {
   return files;
 }
 
+bool is_open_for_writing(const OpenFile& file) {
+  struct stat status;
+  return ::lstat(file.link_path.c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0;
+}
+
 std::optional<struct stat> stat_if_writable(const OpenFile& file) {
   struct stat status;
-  if (::lstat(file.link_path.c_str(), &status) != 0 || (status.st_mode & S_IWUSR) == 0) return std::nullopt;
-  return ::stat(file.link_path.c_str(), &status) == 0 ? std::optional(status) : std::nullopt;
+  return is_open_for_writing(file) && ::stat(file.link_path.c_str(), &status) == 0 ? std::optional(status)
+                                                                                   : std::nullopt;
 }
 
 std::vector<ino_t> list_writable_mappings(pid_t process, const std::string& directory) {

@@ -1,4 +1,5 @@
 // Queries about processes, from /proc. A process may exit at any time, so the results are snapshots.
+// Without a free descriptor it seems to be gone, so a caller that acts on that must check a ShortageScope.
 #pragma once
 
 #include <sys/stat.h>
@@ -20,7 +21,11 @@ using ProcessSet = std::set<pid_t>;
 // Parses the contents of /proc/PID/task/TID/children.
 std::vector<pid_t> parse_process_ids(const std::string& text);
 
+// Returns the number that follows `label` in `text`, or 0.
+uint64_t parse_labeled_number(const std::string& text, const std::string& label, int base = 10);
+
 std::vector<pid_t> list_all_processes();
+std::vector<pid_t> list_threads(pid_t process);
 
 // Returns `roots` and all their descendants.
 ProcessSet list_process_trees(std::vector<pid_t> roots);
@@ -55,6 +60,8 @@ struct OpenFile {
 };
 
 std::vector<OpenFile> list_open_files(pid_t process);
+
+bool is_open_for_writing(const OpenFile& file);
 
 // Returns the status of the file if it is open for writing.
 std::optional<struct stat> stat_if_writable(const OpenFile& file);

@@ -6,6 +6,7 @@
 #include <map>
 #include <thread>
 
+#include "base/shortage.h"
 #include "base/units.h"
 #include "runtime/background_waiter.h"
 #include "runtime/process_tag.h"
@@ -62,6 +63,7 @@ bool may_open_later(pid_t process, const std::string& root) {
 }  // namespace
 
 absl::Status wait_for_writers(const std::filesystem::path& path, uint64_t background_timeout_ms) {
+  const ShortageScope shortage;
   std::error_code error;
   const std::string root = std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
   // Opening the file reports the error, and the writer of a pipe waits for its reader.
@@ -82,7 +84,7 @@ absl::Status wait_for_writers(const std::filesystem::path& path, uint64_t backgr
     std::erase_if(files, [&](const auto& entry) { return exempt_files.contains(entry.first); });
     std::erase_if(processes, [&](pid_t process) { return std::ranges::count(callers, process) > 0; });
     const auto opener = std::ranges::find_if(processes, [&](pid_t process) { return may_open_later(process, root); });
-    if (files.empty() && opener == processes.end()) return absl::OkStatus();
+    if (files.empty() && opener == processes.end()) return shortage.get_status();
     if (waited_us >= timeout_us) {
       return absl::FailedPreconditionError(fmt::format(
           "{} may be incomplete: {} {} after background_timeout={}; wait for that process or end it", path.string(),

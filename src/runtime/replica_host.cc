@@ -4,9 +4,22 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/shortage.h"
 #include "runtime/task_runner.h"
 
 namespace handoff::worker {
+namespace {
+
+constexpr auto kRetryDelay = std::chrono::seconds(1);
+// A rename pins its replica, which keeps the job's directory on the full disk.
+constexpr TimeUs kRenameTimeoutUs = 60 * kSecond;
+
+void run_after_retry_delay(EventLoop& loop, std::function<void()> work) {
+  const auto timer = std::make_shared<asio::steady_timer>(loop.io_context, kRetryDelay);
+  timer->async_wait([timer, work = std::move(work)](std::error_code) { work(); });
+}
+
+}  // namespace
 
 absl::Status ReplicaHost::open_data_port(const TlsContext& tls, const DataPortOptions& options) {
   DataPortCallbacks callbacks{
@@ -35,6 +48,7 @@ absl::Status ReplicaHost::open_data_port(const TlsContext& tls, const DataPortOp
     port = DataPort::start(tls, options, callbacks);
   }
   HANDOFF_ASSIGN_OR_RETURN(data_port_, std::move(port));
+  loop_.retry_until_success([this] { return store_.restore_logged_replicas(); });
   return absl::OkStatus();
 }
 
@@ -125,16 +139,27 @@ void ReplicaHost::apply_effect(const SyncReplica& effect) {
   if (!replica) return loop_.post_event(ReplicaSynced{effect.id, false});
   const auto report_status = [this, id = effect.id](const absl::Status& status) { report_sync({&id, 1}, status); };
   if (!replica->is_cache) return sync_queue_.sync_replicas({effect.id}, report_status);
-  asio::post(promotion_pool_, [this, id = effect.id, report_status] { report_status(store_.promote_replica(id)); });
+  asio::post(promotion_pool_, [this, id = effect.id, report_status] {
+    const absl::Status status = store_.promote_replica(id);
+    if (!absl::IsAborted(status)) return report_status(status);
+    // The copy may be the last one. The state machine repeats the promotion for as long as it keeps the replica.
+    log_debug("cannot promote a replica yet: {}", get_message(status));
+    run_after_retry_delay(loop_, [this, id] { loop_.handle_event(ReplicaSynced{id, false, /*must_repeat=*/true}); });
+  });
 }
 
-void ReplicaHost::apply_effect(const RenameReplica& effect) {
+void ReplicaHost::apply_effect(const RenameReplica& effect) { start_rename(effect, get_time_us() + kRenameTimeoutUs); }
+
+void ReplicaHost::start_rename(const RenameReplica& effect, TimeUs deadline_us) {
   const auto report_status = [this, effect](const absl::Status& status) {
     if (!status.ok()) log_warning("cannot take over a replica of a held job: {}", get_message(status));
     loop_.post_event(ReplicaRenamed{effect.old_id, effect.id, status.ok()});
   };
-  asio::post(loop_.download_pool, [this, effect, report_status] {
+  asio::post(loop_.download_pool, [this, effect, deadline_us, report_status] {
     const absl::Status status = store_.rename_replica(effect.old_id, effect.id, effect.is_cache);
+    if (is_exhaustion(status) && store_.find_replica(effect.old_id) && get_time_us() < deadline_us) {
+      return run_after_retry_delay(loop_, [this, effect, deadline_us] { start_rename(effect, deadline_us); });
+    }
     if (status.ok() && !effect.is_cache) return publish_replicas({effect.id}, report_status);
     offer_replica(effect.id);
     report_status(status);

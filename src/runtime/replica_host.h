@@ -63,6 +63,8 @@ class ReplicaHost {
 
  private:
   void finish_download(const ObjectId& id);
+  // Repeats the rename until `deadline_us` while the file system is full.
+  void start_rename(const RenameReplica& effect, TimeUs deadline_us);
   void finish_publication(const std::vector<ObjectId>& ids, const absl::Status& status);
   void report_sync(std::span<const ObjectId> ids, const absl::Status& status);
   absl::Status delete_files(std::vector<ObjectId>& remaining_ids);

@@ -15,6 +15,8 @@
 
 #include "base/file.h"
 #include "base/log.h"
+#include "base/shortage.h"
+#include "runtime/task_pauser.h"
 
 namespace handoff::worker {
 namespace {
@@ -28,6 +30,13 @@ constexpr TimeUs kExitDeadlineUs = -1;
 constexpr int kEmptyScanCount = 3;
 // Less than the time for which the next worker waits for the directory lock.
 constexpr TimeUs kKillTimeoutUs = kSecond;
+// The kill sockets of process groups leave these to the scans of /proc.
+constexpr size_t kSpareDescriptorCount = 16;
+// The time to stop the tasks in order: half of the fifth of a lease that precedes their reassignment, within these
+// bounds. Tasks that are filling the disk get the lower one.
+constexpr int kPauseTimeoutDivisor = 10;
+constexpr TimeUs kMinPauseTimeoutUs = 20 * kMillisecond;
+constexpr TimeUs kMaxPauseTimeoutUs = kSecond;
 constexpr int kTerminationSignals[] = {SIGTERM, SIGINT, SIGHUP};
 
 // The last close of the socket's peer sends `signal_number` to the socket's owner.
@@ -55,7 +64,7 @@ itimerspec make_expiry(TimeUs time_us) { return {.it_value = {time_us / kSecond,
 
 absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count, const ProcessTags& tags,
                                                               FreeSpace& free_space, ExitHandler on_exit) {
-  const size_t size_bytes = sizeof(SharedState) + slot_count * sizeof(std::atomic<pid_t>);
+  const size_t size_bytes = sizeof(SharedState) + slot_count * (sizeof(std::atomic<pid_t>) + sizeof(std::atomic<bool>));
   void* memory = ::mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return make_errno_status(errno, "cannot map the supervisor's table");
   std::unique_ptr<Supervisor> supervisor(new Supervisor(tags, std::move(on_exit)));
@@ -64,6 +73,7 @@ absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::start(size_t slot_count,
   supervisor->shared_memory_ = {static_cast<std::byte*>(memory), size_bytes};
   supervisor->shared_ = new (memory) SharedState;
   supervisor->slots_ = {new (supervisor->shared_ + 1) std::atomic<pid_t>[slot_count], slot_count};
+  supervisor->short_writes_ = {new (supervisor->slots_.data() + slot_count) std::atomic<bool>[slot_count], slot_count};
   std::vector<FileDescriptor> supervisor_ends;
   for (size_t index = 0; index < slot_count; ++index) {
     HANDOFF_RETURN_IF_ERROR(append_kill_sockets(supervisor->kill_sockets_));
@@ -163,17 +173,26 @@ void Supervisor::enforce_lease(int socket, const DiskWatchdog& watchdog) {
     log_error("{}", get_message(make_errno_status(errno, "the supervisor cannot create its timers and its signalfd")));
     ::_exit(1);
   }
+  TaskPauser pauser(std::bind_front(&Supervisor::list_pausable_processes, this),
+                    std::bind_front(&Supervisor::kill_after_short_write, this));
+  TimeUs last_deadline_us = 0;
+  TimeUs pause_timeout_us = kMinPauseTimeoutUs;
   TimeUs next_scan_us = 0;
   char buffer[256];
   while (::read(socket, buffer, sizeof(buffer)) > 0 || errno == EAGAIN) {
     const TimeUs deadline_us = shared_->deadline_us.load();
     const TimeUs now_us = get_time_us();
     const bool is_frozen = watchdog.should_freeze_tasks() || now_us >= deadline_us;
-    const bool was_frozen = shared_->is_frozen.exchange(is_frozen);
+    shared_->is_frozen = is_frozen;
+    if (std::exchange(last_deadline_us, deadline_us) < deadline_us) {
+      pause_timeout_us =
+          std::clamp((deadline_us - now_us) / kPauseTimeoutDivisor, kMinPauseTimeoutUs, kMaxPauseTimeoutUs);
+    }
     itimerspec resume_expiry = make_expiry(is_frozen ? now_us + kScanIntervalUs : deadline_us);
     resume_expiry.it_interval = make_expiry(kScanIntervalUs).it_value;
     ::timer_settime(resume_timer, TIMER_ABSTIME, &resume_expiry, nullptr);
-    if (is_frozen || was_frozen) signal_tasks(is_frozen ? SIGSTOP : SIGCONT);
+    is_frozen ? pauser.pause_tasks(now_us >= deadline_us ? pause_timeout_us : kMinPauseTimeoutUs)
+              : pauser.resume_tasks();
     if (get_time_us() >= next_scan_us) {
       update_group_sockets();
       next_scan_us = get_time_us() + kScanIntervalUs;
@@ -207,16 +226,16 @@ void Supervisor::update_group_sockets() {
     const pid_t group = ::getpgid(process);
     if (group <= 0 || sessions.contains(group) || group_sockets_.contains(group)) continue;
     std::vector<FileDescriptor> sockets;
-    if (!append_kill_sockets(sockets).ok()) return;
+    // A new descriptor has the lowest free number.
+    if (!append_kill_sockets(sockets).ok() || sockets.back().get() + kSpareDescriptorCount >= get_descriptor_limit())
+      return;
     for (const FileDescriptor& socket : sockets) ::fcntl(socket.get(), F_SETOWN, -group);
     group_sockets_.emplace(group, std::move(sockets));
   }
 }
 
-ProcessSet Supervisor::signal_tasks(int signal_number) const {
+ProcessSet Supervisor::list_task_processes() const {
   const ProcessSet sessions = list_sessions();
-  // Stopping the groups first keeps the trees intact while they are listed.
-  for (pid_t leader : sessions) ::kill(-leader, signal_number == SIGKILL ? SIGSTOP : signal_number);
   std::vector<pid_t> roots = list_all_processes();
   std::erase_if(roots, [&](pid_t process) {
     return !tags_.find_slot(process) && !sessions.contains(::getsid(process)) &&
@@ -228,18 +247,43 @@ ProcessSet Supervisor::signal_tasks(int signal_number) const {
     processes.merge(foreign_processes_.list_own_processes(worker_));
   processes.erase(worker_);
   processes.erase(::getpid());
-  for (pid_t process : processes) {
-    // The worker blocks on the child that mounts an overlay, and no command runs in the worker's session.
-    if (signal_number != SIGSTOP || ::getsid(process) != ::getsid(worker_)) ::kill(process, signal_number);
-  }
-  for (pid_t leader : sessions) ::kill(-leader, signal_number);
   return processes;
+}
+
+ProcessSet Supervisor::list_pausable_processes() const {
+  ProcessSet processes = list_task_processes();
+  // These are known without a descriptor.
+  processes.merge(list_sessions());
+  // The worker blocks on the child that mounts an overlay, and no command runs in the worker's session.
+  std::erase_if(processes, [this](pid_t process) { return ::getsid(process) == ::getsid(worker_); });
+  return processes;
+}
+
+void Supervisor::kill_after_short_write(pid_t process) const {
+  // An ancestor identifies a process that has changed both its tag and its session.
+  for (pid_t ancestor = process; ancestor > 1 && ancestor != worker_; ancestor = read_parent(ancestor)) {
+    const size_t session_index = std::find(slots_.begin(), slots_.end(), ::getsid(ancestor)) - slots_.begin();
+    const size_t index = tags_.find_slot(ancestor).value_or(session_index);
+    const pid_t leader = index < slots_.size() ? slots_[index].load() : 0;
+    if (leader == 0) continue;
+    short_writes_[index] = true;
+    ::kill(-leader, SIGKILL);
+    break;
+  }
+  ::kill(process, SIGKILL);
 }
 
 bool Supervisor::kill_tasks() const {
   const TimeUs deadline_us = get_time_us() + kKillTimeoutUs;
   for (int empty_scan_count = 0; empty_scan_count < kEmptyScanCount;) {
-    if (std::ranges::all_of(signal_tasks(SIGKILL), has_exited)) {
+    const ShortageScope shortage(0);
+    const ProcessSet sessions = list_sessions();
+    // Stopping the groups first keeps the trees intact while they are listed.
+    for (pid_t leader : sessions) ::kill(-leader, SIGSTOP);
+    const ProcessSet processes = list_task_processes();
+    for (pid_t process : processes) ::kill(process, SIGKILL);
+    for (pid_t leader : sessions) ::kill(-leader, SIGKILL);
+    if (std::ranges::all_of(processes, has_exited) && shortage.get_status().ok()) {
       ++empty_scan_count;
       continue;
     }

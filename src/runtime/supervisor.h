@@ -54,6 +54,9 @@ class Supervisor {
   // A task's first process stores its id in a slot and then checks has_lease(), before it runs the command. 0: free.
   std::span<std::atomic<pid_t>> get_slots() const { return slots_; }
 
+  // Whether the supervisor has killed the slot's task because a pause has cut a write to a pipe short. Clears the flag.
+  bool take_short_write(size_t slot_index) const { return short_writes_[slot_index].exchange(false); }
+
   // The kernel sends SIGKILL to the owner (F_SETOWN) of these sockets when the supervisor dies, with or without the
   // worker.
   std::span<const FileDescriptor> get_kill_sockets(size_t slot_index) const {
@@ -67,7 +70,7 @@ class Supervisor {
   int get_descriptor() const { return socket_.get(); }
 
  private:
-  // In shared memory, followed by the slots.
+  // In shared memory, followed by `slots_` and `short_writes_`.
   struct SharedState {
     std::atomic<TimeUs> deadline_us = 0;
     std::atomic<bool> is_frozen = false;
@@ -87,8 +90,9 @@ class Supervisor {
   ProcessSet list_sessions() const;
   // Gives each process group that a task has created a pair of kill sockets, and closes those of the ended groups.
   void update_group_sockets();
-  // Returns the processes that it has found.
-  ProcessSet signal_tasks(int signal_number) const;
+  ProcessSet list_task_processes() const;
+  ProcessSet list_pausable_processes() const;
+  void kill_after_short_write(pid_t process) const;
   // Returns whether they are gone.
   bool kill_tasks() const;
 
@@ -99,6 +103,7 @@ class Supervisor {
   std::span<std::byte> shared_memory_;
   SharedState* shared_ = nullptr;
   std::span<std::atomic<pid_t>> slots_;
+  std::span<std::atomic<bool>> short_writes_;
   std::vector<FileDescriptor> kill_sockets_;
   std::map<pid_t, std::vector<FileDescriptor>> group_sockets_;  // Only in the supervisor.
   FileDescriptor socket_;

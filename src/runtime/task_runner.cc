@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/file.h"
+#include "base/shortage.h"
 #include "protocol/attempt_exit.h"
 #include "runtime/container_shell.h"
 #include "runtime/put_socket.h"
@@ -87,6 +88,7 @@ TaskRunner::Environment TaskRunner::make_environment(const Sandbox& sandbox, con
 }
 
 AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_variables) {
+  const ShortageScope shortage;
   const pb::TaskSpec& spec = sandbox.get_spec();
   const std::string program = spec.arguments().empty() ? "" : spec.arguments(0);
   Environment environment = make_environment(sandbox, unit_variables);
@@ -116,6 +118,13 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   if (!error && process_exit.exit_code == 0 && process_exit.signal_number == 0)
     error = find_undeclared_outputs(sandbox);
   AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, error)};
+  if (process_exit.has_short_write) {
+    event.exit.MergeFrom(
+        make_error_exit(absl::AbortedError("a pause has cut short a write to a pipe, which many programs ignore")));
+  } else if (!shortage.get_status().ok()) {
+    event.exit.MergeFrom(
+        make_error_exit(add_context(shortage.get_status(), "cannot check the command's processes and outputs")));
+  }
   const bool has_terminated_process =
       is_termination_signal(get_fatal_signal(process_exit.exit_code, process_exit.signal_number)) ||
       std::ranges::any_of(waiter.get_fatal_signals(), is_termination_signal);

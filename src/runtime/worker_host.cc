@@ -66,7 +66,7 @@ void WorkerHost::wait_for_signals() {
         attempts_->handle_lease_breaks();
       } else {
         attempts_->record_worker_signal();
-        handle_event(DrainRequested{});
+        handle_event(DrainRequested{.is_hangup = signal.ssi_signo == SIGHUP});
       }
     }
     wait_for_signals();

@@ -8,6 +8,7 @@
 
 #include "base/file.h"
 #include "base/random.h"
+#include "base/shortage.h"
 
 namespace handoff::worker {
 namespace {
@@ -94,9 +95,12 @@ bool ReplicaLog::sync_segment_replicas(Segment& segment) {
     const std::vector<ObjectId> ids = std::exchange(segment.ids, {});
     const std::vector<absl::Status> statuses = store_.sync_replicas(ids);
     for (size_t index = 0; index < ids.size(); ++index) {
-      if (!statuses[index].ok() && store_.find_replica(ids[index])) segment.ids.push_back(ids[index]);
+      if (statuses[index].ok() || !store_.find_replica(ids[index])) continue;
+      segment.ids.push_back(ids[index]);
+      // No sync has failed if the file could not be opened.
+      const int error_number = get_errno(statuses[index]);
+      segment.has_failed_sync |= error_number != EMFILE && error_number != ENFILE;
     }
-    segment.has_failed_sync = !segment.ids.empty();
   }
   return segment.ids.empty();
 }
@@ -119,7 +123,7 @@ void ReplicaLog::checkpoint_segments(bool includes_all) {
   }
 }
 
-absl::Status replay_log_segment(JobId job, const std::filesystem::path& path) {
+absl::Status replay_log_segment(JobId job, const std::filesystem::path& path, LogRecords& unwritten_records) {
   HANDOFF_ASSIGN_OR_RETURN(const std::string contents, read_file(path));
   const std::string prefix = fmt::format("{}/", job);
   for (std::string_view rest = contents; rest.starts_with(prefix);) {
@@ -140,7 +144,11 @@ absl::Status replay_log_segment(JobId job, const std::filesystem::path& path) {
       if (file.ok() && write_all(file->get(), bytes).ok()) continue;
     }
     HANDOFF_RETURN_IF_ERROR(remove_recursively(replica_path));
-    HANDOFF_RETURN_IF_ERROR(write_file(replica_path, bytes, kReplicaMode));
+    const absl::Status status = write_file(replica_path, bytes, kReplicaMode);
+    if (status.ok()) continue;
+    if (!is_exhaustion(status)) return status;
+    ::unlink(replica_path.c_str());
+    unwritten_records[name->id] = {*name, std::string(bytes)};
   }
   return absl::OkStatus();
 }

@@ -55,7 +55,7 @@ class ReplicaLog {
 };
 
 // Rewrites the replicas of a segment in its directory, without a sync. Stops at the first damaged record, which was
-// never reported as durable.
-absl::Status replay_log_segment(JobId job, const std::filesystem::path& path);
+// never reported as durable. Adds to `unwritten_records` those for which the file system has no space.
+absl::Status replay_log_segment(JobId job, const std::filesystem::path& path, LogRecords& unwritten_records);
 
 }  // namespace handoff::worker

@@ -12,6 +12,7 @@
 #include "base/file.h"
 #include "base/parallel.h"
 #include "base/random.h"
+#include "base/shortage.h"
 #include "store/replica_log.h"
 #include "store/writeback.h"
 
@@ -92,7 +93,9 @@ absl::StatusOr<FileDigest> hash_from_disk(int descriptor) {
 
 bool is_lost_on_disk(const SharedFile& replica) {
   const absl::StatusOr<FileDescriptor> file = open_replica(replica.path);
-  return file.ok() && hash_from_disk(file->get()).value_or(FileDigest{UINT64_MAX}) != replica.digest;
+  if (!file.ok()) return false;
+  const absl::StatusOr<FileDigest> digest = hash_from_disk(file->get());
+  return digest.ok() ? *digest != replica.digest : !is_shortage(digest.status());
 }
 
 // Copies the whole file at `descriptor` to `path`, which is absent after a failure.
@@ -162,7 +165,8 @@ absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& re
       remove_recursively(directory + "/" + file_name, /*detaches_mounts=*/true).IgnoreError();
     }
   }
-  for (const std::string& path : log_paths) HANDOFF_RETURN_IF_ERROR(replay_log_segment(job, path));
+  LogRecords unwritten_records;
+  for (const std::string& path : log_paths) HANDOFF_RETURN_IF_ERROR(replay_log_segment(job, path, unwritten_records));
 
   HANDOFF_ASSIGN_OR_RETURN(file_names, list_directory(directory));
   std::vector<ObjectId> ids;
@@ -171,7 +175,9 @@ absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& re
     const std::optional<ReplicaName> name = parse_replica_name(job, file_name);
     if (!name || !name->digest || name->is_cache) continue;
     std::error_code error;
-    if (find_replica(name->id) || std::filesystem::file_size(path, error) != name->digest->size_bytes) {
+    const uint64_t size_bytes = std::filesystem::file_size(path, error);
+    if (is_shortage(error.value())) return make_errno_status(error.value(), path);
+    if (find_replica(name->id) || size_bytes != name->digest->size_bytes) {
       remove_recursively(path).IgnoreError();
       continue;
     }
@@ -190,8 +196,38 @@ absl::Status ReplicaStore::reclaim_job(JobId job, std::vector<StoredReplica>& re
     const FileDigest digest = find_replica(ids[index])->digest;
     replicas.push_back({ids[index], {digest.size_bytes, digest.checksum}});
   }
-  for (const std::string& path : log_paths) HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
+  std::erase_if(unwritten_records, [this](const auto& entry) { return find_replica(entry.first) != nullptr; });
+  if (unwritten_records.empty()) {
+    for (const std::string& path : log_paths) HANDOFF_RETURN_IF_ERROR(remove_recursively(path));
+    return absl::OkStatus();
+  }
+  // Most were deleted before the crash, but a record may also be the only copy. The scheduler knows which.
+  for (const auto& [id, record] : unwritten_records) {
+    register_replica(record.name);
+    replicas.push_back({id, {record.name.digest->size_bytes, record.name.digest->checksum}});
+  }
+  const std::lock_guard lock(restore_mutex_);
+  unwritten_records_.merge(unwritten_records);
+  retained_log_paths_.insert(retained_log_paths_.end(), log_paths.begin(), log_paths.end());
   return absl::OkStatus();
+}
+
+absl::Status ReplicaStore::restore_logged_replicas() {
+  const std::lock_guard lock(restore_mutex_);
+  for (; !unwritten_records_.empty(); unwritten_records_.erase(unwritten_records_.begin())) {
+    const LogRecord& record = unwritten_records_.begin()->second;
+    // Each try writes a new file, so no sync is repeated.
+    HANDOFF_RETURN_IF_ERROR(replace_file_durably(get_path(record.name), record.bytes, kReplicaMode));
+  }
+  for (; !retained_log_paths_.empty(); retained_log_paths_.pop_back()) {
+    HANDOFF_RETURN_IF_ERROR(remove_recursively(retained_log_paths_.back()));
+  }
+  return absl::OkStatus();
+}
+
+bool ReplicaStore::awaits_restore(const ObjectId& id) const {
+  const std::lock_guard lock(restore_mutex_);
+  return unwritten_records_.contains(id);
 }
 
 absl::StatusOr<std::string> ReplicaStore::make_job_directory(JobId job) {
@@ -281,6 +317,7 @@ absl::Status ReplicaStore::finish_download(const ObjectId& id) {
 absl::Status ReplicaStore::rename_replica(const ObjectId& old_id, const ObjectId& id, bool is_cache) {
   const std::shared_ptr<SharedFile> replica = find_replica(old_id);
   if (!replica) return absl::NotFoundError("the replica is not complete");
+  if (awaits_restore(old_id)) HANDOFF_RETURN_IF_ERROR(restore_logged_replicas());
   HANDOFF_RETURN_IF_ERROR(make_job_directory(id.job).status());
   HANDOFF_RETURN_IF_ERROR(rename_file(replica->path, get_path({id, replica->digest, is_cache})));
   const std::shared_ptr<SharedFile> renamed = register_replica({id, replica->digest, is_cache});
@@ -304,13 +341,13 @@ void ReplicaStore::drop_cached_pages(const ObjectId& id) {
 }
 
 std::vector<absl::Status> ReplicaStore::sync_replicas(std::span<const ObjectId> ids) {
+  const size_t max_file_count = std::clamp<size_t>(get_descriptor_limit() / 16, 1, kMaxOpenFilesPerSync);
   std::vector<absl::Status> statuses;
   while (statuses.size() < ids.size()) {
     // Starting every write before the first wait lets the disk and the file system's journal batch them.
     std::vector<absl::StatusOr<FileDescriptor>> files;
     std::vector<std::shared_ptr<SharedFile>> replicas;
-    for (const ObjectId& id :
-         ids.subspan(statuses.size(), std::min(ids.size() - statuses.size(), kMaxOpenFilesPerSync))) {
+    for (const ObjectId& id : ids.subspan(statuses.size(), std::min(ids.size() - statuses.size(), max_file_count))) {
       const std::shared_ptr<SharedFile> replica = replicas.emplace_back(find_replica(id));
       files.push_back(replica ? open_replica(replica->path) : absl::NotFoundError("the replica is not complete"));
       if (files.back().ok()) ::sync_file_range(files.back()->get(), 0, 0, SYNC_FILE_RANGE_WRITE);
@@ -343,30 +380,38 @@ absl::Status ReplicaStore::sync_job_directory(JobId job) {
 absl::Status ReplicaStore::promote_replica(const ObjectId& id) {
   const std::shared_ptr<SharedFile> replica = find_replica(id);
   if (!replica) return absl::NotFoundError("the replica is not complete");
-  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_replica(replica->path));
-  HANDOFF_RETURN_IF_ERROR(sync_shared_file(*replica, file.get()));
-  HANDOFF_ASSIGN_OR_RETURN(const FileDigest digest, hash_from_disk(file.get()));
+  const auto allow_retry = [](const absl::Status& status) {
+    return is_exhaustion(status) ? absl::AbortedError(status.message()) : status;
+  };
+  const absl::StatusOr<FileDescriptor> file = open_replica(replica->path);
+  HANDOFF_RETURN_IF_ERROR(allow_retry(file.status()));
+  HANDOFF_RETURN_IF_ERROR(sync_shared_file(*replica, file->get()));
+  const absl::StatusOr<FileDigest> digest = hash_from_disk(file->get());
+  HANDOFF_RETURN_IF_ERROR(allow_retry(digest.status()));
   {
     const std::lock_guard lock(mutex_);
     Entry& entry = entries_.at(id);
     // A task may have written to the old inode after replace_file, which verifies and syncs the new one.
-    if (digest != replica->digest && entry.file == replica) {
+    if (*digest != replica->digest && entry.file == replica) {
       return absl::DataLossError(fmt::format("{} fails its checksum", replica->path));
     }
     entry.may_have_marker = true;
   }
-  HANDOFF_RETURN_IF_ERROR(write_file(replica->path + std::string(kMarkerSuffix), ""));
-  return sync_job_directory(id.job);
+  HANDOFF_RETURN_IF_ERROR(
+      allow_retry(open_file(replica->path + std::string(kMarkerSuffix), O_WRONLY | O_CREAT).status()));
+  // The scope tells a directory that could not be opened from a sync that has failed.
+  const ShortageScope shortage(0);
+  const absl::Status status = sync_job_directory(id.job);
+  return shortage.get_status().ok() ? status : allow_retry(status);
 }
 
 bool ReplicaStore::is_corrupt(const ObjectId& id) const {
   const std::shared_ptr<SharedFile> replica = find_replica(id);
-  if (!replica) return false;
+  if (!replica || awaits_restore(id)) return false;
   const absl::StatusOr<FileDescriptor> file = open_replica(replica->path);
   const absl::StatusOr<FileDigest> digest = file.ok() ? hash_file(file->get()) : file.status();
   if (digest.ok() && *digest == replica->digest) return false;
-  const int error_number = get_errno(digest.status());
-  if (error_number == EMFILE || error_number == ENFILE || error_number == ENOMEM) return false;
+  if (is_shortage(digest.status())) return false;
   // A task may have written to the inode after the replica had left it.
   return find_replica(id) == replica;
 }
@@ -398,6 +443,10 @@ void ReplicaStore::set_deletion_handler(std::function<void(const ObjectId&)> han
 }
 
 absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
+  {
+    const std::lock_guard lock(restore_mutex_);
+    unwritten_records_.erase(id);
+  }
   ReplicaName name{id};
   bool may_have_marker = false;
   std::shared_ptr<SharedFile> file;

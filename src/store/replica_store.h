@@ -23,6 +23,13 @@ namespace handoff::worker {
 // Replicas are executable, so that a task can run an input.
 inline constexpr mode_t kReplicaMode = 0755;
 
+// A replica's record in the ReplicaLog.
+struct LogRecord {
+  ReplicaName name;
+  std::string bytes;
+};
+using LogRecords = std::map<ObjectId, LogRecord>;
+
 // Thread-safe. The calls block on the disk unless they say otherwise. New replicas are not synced.
 class ReplicaStore {
  public:
@@ -30,7 +37,10 @@ class ReplicaStore {
 
   // Registers and syncs the complete replicas that an earlier process left, without reading them, and removes every
   // other file, including cache copies that were not promoted. The result has no identity.
+  // On a full file system, a logged replica is registered without its file, and its log stays.
   absl::StatusOr<DirectoryState> reclaim_replicas();
+  // Writes the files of those that have not been deleted since, and then removes their logs.
+  absl::Status restore_logged_replicas();
 
   const std::string& get_jobs_directory() const { return jobs_directory_; }
   FreeSpace& get_free_space() { return free_space_; }
@@ -67,6 +77,7 @@ class ReplicaStore {
 
   // Syncs a cache copy, verifies the bytes on the disk, and records durably that it outlives a restart. Its path stays
   // the same, because other threads may be about to open it. Must not overlap with delete_replica.
+  // kAborted: descriptors or space were lacking, and the call may be repeated.
   absl::Status promote_replica(const ObjectId& id);
 
   // Rehashes a replica. False if it is intact, unknown, or cannot be checked for lack of memory or descriptors.
@@ -95,6 +106,7 @@ class ReplicaStore {
   std::shared_ptr<SharedFile> make_file(const ReplicaName& name) const;
   std::shared_ptr<SharedFile> register_replica(const ReplicaName& name);
   absl::Status reclaim_job(JobId job, std::vector<StoredReplica>& replicas);
+  bool awaits_restore(const ObjectId& id) const;
   // Returns true if the entry of jobs/ existed and belonged to no known job.
   bool remove_unknown_job(const std::string& name);
   bool note_scanned_file(const ReplicaName& name);
@@ -107,6 +119,9 @@ class ReplicaStore {
   absl::flat_hash_map<ObjectId, ReplicaName> orphans_;
   std::map<JobId, bool> is_job_durable_;  // For each known job: whether its entry in jobs/ is synced.
   std::function<void(const ObjectId&)> deletion_handler_;
+  mutable std::mutex restore_mutex_;  // Guards the rest, and precedes `mutex_`.
+  LogRecords unwritten_records_;
+  std::vector<std::string> retained_log_paths_;
 };
 
 // Opens a replica for reading, after restoring its mode if a task has changed that.

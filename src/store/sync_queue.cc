@@ -4,6 +4,8 @@
 #include <map>
 #include <utility>
 
+#include "base/shortage.h"
+
 namespace handoff::worker {
 namespace {
 
@@ -34,6 +36,7 @@ void SyncQueue::run_batches(const std::stop_token& stop_token) {
     if (stop_token.stop_requested()) return;
     const std::vector<Request> batch = std::exchange(requests_, {});
     lock.unlock();
+    const ShortageScope shortage;
     sync_batch(batch);
     log_.checkpoint_segments(false);
   }

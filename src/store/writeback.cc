@@ -6,13 +6,15 @@
 
 #include <memory>
 
+#include "base/shortage.h"
+
 namespace handoff::worker {
 namespace {
 
 // A task may delete its files or make them unreadable. But a lack of descriptors or memory leaves the answer unknown.
 absl::Status check_walk_error(int error_number, const std::string& path) {
-  const bool is_unknown = error_number == EMFILE || error_number == ENFILE || error_number == ENOMEM;
-  return is_unknown ? make_errno_status(error_number, "cannot check " + path + " for disk errors") : absl::OkStatus();
+  return is_shortage(error_number) ? make_errno_status(error_number, "cannot check " + path + " for disk errors")
+                                   : absl::OkStatus();
 }
 
 }  // namespace

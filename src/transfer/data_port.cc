@@ -18,6 +18,9 @@ namespace {
 // A stream has at most one disk call in progress, so this many streams can wait for the disk without delaying others.
 constexpr size_t kSpareDiskThreadCount = 12;
 
+// Each direction may use this fraction of the descriptors. File leases may use a half.
+constexpr size_t kConnectionBudgetDivisor = 8;
+
 // Returns how long this thread has run or waited for a CPU since its previous call.
 uint64_t take_runnable_us() {
   thread_local uint64_t total_us = 0;
@@ -61,6 +64,8 @@ class ThreadedDataPort final : public DataPort {
       state_.replicas.wake_all_waiters();  // Frees those of streams that have ended.
     });
     options.max_idle_connection_count /= options.network_thread_count;
+    const size_t budget = std::min(options.connection_budget, get_descriptor_limit() / kConnectionBudgetDivisor);
+    options.connection_budget = session_budget_ = std::max<size_t>(budget / options.network_thread_count, 1);
     for (asio::io_context& io_context : state_.network_contexts) {
       state_.connection_sets.push_back({io_context, std::make_unique<PeerPool>(io_context, tls, options)});
     }
@@ -68,6 +73,7 @@ class ThreadedDataPort final : public DataPort {
       timers_.emplace_back(io_context, interval_us, [this, &sessions = sessions_[index++], interval_us] {
         runnable_us_ += take_runnable_us();
         for (const auto& [key, session] : sessions) session->check_streams(interval_us);
+        close_surplus_sessions(sessions);
       });
     }
     for (asio::io_context& io_context : state_.network_contexts) start_thread(io_context, "data-port");
@@ -144,6 +150,8 @@ class ThreadedDataPort final : public DataPort {
   }
 
  private:
+  using Sessions = std::map<PortSession*, std::shared_ptr<PortSession>>;
+
   void start_thread(asio::io_context& io_context, const char* name) {
     threads_.emplace_back([&io_context, name] {
       // sendfile has no MSG_NOSIGNAL, and the process's other signals are not this thread's to handle.
@@ -170,6 +178,17 @@ class ThreadedDataPort final : public DataPort {
         std::make_shared<PortSession>(state_.network_contexts[thread_index], state_, downloads_, std::move(connection),
                                       [&sessions](PortSession* closed) { sessions.erase(closed); });
     sessions.emplace(session.get(), session);
+    close_surplus_sessions(sessions);
+  }
+
+  // Closes the sessions that have been idle for the longest time, while the thread has more than its budget.
+  void close_surplus_sessions(Sessions& sessions) const {
+    while (sessions.size() > session_budget_) {
+      const auto oldest =
+          std::ranges::min_element(sessions, {}, [](const auto& entry) { return entry.second->get_idle_start(); });
+      if (oldest->second->get_idle_start() > get_time_us()) return;
+      oldest->second->close_idle_session();
+    }
   }
 
   PortState state_;
@@ -177,7 +196,8 @@ class ThreadedDataPort final : public DataPort {
   std::vector<PeriodicTimer> timers_;
   std::shared_ptr<Listener> listener_;
   size_t accepted_count_ = 0;
-  std::vector<std::map<PortSession*, std::shared_ptr<PortSession>>> sessions_;  // By network thread.
+  std::vector<Sessions> sessions_;  // By network thread.
+  size_t session_budget_ = 0;       // Of each network thread.
   std::vector<std::jthread> threads_;
   std::atomic<uint64_t> runnable_us_ = 0;
 };

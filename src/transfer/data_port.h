@@ -26,6 +26,9 @@ struct DataPortOptions {
   TimeUs replica_wait_us = 3 * kSecond;     // How long a request waits for a replica that cannot be served.
   TimeUs progress_interval_us = 200 * kMillisecond;
   size_t max_idle_connection_count = 512;  // Outgoing connections that are kept for reuse.
+  // In each direction. Idle connections are closed to keep it, and a new outgoing one waits for a while.
+  // DataPort::start lowers it to a share of RLIMIT_NOFILE.
+  size_t connection_budget = SIZE_MAX;
   // Sends replicas unencrypted, with sendfile(2), between workers that both set it; requests stay in TLS. It saves
   // the CPU time of the cipher. It is off because objects can be personal data. Turn it on only on a trusted network
   // whose links are faster than one core encrypts. See journal/tls-against-sendfile.md.

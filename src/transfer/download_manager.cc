@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 
 #include "base/log.h"
+#include "base/shortage.h"
 
 namespace handoff {
 namespace {
@@ -141,6 +142,7 @@ std::shared_ptr<BlockAssembler> DownloadManager::mark_relayed(const ObjectId& id
 
 void DownloadManager::write_block(const ObjectId& id, DiskState& disk, const DiskBlock& block) {
   if (!disk.write_error.ok()) return;
+  const ShortageScope shortage;
   const bool is_large = block.get_offset() + block.get_bytes().size() >= kMaxBlockBytes;
   disk.write_error = disk.file.append_bytes(block.get_bytes(), port_.bypasses_cache && is_large && !disk.is_relayed);
   const std::lock_guard lock(port_.mutex);
@@ -169,6 +171,7 @@ void DownloadManager::end_stream(const IncomingStream& stream, const absl::Statu
 }
 
 void DownloadManager::finish_file(const Download& request, DiskState& disk, absl::Status status) {
+  const ShortageScope shortage;
   if (!disk.write_error.ok() && !absl::IsDataLoss(status)) status = disk.write_error;
   disk.write_error = absl::OkStatus();
   if (status.ok()) status = disk.file.verify_content();

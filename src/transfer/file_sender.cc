@@ -2,11 +2,15 @@
 
 #include <asio/post.hpp>
 
+#include "base/shortage.h"
+
 namespace handoff {
 namespace {
 
 // Asking which pages are cached costs as much as reading 256 KiB of them.
 constexpr size_t kProbeBytes = 2 * kMaxBlockBytes;
+// Below the silence timeout, after which the reader turns to another holder anyway.
+constexpr TimeUs kShortageTimeoutUs = 3 * kSecond;
 
 }  // namespace
 
@@ -59,6 +63,7 @@ void FileSender::start_read(const std::shared_ptr<const FileLocation>& location,
   read_time_us_ = 0;
   asio::post(port_.disk_context, [promise = std::move(promise), block = DiskBlock(offset_, end_offset), location,
                                   bypasses_cache = port_.bypasses_cache.load(), wake = wake_]() mutable {
+    const ShortageScope shortage(kShortageTimeoutUs);
     absl::Status status = block.read_file(location->path, bypasses_cache);
     status.ok() ? promise.set_value(std::move(block)) : promise.set_value(std::move(status));
     wake();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <string>
@@ -29,7 +30,7 @@ class PeerPool {
   absl::StatusOr<StreamId> open_stream(const std::string& address, pb::DataMessage request, StreamCallbacks callbacks);
   // No callback runs afterwards. Ignores a stream that has ended.
   void cancel_stream(StreamId id);
-  // Requires a stream that has not ended.
+  // Requires a stream that has had a callback and has not ended.
   Connection& get_connection(StreamId id) const { return *stream_peers_.at(id)->connection; }
   // Closes the idle connections that have timed out or exceed `max_idle_connection_count`. A timer also calls it.
   void close_idle_peers();
@@ -38,19 +39,29 @@ class PeerPool {
   struct Stream {
     pb::DataMessage request;
     StreamCallbacks callbacks;
+    bool has_answer = false;
   };
   struct Peer {
     std::string name;
     std::vector<Address> addresses;
-    std::shared_ptr<Connection> connection;
+    std::shared_ptr<Connection> connection;  // Null while it waits for the budget or for a descriptor.
     std::map<StreamId, Stream> streams;
     SilenceMeter silence;
-    bool is_unconfirmed = false;  // The connection was idle and has delivered no frame since.
+    bool has_ended_stream = false;  // On this connection, which the other side may therefore close as idle.
     bool is_flush_scheduled = false;
     TimeUs idle_since_us = 0;
+    TimeUs waiting_since_us = 0;
+    TimeUs shortage_since_us = 0;  // Of the first of consecutive connects that lacked a descriptor.
   };
 
   void connect_peer(Peer& peer);
+  void defer_connection(Peer& peer);
+  // Connects the waiting peers that fit the budget, if need be in place of idle ones.
+  void connect_waiting_peers();
+  void connect_first_waiting_peer();
+  void schedule_waiting_peers();
+  // The most recently used is first.
+  std::vector<Peer*> list_idle_peers();
   void schedule_flush(Peer& peer);
   void handle_frame(Peer& peer, std::string_view bytes);
   void handle_close(Peer& peer, const absl::Status& cause);
@@ -64,6 +75,8 @@ class PeerPool {
   const TimeUs check_interval_us_;
   PeriodicTimer timer_;
   std::map<std::string, Peer> peers_;
+  std::deque<std::string> waiting_names_;  // The peers without a connection, oldest first.
+  TimeUs next_connect_us_ = 0;             // Delays the waiting peers after a lack of descriptors.
   std::unordered_map<StreamId, Peer*> stream_peers_;
   StreamId last_stream_id_ = 0;
 };

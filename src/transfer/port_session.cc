@@ -19,7 +19,8 @@ PortSession::PortSession(asio::io_context& io_context, PortState& port, Download
       port_(port),
       downloads_(downloads),
       connection_(std::move(connection)),
-      on_closed_(std::move(on_closed)) {
+      on_closed_(std::move(on_closed)),
+      idle_start_us_(get_time_us() + port.options.silence_timeout_us) {
   connection_->set_callbacks({.on_frame = [this](std::string_view frame) { handle_frame(frame); },
                               .on_drained = [this] { send_batch(); },
                               .on_closed = [this](const absl::Status& cause) { close_session(cause); }});
@@ -29,6 +30,7 @@ void PortSession::handle_frame(std::string_view bytes) {
   const absl::StatusOr<DataFrame> frame = parse_data_frame(bytes);
   if (!frame.ok()) return close_session(frame.status());
   const StreamId id = frame->stream;
+  idle_start_us_ = get_time_us();
   const auto position = streams_.find(id);
   if (frame->is_chunk || frame->message.has_end()) {
     if (position == streams_.end()) return;
@@ -59,7 +61,18 @@ void PortSession::close_session(const absl::Status& cause) {
   on_closed_(this);
 }
 
+TimeUs PortSession::get_idle_start() const {
+  return streams_.empty() && connection_->get_queued_bytes() == 0 ? idle_start_us_ : INT64_MAX;
+}
+
+void PortSession::close_idle_session() {
+  const auto self = shared_from_this();
+  connection_->close_after_flush();
+  on_closed_(this);
+}
+
 void PortSession::end_stream(StreamId id, const absl::Status& status) {
+  idle_start_us_ = get_time_us();
   queue_end(*connection_, id, status);
   streams_.erase(id);
 }

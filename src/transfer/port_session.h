@@ -20,6 +20,11 @@ class PortSession : public std::enable_shared_from_this<PortSession> {
   // Sends keep-alives and enforces timeouts. Call once per `interval_us`.
   void check_streams(TimeUs interval_us);
 
+  // The time from which the connection has had no use. It is in the future while it has streams or awaits its first.
+  TimeUs get_idle_start() const;
+  // The peer receives the ends of all streams first, and repeats a request that crosses the close.
+  void close_idle_session();
+
  private:
   struct Entry {
     std::unique_ptr<ServedStream> stream;
@@ -44,6 +49,7 @@ class PortSession : public std::enable_shared_from_this<PortSession> {
   size_t turn_bytes_ = 0;               // Sent by the first ready stream in its present turn.
   SilenceMeter silence_;
   TimeUs keep_alive_at_us_ = 0;
+  TimeUs idle_start_us_;
   bool is_send_scheduled_ = false;
 };
 

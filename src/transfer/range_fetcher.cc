@@ -5,6 +5,8 @@
 
 #include <asio/post.hpp>
 
+#include "base/shortage.h"
+
 namespace handoff {
 namespace {
 
@@ -184,6 +186,8 @@ void RangeFetcher::end_range(const Range& range, absl::Status status) {
     status = absl::DataLossError(
         fmt::format("a range ended at offset={} before end_offset={}", range.offset, range.end_offset));
   }
+  // This process could not open a socket, which is no fault of the source.
+  if (is_shortage(status)) status = absl::InternalError(status.message());
   const std::lock_guard lock(port_.mutex);
   const auto position = open_ranges_.find(range.end_offset);
   if (position == open_ranges_.end() || position->second.get() != &range) return;

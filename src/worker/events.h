@@ -127,6 +127,7 @@ struct ProbeFinished {
 struct ReplicaSynced {
   ObjectId id;
   bool succeeded = true;
+  bool must_repeat = false;  // A promotion has lacked descriptors or space, and the cache copy is as it was.
 };
 
 // After a failure, the file may have either id.
@@ -176,7 +177,9 @@ struct DiskProbed {
 };
 
 // SIGTERM, SIGINT or SIGHUP.
-struct DrainRequested {};
+struct DrainRequested {
+  bool is_hangup = false;  // A terminal that closes sends SIGHUP twice, so it never ends a drain.
+};
 
 using Event =
     std::variant<Connected, Disconnected, FrameReceived, IdentitySaved, AttemptPrepared, AttemptExited, PutStored,

@@ -275,6 +275,7 @@ void ReplicaTable::handle_event(const ReplicaSynced& event) {
   unpin_replica(event.id);
   Replica* replica = find_value(replicas_, event.id);
   if (replica == nullptr || (replica->state != State::kSyncing && !replica->is_promoting)) return;
+  if (event.must_repeat) return start_sync(event.id);
   if (!event.succeeded) {
     drop_corrupt_replica({event.id});
     return;

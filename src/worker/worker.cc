@@ -248,7 +248,8 @@ TimeUs Worker::get_drain_start() const {
   return start_us;
 }
 
-void Worker::dispatch_event(DrainRequested /*event*/) {
+void Worker::dispatch_event(DrainRequested event) {
+  if (event.is_hangup && was_drain_signaled_) return;
   if (std::exchange(was_drain_signaled_, true)) return exit_process(1, "a second signal ended the drain");
   start_drain(context_.config.drain_timeout_us, "a signal");
 }

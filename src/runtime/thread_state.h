@@ -1,0 +1,46 @@
+// What the threads of a task's process are doing, from /proc. See process_tree.h for the errors.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <map>
+
+#include "base/clock.h"
+
+namespace handoff::worker {
+
+enum class ThreadActivity : uint8_t {
+  kStopped,          // Or exited.
+  kRunnable,         // Or in an uninterruptible call.
+  kWritingPipe,      // Blocked until a reader makes room.
+  kAwaitingProcess,  // Blocked until another thread or process acts: on a futex, an empty pipe, epoll or a child.
+  kSleeping,         // Blocked in any other call.
+};
+
+struct ThreadState {
+  ThreadActivity activity = ThreadActivity::kStopped;
+  uint64_t written_bytes = 0;  // By the system calls that have returned.
+  uint64_t sleep_count = 0;
+  TimeUs cpu_time_us = 0;
+};
+
+using ThreadStates = std::map<pid_t, ThreadState>;
+
+ThreadStates read_thread_states(pid_t process);
+
+// Whether any thread is stopped by a signal.
+bool is_stopped_by_signal(pid_t process);
+
+// Of all threads. Returns 0 if the process is gone.
+TimeUs read_cpu_time(pid_t process);
+
+bool has_signal_handler(pid_t process, int signal_number);
+
+bool has_writable_pipe(pid_t process);
+
+// Whether a signal has made a write to a pipe return a short count. `before` precedes the signal, and `after` shows
+// the process stopped.
+bool has_short_pipe_write(pid_t process, const ThreadStates& before, const ThreadStates& after);
+
+}  // namespace handoff::worker
