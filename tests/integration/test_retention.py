@@ -1,6 +1,7 @@
 """The scheduler deletes no saved output by its own choice, and takes no short absence of a worker as final."""
 
 import os
+import shutil
 import signal
 import time
 
@@ -238,3 +239,49 @@ def test_access_file_that_root_rewrites_keeps_its_owner(tmp_path):
         pytest.skip("needs root with CAP_CHOWN and CAP_DAC_OVERRIDE")
     run_handoff("access", "create", "--scheduler", "127.0.0.1:2", "--secret-from", path, "--output", path)
     assert (path.stat().st_uid, path.stat().st_gid) == (65534, 65534)
+
+
+@pytest.mark.xfail(strict=True, reason="a drain does not verify the copy that remains")
+def test_drain_replaces_the_damaged_copy_of_the_only_peer(start_cluster, results):
+    cluster = start_cluster(scheduler_arguments=("--missing-input-timeout", "1s"))
+    first, second = cluster.workers.values()
+    job_id = cluster.submit(make_job(cluster) + "resources = { license = 1 }\n")
+    cluster.wait_for_task(job_id, "acquire", "finished")
+    path = next(path for path in second.list_job_entries() if path.stat().st_size == SIZE_BYTES)
+    path.chmod(0o600)
+    path.write_bytes(bytes(SIZE_BYTES))
+    cluster.run("worker", "drain", first.name, "--wait")
+    cluster.start_worker("--resource", "license=1")
+    collect_size(cluster, job_id, results)
+
+
+def test_copy_of_a_worker_directory_does_not_replace_the_original_after_a_scheduler_restart(start_cluster, results):
+    cluster = start_cluster(1, scheduler_arguments=("--missing-input-timeout", "1s"))
+    (original,) = cluster.workers.values()
+    wait_until((original.directory / "identity").exists)
+    shutil.copytree(
+        original.directory, cluster.directory / "clone", symlinks=True, ignore=shutil.ignore_patterns("*.socket")
+    )
+    job_id = cluster.submit(make_job(cluster))
+    cluster.wait_for_task(job_id, "analyze", "finished")
+    original.process.send_signal(signal.SIGSTOP)
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    clone = cluster.start_worker(name="clone", wait=False)
+    wait_until(lambda: "refused" in cluster.read_log("clone") or "connected to" in cluster.read_log("clone"))
+    original.process.send_signal(signal.SIGCONT)
+    collect_size(cluster, job_id, results)
+    clone.kill()
+
+
+def test_objects_are_not_called_lost_before_their_worker_has_reported(start_cluster, results):
+    cluster = start_cluster(1)
+    (worker,) = cluster.workers.values()
+    job_id = cluster.submit(make_job(cluster))
+    cluster.wait_for_task(job_id, "analyze", "finished")
+    worker.process.send_signal(signal.SIGSTOP)
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    assert {row["state"] for row in cluster.get_json("objects", job_id)} == {"pending"}
+    worker.process.send_signal(signal.SIGCONT)
+    collect_size(cluster, job_id, results)

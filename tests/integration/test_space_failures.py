@@ -192,3 +192,23 @@ def test_eviction_takes_a_cache_copy_before_a_held_output(start_cluster, results
     assert cluster.get_status(1)["bytes_stored"] == 40 * MEGABYTE
     for cancelled_id in (1, job_id):
         cluster.run("cancel", cancelled_id)
+
+
+def test_disk_need_of_a_task_survives_a_scheduler_restart(start_cluster):
+    cluster = start_cluster(1, scheduler_arguments=SHORT_LEASE, worker_arguments=("--disk-limit", "100MB"))
+    first_id = cluster.submit([make_task("make", 60), make_task("count", 0, ["make/o"], resources={"gpu": 1})])
+    cluster.wait_for_task(first_id, "make", "finished")
+    command = f"head -c {50 * MEGABYTE} /dev/zero > out/o"
+    second_id = cluster.submit([{"name": "large", "outputs": ["o"], "command": command}])
+
+    def wait_for_space_note():
+        """Returns the attempt count."""
+        wait_until(lambda: any("disk space" in note for note in cluster.get_status(second_id).get("notes", [])))
+        return cluster.get_status(second_id)["attempt_count"]
+
+    attempt_count = wait_for_space_note()
+    cluster.kill_scheduler()
+    cluster.start_scheduler()
+    assert wait_for_space_note() == attempt_count
+    cluster.run("cancel", first_id)
+    cluster.run("wait", second_id)

@@ -162,7 +162,7 @@ void PromiseChecker::check_unadmitted_attempt(JobHistory& job, TaskIndex task, c
       fmt::format("admission: the outputs of job={} task={} are discarded", job.journaled.id, task);
   SIMULATION_EXPECT(job.graph.get_settings(task).disk_hint_bytes == 0, "{} despite its disk hint", subject);
   // Every attempt of a simulated task writes the same sizes, so the first discard has shown them.
-  SIMULATION_EXPECT(job.unadmitted_tasks.insert(task).second, "{} twice by one scheduler process", subject);
+  SIMULATION_EXPECT(job.unadmitted_tasks.insert(task).second, "{} twice", subject);
   uint64_t held_bytes = sum_over_live_jobs(count_held_bytes);
   for (const auto& [object, content] : *attempt.outputs) {
     held_bytes += content.size_bytes * (job.get_rerun_mode(task) == RerunMode::kNever ? 2 : 1);

@@ -41,6 +41,8 @@ void add_takeover_faults(Random& random, Scenario& scenario, size_t successor_in
   const SimulationResult result = run_simulation(probe);
   if (!result.violation.empty()) return;
   const TimeUs takeover_time = result.job_statuses[successor_index].submitted_at_unix_ms() * kMillisecond;
+  // The predecessor has waited for larger disks until the deadline, and was cancelled.
+  if (takeover_time >= scenario.deadline) return;
   for (int count = random.draw_integer(0, 3); count > 0; --count) {
     const TimeUs offset_us = random.draw_log_uniform(100, 3 * kSecond) * random.draw_choice({-1, 1, 1});
     // An earlier copy of a disk draws from the world's random numbers at the start, which would move the takeover.

@@ -32,10 +32,7 @@ void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
   turn_time_ = turn.time;
   first_event_time_ = turn.first_event_time;
   last_event_time_ = turn.last_event_time;
-  for (JobHistory& job : jobs_ | std::views::values) {
-    job.reopened_objects.clear();
-    if (turn.is_first) job.unadmitted_tasks.clear();
-  }
+  for (JobHistory& job : jobs_ | std::views::values) job.reopened_objects.clear();
   const auto record_disconnects = [&] {
     for (const ConnectionId connection : turn.closed_connections) replicas_.record_disconnect(connection, turn.time);
   };

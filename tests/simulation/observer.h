@@ -26,7 +26,6 @@ struct SchedulerTurn {
   // The scheduler has made each decision of the turn between these two times.
   TimeUs first_event_time = 0;
   TimeUs last_event_time = 0;
-  bool is_first = false;                         // Of its scheduler process.
   std::vector<ReceivedFrame> received_frames;    // Without refused Hellos.
   std::vector<ConnectionId> closed_connections;  // By either end.
   std::string journal_batch;

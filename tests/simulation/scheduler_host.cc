@@ -54,7 +54,6 @@ void SchedulerHost::start_process() {
   for (const std::string& record : records_) expect_ok(scheduler_->replay_batch(record), "replay_batch");
   written_position_ = durable_position_ = snapshot_position_ + records_.size();
   is_turn_end_scheduled_ = is_deferred_turn_scheduled_ = is_syncing_ = is_writing_snapshot_ = false;
-  turn_.is_first = true;
 
   auto stored_graphs = std::exchange(graphs_, {});
   graph_reference_counts_.clear();

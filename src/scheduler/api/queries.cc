@@ -23,10 +23,11 @@ const char* get_task_state(const Job& job, TaskIndex task) {
   return job.tasks[task].is_ready ? "ready" : "waiting";
 }
 
-const char* get_object_state(const Job& job, ObjectIndex object) {
+const char* get_object_state(const CoreView& core, const Job& job, ObjectIndex object) {
   if (job.objects[object].present_count > 0) return "stored";
   if (job.is_skipped(job.graph->get_producer(object)) && job.objects[object].reference_count > 0) return "pending";
-  if (job.get_object_row(object).attempt == 0) return "pending";
+  // After a restart, a worker may yet report it.
+  if (job.get_object_row(object).attempt == 0 || core.get_awaited_worker_count() > 0) return "pending";
   return job.objects[object].reference_count > 0 ? "lost" : "deleted";
 }
 
@@ -43,7 +44,7 @@ void summarize_task(const CoreView& core, const Job& job, TaskIndex task, pb::Ta
 void describe_object(const CoreView& core, const Job& job, ObjectIndex object, pb::ObjectStatus* status) {
   const ObjectRow& row = job.get_object_row(object);
   status->set_name(job.graph->get_object_name(object));
-  status->set_state(get_object_state(job, object));
+  status->set_state(get_object_state(core, job, object));
   status->set_size_bytes(row.size_bytes);
   if (row.attempt != 0) status->set_checksum(format_checksum(row.checksum));
   status->set_attempt(row.attempt);
@@ -203,7 +204,7 @@ void list_usage(const Job& job, const pb::ListRequest& request, pb::ClientReply*
 
 void list_objects(const CoreView& core, const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
   list_page(
-      request, job.objects.size(), reply, [&](ObjectIndex object) { return get_object_state(job, object); },
+      request, job.objects.size(), reply, [&](ObjectIndex object) { return get_object_state(core, job, object); },
       [&](ObjectIndex object) { return job.graph->get_object_name(object); },
       [&](ObjectIndex object) { describe_object(core, job, object, reply->add_objects()); });
 }

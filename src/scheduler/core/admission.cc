@@ -240,7 +240,7 @@ uint64_t estimate_attempt_bytes(const Job& job, TaskIndex task, const WorkerEntr
   // Without an estimate, the tasks that can run at once share half of the disk, or less if little is free.
   const uint64_t guess_bytes = std::max(worker.get_free_bytes(), worker.capacity_bytes / 8) / 2 /
                                std::max(worker.cpus, 1U) * job.graph->get_settings(task).cpus;
-  return std::max(estimate_max_disk_bytes(job, task).value_or(guess_bytes), 2 * job.tasks[task].min_disk_bytes) +
+  return std::max(estimate_max_disk_bytes(job, task).value_or(guess_bytes), 2 * job.get_row(task).min_disk_bytes) +
          get_sandbox_input_bytes(job, task);
 }
 

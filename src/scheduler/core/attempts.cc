@@ -46,13 +46,13 @@ void requeue_unstarted_task(State& state, Job& job, TaskIndex task) {
 }
 
 void raise_min_disk_bytes(State& state, Job& job, TaskIndex task, uint64_t bytes) {
-  book_task(state, job, task, -1);
-  job.tasks[task].min_disk_bytes = std::max(bytes, job.tasks[task].min_disk_bytes + 1);
-  book_task(state, job, task, 1);
+  TaskRow row = job.get_row(task);
+  row.min_disk_bytes = std::max(bytes, row.min_disk_bytes + 1);
+  update_task(state, job, task, row);
 }
 
 bool exceeds_every_disk(const State& state, const Job& job, TaskIndex task) {
-  const uint64_t bytes = count_input_bytes(job, task) + job.tasks[task].min_disk_bytes;
+  const uint64_t bytes = count_input_bytes(job, task) + job.get_row(task).min_disk_bytes;
   return !has_absent_worker(state) && std::ranges::all_of(state.live_workers, [&](WorkerIndex index) {
     const WorkerEntry& worker = state.get_worker(index);
     return worker.session != SessionState::kAwaited && bytes > worker.configured_capacity_bytes;
@@ -101,8 +101,8 @@ bool is_next_memory_offered(const State& state, const Job& job, TaskIndex task, 
 void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker, const pb::AttemptFinished& report,
                     uint64_t reserved_bytes) {
   const pb::AttemptExit& exit = report.exit();
-  TaskRow row = job.get_row(task);
   const bool uses_retry = handle_failure_cause(state, job, task, worker, report, reserved_bytes);
+  TaskRow row = job.get_row(task);
   row.failure_count += uses_retry ? 1 : 0;
   if (exit.outcome() == pb::OUTCOME_BACKGROUND_TIMEOUT || exit.outcome() == pb::OUTCOME_UNDECLARED_OUTPUT) {
     // The cause is in the job file, so the failure uses up the retries.
@@ -191,7 +191,7 @@ void fail_oversized_task(State& state, Job& job, TaskIndex task) {
   fail_task(state, job, task, row,
             fmt::format("it does not fit on a worker's disk: it needs {} for its inputs and more than {} for its "
                         "outputs, and the largest disk limit is {}. Raise --disk-limit if the task is right",
-                        format_size(count_input_bytes(job, task)), format_size(job.tasks[task].min_disk_bytes),
+                        format_size(count_input_bytes(job, task)), format_size(job.get_row(task).min_disk_bytes),
                         format_size(state.admission.largest_disk_bytes)));
 }
 
@@ -310,7 +310,7 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
     if (attempt->is_guessed) rebuild_profiles(state);
     const bool is_unexpected =
         (attempt->is_guessed || output_bytes > reserved_bytes) &&
-        output_bytes > std::max(job.tasks[task].min_disk_bytes, job.graph->get_settings(task).disk_hint_bytes);
+        output_bytes > std::max(job.get_row(task).min_disk_bytes, job.graph->get_settings(task).disk_hint_bytes);
     if (is_unexpected && !is_commit_admitted(state, job, task, output_bytes)) verdict = Verdict::kNoSpace;
   }
   if (verdict == Verdict::kDefer) {

@@ -213,7 +213,7 @@ int64_t get_booked_bytes(const Job& job, TaskIndex task) {
     for (const ObjectIndex output : job.get_outputs(task)) output_bytes += job.get_size(output);
     bytes = std::max(bytes, output_bytes);
   }
-  bytes = std::min(std::max(bytes, job.tasks[task].min_disk_bytes), kMaxBookedBytes);
+  bytes = std::min(std::max(bytes, job.get_row(task).min_disk_bytes), kMaxBookedBytes);
   return static_cast<int64_t>(bytes) * job.get_booked_copy_count(task);
 }
 
@@ -252,7 +252,7 @@ int64_t estimate_single_copy_peak(const Job& job, bool is_whole_job) {
     const uint32_t first_rank = will_write ? job.get_rank(task) : 0;
     const bool is_unknown = is_whole_job && job.get_row(task).committed_attempt == 0;
     const auto known_bytes = static_cast<int64_t>(std::min(
-        std::max(job.graph->get_settings(task).disk_hint_bytes, job.tasks[task].min_disk_bytes), kMaxBookedBytes));
+        std::max(job.graph->get_settings(task).disk_hint_bytes, job.get_row(task).min_disk_bytes), kMaxBookedBytes));
     const int64_t task_bytes = is_whole_job ? known_bytes
                                : will_write ? get_booked_bytes(job, task) / job.get_booked_copy_count(task)
                                             : 0;

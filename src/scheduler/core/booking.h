@@ -11,7 +11,7 @@ namespace handoff {
 void derive_booking(Job& job);
 // Adds the job's booking to the cluster's sums (sign = 1) or removes it (sign = -1).
 void book_job(State& state, Job& job, int sign);
-// Call with sign = -1 before a change of the task's rows or its min_disk_bytes, and with sign = 1 after it.
+// Call with sign = -1 before a change of the task's rows or its sandbox_input_bytes, and with sign = 1 after it.
 void book_task(State& state, Job& job, TaskIndex task, int sign);
 // Call after a change of whether the object is needed or has a holder.
 void book_object(State& state, Job& job, ObjectIndex object);

@@ -19,7 +19,6 @@
 namespace handoff {
 
 struct Task {
-  uint64_t min_disk_bytes = 0;       // An attempt ran out of disk with less for its outputs.
   int64_t stored_bytes = 0;          // Its outputs' share of DiskBooking::held_bytes.
   int64_t sandbox_input_bytes = 0;   // Booked for the inputs that its sandbox copies or unpacks.
   uint32_t missing_input_count = 0;  // Inputs that are neither available nor omitted.

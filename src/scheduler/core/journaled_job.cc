@@ -81,6 +81,7 @@ void encode_task_row(JobId job, TaskIndex task, const TaskRow& row, pb::TaskReco
   record->set_cpu_time_us(row.cpu_time_us);
   record->set_peak_memory_bytes(row.peak_memory_bytes);
   record->set_output_bytes(row.output_bytes);
+  record->set_min_disk_bytes(row.min_disk_bytes);
 }
 
 void encode_object_row(const ObjectRow& row, pb::TaskRecord* record) {
@@ -116,7 +117,8 @@ bool JournaledJob::apply_task(const pb::TaskRecord& record) {
                           .memory_step = static_cast<uint16_t>(record.memory_step()),
                           .cpu_time_us = record.cpu_time_us(),
                           .peak_memory_bytes = record.peak_memory_bytes(),
-                          .output_bytes = record.output_bytes()};
+                          .output_bytes = record.output_bytes(),
+                          .min_disk_bytes = record.min_disk_bytes()};
   for (int index = 0; index < output_count; ++index) {
     objects.get_mutable(record.first_output() + index) = {
         .size_bytes = record.output_sizes(index),

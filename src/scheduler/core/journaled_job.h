@@ -51,6 +51,7 @@ struct TaskRow {
   uint64_t cpu_time_us = 0;
   uint64_t peak_memory_bytes = 0;
   uint64_t output_bytes = 0;
+  uint64_t min_disk_bytes = 0;  // An attempt ran out of disk with less for its outputs.
 
   // Whether consumers may have seen the outputs.
   bool has_committed() const { return committed_attempt != 0 && state != TaskState::kSaving; }

@@ -82,9 +82,12 @@ bool check_hello(State& state, ConnectionId connection, const pb::Hello& hello) 
                    : hello.sent_at_us() < worker.last_heartbeat.sent_at_us()) {
     return refuse(fmt::format("worker {} has another session for the same directory", hello.name()), false);
   }
-  // With another lock_id, nothing shows that the attempts of the previous incarnation have stopped.
+  // With another lock_id, nothing shows that the previous incarnation has stopped. It may have attempts, or newer
+  // replicas.
+  const bool may_have_work = !worker.attempts.empty() || !worker.replicas.empty() ||
+                             (worker.session == SessionState::kAwaited && !state.live_jobs.empty());
   const auto lease_us = static_cast<TimeUs>(state.cluster.lease_us());
-  if (is_restarted && worker.record.lock_id() != hello.lock_id() && !worker.attempts.empty() &&
+  if (is_restarted && worker.record.lock_id() != hello.lock_id() && may_have_work &&
       state.now - worker.last_heard_at <= get_loss_timeout(lease_us)) {
     worker.no_loss_before = state.now + lease_us;
     return refuse(fmt::format("an earlier process of worker {} may still run tasks on another copy of its directory; "

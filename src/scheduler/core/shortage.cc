@@ -36,7 +36,7 @@ DiskTotals sum_disks(const State& state) {
 // Admission covers no task that takes over half of a disk unannounced.
 bool is_oversized(const State& state, const Job& job, TaskIndex task) {
   return job.tasks[task].is_ready &&
-         job.tasks[task].min_disk_bytes >
+         job.get_row(task).min_disk_bytes >
              std::max<uint64_t>(job.graph->get_settings(task).disk_hint_bytes, state.admission.largest_disk_bytes / 2);
 }
 
@@ -73,7 +73,7 @@ std::string describe_shortage(const State& state, const Job& job) {
   const TaskIndex task = get_front_task(job);
   const std::string name = job.graph->get_task_name(task);
   const uint64_t hint_bytes = job.graph->get_settings(task).disk_hint_bytes;
-  const uint64_t min_bytes = job.tasks[task].min_disk_bytes;
+  const uint64_t min_bytes = job.get_row(task).min_disk_bytes;
   uint64_t output_bytes = 0;
   for (const ObjectIndex output : job.get_outputs(task)) output_bytes += job.get_size(output);
   const std::string need =
@@ -104,7 +104,7 @@ bool fail_unfit_tasks(State& state, Job& job) {
   bool has_failed = false;
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     if (!job.tasks[task].is_ready || !fits_any_worker(state, job, task) ||
-        count_input_bytes(job, task) + job.tasks[task].min_disk_bytes <= largest_bytes) {
+        count_input_bytes(job, task) + job.get_row(task).min_disk_bytes <= largest_bytes) {
       continue;
     }
     fail_oversized_task(state, job, task);
@@ -189,7 +189,7 @@ bool risk_never_outputs(State& state, Job& job) {
 // A hint may be too high.
 bool undercut_hints(State& /*state*/, Job& job) {
   const TaskIndex task = get_front_task(job);
-  return job.tasks[task].is_ready && job.graph->get_settings(task).disk_hint_bytes > job.tasks[task].min_disk_bytes &&
+  return job.tasks[task].is_ready && job.graph->get_settings(task).disk_hint_bytes > job.get_row(task).min_disk_bytes &&
          !std::exchange(job.may_undercut_hints, true);
 }
 

@@ -100,7 +100,8 @@ void add_candidates(State& state, const Job& job, TaskIndex task) {
   const WorkerEntry* largest = nullptr;
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
-    if (!can_run_on(state, job, task, worker) || input_bytes + job.tasks[task].min_disk_bytes > worker.capacity_bytes) {
+    if (!can_run_on(state, job, task, worker) ||
+        input_bytes + job.get_row(task).min_disk_bytes > worker.capacity_bytes) {
       continue;
     }
     order.emplace_back(input_bytes + get_booked_bytes(job, task) > worker.capacity_bytes,
@@ -202,7 +203,7 @@ uint64_t get_min_attempt_bytes(const State& state, const Job& job, TaskIndex tas
   const bool ignores_hint = (job.may_undercut_hints && state.stall.is_last_resort) ||
                             (!has_absent_worker(state) && std::cmp_greater(count_input_bytes(job, task) + hint_bytes,
                                                                            state.admission.largest_limit_bytes));
-  return std::max(job.tasks[task].min_disk_bytes, ignores_hint ? 0 : hint_bytes) + get_sandbox_input_bytes(job, task);
+  return std::max(job.get_row(task).min_disk_bytes, ignores_hint ? 0 : hint_bytes) + get_sandbox_input_bytes(job, task);
 }
 
 // Takes one step towards running `task` on `worker`. Returns false if there is none. Every step moves an input to the
