@@ -44,6 +44,18 @@ def is_running(process_id):
     return False
 
 
+def count_connections(worker):
+    """Counts the established TCP connections, including the one to the scheduler."""
+    directory = Path(f"/proc/{worker.process.pid}")
+    rows = [line.split() for line in (directory / "net/tcp").read_text().splitlines()[1:]]
+    targets = {f"socket:[{row[9]}]" for row in rows if row[3] == "01"}
+    connection_count = 0
+    for path in (directory / "fd").iterdir():
+        with suppress(FileNotFoundError):
+            connection_count += os.readlink(path) in targets
+    return connection_count
+
+
 def test_promotion_without_descriptors_keeps_the_last_copy(cluster, tmp_path, gate):
     holders = [cluster.start_worker(cpus=1) for _ in range(2)]
     job_id = cluster.submit(f"""
@@ -142,7 +154,7 @@ def test_connections_to_many_peers_stay_within_the_descriptor_limit(cluster):
     cluster.launchers["limited"] = ["prlimit", "--nofile=80"]
     for index in indexes:
         cluster.start_worker("--resource", f"peer{index}=1", cpus=1, wait=False)
-    cluster.start_worker("--resource", "center=1", name="limited", cpus=1)
+    worker = cluster.start_worker("--resource", "center=1", name="limited", cpus=1)
     cluster.wait_for_workers(cluster.workers)
 
     def make_task(name, resource_name, inputs, command):
@@ -155,8 +167,8 @@ def test_connections_to_many_peers_stay_within_the_descriptor_limit(cluster):
     job_id = cluster.submit([*tasks, {**total, "results": ["x"]}])
     assert collect_results(cluster, job_id) == {"total/x": f"{len(indexes)}\n" * len(indexes)}
     assert cluster.get_status(job_id)["attempt_count"] == len(tasks) + 1
-    descriptors = Path(f"/proc/{cluster.workers['limited'].process.pid}/fd")
-    wait_until(lambda: len(os.listdir(descriptors)) <= 64, "the idle connections are closed", timeout=20)
+    # Each direction has an eighth of the limit. Without a budget, an idle connection stays for 120 s.
+    wait_until(lambda: count_connections(worker) <= 1 + 2 * 80 // 8, "the idle connections are closed", timeout=20)
 
 
 def test_worker_survives_a_failure_to_start_a_thread(cluster, tmp_path, gate, inject_errors):
