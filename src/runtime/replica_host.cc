@@ -137,6 +137,12 @@ void ReplicaHost::finish_download(const ObjectId& id) {
 void ReplicaHost::apply_effect(const SyncReplica& effect) {
   const std::shared_ptr<SharedFile> replica = store_.find_replica(effect.id);
   if (!replica) return loop_.post_event(ReplicaSynced{effect.id, false});
+  if (effect.is_durable) {
+    asio::post(promotion_pool_, [this, id = effect.id] {
+      loop_.post_event(ReplicaSynced{id, !store_.is_corrupt(id)});
+    });
+    return;
+  }
   const auto report_status = [this, id = effect.id](const absl::Status& status) { report_sync({&id, 1}, status); };
   if (!replica->is_cache) return sync_queue_.sync_replicas({effect.id}, report_status);
   asio::post(promotion_pool_, [this, id = effect.id, report_status] {

@@ -123,6 +123,7 @@ struct StartProbe {
 // Answer: ReplicaSynced.
 struct SyncReplica {
   ObjectId id;
+  bool is_durable = false;  // It needs no sync, and is only verified.
 };
 
 // Gives a complete replica another id, without copying it. Answer: ReplicaRenamed.

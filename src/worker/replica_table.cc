@@ -165,7 +165,9 @@ void ReplicaTable::handle_sync_request(const ObjectId& id) {
   if (replica == nullptr) return report_loss(id);
   replica->owes_sync_report = true;
   if (replica->is_cache) return require_durability(id, *replica);
-  if (replica->state == State::kComplete) send_owed_reports(id, *replica);
+  if (replica->state != State::kComplete || std::exchange(replica->is_promoting, true)) return;
+  pin_replica(id);
+  context_.effects.emplace_back(SyncReplica{id, /*is_durable=*/true});
 }
 
 void ReplicaTable::require_durability(const ObjectId& id, Replica& replica) {

@@ -241,7 +241,6 @@ def test_access_file_that_root_rewrites_keeps_its_owner(tmp_path):
     assert (path.stat().st_uid, path.stat().st_gid) == (65534, 65534)
 
 
-@pytest.mark.xfail(strict=True, reason="a drain does not verify the copy that remains")
 def test_drain_replaces_the_damaged_copy_of_the_only_peer(start_cluster, results):
     cluster = start_cluster(scheduler_arguments=("--missing-input-timeout", "1s"))
     first, second = cluster.workers.values()

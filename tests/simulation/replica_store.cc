@@ -130,7 +130,10 @@ void ReplicaStore::finish_download(const ObjectId& id, std::optional<pb::FetchFa
 
 void ReplicaStore::run_effect(const worker::SyncReplica& effect) {
   SIMULATION_EXPECT(disk_.files.contains(effect.id), "{} syncs {}, which it lacks", host_.machine.name, effect.id);
-  host_.machine.sync_bytes(disk_.files.at(effect.id).stored_bytes, [this, id = effect.id] { finish_sync(id); });
+  host_.machine.sync_bytes(disk_.files.at(effect.id).stored_bytes, [this, effect] {
+    if (!effect.is_durable) return finish_sync(effect.id);
+    host_.deliver_event(worker::ReplicaSynced{effect.id, !disk_.files.at(effect.id).is_corrupt});
+  });
 }
 
 void ReplicaStore::finish_sync(const ObjectId& id) {

@@ -185,9 +185,10 @@ void handle_fetch_failed(State& state, WorkerEntry& worker, const pb::FetchFaile
 void handle_replica_synced(State& state, WorkerEntry& worker, const pb::ReplicaSynced& message) {
   const Key key = get_key(message.id());
   const Replica* replica = worker.find_replica(key);
-  if (replica == nullptr || replica->state != ReplicaState::kSyncing || replica->attempt != message.id().attempt()) {
-    return;
-  }
+  if (replica == nullptr || replica->attempt != message.id().attempt()) return;
+  if (const auto entry = worker.verifications.find(key); entry != worker.verifications.end())
+    entry->second.is_intact = true;
+  if (replica->state != ReplicaState::kSyncing) return;
   set_replica_state(state, state.get_job(key), get_index(key), worker, ReplicaState::kDurable);
   handle_new_copy(state, state.get_job(key), get_index(key), worker);
 }

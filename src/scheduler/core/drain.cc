@@ -2,6 +2,7 @@
 
 #include "scheduler/core/admission.h"
 #include "scheduler/core/journal.h"
+#include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
 #include "scheduler/core/sessions.h"
@@ -56,6 +57,25 @@ void queue_replicas(State& state, const WorkerEntry& worker) {
   std::ranges::copy(order | std::views::elements<2>, std::back_inserter(state.worklists.underreplicated_objects));
 }
 
+// Has the peers rehash the replicas that the departure of `worker` leaves as only copies. Returns whether all are
+// intact.
+bool verify_remaining_copies(State& state, const WorkerEntry& worker) {
+  bool is_complete = true;
+  for (const Key key : worker.list_replicas()) {
+    if (get_departure_effect(state, key, worker) != DepartureEffect::kSingleCopy) continue;
+    for (const WorkerIndex index : state.get_job(key).objects[get_index(key)].holders) {
+      WorkerEntry& holder = state.get_worker(index);
+      if (!state.is_safe_holder(holder) || holder.get_replica_state(key) != ReplicaState::kDurable) continue;
+      Verification& verification = holder.verifications[key];
+      if (verification.is_intact) continue;
+      is_complete = false;
+      if (std::exchange(verification.session_epoch, holder.record.session_epoch()) != holder.record.session_epoch())
+        request_sync(state, holder, key);
+    }
+  }
+  return is_complete;
+}
+
 void shut_down_worker(State& state, WorkerEntry& worker, bool keeps_replicas) {
   state.log_line(fmt::format("worker {} is drained{}", worker.get_name(),
                              keeps_replicas ? ", and keeps the second copies that no peer can take" : ""));
@@ -73,10 +93,12 @@ void check_drain(State& state, WorkerEntry& worker) {
   }
   if (!worker.attempts.empty() || state.may_have_unprocessed_loss() || state.stall.is_last_resort) return;
   const DepartureEffect effect = get_worst_departure_effect(state, worker);
-  if (effect != DepartureEffect::kMissingCopy) {
-    return shut_down_worker(state, worker, effect == DepartureEffect::kSingleCopy && worker.is_restart_expected());
+  if (effect == DepartureEffect::kMissingCopy) {
+    if (worker.outgoing.transfer_count == 0) queue_replicas(state, worker);
+    return;
   }
-  if (worker.outgoing.transfer_count == 0) queue_replicas(state, worker);
+  const bool keeps_replicas = effect == DepartureEffect::kSingleCopy && worker.is_restart_expected();
+  if (keeps_replicas || verify_remaining_copies(state, worker)) shut_down_worker(state, worker, keeps_replicas);
 }
 
 // A worker past its --idle-timeout stays active while its replicas are copied, so it can still take those of a peer.
@@ -114,6 +136,7 @@ void start_drain(State& state, WorkerEntry& worker, std::optional<uint64_t> kill
   state.log_line(fmt::format("worker {} is draining", worker.get_name()));
   update_worker_record(state, worker, [](pb::WorkerRecord& record) { record.set_is_draining(true); });
   state.notify_change({Change::kWorkerChanged, 0, worker.index});
+  for (const WorkerIndex index : state.live_workers) state.get_worker(index).verifications.clear();
   measure_pool(state);
   queue_replicas(state, worker);
 }

@@ -170,8 +170,12 @@ void set_replica_state(State& state, Job& job, ObjectIndex object, WorkerEntry& 
 
 void promote_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker) {
   set_replica_state(state, job, object, worker, ReplicaState::kSyncing);
-  to_proto(ObjectId{job.get_id(), object, worker.replicas.at(job.get_key(object)).attempt},
-           state.outbox.add_message(worker)->mutable_sync_replica()->mutable_id());
+  request_sync(state, worker, job.get_key(object));
+}
+
+void request_sync(State& state, WorkerEntry& holder, Key key) {
+  to_proto(ObjectId{get_job_id(key), get_index(key), holder.replicas.at(key).attempt},
+           state.outbox.add_message(holder)->mutable_sync_replica()->mutable_id());
 }
 
 void replace_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt) {
@@ -252,6 +256,7 @@ void forget_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& wor
   if (replica.upload_count > 0) interrupt_children(state, job, object, worker);
   change_state(state, job, object, worker, position->second, ReplicaState::kAbsent);
   worker.replicas.erase(position);
+  worker.verifications.erase(key);
   worker.digest -= get_digest_term({job.get_id(), object, replica.attempt});
   worker.used_bytes -= replica.size_bytes;
   --job.replica_counts[worker.index];

@@ -23,6 +23,8 @@ void add_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker
 void set_replica_state(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, ReplicaState replica_state);
 // Tells the worker to sync and verify its cache copy.
 void promote_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker);
+// The answer is ReplicaSynced once the replica is durable and verified, and otherwise ReplicaLost.
+void request_sync(State& state, WorkerEntry& holder, Key key);
 // Deletes the replica in favour of the same bytes, which `attempt` has just saved on that worker.
 void replace_replica(State& state, Job& job, ObjectIndex object, WorkerEntry& worker, uint32_t attempt);
 void request_verification(State& state, WorkerEntry& holder, Key key);

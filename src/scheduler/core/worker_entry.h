@@ -53,6 +53,12 @@ struct Replica {
   bool is_present() const { return state >= ReplicaState::kCache; }
 };
 
+// The rehashing of a durable replica that a drain is about to leave as the only copy.
+struct Verification {
+  uint64_t session_epoch = 0;  // In which it was requested.
+  bool is_intact = false;
+};
+
 // Download::source of an input file that the submitter pushes.
 inline constexpr WorkerIndex kClientSource = kNone - 1;
 
@@ -187,7 +193,8 @@ struct WorkerEntry {
   uint32_t syncing_count = 0;
   LinkLoad incoming;
   LinkLoad outgoing;
-  std::deque<Key> waiting_copies;  // Mandatory copies that wait for its upload window.
+  absl::btree_map<Key, Verification> verifications;  // Since the latest drain of any worker started.
+  std::deque<Key> waiting_copies;                    // Mandatory copies that wait for its upload window.
 
   absl::btree_map<Key, Attempt> attempts;
   absl::flat_hash_map<Key, uint32_t> input_user_counts;  // Of the attempts that read each object.

@@ -50,7 +50,9 @@ TEST_F(CacheCopyTest, AnswersEverySyncRequest) {
   download_cache_copy();
   EXPECT_EQ(send_sync_request(), Lines{"SyncReplica 4"});
   EXPECT_EQ(post_event(ReplicaSynced{kId}), Lines{"replica_synced"});
-  EXPECT_EQ(send_sync_request(), Lines{"replica_synced"});
+  // A durable replica is verified again.
+  EXPECT_EQ(send_sync_request(), Lines{"SyncReplica 4"});
+  EXPECT_EQ(post_event(ReplicaSynced{kId}), Lines{"replica_synced"});
 }
 
 TEST_F(CacheCopyTest, FailedPromotionDropsTheCopy) {
