@@ -12,6 +12,7 @@
 #include "base/file.h"
 #include "base/random.h"
 #include "cli/cluster_launcher.h"
+#include "client/manifest.h"
 #include "group/etcd_program.h"
 #include "runtime/machine_limits.h"
 
@@ -32,6 +33,19 @@ absl::StatusOr<FileDescriptor> open_stop_socket(const Access& access, int (*atta
 }
 
 Access generate_loopback_access() { return generate_access({{"127.0.0.1", 0}}); }
+
+// A worker that is not started keeps its files from the jobs that continue.
+absl::Status check_omitted_workers(const LocalClusterOptions& options) {
+  uint32_t required_count = 0;
+  for (uint32_t index = options.worker_count; has_entry(options.directory / fmt::format("worker-{}", index)); ++index) {
+    const auto names = list_directory(options.directory / fmt::format("worker-{}/jobs", index));
+    if (names.ok() && !names->empty()) required_count = index + 1;
+  }
+  if (required_count == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "worker-{} in {} has files of jobs; pass --workers {} or more, and drain the workers that you do not need",
+      required_count - 1, options.directory.string(), required_count));
+}
 
 }  // namespace
 
@@ -63,6 +77,7 @@ absl::StatusOr<Access> start_local_cluster(const LocalClusterOptions& options, s
   if (listen(listener->get(), SOMAXCONN) != 0) return make_errno_status(errno, "listen");
   HANDOFF_RETURN_IF_ERROR(
       make_private_directory(options.directory, {"access", "scheduler", "scheduler.log", "worker-[0-9]*"}));
+  HANDOFF_RETURN_IF_ERROR(check_omitted_workers(options));
   // Once the access file names three schedulers, the directory cannot start with one.
   if (access->is_group()) {
     const fs::path log_path = options.directory / "etcd-version.log";

@@ -159,3 +159,20 @@ def test_copy_of_access_file_follows_the_change_to_a_group(tmp_path):
         run_handoff("cluster", "start", "--workers", 0, "--schedulers", scheduler_count, *options)
         run_handoff("cluster", "stop", *options)
         assert (tmp_path / "copy").read_text() == (tmp_path / "cluster/access").read_text()
+
+
+def test_start_with_fewer_workers_is_refused_while_they_have_files(tmp_path):
+    options = ["--directory", tmp_path / "cluster", "--access", tmp_path / "access"]
+    job = tmp_path / "job.toml"
+    job.write_text("tasks.t = {outputs = 'o', results = 'o', rerun = 'never', command = 'echo kept > out/o'}")
+    run_handoff("cluster", "start", "--workers", 2, *options)
+    try:
+        run_handoff("submit", job, *options[2:])
+        wait_until(lambda: json.loads(run_handoff("status", 1, "--json", *options[2:]).stdout)["state"] == "collecting")
+        run_handoff("cluster", "stop", *options)
+        assert "--workers 2" in run_handoff("cluster", "start", "--workers", 1, *options, exit_code=1).stderr
+        run_handoff("cluster", "start", "--workers", 2, *options)
+        run_handoff("collect", 1, "--results", tmp_path / "results", *options[2:])
+        assert (tmp_path / "results/t/o").read_text() == "kept\n"
+    finally:
+        run_handoff("cluster", "stop", *options, exit_code=None)
