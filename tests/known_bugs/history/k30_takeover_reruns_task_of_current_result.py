@@ -47,7 +47,7 @@ def run_test():
         cluster.start_worker("a")
         cluster.write_file("fixed")
         cluster.write_file("runs")
-        status = cluster.call("run", job_file, "--results", "out", "--resume")
+        status = cluster.call("run", job_file, "--results", "out", "--resume", "--ignore-env", "SHARED")
         cluster.print_events(status["id"])
         task_names = cluster.read_file("runs").split()
         print("run 2:", status["state"], task_names)

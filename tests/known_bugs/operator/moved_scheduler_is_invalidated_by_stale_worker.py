@@ -1,9 +1,8 @@
-"""After a move of the scheduler, one worker with the old access file destroys the running cluster.
+"""After a move of the scheduler, one worker with the old access file stops it until the operator confirms its journal.
 
-The same cause as outdated_copy_invalidates_current_state.py, without any backup. The state directory is copied to a new
-address as documented. The old service starts once more, as after a reboot of its machine, and a worker that has missed
-the new access file connects to it. When that worker gets the new file, the real scheduler takes its own directory for
-an outdated copy, exits, and never starts again.
+The state directory is copied to a new address as documented. The old service starts once more, as after a reboot of its
+machine, and a worker that has missed the new access file connects to it. When that worker gets the new file, the real
+scheduler takes its own directory for an outdated copy, and exits. It starts again only with --confirm-journal.
 
 --control: the old scheduler does not start again.
 """
