@@ -116,3 +116,115 @@ describes the present.
 | [code-review-release](code-review-release.md) | A model's review of everything outside the scheduler and the planner, for 0.3.0 |
 | [code-review-rules](code-review-rules.md) | A model's review of the rules for bindings, sheets, resumes and background processes, for 0.4.0 |
 | [code-review-checks](code-review-checks.md) | A model's review of the changed tests and checkers and of the TLS record layer, for 0.4.0 |
+| [restored-checks](restored-checks.md) | The tests and bounds that were made as strict as before |
+
+## Bugs
+
+Each entry says who found the bug, its cause, the fix, its test and its cost. The testers were models.
+
+| Entry | Subject |
+|---|---|
+| [bug-all-files-input](bug-all-files-input.md) | `files/*` was sorted by name, and could match nothing |
+| [bug-attach-ignores-changes](bug-attach-ignores-changes.md) | A resume that attached ignored changed variables and files |
+| [bug-attach-uses-outdated-claim](bug-attach-uses-outdated-claim.md) | An attach failed on moved or touched files, and on a truncated claim |
+| [bug-back-to-one-scheduler](bug-back-to-one-scheduler.md) | Going back to one scheduler, and to a group again, dropped acknowledged jobs |
+| [bug-case-insensitive-results](bug-case-insensitive-results.md) | One result replaced another on a case-insensitive file system |
+| [bug-cell-is-also-files-source](bug-cell-is-also-files-source.md) | A replaced file went unnoticed if it was also a source of `[files]` |
+| [bug-check-of-other-bytes](bug-check-of-other-bytes.md) | A resume exited with 0 although its check had not seen the delivered bytes |
+| [bug-client-descriptors](bug-client-descriptors.md) | A client ran out of descriptors on 160 workers |
+| [bug-client-error-cancels-job](bug-client-error-cancels-job.md) | An error of the client deleted finished results and held outputs |
+| [bug-clone-takes-identity](bug-clone-takes-identity.md) | A copy of a worker's directory replaced the original |
+| [bug-closed-terminal-ends-drain](bug-closed-terminal-ends-drain.md) | Closing a worker's terminal ended its drain |
+| [bug-cluster-start-with-fewer-workers](bug-cluster-start-with-fewer-workers.md) | `cluster start` with fewer workers failed unfinished jobs |
+| [bug-collect-without-claim](bug-collect-without-claim.md) | `collect` never uploaded kept results without the claim of the submitter |
+| [bug-collector-ignores-write-errors](bug-collector-ignores-write-errors.md) | The collector confirmed results that were not written |
+| [bug-command-line-changes-values](bug-command-line-changes-values.md) | The command line changed or consumed arguments |
+| [bug-compaction-repeats-verification](bug-compaction-repeats-verification.md) | Memory compaction made a worker verify a reference again |
+| [bug-conflicting-column-is-unset](bug-conflicting-column-is-unset.md) | A column with several values was silently unset |
+| [bug-copied-results-directory](bug-copied-results-directory.md) | A copy of a results directory took the job's results |
+| [bug-copies-on-one-machine](bug-copies-on-one-machine.md) | Both copies of an input file ended on one machine |
+| [bug-damaged-follower-destroys-group](bug-damaged-follower-destroys-group.md) | One damaged follower made all three members delete a graph |
+| [bug-damaged-handshake-ends-client](bug-damaged-handshake-ends-client.md) | One damaged handshake ended a collector |
+| [bug-damaged-last-record](bug-damaged-last-record.md) | Damage to the last acknowledged record was cut silently |
+| [bug-dashboard-busy-loop](bug-dashboard-busy-loop.md) | One request without the token made the dashboard spin and leak a descriptor |
+| [bug-dashboard-token-to-other-ports](bug-dashboard-token-to-other-ports.md) | The dashboard's page sent its token to ports that another user may own |
+| [bug-deposed-leader-serves-old-metrics](bug-deposed-leader-serves-old-metrics.md) | A deposed leader served old state on `/metrics` |
+| [bug-detached-collector-start](bug-detached-collector-start.md) | `submit` exited with 0 although its collector had not started |
+| [bug-directories-and-env-paths](bug-directories-and-env-paths.md) | Directories and paths in `env` were not compared |
+| [bug-disturbed-attempt-saved](bug-disturbed-attempt-saved.md) | A disturbance excused a failure, but never rejected a success |
+| [bug-dot-value-in-output-name](bug-dot-value-in-output-name.md) | `*` skipped an output whose name starts with a gathered dot value |
+| [bug-dotted-key-crash](bug-dotted-key-crash.md) | A dotted key with an escaped quote crashed `validate` |
+| [bug-drain-deletes-retained-copies](bug-drain-deletes-retained-copies.md) | A drain deleted what a job still kept |
+| [bug-drain-trusts-damaged-copy](bug-drain-trusts-damaged-copy.md) | A drain deleted the only intact copy |
+| [bug-drain-wait-misses-loss](bug-drain-wait-misses-loss.md) | `worker drain --wait` exited with 0 after a loss, or never returned |
+| [bug-empty-cell-moves-optional-file](bug-empty-cell-moves-optional-file.md) | One empty cell moved an optional file of every task |
+| [bug-eviction-order](bug-eviction-order.md) | Evictions took a held job's last copy before a cache copy |
+| [bug-exhaustion-taken-as-fact](bug-exhaustion-taken-as-fact.md) | Exhaustion was taken as a fact about data |
+| [bug-exit-codes-filtered](bug-exit-codes-filtered.md) | Exit codes were filtered by guesses |
+| [bug-final-check-trusts-directory](bug-final-check-trusts-directory.md) | Exit code 0 with results that the scheduler had not delivered |
+| [bug-follower-with-damaged-graph](bug-follower-with-damaged-graph.md) | A member with a damaged graph was listed as a follower |
+| [bug-group-accepts-other-release](bug-group-accepts-other-release.md) | A group accepted a member of another release |
+| [bug-header-letter-case](bug-header-letter-case.md) | A header edit from `ref` to `REF` outdated nothing |
+| [bug-hello-condemns-current-journal](bug-hello-condemns-current-journal.md) | One worker's `Hello` made the current state directory unusable for good |
+| [bug-hold-drops-saving-output](bug-hold-drops-saving-output.md) | A held job dropped the output of a task that was saving |
+| [bug-idle-timeout-deletes-last-copies](bug-idle-timeout-deletes-last-copies.md) | Idle workers left with the last copies of results |
+| [bug-ignored-column-exempts-path](bug-ignored-column-exempts-path.md) | `--ignore-env COLUMN` exempted another column with the same path |
+| [bug-input-copy-takes-space-of-hint](bug-input-copy-takes-space-of-hint.md) | A copy of an input took the space of a disk hint |
+| [bug-input-list-has-encoded-values](bug-input-list-has-encoded-values.md) | `HANDOFF_INPUTS` had encoded or hashed values for `[files]` |
+| [bug-job-exceeds-exec-limits](bug-job-exceeds-exec-limits.md) | Jobs that the kernel cannot execute were accepted |
+| [bug-join-of-sheets](bug-join-of-sheets.md) | The join depended on the order of `tables`, and empty keys matched |
+| [bug-large-record-fails-over](bug-large-record-fails-over.md) | A record of over 256 MiB made a group fail over without end |
+| [bug-library-logs-block](bug-library-logs-block.md) | libprotobuf's own log blocked the scheduler |
+| [bug-local-cluster-access-file](bug-local-cluster-access-file.md) | `cluster start` and `cluster stop` trusted the access file too far |
+| [bug-local-cluster-launcher](bug-local-cluster-launcher.md) | `run --local` hung without its launcher, and an early signal left its directory |
+| [bug-missing-journal-deletes-graphs](bug-missing-journal-deletes-graphs.md) | A start without the journal deleted the graphs, and any other file beside them |
+| [bug-misspelled-excluded-value](bug-misspelled-excluded-value.md) | `status!=faild` only warned |
+| [bug-misspelled-optional-output-name](bug-misspelled-optional-output-name.md) | A misspelled cell in an optional input's name was ignored |
+| [bug-octal-job-id](bug-octal-job-id.md) | `cancel 010` cancelled job 8 |
+| [bug-old-worker-deletes-promoted-copies](bug-old-worker-deletes-promoted-copies.md) | A 0.2.0 worker deleted durable replicas of a newer directory |
+| [bug-one-copy-while-peer-is-away](bug-one-copy-while-peer-is-away.md) | An output had one copy while its peer was suspended or restarting (K4) |
+| [bug-only-dates-file-after-index](bug-only-dates-file-after-index.md) | A resume left an index older than its file |
+| [bug-output-placeholder-drops-inputs](bug-output-placeholder-drops-inputs.md) | A placeholder in an input dropped producers that have `where` |
+| [bug-placeholder-binding-reads-other-families](bug-placeholder-binding-reads-other-families.md) | `map[role={parent}]` read every family |
+| [bug-purged-directory-readable](bug-purged-directory-readable.md) | A purged `jobs/` was recreated readable by every user |
+| [bug-python-client-changes-values](bug-python-client-changes-values.md) | The Python client changed paths, and lost exit codes and job ids |
+| [bug-quote-in-ignored-text](bug-quote-in-ignored-text.md) | A double quote in ignored text refused a sheet |
+| [bug-redundancy-waived-for-job](bug-redundancy-waived-for-job.md) | After `disks_full`, a whole job kept one copy (K1) |
+| [bug-reproduce-repeats](bug-reproduce-repeats.md) | A repeated `reproduce` installed an outdated input, or was refused |
+| [bug-rerun-env-misses-derived-results](bug-rerun-env-misses-derived-results.md) | `--rerun-env` kept results that were made from outputs of the old value |
+| [bug-restart-discards-syncing-attempt](bug-restart-discards-syncing-attempt.md) | A scheduler restart discarded a finished attempt (K29) |
+| [bug-restart-forgets-decisions](bug-restart-forgets-decisions.md) | A scheduler restart forgot decisions that were only in memory |
+| [bug-restart-forgets-disk-need](bug-restart-forgets-disk-need.md) | A restart forgot the disk need of a task (K32) |
+| [bug-restored-directory-runs-job-twice](bug-restored-directory-runs-job-twice.md) | A resume in a restored results directory ran a live job again |
+| [bug-result-of-replaced-ancestor](bug-result-of-replaced-ancestor.md) | Results of two versions met after a concurrent job or a move, and current ones were recomputed |
+| [bug-results-in-uploaded-directory](bug-results-in-uploaded-directory.md) | A job whose `[files]` directory contained its results directory always failed |
+| [bug-resume-fails-in-outage](bug-resume-fails-in-outage.md) | A resume that had connected failed in a scheduler outage |
+| [bug-resume-overwrites-other-files](bug-resume-overwrites-other-files.md) | `--resume` overwrote inputs, other results and directories of the user |
+| [bug-resume-refuses-collected-job](bug-resume-refuses-collected-job.md) | `--resume` refused the same running job after a killed `collect` |
+| [bug-resume-reruns-finished-job](bug-resume-reruns-finished-job.md) | An unchanged resume of a finished job ran tasks again |
+| [bug-rollback-dates-file-after-index](bug-rollback-dates-file-after-index.md) | A rollback dated a file after its index |
+| [bug-sanitizer-file-exceeds-disk-hint](bug-sanitizer-file-exceeds-disk-hint.md) | A sanitizer's temporary file exceeded a task's disk hint |
+| [bug-saved-output-differs](bug-saved-output-differs.md) | The saved output was not what the task had left |
+| [bug-second-takeover-deletes-replica](bug-second-takeover-deletes-replica.md) | A worker that missed two takeovers deleted a needed replica |
+| [bug-sheet-header-is-guessed](bug-sheet-header-is-guessed.md) | The sheet reader took the best-scoring header and separator |
+| [bug-sheet-rows-shift-or-vanish](bug-sheet-rows-shift-or-vanish.md) | Rows of a sheet were shifted, swallowed or dropped |
+| [bug-short-absence](bug-short-absence.md) | A short absence of a worker was final |
+| [bug-slurm-script-directory](bug-slurm-script-directory.md) | The Slurm script deleted files behind a mount, and left the data of crashed nodes |
+| [bug-snapshot-over-2-gib](bug-snapshot-over-2-gib.md) | A snapshot of over 2 GiB could not be restored |
+| [bug-space-failure-without-proof](bug-space-failure-without-proof.md) | Jobs that fit failed for space, or hung |
+| [bug-stale-reader-of-log](bug-stale-reader-of-log.md) | The reader of a log stayed current after its task ran again |
+| [bug-submit-confirms-unsaved-files](bug-submit-confirms-unsaved-files.md) | `submit` exited with 0 although no worker had the files |
+| [bug-survivor-lacks-records](bug-survivor-lacks-records.md) | Recovery from one survivor can lose the last records |
+| [bug-takeover-compares-only-manifest](bug-takeover-compares-only-manifest.md) | A takeover adopted outputs of another file |
+| [bug-takeover-dates-file-after-index](bug-takeover-dates-file-after-index.md) | A takeover dated a file after its index |
+| [bug-takeover-single-copy](bug-takeover-single-copy.md) | A takeover misjudged an output with one copy (K2) |
+| [bug-task-index-unset-in-scripts](bug-task-index-unset-in-scripts.md) | `HANDOFF_TASK_INDEX` was unset for some uploaded scripts |
+| [bug-tasks-observe-the-pause](bug-tasks-observe-the-pause.md) | Tasks observed the pause of a scheduler outage |
+| [bug-test-leaves-collector](bug-test-leaves-collector.md) | A test left a detached collector running |
+| [bug-test-port-taken-by-other-program](bug-test-port-taken-by-other-program.md) | Another program took a test's reserved port |
+| [bug-unknown-manifest-version](bug-unknown-manifest-version.md) | A results directory of an unknown version was modified |
+| [bug-upgrade-keeps-incomplete-results](bug-upgrade-keeps-incomplete-results.md) | Results that 0.3.0 made from a dropped or skipped file stay current |
+| [bug-upgrade-splits-attempt](bug-upgrade-splits-attempt.md) | Results of one attempt counted as two after an upgrade |
+| [bug-vptr-check-needs-descriptors](bug-vptr-check-needs-descriptors.md) | UBSan reported a valid object in a process without descriptors |
+| [bug-worker-changes-user-files](bug-worker-changes-user-files.md) | The worker changed files that it had not created |
+| [bug-worker-kills-inherited-children](bug-worker-kills-inherited-children.md) | The worker killed the children that it had inherited |
