@@ -216,12 +216,8 @@ void PromiseChecker::observe_refused_submit(uint32_t job_index, TimeUs request_t
                     disk_limit_bytes);
 }
 
-// has_minimal_disks does not suffice: add_held_jobs reorders the tasks, which may raise the peak.
 bool PromiseChecker::has_room_for_two_copies(const JobHistory& job) const {
-  const DiskDemand demand(job.graph);
-  return !job.scenario.may_exceed_disks ||
-         (job.scenario.has_minimal_disks &&
-          demand.get_peak_factor() * demand.compute_peak_bytes() <= get_smallest_disk(world_.scenario));
+  return !job.scenario.may_exceed_disks || job.scenario.has_minimal_disks;
 }
 
 void PromiseChecker::observe_space_wait(JobId id) {

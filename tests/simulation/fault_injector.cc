@@ -156,8 +156,10 @@ void FaultInjector::drain_worker(const Fault& fault) {
   machine.restart_delay_after_drain_us = fault.duration_us;
   ++host->requested_drain_count;
   // A requested drain has no end while no peer can take the replicas, so SIGTERM follows.
-  host->process->schedule_action(fault.kind == FaultKind::kDrain ? 0 : world_.scenario.drain_timeout_us,
-                                 [host] { host->deliver_event(worker::DrainRequested{}); });
+  host->process->schedule_action(fault.kind == FaultKind::kDrain ? 0 : world_.scenario.drain_timeout_us, [host] {
+    host->has_received_signal = true;
+    host->deliver_event(worker::DrainRequested{});
+  });
   if (fault.kind == FaultKind::kDrain) return;
   pb::ClientRequest request;
   request.set_protocol_version(kProtocolVersion);

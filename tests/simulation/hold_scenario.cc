@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 
 #include "job/job_file.h"
+#include "simulation/disk_demand.h"
 #include "simulation/fault_injector.h"
 #include "simulation/random.h"
 #include "simulation/simulation.h"
@@ -73,6 +74,13 @@ void add_held_jobs(Scenario& scenario) {
     successor.submit_time = random.draw_log_uniform(kMillisecond, kMaxHoldUs / 2);
     successor.cancel_time.reset();
     scenario.jobs.push_back(successor);
+  }
+  // The other order of its tasks may raise a job's peak.
+  for (JobScenario& job : scenario.jobs) {
+    const DiskDemand demand(*job.graph);
+    job.has_minimal_disks &= std::ranges::all_of(scenario.workers, [&](const WorkerSettings& worker) {
+      return demand.get_peak_factor() * demand.compute_peak_bytes() <= worker.disk_limit_bytes;
+    });
   }
   scenario.deadline = 2 * scenario.deadline + 3 * kMaxHoldUs;
   add_takeover_faults(random, scenario, job_count);

@@ -74,8 +74,8 @@ struct JobHistory {
   std::set<ObjectIndex> reopened_objects;       // Unneeded after the turn's last commit, or at its start.
   std::set<TaskIndex> unadmitted_tasks;         // The current scheduler process has discarded their outputs for space.
   std::set<TaskIndex> rewritten_tasks;          // Their stored outputs have yielded to their reruns.
-  std::set<ObjectIndex>
-      absent_objects;  // Adopted without a holder, while a worker was expected to return with replicas.
+  // Adopted without a holder, while a worker was expected to return with replicas, and without two copies since.
+  std::set<ObjectIndex> absent_objects;
   std::set<ObjectIndex> thinned_objects;  // The scheduler has at some time chosen to keep fewer than two copies.
   bool awaits_larger_disks = false;
   bool risks_never_outputs = false;                 // A disks_full event has said so.

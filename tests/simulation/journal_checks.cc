@@ -44,14 +44,23 @@ void PromiseChecker::observe_turn(const SchedulerTurn& turn) {
     for (const pb::JournalRecord& record : batch.records()) apply_record(record);
     turn_events_.clear();
   }
+  for (const auto& [worker_id, worker] : absent_workers_)
+    has_replaced_absent_worker_ |= replicas_.get_worker_id(worker) != worker_id;
   for (const auto& [worker_id, frame] : turn.sent_frames) {
     replicas_.apply_orders(worker_id, frame, [&](const ObjectId& id, const ObjectContent& content, bool is_cache) {
       batch_end_checks_.push_back([=, this] { check_delete_order(id, content, is_cache); });
     });
+    if (std::ranges::any_of(frame.messages(), [](const auto& message) { return message.shutdown().keeps_replicas(); }))
+      check_kept_replicas(worker_id);
   }
   for (const Action& check : std::exchange(batch_end_checks_, {})) check();
   for (const Action& update : std::exchange(turn_end_updates_, {})) update();
   for (const ReceivedFrame& received : turn.received_frames) replicas_.apply_losses(received.worker_id);
+  for (JobHistory& job : jobs_ | std::views::values) {
+    std::erase_if(job.absent_objects, [&](ObjectIndex object) {
+      return replicas_.count_durable_copies(job.journaled.id, object, job.get_content(object)) >= 2;
+    });
+  }
   record_disconnects();  // A session may have started and ended in this turn.
 }
 
@@ -93,9 +102,20 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
   }
 }
 
+void PromiseChecker::check_kept_replicas(uint64_t worker_id) {
+  const auto is_irreplaceable = [&](const ObjectId& id) {
+    const JobHistory& job = get_job(id.job);
+    return job.get_rerun_mode(job.graph.get_producer(id.object)) == RerunMode::kNever;
+  };
+  SIMULATION_EXPECT(replicas_.has_listed_replica(worker_id, is_irreplaceable),
+                    "worker_id={} is told to keep its replicas, but each can be recomputed", worker_id);
+}
+
 void PromiseChecker::apply_worker_record(const pb::WorkerRecord& record) {
   const uint64_t worker_id = record.worker_id();
   session_epochs_[worker_id] = record.session_epoch();
+  absent_workers_.erase(worker_id);
+  if (record.is_absent()) absent_workers_[worker_id] = world_.get_worker(record.name() + ":1").index;
   absent_holder_ids_.erase(worker_id);
   if (!record.is_live() && record.may_have_replicas()) absent_holder_ids_.insert(worker_id);
   if (!std::exchange(is_live_[worker_id], record.is_live()) || record.is_live()) return;

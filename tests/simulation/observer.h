@@ -64,6 +64,8 @@ class Observer {
   virtual void observe_refused_submit(uint32_t /*job_index*/, TimeUs /*request_time*/) {}
   // At the deadline, the job still waits for the space to keep two copies, and is about to be cancelled.
   virtual void observe_space_wait(JobId) {}
+  // Whether the scheduler has had to wait for an absent worker whose directory a fault has replaced.
+  virtual bool has_replaced_absent_worker() const { return false; }
   // The collector has synced a result.
   virtual void observe_result(const ObjectId&, const ObjectContent&) {}
 };

@@ -41,6 +41,7 @@ class PromiseChecker : public Observer {
   void observe_job_status(uint32_t job_index, const pb::JobStatus& status) override;
   void observe_refused_submit(uint32_t job_index, TimeUs request_time) override;
   void observe_space_wait(JobId id) override;
+  bool has_replaced_absent_worker() const override { return has_replaced_absent_worker_; }
   void observe_result(const ObjectId& id, const ObjectContent& content) override;
 
  private:
@@ -55,6 +56,8 @@ class PromiseChecker : public Observer {
   // journal_checks.cc: what the scheduler decides.
   void apply_record(const pb::JournalRecord& record);
   void apply_worker_record(const pb::WorkerRecord& record);
+  // Call when a Shutdown lets the worker keep its replicas.
+  void check_kept_replicas(uint64_t worker_id);
   void apply_task_record(const pb::TaskRecord& record);
   void apply_delivery_record(const pb::DeliveryRecord& record);
   // Covers the job's own commits and the adopted ones. Returns the attempt.
@@ -131,6 +134,8 @@ class PromiseChecker : public Observer {
   std::vector<pb::JournalRecord> turn_events_;
   std::map<uint64_t, bool> is_live_;  // By worker id, as journaled.
   std::set<uint64_t> absent_holder_ids_;
+  std::map<uint64_t, uint32_t> absent_workers_;  // By worker id, as journaled.
+  bool has_replaced_absent_worker_ = false;
   std::vector<Action> batch_end_checks_;
   std::vector<Action> turn_end_updates_;  // Run after those checks.
 };

@@ -1,9 +1,11 @@
 // Which replicas the scheduler has been told about, and which workers it has had no reason to doubt.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <ranges>
 #include <set>
 #include <vector>
 
@@ -40,6 +42,9 @@ class ReplicaHistory {
   void record_loss(uint64_t worker_id) { listings_[worker_id].is_lost = true; }
   bool is_listed(uint64_t worker_id, const ObjectId& id) const {
     return listings_.contains(worker_id) && listings_.at(worker_id).replicas.contains(id);
+  }
+  bool has_listed_replica(uint64_t worker_id, const ReplicaPredicate& predicate) const {
+    return std::ranges::any_of(listings_.at(worker_id).replicas | std::views::keys, predicate);
   }
   // Whether a Hello that no Welcome has answered yet lists these bytes.
   bool has_reported_copy(JobId job, ObjectIndex object, const ObjectContent& content) const;

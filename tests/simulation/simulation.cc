@@ -68,11 +68,8 @@ class Simulation {
   }
 
   // The scheduler may wait for a worker whose directory has been replaced, and which therefore never returns.
-  TimeUs get_deadline() const {
-    const bool replaces_directory = std::ranges::any_of(scenario_.faults, [](const Fault& fault) {
-      return fault.kind == FaultKind::kEmptyDisk || fault.kind == FaultKind::kStaleDisk;
-    });
-    return scenario_.deadline + (replaces_directory ? get_absence_timeout(scenario_.scheduler_options) : 0);
+  TimeUs get_absence_delay() const {
+    return world_.observer->has_replaced_absent_worker() ? get_absence_timeout(scenario_.scheduler_options) : 0;
   }
 
   // Cancels a job that waits for larger disks to keep two copies, as its user could. Returns whether there was one.
@@ -96,12 +93,12 @@ class Simulation {
   }
 
   void run_jobs() {
-    TimeUs deadline = get_deadline();
+    TimeUs deadline = scenario_.deadline;
     for (const JobClient& client : clients_) {
       while (!client.get_final_status()) {
-        if (world_.get_time() >= deadline && cancel_waiting_job()) deadline += scenario_.deadline;
-        SIMULATION_EXPECT(world_.get_time() < deadline, "job={} does not end: {}", client.get_job_id(),
-                          describe_state(client.get_job_id()));
+        if (world_.get_time() >= deadline + get_absence_delay() && cancel_waiting_job()) deadline += scenario_.deadline;
+        SIMULATION_EXPECT(world_.get_time() < deadline + get_absence_delay(), "job={} does not end: {}",
+                          client.get_job_id(), describe_state(client.get_job_id()));
         run_until(world_.get_time() + std::max(kMillisecond, world_.get_time() / 2000));
         result_.peak_cluster_bytes = std::max(result_.peak_cluster_bytes, count_stored_bytes());
         print_status_if_due(client.get_job_id());

@@ -43,6 +43,7 @@ class WorkerHost {
   ReplicaStore store;
   TaskRunner runner;
   int64_t requested_drain_count = 0;  // Its time limit, and the drain faults that reached this process.
+  bool has_received_signal = false;
 
  private:
   void run_effects();

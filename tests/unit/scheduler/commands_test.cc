@@ -215,6 +215,30 @@ TEST_F(CommandsTest, EarlyCopyStartsNoConsumerAndIsDeletedWhenItsAttemptIsSupers
   EXPECT_EQ(commands_->assign_task(make_key(2, 1), kHolder), Refusal::kNone);
 }
 
+// Until the task is done, a restarted scheduler rejects the copies on other workers, and would discard the attempt.
+TEST_F(CommandsTest, OriginalOfASyncingAttemptIsNotEvicted) {
+  const auto job = compile_json_lines(R"({"name":"make","command":"true","outputs":["x","y"]}
+{"name":"read","command":"true","inputs":["make/x","make/y"],"cpus":8})");
+  submit_job(job.value().graph);
+  const Key early_object = make_key(2, 0);
+  ASSERT_EQ(commands_->assign_task(make_key(2, 0), kHolder), Refusal::kNone);
+  send_attempt_succeeded(kHolder + 1, {2, 0, 1}, {10, 10}, /*is_syncing=*/true);
+  ASSERT_TRUE(commands_->start_fetch(early_object, kReceiver, kHolder, /*is_durable=*/true));
+  pb::WorkerMessage message;
+  to_proto(ObjectId{2, 0, 1}, message.mutable_fetch_finished()->mutable_id());
+  message.mutable_fetch_finished()->set_fetch_id(get_worker(kReceiver).downloads.at(early_object).fetch_id);
+  send_message(kReceiver + 1, message);
+  ASSERT_EQ(get_worker(kReceiver).get_replica_state(early_object), ReplicaState::kDurable);
+  EXPECT_FALSE(commands_->evict_replica(early_object, kHolder));
+
+  for (const ObjectIndex output : {0, 1}) {
+    to_proto(ObjectId{2, output, 1}, message.mutable_replica_synced()->mutable_id());
+    send_message(kHolder + 1, message);
+  }
+  ASSERT_EQ(query_status(2).job_status().task_counts().finished(), 1);
+  EXPECT_TRUE(commands_->evict_replica(early_object, kHolder));
+}
+
 TEST_F(CommandsTest, DownloadsThatDescendFromOneHolderFormASwarm) {
   const std::vector expected_addresses = {"swarm of " + get_worker(kHolder).data_address};
   ASSERT_TRUE(start_fetch(kReceiver, kHolder));

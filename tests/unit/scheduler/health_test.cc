@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "scheduler/core/absences.h"
 #include "scheduler/core/health.h"
 #include "scheduler_fixture.h"
 
@@ -24,16 +25,22 @@ class TransferFailureTest : public SchedulerTest, public testing::WithParamInter
     submit_job(compile_json_lines(job_text, {}).value().graph);
     advance_time(kSecond);
 
-    to_proto(ObjectId{1, 0, 1}, replica_.mutable_id());
-    replica_.mutable_content()->set_size_bytes(1000);
-    send_attempt_succeeded(kHolderId, {1, 0, 1}, {1000});
+    finish_first_task(1);
     connect_worker(kReceiverId, 8);
+  }
+
+  // The holder lists the task's output in each later Hello.
+  void finish_first_task(JobId job) {
+    pb::InventoryEntry& replica = replicas_.emplace_back();
+    to_proto(ObjectId{job, 0, 1}, replica.mutable_id());
+    replica.mutable_content()->set_size_bytes(1000);
+    send_attempt_succeeded(kHolderId, {job, 0, 1}, {1000});
   }
 
   // Plays both workers for `duration_us`, or until the receiver is assigned a rerun. Returns whether it was.
   bool fail_downloads(TimeUs duration_us) {
     for (const TimeUs end = now_ + duration_us; now_ < end;) {
-      if (get_holder_state() == "disconnected") connect_worker(kHolderId, 1, {replica_});
+      if (get_holder_state() == "disconnected") connect_worker(kHolderId, 1, replicas_);
       for (const pb::SchedulerMessage& order : advance_time(kSecond)) {
         if (order.has_assign() && order.assign().id().task() == 0) return true;
         if (order.has_kill_attempt()) {
@@ -69,7 +76,7 @@ class TransferFailureTest : public SchedulerTest, public testing::WithParamInter
     send_message(kReceiverId, message);
   }
 
-  pb::InventoryEntry replica_;
+  std::vector<pb::InventoryEntry> replicas_;
   uint64_t received_bytes_ = 0;
 };
 
@@ -127,7 +134,11 @@ TEST_P(TransferFailureTest, LongSuspensionOfOneWorkerDoesNotProlongAStall) {
 }
 
 TEST_P(TransferFailureTest, IrreplaceableOutputAwaitsASuspendedReceiver) {
+  // With corrupt downloads, the absence timeout then ends during the receiver's third suspension.
+  options_.missing_input_timeout_us = 4 * kSecond;
+  restart_scheduler();
   start_job("never");
+  const TimeUs first_failure_time = now_;
   const bool is_corrupt = GetParam() == pb::FetchFailed::CAUSE_CORRUPT;
   // This ends during the receiver's first suspension.
   fail_downloads(is_corrupt ? 2 * kLeaseUs : 5 * kLeaseUs);
@@ -137,9 +148,20 @@ TEST_P(TransferFailureTest, IrreplaceableOutputAwaitsASuspendedReceiver) {
                  .graph);
   advance_time(kSecond);
   ASSERT_EQ(assigned_attempts_[kHolderId].back().job(), 2);
-  send_attempt_succeeded(kHolderId, {2, 0, 1}, {1000});
-  advance_time(kSecond);
-  EXPECT_EQ(query_status(2).job_status().task_counts().finished(), 0);
+  finish_first_task(2);
+  // The timeout starts with the first suspension, after at least 1.5 leases of failures.
+  while (now_ < first_failure_time + kLeaseUs + get_absence_timeout(options_)) {
+    fail_downloads(kSecond);
+    ASSERT_EQ(query_status(2).job_status().task_counts().finished(), 0) << "now=" << now_;
+  }
+  // After unreachable downloads the holder is suspected next, which discards the attempt.
+  if (!is_corrupt) return;
+  fail_downloads(2 * kLeaseUs);
+  EXPECT_EQ(query_status(2).job_status().task_counts().finished(), 1);
+  pb::ClientRequest request;
+  request.mutable_events()->set_job(2);
+  EXPECT_THAT(scheduler_->answer_query(request).events(),
+              testing::Contains(testing::Property(&pb::JobEvent::kind, "single_copy")));
 }
 
 TEST_P(TransferFailureTest, ProgressExcusesStallsButNotCorruption) {

@@ -409,7 +409,7 @@ TEST_P(AdmissionTest, JobRestoresItsSecondCopiesAfterAShortage) {
     const SimulationResult result = run_simulation({.policy = GetParam(),
                                                     .workers = {settings, settings},
                                                     .jobs = {job},
-                                                    .faults = {{60 * kSecond, FaultKind::kEmptyDisk, worker, kSecond}},
+                                                    .faults = {{40 * kSecond, FaultKind::kEmptyDisk, worker, kSecond}},
                                                     .deadline = 1000 * kSecond});
     ASSERT_EQ(result.violation, "") << worker;
     EXPECT_EQ(result.job_statuses.at(0).state(), "finished") << worker;
@@ -540,7 +540,6 @@ TEST_P(AdmissionTest, MirroringJobRestoresAnEvictedCopyForATakeoverOnce) {
 }
 
 TEST_P(AdmissionTest, HeldJobRestoresAnEvictedCopyOnce) {
-  if (GetParam() == PolicyKind::kHostile) GTEST_SKIP() << "This policy may evict both copies.";
   rerun_mode_ = "never";
   const std::string download = add_task({}, 10 * kMegabyte, true);
   rerun_mode_ = "consistent";
@@ -553,8 +552,11 @@ TEST_P(AdmissionTest, HeldJobRestoresAnEvictedCopyOnce) {
                       .jobs = {held_job, take_job(0, 50 * kSecond)},
                       .deadline = 1000 * kSecond});
   ASSERT_EQ(result.violation, "");
-  EXPECT_EQ(result.job_statuses.at(0).bytes_transferred(), 20 * kMegabyte);
   EXPECT_EQ(result.job_statuses.at(1).state(), "finished");
+  // The hostile policy may evict each of the two copies in turn.
+  if (GetParam() != PolicyKind::kHostile) {
+    EXPECT_EQ(result.job_statuses.at(0).bytes_transferred(), 20 * kMegabyte);
+  }
 }
 
 TEST_P(AdmissionTest, TaskThatExceedsEveryDiskFailsAlone) {

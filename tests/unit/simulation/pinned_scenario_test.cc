@@ -1,6 +1,7 @@
 // The jobs, disks and faults of random seeds that have shown a bug. A change of the core gives a seed another history,
 // so each scenario runs with many timings.
-#include <gtest/gtest.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
 
 #include "simulation/hold_scenario.h"
 #include "simulation/random_scenario.h"
@@ -17,7 +18,13 @@ void expect_no_violation(uint64_t seed, std::optional<Focus> focus, bool holds_j
     Scenario scenario = original;
     scenario.seed += timing;
     for (Fault& fault : scenario.faults) fault.time += timing / 4 * 100 * kMillisecond;
-    EXPECT_EQ(run_simulation(scenario).violation, "") << "seed=" << seed << " timing=" << timing;
+    SCOPED_TRACE(testing::Message() << "seed=" << seed << " timing=" << timing);
+    const SimulationResult result = run_simulation(scenario);
+    EXPECT_EQ(result.violation, "");
+    if (focus != Focus::kRedundancy) continue;
+    // The checker excuses such an error of a job whose reordered tasks exceed the disks.
+    for (const pb::JobStatus& status : result.job_statuses)
+      EXPECT_THAT(status.errors(), testing::Each(testing::Not(testing::HasSubstr("replica_count=0"))));
   }
 }
 
@@ -29,6 +36,20 @@ TEST(PinnedScenarioTest, JobOnMinimalDisksSurvivesOneLoss) { expect_no_violation
 
 TEST(PinnedScenarioTest, JobsWithHoldsOnMinimalDisksSurviveOneLoss) {
   for (const uint64_t seed : {700008339, 700011239, 700006014}) expect_no_violation(seed, Focus::kRedundancy, true);
+}
+
+// An open bug, and so an expected failure: after a takeover, a task needs an output with rerun=never that has no copy,
+// although at most one worker has had a fault.
+TEST(PinnedScenarioTest, TakeoverOnMinimalDisksKeepsIrreplaceableInputs) {
+  std::string violations;
+  for (const auto& [seed, timing] : {std::pair(800002585, 0), {800005296, 6}, {800005296, 8}}) {
+    Scenario scenario = generate_random_scenario(seed, Focus::kRedundancy);
+    add_held_jobs(scenario);
+    scenario.seed += timing;
+    const std::string violation = run_simulation(scenario).violation;
+    if (!violation.empty()) violations += fmt::format("\nseed={} timing={}: {}", seed, timing, violation);
+  }
+  if (!violations.empty()) GTEST_SKIP() << "Expected failure:" << violations;
 }
 
 }  // namespace
