@@ -10,5 +10,5 @@ evicted pages. The same machine had migrated 4.6 million pages in its first nine
 that, so it was right, and the bound holds only while the kernel leaves the pages alone. **The failing run itself has no counters, so it
 is an inference that this caused it.** Exhausted inotify instances would have the same effect, but 25 of 1,024 were in use.
 
-**Fix.** The test keeps its bound. A run that exceeds it is skipped only if the kernel's counters of migrated or evicted pages have
-changed during the job. The results are checked in either case.
+**Fix.** The test keeps its bound. A job that exceeds it is repeated if the kernel's counters of migrated or evicted pages have
+changed meanwhile, and the test fails if the eighth still does. The results are checked in either case.

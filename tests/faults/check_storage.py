@@ -5,7 +5,7 @@ import math
 import re
 from collections.abc import Iterator
 
-from history import DELAY_KINDS, SCHEDULER, History, Job, Violation, get_producer
+from history import DELAY_KINDS, SCHEDULER, SILENCE_KINDS, History, Job, Violation, get_producer
 from logged_task import Record
 
 CLEANUP_SECONDS = 30
@@ -13,6 +13,8 @@ CLEANUP_SECONDS = 30
 DELETE_SECONDS = 10
 # An object with more consumers may count as widely read, and keep two copies for reruns.
 MAX_INTERMEDIATE_CONSUMER_COUNT = 8
+# The length of the third suspension of a worker whose downloads fail.
+SUSPENSION_LEASE_COUNT = 6
 MISSING_INPUT_ERROR = re.compile(r"(\S+) (?:is needed and )?has replica_count=0")
 # Control messages: a share of the objects' bytes that is far below one copy, and an allowance per task.
 CONTROL_BYTES_SHARE = 0.1
@@ -168,6 +170,14 @@ def check_scans(history: History, worker: str, scans: list[Record]) -> Iterator[
             yield Violation("disk_limit", f"{worker} had {size} bytes at {scan['time']}, over {scan['limit_bytes']}")
 
 
+def may_lack_peers(history: History, worker: str, start: float, end: float) -> bool:
+    """Returns whether fewer than two other workers may have been able to hold the copies of `worker`."""
+    peers = [peer for peer in history.scans if peer != worker and history.is_healthy(peer, start, end)]
+    # Silence or a partition elsewhere can make the scheduler suspend a healthy peer, or miss its heartbeats.
+    recent_faults = history.find_faults(start - SUSPENSION_LEASE_COUNT * history.lease, end)
+    return len(peers) < 2 or history.has_tight_disks or any(fault.kind in SILENCE_KINDS for fault in recent_faults)
+
+
 def check_drains(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:
     """A drain ends with exit code 0 and an empty directory.
 
@@ -177,7 +187,8 @@ def check_drains(history: History, worker: str, scans: list[Record]) -> Iterator
         time, exit_code = scan["time"], scan["exit_code"]
         drains = [fault for fault in history.find_faults(time, time, worker) if fault.kind == "drain"]
         is_delayed = any(len(history.find_faults(drain.start, time)) > 1 for drain in drains)
-        if not (not scan["jobs"] or is_delayed if exit_code == 0 else exit_code == 1 and is_delayed):
+        may_keep_files = is_delayed and any(may_lack_peers(history, worker, drain.start, time) for drain in drains)
+        if not (not scan["jobs"] or may_keep_files if exit_code == 0 else exit_code == 1 and is_delayed):
             yield Violation("failed_drain", f"{worker} exited at {time} with exit_code={exit_code} jobs={scan['jobs']}")
 
 

@@ -288,6 +288,9 @@ def test_returning_worker_deletes_before_it_starts_a_task(script, fault, expecte
     [
         (0, {}, "", set()),
         (0, {"1": 5}, "", {"failed_drain"}),
+        (0, {"1": 5}, "kill scheduler 41 49", {"failed_drain"}),
+        (0, {"1": 5}, "slow w2 41 49", {"failed_drain"}),
+        (0, {"1": 5}, "kill w2 41 49", set()),  # One peer remains.
         (1, {"1": 5}, "", {"failed_drain"}),
         (1, {"1": 5}, "kill scheduler 41 49", set()),
         (-6, {"1": 5}, "kill scheduler 41 49", {"failed_drain"}),

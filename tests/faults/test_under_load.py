@@ -8,9 +8,9 @@ from harness import wait_until
 from workload import generate_workload
 
 
-@pytest.mark.parametrize("method", ["command", "signal"])
-def test_drain_repeats_no_task(cluster, method):
-    names = [f"worker-{index}" for index in range(4)]
+@pytest.mark.parametrize(("method", "worker_count"), [("command", 4), ("signal", 4), ("signal", 5)])
+def test_drain_repeats_no_task(cluster, method, worker_count):
+    names = [f"worker-{index}" for index in range(worker_count)]
     for name in names:
         cluster.add_worker(name, shape=1)
     workload = generate_workload("job", seed=2, group_count=8, max_bytes=1_000_000, max_seconds=0.5)
@@ -27,7 +27,7 @@ def test_drain_repeats_no_task(cluster, method):
             assert cluster.wait_for_exit(name) == 0
         # With one peer left, a signaled worker keeps the second copies of the input files for its next start.
         keepers = [name for name in drained if cluster.workers[name].list_job_entries()]
-        assert keepers == [] or (method == "signal" and len(drained) == 2)
+        assert keepers == [] or (method == "signal" and worker_count == 4 and len(drained) == 2)
         for name in keepers:
             cluster.add_worker(name, shape=1)
     assert cluster.finish_workload(workload)["rerun_count"] == 0

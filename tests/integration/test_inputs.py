@@ -3,6 +3,7 @@
 import hashlib
 import os
 import random
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -262,7 +263,7 @@ def test_large_input_can_become_output(start_worker, run_tasks, tmp_path, mode):
 
 @pytest.mark.parametrize("source", ["file", "directory"])
 @pytest.mark.parametrize("mode", ["default", "user_without_namespaces"])
-def test_reference_is_read_a_few_times_for_many_tasks(start_worker, run_tasks, tmp_path, mode, source):
+def test_reference_is_read_a_few_times_for_many_tasks(start_worker, run_tasks, results, tmp_path, mode, source):
     size_bytes = 20 * MEGABYTE
     cluster = start_worker(mode, "--disk-limit", 4 * size_bytes, cpus=1)
     expected = write_random_file(tmp_path / "data" / "x", size_bytes)
@@ -271,12 +272,16 @@ def test_reference_is_read_a_few_times_for_many_tasks(start_worker, run_tasks, t
     for index in range(12):
         inputs = ["p/r", f"t{index - 1}/x"] if index else ["p/r"]
         tasks.append(make_task(f"t{index}", f"md5sum < {path} > out/x", inputs))
-    moved_count = count_moved_pages()
-    assert set(run_tasks(cluster, tasks).values()) == {expected}
-    read_count = get_read_bytes(cluster.workers["worker"]) / size_bytes
     # Compaction removes pages from the worker's mapping, as an eviction does, and the worker must then verify again.
-    if read_count >= 5.5 and (moved_count := count_moved_pages() - moved_count):
-        pytest.skip(f"the kernel has moved {moved_count} pages during the job, which had {read_count=:.1f}")
+    # So a job with too many reads is repeated if the kernel has moved pages meanwhile.
+    for _ in range(8):
+        moved_count, earlier_bytes = count_moved_pages(), get_read_bytes(cluster.workers["worker"])
+        assert set(run_tasks(cluster, tasks).values()) == {expected}
+        read_count = (get_read_bytes(cluster.workers["worker"]) - earlier_bytes) / size_bytes
+        if read_count < 5.5 or count_moved_pages() == moved_count:
+            break
+        shutil.rmtree(results)
+        wait_until(lambda: not cluster.workers["worker"].list_job_entries())
     assert read_count < 5.5
 
 
