@@ -1,0 +1,72 @@
+# Review of the changed tests and checkers
+
+A model that wrote none of the changes compared `722ee2e` with `264b49a`. It only read the code. Another model then made and ran
+the edits, and wrote the last column and the last section.
+
+## Weaker
+
+| # | File or test | Change, and what can now pass | Smallest edit that restores it | What was done |
+|---|---|---|---|---|
+| 1 | `has_room_for_two_copies` in the simulator's checker | `has_minimal_disks` used to forbid that one fault destroys an irreplaceable object. Now the doubled peak of a job with an inexact hint must fit too. That was meant for `--hold`, but also exempts `EarlyCopiesYieldTheirSpaceBeforeThoseOfIrreplaceableObjects` and `MirroringJobKeepsTheInputsOfAPossibleRollback`. They assert only an empty violation, so they can pass after the loss that they test for, or with a cancelled job | Return `!may_exceed_disks \|\| has_minimal_disks`. In `add_held_jobs`, clear `has_minimal_disks` for a job whose reordered peak exceeds the smallest disk | Done as proposed. Both tests pass |
+| 2 | `PinnedScenarioTest.JobsWithHoldsOnMinimalDisksSurviveOneLoss` | Its seeds failed the rule that 1 relaxes for `--hold`. It asserts only an empty violation, which a reordered job may now also have after a loss | Also expect that no job's errors contain `replica_count=0` | Done, for every pinned scenario on minimal disks. They pass |
+| 3 | `test_reference_is_read_a_few_times_for_many_tasks` | Any number of reads is a skip if one page of the whole machine was migrated or evicted. On a loaded machine, a worker that rereads for every task may thus never fail | Replace the skip: repeat the job while the counters have changed, and fail if the third run still exceeds 5.5 | Done, with up to eight runs, as bursts of compaction can outlast three |
+| 4 | `check_drains` | Exit code 0 with files left is excused by any overlapping fault, even a scheduler kill or a slow link. The documented exception needs a lack of peers. `test_checker.py` has no row for it | Excuse it only if fewer than two other workers are `is_healthy` during the drain. Add the row `(0, {"1": 5}, "kill scheduler 41 49", {"failed_drain"})`, with two healthy peers | In part. Exit code 0 with files still needs an overlapping fault, and now also fewer than two healthy peers, tight disks, or a partition, hang or pause since six leases before the drain. The scheduler may then suspend or not hear a healthy peer, which the history does not show. Three rows added |
+| 5 | `WorkerHost::run_effect(Exit)` | The scheduler's own `keeps_replicas` excuses any files. A scheduler that set it in every drain would pass this check | When the flag arrives, expect that the drain came from a signal, and that a file on that disk is an upload or a `rerun = "never"` output | Done. The signal is checked in `WorkerHost`, and the listed replica in `check_kept_replicas` |
+| 6 | `test_drain_repeats_no_task[signal]` | Workers that keep files are restarted at once. The job no longer has to finish without the drained workers, so a kept last copy can go unnoticed | Keep this case, and add the original assertions without a restart on five workers, so that two peers remain | Done: the case `signal-5` |
+| 7 | `absent_objects` in `may_be_unrecoverable` | If any worker is absent at a takeover, every adopted object without a healthy holder is exempt from "one fault cannot destroy it" for the rest of the job, even after it has two copies again | Erase the object from the set once `count_durable_copies` is 2 | Done as proposed |
+| 8 | `Simulation::get_deadline` | Every scenario with an empty or stale disk gets 30 times the missing-input timeout more, 600 s by default, even if no worker was absent | Add it only once a `WorkerRecord` has had `is_absent` for a worker id that a fault has replaced | Done: `has_replaced_absent_worker` |
+| 9 | `JobRestoresItsSecondCopiesAfterAShortage` | The loss moved from 40 s to 60 s, so the copies may take 20 s longer. No reason is recorded | Use 40 s. If the further stall steps delay the job, record that delay and keep the old interval from the shortage's end | 40 s again. It passes |
+| 10 | `HeldJobRestoresAnEvictedCopyOnce` | A new skip for the hostile policy, which ran before | Skip only the expectation of `bytes_transferred`; keep the violation and the second job's state | Done as proposed. It passes |
+| 11 | `k29_restart_discards_syncing_attempt`, replaced by `RestartKeepsAnAttemptThatIsSyncing` | The script forced the eviction and the restart. The replacement is a random scenario that asserts neither, and no run is recorded in which it fails on the present core without the fix | Show once that it fails without `is_unsaved_original` in `retention.cc`. Otherwise keep the script, and let it go on when the eviction does not occur | The suspicion was right: the test passes without `is_unsaved_original`. The new `CommandsTest.OriginalOfASyncingAttemptIsNotEvicted` fails without it. It covers the eviction, not the restart |
+| 12 | `k4_one_copy_while_peer_is_suspended`, replaced by `IrreplaceableOutputAwaitsASuspendedReceiver` | The script failed whenever the consumer ran with one copy. The replacement looks at one second of the first suspension. No test covers the later suspensions or the event `single_copy` | Continue `fail_downloads` until just before the absence timeout and expect `finished() == 0`; then expect the event | Done, with an absence timeout of 12 leases, which ends in the third suspension. The event is expected after corrupt downloads, as in the script. After unreachable ones the holder is suspected next and the attempt is discarded, so that case expects only that the task does not finish |
+
+## Not weaker
+
+| File or test | Change | Verdict |
+|---|---|---|
+| `.ci/run`, `Makefile`, `hold_minimal_disk_seeds` | Further suites | Stricter |
+| Stall watchdog | A run that passes with a pause is repeated, and skipped after three. A failure is final | Stricter |
+| `wait_for_command`, group simulation, `RemovesGarbageOnly`, `sandbox_pool_test.cc`, `test_cli.py`, `log_test.cc`, `policy_test.cc` | Exemptions removed, or assertions added | Stricter |
+| `must_keep_for_takeover`, `check_adopted_tasks`, the excuse of `disks_full` on tight disks | Drains excuse nothing; the others are judged per task or object | Stricter |
+| `cmake/vptr_check.cc` | Omits only the checks that cannot run and would report a valid object | Equal |
+| `logged_task.py`, network namespaces, `delete_test_files`, renamed calls, `version=3`, planted bug `evict_last_copy`, `is_live_` | Harness or interface only | Equal |
+| `has_reported_copy` | Corrects a false report; the omitted outputs must still not fit | Equal |
+| `HANDOFF_CHECK`, `invariants.cc` | None removed; `invariants.cc` is unchanged | Equal |
+| `worker_replaces_user_files_in_directory`, replaced by `test_user_files.py` | Four names, with contents and modes | Stricter |
+| `is_delete_allowed`, `rewritten_tasks` | `kReleased` has the old exemption of a job that is short of space. `kRewritten` and a paused drain as a holder are new | Follows a documented change |
+| `cancel_waiting_job`, `check_held_task` | A job that does not fit may wait; a saving `never` task survives a hold | Follows a documented change, but see 1 |
+| `JobThatAwaitsAWorkerKeepsItsHolds...`, `stall_test.cc`, `MirroringJobRestores...`, `TakeoverDoesNotRelyOnACopy...` | Waits for space, full hints and restored copies | Follows a documented change |
+| `test_collect.py`, `test_resume.py`, `result_directory_test.cc`, `json_lines_job_test.cc`, `server_test.cc`, `health_test.cc`, the replaced test of an attached resume | New states, refusals, order and deferred removal | Follows a documented change |
+| `blocked-grep` | `\|\| true`; an unguarded `>(grep ...)` that used to succeed can now fail a task | Follows a documented change |
+| The three scripts of an outdated journal, replaced by `test_journal_conflicts.py` | The tests also collect the job's result, but need `--confirm-journal` | Follows a documented change. The scripts still show that one worker stops the current scheduler, and one stays as an expected failure |
+| `check_unadmitted_attempt` | One discard per task, also across scheduler restarts | Stricter |
+| `input_linker_test.cc`, `test_signal_at_the_start_of_local_run...`, `test_resume_random.py` | A blocked writer, a narrower wait and `printenv`; the same assertions | Equal |
+| `cache_copy_test.cc`, the simulator's `SyncReplica` | A durable replica is verified again | Follows a documented change |
+| `add_takeover_faults` | Adds no faults if the predecessor waited for space until the deadline | Follows a documented change |
+
+## Promises
+
+`docs/guarantees.md` only gains sentences. These changes allow more than before:
+
+- A job that fits now waits without end behind one that needs a larger worker or a client. Before, that job gave up its copies for it.
+  Only `docs/scheduler-core.md` says so.
+- A worker that got a signal may exit with code 0 and keep its files, and an idle worker may stay.
+- The peak of a job with directory inputs has a new exception: a directory in a sandbox is booked only once it exists.
+- An outdated journal starts again after `--confirm-journal`.
+
+All four are now in `docs/guarantees.md` or `docs/workers.md`.
+
+## New tests
+
+Each asserts something, directly or through an exit code or a wait; see 2 and 11 for those that may not fail. The overlay case of
+`test_failed_writeback_of_a_deleted_file_discards_the_attempt` is skipped by the worker's own log, so also if a bug disables overlays.
+The scripts of `tests/known_bugs` fail only in their setup, by design.
+
+## Result
+
+No restored check failed: the simulator's unit tests pass, as do CI's seeds (3,000 each with the default and the hostile policy, and 600
+each with `--hold`, `--minimal-disks` and both). These runs had no sanitizer. Only 4 and 11 were seen to reject a planted violation.
+
+Two seeds of `--hold --minimal-disks` that had failed before the review still do: 800002585 in 8 of 12 timings, and 800005296, which has
+no fault, in 2 of 12. After a takeover, a task fails because an output with `rerun = "never"` that it needs has no copy. The cause is not
+confirmed. `PinnedScenarioTest.TakeoverOnMinimalDisksKeepsIrreplaceableInputs` is the expected failure: it reports itself as skipped, with the violations.
