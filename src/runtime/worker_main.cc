@@ -120,6 +120,9 @@ absl::StatusOr<int> host_worker(const WorkerOptions& options) {
   HANDOFF_RETURN_IF_ERROR(link_own_program(resources.directory.path));
   resources.config = make_config(options, resources);
   resources.config.lock_id = tags.compute_lock_id();
+  resources.config.location_id = hash_bytes(fmt::format("{}\n{}\n{}", asio::ip::host_name(), resources.config.name,
+                                                        resources.directory.path.string()))
+                                     .low;
   resources.data_port_options.network_thread_count =
       std::min({resources.config.cpus, count_usable_cpus(), kMaxNetworkThreadCount});
   divide_disk_limit(options, resources);

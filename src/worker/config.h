@@ -18,6 +18,7 @@ struct Config {
   uint64_t incarnation = 0;  // Random, per process.
   uint64_t machine_id = 0;   // Equal for the workers of one running kernel. 0: unknown.
   uint64_t lock_id = 0;      // Hello.lock_id.
+  uint64_t location_id = 0;  // Hello.location_id.
   uint32_t cpus = 1;
   uint64_t memory_bytes = 0;
   uint64_t disk_limit_bytes = 0;  // For replicas, downloads and sandboxes.

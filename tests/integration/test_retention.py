@@ -212,6 +212,18 @@ def test_consumer_fails_once_the_absence_timeout_has_passed(start_cluster):
     cluster.start_worker(name=worker.name)
 
 
+def test_worker_whose_directory_was_replaced_is_not_awaited(start_cluster):
+    cluster = start_cluster(1, worker_arguments=FAST_DRAIN, scheduler_arguments=("--missing-input-timeout", "5s"))
+    (worker,) = cluster.workers.values()
+    job_id = cluster.submit(make_job(cluster) + "resources = { license = 1 }\n")
+    cluster.wait_for_task(job_id, "acquire", "finished")
+    assert stop_workers([worker]) == [1]
+    wait_until(lambda: cluster.get_json("workers")[0]["state"] == "lost")
+    cluster.start_worker("--reset", "--resource", "license=1", name=worker.name)
+    # The absence timeout is 150 s, which exceeds that of this command.
+    assert "acquire/raw has replica_count=0" in cluster.run("wait", job_id, exit_code=1).stderr
+
+
 def test_logs_waits_for_the_worker_after_a_scheduler_restart(start_cluster):
     cluster = start_cluster(1)
     (worker,) = cluster.workers.values()

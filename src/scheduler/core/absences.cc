@@ -7,13 +7,31 @@ namespace handoff {
 void record_departure(State& state, const WorkerEntry& worker, bool is_drained) {
   const bool is_unreported = worker.session == SessionState::kAwaited;
   const bool has_replicas = is_unreported || (is_drained ? worker.leaves_with_replicas : !worker.replicas.empty());
-  const bool is_absent = is_unreported || worker.is_restart_expected() || (worker.record.is_draining() && has_replicas);
+  const bool is_absent = !worker.record.is_replaced() && (is_unreported || worker.is_restart_expected() ||
+                                                          (worker.record.is_draining() && has_replicas));
   update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
     record.set_is_absent(is_absent);
     record.set_may_have_replicas(is_absent && has_replicas);
   });
   state.absence_timeouts.erase(worker.index);
   if (is_absent) state.absence_timeouts[worker.index] = get_absence_timeout(state.options);
+}
+
+void record_location(State& state, const WorkerEntry& worker, uint64_t location_id) {
+  if (location_id == 0 || (worker.record.location_id() == location_id && !worker.record.is_replaced())) return;
+  // The record of an earlier release has no location.
+  const bool is_new = worker.record.session_epoch() == 0 || worker.record.is_replaced();
+  update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
+    record.set_location_id(location_id);
+    record.set_is_replaced(false);
+  });
+  if (!is_new) return;
+  for (const auto& other : state.workers) {
+    if (other.get() == &worker || other->record.location_id() != location_id || other->record.is_replaced() ||
+        (other->connection != 0 && state.is_responsive(*other)))
+      continue;
+    update_worker_record(state, *other, [](pb::WorkerRecord& record) { record.set_is_replaced(true); });
+  }
 }
 
 void restore_absences(State& state) {
@@ -28,7 +46,7 @@ void expire_absences(State& state) {
   for (auto entry = state.absence_timeouts.begin(); entry != state.absence_timeouts.end();) {
     const WorkerEntry& worker = state.get_worker(entry->first);
     entry->second -= elapsed_us;
-    if (entry->second > 0 && !worker.is_live()) {
+    if (entry->second > 0 && !worker.is_live() && !worker.record.is_replaced()) {
       ++entry;
       continue;
     }

@@ -12,6 +12,9 @@ inline TimeUs get_absence_timeout(const SchedulerOptions& options) { return 30 *
 
 // Journals whether `worker` is absent. Call before its session becomes kLost.
 void record_departure(State& state, const WorkerEntry& worker, bool is_drained);
+// Journals where `worker` runs. If its directory is new there, the worker that had that location cannot return, as
+// after the exchange of a disk, and so is not absent.
+void record_location(State& state, const WorkerEntry& worker, uint64_t location_id);
 // After a scheduler restart, each journaled absence gets the whole timeout.
 void restore_absences(State& state);
 // Counts only the time in which the scheduler runs and has a worker. Call before the tick sets last_tick_at.

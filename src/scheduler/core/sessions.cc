@@ -311,6 +311,7 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
   if (!check_hello(state, connection, hello)) return;
   WorkerEntry& worker = find_or_add_worker(state, hello.worker_id());
   disconnect_worker(state, worker);
+  record_location(state, worker, hello.location_id());
   const bool is_restarted = worker.record.incarnation() != hello.incarnation();
   forget_downloads(state, worker, /*keeps_peer_downloads=*/!is_restarted);
   if (is_restarted) {
