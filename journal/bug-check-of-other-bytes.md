@@ -10,7 +10,7 @@ check, also one with a stale ancestor. A first digest had revision 0, which outd
 
 **Fix.** The scheduler lists a check only while it is current, together with its ancestors' digests, and journals those when the job
 ends. The collector writes them before the check, and only while it has the job's claim. Every new digest gets its own revision.
-The lines have new names, so that each check of an earlier release runs once more.
+The lines have new names, so that those of an earlier release can be [told apart](bug-upgrade-forgets-checks.md).
 
 A digest that only a check descends from is marked. Otherwise a random step whose check had passed would have to reproduce its
 outputs, and the first resume would fail for no result's sake.

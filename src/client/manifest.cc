@@ -102,6 +102,7 @@ void parse_external_line(const Fields& fields, Manifest* manifest) {
     ExternalFileState& previous = manifest->external_files.try_emplace(path, state).first->second;
     state.revision = previous.matches(state) ? previous.revision : ++manifest->external_revision;
     previous = state;
+    if (!path.starts_with('/')) manifest->spellings[path][state.revision] = state.modified_at_ns;
   }
   SuppliedTask task;
   if (uint64_t token = 0; fields.size() == 5 && fields[0] == "supplied" && absl::SimpleHexAtoi(fields[1], &token) &&
@@ -123,6 +124,7 @@ void apply_digest(uint64_t fingerprint, DigestRecord digest, Manifest* manifest)
     return;
   }
   digest.token = manifest->last_token;
+  digest.is_from_rollback = !is_first && digest.token == previous.token;
   if (is_change) manifest->change_revisions[digest.token] = digest.revision;
   const bool has_same_environment =
       manifest->get_environment(digest.token).hash == manifest->get_environment(previous.token).hash &&
@@ -169,8 +171,10 @@ void parse_line(absl::string_view line, Manifest* manifest) {
       absl::SimpleAtoi(fields[3], &digest.revision)) {
     apply_digest(fingerprint, digest, manifest);
   }
-  if (fields.size() == 5 && fields[0] == "checked" && absl::SimpleHexAtoi(fields[1], &fingerprint)) {
+  if (fields.size() == 5 && (fields[0] == "checked" || fields[0] == "check") &&
+      absl::SimpleHexAtoi(fields[1], &fingerprint)) {
     CheckRecord& check = manifest->checks[fingerprint];
+    check.lacks_digests = fields[0] == "check";
     if (!absl::SimpleAtoi(fields[2], &check.revision) || !absl::SimpleHexAtoi(fields[3], &check.token))
       manifest->checks.erase(fingerprint);
   }

@@ -54,11 +54,13 @@ struct DigestRecord {
   uint64_t token = 0;                // Of the job that recorded `digest`.
   bool is_nondeterministic = false;  // It has changed although neither the environment nor an external file had.
   bool is_only_checked = false;      // No result has been made from these outputs, so no rerun has to reproduce them.
+  bool is_from_rollback = false;     // The job with `token` has replaced a digest of its own.
 };
 
 struct CheckRecord {
-  uint64_t revision = 0;  // As in ResultRecord.
-  uint64_t token = 0;     // Of the job in which the check succeeded.
+  uint64_t revision = 0;       // As in ResultRecord.
+  uint64_t token = 0;          // Of the job in which the check succeeded.
+  bool lacks_digests = false;  // Up to release 0.4.0, the digests of the outputs that a check read were not recorded.
 };
 
 // The environment of the workers that ran the tasks of one job.
@@ -116,6 +118,8 @@ struct Manifest {
   uint64_t external_revision = 0;                                // Increases with each change of an external file.
   std::map<uint64_t, uint64_t> external_revisions_at_submit;     // By token.
   std::map<uint64_t, std::vector<SuppliedTask>> supplied_tasks;  // By the token of the resumed job.
+  // By make_spelling_key, the digest of each spelling by the `external_revision` from which it was recorded.
+  absl::flat_hash_map<std::string, std::map<uint64_t, int64_t>> spellings;
   uint64_t parsed_bytes = 0;
   uint64_t directory_id = 0;  // Random. 0: none is assigned yet.
   uint64_t result_line_count = 0;

@@ -8,6 +8,7 @@
 
 #include "base/file_time.h"
 #include "client/definition_log.h"
+#include "client/unproven_checks.h"
 #include "job/local_files.h"
 #include "job/resumed_graph.h"
 #include "protocol/result_hash.h"
@@ -82,6 +83,9 @@ void ResumePlan::find_records(const std::filesystem::path& results_directory) {
       result.record = &entry->second;
       result.state = State::kCurrent;
     }
+  }
+  for (const TaskIndex task : list_unproven_checks(graph_, manifest_)) {
+    if (!is_unneeded[task]) check_states_[task] = State::kUnrecorded;
   }
 }
 

@@ -235,6 +235,10 @@ void list_checks(const Job& job, const pb::ListRequest& request, pb::ClientReply
       [&](size_t index) { return job.graph->get_task_name(checks[index]); },
       [&](size_t index) {
         const bool has_succeeded = is_current_check(job, checks[index]);
+        // A job that ended under release 0.4.0 or earlier has no digests, so it neither proves nor revokes a success.
+        if (!job.is_live() && job.journaled.totals.task_digests().empty() &&
+            job.get_row(checks[index]).state == TaskState::kDone)
+          return;
         if (has_succeeded) succeeded_checks.push_back(checks[index]);
         (has_succeeded ? reply->mutable_succeeded_checks() : reply->mutable_other_checks())
             ->Add(job.get_fingerprint(checks[index]));
