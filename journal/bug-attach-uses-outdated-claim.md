@@ -13,4 +13,4 @@ incomplete line. Ending that line instead would turn a truncated `job 123` into 
 
 **Test.** `test_attach_follows_files_that_were_touched_and_moved` and `test_truncated_append_leaves_the_claim_readable`.
 
-**Cost.** `--resume` does not attach to a running job of 0.4.0 that has `[files]`; `collect` continues it.
+**Cost.** `--resume` does not attach to a running job of 0.4.0 that has `[files]` and was itself resumed; `collect` continues it.

@@ -103,6 +103,26 @@ ExternalRevisions find_external_revisions(const JobGraph& graph, const Manifest&
     if (record.revision != 0) revisions[path] = record.revision;
   }
   add_present_changes(graph, manifest.external_files, &revisions);
+  for (const auto& [key, history] : manifest.spellings) revisions.erase(key);
+  return revisions;
+}
+
+std::vector<pb::ExternalFile> list_spellings(const JobGraph& graph) {
+  std::vector<pb::ExternalFile> spellings = graph.list_external_files();
+  std::erase_if(spellings, [](const pb::ExternalFile& file) { return file.path().starts_with('/'); });
+  return spellings;
+}
+
+std::map<std::string, uint64_t> find_spelling_revisions(const std::vector<pb::ExternalFile>& spellings,
+                                                        const Manifest& manifest, uint64_t revision) {
+  std::map<std::string, uint64_t> revisions;
+  for (const pb::ExternalFile& spelling : spellings) {
+    const auto history = manifest.spellings.find(spelling.path());
+    // Each history starts at revision 0.
+    if (history != manifest.spellings.end() &&
+        std::prev(history->second.upper_bound(revision))->second != spelling.modified_at_ns())
+      revisions[spelling.path()] = UINT64_MAX;
+  }
   return revisions;
 }
 

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,10 +28,17 @@ struct ExternalChange {
 // By path, the ExternalChange::revision of each external file that has changed.
 using ExternalRevisions = absl::flat_hash_map<std::string, uint64_t>;
 
-// Returns the changes at any time in `manifest`, and since then.
+// Returns the changes at any time in `manifest`, and since then, except those of spellings.
 ExternalRevisions find_external_revisions(const JobGraph& graph, const Manifest& manifest);
 // Returns the changes since `earlier_files`.
 ExternalRevisions find_external_revisions(const JobGraph& graph, const std::vector<pb::ExternalFile>& earlier_files);
+
+// Returns the external files of `graph` that are the spellings of columns.
+std::vector<pb::ExternalFile> list_spellings(const JobGraph& graph);
+// Returns those of `spellings` that differ from the ones at the Manifest::external_revision `revision`. Unlike a file,
+// a spelling belongs to one job, so those of the jobs in between do not count.
+std::map<std::string, uint64_t> find_spelling_revisions(const std::vector<pb::ExternalFile>& spellings,
+                                                        const Manifest& manifest, uint64_t revision);
 
 class ExternalChanges {
  public:

@@ -10,7 +10,8 @@ OutsideChanges::OutsideChanges(const JobGraph& graph, const Manifest& manifest, 
       job_(job ? &*job : nullptr),
       job_token_(job ? shorten_token(job->token) : 0),
       manifest_changes_(graph, find_external_revisions(graph, manifest), choices_),
-      job_changes_(graph, job ? find_external_revisions(graph, job->external_files) : ExternalRevisions(), choices_) {}
+      job_changes_(graph, job ? find_external_revisions(graph, job->external_files) : ExternalRevisions(), choices_),
+      spellings_(list_spellings(graph)) {}
 
 void OutsideChanges::set_environment(EnvironmentDigests environment) {
   environment_ = std::move(environment);
@@ -21,6 +22,7 @@ const ExternalChange* OutsideChanges::find_file_change(TaskIndex task, uint64_t 
   const ExternalChange* change = manifest_changes_.find_change(task, manifest_.get_external_revision(token));
   if (change == nullptr && token == job_token_) change = job_changes_.find_change(task, 0);
   const JobChanges& changes = get_job_changes(token);
+  if (change == nullptr) change = changes.spellings->find_change(task, 0);
   return change != nullptr || changes.supplied.empty() ? change : changes.supplied[task].file;
 }
 
@@ -34,6 +36,10 @@ const OutsideChanges::JobChanges& OutsideChanges::get_job_changes(uint64_t token
   const auto [entry, is_new] = changes_by_token_.try_emplace(token);
   JobChanges& changes = entry->second;
   if (!is_new) return changes;
+  const auto revisions = find_spelling_revisions(spellings_, manifest_, manifest_.get_external_revision(token));
+  changes.spellings =
+      &spelling_changes_.try_emplace(revisions, graph_, ExternalRevisions(revisions.begin(), revisions.end()), choices_)
+           .first->second;
   EnvironmentDigests earlier = manifest_.get_environment(token).digests;
   if (job_ != nullptr && token == job_token_) earlier.add_workers(job_->environment);
   changes.own_variables = earlier.list_changes(environment_);

@@ -48,6 +48,7 @@ class OutsideChanges {
   };
 
   struct JobChanges {
+    const ExternalChanges* spellings = nullptr;
     std::set<std::string> own_variables;
     std::set<std::string> all_variables;   // Also those of the supplied outputs.
     std::vector<SuppliedChange> supplied;  // By task. Empty if no supplied output has a change.
@@ -63,7 +64,9 @@ class OutsideChanges {
   const uint64_t job_token_;
   const ExternalChanges manifest_changes_;
   const ExternalChanges job_changes_;
+  const std::vector<pb::ExternalFile> spellings_;
   EnvironmentDigests environment_;
+  mutable std::map<std::map<std::string, uint64_t>, ExternalChanges> spelling_changes_;  // By their revisions.
   mutable std::map<uint64_t, JobChanges> changes_by_token_;
   mutable absl::flat_hash_map<uint64_t, TaskIndex> tasks_by_fingerprint_;
 };

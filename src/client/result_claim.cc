@@ -222,7 +222,8 @@ absl::StatusOr<std::unique_ptr<ResultClaim>> ResultClaim::acquire(const fs::path
     cleared_tokens = review.owner == nullptr ? std::move(tokens) : std::set<uint64_t>();
     if (review.owner == nullptr) continue;
     if (review.owner_job != nullptr) {
-      if (review.owner->record.definition_digest == 0 && options.fetch_definition_digest) {
+      // The claim of a collector has no digest, and that of release 0.4.0 covers the times of [files].
+      if (!review.is_same_job && options.fetch_definition_digest) {
         HANDOFF_ASSIGN_OR_RETURN(const uint64_t digest, options.fetch_definition_digest(review.owner_job->id()));
         review.is_same_job = digest == claim->record_.definition_digest;
       }

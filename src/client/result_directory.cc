@@ -130,7 +130,7 @@ absl::Status ResultDirectory::check_target(const StagedResult& result) const {
   const auto record = manifest_->results.find(result.path);
   if (record != manifest_->results.end() && record->second.job.matches(job_)) return absl::OkStatus();
   HANDOFF_RETURN_IF_ERROR(check_result_overlap(directory_, *manifest_, result.path));
-  HANDOFF_RETURN_IF_ERROR(check_nested_metadata(target, "manifest"));
+  HANDOFF_RETURN_IF_ERROR(check_nested_metadata(directory_, *manifest_, result.path, "manifest"));
   if (claim_.get_record().may_overwrite || !has_entry(target)) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "{} exists and was not delivered by job {}; move it, or collect with --overwrite", target.string(), job_.job));

@@ -5,6 +5,7 @@
 #include "client/letter_case.h"
 #include "client/path_index.h"
 #include "client/result_locations.h"
+#include "job/local_files.h"
 
 namespace handoff {
 namespace {
@@ -71,12 +72,18 @@ absl::Status check_result_overlap(const fs::path& directory, const Manifest& man
                   target.string()));
 }
 
-absl::Status check_nested_metadata(const fs::path& target, std::string_view prefix) {
+absl::Status check_nested_metadata(const fs::path& directory, const Manifest& manifest, const std::string& path,
+                                   std::string_view prefix) {
+  const fs::path target = directory / path;
   if (!is_real_directory(target)) return absl::OkStatus();
   std::error_code error;
   for (fs::recursive_directory_iterator entry(target, error); entry != end(entry); entry.increment(error)) {
     const fs::path parent = entry->path().parent_path();
     if (parent.filename() != kMetadataDirectoryName || !entry->path().filename().native().starts_with(prefix)) continue;
+    if (const auto record = manifest.results.find(path); record != manifest.results.end()) {
+      const absl::StatusOr<ObjectContent> content = hash_uploads({target.string()}).front();
+      if (content.ok() && *content == record->second.content) return absl::OkStatus();
+    }
     return absl::AlreadyExistsError(fmt::format(
         "the result {} would replace {}, which is the results directory of another job; move that, or choose "
         "another --results directory",
@@ -91,13 +98,22 @@ absl::Status check_result_paths(const fs::path& directory, const Manifest& manif
   std::vector<std::string> unrecorded_paths;
   for (const std::string& path : result_paths) {
     if (!has_entry(directory / path)) continue;
-    HANDOFF_RETURN_IF_ERROR(check_nested_metadata(directory / path, "claim-"));
+    HANDOFF_RETURN_IF_ERROR(check_nested_metadata(directory, manifest, path, "claim-"));
     existing_paths.push_back(path);
     if (!manifest.results.contains(path)) unrecorded_paths.push_back(path);
   }
   HANDOFF_RETURN_IF_ERROR(check_recorded_letter_case(directory, manifest, unrecorded_paths));
   HANDOFF_RETURN_IF_ERROR(check_sources(directory, existing_paths, sources.paths));
-  HANDOFF_RETURN_IF_ERROR(check_sources(directory, unrecorded_paths, sources.external_paths));
+  // The state of an external directory does not cover a results directory in it.
+  std::vector<std::string> external_paths = sources.external_paths;
+  if (!unrecorded_paths.empty()) {
+    std::error_code error;
+    const fs::path location = fs::canonical(directory, error);
+    std::erase_if(external_paths, [&](const std::string& path) {
+      return location.native().starts_with(fs::canonical(path, error).native() + "/") && !error;
+    });
+  }
+  HANDOFF_RETURN_IF_ERROR(check_sources(directory, unrecorded_paths, external_paths));
   for (const std::string& path : result_paths) HANDOFF_RETURN_IF_ERROR(check_result_overlap(directory, manifest, path));
   return absl::OkStatus();
 }

@@ -20,8 +20,10 @@ struct JobSources {
 absl::Status check_result_overlap(const std::filesystem::path& directory, const Manifest& manifest,
                                   const std::string& path);
 
-// Returns kAlreadyExists if a metadata directory below the result `target` has an entry that starts with `prefix`.
-absl::Status check_nested_metadata(const std::filesystem::path& target, std::string_view prefix);
+// Returns kAlreadyExists if a metadata directory below the result `path` has an entry that starts with `prefix`, unless
+// the result has its recorded checksum, so that its task has written that entry.
+absl::Status check_nested_metadata(const std::filesystem::path& directory, const Manifest& manifest,
+                                   const std::string& path, std::string_view prefix);
 
 // Like check_result_overlap for each of `result_paths`. Also refuses one that exists and is, contains or lies in one of
 // `sources`, or that contains the results directory of an unfinished job.

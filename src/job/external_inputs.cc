@@ -31,9 +31,33 @@ constexpr size_t kMaxDirectoryEntryCount = 10'000;
 // Never 0.
 int64_t hash_state(std::string_view text) { return static_cast<int64_t>(hash_bytes(text).low | 1); }
 
-// Returns a digest of the names, sizes and times of the files below `root`, or 0 if it has none. Leaves out mounts and
-// results directories.
-int64_t hash_directory_state(const fs::path& root, dev_t device) {
+using PathSet = absl::flat_hash_set<std::string>;
+
+// Returns the absolute paths of the job's results.
+PathSet locate_results(const std::string& results_directory, const GraphData& data) {
+  std::error_code error;
+  const fs::path directory = fs::canonical(results_directory, error);
+  PathSet paths;
+  for (TaskIndex task = 0; task < data.tasks.size() && !error; ++task) {
+    for (const OutputRecord& output : data.get_outputs(task)) {
+      if (output.is_result == 0) continue;
+      std::string path = directory / "";
+      data.append_object_path(task, kAllAxes, output, &path);
+      paths.insert(std::move(path));
+    }
+  }
+  return paths;
+}
+
+// Returns a digest of the names, sizes and times of the files below `directory`, or 0 if it has none. Leaves out
+// mounts, results directories and `result_paths`. A value of / is a placeholder rather than an input.
+int64_t hash_directory_state(const fs::path& directory, dev_t device, const PathSet& result_paths) {
+  std::error_code error;
+  const fs::path root = fs::canonical(directory, error);
+  if (!root.has_relative_path()) return 0;
+  for (fs::path ancestor = root; ancestor.has_relative_path(); ancestor = ancestor.parent_path()) {
+    if (result_paths.contains(ancestor.native())) return 0;
+  }
   std::string listing;
   size_t entry_count = 0;
   for (std::deque<fs::path> queue = {""}; !queue.empty() && entry_count < kMaxDirectoryEntryCount; queue.pop_front()) {
@@ -43,7 +67,7 @@ int64_t hash_directory_state(const fs::path& root, dev_t device) {
       if (++entry_count > kMaxDirectoryEntryCount) break;
       const fs::path path = queue.front() / name;
       struct stat status;
-      if (stat((root / path).c_str(), &status) != 0) continue;
+      if (result_paths.contains((root / path).native()) || stat((root / path).c_str(), &status) != 0) continue;
       if (S_ISDIR(status.st_mode) && status.st_dev == device) queue.push_back(path);
       if (S_ISREG(status.st_mode))
         listing += fmt::format("{}//{}/{}/", path.native(), status.st_size, get_modification_time(status));
@@ -52,10 +76,10 @@ int64_t hash_directory_state(const fs::path& root, dev_t device) {
   return listing.empty() ? 0 : hash_state(listing);
 }
 
-void read_file_state(const std::string& path, ExternalFileRecord* file) {
+void read_file_state(const std::string& path, const PathSet& result_paths, ExternalFileRecord* file) {
   struct stat status;
   if (stat(path.c_str(), &status) != 0) return;
-  if (S_ISDIR(status.st_mode)) file->modified_at_ns = hash_directory_state(path, status.st_dev);
+  if (S_ISDIR(status.st_mode)) file->modified_at_ns = hash_directory_state(path, status.st_dev, result_paths);
   if (!S_ISREG(status.st_mode)) return;
   file->size_bytes = status.st_size;
   file->modified_at_ns = get_modification_time(status);
@@ -67,7 +91,8 @@ StringId append_string(std::string_view text, GraphData* data) {
   return data->string_offsets.size() - 2;
 }
 
-std::vector<ExternalFileRecord> list_path_values(GraphData* data) {
+// Appends only the paths of `env` that have a state.
+std::vector<ExternalFileRecord> read_path_states(const std::string& results_directory, GraphData* data) {
   absl::flat_hash_set<std::string_view> known_paths;
   std::vector<ExternalFileRecord> files;
   for (const StringId value : data->values) {
@@ -83,7 +108,20 @@ std::vector<ExternalFileRecord> list_path_values(GraphData* data) {
       if (known_paths.insert(path).second) environment_paths.emplace_back(path);
     });
   }
-  for (const std::string& path : environment_paths) files.push_back({.path = append_string(path, data)});
+  if (known_paths.empty()) return files;
+  const PathSet result_paths = locate_results(results_directory, *data);
+  const size_t value_count = files.size();
+  files.resize(value_count + environment_paths.size());
+  run_in_parallel(files.size(), kStatThreadCount, [&](size_t index) {
+    read_file_state(
+        index < value_count ? std::string(data->get_string(files[index].path)) : environment_paths[index - value_count],
+        result_paths, &files[index]);
+  });
+  for (size_t index = value_count; index < files.size(); ++index) {
+    if (files[index].modified_at_ns != 0)
+      files[index].path = append_string(environment_paths[index - value_count], data);
+  }
+  std::erase_if(files, [](const ExternalFileRecord& file) { return file.modified_at_ns == 0; });
   return files;
 }
 
@@ -117,13 +155,8 @@ void for_each_environment_path(std::string_view environment,
   }
 }
 
-void add_external_inputs(GraphData* data) {
-  std::vector<ExternalFileRecord> files = list_path_values(data);
-  run_in_parallel(files.size(), kStatThreadCount, [&](size_t index) {
-    read_file_state(std::string(data->get_string(files[index].path)), &files[index]);
-  });
-  std::erase_if(files, [](const ExternalFileRecord& file) { return file.modified_at_ns == 0; });
-  data->external_files = std::move(files);
+void add_external_inputs(const std::string& results_directory, GraphData* data) {
+  data->external_files = read_path_states(results_directory, data);
   add_spellings(data);
 }
 

@@ -21,8 +21,9 @@ void for_each_environment_path(std::string_view environment,
                                absl::FunctionRef<void(std::string_view, std::string_view)> function);
 
 // Sets `data->external_files` to the spelling of each column, and to each regular file and directory whose absolute
-// path is a value of a task or of its `env`. Appends strings to `data`.
-void add_external_inputs(GraphData* data);
+// path is a value of a task or of its `env`. The job's results in `results_directory`, which may be empty, do not count
+// for a directory. Appends only strings that are the paths of those records.
+void add_external_inputs(const std::string& results_directory, GraphData* data);
 
 // Sets the content digest of the external files of `data` that are also the sources of its uploads.
 void add_content_digests(const std::map<ObjectIndex, std::string>& upload_paths, GraphData* data);

@@ -344,7 +344,7 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   data_.job.max_failed_tasks = options_.max_failed_tasks.value_or(data_.job.max_failed_tasks);
   data_.input_offsets.resize(data_.tasks.size() + 1, data_.input_objects.size());
   if (!data_.is_input_optional.empty()) data_.is_input_optional.resize(data_.input_objects.size());
-  if (options_.hash_files) add_external_inputs(&data_);
+  if (options_.hash_files) add_external_inputs(options_.results_directory, &data_);
   const std::shared_ptr<JobGraph> graph(new JobGraph(std::move(data_)));
   if (const std::vector<TaskIndex> cycle = graph->sort_topologically(); !cycle.empty()) {
     reject_at(get_location(cycle.front()), "dependency cycle, in which each task reads an output of the next: {}",

@@ -39,6 +39,7 @@ struct CompileOptions {
   std::optional<int32_t> priority;
   std::optional<uint32_t> max_failed_tasks;
   std::vector<std::string> overrides;  // KEY=VALUE in TOML, applied in order before the two above.
+  std::string results_directory;       // The job's results in it do not count for the state of an external directory.
 };
 
 // Reads JSON Lines if `path` ends with .jsonl, .ndjson or .json, and TOML otherwise. Paths in the job are relative to

@@ -1,6 +1,7 @@
 #include "job/resumed_graph.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
@@ -166,6 +167,12 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> limit_retry_memory(std::shared_p
 
 uint64_t hash_job_definition(const JobGraph& graph) {
   GraphData data = graph.get_data();
+  // The strings that add_external_inputs has appended are the last ones, and depend on the release and on the files.
+  absl::flat_hash_set<StringId> appended_strings;
+  for (const ExternalFileRecord& file : data.external_files) appended_strings.insert(file.path);
+  for (const StringId value : data.values) appended_strings.erase(value);
+  while (appended_strings.contains(data.string_offsets.size() - 2)) data.string_offsets.pop_back();
+  data.string_bytes.resize(data.string_offsets.back());
   data.external_files.clear();
   for (UploadRecord& upload : data.uploads) upload.modified_at_ns = 0;
   const size_t name_bytes = data.get_string(data.job.name).size();
