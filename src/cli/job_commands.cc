@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/file.h"
 #include "cli/cli.pb.h"
 #include "cli/commands.h"
 #include "cli/job_session.h"
@@ -274,6 +275,21 @@ absl::StatusOr<JobComparison> compare_attached_job(const CommonArguments& common
                        needs_worker && !options.environment.is_known()};
 }
 
+// A job whose submit was incomplete runs no further task, and ends once its results are collected. Returns whether the
+// job of `claim` is such a job, which has then ended or is held.
+absl::StatusOr<bool> collect_stopped_job(const CommonArguments& common, const ResultClaim& claim) {
+  const JobId id = claim.get_record().job;
+  HANDOFF_ASSIGN_OR_RETURN(const auto client, connect_to_scheduler(common));
+  HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, client->poll_status(id, 0));
+  if (status.upload_error().empty() || status.state() != "collecting") return false;
+  print_notice(fmt::format("job {} was not completely submitted; collecting its results before the resume", id));
+  raise_descriptor_limit();
+  HANDOFF_ASSIGN_OR_RETURN(const JobBinding binding, bind_job(*client, id, claim.get_directory(), /*overwrite=*/false));
+  HANDOFF_RETURN_IF_ERROR(binding.claim->allow_overwrite());
+  HANDOFF_RETURN_IF_ERROR(collect_results(*client, binding).status());
+  return true;
+}
+
 // Claims the job's result paths and checks it against the results directory.
 absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const JobArguments& arguments,
                                         CompiledJob compiled_job) {
@@ -294,6 +310,11 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
   HANDOFF_RETURN_IF_ERROR(
       ResultDirectory::check_claimed_paths(*prepared.claim, list_sources(job), prepared.manifest.get()));
   if (prepared.is_attached()) {
+    HANDOFF_ASSIGN_OR_RETURN(const bool was_stopped, collect_stopped_job(common, *prepared.claim));
+    if (was_stopped) {
+      prepared.claim.reset();
+      return prepare_job(common, arguments, std::move(prepared.resumed.job));
+    }
     Manifest& manifest = *prepared.manifest;
     HANDOFF_ASSIGN_OR_RETURN(prepared.comparison, compare_attached_job(common, arguments, prepared));
     HANDOFF_RETURN_IF_ERROR(prepared.claim->update_upload_paths(record.upload_paths));
@@ -438,6 +459,7 @@ absl::StatusOr<CompiledJob> compile_job(const JobArguments& arguments, bool hash
       schedule_notice(hash_files ? "reading the job and computing the checksums of its files" : "reading the job");
   CompileOptions options;
   options.hash_files = hash_files;
+  options.results_directory = arguments.results_directory;
   options.overrides = arguments.overrides;
   options.priority = arguments.priority;
   options.max_failed_tasks = arguments.max_failed_tasks;
