@@ -13,4 +13,4 @@ may have been behind for longer.
 
 **Test:** `test_returning_member_keeps_records_that_the_group_lacks`.
 
-**Cost:** The operator removes that directory. A member that returns with a backup from two generations earlier also leaves one.
+**Cost:** The operator removes that directory.

@@ -13,6 +13,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr FileMagic kGenerationMagic = {'H', 'O', 'F', 'F', 'G', 'E', 'N', 'R'};
+constexpr FileMagic kHistoryMagic = {'H', 'O', 'F', 'F', 'H', 'I', 'S', 'T'};
+constexpr std::string_view kHistoryFileName = "history";
 constexpr std::string_view kGenerationFileName = "generation";
 constexpr std::string_view kEndedGenerationFileName = "ended-generation";
 constexpr std::string_view kReservationFileName = "group-generation";
@@ -29,25 +31,49 @@ absl::StatusOr<uint64_t> load_generation_number(const fs::path& path) {
   return make_corruption_error(path, sizeof(FileHeader), "the payload is not a number");
 }
 
+// Returns the version of a journal whose generation is `number`.
+absl::StatusOr<pb::JournalVersion> load_history(const fs::path& path, uint64_t number) {
+  pb::JournalVersion version;
+  const absl::StatusOr<std::string> bytes = read_checksummed_file(path, kHistoryMagic);
+  if (!absl::IsNotFound(bytes.status())) {
+    HANDOFF_RETURN_IF_ERROR(bytes.status());
+    if (!version.ParseFromString(*bytes)) {
+      return make_corruption_error(path, sizeof(FileHeader), "the payload is not a JournalVersion");
+    }
+  }
+  // After a crash in store_journal_generation, the history is one generation ahead of `number`.
+  if (version.generation() != number && !version.ancestors().empty()) {
+    version.set_generation_id(version.ancestors().rbegin()->generation_id());
+    version.mutable_ancestors()->RemoveLast();
+  }
+  version.set_generation(number);
+  return version;
+}
+
 }  // namespace
 
 bool is_generation_file_name(std::string_view name) {
-  return name == kGenerationFileName || name == kEndedGenerationFileName;
+  return name == kGenerationFileName || name == kEndedGenerationFileName || name == kHistoryFileName;
+}
+
+bool is_same_generation(const pb::JournalVersion& version, const pb::JournalVersion& other) {
+  return version.generation() == other.generation() && version.generation_id() == other.generation_id();
 }
 
 absl::StatusOr<pb::JournalVersion> load_journal_generations(const fs::path& journal_directory) {
   pb::JournalVersion version;
   HANDOFF_ASSIGN_OR_RETURN(const uint64_t number, load_generation_number(journal_directory / kGenerationFileName));
-  version.set_generation(number);
-  if (number != 0) return version;
+  if (number != 0) return load_history(journal_directory / kHistoryFileName, number);
   HANDOFF_ASSIGN_OR_RETURN(const uint64_t ended_number,
                            load_generation_number(journal_directory / kEndedGenerationFileName));
   version.set_ended_generation(ended_number);
   return version;
 }
 
-absl::Status store_journal_generation(const fs::path& journal_directory, uint64_t number) {
-  HANDOFF_RETURN_IF_ERROR(store_generation_number(journal_directory / kGenerationFileName, number));
+absl::Status store_journal_generation(const fs::path& journal_directory, const pb::JournalVersion& version) {
+  HANDOFF_RETURN_IF_ERROR(
+      write_checksummed_file(journal_directory / kHistoryFileName, kHistoryMagic, version.SerializeAsString()));
+  HANDOFF_RETURN_IF_ERROR(store_generation_number(journal_directory / kGenerationFileName, version.generation()));
   return remove_recursively(journal_directory / kEndedGenerationFileName);
 }
 

@@ -12,9 +12,14 @@ namespace handoff {
 // Of a file inside the journal's directory, so that both are replaced together.
 bool is_generation_file_name(std::string_view name);
 
+// Whether one of the two journals is a prefix of the other.
+bool is_same_generation(const pb::JournalVersion& version, const pb::JournalVersion& other);
+
 // Returns the version without its position.
 absl::StatusOr<pb::JournalVersion> load_journal_generations(const std::filesystem::path& journal_directory);
-absl::Status store_journal_generation(const std::filesystem::path& journal_directory, uint64_t number);
+// `version` has no position.
+absl::Status store_journal_generation(const std::filesystem::path& journal_directory,
+                                      const pb::JournalVersion& version);
 
 absl::StatusOr<uint64_t> load_reserved_generation(const std::filesystem::path& state_directory);
 absl::Status store_reserved_generation(const std::filesystem::path& state_directory, uint64_t number);

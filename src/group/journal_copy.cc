@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/file.h"
 #include "base/log.h"
 #include "base/random.h"
@@ -13,6 +15,9 @@ namespace handoff {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Bounds the size of a MemberStatus. A journal that has missed more generations is kept when it is replaced.
+constexpr int kMaxAncestorCount = 16;
 
 absl::Status rename_durably(const fs::path& source, const fs::path& target) {
   if (rename(source.c_str(), target.c_str()) != 0) return make_errno_status(errno, "cannot rename " + source.string());
@@ -27,6 +32,25 @@ uint64_t find_cluster_id(std::string_view batch) {
     if (record.has_cluster()) return record.cluster().cluster_id();
   }
   return 0;
+}
+
+// Updates `version` with the ClusterRecords of a serialized JournalBatch.
+void read_outdated_mark(std::string_view batch, pb::JournalVersion& version) {
+  pb::JournalRecord record;
+  while (const std::optional<std::string_view> bytes = take_encoded_record(batch)) {
+    if (!record.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) break;
+    if (record.has_cluster()) version.set_is_outdated(!record.cluster().outdated_error().empty());
+  }
+}
+
+pb::JournalVersion make_generation_version(const JoinGeneration& command) {
+  pb::JournalVersion version;
+  version.set_generation(command.number);
+  version.set_generation_id(command.id);
+  auto& ancestors = *version.mutable_ancestors() = command.base.ancestors();
+  (*ancestors.Add() = command.base).clear_ancestors();
+  if (ancestors.size() > kMaxAncestorCount) ancestors.erase(ancestors.begin());
+  return version;
 }
 
 }  // namespace
@@ -44,18 +68,23 @@ absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& s
     HANDOFF_RETURN_IF_ERROR(rename_durably(copy->previous_directory_, copy->directory_));
   }
   CopyState& state = copy->state_;
-  const auto read_cluster_id = [&state](std::string_view batch, auto...) {
+  const auto read_batch = [&state](std::string_view batch, auto...) {
     if (state.cluster_id == 0) state.cluster_id = find_cluster_id(batch);
+    if (state.version.ended_generation() != 0) read_outdated_mark(batch, state.version);
     return absl::OkStatus();
   };
   HANDOFF_RETURN_IF_ERROR(check_graphs_have_journal(copy->directory_, copy->graphs_));
   HANDOFF_ASSIGN_OR_RETURN(state.version, load_journal_generations(copy->directory_));
   HANDOFF_ASSIGN_OR_RETURN(state.reserved_generation, load_reserved_generation(state_directory));
-  HANDOFF_ASSIGN_OR_RETURN(copy->segment_, recover_journal(copy->directory_, {read_cluster_id, read_cluster_id}));
+  HANDOFF_ASSIGN_OR_RETURN(copy->segment_, recover_journal(copy->directory_, {read_batch, read_batch}));
   HANDOFF_RETURN_IF_ERROR(copy->graphs_.reset_references({}));
   HANDOFF_RETURN_IF_ERROR(remove_recursively(copy->replacement_directory_));
   HANDOFF_RETURN_IF_ERROR(copy->remove_previous_journal());
   state.version.set_position(copy->segment_->get_next_position() - 1);
+  // Single schedulers may have continued two copies of one journal differently.
+  if (state.version.generation() == 0 && state.version.position() != 0) {
+    state.version.set_generation_id(generate_random_id());
+  }
   return copy;
 }
 
@@ -72,8 +101,7 @@ absl::Status JournalCopy::apply_commands(std::vector<CopyCommand> commands) {
 
 absl::Status JournalCopy::apply_command(const JoinGeneration& command) {
   HANDOFF_RETURN_IF_ERROR(apply_command(SkipEntries{}));
-  generation_number_ = command.number;
-  generation_base_ = command.base;
+  generation_version_ = make_generation_version(command);
   is_current_ = command.is_base;
   state_.revision = kEmptyLogRevision;
   if (command.number <= state_.reserved_generation) return absl::OkStatus();
@@ -90,10 +118,9 @@ absl::Status JournalCopy::apply_command(SkipEntries /*command*/) {
 absl::Status JournalCopy::apply_command(ApplyEntry& command) {
   if (command.entry.starts_term()) HANDOFF_RETURN_IF_ERROR(abandon_checkpoint());
   // An entry proves that two members have reserved the generation's number.
-  if (is_current_ && state_.version.generation() != generation_number_) {
-    HANDOFF_RETURN_IF_ERROR(store_journal_generation(directory_, generation_number_));
-    state_.version.set_generation(generation_number_);
-    state_.version.clear_ended_generation();
+  if (is_current_ && state_.version.generation() != generation_version_.generation()) {
+    HANDOFF_RETURN_IF_ERROR(store_journal_generation(directory_, generation_version_));
+    state_.version = generation_version_;
   }
   for (pb::LogOperation& operation : *command.entry.mutable_operations()) {
     HANDOFF_RETURN_IF_ERROR(apply_operation(operation));
@@ -201,7 +228,7 @@ absl::Status JournalCopy::add_chunk(const pb::LogOperation::Chunk& chunk) {
 absl::Status JournalCopy::install_replacement(const std::string& snapshot) {
   HANDOFF_RETURN_IF_ERROR(sync_records());
   HANDOFF_RETURN_IF_ERROR(store_snapshot(replacement_directory_, checkpoint_position_.value_or(0), snapshot));
-  HANDOFF_RETURN_IF_ERROR(store_journal_generation(replacement_directory_, generation_number_));
+  HANDOFF_RETURN_IF_ERROR(store_journal_generation(replacement_directory_, generation_version_));
   if (!is_prefix_of_replacement()) HANDOFF_RETURN_IF_ERROR(keep_replaced_journal());
   // NFS and older ZFS lack RENAME_EXCHANGE. After a crash between these two, `open` restores the previous journal.
   HANDOFF_RETURN_IF_ERROR(rename_durably(directory_, previous_directory_));
@@ -210,8 +237,7 @@ absl::Status JournalCopy::install_replacement(const std::string& snapshot) {
   segment_ = std::move(replacement.segment);
   is_current_ = true;
   checkpoint_position_.reset();
-  state_.version.set_generation(generation_number_);
-  state_.version.clear_ended_generation();
+  state_.version = generation_version_;
   state_.cluster_id = find_cluster_id(snapshot);
   HANDOFF_RETURN_IF_ERROR(remove_other_graphs(replacement.graph_tokens));
   return remove_previous_journal();
@@ -220,11 +246,11 @@ absl::Status JournalCopy::install_replacement(const std::string& snapshot) {
 // The base may be a single survivor's journal, which lacks acknowledged records of its own and of earlier generations.
 bool JournalCopy::is_prefix_of_replacement() const {
   const uint64_t position = segment_->get_next_position() - 1;
-  const pb::JournalVersion& version = state_.version;
   if (position == 0) return true;
-  if (version.generation() == generation_number_) return position <= checkpoint_position_.value_or(0);
-  return version.generation() == generation_base_.generation() &&
-         version.ended_generation() == generation_base_.ended_generation() && position <= generation_base_.position();
+  if (is_same_generation(state_.version, generation_version_)) return position <= checkpoint_position_.value_or(0);
+  return std::ranges::any_of(generation_version_.ancestors(), [&](const pb::JournalVersion& ancestor) {
+    return is_same_generation(state_.version, ancestor) && position <= ancestor.position();
+  });
 }
 
 // Makes a state directory of hard links. Graphs and snapshots are only ever replaced by a rename.

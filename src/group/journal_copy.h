@@ -23,6 +23,7 @@ struct JoinGeneration {
   uint64_t number = 0;
   bool is_base = false;
   pb::JournalVersion base;
+  uint64_t id = 0;
 };
 
 // Entries are missing before the next one.
@@ -99,8 +100,7 @@ class JournalCopy {
   const std::filesystem::path previous_directory_;
   GraphStore graphs_;
   CopyState state_;
-  uint64_t generation_number_ = 0;
-  pb::JournalVersion generation_base_;
+  pb::JournalVersion generation_version_;  // Of a journal that is current in the joined generation, without a position.
   bool is_current_ = false;
   std::optional<Segment> segment_;
   std::optional<Replacement> replacement_;

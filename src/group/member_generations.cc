@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "group/generation_files.h"
 #include "group/member.h"
 
 namespace handoff {
@@ -29,10 +30,19 @@ std::tuple<uint64_t, bool, uint64_t> get_sort_key(const pb::JournalVersion& vers
 
 // A journal without any generation is that of a single scheduler that has not recorded whether a group preceded it.
 bool is_newer(const pb::JournalVersion& version, const pb::JournalVersion& other) {
+  if (version.position() != 0 && other.position() != 0 && version.is_outdated() != other.is_outdated()) {
+    return other.is_outdated();
+  }
   if (get_last_generation(version) == 0 || get_last_generation(other) == 0) {
     return version.position() > other.position();
   }
   return get_sort_key(version) > get_sort_key(other);
+}
+
+// Two recoveries can reach the same number. The generation that two members have outranks the other one.
+bool is_outvoted(const pb::JournalVersion& version, const pb::JournalVersion& second, const pb::JournalVersion& third) {
+  return version.generation() != 0 && version.generation() == second.generation() && version.generation_id() != 0 &&
+         version.generation_id() != second.generation_id() && is_same_generation(second, third);
 }
 
 bool is_waiting(const pb::MemberStatus* status) {
@@ -142,12 +152,18 @@ void Member::found_generation() {
   const pb::MemberStatus own_status = get_status();
   pb::Generation generation;
   uint64_t cluster_id = 0;
+  const auto get_member_status = [&](size_t index) {
+    return index % kGroupSize == index_ ? &own_status : &peers_[index % kGroupSize].status;
+  };
   for (size_t index = 0; index < kGroupSize; ++index) {
-    const pb::MemberStatus* status = index == index_ ? &own_status : &peers_[index].status;
+    const pb::MemberStatus* status = get_member_status(index);
     if (are_of_different_clusters(cluster_id, status->cluster_id())) return;
     cluster_id |= status->cluster_id();
     generation.add_founders(status->incarnation());
     generation.set_number(std::max(generation.number(), get_reserved_number(*status) + 1));
+    if (is_outvoted(status->journal(), get_member_status(index + 1)->journal(),
+                    get_member_status(index + 2)->journal()))
+      continue;
     if (is_newer(status->journal(), generation.base())) *generation.mutable_base() = status->journal();
   }
   generation.set_id(host_.generate_id());
@@ -155,15 +171,17 @@ void Member::found_generation() {
 }
 
 void Member::join_generation(const pb::Generation& generation, bool is_founder) {
-  const bool is_base = is_founder && get_sort_key(copy_.version) == get_sort_key(generation.base());
+  const pb::JournalVersion& base = generation.base();
+  const bool is_base = is_founder && copy_.version.position() == base.position() &&
+                       (base.position() == 0 || is_same_generation(copy_.version, base));
   if (is_founder) {
     log_info("compared all journals: generation={} starts at journal_position={}, and this member has {}",
-             generation.number(), generation.base().position(), copy_.version.position());
+             generation.number(), base.position(), copy_.version.position());
   } else {
     log_info("joining generation={} to catch up with its leader", generation.number());
   }
   copy_.revision = 0;
-  queue_copy_command(JoinGeneration{generation.number(), is_base, generation.base()});
+  queue_copy_command(JoinGeneration{generation.number(), is_base, base, generation.id()});
   membership_ = Membership{.generation = generation,
                            .consensus = host_.start_consensus(generation, is_founder),
                            .received_revision = is_base ? kEmptyLogRevision : 0,

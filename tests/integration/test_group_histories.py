@@ -1,0 +1,109 @@
+"""Members whose journals have different histories continue the right one, and delete no record of another."""
+
+import shutil
+
+import pytest
+from group_harness import MEMBERS
+from harness import TIMEOUT_SECONDS, wait_until
+from test_state_recovery import (
+    list_job_names,
+    list_replaced_journals,
+    start_single_scheduler,
+    stop_group_with_lagging_member,
+    submit_job,
+    wait_for_equal_journals,
+)
+
+
+def start_group(group):
+    group.write_access_file(group.cluster.access_file, group.addresses)
+    group.start_members()
+    group.wait_for_all_members()
+
+
+def list_kept_job_names(group):
+    """Stops the group, and starts a single scheduler on its only `journal-replaced-*`."""
+    group.kill_members()
+    [kept_directory] = list_replaced_journals(group)
+    group.directories[0] = shutil.move(kept_directory, group.cluster.directory / "kept")
+    (group.directories[0] / "journal/generation").unlink(missing_ok=True)
+    group.write_access_file(group.cluster.access_file, group.addresses[:1])
+    group.start_members(0)
+    wait_until(lambda: group.get_states() == ["leader"])
+    return list_job_names(group.cluster)
+
+
+def test_journal_that_a_single_scheduler_found_outdated_supersedes_no_member(group):
+    cluster = group.cluster
+    leader, lagging, _ = group.wait_for_all_members()
+    worker = cluster.start_worker()
+    wait_for_equal_journals(group)
+    group.kill_members(lagging)
+    submit_job(cluster, "late")
+    [graph] = wait_until(lambda: list((group.directories[leader] / "graphs").glob("?" * 32)))
+    wait_until(lambda: graph.name in (worker.directory / "identity").read_text())
+    group.kill_members(*group.processes)
+    group.write_access_file(cluster.access_file, [group.addresses[lagging]])
+    (group.directories[lagging] / "journal/generation").unlink()
+    group.start_members(lagging)
+    assert group.processes[lagging].wait(TIMEOUT_SECONDS) == 1
+    assert "is an outdated copy" in cluster.read_log(f"member-{lagging}")
+    start_group(group)
+    assert list_job_names(cluster) == ["late"]
+    assert [path.parent for path in list_replaced_journals(group)] == [group.directories[lagging]]
+
+
+@pytest.mark.parametrize(("restarts_all", "abandoned_count"), [(False, 1), (True, 12)])
+def test_two_recoveries_with_one_generation_number_keep_both_histories(group, restarts_all, abandoned_count):
+    cluster = group.cluster
+    survivor, lost = stop_group_with_lagging_member(group)
+    lost_directory = group.save_directory(lost)
+    for index in set(MEMBERS) - {survivor}:
+        group.replace_directory(index, None)
+    start_group(group)
+    for _ in range(abandoned_count):
+        submit_job(cluster, "abandoned")
+    wait_for_equal_journals(group)
+    group.kill_members()
+    abandoned_directory = group.save_directory(survivor)
+    for index in MEMBERS:
+        group.replace_directory(index, lost_directory if index == lost else None)
+    start_group(group)
+    submit_job(cluster, "final")
+    wait_for_equal_journals(group)
+
+    restarted = MEMBERS if restarts_all else [survivor]
+    group.kill_members(*restarted)
+    group.replace_directory(survivor, abandoned_directory)
+    group.start_members(*restarted)
+    group.wait_for_all_members()
+    assert list_job_names(cluster) == ["early"] + ["late"] * 5 + ["final"]
+    assert list_kept_job_names(group) == ["early"] + ["abandoned"] * abandoned_count
+
+
+def test_journals_of_two_single_schedulers_are_both_kept(group):
+    group.wait_for_all_members()
+    submit_job(group.cluster, "early")
+    wait_for_equal_journals(group)
+    group.kill_members()
+    for index, names in enumerate([["short"], ["long"] * 5]):
+        start_single_scheduler(group, index)
+        for name in names:
+            submit_job(group.cluster, name)
+        group.kill_members(index)
+    group.replace_directory(2, None)
+    start_group(group)
+    assert list_job_names(group.cluster) == ["early"] + ["long"] * 5
+    assert list_kept_job_names(group) == ["early", "short"]
+
+
+def test_member_that_has_missed_generations_keeps_no_copy(group):
+    lagging, _ = stop_group_with_lagging_member(group)
+    lagging_directory = group.save_directory(lagging)
+    for _ in range(2):
+        start_group(group)
+        group.kill_members()
+    group.replace_directory(lagging, lagging_directory)
+    start_group(group)
+    assert list_job_names(group.cluster) == ["early"] + ["late"] * 5
+    assert list_replaced_journals(group) == []
