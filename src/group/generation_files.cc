@@ -50,6 +50,25 @@ absl::StatusOr<pb::JournalVersion> load_history(const fs::path& path, uint64_t n
   return version;
 }
 
+absl::StatusOr<uint64_t> read_journal_position(const fs::path& journal_directory) {
+  const auto skip_batch = [](auto...) { return absl::OkStatus(); };
+  return read_journal(journal_directory, {skip_batch, skip_batch});
+}
+
+// A single scheduler would start a new cluster on the empty journal of a member that has not caught up.
+absl::Status check_member_has_fetched_journal(const fs::path& state_directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t number, load_reserved_generation(state_directory));
+  if (number == 0) return absl::OkStatus();
+  // The restore reports a journal that cannot be read, and creates one that is missing.
+  const absl::StatusOr<uint64_t> position = read_journal_position(state_directory / "journal");
+  if (!position.ok() || *position != 0) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "--state-directory {} belongs to a member of a group, and the access file names one scheduler. This one has "
+      "generation=0 and journal_position=0, because it has not fetched the group's journal. Pass the group's access "
+      "file, or another member's directory. To start a new cluster here, remove the file {}",
+      state_directory.string(), kReservationFileName));
+}
+
 }  // namespace
 
 bool is_generation_file_name(std::string_view name) {
@@ -88,9 +107,8 @@ absl::Status store_reserved_generation(const fs::path& state_directory, uint64_t
 absl::Status check_journal_has_no_group(const fs::path& state_directory) {
   const fs::path directory = state_directory / "journal";
   HANDOFF_ASSIGN_OR_RETURN(const uint64_t number, load_generation_number(directory / kGenerationFileName));
-  if (number == 0) return absl::OkStatus();
-  const auto skip_batch = [](auto...) { return absl::OkStatus(); };
-  HANDOFF_ASSIGN_OR_RETURN(const uint64_t position, read_journal(directory, {skip_batch, skip_batch}));
+  if (number == 0) return check_member_has_fetched_journal(state_directory);
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t position, read_journal_position(directory));
   return absl::FailedPreconditionError(fmt::format(
       "--state-directory {} belongs to a member of a group, and the access file names one scheduler. Pass the group's "
       "access file. To end the group, stop all members and repeat this command for each directory. This one has "

@@ -24,7 +24,8 @@ absl::Status store_journal_generation(const std::filesystem::path& journal_direc
 absl::StatusOr<uint64_t> load_reserved_generation(const std::filesystem::path& state_directory);
 absl::Status store_reserved_generation(const std::filesystem::path& state_directory, uint64_t number);
 
-// Whether a member of a group has written the journal in `state_directory`. A single scheduler must not continue it.
+// Whether a member of a group has written the journal in `state_directory`, or has yet to fetch it. A single scheduler
+// must not start there.
 absl::Status check_journal_has_no_group(const std::filesystem::path& state_directory);
 // For a single scheduler, before its first record: sets JournalVersion.ended_generation if the directory was a
 // member's.

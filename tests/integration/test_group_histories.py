@@ -8,6 +8,7 @@ from harness import TIMEOUT_SECONDS, wait_until
 from test_state_recovery import (
     list_job_names,
     list_replaced_journals,
+    run_failing_scheduler,
     start_single_scheduler,
     stop_group_with_lagging_member,
     submit_job,
@@ -107,3 +108,21 @@ def test_member_that_has_missed_generations_keeps_no_copy(group):
     start_group(group)
     assert list_job_names(group.cluster) == ["early"] + ["late"] * 5
     assert list_replaced_journals(group) == []
+
+
+def test_single_scheduler_refuses_a_member_that_has_not_fetched_the_journal(group):
+    cluster = group.cluster
+    group.wait_for_all_members()
+    submit_job(cluster)
+    wait_for_equal_journals(group)
+    group.kill_members()
+    reservation = (group.directories[0] / "group-generation").read_bytes()
+    group.replace_directory(0, None)
+    group.start_members(0)
+    wait_until(lambda: group.get_states()[0] == "catching-up")
+    group.kill_members(0)
+    (group.directories[0] / "group-generation").write_bytes(reservation)  # As just after it has joined.
+    group.write_access_file(cluster.access_file, group.addresses[:1])
+    assert "generation=0 and journal_position=0" in run_failing_scheduler(cluster)
+    start_group(group)
+    assert list_job_names(cluster) == ["job"]
