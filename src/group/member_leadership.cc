@@ -85,7 +85,10 @@ void Member::transfer_leadership_if_unable() {
   for (size_t index = 0; index < kGroupSize; ++index) {
     const pb::MemberStatus* peer = find_peer(index);
     if (!is_in_generation(peer) || !peer->is_voter()) continue;
-    const bool is_better = (!is_able && can_peer_lead(*peer)) || peer->contact_count() > count_contacts();
+    // The only current member fetches the graphs that it lacks once it leads.
+    const bool is_more_current = !is_current() && peer->is_current() && !peer->is_stalled();
+    const bool is_better =
+        (!is_able && (can_peer_lead(*peer) || is_more_current)) || peer->contact_count() > count_contacts();
     if (is_better && (!successor || get_rank(index) > get_rank(*successor))) successor = index;
   }
   if (!successor) return;

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/random.h"
+#include "group/graph_transfer.h"
 
 namespace handoff {
 namespace {
@@ -109,6 +110,20 @@ void MemberService::report_damaged_graph(std::string token) {
   asio::post(io_context_, [this, token = std::move(token)] { member_->handle_damaged_graph(token); });
 }
 
+std::optional<std::string> MemberService::fetch_graph_from_peers(const std::string& token) const {
+  const TlsContext tls(options_.access.secret);
+  const std::vector<pb::SchedulerStatus> members = list_members();
+  for (size_t index = 0; index < members.size(); ++index) {
+    const absl::StatusOr<Address> address = parse_address(members[index].address());
+    if (index == options_.index || members[index].state() == "unreachable" || !address.ok()) continue;
+    absl::StatusOr<std::string> bytes = fetch_graph(tls, *address, token);
+    if (bytes.ok()) return *std::move(bytes);
+    log_warning("cannot fetch the graph with token={} from member {}: {}", token, index + 1,
+                get_message(bytes.status()));
+  }
+  return std::nullopt;
+}
+
 pb::MemberStatus MemberService::add_dashboard_url(pb::MemberStatus status) const {
   status.set_dashboard_url(dashboard_url_);
   return status;
@@ -138,9 +153,20 @@ void MemberService::handle_member_request(Connection* key, std::string_view fram
   std::shared_ptr<Connection> connection = std::move(new_connections_.extract(key).mapped());
   pb::MemberRequest request;
   if (!request.ParseFromArray(frame.data(), static_cast<int>(frame.size()))) return;
+  if (request.has_graph_token()) return serve_graph(std::move(connection), request.graph_token());
   if (!request.has_tunnel()) return publisher_.add_watcher(std::move(connection), request.watch_progress());
   if (request.tunnel() == member_->get_generation_id() && request.tunnel() != 0)
     etcd_->accept_tunnel(std::move(connection));
+}
+
+// The read blocks this member's thread, at a time when the requester's restore keeps the group from working anyway.
+void MemberService::serve_graph(std::shared_ptr<Connection> connection, const std::string& token) {
+  const absl::StatusOr<std::string> bytes = GraphStore(options_.state_directory / "graphs").load_graph(token);
+  if (!bytes.ok()) return;
+  Connection* const key = connection.get();
+  connection->set_callbacks({.on_closed = [this, key](const absl::Status&) { new_connections_.erase(key); }});
+  send_graph(*connection, *bytes);
+  new_connections_[key] = std::move(connection);
 }
 
 void MemberService::post_log_update(std::shared_ptr<Term> term, Term::LogUpdate update) {

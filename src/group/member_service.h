@@ -4,6 +4,7 @@
 #include <asio/signal_set.hpp>
 #include <atomic>
 #include <map>
+#include <optional>
 #include <thread>
 
 #include "discovery/member_watcher.h"
@@ -40,6 +41,8 @@ class MemberService final : private MemberHost {
   // For the scheduler's thread, every kHeartbeatIntervalUs of a term.
   void report_heartbeat() { ++heartbeat_count_; }
   void report_damaged_graph(std::string token);
+  // Blocks on the network. Returns the first intact copy that another member has, current or not.
+  std::optional<std::string> fetch_graph_from_peers(const std::string& token) const;
   // As this member sees them.
   std::vector<pb::SchedulerStatus> list_members() const;
   // Adds the URL to this member's status.
@@ -54,6 +57,7 @@ class MemberService final : private MemberHost {
   void handle_peer_change(size_t index);
   void accept_connection(std::shared_ptr<Connection> connection);
   void handle_member_request(Connection* key, std::string_view frame);
+  void serve_graph(std::shared_ptr<Connection> connection, const std::string& token);
   void post_log_update(std::shared_ptr<Term> term, Term::LogUpdate update);
 
   TimeUs get_time() const override { return get_time_us(); }
@@ -84,7 +88,8 @@ class MemberService final : private MemberHost {
   // These belong to the member's thread.
   asio::signal_set signals_;
   std::shared_ptr<Listener> listener_;
-  std::map<Connection*, std::shared_ptr<Connection>> new_connections_;  // Until their MemberRequest.
+  std::map<Connection*, std::shared_ptr<Connection>>
+      new_connections_;  // Until their MemberRequest, or until they have a graph.
   StatusPublisher publisher_;
   std::string dashboard_url_;
   MemberWatcher watcher_;

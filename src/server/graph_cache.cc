@@ -12,7 +12,14 @@ absl::StatusOr<LoadedGraph> load_and_parse_graph(const GraphStore& graphs, const
 
 absl::StatusOr<LoadedGraph> GraphCache::take_graph(const std::string& token) {
   auto entry = entries_.extract(token);
-  return entry && entry.mapped().ok() ? std::move(entry.mapped()) : load_and_parse_graph(graphs_, token);
+  if (entry && entry.mapped().ok()) return std::move(entry.mapped());
+  absl::StatusOr<LoadedGraph> loaded = load_and_parse_graph(graphs_, token);
+  if (loaded.ok() || !fetch_graph_) return loaded;
+  const std::optional<std::string> bytes = fetch_graph_(token);
+  if (!bytes) return loaded;
+  log_warning("{}; replacing it with another member's copy", get_message(loaded.status()));
+  HANDOFF_RETURN_IF_ERROR(graphs_.replace_graph(token, *bytes));
+  return load_and_parse_graph(graphs_, token);
 }
 
 std::vector<std::string> GraphCache::update_entries() {

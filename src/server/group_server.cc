@@ -128,7 +128,8 @@ absl::Status run_member(const ServerOptions& options, const Access& access) {
   HANDOFF_ASSIGN_OR_RETURN(const auto dashboard, start_dashboard(dashboard_options, request_sample));
   if (dashboard) service->set_dashboard_url(dashboard->get_url(access.schedulers[member.index].host));
   while (true) {
-    auto graphs = std::make_unique<GraphCache>(options.state_directory / "graphs");
+    auto graphs = std::make_unique<GraphCache>(options.state_directory / "graphs",
+                                               std::bind_front(&MemberService::fetch_graph_from_peers, service.get()));
     const auto run_idle_work = [&] {
       for (std::string& token : graphs->update_entries()) service->report_damaged_graph(std::move(token));
       release_free_memory();

@@ -6,6 +6,9 @@ import pytest
 from group_harness import MEMBERS
 from harness import TIMEOUT_SECONDS, wait_until
 from test_state_recovery import (
+    HEADER_BYTES,
+    finish_job,
+    flip_bit,
     list_job_names,
     list_replaced_journals,
     run_failing_scheduler,
@@ -126,3 +129,44 @@ def test_single_scheduler_refuses_a_member_that_has_not_fetched_the_journal(grou
     assert "generation=0 and journal_position=0" in run_failing_scheduler(cluster)
     start_group(group)
     assert list_job_names(cluster) == ["job"]
+
+
+def stop_group_with_one_longest_journal(group):
+    """Returns the graph of job 1, which every member has, in the directory of member 0, which alone has job 2."""
+    group.wait_for_all_members()
+    submit_job(group.cluster, "early")
+    wait_for_equal_journals(group)
+    [graph] = (group.directories[0] / "graphs").iterdir()
+    group.kill_members()
+    copies = {index: group.save_directory(index) for index in MEMBERS[1:]}
+    start_group(group)
+    submit_job(group.cluster, "late")
+    wait_for_equal_journals(group)
+    group.kill_members()
+    for index, copy in copies.items():
+        group.replace_directory(index, copy)
+    return graph
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_member_with_the_longest_journal_fetches_its_damaged_graph(group, is_missing):
+    graph = stop_group_with_one_longest_journal(group)
+    expected = graph.read_bytes()
+    for path in (graph, group.directories[1] / "graphs" / graph.name):
+        if is_missing:
+            path.unlink()
+        else:
+            flip_bit(path, HEADER_BYTES)
+    start_group(group)
+    assert list_job_names(group.cluster) == ["early", "late"]
+    assert [(directory / "graphs" / graph.name).read_bytes() for directory in group.directories] == [expected] * 3
+    finish_job(group.cluster, 1)
+
+
+def test_graph_that_is_damaged_on_every_member_is_an_error(group):
+    graph = stop_group_with_one_longest_journal(group)
+    for directory in group.directories:
+        flip_bit(directory / "graphs" / graph.name, HEADER_BYTES)
+    group.start_members()
+    assert group.processes[0].wait(TIMEOUT_SECONDS) == 1
+    assert f"{graph} is corrupt" in group.cluster.read_log("member-0").splitlines()[-1]
