@@ -95,14 +95,19 @@ absl::Status verify_state(const RecoveryHandlers& handlers, uint64_t position) {
   return handlers.verify_state ? handlers.verify_state(position) : absl::OkStatus();
 }
 
-// Damage that also destroys the last marker looks like a torn write, so the bytes are kept for a repair.
+// Damage that also destroys the last marker looks like a torn write, so the bytes are kept for a repair. On a full disk
+// they are not: the write has then failed for lack of space, and its bytes may be all that can be freed.
 absl::Status move_tail(Segment& segment) {
   if (!segment.get_tail().empty()) {
     const std::filesystem::path path = segment.get_path().parent_path() / "cut-tail";
-    HANDOFF_RETURN_IF_ERROR(replace_file_durably(path, segment.get_tail()));
-    log_warning("{} has an incomplete write at offset={}, after journal_position={}; moved its {} bytes to {}",
-                segment.get_path().string(), segment.get_end_offset(), segment.get_next_position() - 1,
-                segment.get_tail().size(), path.string());
+    const absl::Status status = replace_file_durably(path, segment.get_tail());
+    const int error_number = get_errno(status);
+    if (!status.ok() && error_number != ENOSPC && error_number != EDQUOT && error_number != EFBIG) return status;
+    log_warning("{} has an incomplete write at offset={}, after journal_position={}; {}", segment.get_path().string(),
+                segment.get_end_offset(), segment.get_next_position() - 1,
+                status.ok() ? fmt::format("moved its {} bytes to {}", segment.get_tail().size(), path.string())
+                            : fmt::format("removed its {} bytes without a copy: {}", segment.get_tail().size(),
+                                          get_message(status)));
   }
   return segment.truncate_tail();
 }
