@@ -24,6 +24,13 @@ absl::Status rename_durably(const fs::path& source, const fs::path& target) {
   return sync_directory(target.parent_path());
 }
 
+// Some filesystems have no hard links, and `source` may be on another one than `target`.
+absl::Status link_or_copy_file(const fs::path& source, const fs::path& target) {
+  if (link(source.c_str(), target.c_str()) == 0) return absl::OkStatus();
+  HANDOFF_ASSIGN_OR_RETURN(const std::string bytes, read_file(source));
+  return replace_file_durably(target, bytes);
+}
+
 // Reads a serialized JournalBatch up to its ClusterRecord, which is near the start. Returns 0 if it has none.
 uint64_t find_cluster_id(std::string_view batch) {
   pb::JournalRecord record;
@@ -253,7 +260,7 @@ bool JournalCopy::is_prefix_of_replacement() const {
   });
 }
 
-// Makes a state directory of hard links. Graphs and snapshots are only ever replaced by a rename.
+// Makes a state directory of hard links or copies. Graphs and snapshots are only ever replaced by a rename.
 absl::Status JournalCopy::keep_replaced_journal() {
   const uint64_t position = segment_->get_next_position() - 1;
   const fs::path target = state_directory_ / fmt::format("journal-replaced-{}-{}-{}", state_.version.generation(),
@@ -263,9 +270,7 @@ absl::Status JournalCopy::keep_replaced_journal() {
     HANDOFF_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_directory(source));
     for (const std::string& name : names) {
       if (!is_journal_file_name(name) && !is_generation_file_name(name) && !check_graph_token(name).ok()) continue;
-      if (link((source / name).c_str(), (target / source.filename() / name).c_str()) != 0) {
-        return make_errno_status(errno, "cannot link " + (source / name).string());
-      }
+      HANDOFF_RETURN_IF_ERROR(link_or_copy_file(source / name, target / source.filename() / name));
     }
     HANDOFF_RETURN_IF_ERROR(sync_directory(target / source.filename()));
   }

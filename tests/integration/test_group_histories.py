@@ -170,3 +170,27 @@ def test_graph_that_is_damaged_on_every_member_is_an_error(group):
     group.start_members()
     assert group.processes[0].wait(TIMEOUT_SECONDS) == 1
     assert f"{graph} is corrupt" in group.cluster.read_log("member-0").splitlines()[-1]
+
+
+def test_replaced_journal_is_kept_where_hard_links_fail(group):
+    survivor, returning = stop_group_with_lagging_member(group)
+    lost_directory = group.save_directory(returning)
+    for index in set(MEMBERS) - {survivor}:
+        group.replace_directory(index, None)
+    start_group(group)
+    group.kill_members(returning)
+    group.replace_directory(returning, lost_directory)
+    graphs = group.directories[returning] / "graphs"
+    script = f'mount --bind {graphs} {graphs}; exec "$@"'  # link(2) crosses no mount.
+    group.cluster.launchers[f"member-{returning}"] = [
+        "unshare",
+        "--map-root-user",
+        "--mount",
+        "sh",
+        "-ec",
+        script,
+        "sh",
+    ]
+    group.start_members(returning)
+    group.wait_for_all_members()
+    assert list_kept_job_names(group) == ["early"] + ["late"] * 5
