@@ -170,6 +170,7 @@ def test_graph_that_is_damaged_on_every_member_is_an_error(group):
     group.start_members()
     assert group.processes[0].wait(TIMEOUT_SECONDS) == 1
     assert f"{graph} is corrupt" in group.cluster.read_log("member-0").splitlines()[-1]
+    group.kill_members()
 
 
 def test_replaced_journal_is_kept_where_hard_links_fail(group):
