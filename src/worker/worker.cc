@@ -82,7 +82,8 @@ TimeUs Worker::get_next_deadline() const {
     deadline_us = std::min(deadline_us, next_report_us_);
   }
   if (context_.now_us < drain_kill_us_) deadline_us = std::min(deadline_us, drain_kill_us_);
-  if (run_state_ == RunState::kRunning) deadline_us = std::min(deadline_us, get_drain_start());
+  if (run_state_ == RunState::kRunning)
+    deadline_us = std::min({deadline_us, get_drain_start(), get_disconnected_idle_deadline()});
   return deadline_us;
 }
 
@@ -238,6 +239,14 @@ TimeUs Worker::get_idle_deadline() const {
                                                                      : kNever;
 }
 
+// Returns when an idle worker stops waiting for the scheduler's decision. Each renewal of the lease postpones it.
+TimeUs Worker::get_disconnected_idle_deadline() const {
+  const Config& config = context_.config;
+  // A time limit bounds the wait already, and a batch system deletes the replicas with the allocation.
+  if (get_idle_deadline() == kNever || config.time_limit_us > 0) return kNever;
+  return std::max(last_busy_us_, lease_deadline_us_) + config.idle_timeout_us + config.drain_timeout_us;
+}
+
 TimeUs Worker::get_drain_start() const {
   const Config& config = context_.config;
   // A drain has a timeout, so an idle worker with replicas leaves the decision to the scheduler: see Heartbeat.is_idle.
@@ -275,6 +284,8 @@ void Worker::report_drain() {
 
 void Worker::advance_drain() {
   if (context_.now_us >= get_drain_start()) start_drain(context_.config.drain_timeout_us, "its idle or time limit");
+  if (run_state_ == RunState::kRunning && context_.now_us >= get_disconnected_idle_deadline())
+    return exit_process(1, "--idle-timeout passed without a scheduler; the replicas stay in the worker directory");
   if (run_state_ == RunState::kDraining) {
     attempts_.end_attempts(context_.now_us >= drain_kill_us_);
     const bool holds_nothing = attempts_.is_empty() && !replicas_.has_verified_replicas();

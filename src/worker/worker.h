@@ -60,6 +60,7 @@ class Worker {
   void save_identity();
   bool is_cleanup_complete() const;
   TimeUs get_idle_deadline() const;
+  TimeUs get_disconnected_idle_deadline() const;
   TimeUs get_drain_start() const;
   void start_drain(TimeUs timeout_us, const std::string& reason);
   void advance_drain();
