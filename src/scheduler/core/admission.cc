@@ -4,6 +4,7 @@
 #include "scheduler/core/booking.h"
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
+#include "scheduler/core/shortage.h"
 
 namespace handoff {
 namespace {
@@ -91,6 +92,19 @@ void queue_copies_for_new_machine(State& state) {
   for (const Job* job : state.list_live_jobs()) {
     if (job->booking.has_irreplaceable_output) queue_replication(state, *job);
   }
+}
+
+// Whether any worker has the resources for `task`, including the draining ones.
+bool fits_live_worker(const State& state, const Job& job, TaskIndex task) {
+  return std::ranges::any_of(state.live_workers,
+                             [&](WorkerIndex index) { return state.get_worker(index).can_fit(job.get_demand(task)); });
+}
+
+// Whether every draining worker exits at its --drain-timeout.
+bool has_only_timed_drains(const State& state) {
+  return std::ranges::all_of(state.live_workers, [&](WorkerIndex index) {
+    return !state.get_worker(index).record.is_draining() || state.get_worker(index).is_stopping();
+  });
 }
 
 }  // namespace
@@ -214,7 +228,9 @@ bool is_move_admitted(State& state, uint64_t bytes, WorkerIndex leaving_worker) 
   int64_t need_bytes = 0;
   for (const auto& [job_need_bytes, id] : get_started_jobs(state)) {
     const Job& job = *state.live_jobs.at(id);
-    if (job.counts.open_task_count == 0) continue;
+    if (job.counts.open_task_count == 0 || !fits_live_worker(state, job, get_front_task(job))) continue;
+    // A stopping worker runs no further task, and no deferral makes the remaining disks large enough.
+    if (leaving_worker == kNone && job_need_bytes > admission.largest_disk_bytes && has_only_timed_drains(state)) break;
     need_bytes = std::min(job_need_bytes, admission.largest_disk_bytes);
     break;
   }
