@@ -176,7 +176,8 @@ bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, co
   }
   const uint32_t safe_count = count_safe_copies(state, job, object, worker.index);
   if (safe_count >= get_required_copy_count(job, object)) return true;
-  return safe_count == 1 && worker.record.is_draining() &&
+  // A paused drain counts as a holder, so replication would restore the copy on the same worker.
+  return safe_count == 1 && worker.record.is_draining() && !state.is_drain_paused(worker) &&
          lacks_second_holder(state, job, object, job.get_size(object));
 }
 
@@ -212,7 +213,9 @@ bool awaits_second_holder(const State& state, const Job& job, ObjectIndex object
            worker.configured_capacity_bytes >= job.get_size(object) &&
            worker.get_replica_state(job.get_key(object)) != ReplicaState::kDurable;
   };
-  return has_absent_worker(state) || std::ranges::any_of(state.live_workers, may_take_copy);
+  // No task reads a pure result, so the wait would only delay the delivery that protects it.
+  return (has_absent_worker(state) && !job.graph->get_consumers(object).empty()) ||
+         std::ranges::any_of(state.live_workers, may_take_copy);
 }
 
 uint32_t get_target_copy_count(const State& state, const Job& job, ObjectIndex object) {
