@@ -247,6 +247,7 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
   register_attempt(state, job, task, worker, reserved_bytes);
   ++state.metrics.attempt_count;
   state.stall = {};
+  state.absence_wait_started_at = 0;
   job.has_failed_search = false;
 
   pb::Assign* assign = state.outbox.add_message(worker)->mutable_assign();

@@ -128,13 +128,16 @@ bool delete_rewritten_outputs(State& state, Job& job) {
   return true;
 }
 
+// Whether `object` is irreplaceable, and stored only for reruns.
+bool is_held_for_reruns(const Job& job, ObjectIndex object) {
+  const Object& entry = job.objects[object];
+  return entry.reference_count == 0 && entry.hold_count > 0 && entry.present_count > 0 && !job.can_recompute(object);
+}
+
 // Returns whether the job stores irreplaceable objects only for reruns, and now mirrors its outputs instead.
 bool start_mirroring(State& state, Job& job) {
   const auto objects = std::views::iota(ObjectIndex{0}, job.graph->get_object_count());
-  const auto is_held = [&](ObjectIndex object) {
-    const Object& entry = job.objects[object];
-    return entry.reference_count == 0 && entry.hold_count > 0 && entry.present_count > 0 && !job.can_recompute(object);
-  };
+  const auto is_held = [&](ObjectIndex object) { return is_held_for_reruns(job, object); };
   if (job.totals.mirrors_outputs() || state.admission.copy_count == 1 || std::ranges::none_of(objects, is_held))
     return false;
   add_job_event(state, job, "mirroring", kNone,
@@ -200,9 +203,8 @@ bool apply_step(State& state, const std::vector<Job*>& jobs, bool (*take_step)(S
   return has_applied;
 }
 
-// Whether a collector could free over 1% of the largest disk.
-bool has_large_results(const State& state) {
-  const uint64_t max_bytes = sum_disks(state).largest_bytes / 100;
+// Whether a collector could free over `max_bytes`.
+bool has_results_over(const State& state, uint64_t max_bytes) {
   uint64_t bytes = 0;
   return std::ranges::any_of(state.live_jobs | std::views::values, [&](const Job* job) {
     return std::ranges::any_of(job->collectable_results,
@@ -210,11 +212,28 @@ bool has_large_results(const State& state) {
   });
 }
 
+bool has_large_results(const State& state) { return has_results_over(state, sum_disks(state).largest_bytes / 100); }
+
+// Leaves the shortage to a collector if that frees more than mirroring would.
+bool start_mirroring_unless_results_are_larger(State& state, Job& job) {
+  uint64_t held_bytes = 0;
+  for (ObjectIndex object = 0; object < job.objects.size(); ++object)
+    held_bytes += is_held_for_reruns(job, object) ? job.get_size(object) : 0;
+  return !(has_large_results(state) && has_results_over(state, held_bytes)) && start_mirroring(state, job);
+}
+
 // Whether every job that holds space waits for more, and no collector can free any.
 bool is_deadlocked(const State& state, const std::vector<Job*>& waiting_jobs) {
   return std::ranges::all_of(state.live_jobs | std::views::values, [&](Job* job) {
     return job->collectable_results.empty() &&
            (job->booking.held_bytes == 0 || std::ranges::count(waiting_jobs, job) > 0);
+  });
+}
+
+// Whether a job outside `waiting_jobs` holds space that its open tasks may release.
+bool has_other_unfinished_holder(const State& state, const std::vector<Job*>& waiting_jobs) {
+  return std::ranges::any_of(state.live_jobs | std::views::values, [&](Job* job) {
+    return job->booking.held_bytes > 0 && job->counts.open_task_count > 0 && std::ranges::count(waiting_jobs, job) == 0;
   });
 }
 
@@ -297,12 +316,16 @@ void describe_shortages(State& state) {
   }
 }
 
-bool resolve_shortage(State& state) {
+bool mirror_waiting_jobs(State& state) {
+  return apply_step(state, list_jobs_that_wait_for_space(state), start_mirroring_unless_results_are_larger);
+}
+
+bool resolve_shortage(State& state, bool may_fail) {
   const std::vector<Job*> jobs = list_jobs_that_wait_for_space(state);
   if (jobs.empty()) return false;
-  if (apply_step(state, jobs, fail_unfit_tasks)) return true;
+  if ((may_fail && apply_step(state, jobs, fail_unfit_tasks)) || mirror_waiting_jobs(state)) return true;
   const bool awaits_collector = has_large_results(state);
-  if (!awaits_collector && (apply_step(state, jobs, start_mirroring) || apply_step(state, jobs, release_early_copies) ||
+  if (!awaits_collector && (apply_step(state, jobs, release_early_copies) ||
                             apply_step(state, state.list_live_jobs(), release_early_copies) ||
                             apply_step(state, jobs, allow_required_evictions))) {
     return true;
@@ -323,11 +346,13 @@ bool resolve_shortage(State& state) {
     if (std::ranges::any_of(jobs, [&](const Job* job) { return protects_never_outputs(state, *job); }))
       std::erase_if(blocked_jobs, std::not_fn(is_hopeless));
   } else {
+    if (!awaits_collector && !has_other_unfinished_holder(state, jobs) && apply_step(state, jobs, undercut_hints))
+      return true;
     std::erase_if(blocked_jobs, std::not_fn(is_hopeless));
     if (apply_step(state, blocked_jobs, delete_rewritten_outputs) || apply_step(state, blocked_jobs, undercut_hints))
       return true;
   }
-  if (blocked_jobs.empty()) return false;
+  if (!may_fail || blocked_jobs.empty()) return false;
   // An oversized task fails first, and otherwise the job that frees the most for the others.
   fail_for_space(state, *std::ranges::max(blocked_jobs, {}, [&](const Job* job) {
                    return std::pair(is_oversized(state, *job, get_front_task(*job)), job->booking.held_bytes);

@@ -28,7 +28,9 @@ bool waits_for_space(State& state, Job& job);
 bool unblock_saving_tasks(State& state);
 // Sets StallState::space_notes.
 void describe_shortages(State& state);
-// Takes one step. Returns false if the jobs have to wait. Requires that the set of workers is stable.
-bool resolve_shortage(State& state);
+// Takes one step. Returns false if the jobs have to wait. Nothing fails unless `may_fail` is set.
+bool resolve_shortage(State& state, bool may_fail);
+// Takes only the step after which every job still survives the loss of a worker. Returns whether it applied.
+bool mirror_waiting_jobs(State& state);
 
 }  // namespace handoff

@@ -43,13 +43,17 @@ bool awaits_copy_retry(State& state) {
 struct StallRules {
   bool may_overcommit = false;       // A task may start with less than its estimate.
   bool may_force = false;            // Any task may start without admission.
-  std::optional<TimeUs> timeout_us;  // After this long, jobs may give up copies or fail.
+  std::optional<TimeUs> timeout_us;  // After this long, jobs may give up copies.
+  bool may_fail = false;             // After `timeout_us`, a job may also fail.
+  // After this long, jobs may mirror although a worker is absent.
+  std::optional<TimeUs> mirroring_timeout_us;
 };
 
 StallRules get_stall_rules(const State& state) {
   StallRules rules = {.may_overcommit = true, .may_force = true, .timeout_us = state.options.lease_us / 2};
   // A delayed task may free space, and an absent worker may return with its disk.
-  bool is_stable = state.delayed_tasks.empty() && !has_absent_worker(state);
+  bool is_stable = state.delayed_tasks.empty();
+  rules.may_fail = !has_absent_worker(state);
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
     if (worker.health.exclusion != Exclusion::kNone &&
@@ -58,7 +62,11 @@ StallRules get_stall_rules(const State& state) {
       continue;
     }
     if (!state.is_source(worker) || worker.health.exclusion != Exclusion::kNone) return {};
-    if (worker.record.is_draining() && !state.can_pause_drain(worker)) is_stable = false;
+    if (worker.record.is_draining() && !state.can_pause_drain(worker)) {
+      // A drain past its --kill-after waits for space without a timeout, and its worker cannot run the job's tasks.
+      is_stable &= !worker.is_stopping();
+      rules.may_fail = false;
+    }
     // Something else fills its file system, which may pass.
     if (worker.capacity_bytes < worker.configured_capacity_bytes) rules.timeout_us = 30 * state.options.lease_us;
   }
@@ -70,6 +78,11 @@ StallRules get_stall_rules(const State& state) {
   if (std::ranges::any_of(state.missing_objects, [&](const auto& entry) { return entry.second > state.now; }))
     rules.may_force = is_stable = false;
   if (!is_stable) rules.timeout_us.reset();
+  rules.mirroring_timeout_us = rules.timeout_us;
+  // Absences may overlap without end, so a stall waits for one absence timeout in all.
+  const TimeUs started_at = state.absence_wait_started_at;
+  if (has_absent_worker(state) && (started_at == 0 || state.now - started_at < get_absence_timeout(state.options)))
+    rules.timeout_us.reset();
   return rules;
 }
 
@@ -294,16 +307,25 @@ void resolve_stall(State& state) {
   const auto is_usable = [&](WorkerIndex index) { return state.is_usable(state.get_worker(index)); };
   const StallRules rules = std::ranges::any_of(state.live_workers, is_usable) ? get_stall_rules(state) : StallRules();
   if (!rules.timeout_us) stall.exhausted_at = 0;
+  if (!has_absent_worker(state) || state.live_workers.empty()) state.absence_wait_started_at = 0;
   if (advance_search(state, rules) || !rules.may_overcommit || stall.has_waited) return;
   // A search that has failed is repeated rarely, because it moves objects back and forth.
   stall.next_search_at = state.now + state.options.lease_us / 2;
   if (stall.exhausted_at == 0) stall.exhausted_at = state.now;
   const bool is_due = rules.timeout_us && state.now - stall.exhausted_at >= *rules.timeout_us;
-  if (is_due && resolve_shortage(state)) {
+  const TimeUs started_at = state.absence_wait_started_at;
+  const bool is_mirroring_due =
+      rules.mirroring_timeout_us && started_at != 0 && state.now - started_at >= *rules.mirroring_timeout_us;
+  if (is_due ? resolve_shortage(state, rules.may_fail) : is_mirroring_due && mirror_waiting_jobs(state)) {
     stall = {};
     return;
   }
   describe_shortages(state);
+  if (stall.space_notes.empty()) {
+    state.absence_wait_started_at = 0;
+  } else if (started_at == 0 && has_absent_worker(state)) {
+    state.absence_wait_started_at = state.now;
+  }
   if (rules.timeout_us && !is_due) return;
   // The wait may be long, so the searches get about a tenth of its time.
   stall.next_search_at += std::min(10 * (state.now - stall.search_started_at), 30 * state.options.lease_us);

@@ -121,6 +121,10 @@ struct State {
   uint64_t target_choice_count = 0;
   bool is_mass_silence = false;
 
+  // Non-zero: since then a job has waited for space, some worker has been absent, and no attempt has started.
+  // Unlike `stall`, it outlasts changes of the set of workers.
+  TimeUs absence_wait_started_at = 0;
+
   TimeUs started_at = 0;
   TimeUs last_tick_at = 0;
   TimeUs last_slow_tick_at = 0;
