@@ -34,8 +34,9 @@ def wait_for_state(cluster, job_id, state):
     wait_until(lambda: cluster.get_status(job_id)["state"] == state, f"job {job_id} has state={state}")
 
 
+@pytest.mark.parametrize("has_hold_key", [True, False])
 @pytest.mark.parametrize("command", ["run", "submit"])
-def test_upload_error_after_a_takeover_keeps_the_held_outputs(cluster, results, command):
+def test_upload_error_after_a_takeover_keeps_the_held_outputs(cluster, results, command, has_hold_key):
     tools = cluster.directory / "tools"
     tools.mkdir()
     (tools / "database").write_bytes(b"x" * (2 << 20))
@@ -43,9 +44,15 @@ def test_upload_error_after_a_takeover_keeps_the_held_outputs(cluster, results, 
     arguments = (cluster.write_job(HELD_JOB), "--results", results, "--resume")
     cluster.run("run", *arguments, exit_code=1)
     (tools / "report.sh").write_text("cat in/measure/value")
+    if not has_hold_key:
+        arguments[0].write_text(HELD_JOB.replace('hold_on_failure = "1h"', ""))
     stderr = cluster.run(command, *arguments, exit_code=1, preexec_fn=limit_file_size, restore_signals=False).stderr
     assert "took over 1 finished tasks" in stderr and "File too large" in stderr
     wait_for_state(cluster, 2, "held")
+    if not has_hold_key:  # The hold then depends on the journal, not on the graph.
+        cluster.kill_scheduler()
+        cluster.start_scheduler()
+        wait_until(lambda: cluster.get_status(2)["bytes_stored"] > 0)
     cluster.run("run", *arguments)
     assert read_tree(results) == {"report/x": "1\n"}
 

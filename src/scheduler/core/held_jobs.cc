@@ -33,8 +33,14 @@ void close_task(State& state, Job& job, TaskIndex task) {
 
 }  // namespace
 
+uint64_t get_hold_duration_ms(const Job& job) {
+  constexpr uint64_t kIncompleteTakeoverHoldMs = uint64_t{24} * 3600 * 1000;
+  if (const uint64_t duration_ms = job.graph->get_hold_on_failure_ms(); duration_ms > 0) return duration_ms;
+  return job.journaled.takeover.held_job() != 0 && !job.totals.submit_error().empty() ? kIncompleteTakeoverHoldMs : 0;
+}
+
 void hold_job(State& state, Job& job) {
-  const auto duration_ms = static_cast<int64_t>(job.graph->get_hold_on_failure_ms());
+  const auto duration_ms = static_cast<int64_t>(get_hold_duration_ms(job));
   const std::string duration = format_duration(duration_ms * kMillisecond);
   add_job_event(state, job, "held", kNone, "for " + duration);
   for (const WorkerIndex index : state.live_workers) {

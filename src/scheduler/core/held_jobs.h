@@ -6,7 +6,11 @@
 
 namespace handoff {
 
-// Cancels the job's open tasks and abandons its undelivered results. Requires that it has hold_on_failure.
+// Returns for how long the job is held if it fails, or 0. Without hold_on_failure, that is only after a takeover and an
+// incomplete submit, which must not delete what the earlier job was held for.
+uint64_t get_hold_duration_ms(const Job& job);
+
+// Cancels the job's open tasks and abandons its undelivered results. Requires get_hold_duration_ms(job) > 0.
 void hold_job(State& state, Job& job);
 
 }  // namespace handoff

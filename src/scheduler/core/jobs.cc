@@ -267,8 +267,7 @@ pb::JobStatus summarize_job(const State& state, const Job& job) {
   status.set_uncollected_result_count(job.collectable_results.size());
   status.set_submitted_at_unix_ms(journaled.submitted_at_unix_ms);
   const int64_t end_unix_ms =
-      job.is_held() ? job.totals.held_until_unix_ms() - static_cast<int64_t>(job.graph->get_hold_on_failure_ms())
-                    : state.unix_ms;
+      job.is_held() ? job.totals.held_until_unix_ms() - static_cast<int64_t>(get_hold_duration_ms(job)) : state.unix_ms;
   status.set_elapsed_seconds(static_cast<double>(std::max<int64_t>(0, end_unix_ms - journaled.submitted_at_unix_ms)) /
                              1000);
   for (const std::string& error : journaled.errors) status.add_errors(error);
@@ -329,7 +328,7 @@ void end_job(State& state, Job& job, const char* final_state) {
 }
 
 void fail_job(State& state, Job& job) {
-  if (job.graph->get_hold_on_failure_ms() == 0) return end_job(state, job, "failed");
+  if (get_hold_duration_ms(job) == 0) return end_job(state, job, "failed");
   // A held job has no open upload.
   pb::JobStatus status;
   summarize_uploads(job, /*is_ending=*/true, &status);

@@ -20,7 +20,7 @@ absl::Status restore_jobs(State& state, const GraphLoader& load_graph);
 pb::JobStatus summarize_job(const State& state, const Job& job);
 // Promise 4: tells every worker to drop the job. Invalidates `job`.
 void end_job(State& state, Job& job, const char* final_state);
-// Holds the job if it has hold_on_failure, and otherwise ends it. May invalidate `job`.
+// Holds the job if get_hold_duration_ms(job) > 0, and otherwise ends it. May invalidate `job`.
 void fail_job(State& state, Job& job);
 void expire_held_jobs(State& state);
 // Ends those of `ids` that have nothing left to do.

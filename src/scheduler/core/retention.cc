@@ -4,6 +4,7 @@
 
 #include "scheduler/core/absences.h"
 #include "scheduler/core/eviction.h"
+#include "scheduler/core/held_jobs.h"
 #include "scheduler/core/replicas.h"
 
 namespace handoff {
@@ -138,7 +139,7 @@ bool is_kept_for_takeover(const Job& job, ObjectIndex object) {
   const TaskRow& row = job.get_row(producer);
   // The outputs of a task that is saving are about to count as committed.
   const bool is_valid = row.has_committed() || row.state == TaskState::kSaving || job.is_upload(producer);
-  if (job.graph->get_hold_on_failure_ms() == 0 || !is_valid || row.is_stale || row.is_partial) return false;
+  if (get_hold_duration_ms(job) == 0 || !is_valid || row.is_stale || row.is_partial) return false;
   const auto may_run_again = [&](TaskIndex consumer) {
     return job.get_row(consumer).is_unsuccessful() ||
            (!job.can_recompute(object) && job.can_rerun(consumer) &&
