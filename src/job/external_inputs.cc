@@ -161,11 +161,14 @@ void add_external_inputs(const std::string& results_directory, GraphData* data) 
 }
 
 void add_content_digests(const std::map<ObjectIndex, std::string>& upload_paths, GraphData* data) {
-  absl::flat_hash_map<std::string_view, uint32_t> digests;
-  for (const UploadRecord& upload : data->uploads)
-    digests[upload_paths.at(upload.object)] = std::max(static_cast<uint32_t>(upload.checksum.low), 1U);
+  absl::flat_hash_map<std::string, uint32_t> digests;
+  for (const UploadRecord& upload : data->uploads) {
+    const std::string& path = upload_paths.at(upload.object);
+    const uint32_t digest = digests[path] = std::max(static_cast<uint32_t>(upload.checksum.low), 1U);
+    if (std::error_code error; !path.starts_with('/')) digests[fs::canonical(path, error).native()] = digest;
+  }
   for (ExternalFileRecord& file : data->external_files) {
-    if (const auto digest = digests.find(data->get_string(file.path)); digest != digests.end())
+    if (const auto digest = digests.find(std::string(data->get_string(file.path))); digest != digests.end())
       file.content_digest = digest->second;
   }
 }

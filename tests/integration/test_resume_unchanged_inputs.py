@@ -1,5 +1,6 @@
 """What is no change of a job's inputs neither outdates its results nor refuses its resume."""
 
+import os
 import re
 
 import pytest
@@ -76,4 +77,15 @@ def test_attach_depends_neither_on_external_records_nor_on_the_claim(cluster, re
     wait_until(lambda: "attaching to it" in cluster.read_log("run") or client.poll() is not None)
     gate.touch()
     assert client.wait(TIMEOUT_SECONDS) == 0
+    assert read_tree(results) == {"align/S1/bam": "1\n"}
+
+
+def test_touch_of_a_source_that_files_names_by_a_relative_path_outdates_nothing(cluster, results):
+    reads = cluster.directory.resolve() / "reads"
+    reads.write_text("a")
+    job = write_sheet_job(cluster, "samples", f"sample,path\nS1,{reads}\n", keys='files.reads = "./reads"')
+    job.write_text(job.read_text() + 'inputs = ["files/reads"]\n')
+    resume(cluster, job.name, results, cwd=cluster.directory)
+    os.utime(reads, (1, 1))
+    resume(cluster, job.name, results, cwd=cluster.directory)
     assert read_tree(results) == {"align/S1/bam": "1\n"}
