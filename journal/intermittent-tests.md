@@ -122,3 +122,10 @@ free cores was not measured.
 
 `CountsFilesInUnreadableDirectories` changed its user, and root without `CAP_DAC_OVERRIDE` could then not delete its files. It now
 drops its capabilities instead.
+
+## After 0.4.0
+
+- `test_signal_that_has_not_reached_the_task_discards_nothing` waited until the supervisor had no pending signal. By the code, a slow start lets
+  its own timer send SIGCONT, which it blocks, so that wait failed once under TSan. It now waits only for SIGTERM to be taken.
+- `InputLinkerTest.UserThatLinksDuringPendingBreakIsInvalidated` caused its lease break with an open that fails. That now invalidates the
+  attempt unless a blocked writer has arrived, so the result was a race. The test blocks a writer first, and passed 200 of 200 runs.

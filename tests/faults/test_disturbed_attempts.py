@@ -111,6 +111,12 @@ def get_supervisor_id(worker):
     return next(int(child) for child in children if Path(f"/proc/{child}/comm").read_text() == "task-supervisor\n")
 
 
+def is_signal_pending(process_id, signal_number):
+    """The supervisor blocks SIGCONT, so that of its own timer may stay pending."""
+    mask = Path(f"/proc/{process_id}/status").read_text().split("ShdPnd:")[1].split()[0]
+    return int(mask, 16) >> (signal_number - 1) & 1
+
+
 def submit_task_that_exits_with_0_on_sigterm(cluster, tmp_path):
     """Returns the job's id and the process group of the running task."""
     command = (
@@ -144,7 +150,7 @@ def test_signal_that_has_not_reached_the_task_discards_nothing(cluster, tmp_path
     if receiver != "worker":
         supervisor_id = get_supervisor_id(worker)
         os.kill(supervisor_id, signal.SIGTERM)
-        wait_until(lambda: f"ShdPnd:\t{0:016}" in Path(f"/proc/{supervisor_id}/status").read_text())
+        wait_until(lambda: not is_signal_pending(supervisor_id, signal.SIGTERM))
     job_id, _ = submit_task_that_exits_with_0_on_sigterm(cluster, tmp_path)
     if receiver == "worker":
         worker.process.terminate()
