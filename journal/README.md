@@ -117,6 +117,7 @@ describes the present.
 | [code-review-rules](code-review-rules.md) | A model's review of the rules for bindings, sheets, resumes and background processes, for 0.4.0 |
 | [code-review-checks](code-review-checks.md) | A model's review of the changed tests and checkers and of the TLS record layer, for 0.4.0 |
 | [restored-checks](restored-checks.md) | The tests and bounds that were made as strict as before |
+| [code-review-changed-checks](code-review-changed-checks.md) | A model's review of the tests and checkers that the fixes after 0.4.0 changed |
 
 ## Bugs
 
@@ -144,6 +145,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-copied-results-directory](bug-copied-results-directory.md) | A copy of a results directory took the job's results |
 | [bug-copies-on-one-machine](bug-copies-on-one-machine.md) | Both copies of an input file ended on one machine |
 | [bug-damaged-follower-destroys-group](bug-damaged-follower-destroys-group.md) | One damaged follower made all three members delete a graph |
+| [bug-damaged-graph-on-longest-journal](bug-damaged-graph-on-longest-journal.md) | One damaged graph on the member with the longest journal stopped the group |
 | [bug-damaged-handshake-ends-client](bug-damaged-handshake-ends-client.md) | One damaged handshake ended a collector |
 | [bug-damaged-last-record](bug-damaged-last-record.md) | Damage to the last acknowledged record was cut silently |
 | [bug-dashboard-busy-loop](bug-dashboard-busy-loop.md) | One request without the token made the dashboard spin and leak a descriptor |
@@ -155,6 +157,8 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-dot-value-in-output-name](bug-dot-value-in-output-name.md) | `*` skipped an output whose name starts with a gathered dot value |
 | [bug-dotted-key-crash](bug-dotted-key-crash.md) | A dotted key with an escaped quote crashed `validate` |
 | [bug-drain-deletes-retained-copies](bug-drain-deletes-retained-copies.md) | A drain deleted what a job still kept |
+| [bug-drain-past-kill-deadline](bug-drain-past-kill-deadline.md) | A drain past its `--kill-after` and a job waited for each other |
+| [bug-drain-reserves-unusable-space](bug-drain-reserves-unusable-space.md) | A drain reserved space for a task that could not use it |
 | [bug-drain-trusts-damaged-copy](bug-drain-trusts-damaged-copy.md) | A drain deleted the only intact copy |
 | [bug-drain-wait-misses-loss](bug-drain-wait-misses-loss.md) | `worker drain --wait` exited with 0 after a loss, or never returned |
 | [bug-empty-cell-moves-optional-file](bug-empty-cell-moves-optional-file.md) | One empty cell moved an optional file of every task |
@@ -168,7 +172,9 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-hello-condemns-current-journal](bug-hello-condemns-current-journal.md) | One worker's `Hello` made the current state directory unusable for good |
 | [bug-hold-drops-saving-output](bug-hold-drops-saving-output.md) | A held job dropped the output of a task that was saving |
 | [bug-idle-timeout-deletes-last-copies](bug-idle-timeout-deletes-last-copies.md) | Idle workers left with the last copies of results |
+| [bug-idle-worker-without-scheduler](bug-idle-worker-without-scheduler.md) | An idle worker waited for the scheduler without a limit |
 | [bug-ignored-column-exempts-path](bug-ignored-column-exempts-path.md) | `--ignore-env COLUMN` exempted another column with the same path |
+| [bug-incomplete-takeover-deletes-held-outputs](bug-incomplete-takeover-deletes-held-outputs.md) | An incomplete submit deleted the held outputs if the corrected job had no hold_on_failure |
 | [bug-input-copy-takes-space-of-hint](bug-input-copy-takes-space-of-hint.md) | A copy of an input took the space of a disk hint |
 | [bug-input-list-has-encoded-values](bug-input-list-has-encoded-values.md) | `HANDOFF_INPUTS` had encoded or hashed values for `[files]` |
 | [bug-job-exceeds-exec-limits](bug-job-exceeds-exec-limits.md) | Jobs that the kernel cannot execute were accepted |
@@ -184,12 +190,17 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-old-worker-deletes-promoted-copies](bug-old-worker-deletes-promoted-copies.md) | A 0.2.0 worker deleted durable replicas of a newer directory |
 | [bug-one-copy-while-peer-is-away](bug-one-copy-while-peer-is-away.md) | An output had one copy while its peer was suspended or restarting (K4) |
 | [bug-only-dates-file-after-index](bug-only-dates-file-after-index.md) | A resume left an index older than its file |
+| [bug-outdated-member-supersedes-group](bug-outdated-member-supersedes-group.md) | A journal that a single scheduler had refused as outdated superseded two current ones |
 | [bug-output-placeholder-drops-inputs](bug-output-placeholder-drops-inputs.md) | A placeholder in an input dropped producers that have `where` |
+| [bug-overlapping-absences-block-stall](bug-overlapping-absences-block-stall.md) | Overlapping absences blocked a job that fits |
+| [bug-paused-drain-copies-without-end](bug-paused-drain-copies-without-end.md) | A paused drain copied one object without end |
 | [bug-placeholder-binding-reads-other-families](bug-placeholder-binding-reads-other-families.md) | `map[role={parent}]` read every family |
 | [bug-purged-directory-readable](bug-purged-directory-readable.md) | A purged `jobs/` was recreated readable by every user |
 | [bug-python-client-changes-values](bug-python-client-changes-values.md) | The Python client changed paths, and lost exit codes and job ids |
 | [bug-quote-in-ignored-text](bug-quote-in-ignored-text.md) | A double quote in ignored text refused a sheet |
 | [bug-redundancy-waived-for-job](bug-redundancy-waived-for-job.md) | After `disks_full`, a whole job kept one copy (K1) |
+| [bug-replaced-journal-without-hard-links](bug-replaced-journal-without-hard-links.md) | A member could not catch up where hard links fail |
+| [bug-replaced-worker-is-awaited](bug-replaced-worker-is-awaited.md) | A job waited 10 minutes for a worker whose directory had been replaced |
 | [bug-reproduce-repeats](bug-reproduce-repeats.md) | A repeated `reproduce` installed an outdated input, or was refused |
 | [bug-rerun-env-misses-derived-results](bug-rerun-env-misses-derived-results.md) | `--rerun-env` kept results that were made from outputs of the old value |
 | [bug-restart-discards-syncing-attempt](bug-restart-discards-syncing-attempt.md) | A scheduler restart discarded a finished attempt (K29) |
@@ -198,10 +209,13 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-restored-directory-runs-job-twice](bug-restored-directory-runs-job-twice.md) | A resume in a restored results directory ran a live job again |
 | [bug-result-of-replaced-ancestor](bug-result-of-replaced-ancestor.md) | Results of two versions met after a concurrent job or a move, and current ones were recomputed |
 | [bug-results-in-uploaded-directory](bug-results-in-uploaded-directory.md) | A job whose `[files]` directory contained its results directory always failed |
+| [bug-resume-attaches-to-stopped-job](bug-resume-attaches-to-stopped-job.md) | A resume attached to a job that an incomplete submit had stopped, and failed |
 | [bug-resume-fails-in-outage](bug-resume-fails-in-outage.md) | A resume that had connected failed in a scheduler outage |
 | [bug-resume-overwrites-other-files](bug-resume-overwrites-other-files.md) | `--resume` overwrote inputs, other results and directories of the user |
 | [bug-resume-refuses-collected-job](bug-resume-refuses-collected-job.md) | `--resume` refused the same running job after a killed `collect` |
 | [bug-resume-reruns-finished-job](bug-resume-reruns-finished-job.md) | An unchanged resume of a finished job ran tasks again |
+| [bug-resume-sees-change-that-is-none](bug-resume-sees-change-that-is-none.md) | A resume took harmless differences for changes |
+| [bug-reused-generation-number](bug-reused-generation-number.md) | Two recoveries reached one generation number, and a history was deleted without a copy |
 | [bug-rollback-dates-file-after-index](bug-rollback-dates-file-after-index.md) | A rollback dated a file after its index |
 | [bug-sanitizer-file-exceeds-disk-hint](bug-sanitizer-file-exceeds-disk-hint.md) | A sanitizer's temporary file exceeded a task's disk hint |
 | [bug-saved-output-differs](bug-saved-output-differs.md) | The saved output was not what the task had left |
@@ -209,6 +223,7 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-sheet-header-is-guessed](bug-sheet-header-is-guessed.md) | The sheet reader took the best-scoring header and separator |
 | [bug-sheet-rows-shift-or-vanish](bug-sheet-rows-shift-or-vanish.md) | Rows of a sheet were shifted, swallowed or dropped |
 | [bug-short-absence](bug-short-absence.md) | A short absence of a worker was final |
+| [bug-single-scheduler-on-empty-member](bug-single-scheduler-on-empty-member.md) | Step 2 of "To go back" started a new cluster on a member that had not caught up |
 | [bug-slurm-script-directory](bug-slurm-script-directory.md) | The Slurm script deleted files behind a mount, and left the data of crashed nodes |
 | [bug-snapshot-over-2-gib](bug-snapshot-over-2-gib.md) | A snapshot of over 2 GiB could not be restored |
 | [bug-space-failure-without-proof](bug-space-failure-without-proof.md) | Jobs that fit failed for space, or hung |
@@ -222,7 +237,10 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-tasks-observe-the-pause](bug-tasks-observe-the-pause.md) | Tasks observed the pause of a scheduler outage |
 | [bug-test-leaves-collector](bug-test-leaves-collector.md) | A test left a detached collector running |
 | [bug-test-port-taken-by-other-program](bug-test-port-taken-by-other-program.md) | Another program took a test's reserved port |
+| [bug-torn-tail-on-full-disk](bug-torn-tail-on-full-disk.md) | A torn write that had filled the disk kept the scheduler from starting |
+| [bug-uncollected-result-blocks-stall](bug-uncollected-result-blocks-stall.md) | An uncollected result blocked a job that fits |
 | [bug-unknown-manifest-version](bug-unknown-manifest-version.md) | A results directory of an unknown version was modified |
+| [bug-upgrade-forgets-checks](bug-upgrade-forgets-checks.md) | After an upgrade, a resume reran every check, failed, and replaced right results |
 | [bug-upgrade-keeps-incomplete-results](bug-upgrade-keeps-incomplete-results.md) | Results that 0.3.0 made from a dropped or skipped file stay current |
 | [bug-upgrade-splits-attempt](bug-upgrade-splits-attempt.md) | Results of one attempt counted as two after an upgrade |
 | [bug-vptr-check-needs-descriptors](bug-vptr-check-needs-descriptors.md) | UBSan reported a valid object in a process without descriptors |
