@@ -246,3 +246,4 @@ Each entry says who found the bug, its cause, the fix, its test and its cost. Th
 | [bug-vptr-check-needs-descriptors](bug-vptr-check-needs-descriptors.md) | UBSan reported a valid object in a process without descriptors |
 | [bug-worker-changes-user-files](bug-worker-changes-user-files.md) | The worker changed files that it had not created |
 | [bug-worker-kills-inherited-children](bug-worker-kills-inherited-children.md) | The worker killed the children that it had inherited |
+| [bug-worker-memory-charged-to-task](bug-worker-memory-charged-to-task.md) | A starting task was killed for the worker's own memory |

@@ -51,6 +51,11 @@ class ProcessHandle {
   bool wait_for_kill(TimeUs timeout_us);
   // Returns once the program has been executed or has failed to start, or the timeout has passed.
   void wait_for_start(TimeUs timeout_us);
+  // Until its execve, the first process shares the worker's address space.
+  bool has_started() {
+    const std::lock_guard lock(mutex_);
+    return has_started_;
+  }
 
  private:
   friend class ProcessLauncher;

@@ -182,11 +182,15 @@ MemoryUsage measure_memory(const ProcessSet& processes) {
   return usage;
 }
 
+bool shares_memory_with_parent(pid_t process) {
+  return ::syscall(SYS_kcmp, process, read_parent(process), KCMP_VM, 0, 0) == 0;
+}
+
 uint64_t measure_distinct_memory(const ProcessSet& processes) {
   uint64_t total_bytes = 0;
   for (pid_t process : processes) {
     // After vfork(2), a child reports the whole address space of its parent as its own.
-    if (::syscall(SYS_kcmp, process, read_parent(process), KCMP_VM, 0, 0) == 0) continue;
+    if (shares_memory_with_parent(process)) continue;
     total_bytes += parse_memory_bytes(read_text(fmt::format("/proc/{}/smaps_rollup", process)), "\nPss_");
   }
   return total_bytes;

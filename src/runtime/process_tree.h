@@ -89,4 +89,6 @@ uint64_t read_oom_kill_count();
 // outlives the writers of its stdin is finishing their data, as in `>(...)`. A daemon has /dev/null.
 bool is_broken_pipe(pid_t process, int descriptor);
 
+bool shares_memory_with_parent(pid_t process);
+
 }  // namespace handoff::worker

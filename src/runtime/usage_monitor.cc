@@ -177,8 +177,11 @@ void UsageMonitor::run_disk_measurements(const std::stop_token& stop_token) {
 
 void UsageMonitor::measure_task_memory(Measurement& measurement) {
   Sandbox& sandbox = *measurement.sandbox;
+  if (!sandbox.process.has_started()) return;
   const uint64_t limit_bytes = sandbox.get_spec().memory_bytes() > 0 ? sandbox.get_spec().memory_bytes() : UINT64_MAX;
   const ProcessSet processes = launcher_.list_processes(sandbox.process);
+  // The kernel reports the execve a moment before it replaces the address space.
+  if (processes.size() == 1 && shares_memory_with_parent(*processes.begin())) return;
   const MemoryUsage usage = measure_memory(processes);
   sandbox.peak_mapped_file_bytes = std::max<uint64_t>(sandbox.peak_mapped_file_bytes, usage.max_mapped_file_bytes);
   uint64_t used_bytes = usage.total_bytes;
