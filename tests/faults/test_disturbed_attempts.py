@@ -13,6 +13,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
+from full_disk import fill_file_system
 from harness import TIMEOUT_SECONDS, Cluster, make_wait_command, read_tree, wait_until
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -41,13 +42,6 @@ def make_task(command, name="t", **keys):
 def collect_results(cluster, job_id):
     cluster.run("collect", job_id, "--results", cluster.directory / "results")
     return read_tree(cluster.directory / "results")
-
-
-def fill_file_system(directory, free_bytes=0):
-    status = os.statvfs(directory)
-    with (directory / "filler").open("wb") as filler:
-        os.posix_fallocate(filler.fileno(), 0, status.f_bavail * status.f_frsize - free_bytes)
-    return directory / "filler"
 
 
 def start_worker_on_image(cluster, mounts, make_file_system, size_bytes, cpus=1):

@@ -10,6 +10,7 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import pytest
+from full_disk import fill_file_system
 from harness import Cluster, make_wait_command, read_tree, wait_until
 
 # The time for which a test keeps a shortage, in which an earlier release drew its wrong conclusion.
@@ -212,14 +213,12 @@ def test_logged_replica_survives_a_restart_on_a_full_file_system(cluster, mounts
     for path in replica.parent.iterdir():
         if path.is_dir():
             shutil.rmtree(path)
-    status = os.statvfs(disk)
-    with (disk / "filler").open("wb") as filler:
-        os.posix_fallocate(filler.fileno(), 0, status.f_bavail * status.f_frsize)
+    filler = fill_file_system(disk)
     worker = cluster.start_worker("--disk-limit", "300MB", name="full", wait=False)
     cluster.start_scheduler()
     wait_until(lambda: worker.process.poll() is not None or "retrying" in cluster.read_log("full"))
     assert worker.process.poll() is None
-    (disk / "filler").unlink()
+    filler.unlink()
     wait_until(replica.exists)
     gate.touch()
     assert collect_results(cluster, job_id) == {"use/x": "10000\n"}
