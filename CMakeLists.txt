@@ -35,12 +35,28 @@ function(add_handoff_library name)
   target_link_libraries(handoff_${name} PUBLIC handoff_dependencies ${ARGN})
 endfunction()
 
-# Builds the .cc files of the current directory as the GoogleTest program NAME_test.
+# Usage: add_handoff_test(NAME LIBRARY... [SHARDS COUNT] [FILTER GTEST_FILTER])
+# Builds the .cc files of the current directory as the GoogleTest program NAME_test. A program that takes minutes with a
+# sanitizer runs as the concurrent tests NAME_shard_INDEX, whose COST makes ctest start them before the short ones.
 function(add_handoff_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" "SHARDS;FILTER" "")
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  add_test(NAME ${name} COMMAND ${name}_test)
+  target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
+  set(command ${name}_test)
+  if(test_FILTER)
+    list(APPEND command --gtest_filter=${test_FILTER})
+  endif()
+  if(NOT test_SHARDS)
+    add_test(NAME ${name} COMMAND ${command})
+    return()
+  endif()
+  math(EXPR last_index "${test_SHARDS} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${name}_shard_${index} COMMAND ${command})
+    set_tests_properties(${name}_shard_${index} PROPERTIES
+                         COST 1 ENVIRONMENT "GTEST_TOTAL_SHARDS=${test_SHARDS};GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()
 
 file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/generated)

@@ -1,1 +1,1 @@
-add_handoff_test(job handoff_job)
+add_handoff_test(job handoff_job SHARDS 2)

@@ -1,1 +1,1 @@
-add_handoff_test(plan handoff_plan)
+add_handoff_test(plan handoff_plan SHARDS 2)
