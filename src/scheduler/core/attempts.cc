@@ -129,11 +129,19 @@ void handle_failure(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   }
 }
 
+// The tasks on a lost worker are all suspects. Each runs alone before it fails, so that it fails only for its own
+// fault.
+bool is_last_attempt(uint64_t loss_count, uint64_t max_loss_count) {
+  return loss_count > 0 && loss_count + 1 >= max_loss_count;
+}
+
 // Requeues the task without using a retry. But it may be what makes its workers exit, as by a shutdown of the machine.
 void discard_attempt(State& state, Job& job, TaskIndex task, const WorkerEntry& worker, const pb::AttemptExit& exit) {
   const uint64_t max_signal_count = std::min<uint64_t>(uint64_t{2} * state.options.max_worker_losses, UINT8_MAX);
   const bool was_signaled = exit.outcome() == pb::OUTCOME_KILLED && exit.follows_signal();
-  if (!was_signaled || ++job.tasks[task].signal_count < max_signal_count) {
+  Task& entry = job.tasks[task];
+  if (!was_signaled || ++entry.signal_count < max_signal_count) {
+    entry.is_exclusive |= is_last_attempt(entry.signal_count, max_signal_count);
     return requeue_task(state, job, task, job.get_row(task));
   }
   fail_task(
@@ -195,16 +203,25 @@ void fail_oversized_task(State& state, Job& job, TaskIndex task) {
                         format_size(state.admission.largest_disk_bytes)));
 }
 
+void restore_failure_history(const State& state, Job& job, TaskIndex task) {
+  const TaskRow& row = job.get_row(task);
+  job.tasks[task].is_exclusive = is_last_attempt(row.loss_count, state.options.max_worker_losses);
+  if (row.state == TaskState::kPending && row.failure_count > 0 && !row.has_committed())
+    job.tasks[task].failed_worker = row.worker;
+}
+
 void register_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes) {
   const TaskSettings& settings = job.graph->get_settings(task);
   const Attempt& attempt = worker.attempts[job.get_key(task)] = {.reserved_bytes = reserved_bytes,
                                                                  .assigned_at = state.now,
                                                                  .slot_count = worker.count_slots(job.get_demand(task)),
+                                                                 .is_exclusive = job.tasks[task].is_exclusive,
                                                                  .is_guessed = !estimate_max_disk_bytes(job, task)};
   for (const ObjectIndex input : job.get_inputs(task)) ++worker.input_user_counts[job.get_key(input)];
   worker.used_slots += attempt.slot_count;
   worker.used_bytes += reserved_bytes;
   worker.guessed_attempt_count += attempt.is_guessed ? 1 : 0;
+  worker.exclusive_attempt_count += attempt.is_exclusive ? 1 : 0;
   for (const auto& [name, count] : settings.resources) worker.used_resources[name] += count;
   job.assigned_cpus += settings.cpus;
   ++state.activity_count;
@@ -219,6 +236,8 @@ void unregister_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& wor
   worker.used_slots -= attempt.slot_count;
   worker.used_bytes -= attempt.reserved_bytes;
   worker.guessed_attempt_count -= attempt.is_guessed ? 1 : 0;
+  worker.exclusive_attempt_count -= attempt.is_exclusive ? 1 : 0;
+  worker.unstarted_assignment_bytes -= attempt.assignment_bytes;
   for (const auto& [name, count] : job.get_demand(task).resources) worker.used_resources[name] -= count;
   job.assigned_cpus -= job.graph->get_settings(task).cpus;
   job.background_processes.erase(task);
@@ -267,6 +286,7 @@ void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, 
     assign->set_early_report_delay_us(state.options.early_report_delay_us);
   }
   assign->set_has_disk_hint(job.graph->get_settings(task).disk_hint_bytes > 0);
+  worker.unstarted_assignment_bytes += worker.attempts.at(job.get_key(task)).assignment_bytes = assign->ByteSizeLong();
 }
 
 void resume_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker) {
@@ -279,6 +299,8 @@ void handle_attempt_started(State& state, WorkerEntry& worker, const pb::Attempt
   Attempt* attempt = find_attempt(state, worker, message.id());
   if (attempt == nullptr) return;
   if (attempt->started_at == 0) attempt->started_at = std::max<TimeUs>(state.now, 1);
+  if (!worker.can_take_attempt()) state.notify_load(worker);
+  worker.unstarted_assignment_bytes -= std::exchange(attempt->assignment_bytes, 0);
   if (message.background_processes().empty()) return;
   state.find_live_job(message.id().job())->background_processes[message.id().task()] =
       replace_invalid_utf8(message.background_processes());
@@ -317,6 +339,7 @@ void handle_attempt_finished(State& state, WorkerEntry& worker, const pb::Attemp
   if (verdict == Verdict::kDefer) {
     attempt->deferred_report = std::make_shared<const pb::AttemptFinished>(report);
     worker.used_slots -= std::exchange(attempt->slot_count, 0);
+    worker.exclusive_attempt_count -= std::exchange(attempt->is_exclusive, false) ? 1 : 0;
     state.worklists.deferred_attempts.insert(job.get_key(task));
     return state.notify_load(worker);
   }
@@ -383,6 +406,7 @@ void lose_attempt(State& state, WorkerEntry& worker, Key attempt_key, bool count
   unregister_attempt(state, job, task, worker);
   add_job_event(state, job, "worker_lost", task,
                 fmt::format("attempt {} was lost with worker {}", row.attempt_count, worker.get_name()));
+  job.tasks[task].is_exclusive |= is_last_attempt(row.loss_count, state.options.max_worker_losses);
   if (row.loss_count < state.options.max_worker_losses) return requeue_task(state, job, task, row);
   fail_task(state, job, task, row,
             fmt::format("{} workers were lost while it ran on them (max_worker_losses={}); the last was {}",

@@ -40,6 +40,8 @@ Refusal Commands::assign_task(Key task_key, WorkerIndex worker_index) {
   if (job->tasks[task].is_ready) cancel_unneeded_rerun(state_, *job, task);
   if (!job->tasks[task].is_ready || !state_.is_usable(*worker) || !worker->can_fit(job->get_demand(task)))
     return Refusal::kInvalid;
+  if (!worker->can_take_attempt() || (job->tasks[task].is_exclusive && worker->used_slots > 0))
+    return Refusal::kInvalid;
   if (job->is_throttled(task)) return Refusal::kThrottled;
   if (!has_all_inputs(*job, task, *worker)) return Refusal::kMissingInput;
   if (!is_admitted(task_key)) return Refusal::kNotAdmitted;

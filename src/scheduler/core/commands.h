@@ -8,7 +8,7 @@ namespace handoff {
 
 enum class Refusal : uint8_t {
   kNone,
-  kInvalid,  // The task is not ready, or the worker is not usable or too small.
+  kInvalid,  // The task is not ready, or the worker is not usable, is too small or must first end or start an attempt.
   kThrottled,
   kMissingInput,
   kNotAdmitted,

@@ -156,6 +156,8 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
   record_usage(job, report, &row);
   row.rerun_count += is_rerun ? 1 : 0;
   row.loss_count = 0;
+  job.tasks[task].signal_count = 0;
+  job.tasks[task].is_exclusive = false;
   row.is_stale = false;
   job.tasks[task].has_stale_ancestor =
       is_rollback_in_progress && row.has_committed() && has_outdated_producer(job, task);

@@ -28,6 +28,7 @@ struct Task {
   uint8_t signal_count = 0;         // Attempts that ended because a signal made their worker exit.
   uint8_t rollback_count = 0;       // Reruns that changed its outputs although its inputs were the same. Saturates.
   bool is_ready = false;            // Pending, neither delayed nor deferred, and no input is missing.
+  bool is_exclusive = false;        // The loss of one more worker would fail it, so it shares that with no other task.
   bool is_delayed = false;          // By its retry_delay.
   bool has_new_omission = false;    // Job::reduced_inputs is out of date.
   bool has_stale_ancestor = false;  // Set only for a committed task.
@@ -203,7 +204,8 @@ struct Job {
   uint64_t get_size(ObjectIndex object) const { return journaled.objects[object].size_bytes; }
   Demand get_demand(TaskIndex task) const {
     const TaskSettings& settings = graph->get_settings(task);
-    return {settings.cpus, settings.get_memory_bytes(get_row(task).next_memory_step), settings.resources};
+    return {settings.cpus, settings.get_memory_bytes(get_row(task).next_memory_step), settings.resources,
+            tasks[task].is_exclusive};
   }
   bool is_deferred_rerun(TaskIndex task) const {
     return defers_reruns && get_row(task).has_committed() && !get_row(task).is_stale;

@@ -96,6 +96,7 @@ void activate_job(State& state, Job& job) {
   state.notify_change({Change::kJobStarted, job.get_key(0)});
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     restore_retry_delay(state, job, task);
+    restore_failure_history(state, job, task);
     if (job.get_row(task).state != TaskState::kSaving) continue;
     state.saving_tasks.insert(job.get_key(task));
     finish_saving(state, job, task);

@@ -81,6 +81,8 @@ struct Attempt {
   TimeUs assigned_at = 0;
   TimeUs started_at = 0;  // 0: its command has not started.
   uint32_t slot_count = 0;
+  uint32_t assignment_bytes = 0;  // Its term in WorkerEntry::unstarted_assignment_bytes.
+  bool is_exclusive = false;
   bool is_guessed = false;  // No size was known for its reservation.
   bool is_retracted = false;
   bool is_forced = false;  // A stall has started it on a draining worker.
@@ -145,6 +147,7 @@ struct Demand {
   uint32_t cpus = 1;
   uint64_t memory_bytes = 0;
   std::span<const ResourceCount> resources;
+  bool is_exclusive = false;  // No other attempt may share its worker.
 };
 
 using ResourceCounts = absl::btree_map<std::string, uint64_t>;
@@ -201,6 +204,8 @@ struct WorkerEntry {
   uint32_t used_slots = 0;
   ResourceCounts used_resources;
   uint32_t guessed_attempt_count = 0;
+  uint32_t exclusive_attempt_count = 0;
+  uint64_t unstarted_assignment_bytes = 0;  // The size of the Assign messages that may still be on their way.
 
   const std::string& get_name() const { return record.name(); }
   bool is_live() const { return session != SessionState::kLost; }
@@ -211,6 +216,11 @@ struct WorkerEntry {
   bool is_stopping() const { return stopping_incarnation == record.incarnation(); }
   bool is_restart_expected() const { return is_stopping() && was_signaled; }
   bool accepts_work() const { return can_serve() && !record.is_draining() && health.exclusion == Exclusion::kNone; }
+  // Assignments must not fill the connection's queue, behind which the acknowledgements of heartbeats wait.
+  bool can_take_attempt() const {
+    constexpr uint64_t kMaxUnstartedAssignmentBytes = 8 << 20;
+    return exclusive_attempt_count == 0 && unstarted_assignment_bytes < kMaxUnstartedAssignmentBytes;
+  }
   bool can_fit(const Demand& demand) const {
     return demand.cpus <= cpus && demand.memory_bytes <= memory_bytes && has_resources(demand, {});
   }
@@ -224,6 +234,7 @@ struct WorkerEntry {
   }
   // A task occupies the larger of its shares of the CPUs and of the memory.
   uint32_t count_slots(const Demand& demand) const {
+    if (demand.is_exclusive) return cpus;
     if (demand.memory_bytes == 0 || memory_bytes == 0) return demand.cpus;
     const double memory_share = static_cast<double>(demand.memory_bytes) / static_cast<double>(memory_bytes);
     return std::max(demand.cpus, static_cast<uint32_t>(std::ceil(memory_share * cpus)));

@@ -24,21 +24,33 @@ Candidate make_candidate(JobState& job, Priority priority, WorkerQueue* queue) {
   return {job.get_order(), job.job.graph->get_settings(task).resources.empty(), priority, &job, task, queue};
 }
 
-// Returns the heads of the worker's own queues and of the shared ones, the most urgent first.
+// Returns the heads of the worker's own queues and of the shared ones, the most urgent first. Heads that may wait for a
+// resource or for another worker are limited per kind, so that they hide no head that could start.
 Candidates list_candidates(PolicyState& state, WorkerIndex index, bool includes_shared) {
   constexpr size_t kMaxQueueCount = 16;
-  WorkerState& worker = state.workers[index];
+  const auto needs_only_slots = [&](const Candidate& head) {
+    return head.is_unconstrained && state.core.get_worker(index).can_fit(head.job->job.get_demand(head.task));
+  };
   Candidates candidates;
-  for (auto& [key, queue] : worker.queues) {
-    if (queue.runnable.empty()) continue;
-    JobState* job = state.find_job(std::get<1>(key));
-    candidates.push_back(make_candidate(*job, *queue.runnable.begin(), &queue));
-    if (candidates.size() == kMaxQueueCount) break;
+  absl::flat_hash_map<DemandKind, size_t> kind_counts;
+  size_t startable_count = 0;
+  for (auto& [key, queue] : state.workers[index].queues) {
+    if (queue.runnable.empty() || ++kind_counts[std::get<2>(key)] > kMaxQueueCount) continue;
+    candidates.push_back(make_candidate(*state.find_job(std::get<1>(key)), *queue.runnable.begin(), &queue));
+    if (needs_only_slots(candidates.back()) && ++startable_count == kMaxQueueCount) break;
   }
   const size_t own_count = candidates.size();
+  kind_counts.clear();
+  startable_count = 0;
+  // Returns whether it has added a head that needs only slots.
   const auto add_shared_heads = [&](JobState* job) {
     const auto& groups = job->job.plan->task_groups;
+    bool is_startable = false;
     for (const auto& [kind, queue] : job->shared_queues) {
+      if (++kind_counts[kind] > kMaxQueueCount) {
+        state.commands.count_lookups(1);
+        continue;
+      }
       const std::optional<Priority> zone_head = find_zone_head(state, *job, queue, index);
       Candidate head = make_candidate(*job, zone_head.value_or(*queue.begin()), nullptr);
       // Parts of its own group or of another zone are for other workers.
@@ -47,11 +59,14 @@ Candidates list_candidates(PolicyState& state, WorkerIndex index, bool includes_
           head.priority = std::max(head.priority, own.priority + 1);
       }
       candidates.push_back(head);
+      is_startable |= needs_only_slots(head);
     }
+    return is_startable;
   };
   if (includes_shared) {
-    for (const JobOrder& order : state.sharing_jobs | std::views::take(kMaxQueueCount))
-      add_shared_heads(state.find_job(std::get<2>(order)));
+    for (const JobOrder& order : state.sharing_jobs) {
+      if (add_shared_heads(state.find_job(std::get<3>(order))) && ++startable_count == kMaxQueueCount) break;
+    }
   }
   state.commands.count_lookups(1 + candidates.size());
   std::ranges::sort(candidates, {}, [](const Candidate& entry) {
@@ -123,7 +138,7 @@ class Dispatcher {
     if (!entry_.is_usable || !state_.core.is_usable(worker_)) return false;
     retract_overtaken_attempts();
     const uint32_t max_slots = worker_.cpus + count_lookahead_slots(state_, worker_);
-    if (worker_.used_slots >= max_slots) return false;
+    if (worker_.used_slots >= max_slots || !worker_.can_take_attempt()) return false;
     const bool is_ahead = worker_.used_slots >= worker_.cpus;
     // Set once a task that needs several slots waits for them: only tasks of its job that end by then may overtake it.
     std::optional<double> max_run_seconds;
@@ -141,18 +156,20 @@ class Dispatcher {
         if (candidate.queue != nullptr) return move_task(state_, job, task, kNone), true;
         continue;
       }
-      if (!worker_.has_resources(demand, worker_.used_resources)) {
+      if (!claim_units(job, demand)) {
         is_blocked_ |= candidate.queue != nullptr;
         continue;
       }
       if (max_run_seconds && job.model.get_run_seconds(task) > *max_run_seconds) continue;
       const uint32_t slot_count = worker_.count_slots(demand);
       // Until a class has shown its sizes, its reservations are large guesses and its homes may change.
-      if (worker_.used_slots + slot_count > (job.model.has_sample(task) ? max_slots : worker_.cpus)) {
+      const bool may_queue = job.model.has_sample(task) && !demand.is_exclusive;
+      if (worker_.used_slots + slot_count > (may_queue ? max_slots : worker_.cpus)) {
         if (is_ahead) return false;
         if (max_run_seconds) continue;
         if (candidates.back().job != &job) {
           max_run_seconds = 0;
+          mark_reserved(state_, job);
         } else if (candidate.queue != nullptr) {
           is_blocked_ = true;
           max_run_seconds = estimate_slot_wait(state_, worker_, slot_count);
@@ -172,6 +189,20 @@ class Dispatcher {
   }
 
  private:
+  // Returns whether the units of `demand` are free. If not, later candidates must leave them to this one.
+  bool claim_units(JobState& job, const Demand& demand) {
+    if (demand.resources.empty()) return true;
+    if (worker_.has_resources(demand, waiting_job_ == nullptr ? worker_.used_resources : claimed_counts_)) return true;
+    if (waiting_job_ == nullptr) {
+      waiting_job_ = &job;
+      claimed_counts_ = worker_.used_resources;
+    } else if (waiting_job_ != &job && worker_.has_resources(demand, worker_.used_resources)) {
+      mark_reserved(state_, *waiting_job_);
+    }
+    for (const auto& [name, count] : demand.resources) claimed_counts_[name] += count;
+    return false;
+  }
+
   // An attempt that waits on the worker for several slots would be overtaken for ever, and yet occupy them here.
   void retract_overtaken_attempts() {
     // If the other job cannot start a task, the attempt is assigned again, and must have time to start.
@@ -303,6 +334,8 @@ class Dispatcher {
   WorkerState& entry_;
   bool is_blocked_ = false;  // One of its own tasks must not start.
   bool lacks_space_ = false;
+  JobState* waiting_job_ = nullptr;  // That of the first candidate that waits for units.
+  ResourceCounts claimed_counts_;    // With `waiting_job_`: the units that are used or that candidates wait for.
 };
 
 // Lists the worker as idle or blocked.

@@ -1,6 +1,7 @@
 #include "scheduler/policy/locality.h"
 
 #include "plan/placement_problem.h"
+#include "scheduler/core/attempts.h"
 #include "scheduler/policy/fetch_requests.h"
 #include "scheduler/policy/parts.h"
 #include "scheduler/policy/queues.h"
@@ -114,17 +115,19 @@ void move_to_faster_worker(PolicyState& state, JobState& job, TaskIndex task) {
 }
 
 WorkerIndex choose_retry_worker(PolicyState& state, const JobState& job, TaskIndex task) {
-  std::optional<std::tuple<bool, bool, double, WorkerIndex>> best;
+  const uint64_t needed_bytes = count_input_bytes(job.job, task) + job.job.get_row(task).min_disk_bytes;
+  std::optional<std::tuple<bool, bool, bool, double, WorkerIndex>> best;
   for (const WorkerIndex index : state.core.get_live_workers()) {
     const WorkerEntry& worker = state.core.get_worker(index);
     if (!state.workers[index].is_usable || !worker.can_fit(job.job.get_demand(task))) continue;
-    const std::tuple order(is_avoided(job.job, task, worker), index == job.job.tasks[task].failed_worker,
+    const std::tuple order(needed_bytes > worker.capacity_bytes, is_avoided(job.job, task, worker),
+                           index == job.job.tasks[task].failed_worker,
                            static_cast<double>(worker.used_slots + state.workers[index].queued_slots) / worker.cpus,
                            index);
     if (!best || order < *best) best = order;
   }
   state.commands.count_lookups(state.core.get_live_workers().size());
-  return best ? std::get<3>(*best) : kNone;
+  return best ? std::get<4>(*best) : kNone;
 }
 
 }  // namespace

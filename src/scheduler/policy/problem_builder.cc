@@ -256,9 +256,10 @@ class ProblemBuilder {
 
   uint32_t find_demand(TaskIndex task) {
     const Demand demand = core_job_.get_demand(task);
-    const auto [entry, is_new] = demands_.try_emplace(
-        std::tuple(demand.cpus, demand.memory_bytes, demand.resources.data(), core_job_.tasks[task].failed_worker),
-        demands_.size());
+    const auto [entry, is_new] =
+        demands_.try_emplace(std::tuple(demand.cpus, demand.memory_bytes, demand.resources.data(),
+                                        core_job_.tasks[task].failed_worker, demand.is_exclusive),
+                             demands_.size());
     if (!is_new) return entry->second;
     for (const WorkerIndex index : keys_.workers) {
       const WorkerEntry& worker = state_.core.get_worker(index);
@@ -413,7 +414,7 @@ class ProblemBuilder {
   absl::flat_hash_map<TaskIndex, uint32_t> task_indexes_;
   absl::flat_hash_map<ObjectIndex, uint32_t> object_indexes_;
   absl::flat_hash_map<uint32_t, uint32_t> class_indexes_;  // By class.
-  absl::flat_hash_map<std::tuple<uint32_t, uint64_t, const ResourceCount*, WorkerIndex>, uint32_t> demands_;
+  absl::flat_hash_map<std::tuple<uint32_t, uint64_t, const ResourceCount*, WorkerIndex, bool>, uint32_t> demands_;
   absl::flat_hash_map<WorkerIndex, double> own_slot_seconds_;
 };
 

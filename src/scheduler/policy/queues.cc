@@ -15,7 +15,7 @@ std::pair<Stage, uint32_t> get_deferral_key(const JobState& job, TaskIndex task,
 }
 
 DemandKind get_demand_kind(const Demand& demand, bool is_oversized) {
-  uint64_t kind = uint64_t{demand.cpus} << 8 | std::bit_width(demand.memory_bytes);
+  uint64_t kind = uint64_t{demand.cpus} << 8 | (demand.is_exclusive ? 128 : 0) | std::bit_width(demand.memory_bytes);
   // Oversized tasks get 16 kinds per doubling of the memory, so that they block few tasks that fit more workers.
   if (is_oversized) kind = mix_bits(kind) + demand.memory_bytes / (std::bit_floor(demand.memory_bytes) / 16 + 1);
   for (const auto& [name, count] : demand.resources) kind = mix_bits(kind + std::hash<std::string>()(name) + count);
@@ -174,10 +174,16 @@ void mark_assigned(PolicyState& state, JobState& job, TaskIndex task) {
   TaskPlacement& entry = job.tasks[task];
   const WorkerIndex worker = job.job.get_row(task).worker;
   if (entry.stage == Stage::kAssigned && entry.home == worker) return;
+  job.reserved_at = kNoReservation;
   dequeue_task(state, job, task);
   entry.has_left_part |= std::exchange(entry.home, worker) != worker;
   count_open_task(state, job, task);
   enter_stage(state, job, task, Stage::kAssigned);
+}
+
+void mark_reserved(PolicyState& state, JobState& job) {
+  job.reserved_at = std::min(job.reserved_at, state.core.get_time());
+  update_job_order(state, job);
 }
 
 bool refresh_task(PolicyState& state, JobState& job, TaskIndex task) {

@@ -44,7 +44,7 @@ bool waits_for_earlier_job(const PolicyState& state, const JobState& job) {
   };
   return is_large(job) &&
          (std::ranges::any_of(state.deferring_jobs | std::views::take(kMaxJobCount), is_earlier) ||
-          std::ranges::any_of(state.sharing_jobs | std::views::take(kMaxJobCount) | std::views::elements<2>,
+          std::ranges::any_of(state.sharing_jobs | std::views::take(kMaxJobCount) | std::views::elements<3>,
                               is_earlier));
 }
 

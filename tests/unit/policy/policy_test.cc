@@ -23,6 +23,7 @@ struct TaskLine {
   uint64_t memory_bytes = 0;
   std::string rerun = "consistent";
   bool needs_gpu = false;
+  int gpu_count = 1;  // With `needs_gpu`.
 };
 using TaskLines = std::vector<TaskLine>;
 
@@ -36,7 +37,7 @@ JobScenario compile_job(const TaskLines& tasks, TimeUs submit_time = 50 * kMilli
       command.push_back(fmt::format("{}:{}", outputs.back(), size_bytes));
     }
     const std::string memory = task.memory_bytes == 0 ? "" : fmt::format(R"("memory":{},)", task.memory_bytes);
-    const char* resources = task.needs_gpu ? R"("resources":{"gpu":1},)" : "";
+    const std::string resources = task.needs_gpu ? fmt::format(R"("resources":{{"gpu":{}}},)", task.gpu_count) : "";
     text += fmt::format(R"({{"name":"{}","command":{},"inputs":{},"outputs":{},"cpus":{},{}{}"rerun":"{}"}})"
                         "\n",
                         task.name, command, task.inputs, outputs, task.cpus, memory, resources, task.rerun);
@@ -396,6 +397,50 @@ TEST(FairnessTest, WideTaskDoesNotStarve) {
   for (WorkerSettings& worker : scenario.workers) worker.cpus = 4;
   scenario.jobs.push_back(compile_job({{.name = "wide", .sleep_ms = 100, .cpus = 4}}, 2 * kSecond));
   EXPECT_LT(run_to_success(scenario).job_statuses.at(1).elapsed_seconds(), 1);
+}
+
+// The run times differ, so that the tasks of a worker do not end together.
+TaskLines make_staggered_tasks(int task_count, bool needs_gpu) {
+  TaskLines tasks = make_independent_tasks(task_count, 0);
+  for (int index = 0; index < task_count; ++index) {
+    tasks[index].sleep_ms = 1000 + 137 * (index % 7);
+    tasks[index].needs_gpu = needs_gpu;
+  }
+  return tasks;
+}
+
+TEST(FairnessTest, WideTaskDoesNotStarveBehindOlderJobOnOnlyWorker) {
+  Scenario scenario = make_scenario(1, make_staggered_tasks(200, false));
+  scenario.workers[0].cpus = 4;
+  scenario.jobs.push_back(compile_job({{.name = "wide", .sleep_ms = 100, .cpus = 4}}, 5 * kSecond));
+  EXPECT_LT(run_to_success(scenario).job_statuses.at(1).elapsed_seconds(), 4);
+}
+
+TEST(FairnessTest, TaskWithSeveralGpusDoesNotStarve) {
+  for (const auto& [worker_count, priority] : {std::pair(2, 10), std::pair(2, 0), std::pair(1, 0)}) {
+    SCOPED_TRACE(fmt::format("worker_count={} priority={}", worker_count, priority));
+    Scenario scenario = make_scenario(worker_count, make_staggered_tasks(400, true));
+    for (WorkerSettings& worker : scenario.workers) {
+      worker.cpus = 8;
+      worker.resource_counts = {{"gpu", 4}};
+    }
+    scenario.jobs.push_back(
+        compile_job({{.name = "wide", .sleep_ms = 100, .needs_gpu = true, .gpu_count = 4}}, 5 * kSecond, priority));
+    EXPECT_LT(run_to_success(scenario).job_statuses.at(1).elapsed_seconds(), 4);
+  }
+}
+
+TEST(FairnessTest, JobsThatWaitForOneWorkerDoNotBlockLaterJob) {
+  for (const TaskLine& task : {TaskLine{.name = "gpu", .sleep_ms = 10'000, .needs_gpu = true},
+                               TaskLine{.name = "wide", .sleep_ms = 10'000, .cpus = 4}}) {
+    SCOPED_TRACE(task.name);
+    Scenario scenario = make_scenario(2, {task});
+    scenario.workers[0].cpus = 4;
+    scenario.workers[0].resource_counts = {{"gpu", 1}};
+    for (int index = 0; index < 40; ++index) scenario.jobs.push_back(compile_job({task}, kSecond));
+    scenario.jobs.push_back(compile_job(make_independent_tasks(4, 100), 2 * kSecond));
+    EXPECT_LT(run_to_success(scenario).job_statuses.back().elapsed_seconds(), 1);
+  }
 }
 
 TEST(StragglerTest, SlowWorkerDoesNotSetTail) {
