@@ -23,5 +23,5 @@ with a load average of 40 to 64 on 32 cores, so that only the group's figures sh
 | 3,000 times `true` | 1 | 2.2, 3.6, 4.2 | 3.6, 4.0, 2.4 |
 | 3,000 times `true` | 3 | 4.3, 5.7, 3.8 | 6.6, 7.3, 4.4 |
 
-**Not covered:** Damage that also destroys the marker, such as a zeroed block, still looks like a torn write. Only a worker
-or a running member detects it.
+**Not covered:** Damage that also destroys the marker, such as a zeroed block, still looked like a torn write, until
+[a separate file](bug-zeroed-journal-tail.md) replaced the marker.

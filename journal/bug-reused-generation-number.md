@@ -10,9 +10,9 @@ the base of the latest generation. The journals of two single schedulers had the
 **Fix:** `journal/history` has the generation's random id and the bases of the last 16 generations. Only these show that a
 journal is the base, or a prefix that may be deleted. Among equal numbers, the id that two members have wins.
 
-**Test:** `test_two_recoveries_with_one_generation_number_keep_both_histories`,
+**Test:** `test_two_recoveries_keep_both_histories`,
 `test_journals_of_two_single_schedulers_are_both_kept` and `test_member_that_has_missed_generations_keeps_no_copy`.
 
 **Cost:** One more synced file per generation, and a larger status. A member that returns with a single scheduler's journal always
 keeps it. Two journals that 0.4.0 wrote have no ids, and are still compared by number. An abandoned history with a higher
-number still wins a restart of all three, and the other two keep their journals.
+number needed [a further fix](bug-abandoned-history-wins-restart.md).

@@ -9,6 +9,10 @@
 
 namespace handoff {
 
+// Of a JournalVersion. Bounds the size of a MemberStatus. A journal that has missed more generations is kept when it is
+// replaced.
+inline constexpr int kMaxAncestorCount = 16;
+
 // Of a file inside the journal's directory, so that both are replaced together.
 bool is_generation_file_name(std::string_view name);
 

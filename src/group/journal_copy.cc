@@ -16,9 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Bounds the size of a MemberStatus. A journal that has missed more generations is kept when it is replaced.
-constexpr int kMaxAncestorCount = 16;
-
 absl::Status rename_durably(const fs::path& source, const fs::path& target) {
   if (rename(source.c_str(), target.c_str()) != 0) return make_errno_status(errno, "cannot rename " + source.string());
   return sync_directory(target.parent_path());

@@ -39,10 +39,30 @@ bool is_newer(const pb::JournalVersion& version, const pb::JournalVersion& other
   return get_sort_key(version) > get_sort_key(other);
 }
 
-// Two recoveries can reach the same number. The generation that two members have outranks the other one.
+// Whether `version` is known to be in the generation of `earlier`, or to descend from it.
+bool continues_generation(const pb::JournalVersion& version, const pb::JournalVersion& earlier) {
+  return is_same_generation(version, earlier) ||
+         std::ranges::any_of(version.ancestors(), std::bind_front(is_same_generation, std::cref(earlier)));
+}
+
+// Whether `version` is known to belong to another history than the generation of `other`.
+bool bypasses_generation(const pb::JournalVersion& version, const pb::JournalVersion& other) {
+  if (version.generation() == 0 || other.generation() == 0 || continues_generation(version, other)) return false;
+  if (version.generation() == other.generation()) return version.generation_id() != 0;
+  // A generation without records is no base, and one without an id has no entry among the ancestors.
+  if (other.position() == 0 || other.generation_id() == 0) return false;
+  if (version.ancestors().empty()) return true;
+  // The ancestors end at their limit, and at the journal of a single scheduler.
+  const pb::JournalVersion& oldest = version.ancestors(0);
+  return oldest.ended_generation() < other.generation() &&
+         (version.ancestors_size() < kMaxAncestorCount || oldest.generation() <= other.generation());
+}
+
+// Every later generation continues one that two members have, unless a recovery has started from a single directory.
+// The numbers of two such histories do not show their order, so the history that two members have outranks the other.
 bool is_outvoted(const pb::JournalVersion& version, const pb::JournalVersion& second, const pb::JournalVersion& third) {
-  return version.generation() != 0 && version.generation() == second.generation() && version.generation_id() != 0 &&
-         version.generation_id() != second.generation_id() && is_same_generation(second, third);
+  return (continues_generation(third, second) && bypasses_generation(version, second)) ||
+         (continues_generation(second, third) && bypasses_generation(version, third));
 }
 
 bool is_waiting(const pb::MemberStatus* status) {

@@ -10,6 +10,7 @@
 #include "base/file.h"
 #include "base/log.h"
 #include "journal/encoding.h"
+#include "journal/synced_position.h"
 
 namespace handoff {
 namespace {
@@ -95,8 +96,19 @@ absl::Status verify_state(const RecoveryHandlers& handlers, uint64_t position) {
   return handlers.verify_state ? handlers.verify_state(position) : absl::OkStatus();
 }
 
-// Damage that also destroys the last marker looks like a torn write, so the bytes are kept for a repair. On a full disk
-// they are not: the write has then failed for lack of space, and its bytes may be all that can be freed.
+absl::Status check_synced_position(const std::filesystem::path& directory, const Segment& last_segment) {
+  HANDOFF_ASSIGN_OR_RETURN(const uint64_t position, load_synced_position(directory));
+  if (position < last_segment.get_next_position()) return absl::OkStatus();
+  return make_corruption_error(
+      last_segment.get_path(), last_segment.get_end_offset(),
+      fmt::format("the record with position={} was synced and is invalid or missing; the journal had reached "
+                  "position={}. Restore the journal. To continue without these records, remove {}; a worker that has "
+                  "seen them then needs --reset",
+                  last_segment.get_next_position(), position, (directory / kSyncedPositionFileName).string()));
+}
+
+// Without a synced position, damage looks like a torn write, so the bytes are kept for a repair. On a full disk they
+// are not: the write has then failed for lack of space, and its bytes may be all that can be freed.
 absl::Status move_tail(Segment& segment) {
   if (!segment.get_tail().empty()) {
     const std::filesystem::path path = segment.get_path().parent_path() / "cut-tail";
@@ -115,7 +127,8 @@ absl::Status move_tail(Segment& segment) {
 }  // namespace
 
 bool is_journal_file_name(const std::string& name) {
-  return !parse_positions({name}, kSegmentPrefix).empty() || !parse_positions({name}, kSnapshotPrefix).empty();
+  return name == kSyncedPositionFileName || !parse_positions({name}, kSegmentPrefix).empty() ||
+         !parse_positions({name}, kSnapshotPrefix).empty();
 }
 
 absl::Status check_graphs_have_journal(const std::filesystem::path& directory, const GraphStore& graphs) {
@@ -139,6 +152,7 @@ absl::StatusOr<Segment> recover_journal(const std::filesystem::path& directory, 
     return create_segment(directory, 1);
   }
   HANDOFF_ASSIGN_OR_RETURN(Segment segment, read_files(directory, names, handlers));
+  HANDOFF_RETURN_IF_ERROR(check_synced_position(directory, segment));
   HANDOFF_RETURN_IF_ERROR(verify_state(handlers, segment.get_next_position() - 1));
   HANDOFF_RETURN_IF_ERROR(remove_temporary_files(directory));
   HANDOFF_RETURN_IF_ERROR(remove_obsolete_files(directory, find_snapshot_position(names)));

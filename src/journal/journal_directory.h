@@ -1,4 +1,4 @@
-// The files of a journal: the latest snapshot, and the segments that follow it.
+// The files of a journal: the latest snapshot, the segments that follow it, and the synced position.
 #pragma once
 
 #include <filesystem>
@@ -29,7 +29,7 @@ absl::StatusOr<uint64_t> read_journal(const std::filesystem::path& directory, co
 // Stored graphs without any journal file are kDataLoss, because a new journal would take them for garbage.
 absl::Status check_graphs_have_journal(const std::filesystem::path& directory, const GraphStore& graphs);
 
-// Whether `name` is that of a segment or a snapshot.
+// Whether `name` is that of a segment, a snapshot or the synced position.
 bool is_journal_file_name(const std::string& name);
 
 absl::StatusOr<Segment> create_segment(const std::filesystem::path& directory, uint64_t first_position);

@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "base/random.h"
 #include "journal/encoding.h"
+#include "journal/synced_position.h"
 
 namespace handoff {
 namespace {
@@ -83,6 +84,7 @@ absl::StatusOr<Segment> Segment::create(const std::filesystem::path& path, uint6
   HANDOFF_ASSIGN_OR_RETURN(segment.file_, open_file(path, O_RDWR));
   set_direct_io(segment.file_.get(), true);
   segment.last_block_ = view_bytes(header);
+  HANDOFF_ASSIGN_OR_RETURN(segment.synced_position_file_, open_synced_position(path.parent_path(), first_position - 1));
   return segment;
 }
 
@@ -132,6 +134,7 @@ absl::Status Segment::truncate_tail() {
   std::string().swap(tail_);
   HANDOFF_RETURN_IF_ERROR(add_context(sync_file(file_.get()), path_.string()));
   set_direct_io(file_.get(), true);
+  HANDOFF_ASSIGN_OR_RETURN(synced_position_file_, open_synced_position(path_.parent_path(), next_position_ - 1));
   return absl::OkStatus();
 }
 
@@ -160,7 +163,7 @@ absl::Status Segment::commit_group(std::span<const std::string> payloads) {
 
 absl::Status Segment::commit_marked_group(std::span<const std::string> payloads) {
   HANDOFF_RETURN_IF_ERROR(commit_group(payloads));
-  return commit_group(std::vector<std::string>(1));
+  return store_synced_position(synced_position_file_.get(), next_position_ - 1);
 }
 
 }  // namespace handoff

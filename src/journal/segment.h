@@ -28,13 +28,15 @@ class Segment {
 
   // What `read` has found after the last valid record, without the final zeros.
   const std::string& get_tail() const { return tail_; }
-  // Durably removes everything after the last valid record. Required between `read` and commit_group.
+  // Durably removes everything after the last valid record, and stores that record's position as the journal's synced
+  // position. Required between `read` and commit_group.
   absl::Status truncate_tail();
 
   // Writes one record for each non-empty payload and calls fdatasync once. An empty payload is a marker: it takes no
   // position and only shows that the earlier groups were synced.
   absl::Status commit_group(std::span<const std::string> payloads);
-  // Commits `payloads` and then a marker. Damage to them is then an error, and no longer looks like a torn write.
+  // Commits `payloads` and then the journal's synced position. Damage to them is then an error, and no longer looks
+  // like a torn write.
   absl::Status commit_marked_group(std::span<const std::string> payloads);
 
   const std::filesystem::path& get_path() const { return path_; }
@@ -47,6 +49,7 @@ class Segment {
 
   std::filesystem::path path_;
   FileDescriptor file_;
+  FileDescriptor synced_position_file_;
   uint32_t salt_ = 0;  // Seeds the CRCs, so that bytes inside a payload do not pass for a record.
   uint64_t first_position_ = 0;
   uint64_t next_position_ = 0;

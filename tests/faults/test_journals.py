@@ -21,7 +21,8 @@ def saved_directory(cluster, workload, gate, tmp_path):
     cluster.state_directory.rename(tmp_path / "foreign")
     cluster.start_scheduler()
     cluster.add_worker("worker")
-    shutil.copytree(cluster.state_directory, tmp_path / "older")
+    # The scheduler runs, so a copy of the synced position could be ahead of that of the segment.
+    shutil.copytree(cluster.state_directory, tmp_path / "older", ignore=shutil.ignore_patterns("synced-position"))
     outputs = workload.add_task("producer", outputs={"x": MEGABYTE}, is_random=True)
     command = f"echo saved | handoff put x -; touch {gate}.put; {make_wait_command(gate)}; ! handoff put x /dev/null"
     put_outputs = workload.add_task("putter", outputs, command=f"test $HANDOFF_ATTEMPT = 1; {command}")

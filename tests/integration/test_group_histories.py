@@ -57,8 +57,10 @@ def test_journal_that_a_single_scheduler_found_outdated_supersedes_no_member(gro
     assert [path.parent for path in list_replaced_journals(group)] == [group.directories[lagging]]
 
 
-@pytest.mark.parametrize(("restarts_all", "abandoned_count"), [(False, 1), (True, 12)])
-def test_two_recoveries_with_one_generation_number_keep_both_histories(group, restarts_all, abandoned_count):
+@pytest.mark.parametrize(
+    ("restarts_all", "abandoned_count", "generation_count"), [(False, 1, 1), (True, 12, 1), (True, 1, 3)]
+)
+def test_two_recoveries_keep_both_histories(group, restarts_all, abandoned_count, generation_count):
     cluster = group.cluster
     survivor, lost = stop_group_with_lagging_member(group)
     lost_directory = group.save_directory(lost)
@@ -67,6 +69,9 @@ def test_two_recoveries_with_one_generation_number_keep_both_histories(group, re
     start_group(group)
     for _ in range(abandoned_count):
         submit_job(cluster, "abandoned")
+    for _ in range(generation_count - 1):  # The abandoned history gets a higher number than the final one.
+        group.kill_members()
+        start_group(group)
     wait_for_equal_journals(group)
     group.kill_members()
     abandoned_directory = group.save_directory(survivor)

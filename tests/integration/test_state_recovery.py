@@ -109,9 +109,10 @@ def test_garbage_collection_keeps_files_of_the_user(stopped_cluster):
     assert read_tree(graphs) == expected
 
 
-def test_damage_to_the_last_acknowledged_record_is_an_error(single):
+@pytest.mark.parametrize("destroys_later_records", [False, True])
+def test_damage_to_the_last_acknowledged_record_is_an_error(single, destroys_later_records):
     single.kill_scheduler()
-    segment = damage_last_submit(single.state_directory, destroys_later_records=False)
+    segment = damage_last_submit(single.state_directory, destroys_later_records)
     files = read_files(single.state_directory)
     assert f"{segment} is corrupt" in run_failing_scheduler(single)
     assert read_files(single.state_directory) == files
@@ -136,6 +137,7 @@ def test_cut_record_and_its_graph_stay_when_a_worker_shows_the_loss(stopped_clus
     wait_until(lambda: graph.name in (worker.directory / "identity").read_text())
     cluster.kill_scheduler()
     damage_last_submit(cluster.state_directory, destroys_later_records=True)
+    (cluster.state_directory / "journal/synced-position").unlink()  # Only the worker knows the position.
     assert "outdated copy" in run_failing_scheduler(cluster)
     assert graph.exists()
     assert graph.name[1:].encode() in (cluster.state_directory / "journal/cut-tail").read_bytes()

@@ -30,7 +30,7 @@ TEST_F(FullDiskTest, CutsTornTailWhoseCopyDoesNotFit) {
   EXPECT_EQ(status, absl::OkStatus());
   EXPECT_THAT(records_, testing::ElementsAre("a"));
   EXPECT_EQ(std::filesystem::file_size(path), end_offset);
-  EXPECT_THAT(list_files(), testing::ElementsAre(path.filename().string()));
+  EXPECT_THAT(list_files(), testing::ElementsAre(path.filename().string(), "synced-position"));
 }
 
 }  // namespace

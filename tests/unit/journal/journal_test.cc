@@ -91,7 +91,7 @@ TEST_F(JournalTest, ReplacesEarlierFilesWithSnapshot) {
     journal_->start_snapshot([round] { return std::to_string(round); });
     journal_->append_record("after");
     ASSERT_TRUE(journal_->close().ok());
-    EXPECT_EQ(list_files().size(), 2);
+    EXPECT_EQ(list_files().size(), 3);
     EXPECT_THAT(recover_records(), ElementsAre("after"));
     EXPECT_EQ(snapshot_, std::to_string(round));
     EXPECT_EQ(snapshot_position_, 2 * round + 1);

@@ -143,7 +143,7 @@ TEST_F(RecoveryTest, CompletesInterruptedSnapshotCleanup) {
   ASSERT_TRUE(write_file(directory_ / ".handoff-0.tmp", "partial").ok());
   EXPECT_THAT(recover_records(), ElementsAre("c"));
   EXPECT_EQ(snapshot_, "state");
-  EXPECT_THAT(list_files(), ElementsAre(kThirdSegment, kSnapshot));
+  EXPECT_THAT(list_files(), ElementsAre(kThirdSegment, kSnapshot, "synced-position"));
 }
 
 // Damages random ranges. Inside the last group, recovery returns a prefix that has all earlier groups. Before it,
