@@ -129,3 +129,16 @@ drops its capabilities instead.
   its own timer send SIGCONT, which it blocks, so that wait failed once under TSan. It now waits only for SIGTERM to be taken.
 - `InputLinkerTest.UserThatLinksDuringPendingBreakIsInvalidated` caused its lease break with an open that fails. That now invalidates the
   attempt unless a blocked writer has arrived, so the result was a race. The test blocks a writer first, and passed 200 of 200 runs.
+
+## Repeats with injected delays
+
+A model repeated the process tests in random order, also with a program that was relinked to sleep for up to 150 ms in some
+syncs, renames, sends and `epoll_wait` calls, and with delays of up to 0.4 s in the test process.
+
+| Test | Found by | Cause | Fix |
+|---|---|---|---|
+| `test_python_refuses_to_run_without_exit_codes` | A repeat | With execnet 1.9, a pytest-xdist worker at times runs all its tests outside the main thread, where `signal.signal` raises | It runs the client in a subprocess |
+| `test_etcd_opens_no_network_socket…` | Forcing that | `/proc/net` shows the main thread's network namespace, and only the test's thread had entered the private one | It reads etcd's own tables |
+| The fixture `forked` | Reading | It killed workers that were active, but might not have saved their identity | It waits for that file |
+| `test_copy_of_a_worker_directory_does_not_replace…` | Reading | It copied a directory in which the worker was replacing that file | The same, and it skips temporary files |
+| Two tests that damage a replica | Reading | They called `stat` on the files of a sandbox that was being removed, and could select one | They select the replica by its name |

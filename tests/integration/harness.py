@@ -123,6 +123,15 @@ class Worker:
             for name in directories + files
         ]
 
+    def list_replicas(self, size_bytes: int) -> list[Path]:
+        """Returns the complete replicas of that size, and no file of a sandbox or of a download."""
+        pattern = rf"\d+\.\d+\.{size_bytes}\.\w+(\.cache)?"
+        return [path for path in self.list_job_entries() if re.fullmatch(pattern, path.name)]
+
+    def wait_for_saved_identity(self) -> None:
+        """The scheduler lists a worker as active before the worker has saved which journal it has joined."""
+        wait_until(lambda: "cluster_id=0\n" not in (self.directory / "identity").read_text(), "the identity is saved")
+
     def kill(self) -> None:
         self.process.kill()
         self.process.wait()

@@ -1,12 +1,14 @@
 """Values reach the job unchanged, from the command line and from the Python client."""
 
-import signal
+import os
+import subprocess
+import sys
 import warnings
 from pathlib import Path
 
 import pytest
-from handoff import Client, HandoffError, Job
-from harness import BINARY, Cluster, read_tree
+from handoff import Client, Job
+from harness import BINARY, REPOSITORY, Cluster, read_tree
 
 
 def test_array_command_keeps_brackets(cluster: Cluster, tmp_path: Path) -> None:
@@ -54,12 +56,16 @@ def test_python_paths_stay_paths(cluster: Cluster, tmp_path: Path, results: Path
 
 
 def test_python_refuses_to_run_without_exit_codes(tmp_path: Path) -> None:
-    previous_handler = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
-    try:
-        with pytest.raises(HandoffError, match="SIGCHLD"):
-            Client(program=BINARY).reproduce_task(tmp_path / "missing.toml", "step", tmp_path / "reproduction")
-    finally:
-        signal.signal(signal.SIGCHLD, previous_handler)
+    # Only a main thread can set a handler, and pytest-xdist does not always run the tests in one.
+    script = """
+import signal, sys, handoff
+signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+handoff.Client(program=sys.argv[1]).reproduce_task("missing.toml", "step", "reproduction")
+"""
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "python")}
+    command = [sys.executable, "-c", script, BINARY]
+    process = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
+    assert "HandoffError: SIGCHLD" in process.stderr.splitlines()[-1], process.stderr
 
 
 def test_python_warning_does_not_lose_job_id(cluster: Cluster) -> None:

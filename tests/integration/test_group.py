@@ -169,8 +169,9 @@ def test_command_outlasts_a_stall_of_the_whole_machine(stopped_cluster, is_group
 
 def test_etcd_opens_no_network_socket_and_ends_with_its_member(group):
     process_ids = list_etcd_processes(group)
-    unix_sockets = {f"socket:[{line.split()[6]}]" for line in Path("/proc/net/unix").read_text().splitlines()[1:]}
-    tcp_lines = [line for name in ("tcp", "tcp6") for line in Path("/proc/net", name).read_text().splitlines()[1:]]
+    tables = Path(f"/proc/{process_ids[0]}/net")
+    unix_sockets = {f"socket:[{line.split()[6]}]" for line in (tables / "unix").read_text().splitlines()[1:]}
+    tcp_lines = [line for name in ("tcp", "tcp6") for line in (tables / name).read_text().splitlines()[1:]]
     links = {
         os.path.realpath(link).rpartition("/")[2] for pid in process_ids for link in Path(f"/proc/{pid}/fd").iterdir()
     }

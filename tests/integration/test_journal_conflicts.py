@@ -61,6 +61,8 @@ def forked(stopped_cluster):
     restore_state(cluster, backup)
     cluster.start_scheduler()
     workers = [cluster.start_worker(name=name) for name in ("first", "second")]
+    for worker in workers:
+        worker.wait_for_saved_identity()
     cluster.kill_scheduler()
     for worker in workers:
         worker.kill()

@@ -258,7 +258,7 @@ def test_drain_replaces_the_damaged_copy_of_the_only_peer(start_cluster, results
     first, second = cluster.workers.values()
     job_id = cluster.submit(make_job(cluster) + "resources = { license = 1 }\n")
     cluster.wait_for_task(job_id, "acquire", "finished")
-    path = next(path for path in second.list_job_entries() if path.stat().st_size == SIZE_BYTES)
+    [path] = second.list_replicas(SIZE_BYTES)
     path.chmod(0o600)
     path.write_bytes(bytes(SIZE_BYTES))
     cluster.run("worker", "drain", first.name, "--wait")
@@ -269,10 +269,9 @@ def test_drain_replaces_the_damaged_copy_of_the_only_peer(start_cluster, results
 def test_copy_of_a_worker_directory_does_not_replace_the_original_after_a_scheduler_restart(start_cluster, results):
     cluster = start_cluster(1, scheduler_arguments=("--missing-input-timeout", "1s"))
     (original,) = cluster.workers.values()
-    wait_until((original.directory / "identity").exists)
-    shutil.copytree(
-        original.directory, cluster.directory / "clone", symlinks=True, ignore=shutil.ignore_patterns("*.socket")
-    )
+    original.wait_for_saved_identity()
+    ignored = shutil.ignore_patterns("*.socket", ".*")  # The worker may be replacing its identity file.
+    shutil.copytree(original.directory, cluster.directory / "clone", symlinks=True, ignore=ignored)
     job_id = cluster.submit(make_job(cluster))
     cluster.wait_for_task(job_id, "analyze", "finished")
     original.process.send_signal(signal.SIGSTOP)

@@ -135,7 +135,8 @@ def test_rerun_takes_the_space_of_the_outputs_that_it_replaces(start_cluster):
         ]
     )
     cluster.wait_for_task(job_id, "slow", "running")
-    next(path for path in worker.list_job_entries() if path.stat().st_size == 14 * MEGABYTE).unlink()
+    [replica] = worker.list_replicas(14 * MEGABYTE)
+    replica.unlink()
     gate.touch()
     cluster.run("wait", job_id)
     assert cluster.get_status(job_id)["rerun_count"] == 1
