@@ -36,8 +36,9 @@ class ConnectionHandler {
 class ConnectionTable {
  public:
   static constexpr uint64_t kMaxGraphBytes = uint64_t{4} << 30;
-  // A connection that has this much unsent when another frame is queued is closed.
-  static constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+  // A connection that has this much unsent when another frame is queued is closed. It is well above the largest
+  // assignment.
+  static constexpr size_t kMaxQueuedBytes = size_t{128} << 20;
 
   ConnectionTable(ConnectionHandler* handler, uint64_t cluster_id);
 
