@@ -142,3 +142,6 @@ syncs, renames, sends and `epoll_wait` calls, and with delays of up to 0.4 s in 
 | The fixture `forked` | Reading | It killed workers that were active, but might not have saved their identity | It waits for that file |
 | `test_copy_of_a_worker_directory_does_not_replace…` | Reading | It copied a directory in which the worker was replacing that file | The same, and it skips temporary files |
 | Two tests that damage a replica | Reading | They called `stat` on the files of a sandbox that was being removed, and could select one | They select the replica by its name |
+
+A script in `tests/known_bugs` fails the suite only after three runs without a verdict. All three ran beside the other scripts,
+so the same load could fail them all. The third now runs alone. At a load average of 150, all 74 scripts reached a verdict in their first run.

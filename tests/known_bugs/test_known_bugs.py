@@ -8,7 +8,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,7 +18,7 @@ from harness import BINARY, REPOSITORY, delete_test_files
 CONCURRENT_SCRIPT_COUNT = int(os.environ.get("HANDOFF_SCRIPT_JOBS", os.cpu_count()))
 SCRIPT_ARGUMENTS = os.environ.get("HANDOFF_SCRIPT_ARGUMENTS", "").split()
 SCRIPT_TIMEOUT_SECONDS = 400
-MAX_RUN_COUNT = 3
+MAX_CONCURRENT_RUN_COUNT = 2
 # Each script has its own ports and mounts, and the kernel kills the processes that it leaves.
 UNSHARE = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
 # The shell stays as process 1 and reaps orphans. A job in the background of a shell inherits an ignored SIGINT.
@@ -95,7 +95,7 @@ def run_script(script):
 def run_until_verdict(script):
     """On a loaded machine, a script can miss the moment for its fault, which it reports as a failed setup."""
     runs = [run_script(script)]
-    while not runs[-1].has_verdict() and len(runs) < MAX_RUN_COUNT:
+    while not runs[-1].has_verdict() and len(runs) < MAX_CONCURRENT_RUN_COUNT:
         runs.append(run_script(script))
     return runs
 
@@ -125,6 +125,10 @@ def test_promise_holds(script, pending_runs, record_property):
     if missing_names := list_missing_prerequisites(script):
         pytest.skip(f"{script.stem} needs {' and '.join(missing_names)}")
     runs = pending_runs[script].result()
+    if not runs[-1].has_verdict():
+        # The load of the other scripts could fail every run for the same reason, so the last one runs alone.
+        wait(pending_runs.values())
+        runs.append(run_script(script))
     record_property("runs", [run.output.splitlines()[-1] for run in runs])
     print(*(run.output for run in runs), sep="\n\n")
     assert runs[-1].has_verdict(), f"{script} reached no verdict in {len(runs)} runs"
