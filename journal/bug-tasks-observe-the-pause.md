@@ -37,6 +37,6 @@ in 4 of 25 pauses. The present one discarded no attempt in 20 pauses. No output 
 
 ## Still open
 
-- A blocked write to a socket or a terminal still returns short.
+- Sockets and terminals followed in [bug-pause-cuts-socket-write](bug-pause-cuts-socket-write.md).
 - Without `wchan` no writer counts as blocked, so its attempt is repeated. Without `io`, a short write goes unnoticed.
 - A task can see the pause on a clock, and in a handler for SIGCONT or SIGCHLD.

@@ -54,7 +54,7 @@ class Supervisor {
   // A task's first process stores its id in a slot and then checks has_lease(), before it runs the command. 0: free.
   std::span<std::atomic<pid_t>> get_slots() const { return slots_; }
 
-  // Whether the supervisor has killed the slot's task because a pause has cut a write to a pipe short. Clears the flag.
+  // Whether the supervisor has killed the slot's task because a pause has cut a write short. Clears the flag.
   bool take_short_write(size_t slot_index) const { return short_writes_[slot_index].exchange(false); }
 
   // The kernel sends SIGKILL to the owner (F_SETOWN) of these sockets when the supervisor dies, with or without the

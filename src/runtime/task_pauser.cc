@@ -28,14 +28,25 @@ constexpr int kMaxProgressCount = 1;
 // script(1) and su(1) stop themselves when they read the SIGCHLD of the pause, which is after their own SIGCONT.
 constexpr TimeUs kResumeRepeatUs = 10 * kSecond;
 
-bool has_activity(const ThreadStates& threads, ThreadActivity activity) {
-  return std::ranges::any_of(threads, [&](const auto& entry) { return entry.second.activity == activity; });
+// The reader of a TCP socket or of a terminal may be outside the task, so their writers do not count.
+bool has_blocked_writer(const ThreadStates& threads) {
+  return std::ranges::any_of(threads, [](const auto& entry) {
+    return entry.second.activity == ThreadActivity::kWritingPipe ||
+           entry.second.activity == ThreadActivity::kWritingSocket;
+  });
 }
 
-uint64_t count_written_bytes(const ThreadStates& threads) {
-  uint64_t bytes = 0;
-  for (const auto& [id, thread] : threads) bytes += thread.written_bytes;
-  return bytes;
+// Returns a number that changes if the threads write. The bytes of send(2) are not counted, but its wakeups are.
+uint64_t count_progress(const ThreadStates& threads) {
+  uint64_t count = 0;
+  for (const auto& [id, thread] : threads) {
+    count += thread.written_bytes + (thread.activity == ThreadActivity::kWritingSocket ? thread.sleep_count : 0);
+  }
+  return count;
+}
+
+bool is_sleeping(const ThreadState& thread) {
+  return thread.activity == ThreadActivity::kSleeping || thread.activity == ThreadActivity::kAwaitingStream;
 }
 
 bool may_be_stopped(pid_t process) {
@@ -147,7 +158,7 @@ bool TaskPauser::advance_processes(bool is_overdue) {
 
 bool TaskPauser::can_stay_blocked(pid_t id, const Process& process) const {
   const auto is_child = [id](const auto& entry) { return entry.second.parent == id; };
-  return process.progress_count <= kMaxProgressCount && has_activity(process.threads, ThreadActivity::kWritingPipe) &&
+  return process.progress_count <= kMaxProgressCount && has_blocked_writer(process.threads) &&
          // The SIGCHLD for a child's stop would interrupt the write unnoticed.
          !(has_signal_handler(id, SIGCHLD) && std::ranges::any_of(processes_, is_child));
 }
@@ -165,7 +176,7 @@ bool TaskPauser::may_be_in_write(Process& process) {
 }
 
 void TaskPauser::advance_running_process(pid_t id, Process& process, bool is_overdue) {
-  process.threads = has_writable_pipe(id) ? read_thread_states(id) : ThreadStates();
+  process.threads = has_writable_stream(id) ? read_thread_states(id) : ThreadStates();
   if (can_stay_blocked(id, process)) {
     process.phase = Phase::kBlocked;
     process.cpu_time_us = read_cpu_time(id);
@@ -181,16 +192,14 @@ void TaskPauser::check_blocked_process(pid_t id, Process& process) const {
   const TimeUs elapsed_us = get_time_us() - process.blocked_at_us;
   const auto is_long_sleeper = [&](const auto& entry) {
     const auto earlier = process.threads.find(entry.first);
-    return entry.second.activity == ThreadActivity::kSleeping && earlier != process.threads.end() &&
-           earlier->second.activity == ThreadActivity::kSleeping &&
+    return is_sleeping(entry.second) && earlier != process.threads.end() && is_sleeping(earlier->second) &&
            entry.second.sleep_count - earlier->second.sleep_count <
                static_cast<uint64_t>(elapsed_us / kMaxPollIntervalUs);
   };
   const bool is_active =
       read_cpu_time(id) - process.cpu_time_us > kBlockedCpuTimeUs + elapsed_us / kBlockedCpuDivisor ||
       (elapsed_us >= kMinObservationUs && std::ranges::any_of(threads, is_long_sleeper));
-  if (!is_active && has_activity(threads, ThreadActivity::kWritingPipe) &&
-      count_written_bytes(threads) == count_written_bytes(process.threads)) {
+  if (!is_active && has_blocked_writer(threads) && count_progress(threads) == count_progress(process.threads)) {
     return;
   }
   process.phase = Phase::kRunning;
@@ -202,7 +211,7 @@ void TaskPauser::check_signaled_process(pid_t id, Process& process) {
   const auto is_stopped = [](const auto& entry) { return entry.second.activity == ThreadActivity::kStopped; };
   if (!std::ranges::all_of(threads, is_stopped)) return;
   process.phase = Phase::kStopped;
-  if (has_short_pipe_write(id, process.threads, threads)) on_short_write_(id);
+  if (has_short_write(id, process.threads, threads)) on_short_write_(id);
 }
 
 }  // namespace handoff::worker

@@ -11,7 +11,7 @@
 namespace handoff::worker {
 
 // A parent that runs can see its child stopped, so parents stop first and resume last. A signal makes a blocked write
-// to a pipe return a short count, so such a writer gets none while it makes no progress. Not thread-safe.
+// return a short count, so a writer to a pipe or a Unix socket gets none while it makes no progress. Not thread-safe.
 class TaskPauser {
  public:
   // `on_short_write` receives a process that had to be stopped in a write, which has then returned a short count.
@@ -33,7 +33,7 @@ class TaskPauser {
     TimeUs cpu_time_us = 0;      // At that time.
     ThreadStates awake_threads;  // In kRunning: each as first seen since it last slept.
     int progress_count = 0;      // How often it has left kBlocked after all processes had been paused.
-    ThreadStates threads;        // In kBlocked, and in kSignaled from before the signal if it can write to a pipe.
+    ThreadStates threads;        // In kBlocked, and in kSignaled from before the signal if it can write to a stream.
   };
 
   // Returns the known processes, each before its descendants.

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <array>
 #include <climits>
 #include <sstream>
 
@@ -34,6 +35,10 @@ ThreadActivity read_activity(pid_t process, pid_t thread) {
   const std::string function = read_thread_file(process, thread, "wchan");
   if (function == "0") return ThreadActivity::kRunnable;
   if (absl::StrContains(function, "pipe_write")) return ThreadActivity::kWritingPipe;
+  if (absl::StrContains(function, "sock_alloc_send")) return ThreadActivity::kWritingSocket;
+  for (const char* name : {"wait_woken", "sk_stream_wait_memory", "n_tty_write"}) {
+    if (absl::StrContains(function, name)) return ThreadActivity::kAwaitingStream;
+  }
   for (const char* name : {"futex", "pipe_read", "ep_poll", "epoll", "do_wait"}) {
     if (absl::StrContains(function, name)) return ThreadActivity::kAwaitingProcess;
   }
@@ -48,6 +53,14 @@ bool is_writable_pipe(const OpenFile& file) {
          S_ISFIFO(status.stx_mode);
 }
 
+// A program that has set O_NONBLOCK expects short writes.
+bool is_blocking_socket_or_terminal(pid_t process, int descriptor, std::string_view target) {
+  const auto has_prefix = [&](const char* prefix) { return target.starts_with(prefix); };
+  if (std::ranges::none_of(std::array{"socket:", "/dev/pts/", "/dev/ptmx", "/dev/tty"}, has_prefix)) return false;
+  const std::string information = read_file(fmt::format("/proc/{}/fdinfo/{}", process, descriptor)).value_or("");
+  return (parse_labeled_number(information, "\nflags:", 8) & O_NONBLOCK) == 0;
+}
+
 bool is_full_pipe(const OpenFile& file) {
   if (!is_writable_pipe(file)) return false;
   const absl::StatusOr<FileDescriptor> pipe = open_file(file.link_path, O_WRONLY | O_NONBLOCK);
@@ -56,22 +69,30 @@ bool is_full_pipe(const OpenFile& file) {
 }
 
 // The thread is stopped, and has written `written_bytes` since just before the signal.
-bool is_short_pipe_write(pid_t process, pid_t thread, ThreadActivity earlier_activity, uint64_t written_bytes) {
-  if (written_bytes == 0) return false;  // The kernel restarts a call that has written nothing.
+bool is_short_write(pid_t process, pid_t thread, ThreadActivity earlier_activity, uint64_t written_bytes) {
+  const bool was_blocked = earlier_activity == ThreadActivity::kWritingPipe ||
+                           earlier_activity == ThreadActivity::kWritingSocket ||
+                           earlier_activity == ThreadActivity::kAwaitingStream;
   int64_t call_number = 0;
   uint64_t descriptor = 0;
   uint64_t address = 0;
   uint64_t requested_bytes = 0;
   // The call at whose end it has stopped. Yama may forbid this read, and writev(2) does not show its size.
   std::istringstream call(read_thread_file(process, thread, "syscall"));
-  if (call >> call_number && call_number != SYS_writev) {
-    if (call_number != SYS_write) return false;
-    call >> std::hex >> descriptor >> address >> requested_bytes;
-    return requested_bytes > PIPE_BUF && written_bytes % requested_bytes != 0 &&
-           is_writable_pipe({.link_path = fmt::format("/proc/{}/fd/{}", process, descriptor)});
+  const bool is_call_known = static_cast<bool>(call >> call_number);
+  // The bytes of these calls are not counted.
+  if (call_number == SYS_sendto || call_number == SYS_sendmsg) return was_blocked;
+  if (written_bytes == 0) return false;  // The kernel restarts a call that has written nothing.
+  if (!is_call_known || call_number == SYS_writev) {
+    return was_blocked || std::ranges::any_of(list_open_files(process), is_full_pipe);
   }
-  return earlier_activity == ThreadActivity::kWritingPipe ||
-         std::ranges::any_of(list_open_files(process), is_full_pipe);
+  if (call_number != SYS_write) return false;
+  call >> std::hex >> descriptor >> address >> requested_bytes;
+  if (requested_bytes == 0 || written_bytes % requested_bytes == 0) return false;
+  const auto number = static_cast<int>(descriptor);
+  return is_blocking_socket_or_terminal(process, number, read_descriptor_target(process, number)) ||
+         (requested_bytes > PIPE_BUF &&
+          is_writable_pipe({.link_path = fmt::format("/proc/{}/fd/{}", process, number)}));
 }
 
 }  // namespace
@@ -104,14 +125,18 @@ bool has_signal_handler(pid_t process, int signal_number) {
   return (mask >> (signal_number - 1) & 1) != 0;
 }
 
-bool has_writable_pipe(pid_t process) { return std::ranges::any_of(list_open_files(process), is_writable_pipe); }
+bool has_writable_stream(pid_t process) {
+  return std::ranges::any_of(list_open_files(process), [&](const OpenFile& file) {
+    return is_writable_pipe(file) || is_blocking_socket_or_terminal(process, file.descriptor, file.target);
+  });
+}
 
-bool has_short_pipe_write(pid_t process, const ThreadStates& before, const ThreadStates& after) {
+bool has_short_write(pid_t process, const ThreadStates& before, const ThreadStates& after) {
   return std::ranges::any_of(before, [&](const auto& entry) {
     const auto& [thread, earlier] = entry;
     const auto later = after.find(thread);
-    return later != after.end() && later->second.written_bytes > earlier.written_bytes &&
-           is_short_pipe_write(process, thread, earlier.activity, later->second.written_bytes - earlier.written_bytes);
+    return later != after.end() && later->second.written_bytes >= earlier.written_bytes &&
+           is_short_write(process, thread, earlier.activity, later->second.written_bytes - earlier.written_bytes);
   });
 }
 

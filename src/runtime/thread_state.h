@@ -14,6 +14,8 @@ enum class ThreadActivity : uint8_t {
   kStopped,          // Or exited.
   kRunnable,         // Or in an uninterruptible call.
   kWritingPipe,      // Blocked until a reader makes room.
+  kWritingSocket,    // The same on a Unix socket.
+  kAwaitingStream,   // Blocked in a read or a write on a TCP socket or a terminal.
   kAwaitingProcess,  // Blocked until another thread or process acts: on a futex, an empty pipe, epoll or a child.
   kSleeping,         // Blocked in any other call.
 };
@@ -37,10 +39,11 @@ TimeUs read_cpu_time(pid_t process);
 
 bool has_signal_handler(pid_t process, int signal_number);
 
-bool has_writable_pipe(pid_t process);
+// Whether the process can block in a write to a pipe, a socket or a terminal.
+bool has_writable_stream(pid_t process);
 
-// Whether a signal has made a write to a pipe return a short count. `before` precedes the signal, and `after` shows
-// the process stopped.
-bool has_short_pipe_write(pid_t process, const ThreadStates& before, const ThreadStates& after);
+// Whether a signal has made a write to such a stream return a short count. `before` precedes the signal, and `after`
+// shows the process stopped.
+bool has_short_write(pid_t process, const ThreadStates& before, const ThreadStates& after);
 
 }  // namespace handoff::worker
