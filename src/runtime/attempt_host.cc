@@ -23,6 +23,18 @@ constexpr uint64_t kMinEarlyReportBytes = 256 << 10;
 constexpr TimeUs kStartTimeoutUs = 10 * kMillisecond;
 constexpr const char* kInvalidationMessage = "a process or a disk error may have changed a linked input";
 
+// No system call shows that a tool has disliked a link count, or the change time that another link has set. The next
+// attempt gets copies, so a false match costs one attempt.
+bool may_have_refused_link(const Sandbox& sandbox, const pb::AttemptExit& exit) {
+  // Of gzip and bzip2, of xz, and of tar.
+  constexpr std::string_view kMessages[] = {" other link", "more than one hard link", "file changed as we read it"};
+  return sandbox.staged.method == StagingMethod::kLinks && !sandbox.links.sizes_by_inode.empty() &&
+         std::ranges::any_of(kMessages, [&](std::string_view message) {
+           return exit.stderr_tail().find(message) != std::string::npos ||
+                  exit.stdout_tail().find(message) != std::string::npos;
+         });
+}
+
 }  // namespace
 
 AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& replicas, ProcessLauncher& launcher,
@@ -91,6 +103,9 @@ void AttemptHost::apply_effect(PrepareAttempt effect) {
         loop_.post_event(DiskRequested{id, total_bytes, is_optional});
       });
   sandbox->id = sandbox->links.sandbox = effect.sandbox;
+  sandbox->links.owns_process = [this, &handle = sandbox->process](pid_t process) {
+    return launcher_.list_processes(handle).contains(process);
+  };
   sandbox->assign = std::move(effect.assign);
   sandbox->inputs = std::move(effect.inputs);
   attempts_[effect.sandbox].sandbox = sandbox;
@@ -150,6 +165,9 @@ AttemptExited AttemptHost::run_attempt(Sandbox& sandbox, const TaskRunner::Envir
     // The InputLinker overlooks an open that the lease has made fail if another open was blocked at the same time.
     exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
     exit.set_message("the command failed after a linked input was opened for writing");
+  } else if (exit.outcome() == pb::OUTCOME_FAILED && may_have_refused_link(sandbox, exit)) {
+    exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
+    exit.set_message("the command failed with a message about a hard link, as which the worker had given it an input");
   }
   return event;
 }

@@ -44,9 +44,10 @@ bool run_with_read_access(const std::string& root, const std::string& directory,
 
 }  // namespace
 
-DiskMeter::DiskMeter(std::string root, const std::string& excluded_name,
-                     std::function<bool(const struct stat&)> is_counted)
-    : root_(std::move(root)), excluded_path_(root_ + "/" + excluded_name), is_counted_(std::move(is_counted)) {
+DiskMeter::DiskMeter(std::string root, const std::string& excluded_name, ExemptBytesFinder find_exempt_bytes)
+    : root_(std::move(root)),
+      excluded_path_(root_ + "/" + excluded_name),
+      find_exempt_bytes_(std::move(find_exempt_bytes)) {
   directories_[root_];
 }
 
@@ -56,13 +57,15 @@ uint64_t DiskMeter::get_file_bytes(ino_t inode) const {
 }
 
 uint64_t DiskMeter::get_counted_size(const struct stat& status) const {
-  return is_counted_(status) ? std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE) : 0;
+  const uint64_t size_bytes = std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE);
+  return size_bytes - std::min(size_bytes, find_exempt_bytes_(status).value_or(0));
 }
 
 void DiskMeter::update_file(const struct stat& status, int added_name_count) {
   File& file = files_[status.st_ino];
   linked_bytes_ -= file.get_bytes();
-  file = {get_counted_size(status), status.st_nlink, file.name_count + added_name_count};
+  file = {get_counted_size(status), find_exempt_bytes_(status) ? 1 : status.st_nlink,
+          file.name_count + added_name_count};
   linked_bytes_ += file.get_bytes();
 }
 

@@ -8,6 +8,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,8 +22,11 @@ namespace handoff::worker {
 // written, and a slow walk corrects the rest. Not thread-safe.
 class DiskMeter {
  public:
-  // Counts the regular files that `is_counted` accepts, outside the subdirectory `excluded_name` of `root`.
-  DiskMeter(std::string root, const std::string& excluded_name, std::function<bool(const struct stat&)> is_counted);
+  // Returns the bytes of a file that are charged elsewhere. Of such a file, only the growth counts.
+  using ExemptBytesFinder = std::function<std::optional<uint64_t>(const struct stat&)>;
+
+  // Counts the regular files outside the subdirectory `excluded_name` of `root`.
+  DiskMeter(std::string root, const std::string& excluded_name, ExemptBytesFinder find_exempt_bytes);
 
   // Notes which files of the tree the processes have open, including deleted ones. Later updates measure those.
   void find_open_files(const ProcessSet& processes);
@@ -86,7 +90,7 @@ class DiskMeter {
 
   const std::string root_;
   const std::string excluded_path_;
-  const std::function<bool(const struct stat&)> is_counted_;
+  const ExemptBytesFinder find_exempt_bytes_;
   dev_t device_ = 0;
   // The rehash of a large hash table would delay an update.
   absl::btree_map<std::string, Directory> directories_;  // By path.

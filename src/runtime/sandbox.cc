@@ -216,9 +216,12 @@ absl::StatusOr<ObjectContent> store_put(Sandbox& sandbox, uint32_t output_index,
 }
 
 DiskMeter make_disk_meter(const Sandbox& sandbox) {
-  return {sandbox.path, "layers", [&links = sandbox.links](const struct stat& status) {
-            return !links.inodes.contains(status.st_ino) ||
-                   (status.st_nlink <= 1 && links.was_input_opened_for_writing);
+  return {sandbox.path, "layers", [&links = sandbox.links](const struct stat& status) -> std::optional<uint64_t> {
+            const auto link = links.sizes_by_inode.find(status.st_ino);
+            if (link == links.sizes_by_inode.end() || (status.st_nlink <= 1 && links.was_input_opened_for_writing)) {
+              return std::nullopt;
+            }
+            return link->second;
           }};
 }
 

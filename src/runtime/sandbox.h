@@ -82,7 +82,7 @@ absl::StatusOr<std::vector<ObjectContent>> store_outputs(Sandbox& sandbox, Repli
 absl::StatusOr<ObjectContent> store_put(Sandbox& sandbox, uint32_t output_index, const std::string& staged_name,
                                         ReplicaStore& store);
 
-// Returns a meter that leaves out the linked inputs.
+// Returns a meter that leaves out the linked inputs, except for their growth.
 DiskMeter make_disk_meter(const Sandbox& sandbox);
 // Returns the bytes that the attempt adds to the disk. Unless `is_complete`, takes a bounded time, and may miss what
 // meter.has_backlog() then announces.

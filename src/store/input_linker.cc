@@ -1,5 +1,7 @@
 #include "store/input_linker.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -32,6 +34,32 @@ bool has_lease(const LeasedFile& lease) { return ::fcntl(lease.descriptor.get(),
 // Whether a process waits in open(2) for the break of the lease. Such a process already counts as a writer, which
 // makes the kernel refuse a read lease. An open with O_NONBLOCK, as that of truncate(1), has failed instead.
 bool has_blocked_writer(const LeasedFile& lease) { return ::fcntl(lease.descriptor.get(), F_SETLEASE, F_RDLCK) != 0; }
+
+// Returns the processes that wait for the break of the lease. The id of one in another PID namespace is 0.
+std::vector<pid_t> list_blocked_writers(const LeasedFile& lease) {
+  std::vector<pid_t> writers;
+  bool follows_lease = false;
+  for (absl::string_view line : absl::StrSplit(read_file("/proc/locks").value_or(""), '\n')) {
+    // "1: LEASE BREAKING UNLCK PID MAJOR:MINOR:INODE 0 EOF", and then "1: -> LEASE BREAKER WRITE PID ..." for each.
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ', absl::SkipEmpty());
+    if (fields.size() < 6) continue;
+    if (fields[1] != "->") {
+      follows_lease = fields[1] == "LEASE" && fields[4] == std::to_string(::getpid()) &&
+                      fields[5].ends_with(":" + std::to_string(lease.inode));
+    } else if (pid_t writer = 0; follows_lease) {
+      writers.push_back(absl::SimpleAtoi(fields[5], &writer) ? writer : 0);
+    }
+  }
+  return writers;
+}
+
+bool is_sole_writer(const InputLinks& user, const LeasedFile& lease) {
+  // A read of /proc/locks can skip a lock while others are being removed.
+  constexpr int kMaxReadCount = 10;
+  std::vector<pid_t> writers;
+  for (int count = 0; count < kMaxReadCount && writers.empty(); ++count) writers = list_blocked_writers(lease);
+  return !writers.empty() && std::ranges::all_of(writers, user.owns_process);
+}
 
 std::vector<InputLinks*> list_running_users(const LeasedFile& lease) {
   std::vector<InputLinks*> users = lease.users;
@@ -107,7 +135,7 @@ bool InputLinker::link_file(const std::shared_ptr<SharedFile>& file, const std::
     ::unlink(path.c_str());
     return false;
   }
-  links.inodes.insert(*inode);
+  links.sizes_by_inode[*inode] = file->digest.size_bytes;
   return true;
 }
 
@@ -206,13 +234,13 @@ void InputLinker::break_lease_if_pending(LeasedFile& lease) {
   has_failed_open = has_failed_open || !has_blocked_writer(lease);
   const bool is_intact = check_writeback(file, lease.descriptor.get()).ok();
 
-  // The writer is blocked, so if only one user is running, it is the writer and may keep the inode.
+  // The writers are blocked. If they all belong to the only running user, it may keep the inode.
   const std::vector<InputLinks*> running_users = list_running_users(lease);
   for (InputLinks* user : lease.users) {
     user->was_input_opened_for_writing = true;
-    const bool is_writer = !user->is_behind_overlay && running_users == std::vector{user};
-    if (user->phase != InputLinks::Phase::kFinished && !(status.ok() && is_writer && is_intact && !has_failed_open))
-      invalidate_user(*user);
+    const bool keeps_inode = status.ok() && is_intact && !has_failed_open && !user->is_behind_overlay &&
+                             running_users == std::vector{user} && is_sole_writer(*user, lease);
+    if (user->phase != InputLinks::Phase::kFinished && !keeps_inode) invalidate_user(*user);
   }
   // Without a copy, the lease protects the replica until the invalidated attempts have been killed.
   if (status.ok()) lease.descriptor.reset();

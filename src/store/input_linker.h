@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
 
 #include <atomic>
@@ -32,9 +31,10 @@ struct InputLinks {
   SandboxId sandbox = 0;
   bool is_behind_overlay = false;                 // The attempt's processes cannot write to the links.
   std::atomic<Phase> phase = Phase::kNotStarted;  // Set by the owner.
+  std::function<bool(pid_t)> owns_process;        // Whether a process is the attempt's. Set by the owner.
   std::atomic<bool> was_input_opened_for_writing = false;
-  std::atomic<bool> is_invalidated = false;  // Another process may have changed a linked input.
-  absl::flat_hash_set<ino_t> inodes;
+  std::atomic<bool> is_invalidated = false;             // Another process may have changed a linked input.
+  absl::flat_hash_map<ino_t, uint64_t> sizes_by_inode;  // When the files were linked.
   std::vector<std::shared_ptr<LeasedFile>> leased_files;
   std::vector<WatchedLink> watched_links;
 };

@@ -88,7 +88,7 @@ class DiskMeterTest : public testing::Test {
 
   TemporaryDirectory directory_;
   const fs::path root_ = (directory_ / "name").parent_path();
-  DiskMeter meter_{root_, "excluded", [](const struct stat&) { return true; }};
+  DiskMeter meter_{root_, "excluded", [](const struct stat&) { return std::nullopt; }};
 };
 
 using DiskMeterDeathTest = DiskMeterTest;

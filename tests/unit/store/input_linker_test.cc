@@ -22,6 +22,7 @@ class InputLinkerTest : public StoreTest {
   void link_input(const ObjectId& id, SandboxId sandbox, InputLinks::Phase phase) {
     links_[sandbox].sandbox = sandbox;
     links_[sandbox].phase = phase;
+    links_[sandbox].owns_process = [](pid_t process) { return process == ::getpid(); };
     ASSERT_TRUE(linker_.link_file(store_.find_replica(id), get_input_path(sandbox), 0, links_[sandbox]));
   }
 
@@ -67,6 +68,15 @@ TEST_F(InputLinkerTest, SoleRunningUserKeepsInodeAndReplicaKeepsBytes) {
   EXPECT_EQ(fs::hard_link_count(get_replica_path(id)), 4);
   overwrite_input(1);
   EXPECT_EQ(invalidated_, std::vector<SandboxId>{2});
+  EXPECT_TRUE(read_replica(id) == bytes_);
+}
+
+TEST_F(InputLinkerTest, WriteOfAnotherProgramInvalidatesSoleRunningUser) {
+  const ObjectId id = add_replica(1, bytes_);
+  link_input(id, 1, kRunning);
+  links_[1].owns_process = [](pid_t) { return false; };
+  overwrite_input(1);
+  EXPECT_EQ(invalidated_, std::vector<SandboxId>{1});
   EXPECT_TRUE(read_replica(id) == bytes_);
 }
 
