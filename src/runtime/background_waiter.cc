@@ -6,12 +6,15 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 
 #include "base/file.h"
 #include "base/shortage.h"
 #include "base/units.h"
 #include "protocol/attempt_exit.h"
+#include "runtime/machine_limits.h"
+#include "runtime/thread_state.h"
 
 namespace handoff::worker {
 namespace {
@@ -21,6 +24,8 @@ constexpr TimeUs kMaxSampleIntervalUs = 50 * kMillisecond;
 constexpr TimeUs kFirstInspectionUs = 250 * kMillisecond;
 constexpr TimeUs kInspectionIntervalUs = kSecond;
 constexpr size_t kMaxProcessListBytes = 1000;
+constexpr auto kKillPrograms = std::to_array<std::string_view>({"kill", "killall", "pkill"});
+constexpr auto kGrepPrograms = std::to_array<std::string_view>({"egrep", "fgrep", "grep"});
 
 // Scripts send the other signals to the daemons that they no longer need.
 bool is_crash_signal(int signal_number) {
@@ -58,6 +63,10 @@ TimeUs compute_background_timeout(uint64_t configured_ms, TimeUs run_time_us) {
 std::string read_background_processes(const Sandbox& sandbox) {
   return read_log(sandbox.get_background_list_path(), 0, kMaxProcessListBytes);
 }
+
+bool names_kill(const pb::TaskSpec& spec) { return names_program(spec, kKillPrograms); }
+
+bool names_grep(const pb::TaskSpec& spec) { return names_program(spec, kGrepPrograms); }
 
 TaskError make_background_timeout_error(const Sandbox& sandbox, const std::string& processes) {
   const uint64_t timeout_ms = sandbox.get_spec().background_timeout_ms();
@@ -125,34 +134,55 @@ bool BackgroundWaiter::can_tree_write_output(pid_t root, const Outputs& outputs)
   });
 }
 
-void BackgroundWaiter::ignore_input_producers(const ProcessSet& processes) {
-  std::set<std::string> stdin_targets;
-  for (pid_t process : processes) stdin_targets.insert(read_descriptor_target(process, STDIN_FILENO));
-  ProcessSet producers;
-  for (pid_t process : processes) {
-    if (processes.contains(read_parent(process))) continue;
-    const std::string stdout_target = read_descriptor_target(process, STDOUT_FILENO);
-    const bool reads_pipe = read_descriptor_target(process, STDIN_FILENO).starts_with("pipe:");
-    const bool writes_pipe = stdout_target.starts_with("pipe:") && !stdin_targets.contains(stdout_target);
-    // In a `while read` loop, a producer inherits the loop's pipe as its stdin.
-    if (writes_pipe && (!reads_pipe || is_broken_pipe(process, STDOUT_FILENO))) producers.insert(process);
+BackgroundWaiter::Exemption BackgroundWaiter::choose_exemption(pid_t orphan,
+                                                               const std::set<std::string>& read_pipes) const {
+  Exemption exemption;
+  const std::string stdout_target = read_descriptor_target(orphan, STDOUT_FILENO);
+  const bool reads_pipe = read_descriptor_target(orphan, STDIN_FILENO).starts_with("pipe:");
+  // It only supplied input, as `<(...)` does. In a `while read` loop, it inherits the loop's pipe as its stdin.
+  if (stdout_target.starts_with("pipe:") && !read_pipes.contains(stdout_target) &&
+      (!reads_pipe || is_broken_pipe(orphan, STDOUT_FILENO))) {
+    exemption.any_status_until_us = INT64_MAX;
   }
-  // Last, because a producer may have lost its descriptors during the loop.
+  // It may be handling the command's `kill`. A program may remove its handler just before it exits, as Python does.
+  if (!reads_pipe && names_kill(sandbox_.get_spec())) {
+    exemption.exit_code_until_us = has_signal_handler(orphan, SIGTERM) ? INT64_MAX : kFirstInspectionUs;
+  }
+  // For grep, code 1 means that no line has matched. Its subshell may be just before its start or after its exit.
+  ProcessSet programs = list_process_trees({orphan});
+  std::erase_if(programs, is_fork_without_exec);
+  const size_t grep_count = std::erase_if(programs, [](pid_t process) {
+    const std::string name = read_program_name(process);
+    return name.empty() || std::ranges::count(kGrepPrograms, name) > 0;
+  });
+  if (programs.empty() && names_grep(sandbox_.get_spec())) {
+    exemption.code_1_until_us = grep_count > 0 && reads_pipe ? INT64_MAX : kFirstInspectionUs;
+  }
+  return exemption;
+}
+
+void BackgroundWaiter::exempt_processes(const ProcessSet& processes) {
+  std::set<std::string> read_pipes = log_pipes_;
+  for (pid_t process : processes) read_pipes.insert(read_descriptor_target(process, STDIN_FILENO));
+  for (pid_t process : processes) {
+    if (!processes.contains(read_parent(process))) exemptions_[process] = choose_exemption(process, read_pipes);
+  }
+  // Last, because a process may have lost its descriptors during the loop.
   for (pid_t process : processes) {
     if (has_pending_termination(process) || has_exited(process)) ended_processes_.insert(process);
   }
-  if (producers.empty()) return;
+  std::erase_if(exemptions_, [](const auto& entry) { return entry.second == Exemption(); });
+  if (exemptions_.empty()) return;
   const Outputs outputs = scan_outputs();
-  if (std::ranges::count(outputs.digests, 0U) > 0) return;
-  for (pid_t process : producers) {
-    if (!can_tree_write_output(process, outputs)) ignored_processes_.insert(process);
-  }
+  const bool lacks_output = std::ranges::count(outputs.digests, 0U) > 0;
+  std::erase_if(exemptions_,
+                [&](const auto& entry) { return lacks_output || can_tree_write_output(entry.first, outputs); });
 }
 
 void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
   std::optional<int> unfinished_output = update_outputs();
   bool has_pending_reader = false;
-  std::erase_if(ignored_processes_, [&](pid_t process) { return can_tree_write_output(process, *outputs_); });
+  std::erase_if(exemptions_, [&](const auto& entry) { return can_tree_write_output(entry.first, *outputs_); });
   for (pid_t process : processes) {
     has_pending_reader |= !outputs_->digests.empty() && is_broken_pipe(process, STDIN_FILENO);
     const std::optional<int> output_index = find_writable_output(process, *outputs_, /*includes_stderr=*/true);
@@ -169,11 +199,15 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
 std::optional<TaskError> BackgroundWaiter::find_failed_writer() {
   std::optional<TaskError> error;
   for (const auto& [process, status] : launcher_.take_orphan_statuses(sandbox_.process)) {
-    const bool is_ignored = ignored_processes_.erase(process) + ended_processes_.erase(process) > 0;
     const int exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 0;
     const int signal_number = get_fatal_signal(exit_code, WIFSIGNALED(status) ? WTERMSIG(status) : 0);
     const bool is_signal = signal_number > 0 && signal_number < NSIG;
     if (is_signal) fatal_signals_.insert(signal_number);
+    const Exemption exemption = exemptions_[process];
+    exemptions_.erase(process);
+    const bool is_ignored = ended_processes_.erase(process) > 0 || waited_us_ <= exemption.any_status_until_us ||
+                            (!is_signal && waited_us_ <= exemption.exit_code_until_us) ||
+                            (exit_code == 1 && waited_us_ <= exemption.code_1_until_us);
     if (is_ignored || sandbox_.get_declared_output_count() == 0) continue;
     // The command's own `kill` may have caused this, with a delay if the process handles the signal.
     const bool may_be_intended = is_signal && (signal_number == SIGKILL ? read_oom_kill_count() == oom_kill_count_
@@ -199,9 +233,8 @@ std::optional<TaskError> BackgroundWaiter::wait_for_processes() {
   oom_kill_count_ = read_oom_kill_count();
   const ProcessSet initial_processes = launcher_.list_processes(sandbox_.process);
   if (!is_delayed()) launcher_.take_orphan_statuses(sandbox_.process);
-  ignore_input_producers(initial_processes);
+  exempt_processes(initial_processes);
   if (is_delayed()) ended_processes_.clear();
-  TimeUs waited_us = 0;  // Without the time in which the tasks are frozen.
   TimeUs next_inspection_us = kFirstInspectionUs;
   for (TimeUs interval_us = kMillisecond;; interval_us = std::min(2 * interval_us, kMaxSampleIntervalUs)) {
     if (sandbox_.process.wait_for_kill(interval_us)) {
@@ -210,13 +243,13 @@ std::optional<TaskError> BackgroundWaiter::wait_for_processes() {
     const bool has_processes = launcher_.has_orphans(sandbox_.process);
     if (std::optional<TaskError> error = find_failed_writer(); error || !has_processes) return error;
     if (launcher_.get_supervisor().are_tasks_frozen()) continue;
-    waited_us += interval_us;
-    if (waited_us < std::min(next_inspection_us, timeout_us)) continue;
-    next_inspection_us = waited_us + kInspectionIntervalUs;
+    waited_us_ += interval_us;
+    if (waited_us_ < std::min(next_inspection_us, timeout_us)) continue;
+    next_inspection_us = waited_us_ + kInspectionIntervalUs;
     const ProcessSet processes = launcher_.list_processes(sandbox_.process);
     process_names_ = describe_processes(processes);
-    if (waited_us >= timeout_us) return make_background_timeout_error(sandbox_, process_names_);
-    if (waited_us >= kInspectionIntervalUs) write_background_processes(sandbox_, process_names_);
+    if (waited_us_ >= timeout_us) return make_background_timeout_error(sandbox_, process_names_);
+    if (waited_us_ >= kInspectionIntervalUs) write_background_processes(sandbox_, process_names_);
     inspect_processes(processes);
   }
 }

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -27,12 +28,18 @@ struct TaskError {
   std::string message;
 };
 
+// Whether the command may end a helper with a signal, and whether it may filter a stream with grep.
+bool names_kill(const pb::TaskSpec& spec);
+bool names_grep(const pb::TaskSpec& spec);
+
 TaskError make_background_timeout_error(const Sandbox& sandbox, const std::string& processes);
 
 // Waits for every process that the command has left, such as `>(gzip > out/x)`. Not thread-safe.
 class BackgroundWaiter {
  public:
-  BackgroundWaiter(ProcessLauncher& launcher, Sandbox& sandbox) : launcher_(launcher), sandbox_(sandbox) {}
+  // `log_pipes` are the OpenFile::target of the pipes that the worker reads.
+  BackgroundWaiter(ProcessLauncher& launcher, Sandbox& sandbox, std::set<std::string> log_pipes)
+      : launcher_(launcher), sandbox_(sandbox), log_pipes_(std::move(log_pipes)) {}
 
   // Returns once the processes have exited, or with an error: at `background_timeout`, or if a process of a task with
   // outputs fails. One that a signal such as SIGTERM ends counts only while an output is unfinished.
@@ -51,6 +58,15 @@ class BackgroundWaiter {
     std::vector<uint64_t> digests;  // By output index, of inodes, sizes and times. 0: missing.
   };
 
+  // Until which value of `waited_us_` the error of a process that writes no output says nothing about the outputs.
+  struct Exemption {
+    bool operator==(const Exemption&) const = default;
+
+    TimeUs any_status_until_us = -1;
+    TimeUs exit_code_until_us = -1;  // Without the codes that stand for a signal.
+    TimeUs code_1_until_us = -1;
+  };
+
   Outputs scan_outputs() const;
   // Compares the outputs with the last scan, and returns the index of one that is missing or has changed.
   std::optional<int> update_outputs();
@@ -60,21 +76,24 @@ class BackgroundWaiter {
   std::optional<int> find_writable_output(pid_t process, const Outputs& outputs, bool includes_stderr) const;
   // Excludes stderr, which a `<(...)` inherits after `> out/x 2>&1`.
   bool can_tree_write_output(pid_t root, const Outputs& outputs) const;
-  // Adds to `ignored_processes_` the orphans that only supplied input to the command, as `<(...)` does, and fills
-  // `ended_processes_`.
-  void ignore_input_producers(const ProcessSet& processes);
+  // `read_pipes` are those that the attempt's processes have as stdin, and `log_pipes_`.
+  Exemption choose_exemption(pid_t orphan, const std::set<std::string>& read_pipes) const;
+  // Fills `exemptions_` and `ended_processes_`. To be called at the command's exit.
+  void exempt_processes(const ProcessSet& processes);
   // Evaluates the exit statuses since the last call.
   std::optional<TaskError> find_failed_writer();
 
   ProcessLauncher& launcher_;
   Sandbox& sandbox_;
+  const std::set<std::string> log_pipes_;
+  TimeUs waited_us_ = 0;  // Without the time in which the tasks are frozen.
   std::optional<Outputs> outputs_;
   std::optional<int> unfinished_output_;  // At the last inspection, it was missing, changing or open for writing.
   bool has_pending_reader_ = false;       // At the last inspection, a process had a pipe without a writer as its stdin.
   bool was_finished_ = false;             // The last inspection found neither of those.
   std::string process_names_;             // At the last inspection.
-  ProcessSet ignored_processes_;          // Their exit statuses say nothing about the outputs.
-  ProcessSet ended_processes_;            // At the command's exit, they were exiting or had its `kill` pending.
+  std::map<pid_t, Exemption> exemptions_;
+  ProcessSet ended_processes_;  // At the command's exit, they were exiting or had its `kill` pending.
   std::set<int> fatal_signals_;
   uint64_t oom_kill_count_ = 0;  // At the start of the wait.
 };

@@ -11,12 +11,15 @@
 
 #include "base/file.h"
 #include "base/parallel.h"
+#include "runtime/process_tree.h"
 
 namespace handoff::worker {
 namespace {
 
 namespace fs = std::filesystem;
 using Words = std::vector<std::string>;
+
+constexpr char kOomKillLabel[] = "\noom_kill ";
 
 // Returns the directories of this process's cgroups for `controller`, and those of their ancestors. A container may
 // have only its own cgroup, as the root of the hierarchy, so some may not exist.
@@ -42,7 +45,23 @@ std::optional<uint64_t> read_number(const fs::path& path, size_t word_index = 0)
   return number;
 }
 
+// Returns the file that counts the out-of-memory kills of the smallest set of processes that includes the tasks.
+fs::path find_oom_kill_counter() {
+  fs::path counter = "/proc/vmstat";
+  for (const fs::path& cgroup : list_cgroups("memory")) {
+    for (const char* name : {"memory.events", "memory.oom_control"}) {
+      if (read_file(cgroup / name).value_or("").find(kOomKillLabel) != std::string::npos) counter = cgroup / name;
+    }
+  }
+  return counter;
+}
+
 }  // namespace
+
+uint64_t read_oom_kill_count() {
+  static const fs::path kCounter = find_oom_kill_counter();
+  return parse_labeled_number(read_file(kCounter).value_or(""), kOomKillLabel);
+}
 
 uint32_t read_cpu_limit() {
   uint64_t cpus = count_usable_cpus();

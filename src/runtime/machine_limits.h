@@ -14,4 +14,8 @@ uint64_t read_memory_limit();
 // a CPU quota applies. A wait for the disk counts as idle.
 uint64_t read_busy_time_us();
 
+// The number of processes in this one's memory cgroup that the kernel has killed for lack of memory. Without such a
+// cgroup, it covers the machine.
+uint64_t read_oom_kill_count();
+
 }  // namespace handoff::worker

@@ -35,12 +35,26 @@ bool open_as(int target, const char* path, int flags) {
   return ::syscall(SYS_openat, AT_FDCWD, path, flags, 0644) == target;
 }
 
-// Gives the child a descriptor table of its own, without copying the worker's descriptors.
-bool drop_inherited_descriptors() {
-  if (::syscall(SYS_close_range, STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0) return true;
+// Gives the child a descriptor table of its own, without copying the worker's descriptors above `last_descriptor`.
+bool drop_inherited_descriptors(int last_descriptor = STDERR_FILENO) {
+  if (::syscall(SYS_close_range, last_descriptor + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0) return true;
   if (::syscall(SYS_unshare, CLONE_FILES) != 0) return false;
-  ::closefrom(STDERR_FILENO + 1);
+  ::closefrom(last_descriptor + 1);
   return true;
+}
+
+// Leaves the child with stdin, stdout and stderr as its only descriptors.
+bool open_standard_streams(const Command& command) {
+  constexpr int kLogFlags = O_WRONLY | O_CREAT | O_APPEND;
+  if (const auto& logs = command.log_descriptors) {
+    return drop_inherited_descriptors(std::ranges::max(*logs)) &&
+           ::syscall(SYS_dup3, (*logs)[0], STDOUT_FILENO, 0) >= 0 &&
+           ::syscall(SYS_dup3, (*logs)[1], STDERR_FILENO, 0) >= 0 && drop_inherited_descriptors() &&
+           open_as(STDIN_FILENO, "/dev/null", O_RDONLY);
+  }
+  return drop_inherited_descriptors() && open_as(STDIN_FILENO, "/dev/null", O_RDONLY) &&
+         open_as(STDOUT_FILENO, command.stdout_path.c_str(), kLogFlags) &&
+         open_as(STDERR_FILENO, command.stderr_path.c_str(), kLogFlags);
 }
 
 bool enter_namespaces(const Command& command) {
@@ -137,10 +151,7 @@ __attribute__((no_sanitize("address", "thread"))) int ProcessLauncher::run_child
   for (const FileDescriptor& socket : context.kill_sockets) ::syscall(SYS_fcntl, socket.get(), F_SETOWN, -leader);
   ::syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
   if (context.handle.is_killed_) ::syscall(SYS_kill, leader, SIGKILL);
-  constexpr int kLogFlags = O_WRONLY | O_CREAT | O_APPEND;
-  if (!enter_namespaces(command) || !drop_inherited_descriptors() || !open_as(STDIN_FILENO, "/dev/null", O_RDONLY) ||
-      !open_as(STDOUT_FILENO, command.stdout_path.c_str(), kLogFlags) ||
-      !open_as(STDERR_FILENO, command.stderr_path.c_str(), kLogFlags) ||
+  if (!enter_namespaces(command) || !open_standard_streams(command) ||
       ::syscall(SYS_chdir, command.working_directory.c_str()) != 0) {
     context.exit.setup_error = errno;
     return 1;

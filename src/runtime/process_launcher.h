@@ -4,12 +4,14 @@
 #include <sys/resource.h>
 #include <sys/types.h>
 
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -27,7 +29,8 @@ struct Command {
   std::string working_directory;
   std::string stdout_path;
   std::string stderr_path;
-  std::vector<int> namespace_descriptors;  // Entered in order, with setns(2).
+  std::optional<std::array<int, 2>> log_descriptors;  // Stdout and stderr, instead of those files.
+  std::vector<int> namespace_descriptors;             // Entered in order, with setns(2).
 };
 
 struct ProcessExit {

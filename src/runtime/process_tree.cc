@@ -54,6 +54,15 @@ std::optional<uint64_t> read_stat_field(pid_t process, pid_t thread, size_t fiel
   return number;
 }
 
+// Returns a thread that has not begun to exit, with preference for the main one. After the main thread's pthread_exit,
+// /proc/PID shows neither memory nor descriptors, and /proc/THREAD shows both.
+std::optional<pid_t> find_live_thread(pid_t process) {
+  for (const pid_t thread : list_threads(process)) {
+    if ((read_stat_field(process, thread, kFlagsField).value_or(kExitingFlag) & kExitingFlag) == 0) return thread;
+  }
+  return std::nullopt;
+}
+
 // `text` is /proc/PID/status with prefix="\nRss", or smaps_rollup with prefix="\nPss_".
 uint64_t parse_memory_bytes(const std::string& text, const std::string& prefix) {
   return (parse_labeled_number(text, prefix + "Anon:") + parse_labeled_number(text, prefix + "Shmem:")) << 10;
@@ -97,10 +106,10 @@ pid_t read_parent(pid_t process) {
   return static_cast<pid_t>(parse_labeled_number(read_text(fmt::format("/proc/{}/status", process)), "\nPPid:"));
 }
 
-bool has_exited(pid_t process) {
-  return std::ranges::all_of(list_threads(process), [&](pid_t thread) {
-    return (read_stat_field(process, thread, kFlagsField).value_or(kExitingFlag) & kExitingFlag) != 0;
-  });
+bool has_exited(pid_t process) { return !find_live_thread(process); }
+
+std::string read_program_name(pid_t process) {
+  return std::string(absl::StripTrailingAsciiWhitespace(read_text(fmt::format("/proc/{}/comm", process))));
 }
 
 bool is_fork_without_exec(pid_t process) {
@@ -139,8 +148,14 @@ std::string read_descriptor_target(pid_t process, int descriptor) {
 
 std::vector<OpenFile> list_open_files(pid_t process) {
   std::vector<OpenFile> files;
-  for (int descriptor : list_numeric_entries(fmt::format("/proc/{}/fd", process))) {
-    const std::string link_path = fmt::format("/proc/{}/fd/{}", process, descriptor);
+  pid_t thread = process;
+  std::vector<int> descriptors = list_numeric_entries(fmt::format("/proc/{}/fd", thread));
+  if (descriptors.empty()) {
+    thread = find_live_thread(process).value_or(process);
+    descriptors = list_numeric_entries(fmt::format("/proc/{}/fd", thread));
+  }
+  for (int descriptor : descriptors) {
+    const std::string link_path = fmt::format("/proc/{}/fd/{}", thread, descriptor);
     files.push_back({descriptor, link_path, read_link(link_path)});
   }
   return files;
@@ -159,7 +174,8 @@ std::optional<struct stat> stat_if_writable(const OpenFile& file) {
 
 std::vector<ino_t> list_writable_mappings(pid_t process, const std::string& directory) {
   std::vector<ino_t> inodes;
-  for (absl::string_view line : absl::StrSplit(read_text(fmt::format("/proc/{}/maps", process)), '\n')) {
+  const pid_t thread = find_live_thread(process).value_or(process);
+  for (absl::string_view line : absl::StrSplit(read_text(fmt::format("/proc/{}/maps", thread)), '\n')) {
     // ADDRESSES PERMISSIONS OFFSET DEVICE INODE PATH
     const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 5));
     ino_t inode = 0;
@@ -174,8 +190,12 @@ std::vector<ino_t> list_writable_mappings(pid_t process, const std::string& dire
 MemoryUsage measure_memory(const ProcessSet& processes) {
   MemoryUsage usage;
   for (pid_t process : processes) {
-    const std::string status = read_text(fmt::format("/proc/{}/status", process));
+    std::string status = read_text(fmt::format("/proc/{}/status", process));
+    if (status.find("\nRssAnon:") == std::string::npos) {
+      status = read_text(fmt::format("/proc/{}/status", find_live_thread(process).value_or(process)));
+    }
     usage.total_bytes += parse_memory_bytes(status, "\nRss");
+    usage.has_shared_memory |= parse_labeled_number(status, "\nRssShmem:") > 0;
     usage.max_mapped_file_bytes =
         std::max(usage.max_mapped_file_bytes, parse_labeled_number(status, "\nRssFile:") << 10);
   }
@@ -190,8 +210,9 @@ uint64_t measure_distinct_memory(const ProcessSet& processes) {
   uint64_t total_bytes = 0;
   for (pid_t process : processes) {
     // After vfork(2), a child reports the whole address space of its parent as its own.
-    if (shares_memory_with_parent(process)) continue;
-    total_bytes += parse_memory_bytes(read_text(fmt::format("/proc/{}/smaps_rollup", process)), "\nPss_");
+    const pid_t thread = find_live_thread(process).value_or(process);
+    if (shares_memory_with_parent(thread)) continue;
+    total_bytes += parse_memory_bytes(read_text(fmt::format("/proc/{}/smaps_rollup", thread)), "\nPss_");
   }
   return total_bytes;
 }
@@ -199,7 +220,5 @@ uint64_t measure_distinct_memory(const ProcessSet& processes) {
 uint64_t read_own_peak_resident_bytes() {
   return parse_labeled_number(read_text("/proc/self/status"), "\nVmHWM:") << 10;
 }
-
-uint64_t read_oom_kill_count() { return parse_labeled_number(read_text("/proc/vmstat"), "\noom_kill "); }
 
 }  // namespace handoff::worker

@@ -44,6 +44,9 @@ bool is_fork_without_exec(pid_t process);
 
 std::vector<std::string> read_arguments(pid_t process);
 
+// The first 15 bytes of the name of its program. Unlike the arguments, they outlast the exit.
+std::string read_program_name(pid_t process);
+
 // Returns text such as "process 123 (gzip -9)".
 std::string describe_process(pid_t process);
 
@@ -70,8 +73,9 @@ std::optional<struct stat> stat_if_writable(const OpenFile& file);
 std::vector<ino_t> list_writable_mappings(pid_t process, const std::string& directory);
 
 struct MemoryUsage {
-  uint64_t total_bytes = 0;            // Anonymous and shared memory. A page counts for each process that maps it.
+  uint64_t total_bytes = 0;            // Anonymous and shared memory. A page counts for each mapping of it.
   uint64_t max_mapped_file_bytes = 0;  // The most that one process has resident of mapped files.
+  bool has_shared_memory = false;      // One process can map it several times, as Java's ZGC does.
 };
 
 MemoryUsage measure_memory(const ProcessSet& processes);
@@ -81,9 +85,6 @@ uint64_t measure_distinct_memory(const ProcessSet& processes);
 
 // The peak of this process's address space. ru_maxrss also includes that of the program that spawned it.
 uint64_t read_own_peak_resident_bytes();
-
-// The number of processes that the kernel has killed for lack of memory since boot.
-uint64_t read_oom_kill_count();
 
 // Whether `descriptor` is stdin and a pipe without a writer, or stdout and a pipe without a reader. A process that
 // outlives the writers of its stdin is finishing their data, as in `>(...)`. A daemon has /dev/null.

@@ -9,6 +9,8 @@
 #include "base/shortage.h"
 #include "protocol/attempt_exit.h"
 #include "runtime/container_shell.h"
+#include "runtime/log_relay.h"
+#include "runtime/machine_limits.h"
 #include "runtime/put_socket.h"
 #include "runtime/temporary_directory.h"
 #include "runtime/undeclared_outputs.h"
@@ -109,18 +111,26 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   for (auto& [name, value] : environment) command.environment.push_back(value.insert(0, name + "=").c_str());
   command.environment.push_back(nullptr);
 
+  absl::StatusOr<std::unique_ptr<LogRelay>> started_relay = nullptr;
+  if (spec.keep_logs()) started_relay = LogRelay::start(launcher_.get_supervisor(), command);
+  if (!started_relay.ok()) return {.sandbox = sandbox.id, .exit = make_error_exit(started_relay.status())};
+  LogRelay* const relay = started_relay->get();
+
   sandbox.started_at_us = get_time_us();
-  BackgroundWaiter waiter(launcher_, sandbox);
+  BackgroundWaiter waiter(launcher_, sandbox, relay != nullptr ? relay->list_pipe_targets() : std::set<std::string>());
   std::optional<TaskError> error;
   const ProcessExit process_exit =
       launcher_.run_command(command, sandbox.process, [&] { error = waiter.wait_for_processes(); });
+  const absl::Status log_status = relay != nullptr ? relay->finish_logs() : absl::OkStatus();
   if (!error) error = container_shell.find_error(process_exit);
   if (!error && process_exit.exit_code == 0 && process_exit.signal_number == 0)
     error = find_undeclared_outputs(sandbox);
   AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, error)};
   if (process_exit.has_short_write) {
     event.exit.MergeFrom(
-        make_error_exit(absl::AbortedError("a pause has cut short a write to a pipe, which many programs ignore")));
+        make_error_exit(absl::AbortedError("a pause has cut short a blocked write, which many programs ignore")));
+  } else if (!log_status.ok()) {
+    event.exit.MergeFrom(make_error_exit(add_context(log_status, "cannot write a log")));
   } else if (!shortage.get_status().ok()) {
     event.exit.MergeFrom(
         make_error_exit(add_context(shortage.get_status(), "cannot check the command's processes and outputs")));
@@ -161,7 +171,7 @@ pb::AttemptExit TaskRunner::classify_exit(const Sandbox& sandbox, const ProcessE
     exit.set_message(describe_fatal_signal(exit));
     if (get_fatal_signal(exit.exit_code(), exit.signal()) == SIGKILL && read_oom_kill_count() > older_oom_kill_count_) {
       exit.set_outcome(pb::OUTCOME_OUT_OF_MEMORY);
-      exit.set_message("the kernel killed the command for lack of memory");
+      exit.set_message("the command was killed by signal 9 just as the kernel killed a process for lack of memory");
     }
   }
   return exit;

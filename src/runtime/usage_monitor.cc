@@ -185,7 +185,7 @@ void UsageMonitor::measure_task_memory(Measurement& measurement) {
   const MemoryUsage usage = measure_memory(processes);
   sandbox.peak_mapped_file_bytes = std::max<uint64_t>(sandbox.peak_mapped_file_bytes, usage.max_mapped_file_bytes);
   uint64_t used_bytes = usage.total_bytes;
-  if (used_bytes > sandbox.peak_memory_bytes && processes.size() > 1) {
+  if (used_bytes > sandbox.peak_memory_bytes && (processes.size() > 1 || usage.has_shared_memory)) {
     if (used_bytes <= limit_bytes && get_time_us() < measurement.peak_due_us) return;
     const TimeUs start_cpu_time_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
     used_bytes = measure_distinct_memory(processes);

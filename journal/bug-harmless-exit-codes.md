@@ -1,0 +1,25 @@
+# A killed helper, or `grep` without a match, failed its task
+
+Testers, which are models, found that [the stricter rule for exit codes](bug-exit-codes-filtered.md) failed two idioms that 0.4.0 accepted:
+a server that exits with 1 after `kill $!`, and at random `2> >(grep ... >&2)`.
+
+**Cause.** Every error of a process that outlived the command counted.
+
+**No exact rule exists.** A helper that has taken its signal looks like `(sleep 1; false; echo b >> out/x) &`, and a subshell whose
+`grep` has just ended looks like any other.
+
+| Option | Outcome |
+|---|---|
+| Ignore errors while the outputs look finished, as 0.4.0 did | It saves the truncated output of that subshell |
+| Exempt every process that handles SIGTERM | So does any JVM, and any shell with an `EXIT` trap |
+| Shadow `kill` with a function | It changes the script, which was [built and removed](background-processes.md) |
+| **Require evidence from both the command and the process** | Chosen |
+
+All outputs must exist, and the process must have none open. A helper's exit code is ignored if the command names `kill` and the process
+handles SIGTERM. Code 1 is ignored if the command names `grep`, and the process reads a pipe and runs no other program. In the first
+250 ms the handler or the `grep` may be gone already, and is not required: such a process could as well have ended unseen, before the command.
+
+**Test.** `tests/integration/test_harmless_exit_codes.py`, with both sides.
+
+**Cost.** A writer that meets these conditions, and fails before it appends to an existing output, goes unnoticed. A `kill` or `grep` in a
+script file, and `>(grep ... > out/x)`, still need `wait $! || true` or `|| true`.

@@ -1,0 +1,12 @@
+# `memory` killed a task for pages that it mapped twice, and missed another
+
+Both were found by a tester, which is a model. The tests are in `tests/integration/test_memory_measurement.py`.
+
+| Case | Cause | Fix |
+|---|---|---|
+| 100 MiB, mapped three times, exceeded 200 MB | The proportional size was read only for several processes | It is also read if there is shared memory |
+| 400 MiB passed a limit of 100 MB after the main thread's `pthread_exit` | `/proc/PID` then shows no memory | A live thread is read |
+
+The lists of open files and of mappings had the second mistake too, which hid such a writer from `handoff put` and from the disk meter.
+
+**Cost.** The slower measurement, within its share of CPU time, for a single process with shared memory.
