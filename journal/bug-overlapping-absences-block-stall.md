@@ -9,5 +9,10 @@
 - **Tests:** `test_job_mirrors_while_a_worker_is_absent`,
   `test_overlapping_absences_delay_a_stall_for_one_absence_timeout`,
   `test_result_that_no_task_reads_does_not_wait_for_an_absent_worker`.
-- **Cost:** Failures for space or for a missing input still wait for every absence, because the last absent worker may
-  be the one that helps.
+- **Second fix:** Failures still waited for every absence. A missing input now waits only for workers that were last
+  heard before it went missing: any other has shown that it lacks the object. A failure for space waits for two absence
+  timeouts in all, and beyond that only for a disk that is larger than all present ones.
+  Tests: `MissingInputAwaitsOnlyTheAbsentWorkersThatMayHaveIt`,
+  `OverlappingAbsencesPostponeAFailureForSpaceForTwoAbsenceTimeouts`.
+- **Cost:** A job that needs the sum of all disks fails if some worker is away at every moment of 20 minutes. A stall
+  still takes no step unless the set of workers is unchanged for a lease.

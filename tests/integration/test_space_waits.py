@@ -67,6 +67,24 @@ def test_job_and_drain_finish_after_the_kill_deadline(start_cluster):
     assert worker.process.wait(TIMEOUT_SECONDS) == 0
 
 
+def test_worker_past_its_kill_deadline_runs_the_task_that_frees_its_files(start_cluster):
+    cluster = start_cluster(0, scheduler_arguments=SHORT_LEASE)
+    worker = cluster.start_worker(*SMALL_DISK)
+    job_id = cluster.submit(
+        [
+            make_task("large", 8192),
+            make_task("read", 0, ["large/o", "gate/flag"], "sleep 1"),
+            make_task("gate", resources={"small": 1}),
+        ]
+    )
+    cluster.wait_for_task(job_id, "large", "finished")
+    cluster.run("worker", "drain", worker.name, "--kill-after", "1ms")
+    cluster.start_worker("--disk-limit", "4MiB", "--resource", "small=1")
+    cluster.run("wait", job_id)
+    assert cluster.get_status(job_id)["attempt_count"] == 3
+    assert worker.process.wait(TIMEOUT_SECONDS) == 0
+
+
 @pytest.mark.parametrize(("stop", "resource"), [("drain", "gpu"), ("signal", "gpu"), ("signal", "old")])
 def test_drain_moves_an_output_although_the_next_task_fits_no_remaining_worker(start_cluster, stop, resource):
     cluster = start_cluster(0)

@@ -7,6 +7,16 @@
 namespace handoff {
 namespace {
 
+// Whether `worker` would be lost by now, if the silence could not be the scheduler's own fault.
+bool is_loss_overdue(const CoreView& core, const WorkerEntry& worker) {
+  return core.get_time() - worker.last_heard_at > get_loss_timeout(core.get_options().lease_us);
+}
+
+bool are_all_workers_silent(const CoreView& core) {
+  const auto is_silent = [&](WorkerIndex index) { return is_loss_overdue(core, core.get_worker(index)); };
+  return !core.get_live_workers().empty() && std::ranges::all_of(core.get_live_workers(), is_silent);
+}
+
 // Bounds the listing, the dashboard and the Prometheus series of a cluster whose workers come and go.
 constexpr size_t kMaxDepartedWorkerCount = 1000;
 
@@ -20,6 +30,8 @@ void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::J
   } else if (job.is_stopped) {
     status->add_notes(
         fmt::format("no further task starts, because max_failed_tasks={}", job.graph->get_max_failed_tasks()));
+  } else if (job.counts.open_task_count > 0 && are_all_workers_silent(core)) {
+    status->add_notes("all workers are silent; none counts as lost until one returns or another joins");
   } else if (job.counts.open_task_count > 0 && std::ranges::none_of(core.get_live_workers(), accepts_work)) {
     status->add_notes("no worker is active");
   } else if (const auto [count, task] = policy.count_unfit_tasks(job); count > 0) {
@@ -163,6 +175,7 @@ void list_workers(const CoreView& core, const Policy& policy, pb::ClientReply* r
     if (!worker->is_live() && departed_count-- > kMaxDepartedWorkerCount) continue;
     if (is_hidden(*worker)) continue;
     pb::WorkerStatus& status = *reply->add_workers() = describe_worker(*worker, policy);
+    if (worker->connection != 0 && is_loss_overdue(core, *worker)) status.set_state("disconnected");
     status.set_loss_count(worker->record.loss_count() + std::exchange(hidden_loss_counts[worker->get_name()], 0));
   }
 }

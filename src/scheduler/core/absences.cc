@@ -13,8 +13,11 @@ void record_departure(State& state, const WorkerEntry& worker, bool is_drained) 
     record.set_is_absent(is_absent);
     record.set_may_have_replicas(is_absent && has_replicas);
   });
-  state.absence_timeouts.erase(worker.index);
-  if (is_absent) state.absence_timeouts[worker.index] = get_absence_timeout(state.options);
+  state.absences.erase(worker.index);
+  // The replicas of an unreachable worker are not listed.
+  if (is_absent)
+    state.absences[worker.index] = {get_absence_timeout(state.options),
+                                    worker.is_unreachable() ? 0 : worker.last_heard_at};
 }
 
 void record_location(State& state, const WorkerEntry& worker, uint64_t location_id) {
@@ -37,16 +40,16 @@ void record_location(State& state, const WorkerEntry& worker, uint64_t location_
 void restore_absences(State& state) {
   for (const auto& worker : state.workers) {
     if (worker->record.is_absent() && !worker->is_live())
-      state.absence_timeouts[worker->index] = get_absence_timeout(state.options);
+      state.absences[worker->index] = {get_absence_timeout(state.options)};
   }
 }
 
 void expire_absences(State& state) {
   const TimeUs elapsed_us = state.was_paused() || state.live_workers.empty() ? 0 : state.now - state.last_tick_at;
-  for (auto entry = state.absence_timeouts.begin(); entry != state.absence_timeouts.end();) {
+  for (auto entry = state.absences.begin(); entry != state.absences.end();) {
     const WorkerEntry& worker = state.get_worker(entry->first);
-    entry->second -= elapsed_us;
-    if (entry->second > 0 && !worker.is_live() && !worker.record.is_replaced()) {
+    entry->second.remaining_us -= elapsed_us;
+    if (entry->second.remaining_us > 0 && !worker.is_live() && !worker.record.is_replaced()) {
       ++entry;
       continue;
     }
@@ -55,27 +58,39 @@ void expire_absences(State& state) {
       record.set_is_absent(false);
       record.set_may_have_replicas(false);
     });
-    entry = state.absence_timeouts.erase(entry);
+    entry = state.absences.erase(entry);
   }
 }
 
 std::vector<std::string> list_absent_workers(const State& state) {
   std::vector<std::string> names;
-  for (const auto& [index, timeout_us] : state.absence_timeouts) {
+  for (const auto& [index, absence] : state.absences) {
     if (!state.get_worker(index).is_live()) names.push_back(state.get_worker(index).get_name());
   }
   return names;
 }
 
 bool has_absent_worker(const State& state) {
-  return std::ranges::any_of(state.absence_timeouts,
+  return std::ranges::any_of(state.absences,
                              [&](const auto& entry) { return !state.get_worker(entry.first).is_live(); });
 }
 
-bool has_absent_holder(const State& state) {
-  return std::ranges::any_of(state.absence_timeouts, [&](const auto& entry) {
+bool has_absent_holder(const State& state) { return find_oldest_absent_inventory(state).has_value(); }
+
+std::optional<TimeUs> find_oldest_absent_inventory(const State& state) {
+  std::optional<TimeUs> time;
+  for (const auto& [index, absence] : state.absences) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (!worker.is_live() && worker.record.may_have_replicas())
+      time = std::min(time.value_or(absence.inventory_at), absence.inventory_at);
+  }
+  return time;
+}
+
+bool has_larger_absent_disk(const State& state) {
+  return std::ranges::any_of(state.absences, [&](const auto& entry) {
     const WorkerEntry& worker = state.get_worker(entry.first);
-    return !worker.is_live() && worker.record.may_have_replicas();
+    return !worker.is_live() && std::cmp_greater(worker.configured_capacity_bytes, state.admission.largest_limit_bytes);
   });
 }
 

@@ -24,5 +24,9 @@ std::vector<std::string> list_absent_workers(const State& state);
 bool has_absent_worker(const State& state);
 // Whether an absent worker may return with replicas.
 bool has_absent_holder(const State& state);
+// Returns the earliest Absence::inventory_at of those workers.
+std::optional<TimeUs> find_oldest_absent_inventory(const State& state);
+// Whether an absent worker has a higher --disk-limit than every worker that keeps replicas.
+bool has_larger_absent_disk(const State& state);
 
 }  // namespace handoff

@@ -86,7 +86,11 @@ void shut_down_worker(State& state, WorkerEntry& worker, bool keeps_replicas) {
 
 void check_drain(State& state, WorkerEntry& worker) {
   for (const Key key : worker.list_attempts()) {
-    if (!worker.attempts.at(key).is_forced || worker.is_stopping()) retract_attempt(state, worker, key);
+    const Attempt& attempt = worker.attempts.at(key);
+    const bool frees_replicas = attempt.is_forced && !worker.is_stopping();
+    // Without such an attempt, the drain and the job would wait for each other.
+    if (frees_replicas && attempt.assigned_at >= worker.drain_deadline) continue;
+    if (!frees_replicas) retract_attempt(state, worker, key);
     if (worker.drain_deadline != 0 && state.now >= worker.drain_deadline) {
       revoke_attempt(state, state.get_job(key), get_index(key));
     }
@@ -125,7 +129,7 @@ void start_drain(State& state, WorkerEntry& worker, std::optional<uint64_t> kill
     constexpr uint64_t kMaxDelayMs = uint64_t{1} << 40;  // Keeps the deadline from overflowing.
     const auto delay_ms = static_cast<int64_t>(std::min(*kill_after_ms, kMaxDelayMs));
     const TimeUs deadline = state.now + delay_ms * kMillisecond + 1;
-    if (worker.drain_deadline == 0 || deadline < worker.drain_deadline) {
+    if (worker.drain_deadline <= state.now || deadline < worker.drain_deadline) {
       worker.drain_deadline = deadline;
       update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
         record.set_drain_deadline_unix_ms(state.unix_ms + delay_ms);

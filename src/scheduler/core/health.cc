@@ -1,6 +1,7 @@
 #include "scheduler/core/health.h"
 
 #include "base/units.h"
+#include "scheduler/core/absences.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/tasks.h"
 
@@ -27,6 +28,17 @@ void exclude_worker(State& state, WorkerEntry& worker, Exclusion exclusion, Time
   state.notify_change({Change::kWorkerChanged, 0, worker.index});
 }
 
+// With `is_awaited`, the consumers of those that cannot be recomputed wait for the worker's next handshake.
+void unlist_replicas(State& state, WorkerEntry& worker, bool is_awaited) {
+  for (const Key key : worker.list_replicas()) {
+    Job& job = state.get_job(key);
+    if (is_awaited && worker.has_present_replica(key) && !job.can_recompute(get_index(key))) {
+      worker.health.unreachable_replicas.push_back(key);
+    }
+    forget_replica(state, job, get_index(key), worker);
+  }
+}
+
 // Treats the worker's replicas and attempts as lost while it stays connected, so that job ends still reach it.
 void exclude_source(State& state, WorkerEntry& worker) {
   WorkerHealth& health = worker.health;
@@ -34,14 +46,7 @@ void exclude_source(State& state, WorkerEntry& worker) {
   exclude_worker(state, worker, Exclusion::kUnreachable, get_exclusion_duration(state, health.unreachable_count),
                  fmt::format("at {} it cannot exchange data with its peers", worker.data_address));
   for (const Key key : worker.list_attempts()) revoke_attempt(state, state.get_job(key), get_index(key));
-  const bool is_trial = ++health.unreachable_count <= kMaxTrialExclusions;
-  for (const Key key : worker.list_replicas()) {
-    Job& job = state.get_job(key);
-    if (is_trial && worker.has_present_replica(key) && !job.can_recompute(get_index(key))) {
-      health.unreachable_replicas.push_back(key);
-    }
-    forget_replica(state, job, get_index(key), worker);
-  }
+  unlist_replicas(state, worker, /*is_awaited=*/++health.unreachable_count <= kMaxTrialExclusions);
 }
 
 // Cancels the worker's downloads. Its running attempts go on, and it still serves its replicas.
@@ -120,6 +125,21 @@ void suspend_worker(State& state, WorkerEntry& worker, std::string_view reason) 
 void record_disk_error(State& state, WorkerEntry& worker) {
   if (worker.health.disk_error_count++ == 0) worker.health.first_excluded_at = state.now;
   suspend_worker(state, worker, "a download failed on its disk");
+}
+
+void exclude_for_stuck_cleanup(State& state, WorkerEntry& worker) {
+  WorkerHealth& health = worker.health;
+  if (has_stuck_cleanup(worker)) {
+    if (state.now - health.first_excluded_at >= get_absence_timeout(state.options)) health.unreachable_replicas.clear();
+    return;
+  }
+  state.log_line(fmt::format("worker {} cannot finish its cleanup, and its replicas count as lost until it has",
+                             worker.get_name()));
+  health.exclusion = Exclusion::kUnreachable;
+  health.first_excluded_at = state.now;
+  health.excluded_until = INT64_MAX;
+  unlist_replicas(state, worker, /*is_awaited=*/true);
+  state.notify_change({Change::kWorkerChanged, 0, worker.index});
 }
 
 void end_exclusion(State& state, WorkerEntry& worker) {

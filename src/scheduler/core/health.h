@@ -9,6 +9,11 @@ void record_attempt_success(State& state, const Job& job, TaskIndex task, Worker
 // Gives the worker no tasks for a time that doubles until one of its attempts succeeds.
 void suspend_worker(State& state, WorkerEntry& worker, std::string_view reason);
 void end_exclusion(State& state, WorkerEntry& worker);
+// Treats the replicas of a connecting worker without attempts as lost. Call again for as long as it is not ready.
+void exclude_for_stuck_cleanup(State& state, WorkerEntry& worker);
+inline bool has_stuck_cleanup(const WorkerEntry& worker) {
+  return worker.session == SessionState::kConnecting && worker.is_unreachable();
+}
 
 // For a download that failed on the disk of its receiver.
 void record_disk_error(State& state, WorkerEntry& worker);

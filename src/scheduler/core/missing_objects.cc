@@ -38,6 +38,7 @@ void start_missing_wait(State& state, const Job& job, ObjectIndex object) {
   const std::optional<int> index = find_recorded_wait(totals, object);
   const TimeUs elapsed_us = index ? static_cast<TimeUs>(totals.missing_wait_us(*index)) : 0;
   state.jobs_with_waits.insert(job.get_id());
+  state.missing_since[job.get_key(object)] = state.now;
   state.missing_objects.try_emplace(make_key(job.get_id(), object),
                                     state.now + state.options.missing_input_timeout_us - elapsed_us);
 }
@@ -59,11 +60,13 @@ void postpone_missing_deadlines(State& state) {
 }
 
 void restart_unreachable_waits(State& state) {
+  absl::erase_if(state.missing_since, [&](const auto& entry) { return !state.missing_objects.contains(entry.first); });
   if (state.missing_objects.empty()) return;
   const TimeUs deadline = state.now + std::max<TimeUs>(state.options.missing_input_timeout_us, 1);
-  if (has_absent_holder(state)) {
-    for (auto& [key, object_deadline] : state.missing_objects) object_deadline = deadline;
-    return;
+  if (const std::optional<TimeUs> inventory_at = find_oldest_absent_inventory(state)) {
+    for (auto& [key, object_deadline] : state.missing_objects) {
+      if (state.missing_since.at(key) >= *inventory_at) object_deadline = deadline;
+    }
   }
   for (const WorkerIndex index : state.live_workers) {
     for (const Key key : state.get_worker(index).health.unreachable_replicas) {

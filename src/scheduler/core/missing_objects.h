@@ -13,8 +13,8 @@ void start_missing_wait(State& state, const Job& job, ObjectIndex object);
 void end_missing_wait(State& state, Job& job, ObjectIndex object);
 // Extends the waits by the duration of a scheduler pause. Call before the tick sets last_tick_at.
 void postpone_missing_deadlines(State& state);
-// Restarts the waits for the objects in each worker's `unreachable_replicas`, and all waits while an absent worker may
-// have replicas. Call before the deadlines are checked.
+// Restarts the waits for the objects in each worker's `unreachable_replicas`, and for those that an absent worker
+// may have. Call before the deadlines are checked.
 void restart_unreachable_waits(State& state);
 // Journals how long each wait has lasted, so that a scheduler restart does not start it anew.
 void record_missing_waits(State& state);

@@ -43,4 +43,7 @@ struct SchedulerOptions {
   PolicyFactory make_policy;
 };
 
+// The margin covers clock drift and the time that a worker needs to freeze its tasks.
+inline TimeUs get_loss_timeout(TimeUs lease_us) { return lease_us + lease_us / 5; }
+
 }  // namespace handoff

@@ -18,9 +18,6 @@
 namespace handoff {
 namespace {
 
-// The margin covers clock drift and the time that a worker needs to freeze its tasks.
-TimeUs get_loss_timeout(TimeUs lease_us) { return lease_us + lease_us / 5; }
-
 void set_session(State& state, WorkerEntry& worker, SessionState session) {
   const SessionState previous = std::exchange(worker.session, session);
   if (previous == SessionState::kLost && worker.is_live()) state.live_workers.push_back(worker.index);
@@ -35,6 +32,8 @@ void set_session(State& state, WorkerEntry& worker, SessionState session) {
     set_rerun_deferral(state, false);
     review_all_objects(state);
   }
+  state.cleanup_start_times.erase(worker.index);
+  state.fenced_workers.erase(worker.index);
   state.stall = {};  // Its search has seen other workers.
   state.notify_change({Change::kWorkerChanged, 0, worker.index});
 }
@@ -81,6 +80,12 @@ bool check_hello(State& state, ConnectionId connection, const pb::Hello& hello) 
   if (is_restarted ? worker.connection != 0 && state.is_responsive(worker)
                    : hello.sent_at_us() < worker.last_heartbeat.sent_at_us()) {
     return refuse(fmt::format("worker {} has another session for the same directory", hello.name()), false);
+  }
+  if (state.fenced_workers.contains(worker.index) && !is_restarted) {
+    if (state.now - worker.last_heard_at <= get_loss_timeout(static_cast<TimeUs>(state.cluster.lease_us())))
+      return refuse(fmt::format("worker {} did not finish its cleanup, so its lease must expire first", hello.name()),
+                    false);
+    remove_worker(state, worker, false);
   }
   // With another lock_id, nothing shows that the previous incarnation has stopped. It may have attempts, or newer
   // replicas.
@@ -278,6 +283,20 @@ void check_silence(State& state, WorkerEntry& worker) {
   }
 }
 
+// A worker that cannot delete what its Welcome omits sends heartbeats, but neither serves replicas nor reports
+// attempts.
+void check_cleanup(State& state, WorkerEntry& worker) {
+  const TimeUs started_at = state.cleanup_start_times.try_emplace(worker.index, state.now).first->second;
+  if (state.now - started_at <= std::max(6 * state.options.lease_us, kWelcomeTimeoutUs) || state.was_recently_paused())
+    return;
+  if (worker.attempts.empty()) return exclude_for_stuck_cleanup(state, worker);
+  // Only the end of its lease shows that the attempts have stopped.
+  state.log_line(fmt::format("worker {} cannot finish its cleanup, and is refused until its lease has expired",
+                             worker.get_name()));
+  disconnect_worker(state, worker);
+  state.fenced_workers.insert(worker.index);
+}
+
 }  // namespace
 
 void restore_sessions(State& state) {
@@ -376,6 +395,8 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
 
 void handle_ready(State& state, WorkerEntry& worker) {
   if (worker.session != SessionState::kConnecting) return;
+  // The next handshake lists its replicas again.
+  if (has_stuck_cleanup(worker)) return disconnect_worker(state, worker);
   set_session(state, worker, SessionState::kActive);
   worker.is_ready_pending = false;
   if (worker.record.has_long_handshake()) {
@@ -402,6 +423,7 @@ void handle_heartbeat(State& state, WorkerEntry& worker, const pb::Heartbeat& he
     worker.configured_capacity_bytes = std::max(worker.configured_capacity_bytes, worker.capacity_bytes);
     state.notify_load(worker);
   }
+  if (worker.session == SessionState::kConnecting) check_cleanup(state, worker);
 }
 
 void handle_digest_result(State& state, WorkerEntry& worker, const pb::DigestResult& result) {

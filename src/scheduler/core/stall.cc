@@ -4,6 +4,7 @@
 #include "scheduler/core/admission.h"
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
+#include "scheduler/core/health.h"
 #include "scheduler/core/replicas.h"
 #include "scheduler/core/replication.h"
 #include "scheduler/core/retention.h"
@@ -53,20 +54,24 @@ StallRules get_stall_rules(const State& state) {
   StallRules rules = {.may_overcommit = true, .may_force = true, .timeout_us = state.options.lease_us / 2};
   // A delayed task may free space, and an absent worker may return with its disk.
   bool is_stable = state.delayed_tasks.empty();
-  rules.may_fail = !has_absent_worker(state);
+  // Absences may overlap without end. So a stall waits for one absence timeout in all before jobs give up copies, and
+  // for two before one fails.
+  const TimeUs timeout_us = get_absence_timeout(state.options);
+  const TimeUs waited_us = state.absence_wait_started_at == 0 ? 0 : state.now - state.absence_wait_started_at;
+  rules.may_fail = !has_absent_worker(state) || (waited_us > 2 * timeout_us && !has_larger_absent_disk(state));
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
+    if (has_stuck_cleanup(worker)) {
+      is_stable &= state.now - worker.health.first_excluded_at >= timeout_us;
+      continue;
+    }
     if (worker.health.exclusion != Exclusion::kNone &&
         worker.health.excluded_until > state.now + 4 * state.options.lease_us) {
       is_stable = false;  // The other workers do not wait out a long exclusion.
       continue;
     }
     if (!state.is_source(worker) || worker.health.exclusion != Exclusion::kNone) return {};
-    if (worker.record.is_draining() && !state.can_pause_drain(worker)) {
-      // A drain past its --kill-after waits for space without a timeout, and its worker cannot run the job's tasks.
-      is_stable &= !worker.is_stopping();
-      rules.may_fail = false;
-    }
+    if (worker.record.is_draining() && worker.is_stopping()) is_stable = false;
     // Something else fills its file system, which may pass.
     if (worker.capacity_bytes < worker.configured_capacity_bytes) rules.timeout_us = 30 * state.options.lease_us;
   }
@@ -79,10 +84,7 @@ StallRules get_stall_rules(const State& state) {
     rules.may_force = is_stable = false;
   if (!is_stable) rules.timeout_us.reset();
   rules.mirroring_timeout_us = rules.timeout_us;
-  // Absences may overlap without end, so a stall waits for one absence timeout in all.
-  const TimeUs started_at = state.absence_wait_started_at;
-  if (has_absent_worker(state) && (started_at == 0 || state.now - started_at < get_absence_timeout(state.options)))
-    rules.timeout_us.reset();
+  if (has_absent_worker(state) && waited_us <= timeout_us) rules.timeout_us.reset();
   return rules;
 }
 
@@ -109,7 +111,7 @@ std::vector<Job*> list_stalled_jobs(State& state) {
 
 void add_candidates(State& state, const Job& job, TaskIndex task) {
   const uint64_t input_bytes = count_input_bytes(job, task);
-  std::vector<std::tuple<bool, int64_t, WorkerIndex>> order;
+  std::vector<std::tuple<bool, bool, int64_t, WorkerIndex>> order;
   const WorkerEntry* largest = nullptr;
   for (const WorkerIndex index : state.live_workers) {
     const WorkerEntry& worker = state.get_worker(index);
@@ -118,11 +120,12 @@ void add_candidates(State& state, const Job& job, TaskIndex task) {
       continue;
     }
     order.emplace_back(input_bytes + get_booked_bytes(job, task) > worker.capacity_bytes,
+                       index == job.tasks[task].failed_worker,
                        worker.used_bytes + count_absent_bytes(job, task, worker) - worker.capacity_bytes, index);
     if (largest == nullptr || worker.capacity_bytes > largest->capacity_bytes) largest = &worker;
   }
   std::ranges::sort(order);
-  for (const auto& [is_small, shortfall_bytes, index] : order | std::views::take(kMaxWorkerCount)) {
+  for (const auto& [is_small, has_failed, shortfall_bytes, index] : order | std::views::take(kMaxWorkerCount)) {
     state.stall.candidates.emplace_back(job.get_key(task), index);
   }
   if (order.size() > kMaxWorkerCount) state.stall.candidates.emplace_back(job.get_key(task), largest->index);

@@ -71,6 +71,12 @@ struct StallState {
   absl::btree_map<JobId, std::string> space_notes;  // What the jobs wait for, once a search has failed.
 };
 
+// See absences.h.
+struct Absence {
+  TimeUs remaining_us = 0;
+  TimeUs inventory_at = 0;  // The worker has no object that was already missing before this time.
+};
+
 struct State {
   SchedulerOptions options;
   TimeUs now = 0;
@@ -105,6 +111,7 @@ struct State {
   absl::btree_map<JobId, TimeUs> holder_deadlines;        // Of the jobs with Job::awaits_holders.
   absl::btree_set<std::pair<TimeUs, Key>> delayed_tasks;  // By the end of their retry_delay.
   absl::btree_map<Key, TimeUs> missing_objects;           // Lost and impossible to recompute, with the end of the wait.
+  absl::btree_map<Key, TimeUs> missing_since;             // The latest start_missing_wait for each of those.
   absl::btree_set<JobId> jobs_with_waits;                 // Their totals list such waits.
 
   std::vector<std::unique_ptr<WorkerEntry>> workers;
@@ -115,8 +122,10 @@ struct State {
   uint32_t awaited_worker_count = 0;
   // Also has the awaited workers that exited without a Hello. Their directories may prove the journal outdated.
   absl::btree_set<WorkerIndex> unreported_workers;
-  absl::btree_map<WorkerIndex, TimeUs> absence_timeouts;  // The remaining times. See absences.h.
-  uint64_t activity_count = 0;                            // Attempts, downloads with a source, and promotions.
+  absl::btree_map<WorkerIndex, Absence> absences;
+  absl::btree_map<WorkerIndex, TimeUs> cleanup_start_times;  // The first heartbeats after a Welcome, until Ready.
+  absl::btree_set<WorkerIndex> fenced_workers;               // Refused until their leases have expired.
+  uint64_t activity_count = 0;                               // Attempts, downloads with a source, and promotions.
   uint64_t next_fetch_id = 1;
   uint64_t target_choice_count = 0;
   bool is_mass_silence = false;
@@ -168,7 +177,7 @@ struct State {
   // A drain without a timeout pauses for the last resort of a stall, which then uses the worker like any other.
   bool can_pause_drain(const WorkerEntry& worker) const {
     return worker.record.is_draining() && !worker.is_stopping() && is_source(worker) &&
-           worker.health.exclusion == Exclusion::kNone && (worker.drain_deadline == 0 || now < worker.drain_deadline);
+           worker.health.exclusion == Exclusion::kNone;
   }
   bool is_drain_paused(const WorkerEntry& worker) const { return stall.is_last_resort && can_pause_drain(worker); }
   bool keeps_replicas(const WorkerEntry& worker) const { return worker.keeps_replicas() || is_drain_paused(worker); }

@@ -144,10 +144,10 @@ class SchedulerTest : public testing::Test {
   std::set<uint64_t> responsive_worker_ids_ = {1};                    // Only these send heartbeats.
   std::unique_ptr<Scheduler> scheduler_;
   std::vector<std::string> journal_;
+  std::map<uint64_t, uint64_t> session_epochs_;
 
  private:
   std::map<std::string, std::shared_ptr<const JobGraph>> graphs_;  // By submit token.
-  std::map<uint64_t, uint64_t> session_epochs_;
 };
 
 // The test issues the policy's commands.
