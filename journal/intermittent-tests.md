@@ -139,6 +139,7 @@ syncs, renames, sends and `epoll_wait` calls, and with delays of up to 0.4 s in 
 |---|---|---|---|
 | `test_python_refuses_to_run_without_exit_codes` | A repeat | With execnet 1.9, a pytest-xdist worker at times runs all its tests outside the main thread, where `signal.signal` raises | It runs the client in a subprocess |
 | `test_etcd_opens_no_network_socket…` | Forcing that | `/proc/net` shows the main thread's network namespace, and only the test's thread had entered the private one | It reads etcd's own tables |
+| `test_wait_fails_if_the_worker_restarts…` | A repeat | It killed the supervisor before SIGSTOP had stopped every thread of the worker, which then exited by itself | It waits for the stop |
 | The fixture `forked` | Reading | It killed workers that were active, but might not have saved their identity | It waits for that file |
 | `test_copy_of_a_worker_directory_does_not_replace…` | Reading | It copied a directory in which the worker was replacing that file | The same, and it skips temporary files |
 | Two tests that damage a replica | Reading | They called `stat` on the files of a sandbox that was being removed, and could select one | They select the replica by its name |

@@ -25,10 +25,11 @@ def finish_job(cluster, job_id, tmp_path):
 def crash_worker(worker):
     """Kills the supervisor too, so that nothing reports the exit."""
     process_id = worker.process.pid
+    os.kill(process_id, signal.SIGSTOP)
+    os.waitid(os.P_PID, process_id, os.WSTOPPED)  # Until then, a thread could see the supervisor's exit.
     child_ids = [
         int(word) for path in Path(f"/proc/{process_id}/task").glob("*/children") for word in path.read_text().split()
     ]
-    os.kill(process_id, signal.SIGSTOP)
     for child_id in child_ids:
         os.kill(child_id, signal.SIGKILL)
     worker.kill()
