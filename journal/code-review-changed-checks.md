@@ -68,5 +68,8 @@ No restored check failed: the simulator's unit tests pass, as do CI's seeds (3,0
 each with `--hold`, `--minimal-disks` and both). These runs had no sanitizer. Only 4 and 11 were seen to reject a planted violation.
 
 Two seeds of `--hold --minimal-disks` that had failed before the review still do: 800002585 in 8 of 12 timings, and 800005296, which has
-no fault, in 2 of 12. After a takeover, a task fails because an output with `rerun = "never"` that it needs has no copy. The cause is not
-confirmed. `PinnedScenarioTest.TakeoverOnMinimalDisksKeepsIrreplaceableInputs` is the expected failure: it reports itself as skipped, with the violations.
+no fault, in 2 of 12. After a takeover, a task fails because an output with `rerun = "never"` that it needs has no copy. That was
+[a loss](bug-rollback-input-deleted.md), and is fixed.
+
+Check 4 was later narrowed: a hang or pause of a third worker excuses nothing, and the scheduler's silence only within a lease of the drain.
+It cannot return to its old form, because a signaled worker without two peers now keeps its second copies on purpose.

@@ -173,9 +173,13 @@ def check_scans(history: History, worker: str, scans: list[Record]) -> Iterator[
 def may_lack_peers(history: History, worker: str, start: float, end: float) -> bool:
     """Returns whether fewer than two other workers may have been able to hold the copies of `worker`."""
     peers = [peer for peer in history.scans if peer != worker and history.is_healthy(peer, start, end)]
-    # Silence or a partition elsewhere can make the scheduler suspend a healthy peer, or miss its heartbeats.
+    # A partition between workers can make the scheduler suspend its healthy end.
     recent_faults = history.find_faults(start - SUSPENSION_LEASE_COUNT * history.lease, end)
-    return len(peers) < 2 or history.has_tight_disks or any(fault.kind in SILENCE_KINDS for fault in recent_faults)
+    may_be_suspended = any(fault.kind == "partition" and fault.target != SCHEDULER for fault in recent_faults)
+    # After its own silence, the scheduler hears the workers one after another.
+    scheduler_faults = history.find_faults(start - history.lease, end, SCHEDULER)
+    may_be_unheard = any(fault.kind in SILENCE_KINDS for fault in scheduler_faults)
+    return len(peers) < 2 or history.has_tight_disks or may_be_suspended or may_be_unheard
 
 
 def check_drains(history: History, worker: str, scans: list[Record]) -> Iterator[Violation]:

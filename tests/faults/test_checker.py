@@ -303,6 +303,22 @@ def test_drain_empties_the_directory(script, exit_code, jobs, other_fault, expec
 
 
 @pytest.mark.parametrize(
+    ("other_faults", "is_excused"),
+    [
+        ("partition w4 41 42", True),
+        ("pause scheduler 41 42", True),
+        ("hang w4 41 42", False),
+        ("pause w4 41 42", False),
+        ("pause scheduler 25 26\nslow w4 41 42", False),
+    ],
+)
+def test_drain_beside_two_healthy_peers_keeps_files_only_if_they_may_be_unusable(script, other_faults, is_excused):
+    script.add_fault(f"drain w1 40 50\n{other_faults}")
+    script.add_scan("w1", 49, {"1": 5}, exit_code=0)
+    assert ("failed_drain" not in script.find_violations()) == is_excused
+
+
+@pytest.mark.parametrize(
     ("previous_result", "tasks", "expected_kinds"),
     [
         ({}, "", set()),
