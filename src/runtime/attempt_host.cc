@@ -339,9 +339,10 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
 }
 
 void AttemptHost::apply_effect(const RemoveJobDirectory& effect) {
-  pool_.forget_job(effect.job);
   loop_.retry_until_success([this, job = effect.job] {
     HANDOFF_RETURN_IF_ERROR(store_.remove_job_directory(job));
+    // Any earlier, a disk scan would count the job's idle sandboxes as orphans.
+    pool_.forget_job(job);
     loop_.post_event(JobDirectoryRemoved{job});
     return absl::OkStatus();
   });
