@@ -10,5 +10,5 @@
   A drain moves what admission allows, and pauses for the last resort. Booking and reservation share
   `get_sandbox_bytes`.
 - **Tests:** `test_space_failures.py`, `TaskWaitsForTheSpaceOfAHintThatFitsTheDisk`.
-- **Cost:** A job behind one that never gets its GPU waits without end, with a note. A job that does not fit takes up to
+- **Cost:** A job behind one that never gets its GPU [can wait](bug-waiting-job-blocks-another.md) without end, with a note. A job that does not fit takes up to
   two more leases to fail. A directory is booked only once it exists.

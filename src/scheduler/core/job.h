@@ -54,6 +54,7 @@ struct Object {
 struct Component {
   uint32_t open_count = 0;          // Open tasks and undelivered results.
   uint32_t unsuccessful_count = 0;  // Tasks with TaskRow::is_unsuccessful.
+  uint32_t open_rerun_count = 0;    // Tasks with Job::may_cause_rollback.
   bool has_holds = false;
   TaskIndex first_task = kNone;  // Whose holds are not released. The others follow in Job::next_component_task.
 };
@@ -137,6 +138,13 @@ struct JobUploads {
   TimeUs last_progress_at = 0;  // A target was listed, or received bytes.
 };
 
+// What stalls have decided about a job since its last attempt started.
+struct SpaceWait {
+  TimeUs started_at = 0;               // Non-zero: then a search first found no space for it.
+  bool risks_rollback_inputs = false;  // A stall may evict the last copies that an open rerun may come to need.
+  bool yields_second_copies = false;   // To a job that fits, while this one waits for a worker or a client.
+};
+
 struct Job {
   JournaledJob journaled;                 // Only apply_record changes it.
   std::shared_ptr<const JobGraph> graph;  // Null once released.
@@ -151,6 +159,7 @@ struct Job {
   JobCounts counts;
   pb::JobTotals totals;  // Journaled with the next batch.
   DiskBooking booking;
+  SpaceWait space_wait;
   JobUploads uploads;
   std::vector<uint32_t> replica_counts;              // By worker index; grown on demand.
   absl::btree_set<ObjectIndex> collectable_results;  // Available and not delivered.
@@ -209,6 +218,12 @@ struct Job {
   }
   bool is_deferred_rerun(TaskIndex task) const {
     return defers_reruns && get_row(task).has_committed() && !get_row(task).is_stale;
+  }
+  // Whether the task is about to run again, and other bytes would reopen its committed consumers.
+  bool may_cause_rollback(TaskIndex task) const {
+    const TaskRow& row = get_row(task);
+    return is_open(row.state) && row.has_committed() &&
+           (row.is_stale || graph->get_settings(task).rerun == RerunMode::kConsistent);
   }
   bool is_throttled(TaskIndex task) const {
     const uint32_t array = graph->get_settings(task).array;

@@ -76,6 +76,7 @@ bool can_restore_object(const Job& job, ObjectIndex object) {
 bool is_retained_for_mirror(const State& state, const Job& job, ObjectIndex object) {
   if (!job.mirrors_outputs()) return false;
   const bool is_restorable = can_restore_object(job, object);
+  if (!is_restorable && may_be_rollback_input(job, object)) return true;
   absl::flat_hash_set<TaskIndex> visited_tasks;
   std::vector<TaskIndex> stack;
   const auto add_task = [&](TaskIndex task) {
@@ -134,6 +135,13 @@ bool is_pinned_for_rollback(const Job& job, ObjectIndex object) {
          job.tasks[job.graph->get_producer(object)].rollback_count > max_rollback_count;
 }
 
+bool may_be_rollback_input(const Job& job, ObjectIndex object) {
+  return std::ranges::any_of(job.graph->get_consumers(object), [&](TaskIndex consumer) {
+    return job.can_rerun(consumer) && job.get_row(consumer).state != TaskState::kFailed &&
+           job.components[job.tasks[consumer].component].open_rerun_count > 0;
+  });
+}
+
 bool is_kept_for_takeover(const Job& job, ObjectIndex object) {
   const TaskIndex producer = job.graph->get_producer(object);
   const TaskRow& row = job.get_row(producer);
@@ -184,7 +192,11 @@ bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, co
 
 bool can_release_copy(const State& state, const Job& job, ObjectIndex object) {
   if (!job.is_short_of_space) return false;
-  if (job.risks_never_outputs || !job.booking.has_never_task || state.admission.copy_count == 1) return true;
+  return job.risks_never_outputs || state.admission.copy_count == 1 || has_original(job, object);
+}
+
+bool has_original(const Job& job, ObjectIndex object) {
+  if (!job.booking.has_never_task) return true;
   // An output that derives from a deleted one may be irreplaceable too.
   return job.can_recompute(object) ? can_restore_object(job, object) : !job.is_never_output(object);
 }

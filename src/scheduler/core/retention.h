@@ -10,6 +10,9 @@ namespace handoff {
 // Whether `object` stays even without a reference. Recomputing an output of a nondeterministic task can restart the
 // rollback that needs it, without end.
 bool is_pinned_for_rollback(const Job& job, ObjectIndex object);
+// Whether an open rerun may lead to a rerun that reads `object`. Its rollback reaches the tasks that commit until then
+// too, and recomputes their deleted inputs, so any task of its component may be reopened.
+bool may_be_rollback_input(const Job& job, ObjectIndex object);
 // Whether the job has hold_on_failure, and one that takes over from it may need `object`. Such an object is not
 // garbage, but it may be evicted.
 bool is_kept_for_takeover(const Job& job, ObjectIndex object);
@@ -22,6 +25,8 @@ bool is_replica_in_use(const State& state, const Job& job, ObjectIndex object, c
 bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker);
 // Whether a stall may evict a copy of `object` that can_drop_replica protects.
 bool can_release_copy(const State& state, const Job& job, ObjectIndex object);
+// Whether `object` could be made again from input files, which the user has, and from stored objects.
+bool has_original(const Job& job, ObjectIndex object);
 // Whether the object is referenced, or cannot be recomputed and a rerun may still read it. False for the output of a
 // stale task, which can_drop_replica releases: replacing its evicted replicas would never end.
 bool needs_durable_copies(const State& state, const Job& job, ObjectIndex object);

@@ -1,6 +1,7 @@
 #include "scheduler/core/shortage.h"
 
 #include "base/units.h"
+#include "scheduler/core/absences.h"
 #include "scheduler/core/admission.h"
 #include "scheduler/core/attempts.h"
 #include "scheduler/core/booking.h"
@@ -40,15 +41,21 @@ bool is_oversized(const State& state, const Job& job, TaskIndex task) {
              std::max<uint64_t>(job.graph->get_settings(task).disk_hint_bytes, state.admission.largest_disk_bytes / 2);
 }
 
-// Whether the job's first open task is oversized and has 99% of the largest disk, so that no other job can help it.
+// Whether the job's first open task is oversized, and other jobs are unlikely to help it. With 99% of the largest disk
+// they cannot. For more, it waits that share of the absence timeout, unless the job's own collector can free space.
 bool has_outgrown_disks(const State& state, const Job& job) {
   const TaskIndex task = get_front_task(job);
+  const TimeUs started_at = job.space_wait.started_at;
+  const TimeUs waited_us = started_at == 0 || !job.collectable_results.empty() ? 0 : state.now - started_at;
+  const double min_share = 0.99 - static_cast<double>(waited_us) /
+                                      static_cast<double>(std::max<TimeUs>(get_absence_timeout(state.options), 1));
+  const double min_bytes = min_share * static_cast<double>(sum_disks(state).largest_bytes);
   return is_oversized(state, job, task) && std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
            const WorkerEntry& worker = state.get_worker(index);
            const uint64_t present_bytes = count_input_bytes(job, task) - get_sandbox_input_bytes(job, task) -
                                           count_absent_bytes(job, task, worker);
            return state.is_usable(worker) && worker.can_fit(job.get_demand(task)) &&
-                  worker.get_free_bytes() + present_bytes >= sum_disks(state).largest_bytes / 100 * 99;
+                  static_cast<double>(worker.get_free_bytes() + present_bytes) >= min_bytes;
          });
 }
 
@@ -189,6 +196,12 @@ bool risk_never_outputs(State& state, Job& job) {
   return job.risks_never_outputs = true;
 }
 
+bool risk_rollback_inputs(State& state, Job& job) {
+  if (!protects_rollback_inputs(state, job)) return false;
+  job.has_failed_search = false;
+  return job.space_wait.risks_rollback_inputs = true;
+}
+
 // A hint may be too high.
 bool undercut_hints(State& /*state*/, Job& job) {
   const TaskIndex task = get_front_task(job);
@@ -214,12 +227,51 @@ bool has_results_over(const State& state, uint64_t max_bytes) {
 
 bool has_large_results(const State& state) { return has_results_over(state, sum_disks(state).largest_bytes / 100); }
 
+uint64_t count_bytes_held_for_reruns(const Job& job) {
+  uint64_t bytes = 0;
+  for (ObjectIndex object = 0; object < job.objects.size(); ++object)
+    bytes += is_held_for_reruns(job, object) ? job.get_size(object) : 0;
+  return bytes;
+}
+
 // Leaves the shortage to a collector if that frees more than mirroring would.
 bool start_mirroring_unless_results_are_larger(State& state, Job& job) {
-  uint64_t held_bytes = 0;
-  for (ObjectIndex object = 0; object < job.objects.size(); ++object)
-    held_bytes += is_held_for_reruns(job, object) ? job.get_size(object) : 0;
-  return !(has_large_results(state) && has_results_over(state, held_bytes)) && start_mirroring(state, job);
+  return !(has_large_results(state) && has_results_over(state, count_bytes_held_for_reruns(job))) &&
+         start_mirroring(state, job);
+}
+
+bool fits_one_disk(const State& state, const Job& job) {
+  const int64_t peak_bytes =
+      std::min(estimate_single_copy_peak(job), estimate_single_copy_peak(job, /*is_whole_job=*/true));
+  return std::cmp_less_equal(peak_bytes, sum_disks(state).largest_bytes);
+}
+
+// Has a job that waits for a worker or a client free what it can without the loss of any work.
+bool yield_space(State& state, Job& job) {
+  if (state.admission.copy_count == 1 || !job.booking.has_irreplaceable_output || job.is_held()) return false;
+  uint64_t single_copy_bytes = 0;
+  bool has_spare_copy = false;
+  for (ObjectIndex object = 0; object < job.objects.size(); ++object) {
+    const Object& entry = job.objects[object];
+    if (entry.reference_count > 0 && entry.present_count == 1) single_copy_bytes += job.get_size(object);
+    has_spare_copy =
+        has_spare_copy || (entry.present_count > 1 && job.needs_two_copies(object) && has_original(job, object));
+  }
+  if (single_copy_bytes < count_bytes_held_for_reruns(job) && start_mirroring(state, job)) return true;
+  if (!has_spare_copy || std::exchange(job.space_wait.yields_second_copies, true)) return false;
+  add_job_event(state, job, "disks_full", kNone,
+                "the disks are full, so while this job waits, the second copies of its input files and of outputs that "
+                "can be recomputed yield to another job. They are restored when there is room");
+  return true;
+}
+
+// Returns whether any job that holds space outside `waiting_jobs` has yielded some to a job that fits.
+bool reclaim_space_of_other_jobs(State& state, const std::vector<Job*>& waiting_jobs) {
+  std::vector<Job*> others = state.list_live_jobs();
+  std::erase_if(others,
+                [&](Job* job) { return job->booking.held_bytes == 0 || std::ranges::count(waiting_jobs, job) > 0; });
+  const auto must_run = [&](const Job* job) { return job->collectable_results.empty() && fits_one_disk(state, *job); };
+  return !others.empty() && std::ranges::any_of(waiting_jobs, must_run) && apply_step(state, others, yield_space);
 }
 
 // Whether every job that holds space waits for more, and no collector can free any.
@@ -278,10 +330,36 @@ bool protects_never_outputs(const State& state, const Job& job) {
          state.admission.copy_count > 1 && job.bytes_stored > 0;
 }
 
-bool must_finish(const State& state, const Job& job) {
-  const int64_t peak_bytes =
-      std::min(estimate_single_copy_peak(job), estimate_single_copy_peak(job, /*is_whole_job=*/true));
-  return has_one_machine(state) || std::cmp_less_equal(peak_bytes, sum_disks(state).largest_bytes);
+bool must_finish(const State& state, const Job& job) { return has_one_machine(state) || fits_one_disk(state, job); }
+
+bool protects_rollback_inputs(const State& state, const Job& job) {
+  if (!job.is_short_of_space || job.space_wait.risks_rollback_inputs) return false;
+  return std::ranges::any_of(std::views::iota(ObjectIndex{0}, job.graph->get_object_count()), [&](ObjectIndex object) {
+    const Object& entry = job.objects[object];
+    return entry.reference_count == 0 && entry.present_count > 0 && may_be_rollback_input(job, object) &&
+           can_release_copy(state, job, object);
+  });
+}
+
+std::vector<TaskIndex> list_early_reruns(const State& state, const Job& job, size_t max_count) {
+  std::vector<TaskIndex> tasks;
+  if (!job.is_short_of_space && !job.mirrors_outputs()) return tasks;
+  std::optional<int64_t> spare_bytes;
+  for (const TaskIndex task : job.plan->task_order | std::views::drop(job.booking.front_rank)) {
+    if (!job.tasks[task].is_ready || !job.get_row(task).has_committed() ||
+        job.components[job.tasks[task].component].open_rerun_count == 0 || !fits_any_worker(state, job, task))
+      continue;
+    if (!spare_bytes) {
+      spare_bytes = state.admission.capacity_bytes - (state.admission.held_bytes - job.booking.held_bytes) -
+                    estimate_single_copy_peak(job);
+    }
+    uint64_t kept_bytes = 0;
+    for (const ObjectIndex output : job.get_outputs(task))
+      kept_bytes += job.objects[output].reference_count > 0 ? job.get_size(output) : 0;
+    if (std::cmp_less_equal(kept_bytes, *spare_bytes)) tasks.push_back(task);
+    if (tasks.size() == max_count) break;
+  }
+  return tasks;
 }
 
 bool unblock_saving_tasks(State& state) {
@@ -306,7 +384,8 @@ bool unblock_saving_tasks(State& state) {
 
 void describe_shortages(State& state) {
   state.stall.space_notes.clear();
-  for (const Job* job : list_jobs_that_wait_for_space(state)) {
+  for (Job* job : list_jobs_that_wait_for_space(state)) {
+    if (job->space_wait.started_at == 0) job->space_wait.started_at = state.now;
     const auto other_bytes = static_cast<uint64_t>(state.admission.held_bytes - job->booking.held_bytes);
     state.stall.space_notes[job->get_id()] =
         fmt::format("waiting for disk space{}{}: {}",
@@ -330,6 +409,8 @@ bool resolve_shortage(State& state, bool may_fail) {
                             apply_step(state, jobs, allow_required_evictions))) {
     return true;
   }
+  if (reclaim_space_of_other_jobs(state, jobs) || (!awaits_collector && apply_step(state, jobs, risk_rollback_inputs)))
+    return true;
 
   // Further steps need proof: a deadlock, or a job that would not fit even if it were alone.
   const auto is_hopeless = [&](const Job* job) {

@@ -18,6 +18,12 @@ bool protects_never_outputs(const State& state, const Job& job);
 // Whether the job gives those up instead of waiting for larger disks: it fits one disk, and so is promised to finish,
 // or all workers share a machine, as in a local run. Linear in the job.
 bool must_finish(const State& state, const Job& job);
+// Whether the job is short of space, and still keeps last copies that only the rollback of an open rerun may read.
+// Linear in the job.
+bool protects_rollback_inputs(const State& state, const Job& job);
+// Returns ready reruns whose outputs would leave the job the space to finish. A job that lacks space runs those ahead
+// of its order, because their end shows whether a rollback needs what it keeps for reruns. Linear in the job.
+std::vector<TaskIndex> list_early_reruns(const State& state, const Job& job, size_t max_count);
 // Whether no worker has the space for a required copy of an output of the job's first open task.
 bool is_front_save_blocked(State& state, Job& job);
 // Whether the job's first open task lacks disk space, as opposed to a larger worker or its submitter.

@@ -143,9 +143,9 @@ void list_candidates(State& state, const StallRules& rules) {
   // A forced task could take the space that such a job is about to gain by giving up its redundancy.
   state.stall.is_forcing =
       ignores_admission && std::ranges::none_of(jobs, [&](Job* job) {
-        const bool may_gain_space = has_redundancy(state, *job) ||
-                                    (job->is_short_of_space && !state.stall.is_last_resort) ||
-                                    (protects_never_outputs(state, *job) && must_finish(state, *job));
+        const bool may_gain_space =
+            has_redundancy(state, *job) || (job->is_short_of_space && !state.stall.is_last_resort) ||
+            protects_rollback_inputs(state, *job) || (protects_never_outputs(state, *job) && must_finish(state, *job));
         return may_gain_space && (is_front_admitted(state, *job) || is_front_save_blocked(state, *job));
       });
   for (Job* job : jobs | std::views::take(kMaxJobCount)) {
@@ -165,6 +165,8 @@ void list_candidates(State& state, const StallRules& rules) {
       }
       if (++count == std::min<size_t>(kMaxTaskCount, job->ready_task_count)) break;
     }
+    if (!rules.may_overcommit) continue;
+    for (const TaskIndex task : list_early_reruns(state, *job, kMaxTaskCount)) add_candidates(state, *job, task);
   }
 }
 
@@ -271,7 +273,10 @@ bool advance_candidates(State& state, const StallRules& rules) {
 
 bool has_last_resort(const State& state) {
   return std::ranges::any_of(state.live_jobs | std::views::values,
-                             [](const Job* job) { return job->is_short_of_space || job->may_undercut_hints; }) ||
+                             [](const Job* job) {
+                               return job->is_short_of_space || job->may_undercut_hints ||
+                                      job->space_wait.yields_second_copies;
+                             }) ||
          std::ranges::any_of(state.live_workers,
                              [&](WorkerIndex index) { return state.can_pause_drain(state.get_worker(index)); });
 }

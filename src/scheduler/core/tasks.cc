@@ -79,6 +79,7 @@ void update_task(State& state, Job& job, TaskIndex task, const TaskRow& row, std
     for (const ObjectIndex input : job.graph->get_inputs(task)) change_reference(state, job, input, is_open(row.state));
     change_open_count(state, job, task, is_open(row.state));
   }
+  if (previous.state == TaskState::kPending && row.state == TaskState::kAssigned) job.space_wait = {};
   if (previous.state == TaskState::kSaving) state.saving_tasks.erase(job.get_key(task));
   if (row.state == TaskState::kSaving) state.saving_tasks.insert(job.get_key(task));
   refresh_readiness(job, task);

@@ -1,6 +1,5 @@
 // The jobs, disks and faults of random seeds that have shown a bug. A change of the core gives a seed another history,
 // so each scenario runs with many timings.
-#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "simulation/hold_scenario.h"
@@ -38,18 +37,8 @@ TEST(PinnedScenarioTest, JobsWithHoldsOnMinimalDisksSurviveOneLoss) {
   for (const uint64_t seed : {700008339, 700011239, 700006014}) expect_no_violation(seed, Focus::kRedundancy, true);
 }
 
-// An open bug, and so an expected failure: after a takeover, a task needs an output with rerun=never that has no copy,
-// although at most one worker has had a fault.
 TEST(PinnedScenarioTest, TakeoverOnMinimalDisksKeepsIrreplaceableInputs) {
-  std::string violations;
-  for (const auto& [seed, timing] : {std::pair(800002585, 0), {800005296, 6}, {800005296, 8}}) {
-    Scenario scenario = generate_random_scenario(seed, Focus::kRedundancy);
-    add_held_jobs(scenario);
-    scenario.seed += timing;
-    const std::string violation = run_simulation(scenario).violation;
-    if (!violation.empty()) violations += fmt::format("\nseed={} timing={}: {}", seed, timing, violation);
-  }
-  if (!violations.empty()) GTEST_SKIP() << "Expected failure:" << violations;
+  for (const uint64_t seed : {800002585, 800005296}) expect_no_violation(seed, Focus::kRedundancy, true);
 }
 
 }  // namespace
