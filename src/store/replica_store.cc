@@ -233,8 +233,9 @@ bool ReplicaStore::awaits_restore(const ObjectId& id) const {
 absl::StatusOr<std::string> ReplicaStore::make_job_directory(JobId job) {
   std::string path = get_job_path(job);
   {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     is_job_durable_.try_emplace(job);
+    rename_ended_.wait(lock, [&] { return !removing_jobs_.contains(job); });
   }
   const bool is_new = ::mkdir(path.c_str(), kPrivateDirectoryMode) == 0;
   // A scratch cleaner may have removed the ancestors, and a task's `mkdir -p` may have recreated them with its umask.
@@ -307,6 +308,8 @@ std::string ReplicaStore::begin_download(const ObjectId& id, const FileDigest& d
 
 absl::Status ReplicaStore::finish_download(const ObjectId& id) {
   std::unique_lock lock(mutex_);
+  // The partial file may be in the directory that is being removed, and then the rename below must fail.
+  rename_ended_.wait(lock, [&] { return !removing_jobs_.contains(id.job); });
   const ReplicaName name = entries_.at(id).name;
   lock.unlock();
   HANDOFF_RETURN_IF_ERROR(rename_file(get_path({id}), get_path(name)));
@@ -427,11 +430,18 @@ absl::Status ReplicaStore::replace_file(const std::shared_ptr<SharedFile>& file,
   HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor copy, open_file(copy_path, O_RDONLY));
   HANDOFF_RETURN_IF_ERROR(sync_file(copy.get()));
   {
-    const std::lock_guard lock(mutex_);
-    const auto entry = entries_.find(id);
-    if (entry == entries_.end() || entry->second.file != file) return absl::OkStatus();
-    HANDOFF_RETURN_IF_ERROR(rename_file(copy_path, file->path));
-    entry->second.file = make_file(entry->second.name);
+    std::unique_lock lock(mutex_);
+    rename_ended_.wait(lock, [&] { return !replacing_ids_.contains(id); });
+    if (!entries_.contains(id) || entries_.at(id).file != file) return absl::OkStatus();
+    replacing_ids_.insert(id);
+    lock.unlock();
+    const absl::Status status = rename_file(copy_path, file->path);
+    lock.lock();
+    replacing_ids_.erase(id);
+    rename_ended_.notify_all();
+    HANDOFF_RETURN_IF_ERROR(status);
+    Entry& entry = entries_.at(id);
+    entry.file = make_file(entry.name);
   }
   verifier_.forget_deleted_file(file);
   return sync_directory(get_job_path(id.job));
@@ -452,7 +462,8 @@ absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
   std::shared_ptr<SharedFile> file;
   std::function<void(const ObjectId&)> handler;
   {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
+    rename_ended_.wait(lock, [&] { return !replacing_ids_.contains(id); });
     handler = deletion_handler_;
     if (const auto entry = entries_.extract(id)) {
       file = entry.mapped().file;
@@ -481,10 +492,16 @@ absl::Status ReplicaStore::delete_replica(const ObjectId& id) {
 bool ReplicaStore::remove_unknown_job(const std::string& name) {
   std::string path = jobs_directory_ + "/" + name;
   if (const std::optional<JobId> job = parse_job_name(name)) {
-    // The rename under the lock keeps the removal away from a job that starts at this moment.
-    const std::lock_guard lock(mutex_);
+    // A job that starts at this moment waits for the rename, which keeps the removal away from its files.
     const std::string stray_path = fmt::format("{}.{}", path, generate_random_hex(4));
-    if (is_job_durable_.contains(*job) || !rename_file(path, stray_path).ok()) return false;
+    std::unique_lock lock(mutex_);
+    if (is_job_durable_.contains(*job) || !removing_jobs_.insert(*job).second) return false;
+    lock.unlock();
+    const absl::Status status = rename_file(path, stray_path);
+    lock.lock();
+    removing_jobs_.erase(*job);
+    rename_ended_.notify_all();
+    if (!status.ok()) return false;
     path = stray_path;
   }
   return remove_stray_entry(path);

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <condition_variable>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -114,7 +116,11 @@ class ReplicaStore {
   const std::string jobs_directory_;
   FreeSpace free_space_{jobs_directory_};
   FileVerifier verifier_;
-  mutable std::mutex mutex_;
+  mutable std::mutex mutex_;  // The event loop takes it, so no disk call happens under it.
+  // A rename of these paths is in progress, whose precondition must hold until it returns.
+  absl::flat_hash_set<ObjectId> replacing_ids_;
+  absl::flat_hash_set<JobId> removing_jobs_;
+  std::condition_variable rename_ended_;
   absl::flat_hash_map<ObjectId, Entry> entries_;
   absl::flat_hash_map<ObjectId, ReplicaName> orphans_;
   std::map<JobId, bool> is_job_durable_;  // For each known job: whether its entry in jobs/ is synced.
