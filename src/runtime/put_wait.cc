@@ -25,12 +25,34 @@ bool is_within(const OpenFile& file, const std::string& root) {
   return file.target == root || file.target.starts_with(root + "/");
 }
 
-// `root` is a canonical path.
-WrittenFiles find_written_files(const std::vector<pid_t>& processes, const std::string& root) {
+// Returns `callers` and the processes that read their output through pipes, and so wait for them.
+ProcessSet list_waiting_processes(const std::vector<pid_t>& callers, const std::vector<pid_t>& processes) {
+  std::multimap<std::string, pid_t> readers;
+  for (pid_t process : processes) readers.emplace(read_descriptor_target(process, STDIN_FILENO), process);
+  ProcessSet waiting;
+  for (std::vector<pid_t> pending = callers; !pending.empty();) {
+    const pid_t process = pending.back();
+    pending.pop_back();
+    if (!waiting.insert(process).second) continue;
+    for (const OpenFile& file : list_open_files(process)) {
+      if (!file.target.starts_with("pipe:") || !is_open_for_writing(file)) continue;
+      for (auto [reader, end] = readers.equal_range(file.target); reader != end; ++reader)
+        pending.push_back(reader->second);
+    }
+  }
+  return waiting;
+}
+
+// `root` is a canonical path. Every process may have inherited `inherited_files`, so those count only as the stdout of
+// a process outside `waiting_processes`.
+WrittenFiles find_written_files(const std::vector<pid_t>& processes, const std::string& root,
+                                const WrittenFiles& inherited_files = {}, const ProcessSet& waiting_processes = {}) {
   WrittenFiles files;
   for (pid_t process : processes) {
     for (const OpenFile& file : list_open_files(process)) {
       if (!is_within(file, root)) continue;
+      const bool may_write = file.descriptor == STDOUT_FILENO && !waiting_processes.contains(process);
+      if (inherited_files.contains(file.target) && !may_write) continue;
       const std::optional<struct stat> status = stat_if_writable(file);
       if (status && S_ISREG(status->st_mode)) files[file.target] = process;
     }
@@ -71,7 +93,7 @@ absl::Status wait_for_writers(const std::filesystem::path& path, uint64_t backgr
   std::vector<pid_t> callers = {::getpid()};
   for (pid_t parent; (parent = read_parent(callers.back())) != 0 && is_in_own_attempt(parent);)
     callers.push_back(parent);
-  const WrittenFiles exempt_files = find_written_files(callers, root);
+  const WrittenFiles inherited_files = find_written_files(callers, root);
   const TimeUs now_us = get_time_us();
   const TimeUs timeout_us =
       compute_background_timeout(background_timeout_ms, now_us - read_start_time(callers.back()).value_or(now_us));
@@ -80,8 +102,9 @@ absl::Status wait_for_writers(const std::filesystem::path& path, uint64_t backgr
   for (TimeUs waited_us = 0;; waited_us += kSampleIntervalUs) {
     std::vector<pid_t> processes = list_all_processes();
     std::erase_if(processes, [&](pid_t process) { return process == callers.front() || !is_in_own_attempt(process); });
-    WrittenFiles files = find_written_files(processes, root);
-    std::erase_if(files, [&](const auto& entry) { return exempt_files.contains(entry.first); });
+    const WrittenFiles files =
+        find_written_files(processes, root, inherited_files,
+                           inherited_files.empty() ? ProcessSet() : list_waiting_processes(callers, processes));
     std::erase_if(processes, [&](pid_t process) { return std::ranges::count(callers, process) > 0; });
     const auto opener = std::ranges::find_if(processes, [&](pid_t process) { return may_open_later(process, root); });
     if (files.empty() && opener == processes.end()) return shortage.get_status();

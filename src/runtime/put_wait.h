@@ -8,8 +8,8 @@
 namespace handoff::worker {
 
 // Returns once no background process of the caller's attempt has a regular file at or below `path` open for writing,
-// or may be about to open it. Files that an ancestor of the caller has open are exempt. The error at the timeout names
-// the process. `background_timeout_ms` is that of the TaskSpec.
+// or may be about to open it. A file that an ancestor of the caller has open counts only as the stdout of such a
+// process. The error at the timeout names the process. `background_timeout_ms` is that of the TaskSpec.
 absl::Status wait_for_writers(const std::filesystem::path& path, uint64_t background_timeout_ms);
 
 }  // namespace handoff::worker
