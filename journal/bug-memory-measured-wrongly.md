@@ -1,11 +1,12 @@
 # `memory` killed a task for pages that it mapped twice, and missed another
 
-Both were found by a tester, which is a model. The tests are in `tests/integration/test_memory_measurement.py`.
+Testers, which are models, found these. The tests are in `tests/integration/test_memory_measurement.py`.
 
 | Case | Cause | Fix |
 |---|---|---|
 | 100 MiB, mapped three times, exceeded 200 MB | The proportional size was read only for several processes | It is also read if there is shared memory |
 | 400 MiB passed a limit of 100 MB after the main thread's `pthread_exit` | `/proc/PID` then shows no memory | A live thread is read |
+| An unprivileged worker charged nothing to a process that is not dumpable | Only root can read its proportional size | Its resident size counts |
 
 The lists of open files and of mappings had the second mistake too, which hid such a writer from `handoff put` and from the disk meter.
 

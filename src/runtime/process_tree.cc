@@ -212,7 +212,9 @@ uint64_t measure_distinct_memory(const ProcessSet& processes) {
     // After vfork(2), a child reports the whole address space of its parent as its own.
     const pid_t thread = find_live_thread(process).value_or(process);
     if (shares_memory_with_parent(thread)) continue;
-    total_bytes += parse_memory_bytes(read_text(fmt::format("/proc/{}/smaps_rollup", thread)), "\nPss_");
+    // Only root can read that of a process that is not dumpable, such as a set-group-ID program.
+    const absl::StatusOr<std::string> text = read_file(fmt::format("/proc/{}/smaps_rollup", thread));
+    total_bytes += text.ok() ? parse_memory_bytes(*text, "\nPss_") : measure_memory({process}).total_bytes;
   }
   return total_bytes;
 }

@@ -3,6 +3,7 @@
 import sys
 
 from test_background_processes import get_exit
+from test_inputs import AS_USER
 
 MAPPING_PROGRAM = """
 import mmap, os, time
@@ -41,4 +42,14 @@ def test_memory_that_one_process_maps_three_times_counts_once(start_cluster):
 
 def test_memory_counts_after_the_main_thread_has_exited(start_cluster):
     cluster = run_program(start_cluster, THREAD_PROGRAM, exit_code=1)
+    assert get_exit(cluster, "t")["outcome"] == "out_of_memory"
+
+
+def test_memory_of_an_undumpable_process_counts(start_cluster, results):
+    cluster = start_cluster(worker_count=0)
+    cluster.launchers["worker-0"] = AS_USER
+    cluster.start_worker()
+    program = "import ctypes, time; ctypes.CDLL(None).prctl(4, 0); data = b'x' * (300 << 20); time.sleep(600)"
+    task = {"name": "t", "command": f'{sys.executable} -c "{program}"; true', "memory": "200M", "retries": 0}
+    cluster.run("run", cluster.write_job([task]), "--results", results, exit_code=1)
     assert get_exit(cluster, "t")["outcome"] == "out_of_memory"
