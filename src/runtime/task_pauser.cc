@@ -176,7 +176,7 @@ bool TaskPauser::may_be_in_write(Process& process) {
 }
 
 void TaskPauser::advance_running_process(pid_t id, Process& process, bool is_overdue) {
-  process.threads = has_writable_stream(id) ? read_thread_states(id) : ThreadStates();
+  process.threads = has_writable_stream(id) || counts_device_reads(id) ? read_thread_states(id) : ThreadStates();
   if (can_stay_blocked(id, process)) {
     process.phase = Phase::kBlocked;
     process.cpu_time_us = read_cpu_time(id);
@@ -211,7 +211,9 @@ void TaskPauser::check_signaled_process(pid_t id, Process& process) {
   const auto is_stopped = [](const auto& entry) { return entry.second.activity == ThreadActivity::kStopped; };
   if (!std::ranges::all_of(threads, is_stopped)) return;
   process.phase = Phase::kStopped;
-  if (has_short_write(id, process.threads, threads)) on_short_write_(id);
+  if (has_short_write(id, process.threads, threads) || has_short_device_read(id, process.threads, threads)) {
+    on_short_write_(id);
+  }
 }
 
 }  // namespace handoff::worker

@@ -14,7 +14,8 @@ namespace handoff::worker {
 // return a short count, so a writer to a pipe or a Unix socket gets none while it makes no progress. Not thread-safe.
 class TaskPauser {
  public:
-  // `on_short_write` receives a process that had to be stopped in a write, which has then returned a short count.
+  // `on_short_write` receives a process that had to be stopped in a write or a read, which has then returned a short
+  // count.
   TaskPauser(std::function<ProcessSet()> list_processes, std::function<void(pid_t)> on_short_write)
       : list_processes_(std::move(list_processes)), on_short_write_(std::move(on_short_write)) {}
 

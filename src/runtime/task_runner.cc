@@ -128,7 +128,7 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, error)};
   if (process_exit.has_short_write) {
     event.exit.MergeFrom(
-        make_error_exit(absl::AbortedError("a pause has cut short a blocked write, which many programs ignore")));
+        make_error_exit(absl::AbortedError("a pause has cut short a write or a read, which many programs ignore")));
   } else if (!log_status.ok()) {
     event.exit.MergeFrom(make_error_exit(add_context(log_status, "cannot write a log")));
   } else if (!shortage.get_status().ok()) {

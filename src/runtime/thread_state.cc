@@ -1,6 +1,7 @@
 #include "runtime/thread_state.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/syscall.h>
@@ -8,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <optional>
 #include <sstream>
 
 #include "base/file.h"
@@ -68,31 +70,40 @@ bool is_full_pipe(const OpenFile& file) {
   return pipe.ok() && ::poll(&request, 1, 0) == 0;
 }
 
+// The arguments are named as for read(2) and write(2).
+struct SystemCall {
+  int64_t number = -1;
+  uint64_t descriptor = 0;
+  uint64_t address = 0;
+  uint64_t size_bytes = 0;
+};
+
+// Returns the call at whose end the thread has stopped, or nothing if Yama forbids this read.
+std::optional<SystemCall> read_system_call(pid_t process, pid_t thread) {
+  std::istringstream text(read_thread_file(process, thread, "syscall"));
+  SystemCall call;
+  if (!(text >> call.number)) return std::nullopt;
+  text >> std::hex >> call.descriptor >> call.address >> call.size_bytes;
+  return call;
+}
+
 // The thread is stopped, and has written `written_bytes` since just before the signal.
 bool is_short_write(pid_t process, pid_t thread, ThreadActivity earlier_activity, uint64_t written_bytes) {
   const bool was_blocked = earlier_activity == ThreadActivity::kWritingPipe ||
                            earlier_activity == ThreadActivity::kWritingSocket ||
                            earlier_activity == ThreadActivity::kAwaitingStream;
-  int64_t call_number = 0;
-  uint64_t descriptor = 0;
-  uint64_t address = 0;
-  uint64_t requested_bytes = 0;
-  // The call at whose end it has stopped. Yama may forbid this read, and writev(2) does not show its size.
-  std::istringstream call(read_thread_file(process, thread, "syscall"));
-  const bool is_call_known = static_cast<bool>(call >> call_number);
+  const std::optional<SystemCall> call = read_system_call(process, thread);
   // The bytes of these calls are not counted.
-  if (call_number == SYS_sendto || call_number == SYS_sendmsg) return was_blocked;
-  if (written_bytes == 0) return false;  // The kernel restarts a call that has written nothing.
-  if (!is_call_known || call_number == SYS_writev) {
+  if (call && (call->number == SYS_sendto || call->number == SYS_sendmsg)) return was_blocked;
+  if (written_bytes == 0) return false;       // The kernel restarts a call that has written nothing.
+  if (!call || call->number == SYS_writev) {  // writev(2) does not show its size.
     return was_blocked || std::ranges::any_of(list_open_files(process), is_full_pipe);
   }
-  if (call_number != SYS_write) return false;
-  call >> std::hex >> descriptor >> address >> requested_bytes;
-  if (requested_bytes == 0 || written_bytes % requested_bytes == 0) return false;
-  const auto number = static_cast<int>(descriptor);
-  return is_blocking_socket_or_terminal(process, number, read_descriptor_target(process, number)) ||
-         (requested_bytes > PIPE_BUF &&
-          is_writable_pipe({.link_path = fmt::format("/proc/{}/fd/{}", process, number)}));
+  if (call->number != SYS_write || call->size_bytes == 0 || written_bytes % call->size_bytes == 0) return false;
+  const auto descriptor = static_cast<int>(call->descriptor);
+  return is_blocking_socket_or_terminal(process, descriptor, read_descriptor_target(process, descriptor)) ||
+         (call->size_bytes > PIPE_BUF &&
+          is_writable_pipe({.link_path = fmt::format("/proc/{}/fd/{}", process, descriptor)}));
 }
 
 }  // namespace
@@ -100,8 +111,10 @@ bool is_short_write(pid_t process, pid_t thread, ThreadActivity earlier_activity
 ThreadStates read_thread_states(pid_t process) {
   ThreadStates states;
   for (const pid_t thread : list_threads(process)) {
+    const ThreadActivity activity = read_activity(process, thread);
+    const std::string counters = read_thread_file(process, thread, "io");
     states[thread] = {
-        read_activity(process, thread), parse_labeled_number(read_thread_file(process, thread, "io"), "\nwchar:"),
+        activity, parse_labeled_number(counters, "\nwchar:"), parse_labeled_number(counters, "rchar:"),
         parse_labeled_number(read_thread_file(process, thread, "status"), "\nvoluntary_ctxt_switches:"),
         static_cast<TimeUs>(parse_labeled_number(read_thread_file(process, thread, "schedstat"), "") / 1000)};
   }
@@ -138,6 +151,21 @@ bool has_short_write(pid_t process, const ThreadStates& before, const ThreadStat
     return later != after.end() && later->second.written_bytes >= earlier.written_bytes &&
            is_short_write(process, thread, earlier.activity, later->second.written_bytes - earlier.written_bytes);
   });
+}
+
+bool counts_device_reads(pid_t process) {
+  if (read_program_name(process) != "dd") return false;
+  const std::string input = read_descriptor_target(process, STDIN_FILENO);
+  const std::string arguments = absl::StrJoin(read_arguments(process), " ");
+  return (input == "/dev/urandom" || input == "/dev/random" || input == "/dev/zero") &&
+         absl::StrContains(arguments, " count=") && !absl::StrContains(arguments, "fullblock");
+}
+
+bool has_short_device_read(pid_t process, const ThreadStates& before, const ThreadStates& after) {
+  if (!before.contains(process) || !after.contains(process) || !counts_device_reads(process)) return false;
+  const uint64_t read_bytes = after.at(process).read_bytes - before.at(process).read_bytes;
+  const SystemCall call = read_system_call(process, process).value_or(SystemCall{.number = SYS_read});
+  return call.number == SYS_read && read_bytes > 0 && (call.size_bytes == 0 || read_bytes % call.size_bytes != 0);
 }
 
 }  // namespace handoff::worker

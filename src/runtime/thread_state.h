@@ -23,6 +23,7 @@ enum class ThreadActivity : uint8_t {
 struct ThreadState {
   ThreadActivity activity = ThreadActivity::kStopped;
   uint64_t written_bytes = 0;  // By the system calls that have returned.
+  uint64_t read_bytes = 0;     // Likewise.
   uint64_t sleep_count = 0;
   TimeUs cpu_time_us = 0;
 };
@@ -45,5 +46,11 @@ bool has_writable_stream(pid_t process);
 // Whether a signal has made a write to such a stream return a short count. `before` precedes the signal, and `after`
 // shows the process stopped.
 bool has_short_write(pid_t process, const ThreadStates& before, const ThreadStates& after);
+
+// Whether the process is a dd(1) that counts a short read from a device such as /dev/urandom as a whole block.
+bool counts_device_reads(pid_t process);
+
+// Like has_short_write, for a read of such a process.
+bool has_short_device_read(pid_t process, const ThreadStates& before, const ThreadStates& after);
 
 }  // namespace handoff::worker

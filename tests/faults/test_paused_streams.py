@@ -1,12 +1,13 @@
-"""The pause of a scheduler outage cuts short no write to a socket or a terminal in a saved attempt."""
+"""The pause of a scheduler outage cuts short no write to a stream, and no read from a device, in a saved attempt."""
 
+import contextlib
 import signal
 import sys
 from pathlib import Path
 
 import pytest
-from harness import make_wait_command, wait_until
-from test_pause_transparency import check_results, cluster, pause_tasks, resume_tasks, start_tasks
+from harness import make_wait_command, read_tree, wait_until
+from test_pause_transparency import check_results, cluster, pause_tasks, read_state, resume_tasks, start_tasks
 
 __all__ = ["cluster"]
 
@@ -56,3 +57,22 @@ def test_blocked_write_is_complete_or_repeated(cluster, tmp_path, gate, stream, 
     gate.touch()
     resume_tasks(cluster)
     check_results(cluster, job_id, str(SIZE_BYTES), task_count=1, attempt_count=attempt_count)
+
+
+def test_dd_from_a_device_is_complete_or_repeated(cluster, gate):
+    # dd spends most of its time in read(2). Each line shows whether one of its blocks was short.
+    copy = "dd if=/dev/urandom of=/dev/null bs=16M count=8 2>&1 | sed -n 1p"
+    command = f"report_start; until [ -e {gate} ]; do {copy}; done > log; {copy} >> log; sort -u log > out/x"
+    job_id, process_ids = start_tasks(cluster, f"export LC_ALL=C; {command}", task_count=2)
+    cluster.scheduler.send_signal(signal.SIGSTOP)
+
+    def is_paused_or_killed(process_id):
+        with contextlib.suppress(OSError):
+            return read_state(process_id) == "T"
+        return True
+
+    wait_until(lambda: all(map(is_paused_or_killed, process_ids)))
+    gate.touch()
+    resume_tasks(cluster)
+    cluster.run("collect", job_id, "--results", cluster.directory / "results")
+    assert set(read_tree(cluster.directory / "results").values()) == {"8+0 records in\n"}
