@@ -22,4 +22,9 @@ can fail its task for one more second after the last write.
 **What cannot be fixed.** In `fail > out/x & wait`, Bash is the parent and reaps the process. Linux gives its exit code to no other
 unprivileged process, except to a tracer or, on recent kernels, to the holder of a pidfd, which would have to be opened before each
 short-lived process ends. Even with the code, the worker could not tell this line from `fail > out/x & wait || true`; see
-[background-processes](background-processes.md). In a container with its own process ids, its first process reaps the orphans likewise.
+[background-processes](background-processes.md).
+
+A second look found no way either. The two lines make the same system calls, since `|| true` changes nothing after a `wait` that returns 0,
+so even a tracer sees no difference. `grep x > out/x & wait` is correct with the same exit code, and POSIX defines a plain `wait` as
+discarding it. Failing all of them [was tried](background-processes.md) and broke working jobs. `reaped_writer_fails_unnoticed` stays.
+Containers have [their own entry](bug-container-hides-writers.md).

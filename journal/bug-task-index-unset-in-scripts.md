@@ -11,6 +11,10 @@ over 1 MiB.
 Setting the variable without a fingerprint keeps stale results, as in 0.2.0, and a fingerprint for every task reruns a
 campaign when a row is inserted. `tests/known_bugs/documented/installed_script_lacks_task_index.py` shows that case.
 
+A second look found no fix that keeps both promises of a resume. `getenv` makes no system call, so the worker cannot learn whether a
+program has read the variable, and must either rerun every task whose index has moved or keep some that depended on it. A value that is no
+number, instead of none, would make arithmetic fail, but `seed=$HANDOFF_TASK_INDEX` would still be equal in all tasks. It was not built.
+
 **Test.** `tests/integration/test_resume_outside_changes.py`.
 
 **Cost.** A submit reads each source of `[files]` once more.

@@ -27,11 +27,6 @@ constexpr size_t kMaxProcessListBytes = 1000;
 constexpr auto kKillPrograms = std::to_array<std::string_view>({"kill", "killall", "pkill"});
 constexpr auto kGrepPrograms = std::to_array<std::string_view>({"egrep", "fgrep", "grep"});
 
-// Scripts send the other signals to the daemons that they no longer need.
-bool is_crash_signal(int signal_number) {
-  return std::set{SIGSEGV, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGXCPU, SIGXFSZ}.contains(signal_number);
-}
-
 bool has_pending_termination(pid_t process) {
   constexpr uint64_t kMask = 1 << (SIGTERM - 1) | 1 << (SIGINT - 1) | 1 << (SIGHUP - 1) | 1 << (SIGKILL - 1);
   constexpr std::string_view kLabel = "\nShdPnd:";
@@ -67,6 +62,26 @@ std::string read_background_processes(const Sandbox& sandbox) {
 bool names_kill(const pb::TaskSpec& spec) { return names_program(spec, kKillPrograms); }
 
 bool names_grep(const pb::TaskSpec& spec) { return names_program(spec, kGrepPrograms); }
+
+OrphanExit decode_wait_status(int wait_status) {
+  const int exit_code = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : 0;
+  const int signal_number = get_fatal_signal(exit_code, WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : 0);
+  return {exit_code, signal_number > 0 && signal_number < NSIG ? signal_number : 0};
+}
+
+bool is_crash_signal(int signal_number) {
+  return std::set{SIGSEGV, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGXCPU, SIGXFSZ}.contains(signal_number);
+}
+
+TaskError make_failed_orphan_error(const std::string& output, const std::string& processes, pid_t process,
+                                   const OrphanExit& exit) {
+  const bool is_signal = exit.signal_number != 0;
+  return {.message = fmt::format(
+              "{} may be incomplete: the command exited with code 0 and left {} running, and process {} then {} {}. "
+              "If that is harmless, as for `>(grep ...)` without a match, append `|| true` to its command",
+              output, processes, process, is_signal ? "was killed by signal" : "exited with code",
+              is_signal ? exit.signal_number : exit.exit_code)};
+}
 
 TaskError make_background_timeout_error(const Sandbox& sandbox, const std::string& processes) {
   const uint64_t timeout_ms = sandbox.get_spec().background_timeout_ms();
@@ -199,9 +214,8 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
 std::optional<TaskError> BackgroundWaiter::find_failed_writer() {
   std::optional<TaskError> error;
   for (const auto& [process, status] : launcher_.take_orphan_statuses(sandbox_.process)) {
-    const int exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 0;
-    const int signal_number = get_fatal_signal(exit_code, WIFSIGNALED(status) ? WTERMSIG(status) : 0);
-    const bool is_signal = signal_number > 0 && signal_number < NSIG;
+    const auto [exit_code, signal_number] = decode_wait_status(status);
+    const bool is_signal = signal_number != 0;
     if (is_signal) fatal_signals_.insert(signal_number);
     const Exemption exemption = exemptions_[process];
     exemptions_.erase(process);
@@ -213,12 +227,9 @@ std::optional<TaskError> BackgroundWaiter::find_failed_writer() {
     const bool may_be_intended = is_signal && (signal_number == SIGKILL ? read_oom_kill_count() == oom_kill_count_
                                                                         : !is_crash_signal(signal_number));
     if (may_be_intended && !unfinished_output_ && !has_pending_reader_) continue;
-    error = {.message = fmt::format(
-                 "{} may be incomplete: the command exited with code 0 and left {} running, and process {} then {} {}. "
-                 "If that is harmless, as for `>(grep ...)` without a match, append `|| true` to its command",
-                 unfinished_output_ ? "out/" + sandbox_.get_spec().output_names(*unfinished_output_) : "an output",
-                 process_names_.empty() ? "other processes" : process_names_, process,
-                 is_signal ? "was killed by signal" : "exited with code", is_signal ? signal_number : exit_code)};
+    error = make_failed_orphan_error(
+        unfinished_output_ ? "out/" + sandbox_.get_spec().output_names(*unfinished_output_) : "an output",
+        process_names_.empty() ? "other processes" : process_names_, process, {exit_code, signal_number});
   }
   return error;
 }

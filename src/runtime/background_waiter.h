@@ -32,6 +32,19 @@ struct TaskError {
 bool names_kill(const pb::TaskSpec& spec);
 bool names_grep(const pb::TaskSpec& spec);
 
+// How a process that has outlived its command has ended.
+struct OrphanExit {
+  int exit_code = 0;
+  int signal_number = 0;  // Also of the child for whose signal a shell's exit code stands.
+};
+
+OrphanExit decode_wait_status(int wait_status);
+
+// Scripts send the other signals to the daemons that they no longer need.
+bool is_crash_signal(int signal_number);
+
+TaskError make_failed_orphan_error(const std::string& output, const std::string& processes, pid_t process,
+                                   const OrphanExit& exit);
 TaskError make_background_timeout_error(const Sandbox& sandbox, const std::string& processes);
 
 // Waits for every process that the command has left, such as `>(gzip > out/x)`. Not thread-safe.

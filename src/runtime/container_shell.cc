@@ -1,17 +1,16 @@
 #include "runtime/container_shell.h"
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
 #include <string_view>
 
 #include "base/file.h"
+#include "runtime/container_orphans.h"
 #include "runtime/temporary_directory.h"
 
 namespace handoff::worker {
 namespace {
 
-constexpr auto kShellArguments = std::to_array<std::string_view>({"bash", "-euo", "pipefail", "-c"});
 constexpr int kTimeoutExitCode = 119;  // As in kWaitScript.
 
 // The scripts run in this order. A container has Bash, but not this program, and may have the working directory at
@@ -41,6 +40,7 @@ JAVA_TOOL_OPTIONS=${JAVA_TOOL_OPTIONS/"$3"/"${TMPDIR:-/tmp}"}
 // Python's close it, so a new process also counts if it has the shell's `ulimit -x`, as in process_tag.h. A scan can
 // miss the child of a process that exits meanwhile, so the wait ends after two empty scans. Counting iterations leaves
 // out the time in which the task is frozen. An exported SHELLOPTS may have set -e and -u, which the command must keep.
+// The reaper is that of container_orphans.h. It is absent if the task has no outputs.
 constexpr char kWaitScript[] = R"sh(if [[ $(readlink /proc/self/ns/pid 2>&-) == "$0" ]]; then
   [[ /proc/self/ns/mnt -ef $handoff_worker/ns/mnt && / -ef $handoff_worker/root ]] && { : > .handoff/same-mounts; } 2>&-
   exec "${@:7}"
@@ -57,6 +57,7 @@ handoff_find_processes() {
   for process in /proc/[0-9]*; do
     [[ " ${handoff_earlier[*]} " != *" $process "* && ! $process -ef /proc/self ]] || continue
     handoff_read_tag "$process" && [[ $tag == "$own_tag" ]] && read -r status < "$process/stat" || continue
+    [[ $status != *" (reaper) "* ]] || continue
     fields=(${status##*) })
     ((fields[6] & 4)) && continue  # PF_EXITING, which a zombie has too.
     words=
@@ -83,24 +84,42 @@ handoff_wait() {
   done
   return 0
 }
-{ { "${@:7}" 199>&1 >&198 198>&- && echo 0 || echo $?; } | handoff_wait "$5" "$6"; } 198>&1)sh";
+handoff_command=("${@:7}")
+{ .handoff/reaper; } 2>&- && handoff_command=(.handoff/reaper "$(type -P "$7")" "${@:7}")
+{ { "${handoff_command[@]}" 199>&1 >&198 198>&- && echo 0 || echo $?; } | handoff_wait "$5" "$6"; } 198>&1)sh";
+
+// Precedes the Bash scripts for a command of sh, whose image need not have Bash. $0 is their text.
+constexpr char kBashSearchScript[] = R"sh(command -v bash > /dev/null && exec bash -c "$0" "$@"; shift 7; exec "$@")sh";
+
+// Returns the index of the shell if `arguments` end like `bash -euo pipefail -c SCRIPT` or `sh -c SCRIPT`. Nothing is
+// inserted before any other list, because that may be the arguments of an image's entry point.
+std::optional<size_t> find_shell_index(const std::vector<const char*>& arguments) {
+  if (arguments.size() < 4) return std::nullopt;
+  size_t index = arguments.size() - 2;
+  const auto is_option = [&](std::string_view word) { return word.starts_with('-') || word == "pipefail"; };
+  if (const std::string_view last = arguments[index]; !is_option(last) || !last.ends_with('c')) return std::nullopt;
+  while (index > 1 && is_option(arguments[index])) --index;
+  const std::filesystem::path program = std::filesystem::path(arguments[index]).filename();
+  return program == "bash" || program == "sh" ? std::optional(index) : std::nullopt;
+}
 
 }  // namespace
 
 absl::Status ContainerShell::insert_shell(std::vector<const char*>* arguments) {
   const pb::TaskSpec& spec = sandbox_.get_spec();
-  if (!spec.has_wrapper() || arguments->size() <= kShellArguments.size()) return absl::OkStatus();
-  auto shell = arguments->end() - 1 - kShellArguments.size();
-  if (!std::equal(kShellArguments.begin(), kShellArguments.end(), shell)) return absl::OkStatus();
+  const std::optional<size_t> shell_index = spec.has_wrapper() ? find_shell_index(*arguments) : std::nullopt;
+  if (!shell_index) return absl::OkStatus();
+  auto shell = arguments->begin() + *shell_index;
+  const bool is_bash = std::string_view(*shell).ends_with("bash");
   // A task with outputs fails anyway if its command does not run.
-  if (sandbox_.get_declared_output_count() == 0) {
+  if (sandbox_.get_declared_output_count() == 0 && is_bash) {
     start_marker_path_ = sandbox_.get_auxiliary_directory() + "/started";
     HANDOFF_RETURN_IF_ERROR(open_file(start_marker_path_, O_WRONLY | O_CREAT | O_TRUNC, kUserFileMode).status());
   }
   std::error_code error;
   static const std::string kOwnNamespace = std::filesystem::read_symlink("/proc/self/ns/pid", error);
   const TimeUs timeout_us = spec.kills_background() ? 0 : compute_background_timeout(spec.background_timeout_ms(), 0);
-  shell_arguments_ = {"bash",
+  shell_arguments_ = {*shell,
                       "-c",
                       "handoff_worker=/proc/" + std::to_string(::getpid()) + "\n" + kStartScript +
                           kTemporaryDirectoryScript + kWaitScript,
@@ -111,6 +130,7 @@ absl::Status ContainerShell::insert_shell(std::vector<const char*>* arguments) {
                       sandbox_.short_temporary_directory,
                       std::to_string(timeout_us / kSecond + (timeout_us % kSecond != 0 ? 1 : 0)),
                       spec.background_timeout_ms() == 0 ? "1" : "0"};
+  if (!is_bash) shell_arguments_.insert(shell_arguments_.begin() + 2, kBashSearchScript);
   for (const std::string& argument : shell_arguments_) shell = arguments->insert(shell, argument.c_str()) + 1;
   return absl::OkStatus();
 }
@@ -120,7 +140,8 @@ std::optional<TaskError> ContainerShell::find_error(const ProcessExit& process_e
     const std::string processes = read_background_processes(sandbox_);
     if (!processes.empty()) return make_background_timeout_error(sandbox_, processes);
   }
-  if (process_exit.exit_code != 0 || process_exit.signal_number != 0 || start_marker_path_.empty()) return std::nullopt;
+  if (process_exit.exit_code != 0 || process_exit.signal_number != 0) return std::nullopt;
+  if (start_marker_path_.empty()) return find_failed_container_orphan(sandbox_);
   std::error_code error;
   // Only the command can have deleted the marker. In a read-only container, the shell names it on stderr instead.
   if (std::filesystem::file_size(start_marker_path_, error) != 0) return std::nullopt;

@@ -20,7 +20,8 @@ class ContainerShell {
   // Inserts the shell if `arguments` are a wrapper and a shell command. They then point into this object.
   absl::Status insert_shell(std::vector<const char*>* arguments);
 
-  // Returns an error if the shell has reached `background_timeout`, or if the wrapper has not started it.
+  // Returns an error if the shell has reached `background_timeout`, if the wrapper has not started it, or if a
+  // process in the container has failed after the command.
   std::optional<TaskError> find_error(const ProcessExit& process_exit) const;
 
  private:

@@ -10,6 +10,7 @@
 #include "base/archive.h"
 #include "base/file.h"
 #include "base/file_time.h"
+#include "runtime/container_orphans.h"
 #include "worker/context.h"
 
 namespace handoff::worker {
@@ -170,6 +171,7 @@ absl::Status build_sandbox(Sandbox& sandbox, SandboxPool& pool, InputStager& sta
   const std::string output_list = format_output_list(spec);
   HANDOFF_RETURN_IF_ERROR(claim_disk(input_list.size() + output_list.size()));
   if (spec.has_wrapper()) HANDOFF_RETURN_IF_ERROR(make_directories(sandbox.get_auxiliary_directory()));
+  HANDOFF_RETURN_IF_ERROR(install_container_reaper(sandbox, claim_disk));
   HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_input_list_path(), input_list));
   HANDOFF_RETURN_IF_ERROR(write_path_list(sandbox.get_output_list_path(), output_list));
   return stager.stage_inputs(*sandbox.assign, sandbox.inputs, sandbox.path, claim_disk, sandbox.reservation,

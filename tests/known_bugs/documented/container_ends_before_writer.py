@@ -1,4 +1,4 @@
-"""A container whose `command` is a list ends before its background writer, and the truncated result is delivered.
+"""A container whose `command` is a list without `-c` ends before its writer, and the truncated result is delivered.
 
 With --control, `command` is a string.
 
@@ -13,7 +13,9 @@ def show_bug(cluster):
     cluster.start_worker()
     wrapper = ["bwrap", "--die-with-parent", "--dev-bind", "/", "/", "--unshare-pid", "--proc", "/proc"]
     command = "echo first > out/x; (sleep 2; echo second) >> out/x &"
-    task = make_task("write", command if IS_CONTROL else ["bash", "-c", command], wrapper=wrapper)
+    script = cluster.directory / "write.sh"
+    script.write_text(command)
+    task = make_task("write", command if IS_CONTROL else ["bash", str(script)], wrapper=wrapper)
     results = run_job(cluster, [task], exit_code=None)
     if cluster.get_status(1)["state"] == "finished" and results != {"write/x": "first\nsecond\n"}:
         return f"the job finished with {results}"

@@ -1,0 +1,71 @@
+#include "runtime/container_orphans.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "base/file.h"
+#include "runtime/container_reaper/orphan_record.h"
+
+asm(".pushsection .rodata\n"
+    "handoff_reaper_begin: .incbin \"" HANDOFF_REAPER_PATH
+    "\"\n"
+    "handoff_reaper_end:\n"
+    ".popsection");
+extern "C" const char handoff_reaper_begin[], handoff_reaper_end[];
+
+namespace handoff::worker {
+namespace {
+
+// A process that the command's last `kill` has signaled ends sooner.
+constexpr int64_t kMinUnintendedSignalMs = 2000;
+// A `>(...)` that ends sooner may not have had its pipe yet when the command exited.
+constexpr int64_t kMinStartedFilterMs = 1000;
+constexpr size_t kMaxRecordCount = 1 << 16;
+
+bool needs_reaper(const Sandbox& sandbox) {
+  const pb::TaskSpec& spec = sandbox.get_spec();
+  return spec.has_wrapper() && !spec.kills_background() && sandbox.get_declared_output_count() > 0;
+}
+
+std::string get_records_path(const Sandbox& sandbox) {
+  return sandbox.get_working_directory() + "/" + kOrphanRecordsPath;
+}
+
+bool is_harmless(const OrphanRecord& record, const pb::TaskSpec& spec) {
+  const OrphanExit exit = decode_wait_status(record.wait_status);
+  if (record.feeds_unread_pipe && !record.writes_output) return true;
+  if (exit.signal_number != 0) {
+    return !is_crash_signal(exit.signal_number) && (!record.writes_output || record.delay_ms < kMinUnintendedSignalMs);
+  }
+  if (!record.is_known) return true;
+  const bool may_be_grep = names_grep(spec) && (record.reads_pipe || record.delay_ms < kMinStartedFilterMs);
+  return !record.writes_output && ((may_be_grep && exit.exit_code == 1) || (names_kill(spec) && !record.reads_pipe));
+}
+
+}  // namespace
+
+absl::Status install_container_reaper(const Sandbox& sandbox, const DiskClaim& claim_disk) {
+  if (!needs_reaper(sandbox)) return absl::OkStatus();
+  const std::string_view program(handoff_reaper_begin, handoff_reaper_end);
+  HANDOFF_RETURN_IF_ERROR(claim_disk(program.size()));
+  const std::string path = sandbox.get_auxiliary_directory() + "/reaper";
+  HANDOFF_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL, 0755));
+  HANDOFF_RETURN_IF_ERROR(add_context(write_all(file.get(), program), path));
+  return open_file(get_records_path(sandbox), O_WRONLY | O_CREAT, kUserFileMode).status();
+}
+
+std::optional<TaskError> find_failed_container_orphan(const Sandbox& sandbox) {
+  if (!needs_reaper(sandbox)) return std::nullopt;
+  const std::string bytes = read_log(get_records_path(sandbox), 0, kMaxRecordCount * sizeof(OrphanRecord));
+  for (size_t offset = 0; offset + sizeof(OrphanRecord) <= bytes.size(); offset += sizeof(OrphanRecord)) {
+    OrphanRecord record;
+    std::memcpy(&record, &bytes[offset], sizeof(record));
+    if (is_harmless(record, sandbox.get_spec())) continue;
+    return make_failed_orphan_error("an output", "processes in its container", record.process,
+                                    decode_wait_status(record.wait_status));
+  }
+  return std::nullopt;
+}
+
+}  // namespace handoff::worker

@@ -1,0 +1,269 @@
+// Runs its arguments as a command, exits with that command's code, and leaves a child subreaper that records how the
+// command's orphans end. Without arguments, it exits with 0. It runs in any container, and each sandbox gets a copy, so
+// it uses no C library. See journal/bug-container-hides-writers.md.
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstddef>
+#include <ctime>
+
+#include "runtime/container_reaper/orphan_record.h"
+
+namespace handoff::worker {
+namespace {
+
+constexpr size_t kMaxOrphanCount = 1024;
+constexpr timespec kInspectionInterval = {0, 250'000'000};
+constexpr int kMaxTreeDepth = 16;
+constexpr int kLastInspectedDescriptor = 31;
+
+// Returns -errno after an error.
+long call_kernel(long number, long first, long second, long third, long fourth) {
+#if defined(__x86_64__)
+  register long r10 asm("r10") = fourth;
+  register long r8 asm("r8") = 0;
+  asm volatile("syscall"
+               : "+a"(number)
+               : "D"(first), "S"(second), "d"(third), "r"(r10), "r"(r8)
+               : "rcx", "r11", "memory");
+  return number;
+#elif defined(__aarch64__)
+  register long x8 asm("x8") = number;
+  register long x0 asm("x0") = first;
+  register long x1 asm("x1") = second;
+  register long x2 asm("x2") = third;
+  register long x3 asm("x3") = fourth;
+  register long x4 asm("x4") = 0;
+  asm volatile("svc 0" : "+r"(x0) : "r"(x8), "r"(x1), "r"(x2), "r"(x3), "r"(x4) : "memory");
+  return x0;
+#else
+#error "call_kernel and _start exist only for x86-64 and AArch64"
+#endif
+}
+
+template <typename First = long, typename Second = long, typename Third = long, typename Fourth = long>
+long make_call(long number, First first = 0, Second second = 0, Third third = 0, Fourth fourth = 0) {
+  return call_kernel(number, (long)first, (long)second, (long)third, (long)fourth);
+}
+
+[[noreturn]] void exit_process(int exit_code) {
+  while (true) make_call(SYS_exit_group, exit_code);
+}
+
+// A null-terminated string. Text beyond its capacity is dropped.
+struct Text {
+  Text() { bytes[0] = '\0'; }
+
+  Text& append_text(const char* text) {
+    while (*text != '\0' && size < sizeof(bytes) - 1) bytes[size++] = *text++;
+    bytes[size] = '\0';
+    return *this;
+  }
+  Text& append_number(long number) {
+    if (number >= 10) append_number(number / 10);
+    const char digit[] = {static_cast<char>('0' + number % 10), '\0'};
+    return append_text(digit);
+  }
+  // `result` is that of a call that has filled `bytes`.
+  void set_size(long result) { bytes[size = result > 0 ? result : 0] = '\0'; }
+  bool has_prefix(const char* prefix) const {
+    size_t index = 0;
+    while (prefix[index] != '\0' && prefix[index] == bytes[index]) ++index;
+    return prefix[index] == '\0';
+  }
+
+  size_t size = 0;
+  char bytes[8192];
+};
+
+// Consumes the digits at `text`.
+long parse_number(const char*& text) {
+  long number = 0;
+  for (; *text >= '0' && *text <= '9'; ++text) number = 10 * number + (*text - '0');
+  return number;
+}
+
+// Returns the target in `target`, or "" if the descriptor is closed.
+void read_descriptor_target(long process, int descriptor, Text& target) {
+  Text path;
+  path.append_text("/proc/").append_number(process).append_text("/fd/").append_number(descriptor);
+  target.set_size(make_call(SYS_readlinkat, AT_FDCWD, +path.bytes, +target.bytes, sizeof(target.bytes) - 1));
+}
+
+// Returns the pipe's inode, 0 for another file, and -1 if the descriptor is closed.
+long read_pipe_inode(long process, int descriptor) {
+  Text target;
+  read_descriptor_target(process, descriptor, target);
+  const char* digits = target.bytes + sizeof("pipe:[") - 1;
+  return target.size == 0 ? -1 : target.has_prefix("pipe:[") ? parse_number(digits) : 0;
+}
+
+// Calls function(child) for each child of the process's main thread. Returns whether /proc has listed them.
+template <typename Function>
+bool visit_children(long process, const Function& function) {
+  Text text;
+  text.append_text("/proc/").append_number(process).append_text("/task/").append_number(process).append_text(
+      "/children");
+  const long file = make_call(SYS_openat, AT_FDCWD, +text.bytes, O_RDONLY);
+  if (file < 0) return false;
+  text.set_size(make_call(SYS_read, file, +text.bytes, sizeof(text.bytes) - 1));
+  make_call(SYS_close, file);
+  for (const char* next = text.bytes; next < text.bytes + text.size; ++next) function(parse_number(next));
+  return true;
+}
+
+bool has_open_output(long process, const Text& output_directory, int depth) {
+  bool result = false;
+  for (int descriptor = 1; descriptor <= kLastInspectedDescriptor; ++descriptor) {
+    Text target;
+    if (descriptor != 2) read_descriptor_target(process, descriptor, target);
+    result |= target.has_prefix(output_directory.bytes);
+  }
+  if (depth < kMaxTreeDepth) {
+    visit_children(process, [&](long child) { result |= has_open_output(child, output_directory, depth + 1); });
+  }
+  return result;
+}
+
+// The live orphans. Without /proc, there are none.
+class OrphanTable {
+ public:
+  // To be called at the command's exit.
+  void inspect_pipes() {
+    // A /proc of another PID namespace would show other processes under these ids.
+    Text name;
+    name.set_size(make_call(SYS_readlinkat, AT_FDCWD, +"/proc/self", +name.bytes, sizeof(name.bytes) - 1));
+    const long self = make_call(SYS_getpid);
+    if (const char* digits = name.bytes; parse_number(digits) != self) return;
+    has_proc_ = visit_children(self, [&](long child) {
+      Entry& entry = find_entry(child);
+      entry.stdin_pipe = read_pipe_inode(child, 0);
+      entry.stdout_pipe = read_pipe_inode(child, 1);
+    });
+    const long log_pipes[] = {read_pipe_inode(self, 1), read_pipe_inode(self, 2)};
+    for (Entry& entry : entries_) {
+      if (entry.record.process == 0) continue;
+      bool is_read = entry.stdout_pipe == log_pipes[0] || entry.stdout_pipe == log_pipes[1];
+      for (const Entry& other : entries_) is_read |= other.stdin_pipe == entry.stdout_pipe;
+      entry.record.is_known = entry.stdout_pipe >= 0;
+      entry.record.reads_pipe = entry.stdin_pipe > 0;
+      entry.record.feeds_unread_pipe = entry.stdout_pipe > 0 && !is_read;
+    }
+  }
+
+  void inspect_outputs() {
+    if (!has_proc_) return;
+    Text directory;
+    directory.set_size(make_call(SYS_getcwd, +directory.bytes, sizeof(directory.bytes)) - 1);
+    directory.append_text("/out/");
+    visit_children(make_call(SYS_getpid),
+                   [&](long child) { find_entry(child).record.writes_output |= has_open_output(child, directory, 0); });
+  }
+
+  OrphanRecord take_record(long process) {
+    Entry& entry = find_entry(process);
+    const OrphanRecord record = entry.record;
+    entry.record.process = 0;
+    return record;
+  }
+
+ private:
+  struct Entry {
+    OrphanRecord record;  // Free if its `process` is 0.
+    long stdin_pipe = 0;
+    long stdout_pipe = 0;
+  };
+
+  // Adds the entry if necessary. In a full table it replaces the last one.
+  Entry& find_entry(long process) {
+    Entry* free_entry = &entries_[kMaxOrphanCount - 1];
+    for (Entry& entry : entries_) {
+      if (entry.record.process == process) return entry;
+      if (entry.record.process == 0) free_entry = &entry;
+    }
+    *free_entry = {.record = {.process = static_cast<int32_t>(process), .is_known = has_proc_}};
+    return *free_entry;
+  }
+
+  Entry entries_[kMaxOrphanCount];
+  bool has_proc_ = false;
+};
+
+long read_time_ms() {
+  timespec time{};
+  make_call(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1000 + time.tv_nsec / 1'000'000;
+}
+
+void record_failed_orphans() {
+  const uint64_t child_signal = 1 << (SIGCHLD - 1);
+  make_call(SYS_rt_sigprocmask, SIG_BLOCK, &child_signal, nullptr, sizeof(child_signal));
+  // Those that are zombies already have ended before the command.
+  while (make_call(SYS_wait4, -1, nullptr, WNOHANG) > 0) {
+  }
+  static OrphanTable orphans;
+  orphans.inspect_pipes();
+  orphans.inspect_outputs();
+  const long start_ms = read_time_ms();
+  int status = 0;
+  for (long process; (process = make_call(SYS_wait4, -1, &status, WNOHANG)) >= 0;) {
+    if (process == 0) {
+      make_call(SYS_rt_sigtimedwait, &child_signal, nullptr, &kInspectionInterval, sizeof(child_signal));
+      orphans.inspect_outputs();
+      continue;
+    }
+    OrphanRecord record = orphans.take_record(process);
+    if (status == 0) continue;
+    record.wait_status = status;
+    record.delay_ms = read_time_ms() - start_ms;
+    const long file = make_call(SYS_openat, AT_FDCWD, +kOrphanRecordsPath, O_WRONLY | O_APPEND);
+    make_call(SYS_write, file, &record, sizeof(record));
+    make_call(SYS_close, file);
+  }
+}
+
+// Writes the command's exit code, as a shell would report it, to `result_descriptor`.
+[[noreturn]] void reap_processes(char** arguments, char** environment, int result_descriptor) {
+  make_call(SYS_prctl, PR_SET_CHILD_SUBREAPER, 1);
+  const long command = make_call(SYS_clone, SIGCHLD);
+  if (command == 0) {
+    make_call(SYS_execve, arguments[0], arguments + 1, environment);
+    exit_process(127);
+  }
+  int status = 0;
+  for (long process = 0; process != command;) {
+    process = make_call(SYS_wait4, -1, &status);
+    if (command < 0 || process < 0) exit_process(1);
+  }
+  const unsigned char exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+  make_call(SYS_write, result_descriptor, &exit_code, 1);
+  if (exit_code == 0) record_failed_orphans();
+  exit_process(0);
+}
+
+}  // namespace
+
+// The arguments are the path of the command's program, and then its argv.
+extern "C" [[noreturn]] void run_reaper(long* stack) {
+  const long argument_count = stack[0];
+  char** const arguments = reinterpret_cast<char**>(stack + 1);
+  if (argument_count < 3) exit_process(0);
+  int ends[2] = {};
+  if (make_call(SYS_pipe2, +ends, O_CLOEXEC) != 0) exit_process(1);
+  if (make_call(SYS_clone, SIGCHLD) == 0) reap_processes(arguments + 1, arguments + argument_count + 1, ends[1]);
+  make_call(SYS_close, ends[1]);
+  unsigned char exit_code = 1;  // A missing code is a failure.
+  make_call(SYS_read, ends[0], &exit_code, 1);
+  exit_process(exit_code);
+}
+
+}  // namespace handoff::worker
+
+#if defined(__x86_64__)
+asm(".text\n.globl _start\n_start: mov %rsp, %rdi\ncall run_reaper");
+#else
+asm(".text\n.globl _start\n_start: mov x0, sp\nbl run_reaper");
+#endif

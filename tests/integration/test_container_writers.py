@@ -1,0 +1,46 @@
+"""A container with its own process ids hides no writer that outlives the command."""
+
+import pytest
+from harness import read_tree
+from test_background_processes import CONTAINER, SURVIVING_CONTAINER, get_exit, make_tasks
+from test_exit_codes import AFTER_EXIT
+from test_harmless_exit_codes import HELPER, STARTED
+
+
+@pytest.mark.parametrize("wrapper", [CONTAINER, SURVIVING_CONTAINER], ids=["killing", "surviving"])
+def test_failed_writer_fails_the_attempt(start_cluster, results, wrapper):
+    commands = {
+        "crashed": f"(echo a; {AFTER_EXIT}; kill -SEGV $BASHPID) > out/x &",
+        "killed": f"(echo a; {AFTER_EXIT}; sleep 3; kill -KILL $BASHPID) > out/x &",
+        "closed-output": f"echo a > out/x; ({AFTER_EXIT}; false; echo b >> out/x) &",
+        "substituted": f"echo a > >(cat > out/x; {AFTER_EXIT}; exit 3)",
+        "killed-writer": f"{HELPER} > out/x & {STARTED}; kill $!",
+    }
+    cluster = start_cluster(worker_count=1, cpus=len(commands))
+    cluster.run("run", cluster.write_job(make_tasks(commands, wrapper=wrapper)), "--results", results, exit_code=1)
+    assert read_tree(results) == {}
+    for name in commands:
+        assert "may be incomplete" in get_exit(cluster, name)["message"], name
+
+
+def test_harmless_errors_fail_no_task(start_cluster, results):
+    commands = {
+        "killed-helper": f"{HELPER} & {STARTED}; kill $!",
+        "killed": f"(touch started; exec sleep 600) & {STARTED}; kill $!",
+        "producer": f"head -1 <(echo 1; {AFTER_EXIT}; exit 3)",
+        "grep": f"exec 2> >(touch started; grep ERROR >&2); {STARTED}; ({AFTER_EXIT}) &",
+    }
+    commands = {name: f"echo a > out/x; {command}" for name, command in commands.items()}
+    cluster = start_cluster(worker_count=1, cpus=len(commands))
+    cluster.run("run", cluster.write_job(make_tasks(commands, wrapper=CONTAINER)), "--results", results)
+    assert read_tree(results) == {f"{name}/x": "a\n" for name in commands}
+
+
+def test_container_of_a_shell_list_waits_for_its_writer(start_cluster, results):
+    script = f"echo a > out/x; ({AFTER_EXIT}; echo b >> out/x) &"
+    commands = {"bash": ["bash", "-c", script], "sh": ["/bin/sh", "-e", "-c", script]}
+    tasks = make_tasks(commands, wrapper=CONTAINER)
+    tasks += make_tasks({"without-bash": ["/bin/sh", "-c", "echo $0 > out/x"]}, wrapper=f"{CONTAINER} env PATH=/absent")
+    cluster = start_cluster(worker_count=1, cpus=len(tasks))
+    cluster.run("run", cluster.write_job(tasks), "--results", results)
+    assert read_tree(results) == {"bash/x": "a\nb\n", "sh/x": "a\nb\n", "without-bash/x": "/bin/sh\n"}
