@@ -10,3 +10,6 @@ and the three directories then formed no group.
 **Test:** `test_single_scheduler_refuses_a_member_that_has_not_fetched_the_journal`.
 
 **Cost:** A single scheduler on a former member's directory reads its journal twice at each start.
+
+**Second case:** Another tester, also a model, used a member that had only waited for the others, and so had no `group-generation`. A
+member now writes that file with 0 when it starts on an empty journal. The same test covers it, with `has_joined=False`.

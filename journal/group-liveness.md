@@ -18,7 +18,7 @@ before its first tick, and an etcd leader without a majority steps down, so that
 | A member left its generation after a timeout, which turned one fault into two | Never leave on a timeout, which leaves a wedged etcd for ever; or count only while all three are in contact and none is stalled | The second. That both others have left is proved by their statuses, without a timeout |
 | etcd elected a member with a hung disk | Let any member start a term, which fails if etcd's leader reaches only one other; or transfer etcd's leadership | The second, with the rule that already served a member that is not current |
 | The leader's disk hangs during its term | Always transfer, which would make a failover of each large submit on a slow disk; or only to a member with more contacts | The second. The two followers' syncs are a majority |
-| The scheduler thread hangs | A timeout for a turn, which would abandon a long restore on each member in turn; or no timer and no CPU time for 1.5 s | The second. Followers now parse graphs on that thread, so it never waits for the parser. An endless loop is not detected |
+| The scheduler thread hangs | A timeout for a turn, which would abandon a long restore on each member in turn; or no timer and no CPU time for 1.5 s | The second. Followers now parse graphs on that thread, so it never waits for the parser. An endless loop needed [a further rule](bug-spinning-leader.md) |
 | An election drops the pending entry, and the append waits for 5 s | End the term at each election; or only if nothing commits for 0.5 s | The second. The first was tried: etcd reports its leader before its Raft term, so some new terms ended at once |
 
 The fixed member passed 2,100 further seeds. Each rule was then removed by itself:

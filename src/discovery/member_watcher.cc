@@ -81,7 +81,7 @@ void MemberWatcher::check_connections() {
   if (is_member_missing && (options_.own_index || !get_leader()) && get_time_us() >= next_reload_us_) {
     next_reload_us_ = get_time_us() + kAccessReloadIntervalUs;
     // A member's index is its identity, so a member ignores a file that moves its own address.
-    if (Access access = reload_access(access_);
+    if (Access access = reloader_.reload(access_);
         access.is_group() &&
         (!options_.own_index || access.schedulers[*options_.own_index] == access_.schedulers[*options_.own_index])) {
       const Access previous = std::exchange(access_, std::move(access));

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "discovery/access_reloader.h"
 #include "net/access_file.h"
 #include "net/connection.h"
 #include "net/periodic_timer.h"
@@ -58,6 +59,7 @@ class MemberWatcher {
   Access access_;
   const MemberWatcherOptions options_;
   std::array<Watch, kGroupSize> watches_;
+  AccessReloader reloader_;
   TimeUs next_reload_us_ = 0;
   PeriodicTimer timer_;
 };

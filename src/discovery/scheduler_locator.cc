@@ -16,7 +16,7 @@ void SchedulerLocator::locate_scheduler(std::function<void(const Address&)> on_l
   cancel_request();
   if (get_time_us() >= next_reload_us_ && !(watcher_ && watcher_->get_leader())) {
     next_reload_us_ = get_time_us() + kAccessReloadIntervalUs;
-    access_ = reload_access(access_);
+    access_ = reloader_.reload(access_);
     for (size_t index = 0; watcher_ && index < kGroupSize; ++index) {
       const absl::Status& error = watcher_->get_error(index);
       if (absl::IsUnauthenticated(error)) log_warning("scheduler {}", get_message(error));

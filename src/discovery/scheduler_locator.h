@@ -28,6 +28,7 @@ class SchedulerLocator {
   std::function<void(const Address&)> on_located_;
   std::optional<MemberWatcher> watcher_;
   uint64_t located_term_ = 0;
+  AccessReloader reloader_;
   TimeUs next_reload_us_ = 0;
 };
 

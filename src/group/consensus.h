@@ -26,6 +26,8 @@ class Consensus {
     // Increases with each election, possibly later than is_leader changes. An election may drop the pending calls.
     uint64_t election_count = 0;
     TimeUs observed_at_us = 0;
+    // Increases while the participant downloads entries or a snapshot, but not with mere heartbeats.
+    uint64_t downloaded_bytes = 0;
     absl::Status failure;  // Not OK: the participant has stopped.
   };
 

@@ -2,9 +2,11 @@
 
 namespace handoff {
 
-CopyWriter::CopyWriter(std::unique_ptr<JournalCopy> copy, TimeUs fsync_delay_us, ProgressCallback on_progress)
+CopyWriter::CopyWriter(std::unique_ptr<JournalCopy> copy, TimeUs fsync_delay_us, std::function<void()> on_step,
+                       ProgressCallback on_progress)
     : copy_(std::move(copy)),
       fsync_delay_us_(fsync_delay_us),
+      on_step_(std::move(on_step)),
       on_progress_(std::move(on_progress)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -25,13 +27,15 @@ void CopyWriter::run(const std::stop_token& stop) {
     lock.unlock();
     const size_t command_count = commands.size();
     const uint64_t earlier_position = copy_->get_state().version.position();
-    if (const absl::Status status = copy_->apply_commands(std::move(commands)); !status.ok()) {
+    if (const absl::Status status = copy_->apply_commands(std::move(commands), on_step_); !status.ok()) {
       return on_progress_(add_context(status, "cannot write the journal"), command_count);
     }
     if (copy_->get_state().version.position() != earlier_position) {
       std::this_thread::sleep_for(std::chrono::microseconds(fsync_delay_us_));
     }
-    on_progress_(copy_->get_state(), command_count);
+    CopyState state = copy_->get_state();
+    state.free_bytes = copy_->measure_free_bytes();
+    on_progress_(std::move(state), command_count);
   }
 }
 

@@ -16,8 +16,9 @@ class CopyWriter {
   // Called on that thread after each batch. An error is final.
   using ProgressCallback = std::function<void(absl::StatusOr<CopyState> state, size_t command_count)>;
 
-  // `fsync_delay_us` is for benchmarks; see ServerOptions.
-  CopyWriter(std::unique_ptr<JournalCopy> copy, TimeUs fsync_delay_us, ProgressCallback on_progress);
+  // `fsync_delay_us` is for benchmarks; see ServerOptions. `on_step` runs on that thread after each step of a batch.
+  CopyWriter(std::unique_ptr<JournalCopy> copy, TimeUs fsync_delay_us, std::function<void()> on_step,
+             ProgressCallback on_progress);
 
   void queue_command(CopyCommand command);
 
@@ -26,6 +27,7 @@ class CopyWriter {
 
   const std::unique_ptr<JournalCopy> copy_;
   const TimeUs fsync_delay_us_;
+  const std::function<void()> on_step_;
   const ProgressCallback on_progress_;
   std::mutex mutex_;
   std::vector<CopyCommand> queue_;  // Guarded by mutex_.

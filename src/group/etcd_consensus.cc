@@ -110,6 +110,7 @@ void EtcdConsensus::poll_process() {
                                                     log.substr(log.size() - std::min(log.size(), kQuotedLogBytes))));
     return;
   }
+  state_.downloaded_bytes = tunnels_->get_downloaded_bytes();
   channel_->expire_calls();
   if (is_polling_) return;
   pad_raft_log();

@@ -57,8 +57,7 @@ absl::StatusOr<uint64_t> read_journal_position(const fs::path& journal_directory
 
 // A single scheduler would start a new cluster on the empty journal of a member that has not caught up.
 absl::Status check_member_has_fetched_journal(const fs::path& state_directory) {
-  HANDOFF_ASSIGN_OR_RETURN(const uint64_t number, load_reserved_generation(state_directory));
-  if (number == 0) return absl::OkStatus();
+  if (std::error_code error; !fs::exists(state_directory / kReservationFileName, error)) return absl::OkStatus();
   // The restore reports a journal that cannot be read, and creates one that is missing.
   const absl::StatusOr<uint64_t> position = read_journal_position(state_directory / "journal");
   if (!position.ok() || *position != 0) return absl::OkStatus();

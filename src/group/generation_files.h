@@ -26,6 +26,7 @@ absl::Status store_journal_generation(const std::filesystem::path& journal_direc
                                       const pb::JournalVersion& version);
 
 absl::StatusOr<uint64_t> load_reserved_generation(const std::filesystem::path& state_directory);
+// The file marks the directory as a member's, even with the number 0.
 absl::Status store_reserved_generation(const std::filesystem::path& state_directory, uint64_t number);
 
 // Whether a member of a group has written the journal in `state_directory`, or has yet to fetch it. A single scheduler

@@ -28,6 +28,16 @@ absl::Status link_or_copy_file(const fs::path& source, const fs::path& target) {
   return replace_file_durably(target, bytes);
 }
 
+absl::Status check_journal_is_renamable(const fs::path& directory) {
+  std::error_code error;
+  if (!is_directory(symlink_status(directory, error)) || !is_mount_point(AT_FDCWD, directory.c_str()))
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("{} is a mount point, and a member replaces it by a rename whenever it fetches the journal. Put the "
+                  "whole --state-directory on that file system",
+                  directory.string()));
+}
+
 // Reads a serialized JournalBatch up to its ClusterRecord, which is near the start. Returns 0 if it has none.
 uint64_t find_cluster_id(std::string_view batch) {
   pb::JournalRecord record;
@@ -71,6 +81,7 @@ absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& s
   if (std::error_code error; fs::exists(copy->previous_directory_, error) && !fs::exists(copy->directory_, error)) {
     HANDOFF_RETURN_IF_ERROR(rename_durably(copy->previous_directory_, copy->directory_));
   }
+  HANDOFF_RETURN_IF_ERROR(check_journal_is_renamable(copy->directory_));
   CopyState& state = copy->state_;
   const auto read_batch = [&state](std::string_view batch, auto...) {
     if (state.cluster_id == 0) state.cluster_id = find_cluster_id(batch);
@@ -85,6 +96,9 @@ absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& s
   HANDOFF_RETURN_IF_ERROR(remove_recursively(copy->replacement_directory_));
   HANDOFF_RETURN_IF_ERROR(copy->remove_previous_journal());
   state.version.set_position(copy->segment_->get_next_position() - 1);
+  if (state.version.position() == 0 && state.reserved_generation == 0) {
+    HANDOFF_RETURN_IF_ERROR(store_reserved_generation(state_directory, 0));
+  }
   // Single schedulers may have continued two copies of one journal differently.
   if (state.version.generation() == 0 && state.version.position() != 0) {
     state.version.set_generation_id(generate_random_id());
@@ -92,7 +106,8 @@ absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& s
   return copy;
 }
 
-absl::Status JournalCopy::apply_commands(std::vector<CopyCommand> commands) {
+absl::Status JournalCopy::apply_commands(std::vector<CopyCommand> commands, std::function<void()> on_step) {
+  on_step_ = std::move(on_step);
   for (CopyCommand& command : commands) {
     HANDOFF_RETURN_IF_ERROR(std::visit([this](auto& value) { return apply_command(value); }, command));
   }
@@ -101,6 +116,12 @@ absl::Status JournalCopy::apply_commands(std::vector<CopyCommand> commands) {
   state_.lacks_graphs = !damaged_graphs_.empty();
   if (!is_current_) state_.revision = 0;
   return absl::OkStatus();
+}
+
+std::optional<uint64_t> JournalCopy::measure_free_bytes() const {
+  std::error_code error;
+  const fs::space_info space = fs::space(state_directory_, error);
+  return error || space.capacity == 0 ? std::nullopt : std::optional(space.available);
 }
 
 absl::Status JournalCopy::apply_command(const JoinGeneration& command) {
@@ -128,6 +149,7 @@ absl::Status JournalCopy::apply_command(ApplyEntry& command) {
   }
   for (pb::LogOperation& operation : *command.entry.mutable_operations()) {
     HANDOFF_RETURN_IF_ERROR(apply_operation(operation));
+    on_step_();
   }
   state_.revision = command.revision;
   return absl::OkStatus();
@@ -268,6 +290,7 @@ absl::Status JournalCopy::keep_replaced_journal() {
     for (const std::string& name : names) {
       if (!is_journal_file_name(name) && !is_generation_file_name(name) && !check_graph_token(name).ok()) continue;
       HANDOFF_RETURN_IF_ERROR(link_or_copy_file(source / name, target / source.filename() / name));
+      on_step_();
     }
     HANDOFF_RETURN_IF_ERROR(sync_directory(target / source.filename()));
   }
@@ -280,6 +303,11 @@ absl::Status JournalCopy::keep_replaced_journal() {
 
 // Entries that are not part of the journal return to its directory.
 absl::Status JournalCopy::remove_previous_journal() {
+  if (std::error_code error; fs::is_symlink(previous_directory_, error)) {
+    log_warning("{} is no longer a symbolic link; its former target {} has an outdated journal, which you can remove",
+                directory_.string(), fs::read_symlink(previous_directory_, error).string());
+    return remove_recursively(previous_directory_);
+  }
   const absl::StatusOr<std::vector<std::string>> names = list_directory(previous_directory_);
   if (absl::IsNotFound(names.status())) return absl::OkStatus();
   HANDOFF_RETURN_IF_ERROR(names.status());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <future>
 #include <map>
 #include <memory>
@@ -44,11 +45,12 @@ using CopyCommand = std::variant<JoinGeneration, SkipEntries, ApplyEntry, Repair
 // Everything in it is durable.
 struct CopyState {
   pb::JournalVersion version;
-  uint64_t cluster_id = 0;           // 0: the journal is empty.
-  Revision revision = 0;             // Of the last applied entry. 0: the journal is not current.
-  uint64_t reserved_generation = 0;  // The highest number of a generation that this member has joined.
-  bool lacks_graphs = false;         // A graph awaits its repair.
-  uint64_t graph_damage_count = 0;   // Cumulative.
+  uint64_t cluster_id = 0;             // 0: the journal is empty.
+  Revision revision = 0;               // Of the last applied entry. 0: the journal is not current.
+  uint64_t reserved_generation = 0;    // The highest number of a generation that this member has joined.
+  bool lacks_graphs = false;           // A graph awaits its repair.
+  uint64_t graph_damage_count = 0;     // Cumulative.
+  std::optional<uint64_t> free_bytes;  // Of the file system. CopyWriter sets it.
 };
 
 // Applies only committed entries, so the journals of one generation are prefixes of each other and none is ever cut
@@ -60,8 +62,11 @@ class JournalCopy {
  public:
   static absl::StatusOr<std::unique_ptr<JournalCopy>> open(const std::filesystem::path& state_directory);
 
-  // The records of all `commands` share one sync.
-  absl::Status apply_commands(std::vector<CopyCommand> commands);
+  // The records of all `commands` share one sync. `on_step` runs after each step, which has at most a few syncs.
+  absl::Status apply_commands(
+      std::vector<CopyCommand> commands, std::function<void()> on_step = [] {});
+  // Returns nothing if the file system does not tell.
+  std::optional<uint64_t> measure_free_bytes() const;
   const CopyState& get_state() const { return state_; }
 
  private:
@@ -99,6 +104,7 @@ class JournalCopy {
   const std::filesystem::path replacement_directory_;
   const std::filesystem::path previous_directory_;
   GraphStore graphs_;
+  std::function<void()> on_step_;  // Of the running apply_commands.
   CopyState state_;
   pb::JournalVersion generation_version_;  // Of a journal that is current in the joined generation, without a position.
   bool is_current_ = false;

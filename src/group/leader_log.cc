@@ -34,6 +34,16 @@ void LeaderLog::add_ticket(uint64_t ticket, bool is_urgent) {
 }
 
 void LeaderLog::add_graph(const std::string& token, SharedBytes bytes, Consensus::Callback on_done) {
+  if (!graphs_.contains(token)) {
+    const uint64_t size_bytes = bytes->size();
+    const absl::Status status = check_free_space(free_space_, unsynced_graph_bytes_ + size_bytes);
+    if (!status.ok()) return on_done(status);
+    unsynced_graph_bytes_ += size_bytes;
+    on_done = [this, size_bytes, on_durable = std::move(on_done)](const absl::Status& result) {
+      unsynced_graph_bytes_ -= size_bytes;
+      on_durable(result);
+    };
+  }
   Graph& graph = graphs_[token];
   if (graph.bytes && *graph.bytes != *bytes) return on_done(make_token_conflict_error(token));
   const bool is_repeated = ++graph.reference_count > 1;

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "group/consensus.h"
+#include "group/free_space.h"
 #include "journal/graph_store.h"
 #include "journal/journal_backend.h"
 #include "protocol/group.pb.h"
@@ -34,7 +35,9 @@ class LeaderLog {
   // `ticket` is confirmed once a later entry has been committed. Tickets increase.
   void add_ticket(uint64_t ticket, bool is_urgent);
 
-  // These count references, like GraphStore. `on_done` runs once the graph is synced on a majority.
+  // These count references, like GraphStore. `on_done` runs once the graph is synced on a majority, or at once if
+  // the graph does not fit into the free space.
+  void set_free_space(const FreeSpace& free_space) { free_space_ = free_space; }
   void add_graph(const std::string& token, SharedBytes bytes, Consensus::Callback on_done);
   void release_graph(const std::string& token);
   void remove_garbage();
@@ -99,6 +102,8 @@ class LeaderLog {
   std::deque<FileChange> file_changes_;
   std::deque<SentEntry> sent_entries_;  // Those that are not durable yet.
   std::map<std::string, Graph> graphs_;
+  FreeSpace free_space_;
+  uint64_t unsynced_graph_bytes_ = 0;  // Of the new graphs that are not durable yet.
   uint64_t added_position_ = 0;
   uint64_t sent_position_ = 0;
   uint64_t added_ticket_ = 0;

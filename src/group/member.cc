@@ -19,7 +19,6 @@ constexpr TimeUs kCutOffTimeoutUs = 2 * kSecond;
 constexpr TimeUs kCompactionIntervalUs = kSecond;
 // Entries are kept for a member that has been silent for up to this long. It then needs a full checkpoint.
 constexpr TimeUs kRetentionUs = 10 * kSecond;
-constexpr TimeUs kDiskTimeoutUs = 60 * kSecond;
 
 }  // namespace
 
@@ -32,8 +31,11 @@ Member::Member(size_t index, CopyState copy, MemberHost& host, std::string etcd_
 
 void Member::handle_tick() {
   scheduler_wait_us_ += kTickIntervalUs;
-  if (pending_command_count_ > 0) copy_wait_us_ += kTickIntervalUs;
-  if (copy_wait_us_ > kDiskTimeoutUs) {
+  if (pending_command_count_ > 0) {
+    copy_wait_us_ += kTickIntervalUs;
+    copy_step_wait_us_ += kTickIntervalUs;
+  }
+  if (copy_step_wait_us_ > kDiskTimeoutUs) {
     return host_.report_failure(absl::UnavailableError(
         fmt::format("a write to the state directory has not returned for {}", format_duration(kDiskTimeoutUs))));
   }
@@ -45,6 +47,7 @@ void Member::handle_tick() {
     seek_term();
     transfer_leadership_if_unable();
     transfer_leadership_if_isolated();
+    transfer_leadership_without_contact();
     compact_log();
     advance_log();
   }
@@ -55,7 +58,7 @@ void Member::handle_copy_progress(const CopyState& copy, size_t command_count) {
   const bool has_new_damage = copy.graph_damage_count != copy_.graph_damage_count;
   copy_ = copy;
   pending_command_count_ -= command_count;
-  copy_wait_us_ = 0;
+  copy_wait_us_ = copy_step_wait_us_ = 0;
   // A checkpoint that has already started may have passed the graph.
   if (copy_.lacks_graphs && is_current() && (has_new_damage || membership_->checkpoint_request == 0)) {
     membership_->checkpoint_request = host_.generate_id();
@@ -80,6 +83,7 @@ pb::MemberStatus Member::get_status() const {
   *status.mutable_journal() = copy_.version;
   status.set_cluster_id(copy_.cluster_id);
   status.set_reserved_generation(copy_.reserved_generation);
+  if (copy_.free_bytes) status.set_free_bytes(*copy_.free_bytes);
   status.set_worker_count(worker_count_);
   status.set_etcd_release(etcd_release_);
   status.set_protocol_version(kProtocolVersion);
@@ -155,6 +159,7 @@ void Member::queue_copy_command(CopyCommand command) {
 
 void Member::advance_log() {
   if (!log_) return;
+  update_free_space();
   // The leader acknowledges only what is at least queued for its own journal, which a clean stop then completes.
   log_->handle_sync(std::min(get_majority_revision(), membership_->received_revision), host_.get_time());
   if (std::optional<std::string> entry = log_->take_entry(host_.get_time())) {
@@ -181,6 +186,16 @@ void Member::advance_log() {
     served_request = peer->checkpoint_request();
   }
   host_.report_term_progress(log_->get_progress(), log_->is_full_checkpoint_requested());
+}
+
+void Member::update_free_space() {
+  FreeSpace free_space;
+  for (size_t index = 0; index < kGroupSize; ++index) {
+    const pb::MemberStatus* peer = find_peer(index);
+    if (is_in_generation(peer) && peer->has_free_bytes()) free_space[index] = peer->free_bytes();
+  }
+  free_space[index_] = copy_.free_bytes;
+  log_->set_free_space(free_space);
 }
 
 Revision Member::get_majority_revision() const {

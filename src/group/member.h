@@ -40,6 +40,8 @@ class MemberHost {
 class Member {
  public:
   static constexpr TimeUs kTickIntervalUs = 50 * kMillisecond;
+  // The member fails if one step of its copy takes longer.
+  static constexpr TimeUs kDiskTimeoutUs = 60 * kSecond;
 
   Member(size_t index, CopyState copy, MemberHost& host, std::string etcd_release = "");
 
@@ -49,6 +51,8 @@ class Member {
   // The thread that runs the scheduler has not been blocked since the last call. It is expected at least every second.
   void handle_scheduler_progress() { scheduler_wait_us_ = 0; }
   void handle_peer_status(size_t index, const pb::MemberStatus& status);
+  // The copy has completed a step of the pending commands.
+  void handle_copy_step() { copy_step_wait_us_ = 0; }
   // The copy has applied `command_count` further commands.
   void handle_copy_progress(const CopyState& copy, size_t command_count);
   void handle_damaged_graph(std::string token);
@@ -76,7 +80,10 @@ class Member {
     Revision gap_revision = 0;       // Entries up to this one are missing. 0: none.
     uint64_t checkpoint_request = 0;
     TimeUs last_entry_at_us = 0;
-    TimeUs deadlock_us = 0;  // For how long no entry has arrived although all three members are responsive.
+    TimeUs deadlock_us = 0;  // For how long nothing has arrived although all three members are responsive.
+    uint64_t downloaded_bytes = 0;
+    TimeUs no_contact_us = 0;  // For how long the leader of the consensus has had no contact.
+    size_t blind_transfer_count = 0;
     TimeUs term_changed_at_us = 0;
     uint64_t election_count = 0;
     std::optional<TimeUs> commit_deadline_us;  // After an election, the term ends unless an entry commits by then.
@@ -115,6 +122,7 @@ class Member {
   void end_term(std::string_view reason);
   void transfer_leadership_if_unable();
   void transfer_leadership_if_isolated();
+  void transfer_leadership_without_contact();
 
   // member.cc
   bool is_current() const;
@@ -124,6 +132,7 @@ class Member {
   void queue_copy_command(CopyCommand command);
   Revision get_majority_revision() const;
   void compact_log();
+  void update_free_space();
 
   const size_t index_;
   MemberHost& host_;
@@ -131,6 +140,7 @@ class Member {
   CopyState copy_;
   size_t pending_command_count_ = 0;
   TimeUs copy_wait_us_ = 0;       // Since the last progress of the pending commands.
+  TimeUs copy_step_wait_us_ = 0;  // Since their last step.
   TimeUs scheduler_wait_us_ = 0;  // Since the last handle_scheduler_progress.
   uint64_t incarnation_;
   size_t worker_count_ = 0;

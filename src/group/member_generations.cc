@@ -231,7 +231,10 @@ void Member::check_membership() {
     are_all_responsive &= peer != nullptr && !peer->is_stalled();
     if (is_in_generation(peer) && peer->term() != 0) timeout_us = kCatchUpTimeoutUs;
   }
-  membership_->deadlock_us = are_all_responsive ? membership_->deadlock_us + kTickIntervalUs : 0;
+  // A new participant receives no entry until it has the whole database.
+  const uint64_t downloaded_bytes = membership_->consensus->get_state().downloaded_bytes;
+  const bool is_downloading = std::exchange(membership_->downloaded_bytes, downloaded_bytes) != downloaded_bytes;
+  membership_->deadlock_us = are_all_responsive && !is_downloading ? membership_->deadlock_us + kTickIntervalUs : 0;
   if (membership_->deadlock_us > timeout_us)
     leave_generation("all members are reachable, and its log does not advance");
 }

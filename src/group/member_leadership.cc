@@ -18,6 +18,8 @@ constexpr TimeUs kHungDiskTimeoutUs = kSecond;
 constexpr TimeUs kHungSchedulerTimeoutUs = 3 * kSecond / 2;
 // The members' worker counts differ for up to a second when workers start or stop.
 constexpr TimeUs kIsolationTimeoutUs = 2 * kSecond;
+// Follows the second for which a status counts as a contact.
+constexpr TimeUs kNoContactTimeoutUs = kSecond;
 
 bool can_peer_lead(const pb::MemberStatus& peer) {
   return peer.is_current() && !peer.is_stalled() && !peer.lacks_graphs();
@@ -121,6 +123,20 @@ void Member::transfer_leadership_if_isolated() {
   log_warning("transferring the leadership to member {}, which reaches worker_count={} while this one reaches {}",
               *successor + 1, worker_count_to_exceed, worker_count_);
   membership_->consensus->transfer_leadership(*successor);
+}
+
+// The consensus can keep a leader that opens no connections, but only statuses make a record durable. Nothing is known
+// about the other members, so each is tried in turn. The transfer fails if the leader is really cut off.
+void Member::transfer_leadership_without_contact() {
+  TimeUs& no_contact_us = membership_->no_contact_us;
+  const bool lacks_contact = membership_->consensus->get_state().is_leader && count_contacts() == 0;
+  no_contact_us = lacks_contact ? no_contact_us + kTickIntervalUs : 0;
+  if (no_contact_us < kNoContactTimeoutUs) return;
+  no_contact_us = 0;
+  const size_t successor = (index_ + 1 + membership_->blind_transfer_count++ % (kGroupSize - 1)) % kGroupSize;
+  log_warning("transferring the leadership to member {}, because this member receives no other member's status",
+              successor + 1);
+  membership_->consensus->transfer_leadership(successor);
 }
 
 void Member::end_term(std::string_view reason) {

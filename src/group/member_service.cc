@@ -38,11 +38,17 @@ MemberService::MemberService(MemberOptions options, EtcdProgram etcd_program, st
                {options_.index, std::bind_front(&MemberService::handle_peer_change, this)}),
       member_(new Member(options_.index, copy->get_state(), *this, etcd_program_.release)),
       tick_timer_(io_context_, Member::kTickIntervalUs, [this] { handle_tick(); }),
-      writer_(std::move(copy), options_.fsync_delay_us, [this](absl::StatusOr<CopyState> state, size_t command_count) {
-        asio::post(io_context_, [this, state = std::move(state), command_count] {
-          state.ok() ? member_->handle_copy_progress(*state, command_count) : report_failure(state.status());
-        });
-      }) {
+      writer_(
+          std::move(copy), options_.fsync_delay_us,
+          [this] {
+            has_copy_step_ = true;
+            watchdog_.report_progress();
+          },
+          [this](absl::StatusOr<CopyState> state, size_t command_count) {
+            asio::post(io_context_, [this, state = std::move(state), command_count] {
+              state.ok() ? member_->handle_copy_progress(*state, command_count) : report_failure(state.status());
+            });
+          }) {
   pthread_getcpuclockid(pthread_self(), &scheduler_cpu_clock_);
 }
 
@@ -87,8 +93,11 @@ std::vector<pb::SchedulerStatus> MemberService::list_members() const {
 }
 
 void MemberService::handle_tick() {
-  const std::pair progress(heartbeat_count_.load(), read_clock_us(scheduler_cpu_clock_));
-  if (std::exchange(scheduler_progress_, progress) != progress) member_->handle_scheduler_progress();
+  watchdog_.report_progress();
+  if (scheduler_progress_.add_sample(heartbeat_count_, read_clock_us(scheduler_cpu_clock_), is_event_loop_running_)) {
+    member_->handle_scheduler_progress();
+  }
+  if (has_copy_step_.exchange(false)) member_->handle_copy_step();
   member_->set_worker_count(publisher_.count_workers());
   member_->handle_tick();
   const TimeUs status_time_us = get_time_us();
@@ -159,13 +168,18 @@ void MemberService::handle_member_request(Connection* key, std::string_view fram
     etcd_->accept_tunnel(std::move(connection));
 }
 
-// The read blocks this member's thread, at a time when the requester's restore keeps the group from working anyway.
 void MemberService::serve_graph(std::shared_ptr<Connection> connection, const std::string& token) {
-  const absl::StatusOr<std::string> bytes = GraphStore(options_.state_directory / "graphs").load_graph(token);
-  if (!bytes.ok()) return;
   Connection* const key = connection.get();
   connection->set_callbacks({.on_closed = [this, key](const absl::Status&) { new_connections_.erase(key); }});
-  send_graph(*connection, *bytes);
+  asio::post(graph_reader_, [this, token, requester = std::weak_ptr(connection)] {
+    asio::post(io_context_,
+               [this, requester, bytes = GraphStore(options_.state_directory / "graphs").load_graph(token)] {
+                 const std::shared_ptr<Connection> live_requester = requester.lock();
+                 if (!live_requester) return;
+                 if (bytes.ok()) return send_graph(*live_requester, *bytes);
+                 new_connections_.erase(live_requester.get());
+               });
+  });
   new_connections_[key] = std::move(connection);
 }
 
@@ -213,6 +227,7 @@ void MemberService::end_term() {
 }
 
 void MemberService::report_failure(const absl::Status& cause) {
+  watchdog_.report_failure(cause);
   io_context_.stop();
   const std::lock_guard lock(mutex_);
   failure_.Update(cause);

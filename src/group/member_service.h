@@ -2,6 +2,7 @@
 #pragma once
 
 #include <asio/signal_set.hpp>
+#include <asio/thread_pool.hpp>
 #include <atomic>
 #include <map>
 #include <optional>
@@ -11,9 +12,11 @@
 #include "group/copy_writer.h"
 #include "group/etcd_consensus.h"
 #include "group/etcd_program.h"
+#include "group/exit_watchdog.h"
 #include "group/member.h"
 #include "group/status_publisher.h"
 #include "group/term.h"
+#include "group/thread_progress.h"
 #include "net/listener.h"
 
 namespace handoff {
@@ -31,7 +34,7 @@ class MemberService final : private MemberHost {
  public:
   static constexpr TimeUs kHeartbeatIntervalUs = 250 * kMillisecond;
 
-  // The caller is the scheduler's thread. It counts as hung while it neither reports a heartbeat nor uses CPU time.
+  // The caller is the scheduler's thread. It counts as hung while ThreadProgress finds no progress.
   static absl::StatusOr<std::unique_ptr<MemberService>> start(MemberOptions options);
   ~MemberService() override;
 
@@ -40,6 +43,9 @@ class MemberService final : private MemberHost {
   absl::StatusOr<std::shared_ptr<Term>> wait_for_term(const std::function<void()>& run_idle_work);
   // For the scheduler's thread, every kHeartbeatIntervalUs of a term.
   void report_heartbeat() { ++heartbeat_count_; }
+  void set_event_loop_running(bool is_running) { is_event_loop_running_ = is_running; }
+  // The process exits soon, even if a thread is blocked.
+  void report_failure(const absl::Status& cause) override;
   void report_damaged_graph(std::string token);
   // Blocks on the network. Returns the first intact copy that another member has, current or not.
   std::optional<std::string> fetch_graph_from_peers(const std::string& token) const;
@@ -68,14 +74,16 @@ class MemberService final : private MemberHost {
   void begin_term(uint64_t position) override;
   void report_term_progress(const LeaderProgress& progress, bool is_checkpoint_requested) override;
   void end_term() override;
-  void report_failure(const absl::Status& cause) override;
 
+  ExitWatchdog watchdog_{2 * Member::kDiskTimeoutUs};  // First, so that it covers the destruction of the others.
   const MemberOptions options_;
   const EtcdProgram etcd_program_;
   const TlsContext tls_;
   asio::io_context io_context_{1};
   clockid_t scheduler_cpu_clock_ = 0;
   std::atomic<uint64_t> heartbeat_count_ = 0;
+  std::atomic<bool> is_event_loop_running_ = false;
+  std::atomic<bool> has_copy_step_ = false;
 
   mutable std::mutex mutex_;    // Guards the next four members.
   std::shared_ptr<Term> term_;  // The member's thread writes it, and so reads it without the lock.
@@ -95,11 +103,12 @@ class MemberService final : private MemberHost {
   MemberWatcher watcher_;
   std::array<std::string, kGroupSize> logged_errors_;
   std::unique_ptr<Member> member_;
-  EtcdConsensus* etcd_ = nullptr;                   // Valid while member_ is in a generation.
-  std::pair<uint64_t, TimeUs> scheduler_progress_;  // heartbeat_count_ and scheduler_cpu_clock_ at the last tick.
+  EtcdConsensus* etcd_ = nullptr;  // Valid while member_ is in a generation.
+  ThreadProgress scheduler_progress_;
   bool is_log_advance_posted_ = false;
   PeriodicTimer tick_timer_;
 
+  asio::thread_pool graph_reader_{1};
   CopyWriter writer_;
   std::jthread thread_;
 };

@@ -10,13 +10,17 @@ namespace {
 constexpr size_t kReadBytes = 256 << 10;
 // A tunnel to an etcd process that has stopped reading is closed at this size. etcd connects again.
 constexpr size_t kMaxUnwrittenBytes = size_t{512} << 20;
+constexpr size_t kMinDownloadWriteBytes = 4 << 10;
 
 }  // namespace
 
 class PeerTunnels::Tunnel : public std::enable_shared_from_this<Tunnel> {
  public:
-  Tunnel(Protocol::socket socket, std::shared_ptr<Connection> connection)
-      : socket_(std::move(socket)), connection_(std::move(connection)), input_(kReadBytes) {}
+  Tunnel(Protocol::socket socket, std::shared_ptr<Connection> connection, std::shared_ptr<uint64_t> downloaded_bytes)
+      : socket_(std::move(socket)),
+        connection_(std::move(connection)),
+        downloaded_bytes_(std::move(downloaded_bytes)),
+        input_(kReadBytes) {}
 
   void start() {
     connection_->set_callbacks({.on_connected = [this] { read_socket(); },
@@ -61,7 +65,8 @@ class PeerTunnels::Tunnel : public std::enable_shared_from_this<Tunnel> {
     }
     output_.swap(next_output_);
     asio::async_write(socket_, asio::buffer(output_),
-                      [this, self = shared_from_this()](asio::error_code error, size_t) {
+                      [this, self = shared_from_this()](asio::error_code error, size_t size) {
+                        if (size >= kMinDownloadWriteBytes) *downloaded_bytes_ += size;
                         output_.clear();
                         error ? close() : write_socket();
                       });
@@ -69,6 +74,7 @@ class PeerTunnels::Tunnel : public std::enable_shared_from_this<Tunnel> {
 
   Protocol::socket socket_;
   const std::shared_ptr<Connection> connection_;
+  const std::shared_ptr<uint64_t> downloaded_bytes_;
   std::vector<char> input_;
   bool is_reading_ = false;
   std::string output_;  // Non-empty while a write is in progress.
@@ -116,7 +122,7 @@ void PeerTunnels::accept_tunnel(std::shared_ptr<Connection> connection, const st
 
 void PeerTunnels::start_tunnel(Protocol::socket socket, std::shared_ptr<Connection> connection) {
   std::erase_if(tunnels_, [](const auto& tunnel) { return !tunnel->is_open(); });
-  tunnels_.push_back(std::make_shared<Tunnel>(std::move(socket), std::move(connection)));
+  tunnels_.push_back(std::make_shared<Tunnel>(std::move(socket), std::move(connection), downloaded_bytes_));
   tunnels_.back()->start();
 }
 

@@ -26,6 +26,8 @@ class PeerTunnels {
   absl::Status listen(size_t member_index, const std::string& socket_path);
   // Forwards `connection`, whose MemberRequest has been read, to `socket_path`.
   void accept_tunnel(std::shared_ptr<Connection> connection, const std::string& socket_path);
+  // The bytes that etcd has taken from its peers, without small writes such as heartbeats. Cumulative.
+  uint64_t get_downloaded_bytes() const { return *downloaded_bytes_; }
 
  private:
   using Protocol = asio::local::stream_protocol;
@@ -39,6 +41,8 @@ class PeerTunnels {
   const PeerConnector connect_to_peer_;
   std::vector<std::shared_ptr<Protocol::acceptor>> acceptors_;
   std::vector<std::shared_ptr<Tunnel>> tunnels_;
+  const std::shared_ptr<uint64_t> downloaded_bytes_ =
+      std::make_shared<uint64_t>(0);  // A tunnel may outlive this object.
 };
 
 }  // namespace handoff

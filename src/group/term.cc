@@ -72,7 +72,9 @@ class Term::Journal final : public JournalBackend {
       log.add_graph(token, graph, finish_store);
     });
     std::unique_lock lock(term_->mutex_);
-    term_->state_changed_.wait(lock, [&] { return result->has_value() || term_->has_ended_; });
+    // After `close`, a majority that needs a checkpoint would never get it.
+    term_->state_changed_.wait(lock,
+                               [&] { return result->has_value() || term_->has_ended_ || term_->is_journal_closed_; });
     return result->value_or(make_term_ended_error());
   }
 
@@ -93,6 +95,8 @@ class Term::Journal final : public JournalBackend {
   absl::Status close() override {
     const uint64_t ticket = request_ticket(/*is_urgent=*/true);
     std::unique_lock lock(term_->mutex_);
+    term_->is_journal_closed_ = true;
+    term_->state_changed_.notify_all();
     const LeaderProgress& progress = term_->progress_;
     term_->state_changed_.wait(lock, [&] { return term_->has_ended_ || progress.confirmed_ticket >= ticket; });
     term_->state_changed_.wait_for(

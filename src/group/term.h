@@ -59,6 +59,7 @@ class Term : public std::enable_shared_from_this<Term> {
   bool is_checkpoint_requested_ = false;
   bool is_checkpoint_running_ = false;
   bool has_ended_ = false;
+  bool is_journal_closed_ = false;
   std::function<void()> notify_;
   std::condition_variable state_changed_;
 };

@@ -88,7 +88,7 @@ class LeaderSampler {
 };
 
 absl::Status run_term(const ServerOptions& options, Term& term, std::unique_ptr<GraphCache> graphs,
-                      LeaderSampler& sampler) {
+                      MemberService& service, LeaderSampler& sampler) {
   Scheduler scheduler(options.scheduler);
   HANDOFF_ASSIGN_OR_RETURN(
       GraphsByToken needed_graphs,
@@ -99,7 +99,9 @@ absl::Status run_term(const ServerOptions& options, Term& term, std::unique_ptr<
   EventLoop loop(term.get_io_context(), scheduler, open_journal, options.scheduler.lease_us, options.sync_each_record);
   term.set_connection_handler([&](std::shared_ptr<Connection> peer) { loop.add_connection(std::move(peer)); });
   sampler.set_requester(make_sample_requester(term.get_io_context(), scheduler, loop));
+  service.set_event_loop_running(true);
   const absl::Status status = loop.run();
+  service.set_event_loop_running(false);
   sampler.set_requester(nullptr);
   return status;
 }
@@ -138,12 +140,13 @@ absl::Status run_member(const ServerOptions& options, const Access& access) {
     if (!term) return absl::OkStatus();
     const PeriodicTimer heartbeat_timer(term->get_io_context(), MemberService::kHeartbeatIntervalUs,
                                         [&] { service->report_heartbeat(); });
-    const absl::Status status = run_term(options, *term, std::move(graphs), sampler);
+    const absl::Status status = run_term(options, *term, std::move(graphs), *service, sampler);
     // The end of the term fails the journal, and also a restore that reads the files while the next term changes them.
     if (term->has_ended()) continue;
     if (absl::IsFailedPrecondition(status)) {
       log_warning("to continue from another state directory, stop all members, and start it with two empty ones");
     }
+    if (!status.ok()) service->report_failure(status);
     return status;
   }
 }

@@ -12,6 +12,7 @@
 #include "server/event_loop.h"
 #include "server/group_server.h"
 #include "server/sampling.h"
+#include "server/single_announcer.h"
 #include "server/state_directory.h"
 
 namespace handoff {
@@ -28,9 +29,13 @@ absl::Status run_single_scheduler(const ServerOptions& options, const Access& ac
   GraphStore graphs(options.state_directory / "graphs");
   Scheduler scheduler(options.scheduler);
   std::optional<EventLoop> loop;
+  std::optional<SingleAnnouncer> announcer;
 
   // During the restore, peers wait in the listen backlog.
-  const auto add_connection = [&](std::shared_ptr<Connection> peer) { loop->add_connection(std::move(peer)); };
+  const auto add_connection = [&](std::shared_ptr<Connection> peer) {
+    peer->get_role() == PeerRole::kMember ? announcer->add_connection(std::move(peer))
+                                          : loop->add_connection(std::move(peer));
+  };
   HANDOFF_ASSIGN_OR_RETURN(const auto listener, Listener::listen(io_context, tls, address, add_connection));
   HANDOFF_ASSIGN_OR_RETURN(Segment segment, restore_scheduler(options.state_directory / "journal", graphs, scheduler));
   HANDOFF_RETURN_IF_ERROR(record_end_of_group(options.state_directory));
@@ -39,6 +44,7 @@ absl::Status run_single_scheduler(const ServerOptions& options, const Access& ac
     return std::make_unique<LocalJournal>(graphs, std::move(segment), journal_options, std::move(notify));
   };
   loop.emplace(io_context, scheduler, open_journal, options.scheduler.lease_us, options.sync_each_record);
+  announcer.emplace(io_context, loop->get_journal());
   HANDOFF_ASSIGN_OR_RETURN(const auto dashboard, start_dashboard({options.http_address, options.state_directory},
                                                                  make_sample_requester(io_context, scheduler, *loop)));
 

@@ -227,3 +227,14 @@ def test_random_faults_of_members_and_workers_break_no_promise(group_cluster):
     assert not (violations := check_history(history)), "\n".join(map(str, violations))
     assert history.faults and history.answers
     assert any(job.outcome["state"] == "finished" for job in history.jobs.values())
+
+
+def test_leader_that_cannot_open_connections_is_replaced(group_cluster):
+    cluster = group_cluster
+    cluster.start_scheduler()
+    leader, *followers = cluster.group.wait_for_all_members()
+    for follower in followers:
+        cluster.member_links[leader, follower].is_refusing = True
+        cluster.member_links[leader, follower].cut_connections()
+    cluster.group.wait_for_leader(excluded=leader)
+    assert cluster.submit([{"name": "task", "command": "true"}]) == 1

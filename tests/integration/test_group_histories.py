@@ -118,7 +118,8 @@ def test_member_that_has_missed_generations_keeps_no_copy(group):
     assert list_replaced_journals(group) == []
 
 
-def test_single_scheduler_refuses_a_member_that_has_not_fetched_the_journal(group):
+@pytest.mark.parametrize("has_joined", [False, True])
+def test_single_scheduler_refuses_a_member_that_has_not_fetched_the_journal(group, has_joined):
     cluster = group.cluster
     group.wait_for_all_members()
     submit_job(cluster)
@@ -129,7 +130,8 @@ def test_single_scheduler_refuses_a_member_that_has_not_fetched_the_journal(grou
     group.start_members(0)
     wait_until(lambda: group.get_states()[0] == "catching-up")
     group.kill_members(0)
-    (group.directories[0] / "group-generation").write_bytes(reservation)  # As just after it has joined.
+    if has_joined:
+        (group.directories[0] / "group-generation").write_bytes(reservation)
     group.write_access_file(cluster.access_file, group.addresses[:1])
     assert "generation=0 and journal_position=0" in run_failing_scheduler(cluster)
     start_group(group)

@@ -115,6 +115,7 @@ class ConsensusModel::Participant final : public Consensus {
     schedule_action(50 * kMillisecond, [this] {
       if (!state_.failure.ok()) return;
       state_.observed_at_us = network_.events.get_time();
+      state_.downloaded_bytes = model_.downloaded_bytes_;
       if (model_.can_commit(index_)) {
         applied_revision_ = model_.last_revision_;
         state_.is_voter = model_.seats_[index_].role == Role::kVoter;

@@ -44,6 +44,9 @@ class ConsensusModel {
   // Returns false if that participant has no majority.
   bool elect_leader(size_t index);
 
+  // Counts as received by every participant.
+  void add_downloaded_bytes(uint64_t byte_count) { downloaded_bytes_ += byte_count; }
+
   // The revision of the last entry that has started a term.
   Revision get_term_revision() const { return term_revision_; }
 
@@ -79,6 +82,7 @@ class ConsensusModel {
   std::map<Revision, std::string> entries_;  // Without the compacted ones.
   Revision last_revision_ = kEmptyLogRevision;
   Revision term_revision_ = 0;
+  uint64_t downloaded_bytes_ = 0;
 };
 
 }  // namespace handoff::simulation

@@ -32,8 +32,10 @@ class MemberTest : public testing::Test, public MemberHost {
   void begin_term(uint64_t /*position*/) override {}
   void report_term_progress(const LeaderProgress& /*progress*/, bool /*is_checkpoint_requested*/) override {}
   void end_term() override {}
-  void report_failure(const absl::Status& cause) override { ADD_FAILURE() << cause; }
+  void report_failure(const absl::Status& cause) override { failure_.Update(cause); }
+  void TearDown() override { EXPECT_EQ(failure_, absl::OkStatus()); }
 
+  absl::Status failure_;
   GroupNetwork network_{1};
   ConsensusModel model_{network_};
   Member member_{0, {}, *this};
@@ -53,6 +55,38 @@ TEST_F(MemberTest, IgnoresStatusesThatHaveWaitedInABuffer) {
   EXPECT_EQ(member_.get_generation_id(), 0);
   send_waiting_statuses(incarnation, kSecond / 2);
   EXPECT_NE(member_.get_generation_id(), 0);
+}
+
+TEST_F(MemberTest, FailsOnlyIfOneStepOfItsCopyExceedsTheDiskTimeout) {
+  const auto run_ticks = [this](TimeUs duration_us) {
+    for (; duration_us > 0; duration_us -= Member::kTickIntervalUs) member_.handle_tick();
+  };
+  member_.handle_damaged_graph("token");  // The command stays pending.
+  for (int step = 0; step < 3; ++step) {
+    member_.handle_copy_step();
+    run_ticks(Member::kDiskTimeoutUs);
+  }
+  EXPECT_EQ(failure_, absl::OkStatus());
+  run_ticks(Member::kTickIntervalUs);
+  EXPECT_TRUE(absl::IsUnavailable(std::exchange(failure_, {})));
+}
+
+TEST_F(MemberTest, StaysInItsGenerationWhileItsConsensusDownloads) {
+  const uint64_t incarnation = member_.get_status().incarnation();
+  send_waiting_statuses(incarnation);
+  const uint64_t generation_id = member_.get_generation_id();
+  member_.handle_copy_progress({}, 1);
+  const auto run_ticks = [&](uint64_t bytes_per_tick) {
+    for (const TimeUs end_us = get_time() + 60 * kSecond; get_time() < end_us; network_.events.run_step()) {
+      model_.add_downloaded_bytes(bytes_per_tick);
+      member_.handle_scheduler_progress();
+      send_waiting_statuses(incarnation);
+      if (member_.get_generation_id() != generation_id) return false;
+    }
+    return true;
+  };
+  EXPECT_TRUE(run_ticks(100'000));
+  EXPECT_FALSE(run_ticks(0));
 }
 
 }  // namespace

@@ -106,6 +106,16 @@ TEST_P(GroupScenarioTest, ReelectedLeaderKeepsItsTermUnlessTheElectionDropsAnEnt
   EXPECT_LT(world.term_count - earlier_term_count, kElectionCount / 2);
 }
 
+TEST_P(GroupScenarioTest, LeaderThatReceivesNoStatusTransfersTheLeadership) {
+  for (const size_t offset : {1, 2}) {  // The consensus may also fail to reach one of the followers.
+    const size_t leader = wait_for_all_members()[0];
+    for (const size_t other : {1, 2})
+      simulation_.get_member((leader + other) % kGroupSize).delay_statuses(leader, 20 * kSecond);
+    block_link(leader, (leader + offset) % kGroupSize, 20 * kSecond);
+    simulation_.run_for(25 * kSecond);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, GroupScenarioTest, testing::Range<uint64_t>(0, 3));
 
 }  // namespace
