@@ -280,7 +280,7 @@ def test_snapshots_and_graphs_do_not_accumulate(stopped_cluster):
         wait_until(
             lambda path=directory: (
                 sorted(name.split("-")[0] for name in os.listdir(path / "journal"))
-                == ["generation", "history", "segment", "snapshot"]
+                == ["generation", "history", "segment", "snapshot", "synced"]
             ),
             f"{directory} has one snapshot and one segment",
         )
