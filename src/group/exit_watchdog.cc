@@ -20,7 +20,7 @@ ExitWatchdog::ExitWatchdog(TimeUs progress_timeout_us)
 
 void ExitWatchdog::report_failure(const absl::Status& cause) {
   const std::lock_guard lock(mutex_);
-  failure_.Update(cause);
+  if (!failure_ && !cause.ok()) failure_ = get_message(cause);
 }
 
 void ExitWatchdog::run(const std::stop_token& stop) {
@@ -30,13 +30,12 @@ void ExitWatchdog::run(const std::stop_token& stop) {
     stop_requested_.wait_for(lock, stop, std::chrono::microseconds(kCheckIntervalUs), [] { return false; });
     if (stop.stop_requested()) return;
     idle_us = has_progress_.exchange(false) ? 0 : idle_us + kCheckIntervalUs;
-    if (idle_us > progress_timeout_us_) {
-      failure_.Update(absl::UnavailableError(
-          fmt::format("an access to the state directory has not returned for {}", format_duration(idle_us))));
+    if (!failure_ && idle_us > progress_timeout_us_) {
+      failure_ = fmt::format("an access to the state directory has not returned for {}", format_duration(idle_us));
     }
-    if (!failure_.ok()) failed_us += kCheckIntervalUs;
+    if (failure_) failed_us += kCheckIntervalUs;
   }
-  log_error("{}", get_message(failure_));
+  log_error("{}", failure_.value_or(""));
   std::this_thread::sleep_for(kLogTimeout);
   std::_Exit(EXIT_FAILURE);
 }

@@ -3,6 +3,8 @@
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
+#include <optional>
+#include <string>
 #include <thread>
 
 #include "base/clock.h"
@@ -26,7 +28,7 @@ class ExitWatchdog {
   const TimeUs progress_timeout_us_;
   std::atomic<bool> has_progress_ = false;
   std::mutex mutex_;
-  absl::Status failure_;  // Guarded by mutex_.
+  std::optional<std::string> failure_;  // The first one. Guarded by mutex_.
   std::condition_variable_any stop_requested_;
   std::jthread thread_;
 };

@@ -65,7 +65,8 @@ class Term::Journal final : public JournalBackend {
     const auto result = std::make_shared<std::optional<absl::Status>>();
     const auto finish_store = [term = term_, result](const absl::Status& status) {
       const std::lock_guard lock(term->mutex_);
-      *result = status;
+      // The threads share no Status, because ThreadSanitizer does not see its reference count.
+      *result = absl::Status(status.code(), status.message());
       term->state_changed_.notify_all();
     };
     update_log([token, finish_store, graph = std::make_shared<const std::string>(bytes)](LeaderLog& log) {
@@ -75,7 +76,7 @@ class Term::Journal final : public JournalBackend {
     // After `close`, a majority that needs a checkpoint would never get it.
     term_->state_changed_.wait(lock,
                                [&] { return result->has_value() || term_->has_ended_ || term_->is_journal_closed_; });
-    return result->value_or(make_term_ended_error());
+    return std::exchange(*result, std::nullopt).value_or(make_term_ended_error());
   }
 
   absl::Status release_graph(const std::string& token) override {
