@@ -82,6 +82,7 @@ class Collector {
   struct Failure {
     TimeUs first_time_us = 0;
     TimeUs retry_time_us = 0;
+    absl::flat_hash_map<std::string, TimeUs> first_times_us;  // By the holder's address.
   };
 
   std::vector<std::jthread> start_threads() {
@@ -110,6 +111,8 @@ class Collector {
       if (now_us < failure.retry_time_us) collect.add_skipped_objects(object);
     }
     for (const ObjectId& id : std::exchange(corrupt_ids_, {})) to_proto(id, collect.add_corrupt());
+    for (pb::FailedDownload& download : std::exchange(failed_downloads_, {}))
+      *collect.add_failed() = std::move(download);
     return request;
   }
 
@@ -150,6 +153,13 @@ class Collector {
     if (absl::IsDataLoss(cause)) corrupt_ids_.push_back(from_proto(location.id()));
     Failure& failure = failures_.try_emplace(location.id().object(), Failure{now_us}).first->second;
     failure.retry_time_us = now_us + kRetryDelayUs;
+    pb::FailedDownload& download = failed_downloads_.emplace_back();
+    *download.mutable_id() = location.id();
+    *download.mutable_addresses() = location.addresses();
+    TimeUs latest_start_us = failure.first_time_us;
+    for (const std::string& address : location.addresses())
+      latest_start_us = std::max(latest_start_us, failure.first_times_us.try_emplace(address, now_us).first->second);
+    download.set_duration_us(now_us - latest_start_us);
     if (now_us - failure.first_time_us < kFailureReportDelayUs || now_us < next_failure_report_us_) return;
     next_failure_report_us_ = now_us + kFailureReportIntervalUs;
     client_.get_observer().on_notice(fmt::format(
@@ -213,6 +223,7 @@ class Collector {
   absl::flat_hash_map<ObjectIndex, uint64_t> active_objects_;  // With their StagedResult::digest_change_count.
   absl::flat_hash_map<ObjectIndex, Failure> failures_;
   std::vector<ObjectId> corrupt_ids_;
+  std::vector<pb::FailedDownload> failed_downloads_;
   TimeUs next_failure_report_us_ = 0;
   absl::Status error_;
 };

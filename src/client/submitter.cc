@@ -110,6 +110,11 @@ class Uploader {
   absl::Status take_failures(pb::UploadRequest* request) {
     request->clear_failed();
     request->clear_unavailable();
+    const TimeUs now_us = get_time_us();
+    TimeUs first_failure_us = now_us;
+    for (const auto& [object, time_us] : first_failure_times_us_)
+      first_failure_us = std::min(first_failure_us, time_us);
+    request->set_failure_duration_us(now_us - first_failure_us);
     for (const ObjectId& id : std::exchange(failed_ids_, {})) to_proto(id, request->add_failed());
     for (const auto& [object, error] : std::exchange(local_errors_, {})) {
       if (options_.on_submitted) return error;
@@ -145,6 +150,7 @@ class Uploader {
     Target& target = targets_[location.id().object()];
     const bool is_superseded = push.generation != target.generation;
     if (!is_superseded) target.is_pushing = false;
+    if (status.ok() || absl::IsFailedPrecondition(status)) first_failure_times_us_.erase(location.id().object());
     if (status.ok()) return;
     const std::string context = fmt::format("cannot upload {} to {}", path, location.addresses(0));
     if (absl::IsFailedPrecondition(status))
@@ -152,6 +158,7 @@ class Uploader {
     // A report of a superseded push would make the scheduler abandon the current one.
     if (is_superseded) return;
     failed_ids_.push_back(from_proto(location.id()));
+    first_failure_times_us_.try_emplace(location.id().object(), last_push_end_us_);
     if (last_push_end_us_ < next_failure_report_us_) return;
     next_failure_report_us_ = last_push_end_us_ + kFailureReportIntervalUs;
     client_.get_observer().on_notice(fmt::format("{}: {}; retrying", context, get_message(status)));
@@ -167,6 +174,7 @@ class Uploader {
   std::condition_variable_any push_ended_;
   std::map<ObjectIndex, Target> targets_;
   std::vector<ObjectId> failed_ids_;
+  std::map<ObjectIndex, TimeUs> first_failure_times_us_;  // Of the files whose last push failed.
   TimeUs last_push_end_us_ = get_time_us();
   TimeUs next_failure_report_us_ = 0;
   std::map<ObjectIndex, absl::Status> local_errors_;

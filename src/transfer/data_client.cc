@@ -5,7 +5,6 @@
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <deque>
-#include <optional>
 
 #include "base/file_close.h"
 #include "transfer/incoming_file.h"
@@ -35,6 +34,7 @@ class FailoverDownload {
 
   void try_next_holder() {
     if (holder_index_ == download_.addresses.size()) return finish(error_);
+    start_offset_ = file_.get_size();
     const absl::StatusOr<StreamId> stream =
         pool_.open_stream(download_.addresses[holder_index_++], file_.make_request(download_.id),
                           {.on_bytes = [this](std::string_view bytes) { return file_.append_bytes(bytes); },
@@ -55,6 +55,7 @@ class FailoverDownload {
     if (status.ok()) status = add_context(file_.verify_content(), download_.addresses[holder_index_ - 1]);
     if (status.ok() || absl::IsInternal(status)) return finish(status);
     if (absl::IsDataLoss(status)) file_.discard_bytes();
+    if (absl::IsUnavailable(status) && file_.get_size() > start_offset_) --holder_index_;
     // A mismatch takes precedence, because the caller reports it so that the holders verify their replicas.
     if (!absl::IsDataLoss(error_)) error_ = status;
     try_next_holder();
@@ -70,6 +71,7 @@ class FailoverDownload {
   IncomingFile file_;
   const std::function<void(const absl::Status&)> on_finished_;
   size_t holder_index_ = 0;
+  uint64_t start_offset_ = 0;  // Of the current stream.
   absl::Status error_ = absl::NotFoundError("the object has no holder");
 };
 
@@ -127,6 +129,17 @@ std::vector<absl::Status> DataClient::download_objects(
 
 absl::Status DataClient::push_file(const std::string& address, const ObjectId& id, const ObjectContent& content,
                                    const std::filesystem::path& path) {
+  for (std::optional<uint64_t> previous_offset;;) {
+    std::optional<uint64_t> offset;
+    absl::Status status = push_remaining_bytes(address, id, content, path, &offset);
+    if (!absl::IsUnavailable(status) || offset <= previous_offset) return status;
+    previous_offset = offset;
+  }
+}
+
+absl::Status DataClient::push_remaining_bytes(const std::string& address, const ObjectId& id,
+                                              const ObjectContent& content, const std::filesystem::path& path,
+                                              std::optional<uint64_t>* start_offset) {
   const absl::StatusOr<FileDescriptor> file = open_file(path, O_RDONLY);
   if (!file.ok()) return absl::InternalError(file.status().message());
   state_->pool.close_idle_peers();
@@ -138,10 +151,11 @@ absl::Status DataClient::push_file(const std::string& address, const ObjectId& i
   std::optional<absl::Status> outcome;
   HANDOFF_ASSIGN_OR_RETURN(
       const StreamId stream,
-      state_->pool.open_stream(address, std::move(request),
-                               {.on_end = [&](const absl::Status& status) { outcome = status; },
-                                .on_push_offset = [&](uint64_t value) { offset = std::min(value, content.size_bytes); },
-                                .on_send_limit = [&](uint64_t value) { send_limit = value; }}));
+      state_->pool.open_stream(
+          address, std::move(request),
+          {.on_end = [&](const absl::Status& status) { outcome = status; },
+           .on_push_offset = [&](uint64_t value) { *start_offset = offset = std::min(value, content.size_bytes); },
+           .on_send_limit = [&](uint64_t value) { send_limit = value; }}));
   while (!outcome) {
     Connection& connection = state_->pool.get_connection(stream);
     if (!offset || *offset >= send_limit || connection.get_queued_bytes() > 0 || !connection.is_open()) {

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -26,6 +27,8 @@ enum class LogStream { kStdout, kStderr };
 
 // Keeps connections between calls, up to 1/128 of RLIMIT_NOFILE, so that the 12 threads of a client together leave most
 // descriptors for files. Not thread-safe: use one per thread.
+//
+// A transfer whose connection breaks is resumed for as long as each connection advances it.
 //
 // Errors: kUnavailable if a worker is unreachable or silent, kNotFound if it does not have or expect the object or
 // attempt, kDataLoss on a checksum mismatch, and kInternal if a local file or the worker's disk failed.
@@ -53,6 +56,11 @@ class DataClient {
 
  private:
   struct State;
+
+  // Pushes over one stream. Sets `start_offset` once the worker has said how many bytes it has.
+  absl::Status push_remaining_bytes(const std::string& address, const ObjectId& id, const ObjectContent& content,
+                                    const std::filesystem::path& path, std::optional<uint64_t>* start_offset);
+
   std::unique_ptr<State> state_;
 };
 

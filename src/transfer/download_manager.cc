@@ -212,6 +212,8 @@ void DownloadManager::report_outcome(PartialReplica& partial, const absl::Status
     partial.refuses_offers = true;
     start_download(request);
   } else {
+    if (port_.callbacks.on_download_progress)
+      port_.callbacks.on_download_progress(id, request.fetch_id, partial.next_offset);
     port_.callbacks.on_download_failed(make_failure(request, status));
   }
   if (partial.deferred_request) start_download(*std::exchange(partial.deferred_request, std::nullopt));

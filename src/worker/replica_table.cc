@@ -224,6 +224,7 @@ void ReplicaTable::fail_download(const ObjectId& id, Replica& replica, pb::Fetch
   report->set_fetch_id(replica.fetch_id);
   report->set_cause(cause);
   report->set_source_worker_id(replica.source_worker_id);
+  report->set_received_bytes(replica.received_bytes);
 }
 
 void ReplicaTable::report_completion(const ObjectId& id, const Replica& replica) {

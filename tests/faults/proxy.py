@@ -33,6 +33,7 @@ class Proxy:
         self.to_server = Direction()
         self.to_client = Direction()
         self.is_refusing = False
+        self.connection_limit_bytes = float("inf")  # A connection ends after this many in one direction.
         self._listeners = [socket.create_server(("127.0.0.1", 0)) for _ in server_ports]
         self._sockets: set[socket.socket] = set()
         self._lock = threading.Lock()
@@ -84,7 +85,8 @@ class Proxy:
     def _copy_stream(self, source: socket.socket, destination: socket.socket, direction: Direction) -> None:
         destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         with contextlib.suppress(OSError):
-            while True:
+            sent_bytes = 0
+            while sent_bytes < self.connection_limit_bytes:
                 data = bytearray(source.recv(CHUNK_BYTES))
                 while direction.is_blocked():
                     time.sleep(0.01)
@@ -98,5 +100,8 @@ class Proxy:
                     with self._rate_lock:
                         time.sleep(delay)
                 destination.sendall(data)
+                sent_bytes += len(data)
+            else:
+                source.shutdown(socket.SHUT_RDWR)
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)

@@ -1,6 +1,7 @@
 #include "simulation/clients.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "job/resumed_graph.h"
 #include "simulation/worker_host.h"
@@ -139,6 +140,10 @@ void JobClient::request_uploads() {
   request.mutable_upload()->set_stays_attached(scenario_.has_kept_results);
   for (const ObjectId& id : std::exchange(state_->failed_pushes, {})) {
     to_proto(id, request.mutable_upload()->add_failed());
+    state_->first_push_failure_times.try_emplace(id.object, world_.get_time());
+  }
+  if (const auto& times = state_->first_push_failure_times; !times.empty()) {
+    request.mutable_upload()->set_failure_duration_us(world_.get_time() - std::ranges::min(times | std::views::values));
   }
   state_->submitter.send_request(request, [this](const pb::ClientReply& reply) {
     const bool is_idle = reply.remaining_upload_count() + reply.remaining_kept_result_count() == 0;
@@ -159,7 +164,10 @@ void JobClient::push_upload(const pb::ObjectLocation& location, TimeUs deadline)
   WorkerHost* host = target.get_host();
   if (host && host->process->is_running() && world_.network.can_reach_data_port(kClientNode, target.node)) {
     const ReplicaFile* file = target.disk.find_file(id.job, id.object, content);
-    if (file && file->is_complete) return;
+    if (file && file->is_complete) {
+      state_->first_push_failure_times.erase(id.object);
+      return;
+    }
     if (host->store.is_receiving(id) || host->store.accept_push(id, state_->process)) {
       deadline = world_.get_time() + kPollIntervalUs;
     }
@@ -191,6 +199,16 @@ void JobClient::request_results() {
 void JobClient::download_result(const pb::ObjectLocation& location, int address_index) {
   const ObjectId id = from_proto(location.id());
   if (address_index == location.addresses_size()) {
+    pb::FailedDownload& failure = *state_->next_collect_request.add_failed();
+    *failure.mutable_id() = location.id();
+    *failure.mutable_addresses() = location.addresses();
+    TimeUs latest_start_time = 0;
+    for (const std::string& address : location.addresses()) {
+      const auto first_failure =
+          state_->first_download_failure_times.try_emplace({id.object, address}, world_.get_time());
+      latest_start_time = std::max(latest_start_time, first_failure.first->second);
+    }
+    failure.set_duration_us(world_.get_time() - latest_start_time);
     return state_->process->schedule_action(kSecond, [this, id] { state_->skipped_objects.erase(id.object); });
   }
   const ObjectContent content = from_proto(location.content());

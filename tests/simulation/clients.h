@@ -59,6 +59,8 @@ class JobClient {
     SchedulerClient collector;
     SchedulerClient canceller;
     std::vector<ObjectId> failed_pushes;
+    std::map<ObjectIndex, TimeUs> first_push_failure_times;
+    std::map<std::pair<ObjectIndex, std::string>, TimeUs> first_download_failure_times;  // By holder.
     std::set<ObjectIndex> skipped_objects;
     pb::CollectRequest next_collect_request;
   };

@@ -50,6 +50,10 @@ int run_seed(uint64_t seed, const FaultModeOptions& options, Totals& totals) {
       generate_random_scenario(seed, options.has_minimal_disks ? std::optional(Focus::kRedundancy) : std::nullopt);
   scenario.is_traced = options.is_traced;
   scenario.policy = options.policy;
+  if (options.has_unreachable_worker) {
+    scenario.worker_hidden_from_clients = scenario.workers.size();
+    scenario.workers.push_back(scenario.workers.front());
+  }
   if (options.holds_jobs) add_held_jobs(scenario);
   if (options.is_traced) {
     std::setvbuf(stdout, nullptr, _IOLBF, 0);  // An abort must not lose the end of the trace.

@@ -13,8 +13,9 @@ struct FaultModeOptions {
   uint32_t process_count = 1;
   uint64_t max_failure_count = 20;
   PolicyKind policy = PolicyKind::kDefault;
-  bool holds_jobs = false;         // See hold_scenario.h.
-  bool has_minimal_disks = false;  // Every seed has Focus::kRedundancy.
+  bool holds_jobs = false;              // See hold_scenario.h.
+  bool has_minimal_disks = false;       // Every seed has Focus::kRedundancy.
+  bool has_unreachable_worker = false;  // A further worker has a data port that no client ever reaches.
   bool is_traced = false;
 };
 

@@ -24,6 +24,8 @@ void add_fault_options(CLI::App& command, FaultModeOptions& options) {
   add_policy_option(command, options.policy);
   command.add_flag("--minimal-disks", options.has_minimal_disks,
                    "Two workers with minimal disks, many tasks with rerun=never, and faults on one worker");
+  command.add_flag("--unreachable-worker", options.has_unreachable_worker,
+                   "A further worker has a data port that no client ever reaches");
   command.add_flag("--hold", options.holds_jobs, "Jobs fail with hold_on_failure, and corrected jobs take over");
   command.add_flag("--trace", options.is_traced, "Print the scenario, and every message, record, event and effect");
 }

@@ -143,6 +143,7 @@ struct Scenario {
   bool has_stated_zones = false;  // Whether the workers have --zone.
   std::vector<JobScenario> jobs;
   std::vector<Fault> faults;
+  std::optional<uint32_t> worker_hidden_from_clients;  // They never reach its data port.
 
   // The probability that a host waits for further events, up to the delay below, before it takes the effects.
   double event_batching_probability = 0;

@@ -17,6 +17,8 @@ class Simulation {
  public:
   explicit Simulation(const Scenario& scenario) : scenario_(scenario), world_(scenario) {
     if (scenario.is_checked) world_.observer = std::make_unique<PromiseChecker>(world_);
+    if (const std::optional<uint32_t> worker = scenario.worker_hidden_from_clients)
+      world_.network.block_path(kClientNode, world_.workers[*worker]->node, INT64_MAX / 2);
     scheduler_.schedule_start(0);
     for (const auto& machine : world_.workers) machine->schedule_start(machine->settings.start_time);
     for (uint32_t index = 0; index < scenario.jobs.size(); ++index) {

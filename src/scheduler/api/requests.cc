@@ -24,8 +24,11 @@ void list_results(const CoreView& core, const Job& job, const pb::CollectRequest
   for (const ObjectIndex object : job.collectable_results) {
     if (static_cast<uint32_t>(reply->locations_size()) == max_count) return;
     if (skipped.contains(object)) continue;
+    auto holders = job.objects[object].holders;
+    std::ranges::stable_sort(holders, {},
+                             [&](WorkerIndex holder) { return core.get_worker(holder).health.push_failed_until; });
     pb::ObjectLocation* location = nullptr;
-    for (const WorkerIndex holder : job.objects[object].holders) {
+    for (const WorkerIndex holder : holders) {
       const WorkerEntry& worker = core.get_worker(holder);
       if (!core.is_source(worker) || !worker.has_present_replica(job.get_key(object))) continue;
       if (location == nullptr) location = add_location(job, object, reply);

@@ -68,6 +68,15 @@ void add_notes(const CoreView& core, const Policy& policy, const Job& job, pb::J
     status->add_notes(fmt::format("{} results are waiting for a collector: run `handoff collect {} --results DIR`",
                                   job.collectable_results.size(), job.get_id()));
   }
+  if (!job.collectable_results.empty()) {
+    for (const WorkerIndex index : job.objects[*job.collectable_results.begin()].holders) {
+      const WorkerEntry& holder = core.get_worker(index);
+      if (holder.health.push_failed_until <= core.get_time()) continue;
+      status->add_notes(fmt::format("a client has failed to exchange data with worker {} at {}, which holds a result",
+                                    holder.get_name(), holder.data_address));
+      break;
+    }
+  }
   const auto missing_objects = core.get_missing_objects(job);
   const auto missing =
       std::ranges::find_if(missing_objects, [&](const auto& entry) { return entry.second > core.get_time(); });

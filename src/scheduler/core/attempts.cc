@@ -259,6 +259,7 @@ bool unregister_job_attempts(State& state, Job& job, WorkerEntry& worker) {
 void start_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker, uint64_t reserved_bytes) {
   TaskRow row = job.get_row(task);
   row.state = TaskState::kAssigned;
+  if (row.has_committed() && row.committed_worker == kNone) row.committed_worker = row.worker;
   row.worker = worker.index;
   row.is_partial = has_partial_inputs(job, task);
   ++row.attempt_count;

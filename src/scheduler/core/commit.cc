@@ -153,6 +153,7 @@ void commit_attempt(State& state, Job& job, TaskIndex task, WorkerEntry& worker,
 
   row.state = job.can_rerun(task) && !report.is_syncing() ? TaskState::kDone : TaskState::kSaving;
   row.committed_attempt = row.attempt_count;
+  row.committed_worker = kNone;
   record_usage(job, report, &row);
   row.rerun_count += is_rerun ? 1 : 0;
   row.loss_count = 0;

@@ -48,6 +48,10 @@ void handle_worker_message(State& state, WorkerEntry& worker, const pb::WorkerMe
       return handle_replica_lost(state, worker, message.replica_lost());
     case pb::WorkerMessage::kProbeFinished: {
       const pb::ProbeFinished& probe = message.probe_finished();
+      if (probe.source() == worker.index) {
+        worker.health.has_failed_self_probe = probe.received_bytes() == 0;
+        return;
+      }
       return state.notify_change({Change::kProbeFinished, 0, worker.index, probe.source(), probe.received_bytes(),
                                   static_cast<TimeUs>(probe.duration_us())});
     }

@@ -40,11 +40,40 @@ void handle_new_copy(State& state, Job& job, ObjectIndex object, const WorkerEnt
 
 // Before a holder is blamed for failed downloads, other peers try. One that succeeds passes the object on.
 void start_relay(State& state, Job& job, ObjectIndex object) {
-  constexpr size_t kMaxHolderCount = 4;
-  if (job.objects[object].holders.size() >= kMaxHolderCount) return;
+  if (job.objects[object].holders.size() >= kMaxRelayHolderCount) return;
   WorkerEntry* relay = choose_copy_target(state, job, object);
   const WorkerEntry* source = relay == nullptr ? nullptr : choose_source(state, job, object, *relay);
   if (source != nullptr) start_download(state, job, object, *relay, source->index, !job.can_recompute(object));
+}
+
+// Whether a peer is receiving `object` from `source`, and has had no failure with it.
+bool has_advancing_relay(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& source) {
+  return std::ranges::any_of(job.objects[object].holders, [&](WorkerIndex index) {
+    const WorkerEntry& relay = state.get_worker(index);
+    const Download* download = relay.find_download(job.get_key(object));
+    return download != nullptr && download->source == source.index && state.is_source(relay) &&
+           download->received_bytes > download->changed_offset && !relay.health.failed_sources.contains(source.index);
+  });
+}
+
+// Makes the worker read from its own data port. Without a third worker, nothing else shows which end is faulty.
+void start_self_probe(State& state, WorkerEntry& worker) {
+  constexpr uint64_t kProbeBytes = 128 << 10;  // The first chunk is not counted.
+  if (!state.is_source(worker) || state.now < worker.health.next_self_probe_at) return;
+  worker.health.next_self_probe_at = state.now + state.options.lease_us;
+  pb::Probe& probe = *state.outbox.add_message(worker)->mutable_probe();
+  probe.set_source(worker.index);
+  probe.set_source_address(worker.data_address);
+  probe.set_size_bytes(kProbeBytes);
+  probe.set_max_duration_us(state.options.lease_us / 2);
+}
+
+// Makes the worker expect the rest of an upload. The client reconnects by itself.
+void resume_push(State& state, Job& job, ObjectIndex object, WorkerEntry& worker) {
+  const ConnectionId informed_connection = job.uploads.in_flight.at(object);
+  start_download(state, job, object, worker, kClientSource, true);
+  job.uploads.in_flight[object] = informed_connection;
+  job.uploads.last_progress_at = state.now;
 }
 
 // A chain of relays runs at the rate of its slowest pair, and a swarm spreads the bytes over all pairs. Returns whether
@@ -116,6 +145,10 @@ void handle_fetch_progress(State& state, WorkerEntry& worker, const pb::FetchPro
   const bool has_advanced =
       std::exchange(download->received_bytes, message.received_bytes()) < message.received_bytes();
   if (download->source != kClientSource) {
+    WorkerEntry& source = state.get_worker(download->source);
+    // After a failure between the two, the bytes may be corrupt again.
+    if (has_advanced && !worker.health.failed_sources.contains(source.index))
+      source.health.last_served_at = worker.health.last_received_at = state.now;
     // Whatever paused the scheduler may have paused the download too, so the measurement of its rate starts again.
     if (state.was_recently_paused()) {
       download->changed_at = state.now;
@@ -157,6 +190,11 @@ void handle_fetch_failed(State& state, WorkerEntry& worker, const pb::FetchFaile
   if (download == nullptr || download->source == kNone) return;
   const Key key = get_key(message.id());
   Job& job = state.get_job(key);
+  const bool is_interrupted = message.cause() == pb::FetchFailed::CAUSE_UNREACHABLE;
+  if (is_interrupted) download->received_bytes = std::max(download->received_bytes, message.received_bytes());
+  const bool has_advanced = download->received_bytes > download->changed_offset;
+  if (download->source == kClientSource && is_interrupted && has_advanced)
+    return resume_push(state, job, get_index(key), worker);
   if (download->source == kClientSource || message.cause() == pb::FetchFailed::CAUSE_LOCAL_DISK) {
     if (download->source == kClientSource) record_push_failure(state, worker);
     delete_replica(state, job, get_index(key), worker, DeleteReason::kIncomplete);
@@ -167,17 +205,21 @@ void handle_fetch_failed(State& state, WorkerEntry& worker, const pb::FetchFaile
   }
   WorkerEntry& source = state.get_worker(download->source);
   if (source.record.worker_id() != message.source_worker_id()) return;
-  if (message.cause() != pb::FetchFailed::CAUSE_UNREACHABLE) {
+  if (!is_interrupted) {
     request_verification(state, source, key);
     download->was_corrupt |= message.cause() == pb::FetchFailed::CAUSE_CORRUPT;
-  } else if (download->received_bytes > download->changed_offset) {
-    record_transfer_progress(state, worker, source);
   }
+  // A relay of a large object may take longer than all of the receiver's suspensions.
+  if (is_interrupted && (has_advanced || has_advancing_relay(state, job, get_index(key), source)))
+    record_transfer_progress(state, worker, source);
   interrupt_download(state, worker, key);
   const bool is_repeated = worker.health.failed_sources.contains(source.index);
   record_transfer_failure(state, worker, source, message.cause());
-  if (is_repeated && job.objects[get_index(key)].reference_count > 0 &&
-      choose_source(state, job, get_index(key), worker) == nullptr) {
+  if (is_repeated && is_interrupted) {
+    for (WorkerEntry* end : {&worker, &source}) start_self_probe(state, *end);
+  }
+  const bool is_needed = job.objects[get_index(key)].reference_count > 0 || is_retained(job, get_index(key));
+  if (is_repeated && is_needed && choose_source(state, job, get_index(key), worker) == nullptr) {
     start_relay(state, job, get_index(key));
   }
 }

@@ -13,6 +13,8 @@ constexpr uint32_t kMaxProvenFailures = 3;
 constexpr uint32_t kMinTransferFailures = 3;
 // The failures do not show which end is faulty, so an end is excluded this often before the next, costlier step.
 constexpr uint32_t kMaxTrialExclusions = 3;
+// After this long without an answer, a download fails.
+constexpr TimeUs kSilenceTimeoutUs = 5 * kSecond;
 
 TimeUs get_exclusion_duration(const State& state, uint32_t previous_count) {
   return state.options.lease_us * 3 / 2 << std::min(previous_count, 8U);
@@ -46,7 +48,14 @@ void exclude_source(State& state, WorkerEntry& worker) {
   exclude_worker(state, worker, Exclusion::kUnreachable, get_exclusion_duration(state, health.unreachable_count),
                  fmt::format("at {} it cannot exchange data with its peers", worker.data_address));
   for (const Key key : worker.list_attempts()) revoke_attempt(state, state.get_job(key), get_index(key));
-  unlist_replicas(state, worker, /*is_awaited=*/++health.unreachable_count <= kMaxTrialExclusions);
+  const bool is_trial = ++health.unreachable_count <= kMaxTrialExclusions;
+  // A result that cannot be recomputed is never abandoned while its holder stays connected.
+  for (const Key key : is_trial ? std::vector<Key>() : worker.list_replicas()) {
+    const Job& job = state.get_job(key);
+    if (worker.has_present_replica(key) && job.is_never_output(get_index(key)) && job.is_pending_result(get_index(key)))
+      health.unreachable_replicas.push_back(key);
+  }
+  unlist_replicas(state, worker, /*is_awaited=*/is_trial);
 }
 
 // Cancels the worker's downloads. Its running attempts go on, and it still serves its replicas.
@@ -97,6 +106,7 @@ bool should_suspect_receiver(const State& state, const WorkerEntry& destination,
   }
   if (source.health.last_served_at > period.first_at) return true;
   if (source_count != destination_count) return source_count > destination_count;
+  if (destination.health.has_failed_self_probe && !source.health.has_failed_self_probe) return true;
   // The source has rehashed its replica after each checksum mismatch, and has reported no loss.
   if (cause == pb::FetchFailed::CAUSE_CORRUPT) return true;
   // Otherwise the source is the likelier cause. But if that guess has not helped, repeating it could fail a job.
@@ -156,7 +166,11 @@ void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry
     return;
   }
   auto& period = failed_sources[source.index];
-  if (state.now - period.last_at > 3 * lease_us / 2 + 5 * kSecond) period.count = 0;
+  // The receiver may wait for each of the relays in turn, while these fail with the source.
+  const TimeUs source_gap_us = state.now - std::exchange(source.health.last_failed_to_serve_at, state.now);
+  if (source_gap_us > 3 * lease_us / 2 + kSilenceTimeoutUs ||
+      state.now - period.last_at > 3 * lease_us / 2 + kMaxRelayHolderCount * kSilenceTimeoutUs)
+    period.count = 0;
   if (period.count == 0) period.first_at = state.now;
   period.last_at = state.now;
   if (++period.count < kMinTransferFailures || state.now - period.first_at < 3 * lease_us / 2) return;

@@ -5,6 +5,9 @@
 
 namespace handoff {
 
+// No further relay is tried for an object with this many replicas, complete or not.
+inline constexpr uint32_t kMaxRelayHolderCount = 4;
+
 void record_attempt_success(State& state, const Job& job, TaskIndex task, WorkerEntry& worker);
 // Gives the worker no tasks for a time that doubles until one of its attempts succeeds.
 void suspend_worker(State& state, WorkerEntry& worker, std::string_view reason);
@@ -19,10 +22,10 @@ inline bool has_stuck_cleanup(const WorkerEntry& worker) {
 void record_disk_error(State& state, WorkerEntry& worker);
 // May exclude either worker.
 void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& source, pb::FetchFailed::Cause cause);
-// For a download that advanced and then stalled, as on a congested link.
+// For a download that advanced and then stalled, as on a congested link, or whose object is on its way to a relay.
 void record_transfer_progress(State& state, WorkerEntry& destination, WorkerEntry& source);
 void record_transfer_success(State& state, WorkerEntry& destination, WorkerEntry& source);
-// Makes uploads and copies prefer other workers for a while.
+// For a failed transfer with a client. Makes uploads and copies prefer other workers for a while.
 void record_push_failure(State& state, WorkerEntry& target);
 void forget_transfer_failures(WorkerEntry& worker);
 

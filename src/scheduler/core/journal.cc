@@ -97,7 +97,8 @@ bool apply_job_record(State& state, const pb::JournalRecord& record) {
   JournaledJob& job = entry->second->journaled;
   switch (record.kind_case()) {
     case pb::JournalRecord::kTask:
-      return record.task().worker() <= state.workers.size() && job.apply_task(record.task());
+      return std::max(record.task().worker(), record.task().committed_worker()) <= state.workers.size() &&
+             job.apply_task(record.task());
     case pb::JournalRecord::kDelivery:
       if (record.delivery().object() >= job.objects.size()) return false;
       job.objects.get_mutable(record.delivery().object()).delivery =

@@ -68,6 +68,7 @@ void encode_task_row(JobId job, TaskIndex task, const TaskRow& row, pb::TaskReco
   record->set_attempt_count(row.attempt_count);
   record->set_committed_attempt(row.committed_attempt);
   record->set_worker(row.worker + 1);
+  record->set_committed_worker(row.committed_worker + 1);
   record->set_run_time_ms(row.run_time_ms);
   record->set_failure_count(row.failure_count);
   record->set_rerun_count(row.rerun_count);
@@ -104,6 +105,7 @@ bool JournaledJob::apply_task(const pb::TaskRecord& record) {
   tasks[record.task()] = {.attempt_count = record.attempt_count(),
                           .committed_attempt = record.committed_attempt(),
                           .worker = record.worker() - 1,
+                          .committed_worker = record.committed_worker() - 1,
                           .run_time_ms = record.run_time_ms(),
                           .failure_count = record.failure_count(),
                           .rerun_count = record.rerun_count(),

@@ -33,9 +33,10 @@ enum class Delivery : uint8_t { kPending = 0, kDelivered = 1, kAbandoned = 2 };
 inline bool is_open(TaskState state) { return state < TaskState::kDone; }
 
 struct TaskRow {
-  uint32_t attempt_count = 0;      // Also the number of the current attempt.
-  uint32_t committed_attempt = 0;  // Stays set while the task is reopened for a rerun.
-  WorkerIndex worker = kNone;      // Of the current or last attempt.
+  uint32_t attempt_count = 0;            // Also the number of the current attempt.
+  uint32_t committed_attempt = 0;        // Stays set while the task is reopened for a rerun.
+  WorkerIndex worker = kNone;            // Of the current or last attempt. In state kDone, of the committed one.
+  WorkerIndex committed_worker = kNone;  // Of the committed attempt, once a rerun has replaced `worker`.
   uint32_t run_time_ms = 0;
   uint32_t failure_count = 0;
   uint32_t rerun_count = 0;

@@ -1,5 +1,7 @@
 #include "scheduler/core/recovery.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "scheduler/core/journal.h"
 #include "scheduler/core/missing_objects.h"
 #include "scheduler/core/replicas.h"
@@ -91,6 +93,45 @@ bool process_worklist(State& state, std::deque<Key>& list, Handler handle_entry)
   return list.empty();
 }
 
+// Whether each needed output of `task` has a responsive holder that satisfies `is_trusted`.
+bool has_trusted_holders(const State& state, const Job& job, TaskIndex task,
+                         absl::FunctionRef<bool(const WorkerHealth&)> is_trusted) {
+  return std::ranges::all_of(job.get_outputs(task), [&](ObjectIndex output) {
+    return job.objects[output].reference_count == 0 ||
+           std::ranges::any_of(job.objects[output].holders, [&](WorkerIndex index) {
+             const WorkerEntry& holder = state.get_worker(index);
+             return state.is_responsive(holder) && holder.has_present_replica(job.get_key(output)) &&
+                    is_trusted(holder.health);
+           });
+  });
+}
+
+// Whether an attempt of `task` is assigned, or one of an ancestor that it waits for.
+bool has_rerun_started(State& state, const Job& job, TaskIndex task) {
+  absl::flat_hash_set<TaskIndex> visited_tasks;
+  for (std::vector<TaskIndex> stack = {task}; !stack.empty();) {
+    const TaskIndex next = stack.back();
+    stack.pop_back();
+    if (job.get_row(next).state == TaskState::kAssigned) return true;
+    if (job.get_row(next).state != TaskState::kPending) continue;
+    state.metrics.lookup_count += job.get_inputs(next).size();
+    for (const ObjectIndex input : job.get_inputs(next)) {
+      const TaskIndex producer = job.graph->get_producer(input);
+      if (!job.objects[input].is_available && visited_tasks.insert(producer).second) stack.push_back(producer);
+    }
+  }
+  return false;
+}
+
+// An exclusion ends by its timer, which does not show that the worker has become reachable. A rerun that takes longer
+// than the exclusion would be cancelled each time.
+bool should_continue_rerun(State& state, const Job& job, TaskIndex task) {
+  const auto is_any = [](const WorkerHealth&) { return true; };
+  const auto has_served = [](const WorkerHealth& health) { return health.unreachable_count == 0; };
+  return !has_trusted_holders(state, job, task, has_served) && has_trusted_holders(state, job, task, is_any) &&
+         has_rerun_started(state, job, task);
+}
+
 void release_object(State& state, Job& job, ObjectIndex object) {
   cancel_unneeded_rerun(state, job, job.graph->get_producer(object));
   collect_garbage(state, job, object);
@@ -165,12 +206,13 @@ bool is_rerun_unneeded(const Job& job, TaskIndex task) {
 }
 
 bool can_discard_rerun(const State& state, const Job& job, TaskIndex task) {
-  const auto is_redundant = [&](ObjectIndex output) {
-    return job.objects[output].reference_count == 0 || has_responsive_holder(state, job, output);
+  // While downloads from a holder that was excluded fail again, its next exclusion or its first success is near.
+  const auto is_trusted = [&](const WorkerHealth& health) {
+    return health.unreachable_count == 0 || state.now - health.last_failed_to_serve_at > state.options.lease_us;
   };
   // A consumer that an unprocessed loss reopens may still need it.
   return !state.may_have_unprocessed_loss() && is_rerun_unneeded(job, task) &&
-         std::ranges::all_of(job.get_outputs(task), is_redundant);
+         has_trusted_holders(state, job, task, is_trusted);
 }
 
 void cancel_unneeded_rerun(State& state, Job& job, TaskIndex task) {
@@ -180,15 +222,19 @@ void cancel_unneeded_rerun(State& state, Job& job, TaskIndex task) {
     stack.pop_back();
     const TaskState task_state = job.get_row(next).state;
     if (task_state > TaskState::kAssigned || !is_rerun_unneeded(job, next)) continue;
-    if (task_state == TaskState::kAssigned) {
-      if (can_discard_rerun(state, job, next)) {
-        revoke_attempt(state, job, next);
-      } else {
-        state.worklists.unneeded_reruns.insert(job.get_key(next));
-      }
+    const bool is_assigned = task_state == TaskState::kAssigned;
+    if ((is_assigned && !can_discard_rerun(state, job, next)) || should_continue_rerun(state, job, next)) {
+      state.worklists.unneeded_reruns.insert(job.get_key(next));
       continue;
     }
-    set_task_state(state, job, next, TaskState::kDone);
+    if (is_assigned) {
+      revoke_attempt(state, job, next);
+      continue;
+    }
+    TaskRow row = job.get_row(next);
+    row.state = TaskState::kDone;
+    if (row.committed_worker != kNone) row.worker = std::exchange(row.committed_worker, kNone);
+    update_task(state, job, next, row);
     for (const ObjectIndex input : job.get_inputs(next)) stack.push_back(job.graph->get_producer(input));
   }
 }

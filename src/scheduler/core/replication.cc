@@ -194,6 +194,28 @@ WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object, Evic
   return nullptr;
 }
 
+WorkerEntry* choose_target_for_client(State& state, const Job& job, ObjectIndex object) {
+  constexpr size_t kMaxCandidateCount = 32;
+  const uint64_t size_bytes = job.get_size(object);
+  // The oldest failure comes first, so that every worker gets its turn.
+  std::vector<std::tuple<TimeUs, uint64_t, WorkerIndex>> candidates;
+  for (const WorkerIndex index : state.live_workers) {
+    const WorkerEntry& worker = state.get_worker(index);
+    if (state.is_usable(worker) && worker.health.push_failed_until <= state.now &&
+        !worker.replicas.contains(job.get_key(object)) && worker.capacity_bytes >= size_bytes)
+      candidates.emplace_back(worker.health.push_failed_until, ~worker.get_free_bytes(), index);
+  }
+  state.metrics.lookup_count += state.live_workers.size();
+  std::ranges::sort(candidates);
+  for (const EvictionCost cost : {EvictionCost::kNone, EvictionCost::kKeptLastCopy}) {
+    for (const auto& [failed_until, order, index] : candidates | std::views::take(kMaxCandidateCount)) {
+      if (cost == EvictionCost::kNone && failed_until > std::get<0>(candidates.front())) break;
+      if (make_space(state, state.get_worker(index), size_bytes, cost)) return &state.get_worker(index);
+    }
+  }
+  return nullptr;
+}
+
 bool add_durable_copy(State& state, Job& job, ObjectIndex object, WorkerIndex excluded, EvictionCost max_cost) {
   const Key key = job.get_key(object);
   WorkerEntry* target = nullptr;

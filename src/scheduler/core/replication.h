@@ -16,6 +16,9 @@ bool has_free_copy_target(const State& state, const Job& job, ObjectIndex object
 WorkerEntry* choose_copy_target(State& state, Job& job, ObjectIndex object,
                                 EvictionCost max_cost = EvictionCost::kKeptIrreplaceableLastCopy,
                                 std::span<const Key> kept_keys = {});
+// For an object that a client has failed to transfer for some time. Returns a worker without a replica that has space
+// for one and no recent failure with a client, or null. It evicts no last copy of an irreplaceable object.
+WorkerEntry* choose_target_for_client(State& state, const Job& job, ObjectIndex object);
 
 // Works towards one more durable copy, on a worker other than `excluded`: promotes a cache copy, or starts a download.
 // Returns whether that is under way.

@@ -31,13 +31,15 @@ WorkerEntry& find_upload_target(const State& state, const Job& job, ObjectIndex 
 }
 
 // An upload takes its turn in the serial order, like the output of a task.
-WorkerEntry* choose_upload_target(State& state, Job& job, ObjectIndex object) {
+WorkerEntry* choose_upload_target(State& state, Job& job, ObjectIndex object, bool has_lasting_failure) {
   const auto bytes =
       static_cast<int64_t>(job.get_size(object)) * job.get_booked_copy_count(job.graph->get_producer(object));
   const bool may_start = state.activity_count == 0 && state.stall.exhausted_at != 0 && state.stall.is_forcing;
-  return may_start || is_admitted(state, job, job.graph->get_producer(object), bytes)
-             ? choose_copy_target(state, job, object)
-             : nullptr;
+  if (!may_start && !is_admitted(state, job, job.graph->get_producer(object), bytes)) return nullptr;
+  WorkerEntry* target = choose_copy_target(state, job, object);
+  if (!has_lasting_failure || target == nullptr || target->health.push_failed_until == 0) return target;
+  WorkerEntry* alternative = choose_target_for_client(state, job, object);
+  return alternative != nullptr ? alternative : target;
 }
 
 std::optional<ObjectIndex> find_unplaced_upload(const Job& job) {
@@ -47,13 +49,13 @@ std::optional<ObjectIndex> find_unplaced_upload(const Job& job) {
   return std::nullopt;
 }
 
-void place_uploads(State& state, Job& job) {
+void place_uploads(State& state, Job& job, bool has_lasting_failure) {
   JobUploads& uploads = job.uploads;
   auto& unplaced = uploads.unplaced;
   for (; !unplaced.empty() && uploads.in_flight.size() < kMaxUploadsInFlight; unplaced.erase(unplaced.begin())) {
     const ObjectIndex object = unplaced.begin()->second;
     if (!needs_push(job.objects[object])) continue;
-    WorkerEntry* target = choose_upload_target(state, job, object);
+    WorkerEntry* target = choose_upload_target(state, job, object, has_lasting_failure);
     if (target == nullptr) return;
     start_download(state, job, object, *target, kClientSource, true);
     uploads.in_flight[object] = 0;
@@ -142,7 +144,7 @@ void handle_upload(State& state, Job& job, ConnectionId connection, const pb::Up
     record_push_failure(state, target);
     delete_replica(state, job, id.object(), target, DeleteReason::kIncomplete);
   }
-  place_uploads(state, job);
+  place_uploads(state, job, std::cmp_greater_equal(request.failure_duration_us(), 3 * state.options.lease_us / 2));
   // A push that the submitter completed may have gone to an earlier Fetch, whose replica was then deleted.
   const bool is_stalled = state.now - uploads.last_progress_at > state.options.lease_us;
   for (auto& [object, informed_connection] : uploads.in_flight) {

@@ -135,7 +135,10 @@ struct WorkerHealth {
   uint32_t proven_failure_count = 0;  // Consecutive failures of tasks that then succeeded elsewhere.
   TimeUs last_received_at = 0;        // From a peer, as is the next.
   TimeUs last_served_at = 0;
-  TimeUs push_failed_until = 0;  // After a failed push from a client, uploads and copies go elsewhere until then.
+  TimeUs last_failed_to_serve_at = 0;
+  TimeUs push_failed_until = 0;  // After a failed transfer with a client, uploads and copies go elsewhere until then.
+  TimeUs next_self_probe_at = 0;
+  bool has_failed_self_probe = false;  // Its last connection to its own data port has failed.
   absl::btree_map<WorkerIndex, FailurePeriod> failed_sources;
   std::vector<Key> unreachable_replicas;  // They cannot be recomputed, and their consumers wait for the next handshake.
 
