@@ -15,4 +15,8 @@ only the machine that ran it, which may be gone at the resume.
 
 **Test.** `tests/integration/test_resume_outside_changes.py`.
 
-**Cost.** Each submit lists up to 10,000 entries per directory, and does not see changes beyond those.
+**Cost.** Each submit lists up to 100,000 entries per directory. A larger one always counts as changed, so its first resume asks for a
+choice.
+
+**What failed.** The first version compared 10,000 entries, and left out mounts and every results directory. It kept a stale result
+after a change in any of those, which a tester (a model) showed with a directory that an earlier job had delivered to.

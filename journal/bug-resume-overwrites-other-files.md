@@ -13,8 +13,8 @@ with content that is not this result, or that overlaps a file of the job. It run
 its path; without that, a directory result that the user had deleted blocked every later resume.
 
 A cell may name a result that the job has delivered before, so only unrecorded paths are compared with cells.
-`collect --overwrite` of a job that was submitted without `--results` cannot compare the job file, the sheets and
-`[files]`, because the scheduler does not have their paths.
+Version 4 of the graph has the paths of the job file, the sheets and `[files]`, so that `collect --overwrite` can
+compare them. The graph of a job that 0.4.0 submitted lacks them.
 
 **Test.** `tests/integration/test_result_overlap.py`.
 

@@ -139,8 +139,8 @@ ClaimRecord make_claim_record(const CompiledJob& job, const std::string& token, 
 }
 
 JobSources list_sources(const CompiledJob& job) {
-  JobSources sources{.paths = job.source_paths};
-  for (const auto& [object, path] : job.upload_paths) sources.paths.push_back(path);
+  JobSources sources;
+  sources.add_paths(job.graph->get_data().source_paths);
   for (const pb::ExternalFile& file : job.graph->list_external_files()) sources.external_paths.push_back(file.path());
   return sources;
 }

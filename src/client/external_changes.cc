@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "job/external_inputs.h"
 #include "job/sample_sheet.h"
@@ -18,7 +19,11 @@ class OwnChangeFinder {
         revisions_(revisions),
         choices_(choices),
         has_spelling_change_(
-            std::ranges::any_of(revisions, [](const auto& entry) { return !entry.first.starts_with('/'); })) {}
+            std::ranges::any_of(revisions, [](const auto& entry) { return !entry.first.starts_with('/'); })) {
+    for (const ExternalFileRecord& file : graph.get_data().external_files) {
+      if (file.size_bytes == kOversizedDirectory) oversized_paths_.insert(graph.get_data().get_string(file.path));
+    }
+  }
 
   // Returns the latest change of what `task` itself gets.
   ExternalChange find_change(TaskIndex task) {
@@ -28,7 +33,7 @@ class OwnChangeFinder {
       if (revision <= latest.revision) return;
       const VariableChoice choice = is_column ? find_column_choice(task, variable) : find_choice(variable);
       if (choice == VariableChoice::kIgnore) return;
-      latest = {revision, variable, path, is_column, is_directory(path)};
+      latest = {revision, variable, path, is_column, is_directory(path), oversized_paths_.contains(path)};
       latest.lacks_choice = choice == VariableChoice::kNone && (latest.is_directory || !is_column);
     };
     const GraphData& data = graph_.get_data();
@@ -78,6 +83,7 @@ class OwnChangeFinder {
   const VariableChoices& choices_;
   const bool has_spelling_change_;
   absl::flat_hash_map<std::string_view, bool> is_directory_;
+  std::set<std::string_view> oversized_paths_;
 };
 
 void add_present_changes(const JobGraph& graph, const absl::flat_hash_map<std::string, ExternalFileState>& states,
@@ -93,8 +99,9 @@ void add_present_changes(const JobGraph& graph, const absl::flat_hash_map<std::s
 
 std::string ExternalChange::format_text() const {
   if (path.empty()) return fmt::format("the letter case of column {} has changed", variable);
-  return fmt::format("{} {} of {}{} has changed", is_directory ? "directory" : "file", path,
-                     is_column ? "column " : "env.", variable);
+  return fmt::format(
+      "{} {} of {}{} {}", is_directory ? "directory" : "file", path, is_column ? "column " : "env.", variable,
+      is_oversized ? fmt::format("has over {} entries, too many to compare", kMaxDirectoryEntryCount) : "has changed");
 }
 
 ExternalRevisions find_external_revisions(const JobGraph& graph, const Manifest& manifest) {

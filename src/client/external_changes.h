@@ -19,6 +19,7 @@ struct ExternalChange {
   std::string_view path;  // Empty if the letter case of the column has changed.
   bool is_column = true;  // Otherwise `variable` is from `env`.
   bool is_directory = false;
+  bool is_oversized = false;  // It is not known whether the directory has changed.
   // Tasks often write to a directory or to a path in `env`, so its change needs --ignore-env or --rerun-env.
   bool lacks_choice = false;
 

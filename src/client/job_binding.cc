@@ -83,9 +83,13 @@ absl::StatusOr<std::vector<Element>> fetch_listing(
   return elements;
 }
 
-// The scheduler does not know the paths of the job file, the sheets and [files]. The submitter's claim has the last.
 absl::Status check_overwritten_paths(SchedulerClient& client, const JobBinding& binding) {
+  pb::ClientRequest request;
+  request.set_source_paths_of_job(binding.job.job);
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, client.call_until_answered(request));
   JobSources sources;
+  sources.add_paths(reply.source_paths());
+  // These may have moved since the submit, and a graph of release 0.4.0 has no source paths.
   for (const auto& [object, path] : binding.claim->get_record().upload_paths) sources.paths.push_back(path);
   HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::ExternalFile> files, fetch_external_files(client, binding.job.job));
   for (const pb::ExternalFile& file : files) sources.external_paths.push_back(file.path());

@@ -6,6 +6,7 @@
 #include "client/path_index.h"
 #include "client/result_locations.h"
 #include "job/local_files.h"
+#include "job/names.h"
 
 namespace handoff {
 namespace {
@@ -50,6 +51,10 @@ absl::Status check_sources(const fs::path& directory, const std::vector<std::str
 }
 
 }  // namespace
+
+void JobSources::add_paths(std::string_view list) {
+  while (!list.empty()) paths.emplace_back(take_element(&list));
+}
 
 absl::Status check_result_overlap(const fs::path& directory, const Manifest& manifest, const std::string& path) {
   for (std::string_view ancestor = path; remove_last_component(ancestor);) {
@@ -104,7 +109,7 @@ absl::Status check_result_paths(const fs::path& directory, const Manifest& manif
   }
   HANDOFF_RETURN_IF_ERROR(check_recorded_letter_case(directory, manifest, unrecorded_paths));
   HANDOFF_RETURN_IF_ERROR(check_sources(directory, existing_paths, sources.paths));
-  // The state of an external directory does not cover a results directory in it.
+  // A directory that contains the results directory, such as the project's, is not an input as a whole.
   std::vector<std::string> external_paths = sources.external_paths;
   if (!unrecorded_paths.empty()) {
     std::error_code error;

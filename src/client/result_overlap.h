@@ -13,6 +13,9 @@ namespace handoff {
 struct JobSources {
   std::vector<std::string> paths;           // The job file, the sheets and the sources of [files].
   std::vector<std::string> external_paths;  // From cells. A cell may name a result that the job has delivered before.
+
+  // Appends GraphData::source_paths to `paths`.
+  void add_paths(std::string_view list);
 };
 
 // Returns kAlreadyExists if `path` lies in another recorded result, or is a directory with entries that is not the

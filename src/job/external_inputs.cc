@@ -15,6 +15,7 @@
 #include "base/file.h"
 #include "base/file_time.h"
 #include "base/parallel.h"
+#include "base/random.h"
 #include "job/names.h"
 #include "job/sample_sheet.h"
 #include "protocol/exempt_variables.h"
@@ -25,8 +26,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kStatThreadCount = 8;
-// Bounds the time for a value such as /data, and for a cycle of symbolic links.
-constexpr size_t kMaxDirectoryEntryCount = 10'000;
 
 // Never 0.
 int64_t hash_state(std::string_view text) { return static_cast<int64_t>(hash_bytes(text).low | 1); }
@@ -49,37 +48,49 @@ PathSet locate_results(const std::string& results_directory, const GraphData& da
   return paths;
 }
 
-// Returns a digest of the names, sizes and times of the files below `directory`, or 0 if it has none. Leaves out
-// mounts, results directories and `result_paths`. A value of / is a placeholder rather than an input.
-int64_t hash_directory_state(const fs::path& directory, dev_t device, const PathSet& result_paths) {
+// Sets the state of `file` to a digest of the names, sizes and times of the files below `directory`, or to 0 if it has
+// none. Leaves out `result_paths` and the metadata of results directories. A value of / is a placeholder, not an input.
+void read_directory_state(const fs::path& directory, const PathSet& result_paths, ExternalFileRecord* file) {
   std::error_code error;
   const fs::path root = fs::canonical(directory, error);
-  if (!root.has_relative_path()) return 0;
+  if (!root.has_relative_path()) return;
   for (fs::path ancestor = root; ancestor.has_relative_path(); ancestor = ancestor.parent_path()) {
-    if (result_paths.contains(ancestor.native())) return 0;
+    if (result_paths.contains(ancestor.native())) return;
   }
   std::string listing;
   size_t entry_count = 0;
-  for (std::deque<fs::path> queue = {""}; !queue.empty() && entry_count < kMaxDirectoryEntryCount; queue.pop_front()) {
-    const std::vector<std::string> names = list_directory(root / queue.front()).value_or(std::vector<std::string>());
-    if (std::ranges::binary_search(names, ".handoff")) continue;
+  PathSet visited_paths;
+  for (std::deque<fs::path> queue = {""}; !queue.empty(); queue.pop_front()) {
+    const fs::path location = fs::canonical(root / queue.front(), error);
+    if (error || result_paths.contains(location.native())) continue;
+    if (!visited_paths.insert(location).second) {
+      listing += fmt::format("{}///{}//", queue.front().native(), location.lexically_relative(root).native());
+      continue;
+    }
+    const std::vector<std::string> names = list_directory(location).value_or(std::vector<std::string>());
+    if (entry_count += names.size(); entry_count > kMaxDirectoryEntryCount) {
+      file->size_bytes = kOversizedDirectory;
+      file->modified_at_ns = hash_state(generate_random_hex(16));
+      return;
+    }
     for (const std::string& name : names) {
-      if (++entry_count > kMaxDirectoryEntryCount) break;
       const fs::path path = queue.front() / name;
       struct stat status;
-      if (result_paths.contains((root / path).native()) || stat((root / path).c_str(), &status) != 0) continue;
-      if (S_ISDIR(status.st_mode) && status.st_dev == device) queue.push_back(path);
+      if (name == ".handoff" || result_paths.contains((location / name).native()) ||
+          stat((location / name).c_str(), &status) != 0)
+        continue;
+      if (S_ISDIR(status.st_mode)) queue.push_back(path);
       if (S_ISREG(status.st_mode))
         listing += fmt::format("{}//{}/{}/", path.native(), status.st_size, get_modification_time(status));
     }
   }
-  return listing.empty() ? 0 : hash_state(listing);
+  if (!listing.empty()) file->modified_at_ns = hash_state(listing);
 }
 
 void read_file_state(const std::string& path, const PathSet& result_paths, ExternalFileRecord* file) {
   struct stat status;
   if (stat(path.c_str(), &status) != 0) return;
-  if (S_ISDIR(status.st_mode)) file->modified_at_ns = hash_directory_state(path, status.st_dev, result_paths);
+  if (S_ISDIR(status.st_mode)) read_directory_state(path, result_paths, file);
   if (!S_ISREG(status.st_mode)) return;
   file->size_bytes = status.st_size;
   file->modified_at_ns = get_modification_time(status);
@@ -158,6 +169,11 @@ void for_each_environment_path(std::string_view environment,
 void add_external_inputs(const std::string& results_directory, GraphData* data) {
   data->external_files = read_path_states(results_directory, data);
   add_spellings(data);
+}
+
+void append_source_path(const std::string& path, GraphData* data) {
+  if (std::error_code error; fs::exists(path, error))
+    data->source_paths.append(fs::absolute(path, error).native()).push_back('\0');
 }
 
 void add_content_digests(const std::map<ObjectIndex, std::string>& upload_paths, GraphData* data) {

@@ -12,6 +12,11 @@
 
 namespace handoff {
 
+// Bounds the time for a value such as /data.
+inline constexpr size_t kMaxDirectoryEntryCount = 100'000;
+// The ExternalFileRecord::size_bytes of a directory with more entries. Its state is random, so it counts as changed.
+inline constexpr uint64_t kOversizedDirectory = UINT64_MAX;
+
 // Returns the ExternalFileRecord::path of the record whose state is the letter case of the variables that `column`
 // gives to the tasks of `task_template`. It is not absolute.
 std::string make_spelling_key(const GraphData& data, const TaskTemplate& task_template, std::string_view column);
@@ -24,6 +29,9 @@ void for_each_environment_path(std::string_view environment,
 // path is a value of a task or of its `env`. The job's results in `results_directory`, which may be empty, do not count
 // for a directory. Appends only strings that are the paths of those records.
 void add_external_inputs(const std::string& results_directory, GraphData* data);
+
+// Adds the absolute form of `path` to `data->source_paths`, unless it names nothing, as for a job from a string.
+void append_source_path(const std::string& path, GraphData* data);
 
 // Sets the content digest of the external files of `data` that are also the sources of its uploads.
 void add_content_digests(const std::map<ObjectIndex, std::string>& upload_paths, GraphData* data);

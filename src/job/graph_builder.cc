@@ -335,8 +335,11 @@ void GraphBuilder::add_uploads(std::span<const File* const> files, JobGraph* gra
     graph->data_.uploads.push_back(
         {content->size_bytes, content->checksum, file->object, content->is_directory, content->modified_at_ns});
     job->upload_paths.emplace(file->object, file->path);
+    append_source_path(file->path, &graph->data_);
   }
 }
+
+void GraphBuilder::add_source_path(const std::string& path) { append_source_path(path, &data_); }
 
 CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex)>& get_location) && {
   if (data_.tasks.size() == files_.size()) reject_at(format_location(job_path_, 1), "the job has no tasks");
@@ -344,6 +347,7 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   data_.job.max_failed_tasks = options_.max_failed_tasks.value_or(data_.job.max_failed_tasks);
   data_.input_offsets.resize(data_.tasks.size() + 1, data_.input_objects.size());
   if (!data_.is_input_optional.empty()) data_.is_input_optional.resize(data_.input_objects.size());
+  if (!is_plain_array_) add_source_path(job_path_);
   if (options_.hash_files) add_external_inputs(options_.results_directory, &data_);
   const std::shared_ptr<JobGraph> graph(new JobGraph(std::move(data_)));
   if (const std::vector<TaskIndex> cycle = graph->sort_topologically(); !cycle.empty()) {

@@ -34,6 +34,8 @@ class GraphBuilder {
   void mark_plain_array() { is_plain_array_ = true; }
   // Keeps the first few warnings with distinct messages.
   void add_warning(std::string_view location, std::string_view message);
+  // Records that the job is read from `path`, so that no result replaces that file.
+  void add_source_path(const std::string& path);
   // Returns the index of the array, which may exist already.
   uint32_t add_array(std::string_view name, uint32_t max_concurrent);
   // `variable_names` is a list, as in TaskTemplate.

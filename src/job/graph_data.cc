@@ -21,7 +21,7 @@ static_assert(std::endian::native == std::endian::little);
 
 struct Header {
   char magic[8] = {'H', 'O', 'F', 'G', 'R', 'A', 'P', 'H'};
-  uint32_t version = 3;
+  uint32_t version = kGraphVersion;
   JobRecord job;
 };
 
@@ -50,6 +50,8 @@ void for_each_array(Data& data, uint32_t version, const Function& function) {
   function(data.held_job_token);
   function(data.outdated_held_tasks);
   function(data.delivered_results);
+  if (version == 3) return;
+  function(data.source_paths);
 }
 
 // Returns the stored size of an element. An earlier version has a prefix of the fields.
@@ -132,6 +134,7 @@ class GraphValidator {
     require_valid(std::ranges::all_of(data_.input_objects, [&](ObjectIndex object) { return object < object_count_; }),
                   "input object");
     for (const ExternalFileRecord& file : data_.external_files) get_string(file.path);
+    require_valid(data_.source_paths.empty() || data_.source_paths.back() == '\0', "source paths");
     uint64_t next_object = 0;
     for (const UploadRecord& upload : data_.uploads) {
       require_valid(upload.object >= next_object && upload.object < object_count_, "upload object");
@@ -225,8 +228,8 @@ std::vector<ResourceCount> decode_resources(std::string_view list) {
   return resources;
 }
 
-std::string encode_graph(const GraphData& data) {
-  const Header header{.job = data.job};
+std::string encode_graph(const GraphData& data, uint32_t version) {
+  const Header header{.version = version, .job = data.job};
   size_t size_bytes = sizeof(Header) + sizeof(Checksum);
   for_each_array(data, header.version,
                  [&](const auto& array) { size_bytes += sizeof(uint64_t) + array.size() * sizeof(array[0]); });

@@ -134,6 +134,8 @@ struct GraphData {
   std::string held_job_token;
   std::vector<TaskIndex> outdated_held_tasks;   // Sorted.
   std::vector<UploadRecord> delivered_results;  // Sorted by object.
+  // Version 3 of the stored format ends here.
+  std::string source_paths;  // A list: the absolute paths of the job file, the sheets and the sources of [files].
 
   std::string_view get_string(StringId id) const {
     return {string_bytes.data() + string_offsets[id], string_bytes.data() + string_offsets[id + 1]};
@@ -188,7 +190,10 @@ struct ResourceCount {
 std::vector<uint64_t> decode_retry_memory(std::string_view list);
 std::vector<ResourceCount> decode_resources(std::string_view list);
 
-std::string encode_graph(const GraphData& data);
+inline constexpr uint32_t kGraphVersion = 4;
+
+// Version 3 leaves out `source_paths`. Earlier versions cannot be encoded.
+std::string encode_graph(const GraphData& data, uint32_t version = kGraphVersion);
 // Checks the framing, every index and every name. JobGraph::create checks the rest.
 absl::StatusOr<GraphData> decode_graph(std::string_view bytes);
 

@@ -73,10 +73,7 @@ absl::StatusOr<CompiledJob> load_job_file(const std::string& path, const Compile
     return *std::move(bytes);
   });
   HANDOFF_RETURN_IF_ERROR(text.status());
-  absl::StatusOr<CompiledJob> job =
-      is_json_lines ? compile_json_lines(*std::move(text), options, path) : compile_toml(*text, options, path);
-  if (job.ok()) job->source_paths.push_back(path);
-  return job;
+  return is_json_lines ? compile_json_lines(*std::move(text), options, path) : compile_toml(*text, options, path);
 }
 
 absl::StatusOr<CompiledJob> compile_plain_array(std::string_view ranges, const std::vector<std::string>& command,

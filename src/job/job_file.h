@@ -20,8 +20,6 @@ struct CompiledJob {
   std::shared_ptr<const JobGraph> graph;
   // The local file or directory of each [files] object that has consumers.
   std::map<ObjectIndex, std::string> upload_paths;
-  // The job file and its sheets.
-  std::vector<std::string> source_paths;
   // Likely mistakes that do not make the job invalid, each of the form "FILE:LINE: cause".
   std::vector<std::string> warnings;
   // Set by select_arrays: the graph before it, which has the same indexes, and for each task whether its results or its

@@ -178,7 +178,8 @@ uint64_t hash_job_definition(const JobGraph& graph) {
   const size_t name_bytes = data.get_string(data.job.name).size();
   data.string_bytes.erase(data.string_offsets[data.job.name], name_bytes);
   for (size_t id = data.job.name + 1; id < data.string_offsets.size(); ++id) data.string_offsets[id] -= name_bytes;
-  return hash_bytes(encode_graph(data)).low;
+  // A job that has moved is the same job, and the claims of release 0.4.0 have the digest of this version.
+  return hash_bytes(encode_graph(data, /*version=*/3)).low;
 }
 
 }  // namespace handoff

@@ -37,12 +37,11 @@ class TomlCompiler {
       for (const JobError& warning : keys.warnings)
         builder_.add_warning(locate_key(*node, warning.key_path) + format_array_suffix(name), warning.message);
     }
-    CompiledJob job = std::move(builder_).finish_graph([&](TaskIndex task) {
+    for (const TableKeys& keys : job_keys_.tables) builder_.add_source_path(resolve_path(path_, keys.path));
+    return std::move(builder_).finish_graph([&](TaskIndex task) {
       const auto next_array = std::ranges::upper_bound(arrays_.tasks, task, {}, &ExpandedArray::first_task);
       return locate_key(*definitions_[next_array - arrays_.tasks.begin() - 1].node, {"inputs"});
     });
-    for (const TableKeys& keys : job_keys_.tables) job.source_paths.push_back(resolve_path(path_, keys.path));
-    return job;
   }
 
  private:

@@ -71,7 +71,8 @@ def test_directory_that_appears_during_the_job_is_not_replaced(cluster, results)
 
 
 @pytest.mark.parametrize("source", ["file", "link", "directory", "cell", "sheet", "job"])
-def test_file_that_the_job_reads_is_never_overwritten(cluster, results, source):
+@pytest.mark.parametrize("command", ["run", "collect"])
+def test_file_that_the_job_reads_is_never_overwritten(cluster, results, source, command):
     path = results / "t/x"
     path.parent.mkdir(parents=True)
     (cluster.directory / "link").symlink_to(path)
@@ -88,7 +89,10 @@ def test_file_that_the_job_reads_is_never_overwritten(cluster, results, source):
     text = job_text if source == "job" else "sample\nS1\n"
     path.write_text(text)
     job = path if source == "job" else cluster.write_job(job_text)
-    assert "which the job reads" in cluster.run("run", job, "--results", results, "--resume", exit_code=2).stderr
+    arguments = [job, "--resume"] if command == "run" else [int(cluster.run("submit", job).stdout), "--overwrite"]
+    assert "which the job reads" in cluster.run(command, *arguments, "--results", results, exit_code=2).stderr
+    if command == "collect":
+        cluster.run("cancel", arguments[0])
     assert path.read_text() == text
 
 

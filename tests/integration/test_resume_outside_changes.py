@@ -266,3 +266,47 @@ def test_uploaded_script_gets_the_task_index(project, kind):
     """)
     project.resume_locally()
     assert read_tree(project.results) == {"t/a/o": "0\n", "t/b/o": "1\n"}
+
+
+def write_directory_reader(project, directory):
+    project.job_file.write_text(f"""
+        axes.sample = ["A"]
+        [tasks.call]
+        for = "sample"
+        outputs = "o"
+        results = "o"
+        env.DATA = "{directory}"
+        command = 'cat "$DATA/z/z/reads" > out/o'
+    """)
+
+
+@pytest.mark.parametrize("kind", ["many entries", "too many entries", "results directory", "cycle of links"])
+def test_change_anywhere_in_a_directory_is_noticed(project, kind):
+    directory = project.directory / "data"
+    reads = directory / "z/z/reads"
+    reads.parent.mkdir(parents=True)
+    reads.write_text("old")
+    link_count = {"many entries": 10_100, "too many entries": 100_100}.get(kind, 0)
+    for index in range(link_count):
+        # Hard links are cheap, and ext4 allows 65,000 per file.
+        if index % 50_000 == 0:
+            source = directory / f"source-{index}"
+            source.touch()
+        os.link(source, directory / f"file-{index}")
+    if kind == "results directory":
+        (directory / ".handoff").mkdir()
+    if kind == "cycle of links":
+        for name in "abc":
+            (directory / name).symlink_to(directory)
+    write_directory_reader(project, directory)
+    project.resume_locally()
+    if kind == "too many entries":
+        assert "has over 100000 entries" in project.resume_locally(exit_code=2).stderr
+    else:
+        assert " 0 remain" in project.resume_locally().stderr
+    reads.write_text("newer")
+    assert "--rerun-env DATA" in project.resume_locally(exit_code=2).stderr
+    project.resume_locally("--rerun-env=DATA")
+    assert project.read_call() == "newer"
+    project.resume_locally("--ignore-env=DATA")
+    assert " 0 remain" in project.resume_locally().stderr

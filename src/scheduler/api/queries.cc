@@ -312,6 +312,10 @@ void answer_query(const Core& core, const pb::ClientRequest& request, pb::Client
       if (const Job* job = find_job(request.definition_of_job()); job != nullptr && job->graph != nullptr)
         reply->set_definition_digest(hash_job_definition(*job->graph));
       break;
+    case pb::ClientRequest::kSourcePathsOfJob:
+      if (const Job* job = find_job(request.source_paths_of_job()); job != nullptr && job->graph != nullptr)
+        reply->set_source_paths(job->graph->get_data().source_paths);
+      break;
     case pb::ClientRequest::kEvents:
       if (const Job* job = find_job(request.events().job())) list_events(*job, request.events(), reply);
       break;
