@@ -8,6 +8,7 @@
 
 **Fix.** The start is refused while an omitted worker has files of a job, and the message names the count.
 
-**Test.** `test_command_failures.py::test_start_with_fewer_workers_is_refused_while_they_have_files`.
+**Test.** `test_command_failures.py::test_start_with_fewer_workers_is_refused_while_they_have_files`. The first fix stopped at a missing
+directory, as another tester (a model) showed: `test_start_with_fewer_workers_is_refused_after_a_missing_directory`.
 
 **Cost.** To shrink a cluster with unfinished jobs, start it whole and drain workers.

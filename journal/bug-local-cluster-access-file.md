@@ -15,4 +15,8 @@ request names the directory's inode.
 **Test.** `test_command_failures.py::test_group_start_without_etcd_leaves_the_directory_usable`,
 `test_copy_of_access_file_follows_the_change_to_a_group` and `test_stop_leaves_the_cluster_of_another_directory`.
 
+**What failed.** The first fix took every file with the secret for a copy, and so rewrote that of the directory from which the
+secret came. A tester (a model) found that. Now only a file that matched the directory's own before the start, and lies in no
+cluster's directory, is rewritten: `test_start_of_a_group_leaves_the_access_file_of_another_directory`.
+
 **Cost.** One more run of `etcd --version` per start of a group.

@@ -102,10 +102,14 @@ CommandResult run_cluster_start_command(const CommonArguments& common, const Loc
     HANDOFF_ASSIGN_OR_RETURN(previous_access, read_access_file(path));
     if (path != own_path) print_notice("using the address and the secret of the existing access file " + path.string());
   }
+  // The file of another directory is no copy, even if this one has got its address and secret from there.
+  const absl::StatusOr<Access> copy = read_access_file(named_path);
+  const bool is_copy = has_entry(own_path) && copy.ok() && copy->secret == previous_access->secret &&
+                       copy->schedulers.front() == previous_access->schedulers.front() &&
+                       !has_entry(named_path.parent_path() / get_scheduler_name(0));
   HANDOFF_ASSIGN_OR_RETURN(const Access access, start_local_cluster(options, previous_access));
   // A copy from before the cluster became a group has only the first address.
-  const absl::StatusOr<Access> copy = read_access_file(named_path);
-  if (!has_entry(named_path) || (copy.ok() && copy->secret == access.secret && copy->is_group() != access.is_group())) {
+  if (!has_entry(named_path) || (is_copy && !copy->is_group() && access.is_group())) {
     if (const absl::Status status = write_access_file(named_path, access); !status.ok()) {
       print_notice(get_message(status));
     }

@@ -1,5 +1,7 @@
 #include "cli/local_cluster.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -37,11 +39,14 @@ Access generate_loopback_access() { return generate_access({{"127.0.0.1", 0}}); 
 // A worker that is not started keeps its files from the jobs that continue.
 absl::Status check_omitted_workers(const LocalClusterOptions& options) {
   uint32_t required_count = 0;
-  for (uint32_t index = options.worker_count; has_entry(options.directory / fmt::format("worker-{}", index)); ++index) {
-    const auto names = list_directory(options.directory / fmt::format("worker-{}/jobs", index));
-    if (names.ok() && !names->empty()) required_count = index + 1;
+  for (const std::string& name : list_directory(options.directory).value_or(std::vector<std::string>())) {
+    uint32_t index = 0;
+    if (absl::string_view suffix = name; !absl::ConsumePrefix(&suffix, "worker-") || !absl::SimpleAtoi(suffix, &index))
+      continue;
+    const auto names = list_directory(options.directory / name / "jobs");
+    if (names.ok() && !names->empty()) required_count = std::max(required_count, index + 1);
   }
-  if (required_count == 0) return absl::OkStatus();
+  if (required_count <= options.worker_count) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "worker-{} in {} has files of jobs; pass --workers {} or more, and drain the workers that you do not need",
       required_count - 1, options.directory.string(), required_count));

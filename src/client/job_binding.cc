@@ -103,11 +103,11 @@ absl::Status record_external_files(SchedulerClient& client, JobKey job, const fs
                                        [&] { return format_external_lines(job.token, files, *manifest); });
 }
 
-// Fails if the job of `status` is live and has a path of `claim`, in a directory that was restored to a time before it.
+// Fails if the job of `status` is live and has a path of `claim`. It has lost its own claim, because the directory was
+// restored to a time before the job, or the scheduler to a time before its end.
 absl::Status check_unrecorded_job(SchedulerClient& client, const pb::JobStatus& status, const ResultClaim& claim,
                                   const Manifest& manifest) {
   if (has_job_ended(status) || manifest.directory_id == 0 || status.results_directory().id() != manifest.directory_id ||
-      manifest.is_superseded.contains({client.get_cluster_id(), status.id(), shorten_token(status.token())}) ||
       !check_original_directory(status, claim.get_directory(), manifest).ok()) {
     return absl::OkStatus();
   }
@@ -115,7 +115,7 @@ absl::Status check_unrecorded_job(SchedulerClient& client, const pb::JobStatus& 
   const std::optional<std::string> shared_path = claim.find_overlapping_path(paths);
   if (!shared_path) return absl::OkStatus();
   return absl::AlreadyExistsError(
-      fmt::format("job {0} ({1}) has not ended and also delivers {2} to {3}, which is older than its submit; `handoff "
+      fmt::format("job {0} ({1}) has not ended and also delivers {2} to {3}, which has no claim of it; `handoff "
                   "collect {0} --results DIR --overwrite` continues it, and `handoff cancel {0}` stops it",
                   status.id(), status.name(), *shared_path, claim.get_directory().string()));
 }

@@ -93,7 +93,14 @@ Access generate_access(std::vector<Address> schedulers) {
   return {std::move(schedulers), generate_random_hex(kSecretBytes)};
 }
 
-absl::Status write_access_file(const std::filesystem::path& path, const Access& access) {
+absl::Status write_access_file(const std::filesystem::path& named_path, const Access& access) {
+  // Those who read the target of a link must get the new addresses too.
+  std::error_code error;
+  const std::filesystem::path path = is_symlink(named_path, error) ? canonical(named_path, error) : named_path;
+  if (path.empty() || is_other(path, error)) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} is neither a regular file nor a link to one", named_path.string()));
+  }
   const std::string text = fmt::format(
       "# handoff access file. Whoever can read it can run commands on every worker.\n"
       "version = {}\n{}\nsecret = \"{}\"\n",

@@ -161,6 +161,38 @@ def test_copy_of_access_file_follows_the_change_to_a_group(tmp_path):
         assert (tmp_path / "copy").read_text() == (tmp_path / "cluster/access").read_text()
 
 
+def test_start_of_a_group_leaves_the_access_file_of_another_directory(tmp_path):
+    access = tmp_path / "first/access"
+    texts = set()
+    for name, scheduler_count in [("first", 1), ("second", 1), ("second", 3), ("third", 3)]:
+        options = ["--directory", tmp_path / name, "--access", access]
+        run_handoff("cluster", "start", "--workers", 0, "--schedulers", scheduler_count, *options)
+        run_handoff("cluster", "stop", *options)
+        texts.add(access.read_text())
+    assert len(texts) == 1
+
+
+def test_access_create_rewrites_the_target_of_a_link(tmp_path):
+    target, link = tmp_path / "access", tmp_path / "link"
+    link.symlink_to(target)
+    create = ["access", "create", "--output", link, "--scheduler"]
+    run_handoff(*create, "127.0.0.1:1", exit_code=1)
+    target.touch()
+    run_handoff(*create, "127.0.0.1:1")
+    run_handoff(*create, "127.0.0.1:2", "--secret-from", link)
+    assert link.is_symlink()
+    assert "127.0.0.1:2" in target.read_text()
+
+
+def test_start_with_fewer_workers_is_refused_after_a_missing_directory(tmp_path):
+    (tmp_path / "cluster/worker-2/jobs/1").mkdir(parents=True)
+    options = ["--directory", tmp_path / "cluster", "--access", tmp_path / "access"]
+    try:
+        assert "--workers 3" in run_handoff("cluster", "start", "--workers", 1, *options, exit_code=1).stderr
+    finally:
+        run_handoff("cluster", "stop", *options, exit_code=None)
+
+
 def test_start_with_fewer_workers_is_refused_while_they_have_files(tmp_path):
     options = ["--directory", tmp_path / "cluster", "--access", tmp_path / "access"]
     job = tmp_path / "job.toml"

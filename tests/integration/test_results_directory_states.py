@@ -6,7 +6,7 @@ import shutil
 import signal
 
 import pytest
-from harness import make_wait_command, read_tree, run_handoff, wait_until
+from harness import TIMEOUT_SECONDS, make_wait_command, read_tree, run_handoff, wait_until
 
 TASK = '{ outputs = "o", results = "o", command = "echo 1 > out/o" }'
 
@@ -34,6 +34,26 @@ def test_results_of_one_attempt_are_current_if_one_line_lacks_the_token(stopped_
     line = re.findall(r"^file\t.*\tt/a\t.*\n", text, re.MULTILINE)[0]
     manifest.write_text(f"{header}\n{line}{text.replace(line, '')}")
     assert " 0 remain" in run_handoff(*arguments).stderr
+
+
+def test_restored_scheduler_refuses_second_job_with_a_path_of_a_live_one(start_cluster, results, tmp_path):
+    cluster = start_cluster(worker_count=0)
+    job = cluster.write_job(f"tasks.t = {TASK}")
+    client = cluster.spawn("run", "run", job, "--results", results)
+    wait_until(lambda: list(results.glob(".handoff/partial-*")))
+    cluster.kill_scheduler()
+    shutil.copytree(cluster.directory / "scheduler", tmp_path / "backup")
+    cluster.start_scheduler()
+    cluster.run("cancel", 1)
+    client.wait(TIMEOUT_SECONDS)
+    cluster.kill_scheduler()
+    shutil.rmtree(cluster.directory / "scheduler")
+    shutil.copytree(tmp_path / "backup", cluster.directory / "scheduler")
+    cluster.start_scheduler()
+    assert "job 1 " in cluster.run("submit", job, "--results", results, "--resume", exit_code=2).stderr
+    cluster.start_worker()
+    cluster.run("collect", 1, "--results", results, "--overwrite")
+    assert read_tree(results) == {"t/o": "1\n"}
 
 
 def test_restored_directory_refuses_second_job_with_a_path_of_a_live_one(cluster, results, tmp_path):
