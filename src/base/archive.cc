@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/cancellation.h"
 #include "base/file.h"
 #include "base/file_close.h"
 #include "base/file_time.h"
@@ -206,6 +207,7 @@ class Unpacker {
 
   static la_ssize_t read_block(archive* reader, void* argument, const void** block) {
     Unpacker& self = *static_cast<Unpacker*>(argument);
+    if (const absl::Status status = CancellationScope::check_token(); !status.ok()) return report_error(reader, status);
     const absl::StatusOr<size_t> count = read_all(self.descriptor_, self.buffer_);
     if (!count.ok()) return report_error(reader, count.status());
     self.hasher_.add_bytes({self.buffer_.data(), *count});
@@ -291,7 +293,9 @@ class Unpacker {
 };
 
 la_ssize_t write_block(archive* writer, void* target, const void* block, size_t count) {
-  const absl::Status status = static_cast<SparseWriter*>(target)->write_bytes({static_cast<const char*>(block), count});
+  // Checked here, because after an error libarchive pads the open entry to its size.
+  absl::Status status = CancellationScope::check_token();
+  if (status.ok()) status = static_cast<SparseWriter*>(target)->write_bytes({static_cast<const char*>(block), count});
   return status.ok() ? static_cast<la_ssize_t>(count) : report_error(writer, status);
 }
 

@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "base/cancellation.h"
 #include "base/checksum_avx2.h"
 #include "base/file.h"
 #include "base/sparse_writer.h"
@@ -29,6 +30,7 @@ absl::StatusOr<FileDigest> digest_stream(int source_descriptor, std::optional<in
   Hasher hasher;
   std::optional<SparseWriter> writer;
   for (uint64_t size_bytes = 0;;) {
+    HANDOFF_RETURN_IF_ERROR(CancellationScope::check_token());
     HANDOFF_ASSIGN_OR_RETURN(const size_t count, read_all(source_descriptor, {buffer.get(), kBufferBytes}));
     hasher.add_bytes({buffer.get(), count});
     // Holes in a small file are not worth the system calls that find them.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/cancellation.h"
 #include "base/file.h"
 #include "base/log.h"
 #include "base/shortage.h"
@@ -35,6 +36,15 @@ bool may_have_refused_link(const Sandbox& sandbox, const pb::AttemptExit& exit) 
          });
 }
 
+// Returns the result of `operation`, whose reads of whole files end when the attempt is killed.
+template <typename Operation>
+auto run_until_killed(const Sandbox& sandbox, const Operation& operation) {
+  const CancellationScope cancellation(sandbox.reservation.get_stop_token());
+  return operation();
+}
+
+bool is_killed(const Sandbox& sandbox) { return sandbox.reservation.get_stop_token().stop_requested(); }
+
 }  // namespace
 
 AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& replicas, ProcessLauncher& launcher,
@@ -61,7 +71,9 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
                          FileDescriptor(::open(worker_directory.c_str(), O_RDONLY | O_CLOEXEC)), replicas.skips_sync()),
       runner_(launcher, disturbance_check_, worker_directory, config),
       put_server_(loop.io_context, std::move(put_listener), std::bind_front(&AttemptHost::handle_put, this)),
-      monitor_(loop, launcher, store.get_free_space(), config.disk_limit_bytes, [this] { run_periodic_work(); }) {}
+      monitor_(loop, launcher, store.get_free_space(), config.disk_limit_bytes, [this] { run_periodic_work(); }) {
+  store.set_disk_limit(config.disk_limit_bytes);
+}
 
 void AttemptHost::run_periodic_work() {
   launcher_.collect_orphans();
@@ -123,7 +135,7 @@ void AttemptHost::post_after_start(std::function<void()> work) {
 void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
   const ShortageScope shortage;
   std::optional<ObjectId> failed_input;
-  absl::Status status = build_sandbox(sandbox, pool_, stager_, failed_input);
+  absl::Status status = run_until_killed(sandbox, [&] { return build_sandbox(sandbox, pool_, stager_, failed_input); });
   if (status.ok()) status = temporary_directories_.create_directory(sandbox);
   if (status.ok() && sandbox.staged.overlay) {
     status = sandbox.staged.overlay->mount_layers();
@@ -132,6 +144,7 @@ void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
       asio::post(loop_.sync_pool, [this, now_us = get_time_us()] { disturbance_check_.sync_file_system(now_us); });
   }
   if (status.ok()) return loop_.post_event(AttemptPrepared{sandbox.id, sandbox.staged_bytes});
+  if (is_killed(sandbox) && !absl::IsDataLoss(status)) return loop_.post_event(AttemptExited{sandbox.id});
   pb::AttemptExit exit = make_error_exit(status);
   if (exit.outcome() == pb::OUTCOME_DISK_FULL) disturbance_check_.excuse_by_full_disk(sandbox, exit);
   if (failed_input && (replicas_.report_if_corrupt(*failed_input) || absl::IsDataLoss(status))) {
@@ -142,7 +155,8 @@ void AttemptHost::prepare_sandbox(Sandbox& sandbox) {
 }
 
 AttemptExited AttemptHost::run_attempt(Sandbox& sandbox, const TaskRunner::Environment& variables) {
-  if (const absl::Status status = stager_.renew_verification(sandbox.staged); !status.ok()) {
+  if (const absl::Status status = run_until_killed(sandbox, [&] { return stager_.renew_verification(sandbox.staged); });
+      !status.ok()) {
     AttemptExited event{.sandbox = sandbox.id, .exit = make_error_exit(status)};
     event.exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
     return event;
@@ -202,7 +216,9 @@ void AttemptHost::report_exit_if_due(Attempt& attempt) {
 }
 
 void AttemptHost::apply_effect(const KillAttempt& effect) {
-  attempts_.at(effect.sandbox).sandbox->process.kill_processes();
+  Sandbox& sandbox = *attempts_.at(effect.sandbox).sandbox;
+  sandbox.process.kill_processes();
+  sandbox.reservation.cancel_requests();
 }
 
 void AttemptHost::apply_effect(const GrantDisk& effect) {
@@ -242,7 +258,8 @@ void AttemptHost::handle_put(const pb::PutRequest& request, PutServer::Responder
     };
     const ShortageScope shortage;
     const ObjectId id = sandbox->get_output_id(index);
-    absl::StatusOr<ObjectContent> content = store_put(*sandbox, index, request.staged_name(), store_);
+    absl::StatusOr<ObjectContent> content =
+        run_until_killed(*sandbox, [&] { return store_put(*sandbox, index, request.staged_name(), store_); });
     if (!content.ok()) return finish(content);
     content->is_directory = request.is_directory();
     replicas_.publish_replicas({id},
@@ -290,7 +307,8 @@ void AttemptHost::fail_outputs(const Sandbox& sandbox, const absl::Status& statu
 void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
   const ShortageScope shortage;
   std::vector<ObjectId> stored_ids;
-  absl::StatusOr<std::vector<ObjectContent>> contents = store_outputs(*sandbox, store_, stored_ids);
+  absl::StatusOr<std::vector<ObjectContent>> contents =
+      run_until_killed(*sandbox, [&] { return store_outputs(*sandbox, store_, stored_ids); });
   if (absl::Status status = disturbance_check_.check_writeback(*sandbox); !status.ok()) contents = std::move(status);
   // An output may be a link to an input, and was then copied while another process could write to it.
   stager_.get_linker().check_links(sandbox->links);
@@ -298,6 +316,7 @@ void AttemptHost::collect_outputs(const std::shared_ptr<Sandbox>& sandbox) {
   const SandboxId id = sandbox->id;
   if (!contents.ok()) {
     replicas_.discard_replicas(stored_ids);
+    if (is_killed(*sandbox)) return loop_.post_event(OutputsFailed{id, pb::OUTCOME_KILLED});
     return fail_outputs(*sandbox, contents.status());
   }
   if (sandbox->links.is_invalidated) {

@@ -16,7 +16,7 @@ absl::Status DiskReservation::ensure_bytes(uint64_t total_bytes, bool is_optiona
   if (total_bytes > size_bytes_) {
     is_pending_ = true;
     post_request_(total_bytes, is_optional);
-    answered_.wait(lock, [this] { return !is_pending_ || is_cancelled_; });
+    answered_.wait(lock, [this] { return !is_pending_ || stop_source_.stop_requested(); });
   }
   if (total_bytes <= size_bytes_) return absl::OkStatus();
   return make_errno_status(ENOSPC,
@@ -32,7 +32,7 @@ void DiskReservation::set_size(uint64_t size_bytes) {
 
 void DiskReservation::cancel_requests() {
   const std::lock_guard lock(mutex_);
-  is_cancelled_ = true;
+  stop_source_.request_stop();
   answered_.notify_one();
 }
 

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <stop_token>
 
 #include "base/status.h"
 
@@ -25,8 +26,9 @@ class DiskReservation {
 
   // Delivers the GrantDisk effect.
   void set_size(uint64_t size_bytes);
-  // Refuses the pending request and every later one.
+  // Refuses the pending request and every later one, and cancels the disk operations that use the token.
   void cancel_requests();
+  std::stop_token get_stop_token() const { return stop_source_.get_token(); }
 
  private:
   const RequestPoster post_request_;
@@ -34,7 +36,7 @@ class DiskReservation {
   std::condition_variable answered_;
   uint64_t size_bytes_;
   bool is_pending_ = false;
-  bool is_cancelled_ = false;
+  std::stop_source stop_source_;
 };
 
 }  // namespace handoff::worker

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/cancellation.h"
 #include "base/file_time.h"
 #include "base/log.h"
 #include "base/parallel.h"
@@ -226,7 +227,8 @@ absl::Status InputStager::verify_links(std::vector<StagedFile>& files, std::opti
   for (const StagedFile& file : files) linked_bytes += file.linked_file ? file.digest.size_bytes : 0;
   const size_t thread_count = std::min({linked_bytes / kBytesPerThread, uint64_t{options_.cpus} + 1, kMaxThreadCount});
   std::vector<absl::Status> statuses(files.size());
-  run_in_parallel(files.size(), thread_count, [&](size_t index) {
+  run_in_parallel(files.size(), thread_count, [&, token = CancellationScope::get_token()](size_t index) {
+    const CancellationScope cancellation(token);
     StagedFile& file = files[index];
     if (file.linked_file == nullptr) return;
     const auto verification = store_.get_verifier().verify_file(file.linked_file, file.path);
@@ -247,7 +249,7 @@ absl::Status InputStager::renew_verification(StagedInputs& staged) {
     const absl::Status status =
         linked_file ? store_.get_verifier().renew_verification(linked_file, path) : check_digest(hash_file(path), copy);
     if (status.ok()) continue;
-    if (linked_file) on_replica_damaged_(linked_file->id);
+    if (linked_file && !absl::IsCancelled(status)) on_replica_damaged_(linked_file->id);
     return status;
   }
   return absl::OkStatus();

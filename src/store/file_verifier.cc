@@ -60,7 +60,7 @@ bool is_cached(const std::string& path, uint64_t size_bytes) {
 
 absl::Status check_digest(const absl::StatusOr<FileDigest>& digest, SharedFile& file) {
   if (digest.ok() && *digest == file.digest) return absl::OkStatus();
-  if (!is_shortage(digest.status())) file.is_damaged = true;
+  if (!is_shortage(digest.status()) && !absl::IsCancelled(digest.status())) file.is_damaged = true;
   return digest.ok() ? absl::DataLossError(fmt::format("{} fails its checksum", file.path)) : digest.status();
 }
 

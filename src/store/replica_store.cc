@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/file.h"
 #include "base/parallel.h"
@@ -268,6 +269,9 @@ absl::StatusOr<FileDigest> ReplicaStore::add_file(const ObjectId& id, const std:
   if (::fstat(file.get(), &status) != 0) return make_errno_status(errno, path);
   if (S_ISDIR(status.st_mode)) return make_errno_status(EISDIR, path);
   if (!S_ISREG(status.st_mode)) return absl::InvalidArgumentError("it is neither a regular file nor a directory");
+
+  // A sparse file can be far above the limit, and counts with its whole size once it is a replica.
+  must_copy |= claim_disk && std::cmp_greater(status.st_size, disk_limit_bytes_);
 
   FileDigest digest;
   // A read lease is granted only while no process has the file open for writing.

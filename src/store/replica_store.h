@@ -47,6 +47,8 @@ class ReplicaStore {
   const std::string& get_jobs_directory() const { return jobs_directory_; }
   FreeSpace& get_free_space() { return free_space_; }
   FileVerifier& get_verifier() { return verifier_; }
+  // Must precede the calls of add_file.
+  void set_disk_limit(uint64_t limit_bytes) { disk_limit_bytes_ = limit_bytes; }
 
   // Returns jobs/JOB, which is created if it is missing.
   absl::StatusOr<std::string> make_job_directory(JobId job);
@@ -55,7 +57,8 @@ class ReplicaStore {
   absl::Status sync_job_directory(JobId job);
 
   // Turns the regular file at `path` into a replica. The file is moved, unless `must_copy` is set or its bytes could
-  // still change through a symbolic link, another hard link or an open descriptor. `claim_disk` precedes a copy.
+  // still change through a symbolic link, another hard link or an open descriptor. `claim_disk` precedes a copy,
+  // and any read of a file above the disk limit.
   // A directory is EISDIR, and any other type is kInvalidArgument.
   absl::StatusOr<FileDigest> add_file(const ObjectId& id, const std::string& path, bool must_copy = false,
                                       const DiskClaim& claim_disk = {});
@@ -116,6 +119,7 @@ class ReplicaStore {
   const std::string jobs_directory_;
   FreeSpace free_space_{jobs_directory_};
   FileVerifier verifier_;
+  uint64_t disk_limit_bytes_ = UINT64_MAX;
   mutable std::mutex mutex_;  // The event loop takes it, so no disk call happens under it.
   // A rename of these paths is in progress, whose precondition must hold until it returns.
   absl::flat_hash_set<ObjectId> replacing_ids_;

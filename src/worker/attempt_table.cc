@@ -115,6 +115,9 @@ void AttemptTable::record_lost_output(SandboxId owner, const ObjectId& id) {
 }
 
 void AttemptTable::kill_attempt(Attempt& attempt, pb::Outcome outcome, std::string message) {
+  if (attempt.phase == Phase::kCollecting && outcome == pb::OUTCOME_KILLED) {
+    context_.effects.emplace_back(KillAttempt{attempt.sandbox});
+  }
   if (attempt.phase >= Phase::kCollecting || attempt.kill_outcome != pb::OUTCOME_UNSPECIFIED) return;
   if (attempt.phase == Phase::kRunning) {
     attempt.kill_outcome = outcome;
@@ -123,6 +126,7 @@ void AttemptTable::kill_attempt(Attempt& attempt, pb::Outcome outcome, std::stri
     update_disk_usage(attempt);
   } else if (attempt.phase == Phase::kPreparing) {
     attempt.kill_outcome = pb::OUTCOME_NOT_STARTED;
+    context_.effects.emplace_back(KillAttempt{attempt.sandbox});
     queue_.erase(attempt.get_queue_key());
   } else {
     finish_attempt(attempt, pb::OUTCOME_NOT_STARTED, "");

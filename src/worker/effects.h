@@ -62,7 +62,8 @@ struct StartAttempt {
 };
 
 // Kills the processes of a started attempt, frozen or not, which hastens its AttemptExited. That event may already be
-// on its way.
+// on its way. Also cancels the attempt's disk operations: a preparation then ends with AttemptExited, and a collection
+// with OutputsFailed, unless it is complete.
 struct KillAttempt {
   SandboxId sandbox = 0;
 };

@@ -112,14 +112,15 @@ TEST_F(AttemptTest, RetractsOnlyAttemptThatHasNotStarted) {
   start_task(1);
   assign_task(2);
   EXPECT_EQ(send_message("kill_attempt { id { job: 1 task: 1 attempt: 1 } only_if_queued: true }"), Lines{});
-  EXPECT_EQ(send_message("kill_attempt { id { job: 1 task: 2 attempt: 1 } only_if_queued: true }"), Lines{});
+  EXPECT_EQ(send_message("kill_attempt { id { job: 1 task: 2 attempt: 1 } only_if_queued: true }"),
+            Lines{"KillAttempt 2"});
   EXPECT_EQ(post_event(AttemptPrepared{2}), (Lines{"RemoveSandbox 2", "attempt_finished OUTCOME_NOT_STARTED"}));
 }
 
 TEST_F(AttemptTest, DropJobDeletesOutputsThatAreStoredLater) {
   start_task(1);
   post_exit(1, pb::OUTCOME_SUCCEEDED);
-  EXPECT_EQ(send_message("drop_job { job: 1 }"), Lines{});
+  EXPECT_EQ(send_message("drop_job { job: 1 }"), Lines{"KillAttempt 1"});
   EXPECT_EQ(post_event(OutputsStored{1, {ObjectContent{10}}}), (Lines{"RemoveSandbox 1", "DeleteReplicas 101"}));
   EXPECT_EQ(post_event(SandboxRemoved{1}), Lines{});
   EXPECT_EQ(post_event(ReplicasDeleted{{{1, 101, 1}}}), Lines{"RemoveJobDirectory"});
