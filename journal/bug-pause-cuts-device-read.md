@@ -11,5 +11,5 @@ Found by a tester, which is a model. `dd if=/dev/urandom bs=64M count=40` wrote 
 
 **Cost.** Such a task runs again after a pause. A program of the user's that ignores the count of that read is not covered.
 
-**Not fixable.** The same tester had `timeout 8 ...` expire in a pause, which fails the attempt and uses a retry. Linux cannot stop a
-process's clocks: a time namespace has a fixed offset. `pause_expires_timeout_inside_task` shows it.
+**A `timeout` in the command.** The same tester had `timeout 8 ...` expire in a pause, which used a retry. Linux cannot stop a process's
+clocks, so a paused attempt that ends with code 124 is repeated without one. Any other timer of a task still sees the pause.

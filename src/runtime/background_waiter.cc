@@ -262,6 +262,7 @@ std::optional<TaskError> BackgroundWaiter::wait_for_processes() {
     if (waited_us_ >= timeout_us) return make_background_timeout_error(sandbox_, process_names_);
     if (waited_us_ >= kInspectionIntervalUs) write_background_processes(sandbox_, process_names_);
     inspect_processes(processes);
+    launcher_.reap_leader(sandbox_.process);
   }
 }
 

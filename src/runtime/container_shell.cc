@@ -39,7 +39,8 @@ JAVA_TOOL_OPTIONS=${JAVA_TOOL_OPTIONS/"$3"/"${TMPDIR:-/tmp}"}
 // The command's processes inherit a pipe as descriptor 199, which reaches EOF when all have exited. Launchers such as
 // Python's close it, so a new process also counts if it has the shell's `ulimit -x`, as in process_tag.h. A scan can
 // miss the child of a process that exits meanwhile, so the wait ends after two empty scans. Counting iterations leaves
-// out the time in which the task is frozen. An exported SHELLOPTS may have set -e and -u, which the command must keep.
+// out the time in which the task is frozen. An exported SHELLOPTS may have set -e and -u, which the command must keep,
+// and BASH_ENV may have set IFS.
 // The reaper is that of container_orphans.h. It is absent if the task has no outputs.
 constexpr char kWaitScript[] = R"sh(if [[ $(readlink /proc/self/ns/pid 2>&-) == "$0" ]]; then
   [[ /proc/self/ns/mnt -ef $handoff_worker/ns/mnt && / -ef $handoff_worker/root ]] && { : > .handoff/same-mounts; } 2>&-
@@ -68,6 +69,7 @@ handoff_find_processes() {
 } 2>&-
 handoff_wait() {
   set +eu
+  IFS=$' \t\n'
   TMOUT=0 read -r exit_code || { echo "handoff: the shell that waits for the command was killed" >&2; return 1; }
   ((exit_code == 0)) || return "$exit_code"
   remaining_seconds=$(($2 && SECONDS > $1 ? SECONDS : $1))
@@ -121,7 +123,7 @@ absl::Status ContainerShell::insert_shell(std::vector<const char*>* arguments) {
   const TimeUs timeout_us = spec.kills_background() ? 0 : compute_background_timeout(spec.background_timeout_ms(), 0);
   shell_arguments_ = {*shell,
                       "-c",
-                      "handoff_worker=/proc/" + std::to_string(::getpid()) + "\n" + kStartScript +
+                      std::string(kContainerScriptPrefix) + std::to_string(::getpid()) + "\n" + kStartScript +
                           kTemporaryDirectoryScript + kWaitScript,
                       kOwnNamespace,
                       start_marker_path_,

@@ -10,6 +10,9 @@
 
 namespace handoff::worker {
 
+// The start of the script of that shell, which is its third argument.
+inline constexpr std::string_view kContainerScriptPrefix = "handoff_worker=/proc/";
+
 // Does what the worker cannot do from outside a container. It records that the command has started, and makes TMPDIR
 // valid in the container's file system. In a PID namespace of its own it also waits for the command's background
 // processes, because the kernel kills them when the first process of the namespace exits.

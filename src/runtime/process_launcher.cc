@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <linux/close_range.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -22,6 +23,9 @@ namespace {
 
 constexpr size_t kChildStackBytes = 64 << 10;
 constexpr int kMaxBusyRetryCount = 100;
+// A process of another user gets this long to end by itself, as on a broken pipe.
+constexpr TimeUs kUnkillableTimeoutUs = 5 * kSecond;
+constexpr int kUnkillablePollIntervalMs = 250;
 
 // The child runs on the memory and the thread-local state of its suspended parent. It makes raw system calls, which
 // take no lock in libc or in a sanitizer.
@@ -78,6 +82,19 @@ int execute_program(const Command& command) {
     if (result != EACCES) break;
   }
   return result;
+}
+
+// Leaves the leader a zombie. Returns false if it is to be killed and the worker is not permitted to.
+bool wait_for_leader(pid_t leader, const ProcessHandle& handle, siginfo_t& information) {
+  const FileDescriptor descriptor(static_cast<int>(::syscall(SYS_pidfd_open, leader, 0)));
+  pollfd request{descriptor.get(), POLLIN, 0};
+  for (TimeUs waited_us = 0; descriptor.is_open() && ::poll(&request, 1, kUnkillablePollIntervalMs) <= 0;) {
+    if (handle.is_killed() && ::kill(leader, SIGKILL) != 0) waited_us += kUnkillablePollIntervalMs * kMillisecond;
+    if (waited_us >= kUnkillableTimeoutUs) return false;
+  }
+  while (::waitid(P_PID, leader, &information, WEXITED | WNOWAIT) != 0 && errno == EINTR) {
+  }
+  return true;
 }
 
 TimeUs to_time_us(const timeval& time) { return time.tv_sec * kSecond + time.tv_usec; }
@@ -197,22 +214,22 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
     context.exit.setup_error = errno;
   } else {
     // The leader stays a zombie meanwhile, which reserves the id of its session and group.
-    while (::waitid(P_PID, leader, &information, WEXITED | WNOWAIT) != 0 && errno == EINTR) {
-    }
+    const bool has_leader_exited = wait_for_leader(leader, handle, information);
     Orphans orphans = collect_orphans_of(&handle);
     if (!orphans.members.empty() && information.si_code == CLD_EXITED && information.si_status == 0) {
       wait_for_background();
     }
     ::kill(-leader, SIGKILL);
-    while (!orphans.members.empty()) {
-      std::this_thread::sleep_for(std::chrono::microseconds(200));
-      orphans = collect_orphans_of(&handle, /*kills_members=*/true);
-    }
-    has_other_orphans = orphans.has_unknown_processes;
-    const std::lock_guard lock(handle.mutex_);
+    orphans = kill_orphans(handle, std::move(orphans));
+    if (!has_leader_exited) orphans.members.push_back(leader);
+    has_other_orphans = orphans.has_unknown_processes || !orphans.members.empty();
+    const std::scoped_lock lock(mutex_, handle.mutex_);
+    unkillable_processes_.insert(orphans.members.begin(), orphans.members.end());
+    if (!orphans.members.empty()) context.exit.unkillable_process = orphans.members.back();
     handle.leader_ = 0;
     context.slot = 0;
-    ::wait4(leader, nullptr, 0, &usage);
+    const pid_t zombie = std::exchange(runs_[slot_index].session_holder, 0);
+    if (has_leader_exited) ::wait4(zombie != 0 ? zombie : leader, nullptr, WNOHANG, &usage);
   }
   context.exit.has_short_write = supervisor_.take_short_write(slot_index);
   std::unique_lock lock(mutex_);
@@ -225,6 +242,29 @@ ProcessExit ProcessLauncher::run_command(const Command& command, ProcessHandle& 
   return exit;
 }
 
+ProcessLauncher::Orphans ProcessLauncher::kill_orphans(const ProcessHandle& handle, Orphans orphans) {
+  for (TimeUs waited_us = 0; !orphans.members.empty() && waited_us < kUnkillableTimeoutUs;) {
+    const bool is_unkillable = orphans.unkillable_count == orphans.members.size();
+    const TimeUs delay_us = is_unkillable ? kUnkillablePollIntervalMs * kMillisecond : 200;
+    std::this_thread::sleep_for(std::chrono::microseconds(delay_us));
+    orphans = collect_orphans_of(&handle, /*kills_members=*/true);
+    if (is_unkillable && orphans.unkillable_count == orphans.members.size()) waited_us += delay_us;
+  }
+  return orphans;
+}
+
+void ProcessLauncher::reap_leader(const ProcessHandle& handle) {
+  const std::vector<pid_t> members = collect_orphans_of(&handle).members;
+  const std::lock_guard lock(mutex_);
+  Run& run = get_run(handle);
+  const auto member = std::ranges::find(members, handle.leader_.load(), ::getsid);
+  if (run.session_holder != 0 || member == members.end()) return;
+  run.session_holder = *member;
+  rusage usage{};
+  ::wait4(handle.leader_, nullptr, 0, &usage);
+  add_usage(usage, run.exit);
+}
+
 ProcessSet ProcessLauncher::list_processes(const ProcessHandle& handle) {
   std::vector<pid_t> roots = collect_orphans_of(&handle).members;
   const pid_t leader = handle.leader_;
@@ -235,7 +275,7 @@ ProcessSet ProcessLauncher::list_processes(const ProcessHandle& handle) {
 
 std::map<pid_t, int> ProcessLauncher::take_orphan_statuses(const ProcessHandle& handle) {
   const std::lock_guard lock(mutex_);
-  return std::exchange(std::ranges::find(runs_, &handle, &Run::handle)->orphan_statuses, {});
+  return std::exchange(get_run(handle).orphan_statuses, {});
 }
 
 ProcessLauncher::Run* ProcessLauncher::find_owner(pid_t orphan) {
@@ -256,6 +296,14 @@ ProcessLauncher::Run* ProcessLauncher::find_owner(pid_t orphan) {
 }
 
 bool ProcessLauncher::reap_orphan(pid_t orphan, Run* owner) {
+  if (owner != nullptr && orphan == owner->session_holder) {
+    siginfo_t information{};
+    if (::waitid(P_PID, orphan, &information, WEXITED | WNOHANG | WNOWAIT) != 0 || information.si_pid == 0)
+      return false;
+    const int status = information.si_code == CLD_EXITED ? W_EXITCODE(information.si_status, 0) : information.si_status;
+    if (status != 0) owner->orphan_statuses[orphan] = status;
+    return owner->has_holder_exited = true;
+  }
   int status = 0;
   rusage usage{};
   if (::wait4(orphan, &status, WNOHANG, &usage) == 0) return false;
@@ -267,6 +315,7 @@ bool ProcessLauncher::reap_orphan(pid_t orphan, Run* owner) {
 
 ProcessLauncher::Orphans ProcessLauncher::collect_orphans_of(const ProcessHandle* handle, bool kills_members) {
   const std::lock_guard lock(mutex_);
+  std::erase_if(unkillable_processes_, [](pid_t process) { return ::waitpid(process, nullptr, WNOHANG) != 0; });
   Orphans orphans;
   // The children of a process that is reaped in one round may be missing from that round's list.
   for (bool has_reaped = true; std::exchange(has_reaped, false) && orphans.members.empty();) {
@@ -275,8 +324,9 @@ ProcessLauncher::Orphans ProcessLauncher::collect_orphans_of(const ProcessHandle
     char buffer[4096];
     for (ssize_t count; (count = ::read(children_file_.get(), buffer, sizeof(buffer))) > 0;) text.append(buffer, count);
     for (pid_t orphan : parse_process_ids(text)) {
-      if (orphan == supervisor_.get_process_id()) continue;
+      if (orphan == supervisor_.get_process_id() || unkillable_processes_.contains(orphan)) continue;
       Run* const owner = find_owner(orphan);
+      if (owner != nullptr && orphan == owner->session_holder && owner->has_holder_exited) continue;
       if (reap_orphan(orphan, owner)) {
         has_reaped = has_reaped || owner == nullptr || owner->handle == handle;
       } else if (owner == nullptr) {
@@ -288,7 +338,7 @@ ProcessLauncher::Orphans ProcessLauncher::collect_orphans_of(const ProcessHandle
         if (std::ranges::none_of(runs_, may_own_orphan)) ::kill(orphan, SIGKILL);
       } else if (owner->handle == handle) {
         orphans.members.push_back(orphan);
-        if (kills_members) ::kill(orphan, SIGKILL);
+        if (kills_members && ::kill(orphan, SIGKILL) != 0) ++orphans.unkillable_count;
       }
     }
   }

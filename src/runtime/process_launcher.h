@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/types.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <condition_variable>
@@ -40,6 +41,7 @@ struct ProcessExit {
   int signal_number = 0;
   bool may_have_left_processes = true;  // Without its session, its tag and its working directory.
   bool has_short_write = false;         // See Supervisor::take_short_write.
+  pid_t unkillable_process = 0;         // One of another user that has outlived the run, or 0.
   TimeUs cpu_time_us = 0;
   uint64_t max_resident_bytes = 0;  // Of one process, with mapped files. 0: no more than the worker's own.
 };
@@ -78,9 +80,9 @@ class ProcessLauncher {
   // Tasks get `descriptor_limit` as their RLIMIT_NOFILE.
   static absl::StatusOr<std::unique_ptr<ProcessLauncher>> create(Supervisor& supervisor, rlimit descriptor_limit);
 
-  // Returns once all processes of the command are dead. If the first one exits with code 0 and leaves others, they are
-  // killed only after `wait_for_background` has returned. At most as many calls may run at once as the supervisor has
-  // slots. The calling thread must live as long as the command.
+  // Returns once all processes of the command are dead, or the worker is not permitted to kill the rest. If the first
+  // one exits with code 0 and leaves others, they are killed only after `wait_for_background` has returned. At most as
+  // many calls may run at once as the supervisor has slots. The calling thread must live as long as the command.
   ProcessExit run_command(const Command& command, ProcessHandle& handle,
                           const std::function<void()>& wait_for_background);
 
@@ -88,6 +90,10 @@ class ProcessLauncher {
   // directory or an open file below its working directory, and their descendants. Does not scan /proc.
   ProcessSet list_processes(const ProcessHandle& handle);
   bool has_orphans(const ProcessHandle& handle) { return !collect_orphans_of(&handle).members.empty(); }
+
+  // Reaps the first process, which has exited, so that a helper such as `tail --pid $$` ends. Does nothing unless an
+  // orphan can reserve the session's id in its place. Only during `wait_for_background`.
+  void reap_leader(const ProcessHandle& handle);
 
   // Returns the nonzero wait statuses of the run's orphans since the last call. Only during run_command.
   std::map<pid_t, int> take_orphan_statuses(const ProcessHandle& handle);
@@ -105,9 +111,12 @@ class ProcessLauncher {
     TimeUs started_at_us = 0;
     ProcessExit exit;  // Accumulates the usage of the reaped orphans.
     std::map<pid_t, int> orphan_statuses;
+    pid_t session_holder = 0;  // Stays a zombie until the end, which reserves the id of the session. 0: the leader.
+    bool has_holder_exited = false;
   };
   struct Orphans {
     std::vector<pid_t> members;  // Of the run in question. Empty only if that has no process besides its leader's tree.
+    size_t unkillable_count = 0;  // Of the members, if they were to be killed.
     bool has_unknown_processes = false;
   };
 
@@ -115,7 +124,10 @@ class ProcessLauncher {
   static int run_child(void* argument);
   size_t acquire_slot(const Command& command, ProcessHandle& handle);
   Orphans collect_orphans_of(const ProcessHandle* handle, bool kills_members = false);
-  // These two require the mutex.
+  // Returns the orphans of the last scan, whose members cannot be killed.
+  Orphans kill_orphans(const ProcessHandle& handle, Orphans orphans);
+  // These require the mutex.
+  Run& get_run(const ProcessHandle& handle) { return *std::ranges::find(runs_, &handle, &Run::handle); }
   Run* find_owner(pid_t orphan);
   static bool reap_orphan(pid_t orphan, Run* owner);
 
@@ -123,7 +135,8 @@ class ProcessLauncher {
   const rlimit descriptor_limit_;
   const FileDescriptor children_file_;  // Lists the children of the main thread, which adopts the orphans.
   std::mutex mutex_;
-  std::vector<Run> runs_;  // By slot index.
+  std::vector<Run> runs_;            // By slot index.
+  ProcessSet unkillable_processes_;  // Children whose runs have ended.
 };
 
 }  // namespace handoff::worker

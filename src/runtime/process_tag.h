@@ -14,7 +14,7 @@ namespace handoff::worker {
 // and one of the supervisor's slots.
 inline constexpr auto kTagResource = RLIMIT_LOCKS;
 
-// Whether the process has the session or the tag of the caller, which is a process of a task.
+// Whether the process, by its id in /proc, has the session or the tag of the caller, which is a process of a task.
 bool is_in_own_attempt(pid_t process);
 
 class ProcessTags {

@@ -19,6 +19,7 @@ namespace handoff::worker {
 namespace {
 
 // Field numbers of /proc/PID/stat, as in proc(5).
+constexpr size_t kSessionField = 6;
 constexpr size_t kFlagsField = 9;
 constexpr size_t kStartTimeField = 22;
 constexpr uint64_t kExitingFlag = 0x4;           // PF_EXITING.
@@ -79,6 +80,8 @@ std::vector<pid_t> list_threads(pid_t process) { return list_numeric_entries(fmt
 
 std::vector<pid_t> parse_process_ids(const std::string& text) { return parse_numbers(absl::StrSplit(text, ' ')); }
 
+pid_t read_own_process_id() { return static_cast<pid_t>(parse_labeled_number(read_link("/proc/self"), "")); }
+
 std::vector<pid_t> list_all_processes() { return list_numeric_entries("/proc"); }
 
 ProcessSet list_process_trees(std::vector<pid_t> roots) {
@@ -100,6 +103,10 @@ std::optional<TimeUs> read_start_time(pid_t process) {
   const std::optional<uint64_t> tick_count = read_stat_field(process, process, kStartTimeField);
   if (!tick_count) return std::nullopt;
   return static_cast<TimeUs>(*tick_count + 1) * (kSecond / ::sysconf(_SC_CLK_TCK));
+}
+
+pid_t read_session(pid_t process) {
+  return static_cast<pid_t>(read_stat_field(process, process, kSessionField).value_or(-1));
 }
 
 pid_t read_parent(pid_t process) {

@@ -24,6 +24,9 @@ std::vector<pid_t> parse_process_ids(const std::string& text);
 // Returns the number that follows `label` in `text`, or 0.
 uint64_t parse_labeled_number(const std::string& text, const std::string& label, int base = 10);
 
+// The id under which /proc lists this process. It is not getpid() in a container that has the machine's /proc.
+pid_t read_own_process_id();
+
 std::vector<pid_t> list_all_processes();
 std::vector<pid_t> list_threads(pid_t process);
 
@@ -32,6 +35,9 @@ ProcessSet list_process_trees(std::vector<pid_t> roots);
 
 // Returns the start time of the process on the clock of get_time_us, rounded up to a clock tick.
 std::optional<TimeUs> read_start_time(pid_t process);
+
+// Like getsid(2), for the ids of /proc.
+pid_t read_session(pid_t process);
 
 // Returns 0 if the process is gone or has no parent.
 pid_t read_parent(pid_t process);

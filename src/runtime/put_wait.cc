@@ -9,6 +9,7 @@
 #include "base/shortage.h"
 #include "base/units.h"
 #include "runtime/background_waiter.h"
+#include "runtime/container_shell.h"
 #include "runtime/process_tag.h"
 #include "runtime/process_tree.h"
 
@@ -65,6 +66,7 @@ WrittenFiles find_written_files(const std::vector<pid_t>& processes, const std::
 bool may_open_later(pid_t process, const std::string& root) {
   static const std::set<std::string> kShells = {"sh", "bash", "dash", "ksh", "zsh"};
   const std::vector<std::string> arguments = read_arguments(process);
+  if (arguments.size() > 2 && arguments[2].starts_with(kContainerScriptPrefix)) return false;
   const std::string file_name = std::filesystem::path(root).filename();
   const auto names_file = [&](const std::string& argument) { return argument.find(file_name) != argument.npos; };
   // A live process has no arguments during execve.
@@ -90,7 +92,7 @@ absl::Status wait_for_writers(const std::filesystem::path& path, uint64_t backgr
   const std::string root = std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
   // Opening the file reports the error, and the writer of a pipe waits for its reader.
   if (error || std::filesystem::is_other(path, error)) return absl::OkStatus();
-  std::vector<pid_t> callers = {::getpid()};
+  std::vector<pid_t> callers = {read_own_process_id()};
   for (pid_t parent; (parent = read_parent(callers.back())) != 0 && is_in_own_attempt(parent);)
     callers.push_back(parent);
   const WrittenFiles inherited_files = find_written_files(callers, root);

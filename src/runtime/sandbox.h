@@ -45,6 +45,7 @@ struct Sandbox {
   std::vector<ObjectId> inputs;
   std::string path;                       // Empty until the pool has provided it.
   std::string short_temporary_directory;  // See TemporaryDirectories.
+  std::string program_directory;          // Likewise: a path of DIRECTORY/bin that PATH can hold.
   bool may_reuse_directory = false;
   const TimeUs created_at_us = get_time_us();
   TimeUs started_at_us = 0;

@@ -184,6 +184,7 @@ void Supervisor::enforce_lease(int socket, const DiskWatchdog& watchdog) {
     const TimeUs now_us = get_time_us();
     const bool is_frozen = watchdog.should_freeze_tasks() || now_us >= deadline_us;
     shared_->is_frozen = is_frozen;
+    if (is_frozen) shared_->frozen_at_us = now_us;
     if (std::exchange(last_deadline_us, deadline_us) < deadline_us) {
       pause_timeout_us =
           std::clamp((deadline_us - now_us) / kPauseTimeoutDivisor, kMinPauseTimeoutUs, kMaxPauseTimeoutUs);

@@ -46,6 +46,7 @@ class Supervisor {
   // They are also frozen while the worker fails to renew this, once they have used it up.
   DiskAllowance& get_disk_allowance() const { return shared_->disk_allowance; }
   bool are_tasks_frozen() const { return !has_lease() || shared_->is_frozen; }
+  bool were_tasks_frozen_since(TimeUs time_us) const { return shared_->frozen_at_us >= time_us; }
 
   // Whether the supervisor has received SIGTERM, SIGINT or SIGHUP at or after `time_us`. It is in a session of its own,
   // so the signal has probably gone to every process. Thread-safe.
@@ -74,6 +75,7 @@ class Supervisor {
   struct SharedState {
     std::atomic<TimeUs> deadline_us = 0;
     std::atomic<bool> is_frozen = false;
+    std::atomic<TimeUs> frozen_at_us = INT64_MIN;  // The last time at which they were.
     std::atomic<TimeUs> signaled_at_us = INT64_MIN;
     DiskAllowance disk_allowance;
   };

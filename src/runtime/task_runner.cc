@@ -22,6 +22,7 @@ namespace {
 constexpr char kJavaOptionsVariable[] = "JAVA_TOOL_OPTIONS";
 // A longer task gains nothing from a reused sandbox.
 constexpr TimeUs kMaxRunTimeForReuseUs = kSecond;
+constexpr int kTimeoutProgramExitCode = 124;  // Of timeout(1).
 constexpr size_t kSuccessTailBytes = 1 << 10;
 
 bool is_termination_signal(int signal_number) {
@@ -52,7 +53,6 @@ TaskRunner::TaskRunner(ProcessLauncher& launcher, const DisturbanceCheck& distur
                        const std::filesystem::path& worker_directory, const Config& config)
     : launcher_(launcher),
       disturbance_check_(disturbance_check),
-      worker_directory_(worker_directory.string()),
       incarnation_(config.incarnation),
       older_oom_kill_count_(read_oom_kill_count()),
       recent_oom_kill_count_(older_oom_kill_count_.load()) {
@@ -77,7 +77,7 @@ TaskRunner::Environment TaskRunner::make_environment(const Sandbox& sandbox, con
   environment["TMPDIR"] = choose_temporary_directory(sandbox);
   for (const auto& [name, value] : unit_variables) environment[name] = value;
   for (const std::string& assignment : spec.environment()) add_variable(environment, assignment);
-  environment["PATH"].insert(0, worker_directory_ + "/bin:");
+  environment["PATH"].insert(0, sandbox.program_directory + ":");
   environment[kJavaOptionsVariable] = format_java_options(environment["TMPDIR"], environment[kJavaOptionsVariable]);
   environment["PWD"] = sandbox.get_working_directory();
   for (auto& [name, value] : list_task_variables(spec, sandbox.assign->id())) environment[name] = std::move(value);
@@ -126,9 +126,19 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   if (!error && process_exit.exit_code == 0 && process_exit.signal_number == 0)
     error = find_undeclared_outputs(sandbox);
   AttemptExited event{.sandbox = sandbox.id, .exit = classify_exit(sandbox, process_exit, error)};
+  if (process_exit.unkillable_process != 0) {
+    // This outcome allows no retry, which would run beside the process.
+    event.exit.set_outcome(pb::OUTCOME_BACKGROUND_TIMEOUT);
+    event.exit.set_message(fmt::format("the worker is not permitted to kill {}, which still runs; end it as its user",
+                                       describe_process(process_exit.unkillable_process)));
+    return event;
+  }
   if (process_exit.has_short_write) {
     event.exit.MergeFrom(
         make_error_exit(absl::AbortedError("a pause has cut short a write or a read, which many programs ignore")));
+  } else if (process_exit.exit_code == kTimeoutProgramExitCode &&
+             launcher_.get_supervisor().were_tasks_frozen_since(sandbox.started_at_us)) {
+    event.exit.MergeFrom(make_error_exit(absl::AbortedError("a pause has counted towards a `timeout` in the command")));
   } else if (!log_status.ok()) {
     event.exit.MergeFrom(make_error_exit(add_context(log_status, "cannot write a log")));
   } else if (!shortage.get_status().ok()) {

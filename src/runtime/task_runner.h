@@ -38,7 +38,6 @@ class TaskRunner {
 
   ProcessLauncher& launcher_;
   const DisturbanceCheck& disturbance_check_;
-  const std::string worker_directory_;
   const uint64_t incarnation_;
   std::string inherited_search_path_;
   std::string inherited_java_options_;

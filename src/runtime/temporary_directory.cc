@@ -56,6 +56,10 @@ absl::Status TemporaryDirectories::create_directory(Sandbox& sandbox) const {
     return make_errno_status(errno, "cannot create " + path);
   }
   if (path.size() > kMaxPathBytes && ensure_link()) path.replace(0, jobs_directory_.size(), link_path_);
+  const bool has_colon = jobs_directory_.find(':') != std::string::npos;
+  sandbox.program_directory = has_colon && ensure_link()
+                                  ? link_path_ + "/../bin"
+                                  : (std::filesystem::path(jobs_directory_).parent_path() / "bin").string();
   return absl::OkStatus();
 }
 

@@ -1,6 +1,7 @@
-"""The pause of a scheduler outage cuts short no write to a stream, and no read from a device, in a saved attempt."""
+"""No saved attempt has a write or a read that a pause has cut short, and a pause uses no retry."""
 
 import contextlib
+import os
 import signal
 import sys
 from pathlib import Path
@@ -76,3 +77,14 @@ def test_dd_from_a_device_is_complete_or_repeated(cluster, gate):
     resume_tasks(cluster)
     cluster.run("collect", job_id, "--results", cluster.directory / "results")
     assert set(read_tree(cluster.directory / "results").values()) == {"8+0 records in\n"}
+
+
+def test_timeout_that_expires_in_a_pause_uses_no_retry(cluster, gate):
+    # The test expires the timeout, with the signal of its timer, once the task is paused.
+    wait = f"report_start; {make_wait_command(gate)}; [ $HANDOFF_ATTEMPT = 2 ] || sleep 600"
+    job_id, [process_id] = start_tasks(cluster, f'timeout 1h bash -c "{wait}"; echo complete > out/x', task_count=1)
+    pause_tasks(cluster, [process_id])
+    os.kill(int(Path(f"/proc/{process_id}/stat").read_text().split()[3]), signal.SIGALRM)
+    gate.touch()
+    resume_tasks(cluster)
+    check_results(cluster, job_id, "complete\n", task_count=1, attempt_count=2)
