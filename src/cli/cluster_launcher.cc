@@ -30,6 +30,11 @@ constexpr std::string_view kReadyMessage = "ready";
 constexpr size_t kMaxMessageBytes = 4096;
 constexpr int kStopRequestTimeoutMs = 10'000;
 
+// The wait for a long lease would outlast kStartTimeoutUs, and the next start would begin it again.
+bool has_worker_started(const pb::WorkerStatus& worker) {
+  return worker.state() == "active" || worker.awaited_lease_seconds() * kSecond > kStartTimeoutUs / 2.0;
+}
+
 // Returns whether `condition` became true within `timeout_us`.
 bool wait_until(const std::function<bool()>& condition, TimeUs timeout_us) {
   const TimeUs start_us = get_time_us();
@@ -137,7 +142,7 @@ class Launcher {
       reap_children();
       if (!exited_log_path_.empty()) return true;
       const absl::StatusOr<pb::ClientReply> reply = client_.call(request);
-      return reply.ok() && std::ranges::count(reply->workers(), "active", &pb::WorkerStatus::state) >= count;
+      return reply.ok() && std::ranges::count_if(reply->workers(), has_worker_started) >= count;
     };
     if (!wait_until(is_settled, kStartTimeoutUs)) {
       return absl::DeadlineExceededError(fmt::format("the cluster is not active after {} s; its logs are in {}",

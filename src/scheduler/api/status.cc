@@ -186,6 +186,8 @@ void list_workers(const CoreView& core, const Policy& policy, pb::ClientReply* r
     pb::WorkerStatus& status = *reply->add_workers() = describe_worker(*worker, policy);
     if (worker->connection != 0 && is_loss_overdue(core, *worker)) status.set_state("disconnected");
     status.set_loss_count(worker->record.loss_count() + std::exchange(hidden_loss_counts[worker->get_name()], 0));
+    if (worker->connection == 0 && worker->no_loss_before > core.get_time())
+      status.set_awaited_lease_seconds(to_seconds(worker->no_loss_before - core.get_time()));
   }
 }
 
