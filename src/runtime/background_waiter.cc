@@ -27,12 +27,11 @@ constexpr size_t kMaxProcessListBytes = 1000;
 constexpr auto kKillPrograms = std::to_array<std::string_view>({"kill", "killall", "pkill"});
 constexpr auto kGrepPrograms = std::to_array<std::string_view>({"egrep", "fgrep", "grep"});
 
+// A signal that the process handles does not count: its exit code must not depend on when it takes that signal.
 bool has_pending_termination(pid_t process) {
   constexpr uint64_t kMask = 1 << (SIGTERM - 1) | 1 << (SIGINT - 1) | 1 << (SIGHUP - 1) | 1 << (SIGKILL - 1);
-  constexpr std::string_view kLabel = "\nShdPnd:";
   const std::string status = read_file(fmt::format("/proc/{}/status", process)).value_or("");
-  const size_t offset = status.find(kLabel);
-  return offset != std::string::npos && (std::strtoull(&status[offset + kLabel.size()], nullptr, 16) & kMask) != 0;
+  return (parse_labeled_number(status, "\nShdPnd:", 16) & ~parse_labeled_number(status, "\nSigCgt:", 16) & kMask) != 0;
 }
 
 std::string describe_processes(const ProcessSet& processes) {

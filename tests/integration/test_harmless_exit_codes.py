@@ -1,5 +1,7 @@
 """A helper that the command has killed, and a grep without a match, fail no task unless they can write an output."""
 
+import sys
+
 from harness import read_tree
 from test_background_processes import get_exit, make_tasks
 from test_exit_codes import AFTER_EXIT
@@ -32,3 +34,17 @@ def test_errors_beside_kill_or_grep_still_fail_the_task(start_cluster, results):
     cluster.run("run", cluster.write_job(make_tasks(commands)), "--results", results, exit_code=1)
     for name in commands:
         assert "may be incomplete" in get_exit(cluster, name)["message"], name
+
+
+def test_error_of_a_killed_writer_counts_if_its_signal_is_pending_at_the_exit(start_cluster, tmp_path, results):
+    (tmp_path / "write.py").write_text(f"""
+import signal, subprocess, sys
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+subprocess.run(["bash", "-c", "touch started; {AFTER_EXIT}"])
+signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+""")
+    command = f"echo a > out/x; {sys.executable} {tmp_path}/write.py >> out/x & {STARTED}; kill $!"
+    cluster = start_cluster(worker_count=1)
+    cluster.run("run", cluster.write_job(make_tasks({"t": command})), "--results", results, exit_code=1)
+    assert "may be incomplete" in get_exit(cluster, "t")["message"]
