@@ -15,9 +15,6 @@
 namespace handoff {
 namespace {
 
-// A stream has at most one disk call in progress, so this many streams can wait for the disk without delaying others.
-constexpr size_t kSpareDiskThreadCount = 12;
-
 // Each direction may use this fraction of the descriptors. File leases may use a half.
 constexpr size_t kConnectionBudgetDivisor = 8;
 
@@ -58,6 +55,7 @@ class ThreadedDataPort final : public DataPort {
                                               {.connection = make_data_connection_options(options.allow_plaintext)}));
     const TimeUs interval_us = options.progress_interval_us;
     timers_.emplace_back(first_context, interval_us, [this] {
+      state_.disk_scheduler.add_interval();
       const std::lock_guard lock(state_.mutex);
       downloads_.report_progress();
       state_.swarms.expire_swarms(get_time_us());
@@ -77,7 +75,7 @@ class ThreadedDataPort final : public DataPort {
       });
     }
     for (asio::io_context& io_context : state_.network_contexts) start_thread(io_context, "data-port");
-    for (size_t count = 0; count < 2 * options.network_thread_count + kSpareDiskThreadCount; ++count) {
+    for (size_t count = 0; count < state_.disk_scheduler.get_limits().thread_count; ++count) {
       start_thread(state_.disk_context, "data-disk");
     }
     return absl::OkStatus();

@@ -29,6 +29,21 @@ pb::FetchFailed make_failure(const Download& request, const absl::Status& status
 
 }  // namespace
 
+auto DownloadManager::make_poster(const ObjectId& id) {
+  const DiskQueue& queue = disk_queues_.at(id);
+  return [this, file = &queue, strand = queue.strand](auto work) {
+    asio::post(strand, [this, file, work = std::move(work)] {
+      const DiskScheduler::CallScope call(port_.disk_scheduler, file);
+      work();
+    });
+  };
+}
+
+bool DownloadManager::is_write_overdue(const ObjectId& id) const {
+  const auto queue = disk_queues_.find(id);
+  return queue != disk_queues_.end() && port_.disk_scheduler.is_overdue(&queue->second);
+}
+
 void DownloadManager::start_download(Download request) {
   const ObjectId id = request.id;
   ServedReplica* replica = port_.replicas.find_replica(id);
@@ -66,8 +81,8 @@ void DownloadManager::offer_sources(const ObjectId& id, const std::function<void
 
 void DownloadManager::attach_stream(PartialReplica& partial) {
   const ObjectId id = partial.request.id;
-  const auto post_block = [this, id, disk = partial.disk, strand = disk_queues_.at(id).strand](DiskBlock block) {
-    asio::post(strand, [this, id, disk, block = std::move(block)] { write_block(id, *disk, block); });
+  const auto post_block = [this, id, disk = partial.disk, post = make_poster(id)](DiskBlock block) {
+    post([this, id, disk, block = std::move(block)] { write_block(id, *disk, block); });
   };
   partial.stream = std::make_shared<IncomingStream>(
       id, std::make_shared<BlockAssembler>(partial.next_offset, partial.request.content.size_bytes, post_block));
@@ -112,10 +127,11 @@ void DownloadManager::remove_download(const ObjectId& id, std::shared_ptr<void> 
   if (auto partial = partials_.extract(id)) {
     detach_stream(partial.mapped());
     disk = partial.mapped().disk;
+    disk->is_removed = true;
   } else {
     ++queue->second.reference_count;
   }
-  asio::post(queue->second.strand, [this, id, disk, token = std::move(token)] {
+  make_poster(id)([this, id, disk, token = std::move(token)] {
     if (disk) disk->file.discard_bytes();
     const std::lock_guard lock(port_.mutex);
     release_disk_queue(id);
@@ -141,7 +157,7 @@ std::shared_ptr<BlockAssembler> DownloadManager::mark_relayed(const ObjectId& id
 }
 
 void DownloadManager::write_block(const ObjectId& id, DiskState& disk, const DiskBlock& block) {
-  if (!disk.write_error.ok()) return;
+  if (disk.is_removed || !disk.write_error.ok()) return;
   const ShortageScope shortage;
   const bool is_large = block.get_offset() + block.get_bytes().size() >= kMaxBlockBytes;
   disk.write_error = disk.file.append_bytes(block.get_bytes(), port_.bypasses_cache && is_large && !disk.is_relayed);
@@ -164,13 +180,13 @@ void DownloadManager::end_stream(const IncomingStream& stream, const absl::Statu
   PartialReplica& partial = partials_.at(stream.id);
   if (std::exchange(partial.is_ending, true)) return;
   close_stream(partial);
-  asio::post(disk_queues_.at(stream.id).strand,
-             [this, request = partial.request, disk = partial.disk, status = clone_status(status)] {
-               finish_file(request, *disk, status);
-             });
+  make_poster(stream.id)([this, request = partial.request, disk = partial.disk, status = clone_status(status)] {
+    finish_file(request, *disk, status);
+  });
 }
 
 void DownloadManager::finish_file(const Download& request, DiskState& disk, absl::Status status) {
+  if (disk.is_removed) return;
   const ShortageScope shortage;
   if (!disk.write_error.ok() && !absl::IsDataLoss(status)) status = disk.write_error;
   disk.write_error = absl::OkStatus();

@@ -33,6 +33,8 @@ class DownloadManager {
   // Makes a download's bytes readable soon after they arrive, and keeps them in the page cache. Returns the
   // assembler with those that are not written yet, or null.
   std::shared_ptr<BlockAssembler> mark_relayed(const ObjectId& id);
+  // Whether the download's next bytes wait for a blocked disk call.
+  bool is_write_overdue(const ObjectId& id) const;
 
   struct Push {
     std::shared_ptr<IncomingStream> stream;  // Null unless the replica's download expects a push.
@@ -48,6 +50,7 @@ class DownloadManager {
     IncomingFile file;
     absl::Status write_error;  // Later blocks are dropped until the stream has ended.
     std::atomic<bool> is_relayed = false;
+    std::atomic<bool> is_removed = false;  // Its queued blocks are dropped.
   };
   struct PartialReplica {
     Download request;
@@ -76,6 +79,8 @@ class DownloadManager {
   // Returns null if the download that owns `disk` was removed.
   PartialReplica* find_partial(const ObjectId& id, const DiskState& disk);
   void release_disk_queue(const ObjectId& id);
+  // Returns a function that runs its argument on the strand of `id`. It is callable without the mutex.
+  auto make_poster(const ObjectId& id);
 
   // These run on the replica's strand, without the mutex.
   void write_block(const ObjectId& id, DiskState& disk, const DiskBlock& block);

@@ -1,7 +1,5 @@
 #include "transfer/file_sender.h"
 
-#include <asio/post.hpp>
-
 #include "base/shortage.h"
 
 namespace handoff {
@@ -19,6 +17,7 @@ absl::StatusOr<size_t> FileSender::send_bytes(const std::shared_ptr<const FileLo
   if (is_reading()) return 0;
   if (read_.valid()) {
     absl::StatusOr<DiskBlock> block = read_.get();
+    queued_read_.reset();
     if (block.ok()) {
       block_ = *std::move(block);
     } else if (read_location_.lock() == location) {
@@ -47,27 +46,24 @@ absl::StatusOr<size_t> FileSender::send_bytes(const std::shared_ptr<const FileLo
   return offset_ - first_offset;
 }
 
-TimeUs FileSender::add_interval(TimeUs interval_us) {
-  cached_end_offset_ = 0;  // The pages may be evicted while the peer does not read.
-  return is_reading() ? read_time_us_ += interval_us : 0;
-}
-
 bool FileSender::is_reading() const {
   return read_.valid() && read_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
 }
 
 void FileSender::start_read(const std::shared_ptr<const FileLocation>& location, uint64_t end_offset) {
-  std::promise<absl::StatusOr<DiskBlock>> promise;
-  read_ = promise.get_future();
+  const auto promise = std::make_shared<std::promise<absl::StatusOr<DiskBlock>>>();
+  read_ = promise->get_future();
   read_location_ = location;
-  read_time_us_ = 0;
-  asio::post(port_.disk_context, [promise = std::move(promise), block = DiskBlock(offset_, end_offset), location,
-                                  bypasses_cache = port_.bypasses_cache.load(), wake = wake_]() mutable {
+  const auto read_block = [promise, offset = offset_, end_offset, location,
+                           bypasses_cache = port_.bypasses_cache.load(), wake = wake_] {
     const ShortageScope shortage(kShortageTimeoutUs);
+    DiskBlock block(offset, end_offset);
     absl::Status status = block.read_file(location->path, bypasses_cache);
-    status.ok() ? promise.set_value(std::move(block)) : promise.set_value(std::move(status));
+    status.ok() ? promise->set_value(std::move(block)) : promise->set_value(std::move(status));
     wake();
-  });
+  };
+  queued_read_ = std::make_shared<DiskScheduler::Read>(location.get(), read_block);
+  port_.disk_scheduler.add_read(queued_read_);
 }
 
 }  // namespace handoff

@@ -8,7 +8,8 @@
 namespace handoff {
 
 // Queues the bytes of a file on one stream without waiting for the disk. Cached bytes are read in place; the others by
-// a disk thread, which then calls `wake`. It keeps no file open between reads. Not thread-safe.
+// a disk thread, which then calls `wake`. It keeps no file open between reads, and its destruction cancels a read that
+// has not started. Not thread-safe.
 class FileSender {
  public:
   FileSender(PortState& port, Connection& connection, StreamId stream, uint64_t offset, std::function<void()> wake)
@@ -26,8 +27,10 @@ class FileSender {
   }
 
   uint64_t get_offset() const { return offset_; }
-  // Call once per `interval_us`. Returns how long the read in progress has taken, or 0.
-  TimeUs add_interval(TimeUs interval_us);
+  // Call periodically, because the pages may be evicted while the peer does not read.
+  void forget_cached_range() { cached_end_offset_ = 0; }
+  // Whether it waits for a file of which a read is overdue.
+  bool is_blocked() const { return is_reading() && port_.disk_scheduler.is_overdue(queued_read_->file); }
 
  private:
   bool is_reading() const;
@@ -41,8 +44,8 @@ class FileSender {
   uint64_t cached_end_offset_ = 0;  // The bytes from offset_ to there were in the page cache a moment ago.
   std::future<absl::StatusOr<DiskBlock>> read_;
   std::weak_ptr<const FileLocation> read_location_;
-  TimeUs read_time_us_ = 0;
-  std::optional<DiskBlock> block_;  // Contains offset_.
+  std::shared_ptr<const DiskScheduler::Read> queued_read_;  // Set while read_ is valid.
+  std::optional<DiskBlock> block_;                          // Contains offset_.
 };
 
 }  // namespace handoff

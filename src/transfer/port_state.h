@@ -6,11 +6,15 @@
 #include <map>
 #include <mutex>
 
+#include "transfer/disk_scheduler.h"
 #include "transfer/peer_pool.h"
 #include "transfer/replica_table.h"
 #include "transfer/swarm_table.h"
 
 namespace handoff {
+
+// A stream has at most one disk call in progress, so this many streams can wait for the disk without delaying others.
+inline constexpr size_t kSpareDiskThreadCount = 12;
 
 // Outgoing connections, at most one to each peer, and the network thread that owns them.
 struct ConnectionSet {
@@ -34,6 +38,11 @@ struct PortState {
   const DataPortCallbacks callbacks;
   asio::io_context disk_context;                  // All disk threads run it.
   std::deque<asio::io_context> network_contexts;  // One thread runs each.
+  DiskScheduler disk_scheduler{disk_context,
+                               {.thread_count = 2 * options.network_thread_count + kSpareDiskThreadCount,
+                                .max_reads_per_file = 2 * options.network_thread_count + 2,
+                                .timeout_us = options.silence_timeout_us,
+                                .interval_us = options.progress_interval_us}};
   std::vector<ConnectionSet> connection_sets;
   std::atomic<TimeUs> serving_deadline_us = 0;
   std::atomic<bool> bypasses_cache = false;

@@ -81,14 +81,23 @@ class ReplicaStream final : public PortStream {
   }
 
   absl::Status check_timeout(TimeUs) override {
+    sender_.forget_cached_range();
     // Keep-alives hide a blocked disk from the peer, which should turn to another holder.
-    const TimeUs read_time_us = sender_.add_interval(port_.options.progress_interval_us);
-    if (read_time_us < port_.options.silence_timeout_us) return absl::OkStatus();
-    return absl::UnavailableError(fmt::format("a disk read of {} has not returned after {}",
-                                              describe_object(replica_id_), format_duration(read_time_us)));
+    const bool is_read_blocked = sender_.is_blocked();
+    if (!is_read_blocked && !waits_for_blocked_write()) return absl::OkStatus();
+    return absl::UnavailableError(fmt::format("a disk {} of {} has not returned after {}",
+                                              is_read_blocked ? "read" : "write", describe_object(replica_id_),
+                                              format_duration(port_.options.silence_timeout_us)));
   }
 
  private:
+  bool waits_for_blocked_write() const {
+    const std::lock_guard lock(port_.mutex);
+    const ServedReplica* const replica = port_.replicas.find_replica(replica_id_);
+    return replica != nullptr && !replica->is_complete && replica->readable_bytes <= sender_.get_offset() &&
+           context_.downloads.is_write_overdue(replica_id_);
+  }
+
   // Returns nullopt if the replica is complete, has further bytes or is getting them. Requires the port's mutex.
   std::optional<StreamStep> check_replica() {
     const TimeUs wait_us = never_waits_ ? 0 : port_.options.replica_wait_us;

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "test_port.h"
+#include "transfer/port_state.h"
 #include "transfer/range_fetcher.h"
 
 namespace handoff {
@@ -30,6 +31,7 @@ class BlockedFile {
   static void wait_for_blocked_call() {
     wait_until([] { return blocked_call_count_ > 0; });
   }
+  static int get_blocked_call_count() { return blocked_call_count_; }
   static bool is_cache_empty() { return is_cache_empty_; }
 
   static void delay_call(int descriptor) {
@@ -48,6 +50,27 @@ class BlockedFile {
   static inline std::filesystem::path path_;
   static inline std::atomic<int> blocked_call_count_ = 0;
   static inline std::atomic<bool> is_cache_empty_ = false;
+};
+
+// While one exists, no page counts as cached, and reads take `read_time_us` each, one after another.
+class SlowDisk {
+ public:
+  explicit SlowDisk(TimeUs read_time_us) { read_time_us_ = read_time_us; }
+  ~SlowDisk() { read_time_us_ = 0; }
+
+  static void delay_read() {
+    if (read_time_us_ == 0) return;
+    std::unique_lock lock(mutex_);
+    const TimeUs end_us = idle_at_us_ = std::max(idle_at_us_, get_time_us()) + read_time_us_;
+    lock.unlock();
+    std::this_thread::sleep_for(std::chrono::microseconds(end_us - get_time_us()));
+  }
+
+ private:
+  const BlockedFile empty_cache_{"/unused"};
+  static inline std::atomic<TimeUs> read_time_us_ = 0;
+  static inline std::mutex mutex_;
+  static inline TimeUs idle_at_us_ = 0;
 };
 
 // All streams between two ports then share one thread and one connection.
@@ -106,6 +129,83 @@ TEST(DataPortDiskTest, SourceWhoseReadNeverReturnsIsUnreachable) {
   EXPECT_EQ(target.take_event(), "CAUSE_UNREACHABLE 1");
 }
 
+TEST(DataPortDiskTest, ReadsThatWaitForSlowDiskDoNotTimeOut) {
+  // The last read waits for 3 timeouts, and each one runs for longer than a timeout while 13 others precede it.
+  DataPortOptions options = make_one_thread_options();
+  options.silence_timeout_us = kSecond;
+  constexpr ObjectIndex kObjectCount = 30;
+  TestPort source(options);
+  for (ObjectIndex index = 1; index <= kObjectCount; ++index) source.add_object(TestObject(index, 1000));
+  const SlowDisk disk(100 * kMillisecond);
+  const std::unique_ptr<BlockingConnection> connection = connect_to_port(source);
+  for (ObjectIndex index = 1; index <= kObjectCount; ++index) {
+    send_data_message(*connection, index, make_read_request(TestObject(index, 1000), 0));
+  }
+  for (ObjectIndex index = 1; index <= kObjectCount; ++index) EXPECT_OK(get_end_status(receive_end(*connection).end()));
+}
+
+TEST(DataPortDiskTest, RetriesOfBlockedFileStartNoFurtherRead) {
+  DataPortOptions options = make_one_thread_options();
+  options.silence_timeout_us = 100 * kMillisecond;
+  TestPort source(options), target;
+  const TestObject blocked(1, 1000);
+  source.add_object(blocked);
+  const BlockedFile file(source.get_path(blocked));
+  for (size_t retry = 0; retry < 2 * kSpareDiskThreadCount; ++retry) {
+    target.download_object(blocked, source.get_address());
+    ASSERT_EQ(target.take_event(), "CAUSE_UNREACHABLE 1");
+    BlockedFile::wait_for_blocked_call();
+    ASSERT_EQ(BlockedFile::get_blocked_call_count(), 1);
+  }
+}
+
+TEST(DataPortDiskTest, ConcurrentReadsOfBlockedFileLeaveThreadsForOtherFiles) {
+  TestPort source(make_one_thread_options());
+  const TestObject blocked(1, 1000), other(2, 1000);
+  source.add_object(blocked);
+  source.add_object(other);
+  const BlockedFile file(source.get_path(blocked));
+  const std::unique_ptr<BlockingConnection> connection = connect_to_port(source);
+  constexpr StreamId kOtherStream = 3 * kSpareDiskThreadCount;
+  for (StreamId stream = 1; stream <= kOtherStream; ++stream) {
+    send_data_message(*connection, stream, make_read_request(stream == kOtherStream ? other : blocked, 0));
+  }
+  ASSERT_EQ(receive_end(*connection).stream(), kOtherStream);
+  BlockedFile::release();
+  for (StreamId stream = 1; stream < kOtherStream; ++stream) EXPECT_OK(get_end_status(receive_end(*connection).end()));
+}
+
+TEST(DataPortDiskTest, RelayWhoseWriteNeverReturnsIsUnreachable) {
+  DataPortOptions options = TestPort::make_options();
+  options.silence_timeout_us = 2 * kSecond;  // Also for the first bytes from `source`.
+  for (const size_t size_bytes : {size_t{1000}, 3 * kMaxBlockBytes}) {
+    SCOPED_TRACE(fmt::format("size_bytes={}", size_bytes));
+    TestPort source(options), relay(options), target;
+    const TestObject object(1, size_bytes);
+    source.add_object(object);
+    const BlockedFile file(relay.get_path(object));
+    relay.download_object(object, source.get_address());
+    BlockedFile::wait_for_blocked_call();
+    target.download_object(object, relay.get_address());
+    EXPECT_EQ(target.take_event(), "CAUSE_UNREACHABLE 1");
+  }
+}
+
+TEST(DataPortDiskTest, RemovalDropsQueuedWrites) {
+  TestPort source, target;
+  const TestObject object(1, kReceiveWindowBytes);
+  source.add_object(object);
+  const BlockedFile file(target.get_path(object));
+  target.download_object(object, source.get_address());
+  BlockedFile::wait_for_blocked_call();
+  wait_until([&] { return target->get_counters().bytes_received == object.bytes.size(); });
+  std::promise<void> removed;
+  target->remove_replicas({object.id}, [&] { removed.set_value(); });
+  BlockedFile::release();
+  removed.get_future().wait();
+  EXPECT_LE(std::filesystem::file_size(target.get_path(object)), kMaxBlockBytes);
+}
+
 TEST(DataPortDiskTest, RemovalAndNextDownloadWaitForBlockedWrite) {
   std::atomic<bool> is_removed = false;
   TestPort source, target;
@@ -161,6 +261,7 @@ int __real_mincore(void* address, size_t size, unsigned char* pages);
 
 ssize_t __wrap_pread(int descriptor, void* bytes, size_t size, off_t offset) {
   handoff::BlockedFile::delay_call(descriptor);
+  handoff::SlowDisk::delay_read();
   return __real_pread(descriptor, bytes, size, offset);
 }
 
