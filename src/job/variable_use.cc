@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "job/shell_scopes.h"
+
 namespace handoff {
 namespace {
 
@@ -39,15 +41,15 @@ bool is_one_of(const std::string& word, std::initializer_list<std::string_view> 
   return std::ranges::find(words, word) != words.end();
 }
 
-// Whether the word between `before` and `after` gets a value that does not depend on its inherited one.
-bool is_assignment(std::string_view before, std::string_view name, std::string_view after) {
+// Returns kNone unless the word between `before` and `after` gets a value that does not depend on its inherited one.
+AssignmentKind classify_assignment(std::string_view before, std::string_view name, std::string_view after) {
   before.remove_prefix(before.size() - std::min(before.size(), kMaxCommandPrefixBytes));
   std::string prefix(before.substr(before.find_last_of(kCommandSeparators) + 1));
   // The quoted text after `sh -c` starts a command.
   for (const std::string_view start : {"-c '"sv, "-c \""sv}) {
     if (const size_t position = prefix.rfind(start); position != prefix.npos) prefix.erase(0, position + start.size());
   }
-  if (!prefix.empty() && !absl::ascii_isblank(prefix.back())) return false;
+  if (!prefix.empty() && !absl::ascii_isblank(prefix.back())) return AssignmentKind::kNone;
   const bool is_arithmetic = before.substr(0, before.size() - prefix.size()).ends_with("((");
   if (is_arithmetic && after.starts_with(" = ")) after.remove_prefix(1);
   std::vector<std::string> words = absl::StrSplit(prefix, absl::ByAnyChar(" \t"), absl::SkipEmpty());
@@ -63,23 +65,36 @@ bool is_assignment(std::string_view before, std::string_view name, std::string_v
   bool reads_own_value = false;
   for_each_occurrence(value, name,
                       [&](std::string_view text, std::string_view) { return !(reads_own_value = is_expansion(text)); });
-  if (!words.empty() && is_one_of(words.back(), {"for", "select"})) return !reads_own_value;
+  const auto select_kind = [](bool is_assignment, AssignmentKind kind = AssignmentKind::kForScope) {
+    return is_assignment ? kind : AssignmentKind::kNone;
+  };
+  if (words.empty()) return select_kind(after.starts_with('=') && !reads_own_value, AssignmentKind::kLeading);
+  if (is_one_of(words[0], {"for", "select"})) return select_kind(words.size() == 1 && !reads_own_value);
   if (after.starts_with('=')) {
-    return !reads_own_value && (words.empty() || words.back() == "-v" ||
-                                is_one_of(words[0], {"local", "export", "declare", "typeset", "readonly"}));
+    if (words.back() == "-v") return select_kind(!reads_own_value, AssignmentKind::kForCommand);
+    return select_kind(!reads_own_value && is_one_of(words[0], {"local", "export", "declare", "typeset", "readonly"}));
   }
-  if (words.empty() || is_one_of(words[0], {"echo", "#"})) return false;
-  return (words[0] == "printf" && words.back() == "-v") || std::ranges::any_of(words, [](const std::string& word) {
-           return is_one_of(word, {"read", "mapfile", "readarray", "getopts"});
-         });
+  // The name of a file or a prompt is no variable.
+  if (words.back().find_first_of("<>") != std::string::npos || is_one_of(words.back(), {"-p", "-d", "-u"}))
+    return AssignmentKind::kNone;
+  return select_kind((words[0] == "printf" && words.back() == "-v") ||
+                     is_one_of(words[0], {"read", "mapfile", "readarray", "getopts"}));
 }
 
 }  // namespace
 
 VariableUse find_variable_use(std::string_view arguments, std::string_view name) {
   VariableUse use = VariableUse::kNone;
+  ShellScopes scopes(arguments);
   for_each_occurrence(arguments, name, [&](std::string_view before, std::string_view after) {
-    if (!is_expansion(before)) return use != VariableUse::kNone || !is_assignment(before, name, after);
+    scopes.advance_to(before.size());
+    if (!is_expansion(before)) {
+      if (use != VariableUse::kNone) return true;
+      if (const AssignmentKind kind = classify_assignment(before, name, after); kind != AssignmentKind::kNone)
+        scopes.add_assignment(kind);
+      return true;
+    }
+    if (scopes.is_assigned(/*is_escaped=*/before.substr(0, before.rfind('$')).ends_with('\\'))) return true;
     use = has_default(before, after) ? VariableUse::kWithDefault : VariableUse::kRequired;
     return use == VariableUse::kRequired;
   });

@@ -1,0 +1,13 @@
+# Text that looked like an assignment hid the use of a column
+
+**Found by** a tester (a model). After a comment with the word `read`, after `awk -v NAME=...` or after `NAME=VALUE COMMAND`,
+`${NAME:-DEFAULT}` took the default instead of the sheet's value.
+
+**Cause.** The first assignment anywhere in the text ended the search for uses, and `read` counted at any position of a line.
+
+**Fix.** `ShellScopes` follows quotes, comments, subshells and here-documents, and an assignment lasts only for its scope or command.
+`read` and `for` must be the first word. An assignment in a branch, a function or a pipeline still counts for the rest of its scope.
+
+**Cost.** A few more jobs are refused for a column that they really expand.
+
+**Test.** `VariableUseTest`.
