@@ -99,30 +99,49 @@ bool has_only_number_characters(const std::string& cell) {
 }
 
 bool is_summary_label(std::string_view cell) {
-  constexpr std::string_view kLabels[] = {"total", "totals", "subtotal", "grand_total", "sum", "average", "mean"};
+  constexpr std::string_view kLabels[] = {"total", "totals",  "subtotal", "grand_total",
+                                          "sum",   "average", "mean",     "median"};
+  return std::ranges::count(kLabels, normalize_axis_name(cell)) > 0;
+}
+
+// These may also name a sample, so they count only next to a summary label.
+bool is_statistic_label(std::string_view cell) {
+  constexpr std::string_view kLabels[] = {"avg",     "count",  "max",   "maximum", "min",
+                                          "minimum", "n",      "sd",    "se",      "sem",
+                                          "std",     "stddev", "stdev", "std_dev", "standard_deviation",
+                                          "variance"};
   return std::ranges::count(kLabels, normalize_axis_name(cell)) > 0;
 }
 
 // Rejects a row whose first filled cell is a label such as "Total", if it has fewer filled cells than another row, or
-// if it is the last row, has the only such label and has only numbers besides.
+// if no other row has that label and it is among the last rows, which have only such a label and numbers.
 void check_no_summary(std::span<const SheetRow> rows, const std::string& path) {
+  const auto find_label = [](const SheetRow& row) { return std::ranges::find_if_not(row.cells, &std::string::empty); };
   size_t max_filled_count = 0;
   for (const SheetRow& row : rows) max_filled_count = std::max(max_filled_count, count_filled_cells(row));
-  size_t label_count = 0;
+  std::map<std::string, size_t> label_counts;
   for (const SheetRow& row : rows) {
-    const auto label = std::ranges::find_if_not(row.cells, &std::string::empty);
+    const auto label = find_label(row);
     if (label == row.cells.end() || !is_summary_label(*label)) continue;
+    ++label_counts[*label];
     if (count_filled_cells(row) < max_filled_count) {
       reject_at(format_location(path, row.line),
                 "the row starts with {} and has empty cells, so it may be a summary; delete it or fill its cells",
                 quote_text(*label));
     }
-    if (++label_count == 1 && &row == &rows.back() && rows.size() > 1 &&
-        std::all_of(label + 1, row.cells.end(), has_only_number_characters)) {
-      reject_at(
-          format_location(path, row.line),
-          "the row starts with {} and is the last one, so it may be a summary; delete it, or move it up if it is data",
-          quote_text(*label));
+  }
+  for (size_t count = rows.size(); count > 1; --count) {
+    const SheetRow& row = rows[count - 1];
+    const auto label = find_label(row);
+    if (label == row.cells.end() || !(is_summary_label(*label) || is_statistic_label(*label)) ||
+        !std::all_of(label + 1, row.cells.end(), has_only_number_characters)) {
+      return;
+    }
+    if (label_counts[*label] == 1) {
+      reject_at(format_location(path, row.line),
+                "the row starts with {} and no sample follows, so it may be a summary; delete it, or move it up if it "
+                "is data",
+                quote_text(*label));
     }
   }
 }

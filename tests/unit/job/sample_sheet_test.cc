@@ -62,6 +62,8 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
       {"sample,lane\n#a,1\n", "s.csv:2: the row starts with \"#a\""},
       {"sample,lane,reads\na,1,5\nTotal:,,5\n", "s.csv:3: the row starts with \"Total:\""},
       {"sample,reads\na,5\nb,7\nTotal,12\n", "s.csv:4: the row starts with \"Total\""},
+      {"sample,reads\na,5\nb,7\nTotal,12\nMean,6\n", "s.csv:5: the row starts with \"Mean\""},
+      {"sample,reads\na,5\nb,7\nMean,6\nSD,1.4\n", "s.csv:4: the row starts with \"Mean\""},
       {"batch,sample,reads\n1,a,5\n,Subtotal,5\n2,b,7\n", "s.csv:3: the row starts with \"Subtotal\""},
       {"sample,lane,reads\na,1,5\nGrand Total,,5\n", "s.csv:3: the row starts with \"Grand Total\""},
       {"sample,lane\na,1\nlane,sample\n1,b\n", "s.csv:3: the row repeats the header in another order"},
@@ -79,7 +81,7 @@ TEST(SampleSheetTest, ReportsLineAndCause) {
 }
 
 TEST(SampleSheetTest, AcceptsTotalAsValue) {
-  for (const char* rows : {"total,1\npolyA,1", "polyA,a.fq\ntotal,b.fq", "total,1\ntotal,2"})
+  for (const char* rows : {"total,1\npolyA,1", "polyA,a.fq\ntotal,b.fq", "total,1\ntotal,2", "a,1\nN,2"})
     EXPECT_EQ(get_value(read_cells(std::string("sample,value\n") + rows)).size(), 3) << rows;
 }
 
