@@ -11,6 +11,7 @@
 #include "cli/printer.h"
 #include "client/manifest.h"
 #include "client/reproduction.h"
+#include "client/result_claim.h"
 #include "client/scheduler_client.h"
 #include "job/local_files.h"
 #include "protocol/task_spec.h"
@@ -91,10 +92,18 @@ class Reproducer {
 
   CommandResult run() {
     if (arguments_.failed_job != 0) HANDOFF_RETURN_IF_ERROR(fetch_report());
-    HANDOFF_ASSIGN_OR_RETURN(reproduction_, plan_reproduction(job_, task_, job_arguments_.results_directory));
-    if (reproduction_.task_count > 0) {
+    HANDOFF_ASSIGN_OR_RETURN(reproduction_, make_plan());
+    while (reproduction_.task_count > 0) {
       HANDOFF_ASSIGN_OR_RETURN(const int exit_code, recompute_inputs());
       if (exit_code == kExitInvalid) return exit_code;
+      if (exit_code == kExitSuccess) break;
+      HANDOFF_RETURN_IF_ERROR(check_job_not_stopped());
+      HANDOFF_ASSIGN_OR_RETURN(Reproduction next, make_plan());
+      if (next.task_count <= reproduction_.task_count) break;
+      print_notice(
+          "a task upstream has given other outputs than before, so the results that descend from it are recomputed "
+          "too");
+      reproduction_ = std::move(next);
     }
     // While the download directory exists and the script does not, the same command may replace what this one writes.
     HANDOFF_RETURN_IF_ERROR(make_directories(get_download_directory()));
@@ -119,6 +128,23 @@ class Reproducer {
     SchedulerClient client(access);
     HANDOFF_ASSIGN_OR_RETURN(report_, fetch_failure_report(client, arguments_.failed_job, arguments_.task));
     return absl::OkStatus();
+  }
+
+  absl::StatusOr<Reproduction> make_plan() const {
+    return plan_reproduction(job_, task_, job_arguments_.results_directory, get_download_directory());
+  }
+
+  // Only after a job that has run every task that it could does an absent optional input mean a failed task.
+  absl::Status check_job_not_stopped() const {
+    if (job_arguments_.local_worker_count > 0) return absl::OkStatus();
+    HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(get_download_directory()));
+    HANDOFF_ASSIGN_OR_RETURN(const Access access, load_access(common_));
+    SchedulerClient client(access);
+    HANDOFF_ASSIGN_OR_RETURN(const std::vector<pb::JobStatus> jobs, make_job_lister(client)());
+    for (const pb::JobStatus& status : jobs) {
+      if (shorten_token(status.token()) == manifest.last_token && status.state() == "failed") return absl::OkStatus();
+    }
+    return absl::AbortedError("the job that recomputes the inputs was stopped; repeat the command to continue");
   }
 
   // With `resume`, the same command continues after an interruption.

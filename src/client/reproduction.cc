@@ -1,7 +1,10 @@
 #include "client/reproduction.h"
 
+#include <ranges>
+
 #include "base/file.h"
 #include "client/resume_plan.h"
+#include "job/failure_keys.h"
 #include "job/resumed_graph.h"
 
 namespace handoff {
@@ -11,10 +14,10 @@ using Contents = std::map<ObjectIndex, ObjectContent>;
 
 // Reads only the results of the tasks in `is_target` and of their ancestors.
 absl::StatusOr<Contents> find_current_results(const JobGraph& graph, const std::vector<bool>& is_target,
-                                              const std::filesystem::path& results_directory) {
+                                              const std::filesystem::path& results_directory,
+                                              const Manifest& manifest) {
   Contents contents;
   if (results_directory.empty()) return contents;
-  HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(results_directory));
   HANDOFF_ASSIGN_OR_RETURN(const auto ancestors, make_resumed_graph(graph, find_unneeded_tasks(graph, is_target), {}));
   const ResumePlan plan(*ancestors, manifest, results_directory, {.choices = {{"*", VariableChoice::kIgnore}}});
   for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
@@ -23,14 +26,56 @@ absl::StatusOr<Contents> find_current_results(const JobGraph& graph, const std::
   return contents;
 }
 
+// Removes from `contents` what descends from a task that `is_target` needs and for which `may_vary` holds.
+void remove_varying_results(const JobGraph& graph, const std::vector<bool>& is_target,
+                            absl::FunctionRef<bool(TaskIndex)> may_vary, Contents* contents) {
+  for (size_t previous_count = 0; std::exchange(previous_count, contents->size()) != contents->size();) {
+    const std::vector<bool> is_unneeded = find_unneeded_tasks(graph, is_target, *contents);
+    std::vector<bool> may_change(graph.get_task_count());
+    for (const TaskIndex task : graph.get_topological_order()) {
+      may_change[task] = (!is_unneeded[task] && may_vary(task)) ||
+                         std::ranges::any_of(graph.get_inputs(task),
+                                             [&](ObjectIndex input) { return may_change[graph.get_producer(input)]; });
+    }
+    std::erase_if(*contents, [&](const auto& entry) { return may_change[graph.get_producer(entry.first)]; });
+  }
+}
+
+// Returns the digest of each task that runs and that a skipped ancestor of `target` descends from.
+std::vector<uint64_t> list_expected_digests(const JobGraph& graph, const Manifest& manifest, TaskIndex target,
+                                            const std::vector<bool>& is_skipped) {
+  std::vector<uint64_t> digests(graph.get_task_count());
+  std::vector<bool> leads_to_used_result(graph.get_task_count());
+  for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
+    if (is_skipped[task] && task != target && !leads_to_used_result[task]) continue;
+    for (const ObjectIndex input : graph.get_inputs(task)) {
+      const TaskIndex producer = graph.get_producer(input);
+      if (leads_to_used_result[task] || is_skipped[producer]) leads_to_used_result[producer] = true;
+    }
+    if (leads_to_used_result[task] && !is_skipped[task])
+      digests[task] = find_required_digest(graph, manifest, task).value_or(0);
+  }
+  return digests;
+}
+
 }  // namespace
 
 absl::StatusOr<Reproduction> plan_reproduction(const CompiledJob& job, TaskIndex task,
-                                               const std::filesystem::path& results_directory) {
+                                               const std::filesystem::path& results_directory,
+                                               const std::filesystem::path& download_directory) {
   const JobGraph& graph = *job.graph;
   std::vector<bool> is_target(graph.get_task_count());
   is_target[task] = true;
-  HANDOFF_ASSIGN_OR_RETURN(const Contents contents, find_current_results(graph, is_target, results_directory));
+  Manifest manifest;
+  if (!results_directory.empty()) HANDOFF_RETURN_IF_ERROR(update_manifest(results_directory, &manifest));
+  HANDOFF_ASSIGN_OR_RETURN(const Manifest downloads, load_manifest(download_directory));
+  HANDOFF_ASSIGN_OR_RETURN(Contents contents, find_current_results(graph, is_target, results_directory, manifest));
+  const auto may_vary = [&](TaskIndex other) {
+    const std::optional<uint64_t> digest = find_required_digest(graph, manifest, other);
+    const auto recomputed = downloads.digests.find(graph.get_fingerprint(other));
+    return digest && (*digest == 0 || (recomputed != downloads.digests.end() && recomputed->second.digest != *digest));
+  };
+  remove_varying_results(graph, is_target, may_vary, &contents);
   std::vector<bool> is_skipped = find_unneeded_tasks(graph, is_target, contents);
   is_skipped[task] = true;
   const auto is_run = [&](TaskIndex other) { return !is_skipped[other] && !graph.get_settings(other).is_upload; };
@@ -40,7 +85,11 @@ absl::StatusOr<Reproduction> plan_reproduction(const CompiledJob& job, TaskIndex
   Reproduction reproduction{.job = job};
   reproduction.task_count = std::ranges::count_if(graph.get_topological_order(), is_run);
   HANDOFF_ASSIGN_OR_RETURN(const auto selected, replace_results(graph, is_result));
-  HANDOFF_ASSIGN_OR_RETURN(reproduction.job.graph, make_resumed_graph(*selected, is_skipped, contents));
+  HANDOFF_ASSIGN_OR_RETURN(
+      const auto resumed,
+      make_resumed_graph(*selected, is_skipped, contents, list_expected_digests(graph, manifest, task, is_skipped)));
+  // The failure of one optional input must not stop the others, and nothing could take a held job over.
+  HANDOFF_ASSIGN_OR_RETURN(reproduction.job.graph, remove_failure_keys(*resumed));
   add_kept_result_paths(*reproduction.job.graph, results_directory, &reproduction.job.upload_paths);
   for (const ObjectIndex input : graph.get_inputs(task)) {
     if (!is_result[input])
@@ -51,8 +100,10 @@ absl::StatusOr<Reproduction> plan_reproduction(const CompiledJob& job, TaskIndex
 
 absl::Status remove_outdated_inputs(const Reproduction& reproduction, const std::filesystem::path& directory) {
   const JobGraph& graph = *reproduction.job.graph;
-  HANDOFF_ASSIGN_OR_RETURN(const Contents contents,
-                           find_current_results(graph, std::vector<bool>(graph.get_task_count(), true), directory));
+  HANDOFF_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(directory));
+  HANDOFF_ASSIGN_OR_RETURN(
+      const Contents contents,
+      find_current_results(graph, std::vector<bool>(graph.get_task_count(), true), directory, manifest));
   for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
     if (graph.is_result(object) && !contents.contains(object))
       HANDOFF_RETURN_IF_ERROR(remove_recursively(directory / graph.get_object_name(object)));

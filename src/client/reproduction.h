@@ -15,9 +15,12 @@ struct Reproduction {
 };
 
 // Uses the [files] of `job` and the current results in `results_directory`, which may be an empty path, and recomputes
-// the rest. As with --resume, all outputs of one producer come from one attempt. Writes nothing.
+// the rest. As with --resume, all outputs of one producer come from one attempt, and a task that a used result descends
+// from must reproduce its outputs. If it has failed to, also in an earlier job for `download_directory`, the result is
+// recomputed. Writes nothing.
 absl::StatusOr<Reproduction> plan_reproduction(const CompiledJob& job, TaskIndex task,
-                                               const std::filesystem::path& results_directory);
+                                               const std::filesystem::path& results_directory,
+                                               const std::filesystem::path& download_directory);
 
 // Removes those results of `reproduction` from `directory` that an earlier version of the job has left there.
 absl::Status remove_outdated_inputs(const Reproduction& reproduction, const std::filesystem::path& directory);

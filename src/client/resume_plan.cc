@@ -23,6 +23,15 @@ uint64_t get_log_revision(const JobGraph& graph, const Manifest& manifest, Objec
   return digest == manifest.digests.end() ? 0 : digest->second.revision;
 }
 
+std::optional<uint64_t> find_required_digest(const JobGraph& graph, const Manifest& manifest, TaskIndex task) {
+  const TaskSettings& settings = graph.get_settings(task);
+  if (graph.has_consumed_log(task)) return 0;  // Logs usually contain times.
+  if (settings.is_upload || settings.rerun == RerunMode::kEquivalent) return std::nullopt;
+  const auto entry = manifest.digests.find(graph.get_fingerprint(task));
+  if (entry == manifest.digests.end()) return 0;
+  return entry->second.is_nondeterministic || entry->second.is_only_checked ? 0 : entry->second.digest;
+}
+
 ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const std::filesystem::path& results_directory,
                        const ResumeOptions& options, std::vector<bool> is_selected)
     : graph_(graph),
@@ -34,7 +43,7 @@ ResumePlan::ResumePlan(const JobGraph& graph, const Manifest& manifest, const st
       is_selected_(std::move(is_selected)),
       is_skipped_(graph.get_task_count()) {
   is_selected_.resize(graph.get_task_count(), true);
-  find_records(results_directory);
+  find_records(results_directory, options.inspects_all_results);
   compare_external_files();
   verify_results(results_directory, options.reads_results);
   select_skipped_tasks();
@@ -58,7 +67,7 @@ void ResumePlan::select_skipped_tasks() {
   } while (mark_changed_ancestors());
 }
 
-void ResumePlan::find_records(const std::filesystem::path& results_directory) {
+void ResumePlan::find_records(const std::filesystem::path& results_directory, bool inspects_all_results) {
   const std::vector<bool> is_unneeded = find_unneeded_tasks(graph_, is_selected_);
   for (const TaskIndex task : graph_.get_checks()) {
     if (is_unneeded[task]) continue;
@@ -66,7 +75,7 @@ void ResumePlan::find_records(const std::filesystem::path& results_directory) {
         manifest_.checks.contains(graph_.get_fingerprint(task)) ? State::kCurrent : State::kUnrecorded;
   }
   for (ObjectIndex object = 0; object < results_.size(); ++object) {
-    if (!graph_.is_result(object) || is_unneeded[graph_.get_producer(object)]) continue;
+    if (!graph_.is_result(object) || (is_unneeded[graph_.get_producer(object)] && !inspects_all_results)) continue;
     const std::string name = graph_.get_object_name(object);
     const auto entry = manifest_.results.find(name);
     const uint64_t fingerprint = graph_.get_fingerprint(graph_.get_producer(object));
@@ -239,9 +248,7 @@ bool ResumePlan::mark_changed_ancestors() {
   for (const TaskIndex task : graph_.get_topological_order()) {
     uint64_t& revision = revisions[task];
     if (const std::optional<DigestRecord> digest = find_digest(task)) {
-      // Logs usually contain times.
-      const bool is_deterministic = digest->digest != 0 && !digest->is_nondeterministic && !digest->is_only_checked &&
-                                    !graph_.has_consumed_log(task);
+      const bool is_deterministic = find_required_digest(graph_, manifest_, task) != 0;
       revision = is_skipped_[task] || is_deterministic ? digest->revision : UINT64_MAX;
     }
     for (const ObjectIndex object : graph_.get_outputs(task)) {
@@ -273,12 +280,13 @@ std::vector<uint64_t> ResumePlan::list_expected_digests() const {
   std::vector<uint64_t> digests(graph_.get_task_count());
   std::vector<bool> has_current_descendant(graph_.get_task_count());
   for (const TaskIndex task : std::views::reverse(graph_.get_topological_order())) {
+    if (!is_skipped_[task]) digests[task] = graph_.get_expected_digest(task);
     if (!has_current_descendant[task] && check_states_[task] != State::kCurrent &&
         std::ranges::none_of(graph_.get_outputs(task), [&](ObjectIndex object) { return is_kept(object); })) {
       continue;
     }
     for (const ObjectIndex input : graph_.get_inputs(task)) has_current_descendant[graph_.get_producer(input)] = true;
-    if (!is_skipped_[task]) digests[task] = find_digest(task).value_or(DigestRecord{}).digest;
+    if (!is_skipped_[task] && digests[task] == 0) digests[task] = find_digest(task).value_or(DigestRecord{}).digest;
   }
   return digests;
 }

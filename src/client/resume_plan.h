@@ -30,12 +30,17 @@ struct ResumeOptions {
   EnvironmentDigests environment;   // Of the present workers. If it is unknown, that of the latest results is assumed.
   VariableChoices choices;          // They override those of the manifest.
   bool explains_tasks = false;
-  bool reads_results = true;  // Otherwise every result is assumed to have its recorded bytes.
+  bool reads_results = true;          // Otherwise every result is assumed to have its recorded bytes.
+  bool inspects_all_results = false;  // Also those that no selected task descends from.
 };
 
 // Returns the revision of the last change of `input` if it is a log, and 0 otherwise. A log is expected to change if
 // its task `will_run`, even with rerun=equivalent.
 uint64_t get_log_revision(const JobGraph& graph, const Manifest& manifest, ObjectIndex input, bool will_run);
+
+// Returns the digest that a rerun of `task` must have to fit the results that descend from it, 0 if the task is not
+// known to be deterministic, and nothing if its outputs may differ without affecting those results.
+std::optional<uint64_t> find_required_digest(const JobGraph& graph, const Manifest& manifest, TaskIndex task);
 
 // A result is current if the manifest has its producer's fingerprint and its bytes match the manifest, and a check
 // (JobGraph::get_checks) if the manifest records its success. Each task either runs or has all the outputs that are
@@ -68,8 +73,8 @@ class ResumePlan {
   ObjectContent get_content(ObjectIndex object) const;
   // Returns a task that runs and reads `object`, if there is one.
   std::optional<TaskIndex> find_remaining_consumer(ObjectIndex object) const;
-  // Returns for each task the digest that it must reproduce, or 0 unless it runs and something current descends from
-  // it.
+  // Returns for each task the digest that it must reproduce, or 0 unless it runs and the graph has one or something
+  // current descends from it.
   std::vector<uint64_t> list_expected_digests() const;
   // Returns why `task`, which is not skipped, runs.
   std::string explain_task(TaskIndex task) const;
@@ -109,7 +114,7 @@ class ResumePlan {
     State state = State::kNone;
   };
 
-  void find_records(const std::filesystem::path& results_directory);
+  void find_records(const std::filesystem::path& results_directory, bool inspects_all_results);
   // Calls function(task, token, its state) for each result and check in `state`, with the token of the job that made
   // it.
   void for_each_record(State state, absl::FunctionRef<void(TaskIndex, uint64_t, State&)> function);
