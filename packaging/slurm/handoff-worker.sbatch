@@ -4,7 +4,8 @@
 # Usage: HANDOFF_ACCESS=FILE sbatch --array 1-40 --cpus-per-task 16 --mem 64G --time 8:00:00 \
 #          handoff-worker.sbatch [WORKER OPTION...]
 # The worker's data goes to a new directory under HANDOFF_SCRATCH (default: $TMPDIR or /tmp), which must be a local
-# disk. HANDOFF_IDLE_TIMEOUT (default: 10m) releases an allocation that has no work.
+# disk. HANDOFF_IDLE_TIMEOUT (default: 10m) releases an allocation that has no work. A WORKER OPTION overrides the
+# allocation's value.
 #SBATCH --job-name handoff-worker
 #SBATCH --nodes 1
 #SBATCH --ntasks 1
@@ -39,24 +40,32 @@ remove_directory() {
 }
 trap remove_directory EXIT
 
-options=(--directory "$directory" --name "$SLURMD_NODENAME-$SLURM_JOB_ID" --cpus "$SLURM_CPUS_ON_NODE")
-options+=(--idle-timeout "${HANDOFF_IDLE_TIMEOUT:-10m}")
+options=(--directory "$directory")
+worker_options=" $* "
+# Adds the option $1 with the value $2, unless it is a WORKER OPTION.
+add_default() {
+  [[ $worker_options == *" $1"[\ =]* ]] || options+=("$1" "$2")
+}
+add_default --name "$SLURMD_NODENAME-$SLURM_JOB_ID"
+add_default --cpus "$SLURM_CPUS_ON_NODE"
+add_default --idle-timeout "${HANDOFF_IDLE_TIMEOUT:-10m}"
 memory_mib=${SLURM_MEM_PER_NODE:-$((${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_ON_NODE))}
-((memory_mib == 0)) || options+=(--memory "${memory_mib}MiB")
+((memory_mib == 0)) || add_default --memory "${memory_mib}MiB"
 
 # The worker is to have exited this long before Slurm ends the allocation.
 margin_seconds=15
-# The last element of an array has the id of the whole array.
-job=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
+# The last element of an array has the id of the whole array. Any other job may have the variables of its submitter's.
+job=$SLURM_JOB_ID
+[[ ${SLURM_ARRAY_JOB_ID:-} != "$job" ]] || job+=_$SLURM_ARRAY_TASK_ID
 if [[ $(squeue --noheader --job "$job" --Format TimeLimit) != UNLIMITED* ]]; then
   end_time=$(SLURM_TIME_FORMAT=%s squeue --noheader --job "$job" --Format EndTime)
-  options+=(--time-limit "$((end_time - $(date +%s) - margin_seconds))s")
+  add_default --time-limit "$((end_time - $(date +%s) - margin_seconds))s"
 fi
 
 # scancel and preemption send SIGTERM to every process, and SIGKILL after KillWait seconds. The worker drains for the
 # first half of that time, and is killed if it still runs after two thirds. The rest is for removing the directory.
 kill_wait_seconds=$(scontrol show config | awk '$1 == "KillWait" { print $3 }')
-[[ $* == *--drain-timeout* ]] || options+=(--drain-timeout "$((kill_wait_seconds * 500 + 1))ms")
+add_default --drain-timeout "$((kill_wait_seconds * 500 + 1))ms"
 
 echo "handoff worker ${options[*]} $*"
 is_cancelled=false

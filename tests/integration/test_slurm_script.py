@@ -10,10 +10,10 @@ from pathlib import Path
 import pytest
 from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, wait_until
 
-# Job 7 is the whole array, whose first element is about to end. 7_2 is its last element.
+# Job 7 is the whole array, whose first element is about to end. 7_2 is its last element, and 8 no element.
 SQUEUE = """#!/bin/bash
 [[ $* == *TimeLimit* ]] && { echo 10:00; exit; }
-[[ $* == *"--job 7_2 "* ]] || date +%s
+[[ $* == *"--job 7_2 "* && $SLURM_JOB_ID == 7 || $* == *"--job $SLURM_JOB_ID "* && $SLURM_JOB_ID != 7 ]] || date +%s
 echo $(($(date +%s) + 600))
 """
 
@@ -35,10 +35,11 @@ def start_allocation(start_cluster, tmp_path):
     }
     processes = []
 
-    def start(*prefix):
+    def start(*prefix, worker_options=()):
         """Returns the process and the directory of its worker."""
         job_id = str(7 + len(processes))
         command = [*prefix, "bash", REPOSITORY / "packaging/slurm/handoff-worker.sbatch", "--listen", "127.0.0.1:0"]
+        command += worker_options
         job_environment = environment | {"SLURM_JOB_ID": job_id}
         processes.append(subprocess.Popen(command, env=job_environment, stdout=subprocess.PIPE, start_new_session=True))
         options = re.search(r"--directory (\S+) .*--time-limit (\S+)s ", processes[-1].stdout.readline().decode())
@@ -63,6 +64,13 @@ def test_next_allocation_removes_only_the_directory_of_a_crashed_one(start_alloc
     start()
     assert not crashed_directory.exists()
     assert (live_directory / "identity").exists()
+
+
+def test_worker_options_override_the_allocation(start_allocation):
+    cluster, start = start_allocation
+    start(worker_options=["--idle-timeout", "1h", "--cpus=3", "--memory", "1GiB", "--name", "node-7"])
+    (worker,) = cluster.get_json("workers")
+    assert (worker["cpus"], worker["memory_bytes"]) == (3, 1 << 30)
 
 
 @pytest.mark.skipif(subprocess.run(["unshare", "--mount", "true"]).returncode != 0, reason="needs a mount namespace")
