@@ -15,7 +15,7 @@ from dataclasses import dataclass, fields
 from pathlib import Path
 from typing import Any, Literal
 
-from handoff.job import Job, _to_argument_list
+from handoff.job import Job, _to_argument_list, _to_text
 
 PathArgument = str | os.PathLike[str]
 
@@ -85,23 +85,27 @@ def _format_option(name: str, value: object) -> list[str]:
     return [] if value is None else [name, str(value)]
 
 
+def _format_toml_string(value: object) -> str:
+    return json.dumps(_to_text(value), ensure_ascii=False).replace("\x7f", "\\u007f")
+
+
 def _format_toml_value(value: object, key: list[str], is_toml_job: bool) -> str:
     """`key` has the parts of the value's key. A path stands for one file: it is neither shell text nor a pattern."""
     if len(key) == 3 and key[0] == "tasks" and key[2] in ("command", "wrapper"):
         value = _to_argument_list(value)
     if isinstance(value, Mapping):
         members = (
-            f"{json.dumps(name, ensure_ascii=False)} = {_format_toml_value(member, [*key, name], is_toml_job)}"
+            f"{_format_toml_string(name)} = {_format_toml_value(member, [*key, name], is_toml_job)}"
             for name, member in value.items()
         )
         return "{" + ", ".join(members) + "}"
     if isinstance(value, (list, tuple)):
         return "[" + ", ".join(_format_toml_value(element, [*key, ""], is_toml_job) for element in value) + "]"
     if isinstance(value, os.PathLike):
-        value = str(_to_absolute_path(value))
+        value = _to_text(_to_absolute_path(value))
         if key[0] == "files" and is_toml_job:
             value = value.replace("{", "{{").replace("}", "}}")
-    return json.dumps(value, ensure_ascii=False)
+    return _format_toml_string(value) if isinstance(value, str | bytes) else json.dumps(value)
 
 
 def _format_override(job_path: Path, key: str, value: object) -> str:

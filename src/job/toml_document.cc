@@ -1,11 +1,13 @@
 #include "job/toml_document.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <cmath>
 #include <tuple>
 
+#include "base/utf8.h"
 #include "job/job_error.h"
 #include "job/job_keys.h"
 #include "job/job_limits.h"
@@ -13,6 +15,46 @@
 
 namespace handoff {
 namespace {
+
+// TOML is UTF-8, so the value of --set passes the parser with each byte above 0x7F as one of U+10FF80 to U+10FFFF.
+using Replacements = std::vector<std::pair<std::string, std::string>>;
+
+Replacements list_byte_replacements(bool is_encoding) {
+  Replacements replacements;
+  for (int byte = 0x80; byte <= 0xff; ++byte) {
+    auto& [from, to] = replacements.emplace_back(
+        std::string(1, static_cast<char>(byte)),
+        std::string{'\xf4', '\x8f', static_cast<char>(0xbc | (byte >> 6)), static_cast<char>(0x80 | (byte & 0x3f))});
+    if (!is_encoding) from.swap(to);
+  }
+  return replacements;
+}
+
+// Only strings may have such bytes. A key must be valid UTF-8.
+void restore_bytes(toml::node& node, const Replacements& replacements) {
+  if (auto* text = node.as_string()) absl::StrReplaceAll(replacements, &text->get());
+  if (toml::array* array = node.as_array()) {
+    for (toml::node& element : *array) restore_bytes(element, replacements);
+  }
+  if (toml::table* table = node.as_table()) {
+    for (auto&& [key, member] : *table) {
+      if (key.str().find("\xf4\x8f") != std::string_view::npos)
+        reject_at("--set", "a key in a value that is not UTF-8 must be ASCII");
+      restore_bytes(member, replacements);
+    }
+  }
+}
+
+toml::table parse_assignment(std::string_view assignment, const std::string& option) {
+  if (replace_invalid_utf8(assignment) == assignment) return toml::parse(assignment, option);
+  const size_t value_start = assignment.find('=') + 1;
+  const std::string value(assignment.substr(value_start));
+  toml::table table = toml::parse(std::string(assignment.substr(0, value_start)) +
+                                      absl::StrReplaceAll(value, list_byte_replacements(/*is_encoding=*/true)),
+                                  option);
+  restore_bytes(table, list_byte_replacements(/*is_encoding=*/false));
+  return table;
+}
 
 // toml++ limits the nesting of values, but recurses without a limit over the parts of a dotted key.
 void check_key_depth(std::string_view text, const std::string& path) {
@@ -104,7 +146,7 @@ toml::table parse_override(std::string_view assignment) {
       R"(expected KEY=VALUE in TOML, with text in quotes, as in --set 'env.REF="hg38"')";
   check_key_depth(assignment, "--set");
   try {
-    toml::table table = toml::parse(assignment, option);
+    toml::table table = parse_assignment(assignment, option);
     if (table.empty() || assignment.find('=') == assignment.npos) reject_at(option, "{}", kExpectedForm);
     return table;
   } catch (const toml::parse_error& error) {
