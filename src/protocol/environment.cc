@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/checksum.h"
 #include "protocol/exempt_variables.h"
@@ -22,6 +23,20 @@ constexpr std::string_view kCompleteMarker = "+";
 // Follows the digests of a variable that release 0.3.0 would have left out.
 constexpr char kFormerlyExemptMarker[] = "x";
 
+bool is_search_path(std::string_view name) { return name == "PATH" || name == "LD_LIBRARY_PATH"; }
+
+// Returns the real paths of the existing absolute directories in `value`, each once. The others select no program.
+std::string resolve_search_path(std::string_view value) {
+  std::vector<std::string> directories;
+  for (const absl::string_view entry : absl::StrSplit(absl::string_view(value.data(), value.size()), ':')) {
+    if (entry.empty() || entry[0] != '/') continue;
+    std::error_code error;
+    const std::string directory = std::filesystem::canonical(std::string(entry), error);
+    if (!error && std::ranges::count(directories, directory) == 0) directories.push_back(directory);
+  }
+  return fmt::to_string(fmt::join(directories, ":"));
+}
+
 }  // namespace
 
 EnvironmentDigests EnvironmentDigests::hash_assignments(const std::vector<std::string_view>& assignments) {
@@ -33,7 +48,7 @@ EnvironmentDigests EnvironmentDigests::hash_assignments(const std::vector<std::s
   EnvironmentDigests environment;
   environment.is_known_ = true;
   for (const auto& [name, value] : values) {
-    if (is_exempt_variable(name)) continue;
+    if (is_search_path(name) ? value.empty() : is_exempt_variable(name)) continue;
     std::string printable_name = name;
     std::ranges::replace_if(
         printable_name, [](char character) { return !absl::ascii_isgraph(character); }, '?');
@@ -45,9 +60,13 @@ EnvironmentDigests EnvironmentDigests::hash_assignments(const std::vector<std::s
 }
 
 EnvironmentDigests EnvironmentDigests::hash_own_environment() {
-  std::vector<std::string_view> assignments;
-  for (char** variable = environ; *variable != nullptr; ++variable) assignments.emplace_back(*variable);
-  return hash_assignments(assignments);
+  std::vector<std::string> assignments;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    std::string& assignment = assignments.emplace_back(*variable);
+    if (const size_t size = assignment.find('='); size != assignment.npos && is_search_path(assignment.substr(0, size)))
+      assignment = assignment.substr(0, size + 1) + resolve_search_path(assignment.substr(size + 1));
+  }
+  return hash_assignments({assignments.begin(), assignments.end()});
 }
 
 EnvironmentDigests EnvironmentDigests::parse_text(std::string_view text) {
@@ -106,6 +125,8 @@ std::set<std::string> EnvironmentDigests::list_changes(const EnvironmentDigests&
   if (!present.is_known_) return {};
   const auto has_several_values = [](const Digests& digests) { return digests.size() - digests.count(0) > 1; };
   std::set<std::string> names = merge_names(present);
+  // Up to release 0.4.0, a worker recorded no search path.
+  if (get_digests("PATH").contains(0) || present.get_digests("PATH").contains(0)) std::erase_if(names, is_search_path);
   std::erase_if(names, [&](const std::string& name) {
     const Digests digests = get_digests(name);
     const Digests present_digests = present.get_digests(name);

@@ -13,7 +13,8 @@ namespace handoff {
 // Digests of the values that each variable has on a set of workers. Without a worker, it is unknown.
 class EnvironmentDigests {
  public:
-  // Takes the NAME=VALUE `assignments` of one worker, and leaves out the exempt variables.
+  // Takes the NAME=VALUE `assignments` of one worker, and leaves out the exempt variables except PATH and
+  // LD_LIBRARY_PATH.
   static EnvironmentDigests hash_assignments(const std::vector<std::string_view>& assignments);
   static EnvironmentDigests hash_own_environment();
   // The inverse of format_text. Skips malformed digests.

@@ -18,7 +18,7 @@ constexpr const char* kExemptPatterns[] = {
     "XAUTHORITY", "XDG_*",
     // The allocation.
     "*_NUM_THREADS", "*_VISIBLE_DEVICES", "HANDOFF_*", "PMI_*", "PMIX_*", "SBATCH_*", "SLURM*", "SRUN_*",
-    // The installed programs.
+    // The installed programs. EnvironmentDigests compares PATH and LD_LIBRARY_PATH by their directories.
     "_CE_*", "_LMFILES_", "_ModuleTable*", "__LMOD_*", "__MODULES_*", "CONDA_*", "EBDEVEL*", "EBROOT*", "EBVERSION*",
     "LD_LIBRARY_PATH", "LMOD_*", "LOADEDMODULES", "MANPATH", "MODULEPATH*", "PATH", "VIRTUAL_ENV*",
     // Credentials, of which not even a digest should be stored.

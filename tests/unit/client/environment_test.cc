@@ -39,6 +39,16 @@ TEST(EnvironmentDigestsTest, ListsValuesThatNoPresentWorkerHas) {
   }
 }
 
+TEST(EnvironmentDigestsTest, ComparesSearchPathsUnlessRecordLacksThem) {
+  const EnvironmentDigests present = EnvironmentDigests::hash_assignments({"PATH=/a", "LD_LIBRARY_PATH=/b"});
+  EXPECT_EQ(EnvironmentDigests::hash_assignments({"PATH=/c"}).list_changes(present),
+            std::set<std::string>({"LD_LIBRARY_PATH", "PATH"}));
+  EnvironmentDigests earlier = EnvironmentDigests::parse_text("+");
+  EXPECT_TRUE(earlier.list_changes(present).empty());
+  earlier.add_workers(present);
+  EXPECT_TRUE(earlier.list_changes(present).empty());
+}
+
 TEST(EnvironmentDigestsTest, ComparesRecordOfRelease030OnlyInVariablesThatItCovered) {
   const EnvironmentDigests present = EnvironmentDigests::parse_text(
       EnvironmentDigests::hash_assignments({"STY=1", "WINDOW=5", "PYTHONPATH=/a", "PATH=/opt/x/bin", "X_HOME=/opt/x",

@@ -1,0 +1,16 @@
+# A resume kept results after `PATH` had selected another program
+
+**Found by** a code review (a model). After `module load` or `conda activate`, the resume kept the results of the earlier program.
+
+**Cause.** `PATH` and `LD_LIBRARY_PATH` were exempt, so that a new login would not outdate anything.
+
+**Fix.** Both count like other variables, so a change costs one question. Their digest covers the real paths of the existing
+directories, each once, which ignores what login scripts repeat and notices a switched `current` link. A record without `PATH` is
+from an earlier release, and is compared in neither.
+
+A program that is replaced in its directory is still missed. Hashing the directories would outdate everything after each system
+update, and which programs a task runs cannot be seen without tracing it.
+
+**Cost.** A resume from a shell with another `PATH` exits with code 2 once, until `--ignore-env PATH` or `--rerun-env PATH`.
+
+**Test.** `tests/integration/test_resume_search_path.py` and `ComparesSearchPathsUnlessRecordLacksThem`.
