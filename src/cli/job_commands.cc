@@ -17,6 +17,7 @@
 #include "client/result_directory.h"
 #include "client/result_times.h"
 #include "client/resume.h"
+#include "client/unselected_results.h"
 #include "job/array_selection.h"
 #include "job/job_description.h"
 #include "job/resumed_graph.h"
@@ -335,6 +336,12 @@ absl::StatusOr<PreparedJob> prepare_job(const CommonArguments& common, const Job
     set_result_times(prepared.resumed.raised_times_ns);
   } else {
     HANDOFF_RETURN_IF_ERROR(check_results_absent(*job.graph, directory));
+    if (job.complete_graph != nullptr && !prepared.manifest->results.empty()) {
+      ResumeOptions options;
+      HANDOFF_ASSIGN_OR_RETURN(options.environment, fetch_environment(common, arguments));
+      HANDOFF_RETURN_IF_ERROR(
+          protect_unselected_results(*prepared.manifest, directory, options, &prepared.resumed.job));
+    }
   }
   HANDOFF_RETURN_IF_ERROR(
       record_submit(prepared.resumed, shorten_token(prepared.token), directory, prepared.manifest.get()));

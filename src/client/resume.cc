@@ -10,6 +10,7 @@
 #include "client/definition_log.h"
 #include "client/result_directory.h"
 #include "client/result_times.h"
+#include "client/unselected_results.h"
 #include "job/resumed_graph.h"
 
 namespace handoff {
@@ -114,12 +115,17 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
     }
   }
   if (resumed.skipped_task_count > 0) resumed.assumed_token = plan.get_assumed_token();
+  std::vector<uint64_t> expected_digests = plan.list_expected_digests();
+  if (job.complete_graph != nullptr) {
+    HANDOFF_RETURN_IF_ERROR(protect_unselected_results(graph, *manifest, results_directory, options, job.is_selected,
+                                                       plan.get_skipped_tasks(), &expected_digests));
+  }
   ResultTimes times = plan_result_times(graph, plan, results_directory, &supplied_contents);
   resumed.raised_times_ns = std::move(times.raised_times_ns);
   HANDOFF_ASSIGN_OR_RETURN(const std::shared_ptr<const JobGraph> selected, select_results(job, plan));
   HANDOFF_ASSIGN_OR_RETURN(resumed.job.graph,
                            make_resumed_graph(*selected, plan.get_skipped_tasks(), supplied_contents,
-                                              plan.list_expected_digests(), std::move(times.limits_ns)));
+                                              std::move(expected_digests), std::move(times.limits_ns)));
   add_kept_result_paths(*resumed.job.graph, results_directory, &resumed.job.upload_paths);
   if (options.held_job) HANDOFF_RETURN_IF_ERROR(plan_takeover(*options.held_job, graph, plan, *manifest, resumed));
   return resumed;

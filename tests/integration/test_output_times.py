@@ -53,6 +53,11 @@ def test_outdated_index_outside_only_stays_older(stopped_cluster, results):
     arguments = ["run", job, "--results", results, "--local", 1, "--resume"]
     run_handoff(*arguments)
     (results / "align/bam").unlink()
+    for name in ("index", "call"):  # The job may not outdate the results that it sees.
+        (results / name).rename(results.with_name(name))
+    run_handoff(*arguments, "--only", "align")
+    for name in ("index", "call"):
+        results.with_name(name).rename(results / name)
     run_handoff(*arguments, "--only", "align")
     assert not is_index_newer(results)
 

@@ -1,7 +1,9 @@
 """A result or a check is current only against the bytes that its job has read."""
 
+import contextlib
 import os
 import random
+import re
 import shutil
 import signal
 
@@ -36,6 +38,17 @@ def resume(cluster, job, results, *arguments, **options):
     return cluster.run("run", job, "--results", results, "--resume", *arguments, **options).stderr
 
 
+@contextlib.contextmanager
+def move_results_away(results, names):
+    """Lets a job with --only outdate the results of the tasks with these `names`."""
+    moved_paths = {results / name: results.with_name(f"moved-{name}") for name in names if (results / name).exists()}
+    for path, moved_path in moved_paths.items():
+        path.rename(moved_path)
+    yield
+    for path, moved_path in moved_paths.items():
+        moved_path.rename(path)
+
+
 def check_nothing_remains(cluster, job, results):
     assert cluster.run("run", job, "--results", results, "--resume", "--dry-run").stdout == ""
 
@@ -62,7 +75,8 @@ def test_failed_check_is_not_approved_by_a_run_of_the_check_alone(cluster, resul
     check = make_task("check", "grep -qvx 1.1 in/split/x", ["split/x"])
     job = cluster.write_job([make_split(is_result=False), check, make_copy("call")])
     resume(cluster, job, results, exit_code=1)
-    assert "results of call are outdated" in resume(cluster, job, results, "--only", "check")
+    with move_results_away(results, ["call"]):
+        resume(cluster, job, results, "--only", "check")
     resume(cluster, job, results)
     assert read_tree(results) == {"call/x": "3.1\n"}
 
@@ -120,7 +134,8 @@ def test_reader_of_a_log_follows_its_task(cluster, results, rerun, options):
     align = make_task("align", f"echo bam > out/x; echo {NONCE} >&2", keep_logs=True, rerun=rerun)
     job = cluster.write_job([align, make_copy("report", "align/stderr.log")])
     for _ in range(2):
-        resume(cluster, job, results, *options)
+        with move_results_away(results, ["report"] if options else []):
+            resume(cluster, job, results, *options)
         resume(cluster, job, results)
         assert read_tree(results)["report/x"] == read_tree(results)["align/stderr.log"]
         check_nothing_remains(cluster, job, results)
@@ -150,7 +165,8 @@ def test_result_that_moved_to_another_directory_is_outdated_by_its_ancestor(clus
     shutil.rmtree(tmp_path / "lost")
     gate.touch()
     cluster.run("collect", 2, "--results", results, "--overwrite", exit_code=1)
-    resume(cluster, job, results, "--only", "split")
+    with move_results_away(results, ["test"]):
+        resume(cluster, job, results, "--only", "split")
     resume(cluster, job, results)
     assert read_tree(results) == {"split/x": "3.1\n", "test/x": "3.1\n"}
 
@@ -319,7 +335,11 @@ def test_results_logs_and_checks_of_a_finished_resume_have_one_lineage(cluster, 
             continue
         # Each failure reveals at least one nondeterministic task.
         for _ in range(pipeline.TASK_COUNT + 1):
-            process = cluster.run("run", job, "--results", results, "--resume", *options, exit_code=None)
+            arguments = ["run", job, "--results", results, "--resume", *options]
+            process = cluster.run(*arguments, exit_code=None)
+            if names := re.findall(r"--only=(\w+)", process.stderr):
+                with move_results_away(results, names):
+                    process = cluster.run(*arguments, exit_code=None)
             if process.returncode == 0:
                 break
             assert "its outputs differ" in process.stderr

@@ -92,6 +92,10 @@ def test_finished_resume_has_no_stale_or_mixed_result(cluster, results, seed, us
         # Each failure reveals at least one nondeterministic task.
         for _ in range(TASK_COUNT + 1):
             process = cluster.run(*arguments, exit_code=None)
+            while added_tasks := re.findall(r"--only=t(\d+)", process.stderr):
+                selected_tasks += map(int, added_tasks)
+                arguments += [f"--only=t{task}" for task in added_tasks]
+                process = cluster.run(*arguments, exit_code=None)
             if process.returncode == 0:
                 break
             assert "its outputs differ" in process.stderr

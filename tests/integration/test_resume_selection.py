@@ -135,31 +135,34 @@ def make_split_job(split_command, rerun):
     """
 
 
-@pytest.mark.parametrize(
-    ("split_command", "rerun", "expects_warning"),
-    [("date +%s%N", "consistent", True), ("date +%s%N", "equivalent", False), ("echo 1", "consistent", False)],
-)
-def test_only_warns_about_results_of_a_changed_ancestor(pipeline, split_command, rerun, expects_warning):
+@pytest.mark.parametrize(("split_command", "rerun"), [("date +%s%N", "equivalent"), ("echo 1", "consistent")])
+def test_only_reruns_an_ancestor_that_leaves_other_results_current(pipeline, split_command, rerun):
     pipeline.write_job(make_split_job(split_command, rerun))
     pipeline.run_job("--only=train")
-    assert "warning" not in pipeline.messages
     assert pipeline.run_job("--resume", "--only=test") == ["split", "test"]
-    assert ("warning: results of train are outdated" in pipeline.messages) == expects_warning
-    assert ("run --resume without --only" in pipeline.messages) == expects_warning
-    assert ("train" in pipeline.run_job("--resume")) == expects_warning
-    assert pipeline.run_job("--resume", "--only=test") == []
     assert "warning" not in pipeline.messages
+    assert pipeline.run_job("--resume") == []
 
 
-@pytest.mark.parametrize(("rerun", "expects_warning"), [("consistent", True), ("equivalent", False)])
-def test_submit_with_only_warns_about_results_of_an_ancestor_that_runs_again(cluster, pipeline, rerun, expects_warning):
-    def submit_job(array):
-        process = cluster.run("submit", *pipeline.arguments, "--resume", "--only", array)
-        cluster.run("wait", process.stdout.strip())
-        return process.stderr
+@pytest.mark.parametrize("options", [[], ["--resume"]])
+def test_only_does_not_mix_runs_of_a_random_ancestor(pipeline, options):
+    pipeline.write_job(make_split_job("date +%s%N", "consistent"))
+    pipeline.run_job("--only=train")
+    delivered = read_tree(pipeline.results)
+    command = ["run", *pipeline.arguments, "--local=1", "--only=test", *options]
+    assert "its outputs differ" in run_handoff(*command, exit_code=1).stderr
+    assert read_tree(pipeline.results) == delivered
+    # The failed job has shown that split varies, so train is known to be outdated by any later run of it.
+    assert "Add --only=train " in run_handoff(*command, exit_code=2).stderr
+    assert pipeline.run_job("--resume", "--only=test", "--only=train") == ["split", "test", "train"]
+    assert len(set(read_tree(pipeline.results).values())) == 1
 
-    pipeline.write_job(make_split_job("date +%s%N", rerun))
-    assert "warning" not in submit_job("train")
-    assert ("warning: results of train are outdated if" in submit_job("test")) == expects_warning
+
+def test_detached_job_with_only_does_not_mix_runs_of_a_random_ancestor(cluster, pipeline):
+    pipeline.write_job(make_split_job("date +%s%N", "consistent"))
+    cluster.run("run", *pipeline.arguments, "--only=train")
+    job_id = cluster.run("submit", *pipeline.arguments, "--resume", "--only=test").stdout.strip()
+    cluster.run("collect", job_id, "--results", pipeline.results, exit_code=1)
+    assert list(read_tree(pipeline.results)) == ["train/o"]
     (pipeline.results / "train/o").unlink()
-    assert "warning" not in submit_job("test")
+    cluster.run("run", *pipeline.arguments, "--resume", "--only=test")

@@ -1,0 +1,17 @@
+# `--only` left results of different runs of a random step
+
+**Found by** a code review (a model). `--only train` and then `--only test` delivered results of two splits. Only `run` warned.
+
+**Cause.** The plan did not look at results that no selected task descends from.
+
+**Fix.** Intact results of other arrays give their ancestors expected digests, with or without `--resume`. If an ancestor that has
+to run is not known to be deterministic, the command is refused and names the arrays to add. Adding them automatically was rejected:
+it replaces results that the user has not asked for, and the paths are claimed before the plan.
+
+The first attempt protected only current results. The failed job invalidates the digest, so the second command saw none, and mixed.
+
+**Cost.** `--only` of a step whose output has a date fails until it has `rerun = "equivalent"` or its descendants are selected. Each
+result of the job costs a `stat`. The warning remains for concurrent jobs.
+
+**Test.** `test_only_does_not_mix_runs_of_a_random_ancestor`. It and its neighbors replace two tests of the warning. Five tests that
+used `--only` to outdate results now move those away during the command, and the seeded resume test adds the named arrays.

@@ -1,0 +1,63 @@
+#include "client/unselected_results.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "job/resumed_graph.h"
+
+namespace handoff {
+
+absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& manifest,
+                                        const std::filesystem::path& results_directory, const ResumeOptions& options,
+                                        const std::vector<bool>& is_selected, const std::vector<bool>& is_skipped,
+                                        std::vector<uint64_t>* expected_digests) {
+  const ResumeOptions inspection{.environment = options.environment,
+                                 .choices = options.choices,
+                                 .reads_results = false,
+                                 .inspects_all_results = true};
+  const ResumePlan idle_plan(graph, manifest, results_directory, inspection, std::vector<bool>(graph.get_task_count()));
+  const auto is_protected = [&](TaskIndex task) {
+    return !is_selected[task] && std::ranges::any_of(graph.get_outputs(task),
+                                                     [&](ObjectIndex object) { return idle_plan.is_intact(object); });
+  };
+  std::vector<bool> leads_to_result(graph.get_task_count());
+  std::vector<bool> may_change(graph.get_task_count());
+  std::string varying_task_name;
+  for (const TaskIndex task : std::views::reverse(graph.get_topological_order())) {
+    if (!leads_to_result[task] && !is_protected(task)) continue;
+    for (const ObjectIndex input : graph.get_inputs(task)) leads_to_result[graph.get_producer(input)] = true;
+    const std::optional<uint64_t> digest =
+        is_skipped[task] ? std::nullopt : find_required_digest(graph, manifest, task);
+    if (!digest) continue;
+    (*expected_digests)[task] = *digest;
+    may_change[task] = *digest == 0;
+    if (*digest == 0) varying_task_name = graph.get_task_name(task);
+  }
+  if (varying_task_name.empty()) return absl::OkStatus();
+  std::set<std::string> names;
+  for (const TaskIndex task : graph.get_topological_order()) {
+    for (const ObjectIndex input : graph.get_inputs(task))
+      may_change[task] = may_change[task] || may_change[graph.get_producer(input)];
+    if (may_change[task] && is_protected(task)) names.insert(graph.get_array(graph.get_settings(task).array).name);
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("task {} has to run again and may give other outputs, which results outside --only would not match. "
+                  "Add --only={} "
+                  "to recompute those too, or move them away. If the difference does not matter, set rerun=equivalent",
+                  varying_task_name, fmt::join(names, " --only=")));
+}
+
+absl::Status protect_unselected_results(const Manifest& manifest, const std::filesystem::path& results_directory,
+                                        const ResumeOptions& options, CompiledJob* job) {
+  const std::vector<bool> is_skipped = find_unneeded_tasks(*job->complete_graph, job->is_selected);
+  std::vector<uint64_t> digests(is_skipped.size());
+  HANDOFF_RETURN_IF_ERROR(protect_unselected_results(*job->complete_graph, manifest, results_directory, options,
+                                                     job->is_selected, is_skipped, &digests));
+  if (std::ranges::all_of(digests, std::logical_not())) return absl::OkStatus();
+  HANDOFF_ASSIGN_OR_RETURN(job->graph, make_resumed_graph(*job->graph, is_skipped, {}, std::move(digests)));
+  return absl::OkStatus();
+}
+
+}  // namespace handoff

@@ -1,0 +1,20 @@
+// Keeps a job with --only from outdating the current results of other arrays.
+#pragma once
+
+#include "client/resume_plan.h"
+#include "job/job_file.h"
+
+namespace handoff {
+
+// Sets the element of `expected_digests` of each task that is not `is_skipped` and that a current result outside
+// `is_selected` descends from. Fails if such a task is not known to be deterministic. Reads no result.
+absl::Status protect_unselected_results(const JobGraph& graph, const Manifest& manifest,
+                                        const std::filesystem::path& results_directory, const ResumeOptions& options,
+                                        const std::vector<bool>& is_selected, const std::vector<bool>& is_skipped,
+                                        std::vector<uint64_t>* expected_digests);
+
+// Does that for a job with --only that is not resumed.
+absl::Status protect_unselected_results(const Manifest& manifest, const std::filesystem::path& results_directory,
+                                        const ResumeOptions& options, CompiledJob* job);
+
+}  // namespace handoff
