@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/units.h"
+#include "discovery/access_reloader.h"
 #include "protocol/ids.h"
 
 namespace handoff {
@@ -78,7 +79,11 @@ absl::Status SchedulerClient::connect(TimeUs retry_duration_us) {
   while (connection_ == nullptr) {
     const absl::Status status = connect_once();
     if (status.ok()) break;
-    if (absl::IsUnauthenticated(status) && ++rejection_count < kMaxRejectionCount) continue;
+    if (absl::IsUnauthenticated(status) && ++rejection_count < kMaxRejectionCount) {
+      access_ = reload_rejected_access(access_);
+      tls_.replace_secret(access_.secret);
+      continue;
+    }
     const TimeUs outage_us = get_time_us() - start_us;
     if (can_group_elect_ && retry_duration_us > 0) retry_duration_us = std::max(retry_duration_us, kFailoverTimeoutUs);
     if (absl::IsUnauthenticated(status) || outage_us >= retry_duration_us) return describe_failure(status);

@@ -7,11 +7,17 @@
 
 namespace handoff {
 
-Access AccessReloader::reload(const Access& access) {
+Access reload_rejected_access(const Access& access) {
+  if (std::error_code error; !is_regular_file(access.path, error)) return access;
+  return read_access_file(access.path).value_or(access);
+}
+
+Access AccessReloader::reload(const Access& access, bool was_rejected) {
   constexpr auto kReadTimeout = std::chrono::milliseconds(20);
   const bool starts_read = !result_.valid();
   if (starts_read) {
-    std::packaged_task<Access()> read([access] { return reload_access(access); });
+    std::packaged_task<Access()> read(
+        [=] { return was_rejected ? reload_rejected_access(access) : reload_access(access); });
     std::future<Access> result = read.get_future();
     try {
       std::thread(std::move(read)).detach();

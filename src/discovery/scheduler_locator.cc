@@ -16,10 +16,17 @@ void SchedulerLocator::locate_scheduler(std::function<void(const Address&)> on_l
   cancel_request();
   if (get_time_us() >= next_reload_us_ && !(watcher_ && watcher_->get_leader())) {
     next_reload_us_ = get_time_us() + kAccessReloadIntervalUs;
-    access_ = reloader_.reload(access_);
     for (size_t index = 0; watcher_ && index < kGroupSize; ++index) {
       const absl::Status& error = watcher_->get_error(index);
-      if (absl::IsUnauthenticated(error)) log_warning("scheduler {}", get_message(error));
+      if (!absl::IsUnauthenticated(error)) continue;
+      log_warning("scheduler {}", get_message(error));
+      was_rejected_ = true;
+    }
+    const Access previous = std::exchange(access_, reloader_.reload(access_, std::exchange(was_rejected_, false)));
+    if (access_.secret != previous.secret) {
+      log_info("continuing with the new secret of the access file {}", access_.path.string());
+      tls_.replace_secret(access_.secret);
+      watcher_.reset();
     }
   }
   if (!access_.is_group()) {

@@ -17,12 +17,14 @@ class SchedulerLocator {
   void locate_scheduler(std::function<void(const Address&)> on_located);
   // Drops the request, and the interest in later terms.
   void cancel_request();
+  // Call if the located scheduler has rejected the secret. If the access file has another, `tls` then gets that.
+  void record_rejection() { was_rejected_ = true; }
 
  private:
   void handle_change();
 
   asio::io_context& io_context_;
-  const TlsContext tls_;
+  TlsContext tls_;
   Access access_;
   const std::function<void()> on_new_term_;
   std::function<void(const Address&)> on_located_;
@@ -30,6 +32,7 @@ class SchedulerLocator {
   uint64_t located_term_ = 0;
   AccessReloader reloader_;
   TimeUs next_reload_us_ = 0;
+  bool was_rejected_ = false;  // Since the last reload.
 };
 
 }  // namespace handoff

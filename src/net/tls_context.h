@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <mutex>
 #include <string_view>
 
 struct ssl_ctx_st;
@@ -16,17 +17,28 @@ enum class PeerRole {
   kMember,  // Anyone, to a member of a scheduler group: see protocol/group.proto.
 };
 
-// TLS 1.3 settings with a pre-shared key derived from the cluster secret. Copies are cheap and share one OpenSSL
-// context. Thread-safe.
+// TLS 1.3 settings with a pre-shared key derived from the cluster secret. Copies are cheap and share the key and
+// one OpenSSL context. Thread-safe.
 class TlsContext {
  public:
   explicit TlsContext(std::string_view secret);
 
+  // Applies to the later handshakes of all copies.
+  void replace_secret(std::string_view secret);
+
  private:
   friend class TlsSession;
 
+  using Key = std::array<unsigned char, 32>;
+  struct SharedKey {
+    std::mutex mutex;
+    Key key;
+  };
+
+  Key get_key() const;
+
   std::shared_ptr<ssl_ctx_st> context_;
-  std::array<unsigned char, 32> key_;
+  std::shared_ptr<SharedKey> key_ = std::make_shared<SharedKey>();
 };
 
 }  // namespace handoff

@@ -45,7 +45,7 @@ struct TlsSession::OpenSslCallbacks {
   static TlsSession& get_session(const SSL* ssl) { return *static_cast<TlsSession*>(SSL_get_app_data(ssl)); }
 
   static SSL_SESSION* make_psk(SSL* ssl) {
-    const auto& key = get_session(ssl).tls_.key_;
+    const auto key = get_session(ssl).tls_.get_key();
     SSL_SESSION* const psk = SSL_SESSION_new();
     HANDOFF_CHECK(psk != nullptr && SSL_SESSION_set1_master_key(psk, key.data(), key.size()) &&
                       SSL_SESSION_set_cipher(psk, SSL_CIPHER_find(ssl, kAes128GcmSha256)) &&
@@ -132,9 +132,7 @@ TlsContext::TlsContext(std::string_view secret) {
   SSL_CTX* const context = context_.get();
   HANDOFF_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
                     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
-                    SSL_CTX_set1_groups_list(context, "X25519") && SSL_CTX_set_num_tickets(context, 0) &&
-                    HMAC(EVP_sha256(), secret.data(), secret.size(), as_unsigned(kKeyLabel), kKeyLabel.size(),
-                         key_.data(), nullptr),
+                    SSL_CTX_set1_groups_list(context, "X25519") && SSL_CTX_set_num_tickets(context, 0),
                 "{}", take_openssl_error().ToString());
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
@@ -144,6 +142,19 @@ TlsContext::TlsContext(std::string_view secret) {
   SSL_CTX_set_psk_use_session_callback(context, TlsSession::OpenSslCallbacks::offer_psk);
   SSL_CTX_set_psk_find_session_callback(context, TlsSession::OpenSslCallbacks::find_psk);
   SSL_CTX_set_alpn_select_cb(context, TlsSession::OpenSslCallbacks::select_protocol, nullptr);
+  replace_secret(secret);
+}
+
+void TlsContext::replace_secret(std::string_view secret) {
+  const std::lock_guard lock(key_->mutex);
+  HANDOFF_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(), as_unsigned(kKeyLabel), kKeyLabel.size(),
+                     key_->key.data(), nullptr),
+                "{}", take_openssl_error().ToString());
+}
+
+TlsContext::Key TlsContext::get_key() const {
+  const std::lock_guard lock(key_->mutex);
+  return key_->key;
 }
 
 TlsSession::TlsSession(const TlsContext& tls, std::optional<PeerRole> role, bool allow_plaintext_replies,

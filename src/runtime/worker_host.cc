@@ -149,6 +149,7 @@ void WorkerHost::handle_frame(std::string_view frame) {
 }
 
 void WorkerHost::handle_close(const absl::Status& cause) {
+  if (absl::IsUnauthenticated(cause)) locator_.record_rejection();
   if (std::exchange(last_connection_error_, get_message(cause)) != get_message(cause)) {
     log_warning("scheduler {}: {}", format_address(scheduler_address_), get_message(cause));
   }
