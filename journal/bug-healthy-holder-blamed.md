@@ -7,7 +7,7 @@
 | Trigger | Cause | Fix |
 |---|---|---|
 | One peer had no route to it, and the copy was needed only for reruns | A relay started only for a referenced object | It starts for every retained object |
-| The relay took longer than 1.5 leases | Only a finished download counted as evidence | Progress counts too, and failures do not count while a relay of the object advances |
+| The relay took longer than 1.5 leases | Only a finished download counted as evidence | Progress counts too |
 | The only peer could not open connections | Two workers give no evidence, and a tie counts against the source | After a repeated failure, each end reads from its own data port. A receiver that alone fails at this is suspected first |
 
 **Tests.** `BrokenPairTest` in `tests/unit/scheduler/reachability_test.cc`.

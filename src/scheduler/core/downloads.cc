@@ -46,16 +46,6 @@ void start_relay(State& state, Job& job, ObjectIndex object) {
   if (source != nullptr) start_download(state, job, object, *relay, source->index, !job.can_recompute(object));
 }
 
-// Whether a peer is receiving `object` from `source`, and has had no failure with it.
-bool has_advancing_relay(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& source) {
-  return std::ranges::any_of(job.objects[object].holders, [&](WorkerIndex index) {
-    const WorkerEntry& relay = state.get_worker(index);
-    const Download* download = relay.find_download(job.get_key(object));
-    return download != nullptr && download->source == source.index && state.is_source(relay) &&
-           download->received_bytes > download->changed_offset && !relay.health.failed_sources.contains(source.index);
-  });
-}
-
 // Makes the worker read from its own data port. Without a third worker, nothing else shows which end is faulty.
 void start_self_probe(State& state, WorkerEntry& worker) {
   constexpr uint64_t kProbeBytes = 128 << 10;  // The first chunk is not counted.
@@ -208,10 +198,9 @@ void handle_fetch_failed(State& state, WorkerEntry& worker, const pb::FetchFaile
   if (!is_interrupted) {
     request_verification(state, source, key);
     download->was_corrupt |= message.cause() == pb::FetchFailed::CAUSE_CORRUPT;
-  }
-  // A relay of a large object may take longer than all of the receiver's suspensions.
-  if (is_interrupted && (has_advanced || has_advancing_relay(state, job, get_index(key), source)))
+  } else if (has_advanced) {
     record_transfer_progress(state, worker, source);
+  }
   interrupt_download(state, worker, key);
   const bool is_repeated = worker.health.failed_sources.contains(source.index);
   record_transfer_failure(state, worker, source, message.cause());

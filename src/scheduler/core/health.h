@@ -22,7 +22,7 @@ inline bool has_stuck_cleanup(const WorkerEntry& worker) {
 void record_disk_error(State& state, WorkerEntry& worker);
 // May exclude either worker.
 void record_transfer_failure(State& state, WorkerEntry& destination, WorkerEntry& source, pb::FetchFailed::Cause cause);
-// For a download that advanced and then stalled, as on a congested link, or whose object is on its way to a relay.
+// For a download that advanced and then stalled, as on a congested link.
 void record_transfer_progress(State& state, WorkerEntry& destination, WorkerEntry& source);
 void record_transfer_success(State& state, WorkerEntry& destination, WorkerEntry& source);
 // For a failed transfer with a client. Makes uploads and copies prefer other workers for a while.

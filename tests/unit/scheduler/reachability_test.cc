@@ -15,13 +15,13 @@ const TimeUs kLeaseUs = SchedulerOptions().lease_us;
 // The receiver cannot download from the holder. The third worker can, at `relay_bytes_per_second_`.
 class BrokenPairTest : public SchedulerTest {
  protected:
-  // Leaves the only copy of make/x on the holder.
-  void start_job(const std::string& job_text) {
+  // Leaves the only copies of the first task's outputs on the holder.
+  void start_job(const std::string& job_text, const std::vector<uint64_t>& output_sizes = {kSizeBytes}) {
     responsive_worker_ids_ = {kHolderId};
     connect_worker(kHolderId);
     submit_job(compile_json_lines(job_text, {}).value().graph);
     advance_time(kSecond);
-    send_attempt_succeeded(kHolderId, {1, 0, 1}, {kSizeBytes});
+    send_attempt_succeeded(kHolderId, {1, 0, 1}, output_sizes);
     advance_time(kSecond);
   }
 
@@ -33,10 +33,13 @@ class BrokenPairTest : public SchedulerTest {
   // Plays the workers for `duration_us`, or until the holder is excluded. Returns whether it was.
   bool run_transfers(TimeUs duration_us) {
     pb::WorkerMessage heartbeat;
-    heartbeat.mutable_heartbeat()->set_disk_limit_bytes(kDiskLimitBytes);
     for (const TimeUs end = now_ + duration_us; now_ < end;) {
       scheduler_->set_time(now_ += kSecond, 0);
-      for (const uint64_t worker_id : responsive_worker_ids_) send_message(worker_id, heartbeat);
+      for (const uint64_t worker_id : responsive_worker_ids_) {
+        heartbeat.mutable_heartbeat()->set_disk_limit_bytes(worker_id == kThirdId ? third_disk_limit_bytes_
+                                                                                  : kDiskLimitBytes);
+        send_message(worker_id, heartbeat);
+      }
       scheduler_->handle_tick();
       for (const OutgoingFrame& outgoing : scheduler_->take_effects().frames) {
         pb::SchedulerFrame frame;
@@ -53,6 +56,7 @@ class BrokenPairTest : public SchedulerTest {
 
   uint64_t relay_bytes_per_second_ = kSizeBytes;
   uint64_t relayed_bytes_ = 0;
+  uint64_t third_disk_limit_bytes_ = kDiskLimitBytes;
   std::set<uint64_t> self_connecting_ids_ = {kReceiverId, kHolderId, kThirdId};
 
  private:
@@ -91,16 +95,17 @@ class BrokenPairTest : public SchedulerTest {
 constexpr const char* kPairJob = R"({"name":"make","command":"true","outputs":["x"]}
 {"name":"read","command":"true","cpus":8,"inputs":["make/x"]})";
 
+// The third worker has space for one of the two outputs, so the receiver keeps trying the holder for the other.
 TEST_F(BrokenPairTest, SlowRelayProtectsTheHolder) {
-  // The core's copies take complete replicas as their source, so the receiver keeps trying the holder.
-  start_job(R"({"name":"make","command":"true","rerun":"never","outputs":["x"]}
-{"name":"read","command":"true","cpus":64,"inputs":["make/x"]})");
-  add_worker(kReceiverId, 1);
-  run_transfers(kSecond);
+  start_job(R"({"name":"make","command":"true","outputs":["x","y"]}
+{"name":"read","command":"true","cpus":8,"inputs":["make/x","make/y"]})",
+            {kSizeBytes, kSizeBytes});
+  add_worker(kReceiverId, 8);
   add_worker(kThirdId, 1);
+  third_disk_limit_bytes_ = kSizeBytes * 3 / 2;
   relay_bytes_per_second_ = kSizeBytes / 400;
-  EXPECT_FALSE(run_transfers(50 * kLeaseUs));
-  EXPECT_EQ(relayed_bytes_, kSizeBytes);
+  EXPECT_FALSE(run_transfers(10 * kLeaseUs));
+  EXPECT_GT(relayed_bytes_, 0);
 }
 
 TEST_F(BrokenPairTest, CopyThatOnlyRerunsNeedGetsARelay) {

@@ -20,13 +20,12 @@ Scenario make_scenario(const std::string& job_text, size_t worker_count) {
   scenario.scheduler_options.lease_us = kLeaseUs;
   scenario.scheduler_options.replication = ReplicationPolicy::kNone;
   scenario.workers[0] = {};
-  const CompileOptions options = {.known_contents = {{"f", {30'000'000, {7, 1}}}}};
-  scenario.jobs.push_back({.graph = compile_json_lines(job_text, options).value().graph, .source = job_text});
+  scenario.jobs.push_back({.graph = compile_json_lines(job_text, {}).value().graph, .source = job_text});
   return scenario;
 }
 
 void close_first_port(Scenario& scenario) {
-  scenario.faults.push_back({0, FaultKind::kBlockedDataPort, 0, scenario.deadline});
+  scenario.faults.push_back({0, FaultKind::kBlockedDataPort, 0, scenario.deadline + 10 * kSecond});
 }
 
 // Returns the status of the last job.
@@ -49,7 +48,7 @@ TEST(ReachabilityTest, LongRerunOutlastsTheExclusionsOfItsHolder) {
   Scenario scenario = make_scenario(fmt::format(R"({{"name":"a","outputs":["o"],"command":{}}}
 {{"name":"b","inputs":["a/o"],"cpus":2,"command":["task","b"]}})",
                                                 kLongCommand),
-                                    3);
+                                    2);
   close_first_port(scenario);
   EXPECT_EQ(run_to_finish(scenario).attempt_count(), 3);
 }
@@ -95,7 +94,7 @@ TEST(ReachabilityTest, ResultIsCopiedForTheCollectorAfterAnyRestart) {
 
 TEST(ReachabilityTest, IrreplaceableResultWaitsForItsClosedPort) {
   Scenario scenario = make_scenario(
-      R"({"name":"a","outputs":["o"],"results":["o"],"rerun":"never","command":["task","a","o:1000"]})", 3);
+      R"({"name":"a","outputs":["o"],"results":["o"],"rerun":"never","command":["task","a","o:1000"]})", 2);
   scenario.faults.push_back({0, FaultKind::kBlockedDataPort, 0, 300 * kSecond});
   EXPECT_EQ(run_to_finish(scenario).attempt_count(), 1);
 }
