@@ -66,8 +66,10 @@ void DownloadManager::start_download(Download request) {
   const bool has_new_source = is_new || partial.request.source_address != request.source_address;
   partial.request = std::move(request);
   if (!has_new_source) return;
+  const std::string& address = partial.request.source_address;
+  if (!address.empty() && partial.fetcher && partial.fetcher->replace_primary_source(address)) return;
   detach_stream(partial);
-  if (!partial.request.source_address.empty()) request_bytes(partial);
+  if (!address.empty()) request_bytes(partial);
 }
 
 void DownloadManager::offer_sources(const ObjectId& id, const std::function<void(RangeFetcher&)>& add_sources) {

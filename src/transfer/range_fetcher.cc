@@ -25,7 +25,7 @@ RangeFetcher::RangeFetcher(PortState& port, Download request, uint64_t offset,
       request_(std::move(request)),
       assembler_(std::move(assembler)),
       on_end_(std::move(on_end)),
-      primary_source_(find_or_add_source(request_.source_address)),
+      primary_source_(&find_or_add_source(request_.source_address)),
       next_offset_(offset) {
   ++port_.fetcher_count;
 }
@@ -33,7 +33,7 @@ RangeFetcher::RangeFetcher(PortState& port, Download request, uint64_t offset,
 RangeFetcher::Source& RangeFetcher::find_or_add_source(const std::string& address) {
   PeerLoad& load = port_.peer_loads[address];
   load.open_range_counts.resize(port_.connection_sets.size());
-  const auto [position, is_new] = sources_.try_emplace(address, Source{address, load});
+  const auto [position, is_new] = sources_.try_emplace(address, address, load);
   load.fetcher_count += is_new;
   return position->second;
 }
@@ -46,6 +46,13 @@ void RangeFetcher::add_sources(const std::vector<std::string>& addresses) {
 void RangeFetcher::join_swarm(const std::string& origin_address, const std::string& own_address) {
   if (!is_claiming_) origin_ = &find_or_add_source(origin_address);
   own_address_ = own_address;
+}
+
+bool RangeFetcher::replace_primary_source(const std::string& address) {
+  if (!is_in_swarm()) return false;
+  const Source* const previous = std::exchange(primary_source_, &find_or_add_source(address));
+  if (previous != primary_source_ && previous != origin_) cancel_ranges(*previous);
+  return true;
 }
 
 size_t RangeFetcher::select_connection_set(const Source& source) const {
@@ -69,9 +76,9 @@ size_t RangeFetcher::select_connection_set(const Source& source) const {
 void RangeFetcher::request_ranges(uint64_t written_bytes) {
   written_bytes_ = written_bytes;
   if (is_claiming_ || is_in_swarm()) return claim_ranges();
-  std::vector<Source*> sources = {&primary_source_};
+  std::vector<Source*> sources = {primary_source_};
   for (auto& [address, source] : sources_) {
-    if (&source != &primary_source_ && !source.has_failed && get_time_us() < source.usable_until_us) {
+    if (&source != primary_source_ && !source.has_failed && get_time_us() < source.usable_until_us) {
       sources.push_back(&source);
     }
   }
@@ -119,7 +126,7 @@ void RangeFetcher::finish_claim(const std::string& owner_lines, const absl::Stat
   origin_->has_failed |= !status.ok();
   for (const auto line : absl::StrSplit(owner_lines, '\n', absl::SkipEmpty())) {
     Source& owner = line == own_address_ ? *origin_ : find_or_add_source(std::string(line));
-    if (!has_requested_all_) request_next_range(owner.has_failed ? primary_source_ : owner, kRangeBytes);
+    if (!has_requested_all_) request_next_range(owner.has_failed ? *primary_source_ : owner, kRangeBytes);
   }
   // Otherwise the end of one of its own ranges prompts the next claim.
   if (!owner_lines.empty() || origin_->open_range_count < kMaxClaimCount || !is_in_swarm())
@@ -144,7 +151,7 @@ void RangeFetcher::request_range(Source& source, uint64_t offset, uint64_t end_o
   ++source.open_range_count;
   ++source.load.open_range_counts[range->set_index];
   asio::post(set.io_context, [this, self = shared_from_this(), range, &set,
-                              never_waits = &source != &primary_source_ && !is_in_swarm()] {
+                              never_waits = &source != primary_source_ && !is_in_swarm()] {
     pb::DataMessage message = make_read_request(request_.id, request_.content, range->offset);
     message.mutable_read_replica()->set_end_offset(range->end_offset);
     message.mutable_read_replica()->set_never_waits(never_waits);
@@ -172,6 +179,7 @@ void RangeFetcher::cancel_range(const std::shared_ptr<Range>& range) {
 }
 
 absl::Status RangeFetcher::receive_bytes(Range& range, std::string_view bytes) {
+  range.source.has_delivered = true;
   port_.bytes_received += bytes.size();
   if (bytes.size() > range.end_offset - range.offset) {
     return absl::DataLossError(fmt::format("received bytes past end_offset={}", range.end_offset));
@@ -193,10 +201,14 @@ void RangeFetcher::end_range(const Range& range, absl::Status status) {
   if (position == open_ranges_.end() || position->second.get() != &range) return;
   open_ranges_.erase(position);
   release_range(range);
-  if (!status.ok() && &range.source != &primary_source_) {
+  // The end of the download would discard what the other members have sent. A source that has never delivered a byte
+  // must be reported, because the scheduler takes a finished download as proof that its source is reachable.
+  if (absl::IsUnavailable(status) && &range.source == primary_source_ && range.source.has_delivered && is_in_swarm())
+    primary_source_ = origin_;
+  if (!status.ok() && &range.source != primary_source_) {
     range.source.usable_until_us = 0;
     range.source.has_failed |= !absl::IsNotFound(status) || is_in_swarm();
-    request_range(primary_source_, range.offset, range.end_offset);
+    request_range(*primary_source_, range.offset, range.end_offset);
   } else if (!status.ok() || (has_requested_all_ && open_ranges_.empty())) {
     on_end_(status);
   } else if (&range.source == origin_) {
@@ -212,8 +224,12 @@ void RangeFetcher::abandon_stalled_source() {
     return request_ranges(written_bytes_);
   }
   Source& source = open_ranges_.begin()->second->source;
-  if (&source == &primary_source_) return;
+  if (&source == primary_source_) return;
   source.has_failed = true;
+  cancel_ranges(source);
+}
+
+void RangeFetcher::cancel_ranges(const Source& source) {
   for (const auto& [end_offset, range] : open_ranges_) {
     if (&range->source == &source) cancel_range(range);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -14,7 +15,8 @@ inline constexpr uint64_t kReceiveWindowBytes = 8 << 20;
 
 // Requests an object in consecutive ranges, no further ahead of the disk than a window. Each range takes the source
 // with the fewest open ranges, or in a swarm its owner, and the least loaded connection to it. Only the primary source,
-// which is that of the request, may stall or fail the download. Calls require the port's mutex.
+// which is that of the request, may stall or fail the download. In a swarm, the origin succeeds one that becomes
+// unreachable. Calls require the port's mutex.
 class RangeFetcher : public std::enable_shared_from_this<RangeFetcher> {
  public:
   // `on_end` runs under the mutex after the last range or the first error, and must call stop_requests.
@@ -27,6 +29,9 @@ class RangeFetcher : public std::enable_shared_from_this<RangeFetcher> {
   void add_sources(const std::vector<std::string>& addresses);
   // See DataPort::join_swarm.
   void join_swarm(const std::string& origin_address, const std::string& own_address);
+  // In a swarm, requests the rest of the primary source's ranges from `address`, and keeps those of the other members.
+  // Otherwise returns false.
+  bool replace_primary_source(const std::string& address);
   // Stops using the source of the first open range, unless it is the primary one.
   void abandon_stalled_source();
   // Cancels the open ranges, without a callback. Call exactly once.
@@ -38,6 +43,7 @@ class RangeFetcher : public std::enable_shared_from_this<RangeFetcher> {
     PeerLoad& load;
     TimeUs usable_until_us = 0;
     bool has_failed = false;
+    std::atomic<bool> has_delivered = false;
     size_t open_range_count = 0;
   };
   struct Range {
@@ -57,6 +63,7 @@ class RangeFetcher : public std::enable_shared_from_this<RangeFetcher> {
   bool is_in_swarm() const { return origin_ != nullptr && !origin_->has_failed; }
   void claim_ranges();
   void release_range(const Range& range);
+  void cancel_ranges(const Source& source);
   void cancel_range(const std::shared_ptr<Range>& range);
   // These run on the range's thread, without the mutex.
   absl::Status receive_bytes(Range& range, std::string_view bytes);
@@ -68,7 +75,7 @@ class RangeFetcher : public std::enable_shared_from_this<RangeFetcher> {
   const std::shared_ptr<BlockAssembler> assembler_;
   const std::function<void(const absl::Status&)> on_end_;
   std::map<std::string, Source> sources_;
-  Source& primary_source_;
+  Source* primary_source_;
   Source* origin_ = nullptr;  // Of the swarm.
   std::string own_address_;
   bool is_claiming_ = false;  // A claim is unanswered, and its answer is expected.

@@ -94,6 +94,27 @@ TEST(SwarmTest, OwnerServesItsRangeBeforeTheEarlierOnesArrive) {
   EXPECT_TRUE(read_stream(member, request) == object.bytes.substr(kFirstClaimedOffset + 5, kRangeBytes - 10));
 }
 
+TEST(SwarmTest, ChangeOrLossOfPrimarySourceKeepsLaterRanges) {
+  const TestObject object(1, 3 * kReceiveWindowBytes);
+  for (const bool is_lost : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_lost={}", is_lost));
+    TestPort origin(make_options_without_ticks()), member(make_options_without_ticks());
+    std::optional<TestPort> relay(std::in_place, make_options_without_ticks());
+    origin.add_object(object);
+    // The relay has only the first range, which leaves a gap before the ranges that the member claims.
+    StepwisePush push(*relay, object);
+    member.download_object(object, relay->get_address());
+    member->join_swarm(object.id, origin.get_address(), member.get_address());
+    push.send_bytes(object.bytes.substr(0, kRangeBytes));
+    const uint64_t gap_bytes = kFirstClaimedOffset - kRangeBytes;
+    wait_until([&] { return member->get_counters().bytes_received == object.bytes.size() - gap_bytes; });
+    is_lost ? relay.reset() : member.download_object(object, origin.get_address());
+    ASSERT_EQ(member.take_event(), "finished 1");
+    EXPECT_TRUE(member.has_file(object));
+    EXPECT_EQ(member->get_counters().bytes_received, object.bytes.size());
+  }
+}
+
 TEST(SwarmTest, NeitherAnOwnerNorTheOriginCanFailTheDownload) {
   enum class Fault { kMissing, kCorrupt, kSilentOwner, kInvalidOwner, kSilentOrigin, kInvalidOrigin, kCount };
   const TestObject object(1, 15'000'000);
