@@ -40,3 +40,7 @@ succeeds. A restart writes logged replicas again, and reads a replica whose sync
 - A task that exits with 0 on its signal before the supervisor has received one.
 - A non-blocking open that fails while another open of the same input is blocked, if the command ignores the error. Repeating every
   attempt that opens a linked input for writing would run each use of a SQLite database twice.
+
+**Still open.** Below 1 GiB of free space, a failure that prints "No space left on device" is believed, because a tool may have deleted its
+partial output between two samples. A tester, which is a model, had `echo 1 > /dev/full` take 13 attempts. The message does not name the
+device. `other_full_device_is_taken_for_full_disk` shows it.

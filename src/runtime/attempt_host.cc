@@ -65,6 +65,7 @@ AttemptHost::AttemptHost(EventLoop& loop, ReplicaStore& store, ReplicaHost& repl
                .on_replica_damaged = [this](const ObjectId& id) { replicas_.apply_effect(VerifyReplica{id}); },
                .claim_unreserved = std::bind_front(&AttemptHost::claim_unreserved_disk, this)}),
       pool_(store, kIdleSandboxesPerCpu * config.cpus, allows_unreserved_copies_),
+      undeletable_directories_(worker_directory),
       temporary_directories_(worker_directory, config.incarnation),
       resource_units_(std::move(resource_units)),
       disturbance_check_(launcher.get_supervisor(), store.get_free_space(),
@@ -79,8 +80,13 @@ void AttemptHost::run_periodic_work() {
   launcher_.collect_orphans();
   runner_.age_oom_kills();
   asio::post(loop_.cleanup_pool, [this] { store_.get_verifier().expire_verifications(get_time_us()); });
-  const uint64_t free_bytes =
-      std::min(store_.get_free_space().measure_bytes(), UINT64_MAX / 2) + stager_.get_cache().get_idle_bytes();
+  asio::post(loop_.cleanup_pool, [this] { undeletable_directories_.retry_removal(); });
+  uint64_t free_bytes = std::min(store_.get_free_space().measure_bytes(), UINT64_MAX / 2);
+  // The scheduler assigns no more than this, so undeletable files count towards the disk limit.
+  if (const uint64_t undeletable_bytes = undeletable_directories_.get_size(); undeletable_bytes > 0) {
+    free_bytes = std::min(free_bytes, subtract_saturating(monitor_.get_free_disk_bytes(), undeletable_bytes));
+  }
+  free_bytes += stager_.get_cache().get_idle_bytes();
   const TransferCounters counters = replicas_.get_data_port().get_counters();
   loop_.post_event(StatisticsUpdated{counters.bytes_sent, counters.bytes_received, free_bytes, read_busy_time_us()});
 }
@@ -340,13 +346,15 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
   const std::shared_ptr<Sandbox> sandbox = attempts_.extract(effect.sandbox).mapped().sandbox;
   replicas_.get_page_cache().record_event(PageCache::Event::kUnpinned, sandbox->inputs);
   sandbox->links.phase = Phase::kFinished;
-  loop_.retry_until_success([this, sandbox] {
+  loop_.retry_until_success([this, sandbox, start_us = get_time_us()] {
     sandbox->staged.files.clear();
     sandbox->staged.overlay.reset();
     if (sandbox->may_reuse_directory) TemporaryDirectories::recycle_directory(*sandbox);
     if (!sandbox->path.empty()) {
-      HANDOFF_RETURN_IF_ERROR(pool_.release_sandbox(sandbox->assign->id().job(), sandbox->staged.method, sandbox->path,
-                                                    sandbox->may_reuse_directory));
+      HANDOFF_RETURN_IF_ERROR(undeletable_directories_.remove_or_move(sandbox->path, start_us, [&] {
+        return pool_.release_sandbox(sandbox->assign->id().job(), sandbox->staged.method, sandbox->path,
+                                     sandbox->may_reuse_directory);
+      }));
     }
     stager_.get_linker().release_links(sandbox->links);
     asio::post(loop_.io_context, [this, sandbox] {
@@ -358,8 +366,9 @@ void AttemptHost::apply_effect(const RemoveSandbox& effect) {
 }
 
 void AttemptHost::apply_effect(const RemoveJobDirectory& effect) {
-  loop_.retry_until_success([this, job = effect.job] {
-    HANDOFF_RETURN_IF_ERROR(store_.remove_job_directory(job));
+  loop_.retry_until_success([this, job = effect.job, start_us = get_time_us()] {
+    HANDOFF_RETURN_IF_ERROR(undeletable_directories_.remove_or_move(store_.get_job_path(job), start_us,
+                                                                    [&] { return store_.remove_job_directory(job); }));
     // Any earlier, a disk scan would count the job's idle sandboxes as orphans.
     pool_.forget_job(job);
     loop_.post_event(JobDirectoryRemoved{job});

@@ -12,6 +12,7 @@
 #include "runtime/resource_units.h"
 #include "runtime/task_runner.h"
 #include "runtime/temporary_directory.h"
+#include "runtime/undeletable_directories.h"
 #include "runtime/usage_monitor.h"
 
 namespace handoff::worker {
@@ -72,6 +73,7 @@ class AttemptHost {
   std::map<SandboxId, Attempt> attempts_;
   std::weak_ptr<Sandbox> last_started_sandbox_;
   SandboxPool pool_;
+  UndeletableDirectories undeletable_directories_;
   const TemporaryDirectories temporary_directories_;
   ResourceUnits resource_units_;
   DisturbanceCheck disturbance_check_;

@@ -53,6 +53,7 @@ class ReplicaStore {
   // Returns jobs/JOB, which is created if it is missing.
   absl::StatusOr<std::string> make_job_directory(JobId job);
   absl::Status remove_job_directory(JobId job);
+  std::string get_job_path(JobId job) const;
   // Makes the directory and its entries durable.
   absl::Status sync_job_directory(JobId job);
 
@@ -106,7 +107,6 @@ class ReplicaStore {
     bool may_have_marker = false;      // Of a promotion.
   };
 
-  std::string get_job_path(JobId job) const;
   std::string get_path(const ReplicaName& name) const;
   std::shared_ptr<SharedFile> make_file(const ReplicaName& name) const;
   std::shared_ptr<SharedFile> register_replica(const ReplicaName& name);

@@ -109,7 +109,8 @@ absl::Status check_reserved_names(const fs::path& directory) {
 
 absl::StatusOr<WorkerDirectory> open_worker_directory(const fs::path& path, bool reset) {
   HANDOFF_RETURN_IF_ERROR(check_reserved_names(path));
-  HANDOFF_RETURN_IF_ERROR(make_private_directory(path, {"lock", "identity", "jobs", "bin", "probe", "put.socket"}));
+  HANDOFF_RETURN_IF_ERROR(make_private_directory(
+      path, {"lock", "identity", "jobs", "bin", "probe", "put.socket", "undeletable-sandboxes"}));
   std::error_code error;
   WorkerDirectory directory{.path = fs::canonical(path, error)};
   if (error) return make_errno_status(error.value(), path.string());

@@ -241,7 +241,8 @@ void AttemptTable::handle_event(AttemptExited event) {
   }
   const pb::Outcome outcome = event.exit.outcome();
   *attempt.report.mutable_exit() = std::move(event.exit);
-  if (attempt.kill_outcome != pb::OUTCOME_UNSPECIFIED) {
+  // A background timeout also stands for a process that has survived the kill, and then no retry may follow.
+  if (attempt.kill_outcome != pb::OUTCOME_UNSPECIFIED && outcome != pb::OUTCOME_BACKGROUND_TIMEOUT) {
     finish_attempt(attempt, attempt.kill_outcome, attempt.kill_message);
   } else if (outcome != pb::OUTCOME_SUCCEEDED) {
     finish_attempt(attempt, outcome, "");
