@@ -78,18 +78,35 @@ void ReplicaTable::release_file(const ObjectId& id, Replica& replica) {
 
 void ReplicaTable::rename_replica(const ObjectId& old_id, const ObjectId& id) {
   const Replica* replica = find_value(replicas_, old_id);
-  if (replica == nullptr || replica->state != State::kComplete || replica->is_promoting || replicas_.contains(id) ||
-      deletions_.contains(id) || context_.is_removing_directory(id.job)) {
+  if (replica == nullptr || replica->state != State::kComplete || replicas_.contains(id) || deletions_.contains(id) ||
+      context_.is_removing_directory(id.job)) {
     return;
   }
   const bool is_cache = replica->is_cache;
-  replicas_.emplace(
-      id, Replica{.content = replica->content, .state = State::kComplete, .has_file = true, .is_cache = is_cache});
+  const bool is_busy = replica->is_promoting || replica->is_renaming;
+  replicas_.emplace(id, Replica{.content = replica->content,
+                                .state = State::kComplete,
+                                .has_file = true,
+                                .is_cache = is_cache,
+                                .is_renaming = true});
   replicas_.erase(old_id);
   pin_replica(id);
   pin_replica(old_id);
   delete_file(old_id, 0);
-  context_.effects.emplace_back(RenameReplica{old_id, id, is_cache});
+  deferred_renames_[old_id] = {old_id, id, is_cache};
+  if (!is_busy) resume_rename(old_id, /*is_intact=*/true, /*has_synced=*/false);
+}
+
+void ReplicaTable::resume_rename(const ObjectId& old_id, bool is_intact, bool has_synced) {
+  const auto node = deferred_renames_.extract(old_id);
+  if (!node) return;
+  RenameReplica& rename = node.mapped();
+  if (!is_intact) return handle_event(ReplicaRenamed{old_id, rename.id, /*succeeded=*/false});
+  if (has_synced) {
+    rename.is_cache = false;
+    if (Replica* replica = find_value(replicas_, rename.id)) replica->is_cache = false;
+  }
+  context_.effects.emplace_back(rename);
 }
 
 void ReplicaTable::remove_replica(const ObjectId& id) {
@@ -276,6 +293,7 @@ void ReplicaTable::handle_event(const DownloadFailed& event) {
 
 void ReplicaTable::handle_event(const ReplicaSynced& event) {
   unpin_replica(event.id);
+  resume_rename(event.id, event.succeeded || event.must_repeat, event.succeeded);
   Replica* replica = find_value(replicas_, event.id);
   if (replica == nullptr || (replica->state != State::kSyncing && !replica->is_promoting)) return;
   if (event.must_repeat) return start_sync(event.id);
@@ -291,7 +309,9 @@ void ReplicaTable::handle_event(const ReplicaSynced& event) {
 void ReplicaTable::handle_event(const ReplicaRenamed& event) {
   unpin_replica(event.old_id);
   unpin_replica(event.id);
+  if (Replica* replica = find_value(replicas_, event.id)) replica->is_renaming = false;
   if (!event.succeeded) drop_corrupt_replica({event.id});
+  resume_rename(event.id, event.succeeded, /*has_synced=*/false);
 }
 
 void ReplicaTable::handle_event(const ReplicasDeleted& event) {

@@ -28,7 +28,8 @@ class ReplicaTable {
   void pin_replica(const ObjectId& id) { ++pin_counts_[id]; }
   void unpin_replica(const ObjectId& id);
 
-  // Does nothing unless `old_id` is complete and `id` is free. The old id counts as a pending delete meanwhile.
+  // Does nothing unless `old_id` is complete and `id` is free. The old id counts as a pending delete meanwhile. The
+  // file is renamed once a running promotion, verification or rename of `old_id` has ended.
   void rename_replica(const ObjectId& old_id, const ObjectId& id);
   // Unknown ids are ignored.
   void remove_replica(const ObjectId& id);
@@ -80,6 +81,7 @@ class ReplicaTable {
     bool predates_scan = false;      // Complete when the running scan began.
     bool is_cache = false;           // Not synced, or to be left so.
     bool is_promoting = false;       // A complete cache copy for which a ReplicaSynced is pending.
+    bool is_renaming = false;        // A ReplicaRenamed to this id is pending.
     bool owes_fetch_report = false;  // FetchFinished is due when the replica becomes durable.
     bool owes_sync_report = false;   // Likewise ReplicaSynced.
     SandboxId owner = 0;
@@ -106,6 +108,8 @@ class ReplicaTable {
   // Makes the replica durable: now if it is complete, and otherwise when its download ends.
   void require_durability(const ObjectId& id, Replica& replica);
   void send_owed_reports(const ObjectId& id, Replica& replica);
+  // Starts the rename that has waited for an operation on `old_id`, if any. It fails unless `is_intact`.
+  void resume_rename(const ObjectId& old_id, bool is_intact, bool has_synced);
   void release_file(const ObjectId& id, Replica& replica);
   void delete_file(const ObjectId& id, uint64_t size_bytes);
   void admit_downloads();
@@ -119,6 +123,7 @@ class ReplicaTable {
   std::set<ObjectId> downloading_ids_;
   std::map<ObjectId, uint32_t> pin_counts_;
   std::map<ObjectId, Deletion> deletions_;
+  std::map<ObjectId, RenameReplica> deferred_renames_;  // By old id.
   std::vector<ObjectId> unissued_deletes_;
   bool is_scanning_ = false;
   std::set<ObjectId> deleted_during_scan_;
