@@ -183,7 +183,10 @@ CommandResult run_drain_command(const CommonArguments& common, const std::string
   }
   print_rows(common, Listing::kWorkers, reply);
   if (wait && std::ranges::count(reply.workers(), "lost", &pb::WorkerStatus::state) > 0) {
-    return absl::AbortedError(fmt::format("worker {} was lost before its drain was complete", name));
+    return absl::AbortedError(
+        fmt::format("worker {} was lost before its drain was complete, was stopped with files, or has restarted; its "
+                    "directory may hold the only copy of an object",
+                    name));
   }
   return kExitSuccess;
 }

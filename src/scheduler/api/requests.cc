@@ -116,33 +116,33 @@ void RequestHandler::handle_drain(const pb::DrainWorkerRequest& request, pb::Cli
       draining->set_index(worker.index);
       draining->set_loss_count(worker.record.loss_count());
     };
-    const WorkerEntry* latest = nullptr;
+    const WorkerEntry* departed = nullptr;  // A lost one if any, because the name does not tell which is meant.
     for (WorkerIndex index = 0; index < view_.get_worker_count(); ++index) {
       const WorkerEntry& worker = view_.get_worker(index);
       if (worker.get_name() != request.name()) continue;
-      latest = &worker;
-      if (!worker.is_live()) continue;
-      core_.drain_worker(index, kill_after_ms);
-      add_worker(worker);
+      if (worker.is_live()) {
+        core_.drain_worker(index, kill_after_ms);
+        add_worker(worker);
+      } else if (!worker.record.is_replaced() && (departed == nullptr || departed->record.is_drained())) {
+        departed = &worker;
+      }
     }
-    if (latest == nullptr) return reply->set_error(fmt::format("there is no worker named {}", request.name()));
-    if (workers.empty() && !latest->record.is_drained()) {
+    if (workers.empty() && departed == nullptr)
+      return reply->set_error(fmt::format("there is no worker named {}", request.name()));
+    if (workers.empty() && !departed->record.is_drained()) {
       return reply->set_error(
           fmt::format("worker {} is lost, so it cannot be drained; repeat the command if it returns", request.name()));
     }
-    if (workers.empty()) add_worker(*latest);
+    if (workers.empty()) add_worker(*departed);
   }
   for (const pb::DrainingWorker& draining : workers) {
     if (draining.index() >= view_.get_worker_count())
       return reply->set_error(fmt::format("there is no worker with index={}", draining.index()));
     const WorkerEntry& worker = view_.get_worker(draining.index());
     pb::WorkerStatus& status = *reply->add_workers() = describe_worker(worker, core_.get_policy());
-    // The worker may have returned since its drain ended.
-    if (worker.record.loss_count() != draining.loss_count()) {
+    // The worker has restarted, or the journal is from before the drain. Either way, its directory is in use.
+    if (worker.is_live() && (worker.record.loss_count() != draining.loss_count() || !worker.record.is_draining()))
       status.set_state("lost");
-    } else if (!worker.record.is_draining()) {
-      status.set_state("drained");
-    }
   }
 }
 

@@ -3,6 +3,19 @@
 #include "scheduler/core/journal.h"
 
 namespace handoff {
+namespace {
+
+JobId get_next_job_id(const State& state) { return state.jobs.empty() ? 1 : state.jobs.rbegin()->first + 1; }
+
+// Returns the lowest job id under which a worker may have a replica of `job`.
+JobId find_oldest_job_id(const Job& job) {
+  const pb::TakeoverRecord& takeover = job.journaled.takeover;
+  JobId id = takeover.held_job() != 0 ? takeover.held_job() : job.get_id();
+  for (const pb::TakeoverRecord& earlier : takeover.earlier_takeovers()) id = std::min(id, earlier.held_job());
+  return id;
+}
+
+}  // namespace
 
 void record_departure(State& state, const WorkerEntry& worker, bool is_drained) {
   const bool is_unreported = worker.session == SessionState::kAwaited;
@@ -12,6 +25,7 @@ void record_departure(State& state, const WorkerEntry& worker, bool is_drained) 
   update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
     record.set_is_absent(is_absent);
     record.set_may_have_replicas(is_absent && has_replicas);
+    if (!is_unreported) record.set_first_unknown_job(get_next_job_id(state));
   });
   state.absences.erase(worker.index);
   // The replicas of an unreachable worker are not listed.
@@ -39,6 +53,14 @@ void record_location(State& state, const WorkerEntry& worker, uint64_t location_
 
 void restore_absences(State& state) {
   for (const auto& worker : state.workers) {
+    if (worker->record.first_unknown_job() == 0) {
+      update_worker_record(state, *worker, [&](pb::WorkerRecord& record) {
+        record.set_first_unknown_job(get_next_job_id(state));
+        if (record.is_live() || !record.is_draining() || record.is_drained() || state.live_jobs.empty()) return;
+        record.set_is_absent(true);
+        record.set_may_have_replicas(true);
+      });
+    }
     if (worker->record.is_absent() && !worker->is_live())
       state.absences[worker->index] = {get_absence_timeout(state.options)};
   }
@@ -75,13 +97,16 @@ bool has_absent_worker(const State& state) {
                              [&](const auto& entry) { return !state.get_worker(entry.first).is_live(); });
 }
 
-bool has_absent_holder(const State& state) { return find_oldest_absent_inventory(state).has_value(); }
+bool has_absent_holder(const State& state, const Job& job) {
+  return find_oldest_absent_inventory(state, job).has_value();
+}
 
-std::optional<TimeUs> find_oldest_absent_inventory(const State& state) {
+std::optional<TimeUs> find_oldest_absent_inventory(const State& state, const Job& job) {
   std::optional<TimeUs> time;
   for (const auto& [index, absence] : state.absences) {
     const WorkerEntry& worker = state.get_worker(index);
-    if (!worker.is_live() && worker.record.may_have_replicas())
+    if (!worker.is_live() && worker.record.may_have_replicas() &&
+        find_oldest_job_id(job) < worker.record.first_unknown_job())
       time = std::min(time.value_or(absence.inventory_at), absence.inventory_at);
   }
   return time;

@@ -15,17 +15,18 @@ void record_departure(State& state, const WorkerEntry& worker, bool is_drained);
 // Journals where `worker` runs. If its directory is new there, the worker that had that location cannot return, as
 // after the exchange of a disk, and so is not absent.
 void record_location(State& state, const WorkerEntry& worker, uint64_t location_id);
-// After a scheduler restart, each journaled absence gets the whole timeout.
+// After a scheduler restart, each journaled absence gets the whole timeout. A worker that exited in mid-drain under an
+// earlier release, which journaled no absences, becomes absent.
 void restore_absences(State& state);
 // Counts only the time in which the scheduler runs and has a worker. Call before the tick sets last_tick_at.
 void expire_absences(State& state);
 
 std::vector<std::string> list_absent_workers(const State& state);
 bool has_absent_worker(const State& state);
-// Whether an absent worker may return with replicas.
-bool has_absent_holder(const State& state);
+// Whether an absent worker may return with replicas of `job`, or of a job that it has taken over.
+bool has_absent_holder(const State& state, const Job& job);
 // Returns the earliest Absence::inventory_at of those workers.
-std::optional<TimeUs> find_oldest_absent_inventory(const State& state);
+std::optional<TimeUs> find_oldest_absent_inventory(const State& state, const Job& job);
 // Whether an absent worker has a higher --disk-limit than every worker that keeps replicas.
 bool has_larger_absent_disk(const State& state);
 

@@ -171,7 +171,7 @@ Verdict validate_report(const State& state, const Job& job, TaskIndex task, cons
     if (job.silent_replica_count > 0 || state.may_have_unprocessed_loss() || is_rerun_unneeded(job, task))
       return Verdict::kDefer;
     // A rollback that reaches a task with rerun=never fails the job.
-    if (is_complete && job.booking.has_never_task && has_absent_holder(state) &&
+    if (is_complete && job.booking.has_never_task && has_absent_holder(state, job) &&
         job.graph->get_settings(task).rerun == RerunMode::kConsistent)
       return Verdict::kDefer;
   }

@@ -63,10 +63,13 @@ void restart_unreachable_waits(State& state) {
   absl::erase_if(state.missing_since, [&](const auto& entry) { return !state.missing_objects.contains(entry.first); });
   if (state.missing_objects.empty()) return;
   const TimeUs deadline = state.now + std::max<TimeUs>(state.options.missing_input_timeout_us, 1);
-  if (const std::optional<TimeUs> inventory_at = find_oldest_absent_inventory(state)) {
-    for (auto& [key, object_deadline] : state.missing_objects) {
-      if (state.missing_since.at(key) >= *inventory_at) object_deadline = deadline;
-    }
+  absl::btree_map<JobId, TimeUs> inventory_times;
+  for (const auto& [id, job] : state.live_jobs) {
+    if (const std::optional<TimeUs> time = find_oldest_absent_inventory(state, *job)) inventory_times[id] = *time;
+  }
+  for (auto& [key, object_deadline] : state.missing_objects) {
+    const auto time = inventory_times.find(get_job_id(key));
+    if (time != inventory_times.end() && state.missing_since.at(key) >= time->second) object_deadline = deadline;
   }
   for (const WorkerIndex index : state.live_workers) {
     for (const Key key : state.get_worker(index).health.unreachable_replicas) {

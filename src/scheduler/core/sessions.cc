@@ -38,6 +38,21 @@ void set_session(State& state, WorkerEntry& worker, SessionState session) {
   state.notify_change({Change::kWorkerChanged, 0, worker.index});
 }
 
+// Whether the previous incarnation of `worker` may still run, when another one sends a Hello. If the scheduler may have
+// been cut off, the silence counts from the Hello that shows that it is reachable again. That happens once per silence.
+bool may_be_running(State& state, WorkerEntry& worker) {
+  constexpr TimeUs kReconnectDelayUs = kSecond;
+  const auto lease_us = static_cast<TimeUs>(state.cluster.lease_us());
+  const TimeUs timeout_us = get_loss_timeout(lease_us);
+  if (state.now <= state.no_loss_before && state.now - worker.last_heard_at > lease_us &&
+      state.now - worker.copy_refused_at > lease_us / 2 && worker.copy_returned_at <= worker.last_heard_at) {
+    worker.copy_returned_at = state.now;
+  }
+  return state.now - worker.last_heard_at <= timeout_us ||
+         (worker.copy_returned_at > worker.last_heard_at &&
+          state.now - worker.copy_returned_at <= timeout_us + kReconnectDelayUs);
+}
+
 // Returns whether `hello` may start a session, and refuses it otherwise.
 bool check_hello(State& state, ConnectionId connection, const pb::Hello& hello) {
   const bool is_foreign = hello.cluster_id() != 0 && hello.cluster_id() != state.cluster.cluster_id();
@@ -92,8 +107,8 @@ bool check_hello(State& state, ConnectionId connection, const pb::Hello& hello) 
   const bool may_have_work = !worker.attempts.empty() || !worker.replicas.empty() ||
                              (worker.session == SessionState::kAwaited && !state.live_jobs.empty());
   const auto lease_us = static_cast<TimeUs>(state.cluster.lease_us());
-  if (is_restarted && worker.record.lock_id() != hello.lock_id() && may_have_work &&
-      state.now - worker.last_heard_at <= get_loss_timeout(lease_us)) {
+  if (is_restarted && worker.record.lock_id() != hello.lock_id() && may_have_work && may_be_running(state, worker)) {
+    worker.copy_refused_at = state.now;
     worker.no_loss_before = state.now + lease_us;
     return refuse(fmt::format("an earlier process of worker {} may still run tasks on another copy of its directory; "
                               "its lease must expire first",
@@ -349,6 +364,8 @@ void handle_hello(State& state, ConnectionId connection, const pb::Hello& hello)
     record.set_incarnation(hello.incarnation());
     record.set_lock_id(hello.lock_id());
     record.set_max_journal_position(0);
+    record.set_hello_position(state.outbox.get_position());
+    record.clear_first_unknown_job();
     record.set_name(hello.name());
     record.set_session_epoch(record.session_epoch() + 1);
     record.set_is_live(true);
@@ -478,7 +495,7 @@ void remove_worker(State& state, WorkerEntry& worker, bool is_drained) {
   set_session(state, worker, SessionState::kLost);
   update_worker_record(state, worker, [&](pb::WorkerRecord& record) {
     record.set_is_live(false);
-    record.set_is_drained(is_drained);
+    record.set_is_drained(is_drained && !worker.leaves_with_replicas);
     record.set_loss_count(record.loss_count() + (is_drained ? 0 : 1));
   });
   if (!is_drained) {

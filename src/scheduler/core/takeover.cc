@@ -35,6 +35,12 @@ bool has_delivered_results(const Job& job, TaskIndex task, const Job& held_job, 
   });
 }
 
+// The consumers of a task with rerun=equivalent may have read other bytes than it has now. The outputs of a task that
+// could rerun lack their second copies.
+bool can_adopt_rerun_mode(RerunMode mode, RerunMode held_mode) {
+  return mode == held_mode || mode == RerunMode::kEquivalent || held_mode == RerunMode::kNever;
+}
+
 // Finds for each task of a new job its source: the task of the held job whose commit it adopts, or kNone.
 class SourceFinder {
  public:
@@ -64,7 +70,7 @@ class SourceFinder {
       if (entry == held_tasks.end() || job_.is_upload(task) || job_.graph->is_outdated_in_held_job(task)) continue;
       const TaskIndex source = entry->second;
       const uint64_t expected_digest = job_.graph->get_expected_digest(task);
-      if (job_.graph->get_settings(task).rerun == held_job_.graph->get_settings(source).rerun &&
+      if (can_adopt_rerun_mode(job_.graph->get_settings(task).rerun, held_job_.graph->get_settings(source).rerun) &&
           job_.graph->get_output_count(task) == held_job_.graph->get_output_count(source) &&
           (expected_digest == 0 || expected_digest == compute_committed_digest(held_job_, source))) {
         sources_[task] = source;
@@ -104,22 +110,67 @@ class SourceFinder {
              (download != nullptr ? download->source != kNone : holder.record.is_draining());
     };
     return has_required_copies(state_, held_job_, held_output) ||
-           (has_absent_holder(state_) && is_kept_for_takeover(held_job_, held_output)) ||
+           (has_absent_holder(state_, held_job_) && is_kept_for_takeover(held_job_, held_output)) ||
            std::ranges::any_of(held_job_.objects[held_output].holders, has_pending_copy);
   }
 
-  // A task with rerun=never runs anew unless each output that the new job needs, or holds for a possible rerun, can be
-  // adopted. Returns whether it excluded any.
-  bool exclude_lost_irreplaceable_tasks() {
+  // Returns by task whether it runs anew, or may rerun after the loss of a worker.
+  std::vector<bool> find_possible_runs() const {
     std::vector<bool> is_open_component(job_.components.size());
     for (TaskIndex task = 0; task < sources_.size(); ++task) {
       if (!job_.is_upload(task) &&
           (sources_[task] == kNone || !has_delivered_results(job_, task, held_job_, sources_[task])))
         is_open_component[job_.tasks[task].component] = true;
     }
-    const auto may_run = [&](TaskIndex task) {
-      return sources_[task] == kNone || (job_.can_rerun(task) && is_open_component[job_.tasks[task].component]);
+    std::vector<bool> may_run(sources_.size());
+    for (TaskIndex task = 0; task < sources_.size(); ++task)
+      may_run[task] =
+          sources_[task] == kNone || (job_.can_rerun(task) && is_open_component[job_.tasks[task].component]);
+    return may_run;
+  }
+
+  // The same for a job that mirrors its outputs. There a task reruns only if a needed output lacks its copies, or if
+  // the rerun of an ancestor rolls it back.
+  std::vector<bool> find_possible_runs_with_mirroring() const {
+    std::vector<bool> may_run(sources_.size());
+    std::vector<TaskIndex> stack;
+    const auto add_task = [&](TaskIndex task) {
+      if (may_run[task] || (sources_[task] != kNone && !job_.can_rerun(task))) return;
+      may_run[task] = true;
+      stack.push_back(task);
     };
+    const auto require_object = [&](ObjectIndex object) {
+      const TaskIndex producer = job_.graph->get_producer(object);
+      if (sources_[producer] != kNone &&
+          !can_adopt_irreplaceable_output(find_held_output(job_, object, held_job_, sources_[producer])))
+        add_task(producer);
+    };
+    for (TaskIndex task = 0; task < sources_.size(); ++task) {
+      if (sources_[task] == kNone) {
+        add_task(task);
+      } else if (!has_delivered_results(job_, task, held_job_, sources_[task])) {
+        for (const ObjectIndex output : job_.get_outputs(task)) {
+          if (job_.graph->is_result(output)) require_object(output);
+        }
+      }
+    }
+    while (!stack.empty()) {
+      const TaskIndex task = stack.back();
+      stack.pop_back();
+      std::ranges::for_each(job_.graph->get_inputs(task), require_object);
+      if (sources_[task] == kNone) continue;
+      for (const ObjectIndex output : job_.get_outputs(task))
+        std::ranges::for_each(job_.graph->get_consumers(output), add_task);
+    }
+    return may_run;
+  }
+
+  // A task with rerun=never runs anew unless each output that the new job needs, or holds for a possible rerun, can be
+  // adopted. Returns whether it excluded any.
+  bool exclude_lost_irreplaceable_tasks() {
+    const std::vector<bool> possible_runs =
+        held_job_.mirrors_outputs() ? find_possible_runs_with_mirroring() : find_possible_runs();
+    const auto may_run = [&](TaskIndex task) { return sources_[task] == kNone || possible_runs[task]; };
     bool has_excluded = false;
     for (const TaskIndex task : job_.graph->get_topological_order() | std::views::reverse) {
       const TaskIndex source = sources_[task];
@@ -347,7 +398,10 @@ void take_over_job(State& state, Job& job, const Job& held_job) {
     if (!std::ranges::all_of(state.workers, is_active)) add_earlier_takeovers(held_job, objects, takeover);
   });
   for (const TaskIndex task : job.graph->get_topological_order()) {
-    if (sources[task] != kNone) adopt_commit(state, job, task, held_job, sources[task]);
+    if (sources[task] == kNone) continue;
+    // The outputs of such a task may be deleted, and then only the second copies of their descendants protect the job.
+    if (held_job.mirrors_outputs() && !job.can_rerun(task)) state.change_totals(job).set_mirrors_outputs(true);
+    adopt_commit(state, job, task, held_job, sources[task]);
   }
   for (const auto& [held_object, object] : objects) adopt_replicas(state, job, object, held_job, held_object);
   state.holder_deadlines[job.get_id()] = state.now + state.options.lease_us / 8;

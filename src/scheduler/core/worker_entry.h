@@ -176,6 +176,8 @@ struct WorkerEntry {
   TimeUs last_heard_at = 0;
   TimeUs silence_handled_at = -1;  // Before last_heard_at, unless its present silence has been handled.
   TimeUs no_loss_before = 0;       // Until then, another incarnation is expected to take over its replicas.
+  TimeUs copy_refused_at = 0;      // Of the last Hello of another incarnation that was refused.
+  TimeUs copy_returned_at = 0;     // Of the first such Hello after a gap, in its present or an earlier silence.
   bool is_ready_pending = false;   // Since its last Hello, even if that connection has closed.
   bool is_silent = false;          // For 0.7 leases. Its needed outputs are recomputed speculatively.
   bool is_changed = false;         // It is listed in State::changed_workers.
