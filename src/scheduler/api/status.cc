@@ -169,18 +169,24 @@ pb::WorkerStatus describe_worker(const WorkerEntry& worker, const Policy& policy
 }
 
 void list_workers(const CoreView& core, const Policy& policy, pb::ClientReply* reply) {
-  // A worker that is gone is hidden by a later one with its name, which takes over its count of losses.
+  // A worker that is gone is hidden by the last one to connect with its name, which takes over its count of losses.
   absl::flat_hash_map<std::string_view, WorkerIndex> latest_indexes;
-  for (WorkerIndex index = 0; index < core.get_worker_count(); ++index)
-    latest_indexes[core.get_worker(index).get_name()] = index;
+  for (WorkerIndex index = 0; index < core.get_worker_count(); ++index) {
+    const WorkerEntry& worker = core.get_worker(index);
+    WorkerIndex& latest = latest_indexes.try_emplace(worker.get_name(), index).first->second;
+    if (worker.record.hello_position() >= core.get_worker(latest).record.hello_position()) latest = index;
+  }
   const auto is_hidden = [&](const WorkerEntry& worker) {
     return worker.connection == 0 && latest_indexes.at(worker.get_name()) != worker.index;
   };
   absl::flat_hash_map<std::string_view, uint32_t> hidden_loss_counts;
   size_t departed_count = core.get_worker_count() - core.get_live_workers().size();
   for (WorkerIndex index = 0; index < core.get_worker_count(); ++index) {
+    const WorkerEntry& worker = core.get_worker(index);
+    if (is_hidden(worker)) hidden_loss_counts[worker.get_name()] += worker.record.loss_count();
+  }
+  for (WorkerIndex index = 0; index < core.get_worker_count(); ++index) {
     const WorkerEntry* worker = &core.get_worker(index);
-    if (is_hidden(*worker)) hidden_loss_counts[worker->get_name()] += worker->record.loss_count();
     if (!worker->is_live() && departed_count-- > kMaxDepartedWorkerCount) continue;
     if (is_hidden(*worker)) continue;
     pb::WorkerStatus& status = *reply->add_workers() = describe_worker(*worker, policy);
