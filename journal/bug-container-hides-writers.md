@@ -18,7 +18,7 @@ It records each failed orphan with what `/proc` showed of it, and the worker dec
 the command's exit, and missed `(...) > out/x &` in the first run of its test: the subshell had not opened its file yet.
 
 **Cost.** That file in each sandbox with a wrapper and outputs, and two more processes in such a container. An error there now fails the
-task, as it does outside. The system calls are written for x86-64 and AArch64, and only the first is tested.
+task, as it does outside. The system calls are written for x86-64 and AArch64, and only the first is tested. The second compiles, and passes on an exit code under QEMU.
 
 ## The command was a list
 
