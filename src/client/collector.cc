@@ -234,12 +234,14 @@ absl::StatusOr<pb::ClientReply> fetch_deliveries(SchedulerClient& client, JobId 
   return client.call_until_answered(request);
 }
 
-absl::Status renew_rerun_records(SchedulerClient& client, JobId job, ResultDirectory& directory) {
-  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, fetch_deliveries(client, job));
+absl::Status renew_rerun_records(SchedulerClient& client, JobKey job, ResultDirectory& directory) {
+  HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, fetch_deliveries(client, job.job));
   absl::flat_hash_set<uint64_t> hashes;
   for (const uint64_t hash : reply.result_hashes()) {
     if ((hash & kRerunResultBit) != 0) hashes.insert(hash & ~kRerunResultBit);
   }
+  for (const uint64_t hash : reply.equivalent_result_hashes()) hashes.insert(hash & ~kRerunResultBit);
+  directory.get_digest_tracker().set_environment_line(format_environment_line(job.token, reply.environment()));
   directory.get_digest_tracker().add_digests(reply.task_fingerprints(), reply.task_digests());
   return directory.renew_records(hashes);
 }
@@ -268,8 +270,8 @@ absl::StatusOr<pb::JobStatus> collect_until_end(SchedulerClient& client, const J
   CheckRecorder check_recorder(client, binding.job, *binding.claim, has_kept_results);
   HANDOFF_ASSIGN_OR_RETURN(const pb::JobStatus status, Collector(client, binding, **directory).run());
   HANDOFF_RETURN_IF_ERROR((*directory)->invalidate_digests(status.unreproduced_fingerprints()));
-  if (status.state() == "finished" && status.rerun_count() > 0)
-    HANDOFF_RETURN_IF_ERROR(renew_rerun_records(client, binding.job.job, **directory));
+  if (status.state() == "finished" && status.rerun_count() + status.adopted_task_count() > 0)
+    HANDOFF_RETURN_IF_ERROR(renew_rerun_records(client, binding.job, **directory));
   HANDOFF_RETURN_IF_ERROR(check_recorder.finish_recording());
   for (const auto& [path, stamp] : (*directory)->take_install_stamps()) (*verified)[path] = stamp;
   return status;
@@ -279,8 +281,9 @@ absl::Status check_finished_job(SchedulerClient& client, const JobBinding& bindi
                                 const ChangeStamps& verified) {
   const std::filesystem::path& directory = binding.claim->get_directory();
   HANDOFF_RETURN_IF_ERROR(update_manifest(directory, binding.manifest.get()));
-  HANDOFF_RETURN_IF_ERROR(check_results_complete(directory, *binding.manifest, binding.job, status, verified));
   HANDOFF_ASSIGN_OR_RETURN(const pb::ClientReply reply, fetch_deliveries(client, binding.job.job));
+  restore_kept_ranges(binding.job, reply.kept_result_hashes(), binding.manifest.get());
+  HANDOFF_RETURN_IF_ERROR(check_results_complete(directory, *binding.manifest, binding.job, status, verified));
   return check_result_versions(directory, *binding.manifest, binding.job, reply.result_hashes());
 }
 

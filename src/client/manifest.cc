@@ -125,7 +125,10 @@ void apply_digest(uint64_t fingerprint, DigestRecord digest, Manifest* manifest)
   }
   digest.token = manifest->last_token;
   digest.is_from_rollback = !is_first && digest.token == previous.token;
-  if (is_change) manifest->change_revisions[digest.token] = digest.revision;
+  if (is_change) {
+    manifest->change_revisions[digest.token] = digest.revision;
+    manifest->changed_fingerprints[digest.token].emplace_back(digest.revision, static_cast<uint32_t>(fingerprint));
+  }
   const bool has_same_environment =
       manifest->get_environment(digest.token).hash == manifest->get_environment(previous.token).hash &&
       manifest->get_external_revision(digest.token) == manifest->get_external_revision(previous.token);
@@ -135,11 +138,23 @@ void apply_digest(uint64_t fingerprint, DigestRecord digest, Manifest* manifest)
   manifest->revision = std::max(manifest->revision, digest.revision);
 }
 
+void parse_ancestors_line(const Fields& fields, Manifest* manifest) {
+  uint64_t token = 0;
+  if (fields.size() != 4 || fields[0] != "ancestors" || !absl::SimpleHexAtoi(fields[1], &token)) return;
+  std::vector<uint32_t> fingerprints;
+  for (const absl::string_view digits : absl::StrSplit(fields[2], ',')) {
+    if (!absl::SimpleHexAtoi(digits, &fingerprints.emplace_back())) return;
+  }
+  std::ranges::sort(fingerprints);
+  manifest->kept_ancestors[token] = std::move(fingerprints);
+}
+
 void parse_line(absl::string_view line, Manifest* manifest) {
   const Fields fields = absl::StrSplit(line, '\t');
   if (fields.back() != kEndField) return;
   parse_environment_line(fields, manifest);
   parse_external_line(fields, manifest);
+  parse_ancestors_line(fields, manifest);
   if (JobKey job; fields.size() == 4 && fields[0] == "overwrite" && parse_job_key(fields, *manifest, &job)) {
     for (auto& [other_job, is_superseded] : manifest->is_superseded) is_superseded |= !other_job.matches(job);
     manifest->is_superseded.try_emplace(job, false);
@@ -209,8 +224,15 @@ uint64_t shorten_token(std::string_view token) { return std::max<uint64_t>(hash_
 bool Manifest::has_changed_since_plan(uint64_t token, bool has_kept_results) const {
   const auto planned = planned_revisions.find(token);
   if (planned == planned_revisions.end()) return has_kept_results;
-  return std::ranges::any_of(
-      change_revisions, [&](const auto& change) { return change.first != token && change.second > planned->second; });
+  const auto ancestors = kept_ancestors.find(token);
+  for (const auto& [other_token, last_revision] : change_revisions) {
+    if (other_token == token || last_revision <= planned->second) continue;
+    if (ancestors == kept_ancestors.end()) return true;
+    for (const auto& [change_revision, fingerprint] : changed_fingerprints.at(other_token)) {
+      if (change_revision > planned->second && std::ranges::binary_search(ancestors->second, fingerprint)) return true;
+    }
+  }
+  return false;
 }
 
 bool Manifest::is_kept(uint64_t token, const ResultRecord& record) const {
@@ -372,6 +394,12 @@ std::string format_kept_line(uint64_t token, std::vector<uint64_t> result_indexe
 
 std::string format_planned_line(uint64_t token, uint64_t revision) {
   return fmt::format("planned\t{:016x}\t{}\t{}\n", token, revision, kEndField);
+}
+
+std::string format_ancestors_line(uint64_t token, const std::vector<uint32_t>& fingerprints) {
+  constexpr size_t kMaxCount = 100'000;  // Bounds the growth of the manifest per resume.
+  if (fingerprints.size() > kMaxCount) return "";
+  return fmt::format("ancestors\t{:016x}\t{:x}\t{}\n", token, fmt::join(fingerprints, ","), kEndField);
 }
 
 std::string format_directory_line(uint64_t directory_id) {

@@ -129,6 +129,10 @@ struct Manifest {
   std::map<uint64_t, std::map<uint64_t, uint64_t>> kept_ranges;
   std::map<uint64_t, uint64_t> planned_revisions;  // By token, the `revision` at which a resume has kept results.
   std::map<uint64_t, uint64_t> change_revisions;   // By token, that of the last digest that the job has replaced.
+  // By token, the low 32 bits of the fingerprint of each digest that the job has replaced, by its revision.
+  std::map<uint64_t, std::vector<std::pair<uint64_t, uint32_t>>> changed_fingerprints;
+  // By token, likewise those of the digests that the kept results depend on, sorted. Without an entry, all count.
+  std::map<uint64_t, std::vector<uint32_t>> kept_ancestors;
 
   // Whether the kept results that the job with `token` reads, or their ancestors, may have changed since its plan. It
   // has no digests for those. Also true if it `has_kept_results`, and this manifest is not that of its plan.
@@ -177,6 +181,8 @@ std::string format_overwrite_line(JobKey job);
 std::string format_job_line(JobKey job);
 std::string format_kept_line(uint64_t token, std::vector<uint64_t> result_indexes);
 std::string format_planned_line(uint64_t token, uint64_t revision);
+// Returns nothing for too many `fingerprints`.
+std::string format_ancestors_line(uint64_t token, const std::vector<uint32_t>& fingerprints);
 std::string format_directory_line(uint64_t directory_id);
 
 // Appends `lines` and syncs them. The metadata directory must exist, and the caller must exclude other writers.

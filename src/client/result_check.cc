@@ -88,6 +88,21 @@ absl::Status check_results_complete(const std::filesystem::path& directory, cons
                   job.job, results.size(), std::ranges::min(results, {}, &Result::path).path));
 }
 
+void restore_kept_ranges(JobKey job, absl::Span<const uint64_t> kept_result_hashes, Manifest* manifest) {
+  if (kept_result_hashes.empty() || manifest->kept_ranges.contains(job.token)) return;
+  const absl::flat_hash_set<uint64_t> hashes(kept_result_hashes.begin(), kept_result_hashes.end());
+  std::set<uint64_t> outdated_tokens;
+  for (const auto& [token, record] : manifest->environments) {
+    if (!record.digests.list_changes(manifest->get_environment(job.token).digests).empty())
+      outdated_tokens.insert(token);
+  }
+  for (const auto& [path, record] : manifest->results) {
+    if (hashes.contains(hash_result(record.fingerprint, record.content.checksum)) &&
+        !outdated_tokens.contains(record.job.token))
+      manifest->kept_ranges[job.token][record.index] = record.index;
+  }
+}
+
 absl::Status check_result_versions(const std::filesystem::path& directory, const Manifest& manifest, JobKey job,
                                    absl::Span<const uint64_t> result_hashes) {
   absl::flat_hash_set<uint64_t> recorded_hashes;

@@ -22,4 +22,8 @@ absl::Status check_results_complete(const std::filesystem::path& directory, cons
 absl::Status check_result_versions(const std::filesystem::path& directory, const Manifest& manifest, JobKey job,
                                    absl::Span<const uint64_t> result_hashes);
 
+// If `manifest` was restored to a time before the plan of `job`, marks those of its results as kept that have one of
+// `kept_result_hashes` and the job's environment. Writes nothing.
+void restore_kept_ranges(JobKey job, absl::Span<const uint64_t> kept_result_hashes, Manifest* manifest);
+
 }  // namespace handoff

@@ -203,11 +203,17 @@ absl::Status ResultDirectory::renew_records(const absl::flat_hash_set<uint64_t>&
   return append_lines(directory_, manifest_.get(), [&]() -> std::string {
     if (!claim_.is_held() || manifest_->has_changed_since_plan(job_.token, has_kept_results_)) return "";
     std::string lines = format_job_line(job_) + digest_tracker_.apply_digests(*manifest_);
+    const auto is_own = [&](const ResultRecord& record) {
+      return record.job.matches(job_) || manifest_->is_kept(job_.token, record);
+    };
+    // The results of one task are renewed together or not at all.
+    absl::flat_hash_set<uint64_t> other_fingerprints;
+    for (const auto& [path, record] : manifest_->results) {
+      if (is_own(record) && !result_hashes.contains(hash_result(record.fingerprint, record.content.checksum)))
+        other_fingerprints.insert(record.fingerprint);
+    }
     for (auto [path, record] : manifest_->results) {
-      if ((!record.job.matches(job_) && !manifest_->is_kept(job_.token, record)) ||
-          !result_hashes.contains(hash_result(record.fingerprint, record.content.checksum))) {
-        continue;
-      }
+      if (!is_own(record) || other_fingerprints.contains(record.fingerprint)) continue;
       record.job = job_;
       record.attempt = 0;  // Whichever attempt wrote them first, they are the outputs of the last one.
       record.revision = digest_tracker_.get_revision();

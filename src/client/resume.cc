@@ -12,6 +12,7 @@
 #include "client/result_times.h"
 #include "client/unselected_results.h"
 #include "job/resumed_graph.h"
+#include "protocol/result_hash.h"
 
 namespace handoff {
 namespace {
@@ -37,6 +38,22 @@ absl::StatusOr<std::shared_ptr<const JobGraph>> select_results(const CompiledJob
   for (ObjectIndex object = 0; object < is_result.size(); ++object)
     is_result[object] = job.graph->is_result(object) || (plan.is_kept(object) && plan.is_required(object));
   return replace_results(*job.complete_graph, is_result);
+}
+
+std::vector<uint32_t> list_kept_ancestors(const JobGraph& graph, const ResumePlan& plan) {
+  std::vector<bool> has_result(graph.get_task_count());
+  for (ObjectIndex object = 0; object < graph.get_object_count(); ++object) {
+    if (plan.is_intact(object)) has_result[graph.get_producer(object)] = true;
+  }
+  const std::vector<bool> is_unrelated = find_unneeded_tasks(graph, std::move(has_result));
+  std::vector<uint32_t> fingerprints;
+  for (TaskIndex task = 0; task < graph.get_task_count(); ++task) {
+    if (is_unrelated[task]) continue;
+    const uint64_t fingerprint = graph.get_fingerprint(task);
+    fingerprints.push_back(static_cast<uint32_t>(fingerprint));
+    if (graph.has_consumed_log(task)) fingerprints.push_back(static_cast<uint32_t>(make_log_fingerprint(fingerprint)));
+  }
+  return fingerprints;
 }
 
 // The intact results of the tasks that run count as kept. The job delivers one again only if it cannot adopt those
@@ -114,6 +131,7 @@ absl::StatusOr<ResumedJob> plan_resume(const CompiledJob& job, const std::filesy
       resumed.kept_indexes.push_back(manifest->results.at(resumed.kept_results.back()).index);
     }
   }
+  resumed.kept_ancestors = list_kept_ancestors(graph, plan);
   if (resumed.skipped_task_count > 0) resumed.assumed_token = plan.get_assumed_token();
   std::vector<uint64_t> expected_digests = plan.list_expected_digests();
   if (job.complete_graph != nullptr) {
@@ -223,8 +241,10 @@ absl::Status record_submit(const ResumedJob& resumed, uint64_t token, const std:
                         format_external_lines(token, resumed.job.graph->list_external_files(), *manifest) +
                         resumed.held_environment_line + format_supplied_lines(token, resumed.supplied_tasks);
     if (resumed.assumed_token != 0) lines += format_assumption_line(token, {resumed.assumed_token, resumed.choices});
-    if (!resumed.kept_indexes.empty())
+    if (!resumed.kept_indexes.empty()) {
       lines += format_kept_line(token, resumed.kept_indexes) + format_planned_line(token, planned_revision);
+      if (resumed.remaining_task_count > 0) lines += format_ancestors_line(token, resumed.kept_ancestors);
+    }
     return lines;
   });
 }

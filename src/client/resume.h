@@ -16,6 +16,7 @@ struct ResumedJob {
   CompiledJob job;
   std::vector<std::string> kept_results;       // As TASK/OUTPUT.
   std::vector<uint64_t> kept_indexes;          // Their ResultRecord::index.
+  std::vector<uint32_t> kept_ancestors;        // As in Manifest.
   std::vector<std::string> unrelated_results;  // Those in the directory that the job does not have. Sorted.
   std::vector<std::pair<TaskIndex, std::string>> explanations;  // Why each remaining task runs.
   uint64_t skipped_task_count = 0;                              // Without [files] entries.

@@ -120,6 +120,11 @@ class JobGraph {
   }
   // Whether another task reads the stdout.log or stderr.log of `task`.
   bool has_consumed_log(TaskIndex task) const;
+  // Whether get_kept_result_count includes `object`.
+  bool is_kept_result(ObjectIndex object) const {
+    const TaskIndex task = get_producer(object);
+    return get_settings(task).is_skipped && data_.get_outputs(task)[object - get_first_output(task)].is_result != 0;
+  }
 
   TaskIndex get_producer(ObjectIndex object) const { return producers_[object]; }
   // Distinct tasks, in ascending order.

@@ -8,7 +8,8 @@
 
 namespace handoff {
 
-// Set in an element of JobTotals.result_hashes if the producer or one of its ancestors has been rerun.
+// Set in an element of JobTotals.result_hashes if the producer or one of its ancestors has been rerun, or if the
+// results directory had the result before a takeover.
 inline constexpr uint64_t kRerunResultBit = 1;
 
 // Identifies a result with these bytes of the task with `fingerprint`. kRerunResultBit is clear.

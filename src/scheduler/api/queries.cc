@@ -257,11 +257,15 @@ std::string merge_worker_environments(const CoreView& core) {
   return environment.format_text();
 }
 
-void list_events(const Job& job, const pb::ListRequest& request, pb::ClientReply* reply) {
+// An offset is a JobEvent.index, so it stays valid when earlier events are dropped.
+void list_events(const Job& job, pb::ListRequest request, pb::ClientReply* reply) {
   const auto& events = job.journaled.events;
+  const uint64_t dropped_count = events.empty() ? 0 : events.front().index();
+  request.set_offset(request.offset() - std::min(request.offset(), dropped_count));
   list_page(
       request, events.size(), reply, [&](size_t index) -> std::string_view { return events[index].kind(); },
       [&](size_t index) { return events[index].task(); }, [&](size_t index) { *reply->add_events() = events[index]; });
+  if (reply->next_offset() != 0) reply->set_next_offset(reply->next_offset() + dropped_count);
 }
 
 }  // namespace

@@ -80,15 +80,25 @@ void add_result_hashes(const Job& job, pb::JobTotals* totals) {
       job.counts.rerun_count > 0 ? find_rerun_descendants(job) : std::vector<bool>(job.tasks.size());
   for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
     // Such a rerun may have kept the delivered results, whose checksums the rows then no longer have.
-    if (job.is_upload(task) ||
-        (job.graph->get_settings(task).rerun == RerunMode::kEquivalent && job.get_row(task).rerun_count > 0))
-      continue;
+    const bool is_equivalent_rerun =
+        job.graph->get_settings(task).rerun == RerunMode::kEquivalent && job.get_row(task).rerun_count > 0;
+    auto& hashes = is_equivalent_rerun ? *totals->mutable_equivalent_result_hashes() : *totals->mutable_result_hashes();
+    const bool has_earlier_record = std::ranges::any_of(job.get_outputs(task), [&](ObjectIndex output) {
+      return job.graph->find_delivered_content(output).has_value();
+    });
     for (const ObjectIndex output : job.get_outputs(task)) {
-      if (!job.graph->is_result(output) || totals->result_hashes_size() == kMaxResultHashCount) continue;
-      totals->add_result_hashes(hash_result(job.get_fingerprint(task), job.get_object_row(output).checksum) |
-                                (has_rerun[task] ? kRerunResultBit : 0));
+      if (!job.graph->is_result(output) ||
+          totals->result_hashes_size() + totals->equivalent_result_hashes_size() == kMaxResultHashCount)
+        continue;
+      hashes.Add(hash_result(job.get_fingerprint(task), job.get_object_row(output).checksum) |
+                 (has_rerun[task] || has_earlier_record ? kRerunResultBit : 0));
     }
   }
+}
+
+bool has_renewable_results(const pb::JobTotals& totals) {
+  return !totals.equivalent_result_hashes().empty() ||
+         std::ranges::any_of(totals.result_hashes(), [](uint64_t hash) { return (hash & kRerunResultBit) != 0; });
 }
 
 }  // namespace
@@ -167,9 +177,18 @@ void add_check_digests(const Job& job, const std::vector<TaskIndex>& checks, pb:
 }
 
 void list_deliveries(const Job& job, pb::ClientReply* reply) {
-  const auto& hashes = job.journaled.totals.result_hashes();
-  *reply->mutable_result_hashes() = hashes;
-  if (std::ranges::none_of(hashes, [](uint64_t hash) { return (hash & kRerunResultBit) != 0; })) return;
+  const pb::JobTotals& totals = job.journaled.totals;
+  *reply->mutable_result_hashes() = totals.result_hashes();
+  *reply->mutable_equivalent_result_hashes() = totals.equivalent_result_hashes();
+  if (job.graph == nullptr) return;
+  for (const UploadRecord& upload : job.graph->get_uploads()) {
+    if (job.graph->is_kept_result(upload.object) && reply->kept_result_hashes_size() < kMaxResultHashCount) {
+      reply->add_kept_result_hashes(
+          hash_result(job.graph->get_fingerprint(job.graph->get_producer(upload.object)), upload.checksum));
+    }
+  }
+  if (!has_renewable_results(totals)) return;
+  reply->set_environment(job.journaled.environment);
   std::vector<bool> leads_to_result(job.graph->get_task_count());
   for (const TaskIndex task : job.graph->get_topological_order() | std::views::reverse) {
     const auto is_result = [&](ObjectIndex output) { return job.graph->is_result(output); };
@@ -182,7 +201,7 @@ void list_deliveries(const Job& job, pb::ClientReply* reply) {
 void record_final_digests(State& state, Job& job, bool is_finished) {
   pb::JobTotals& totals = state.change_totals(job);
   if (is_finished) add_result_hashes(job, &totals);
-  if (!job.graph->get_checks().empty() || (is_finished && job.counts.rerun_count > 0)) {
+  if (!job.graph->get_checks().empty() || has_renewable_results(totals)) {
     for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
       const bool is_current = has_current_commit(job, task);
       totals.add_task_digests(is_current ? compute_committed_digest(job, task) : 0);

@@ -144,8 +144,9 @@ void JournaledJob::add_error(const std::string& message) {
 }
 
 void JournaledJob::add_event(const pb::JobEvent& event) {
-  events.push_back(event);
-  event_bytes += event.ByteSizeLong();
+  const uint64_t index = events.empty() ? event.index() : events.back().index() + 1;
+  events.emplace_back(event).set_index(index);
+  event_bytes += events.back().ByteSizeLong();
   trim_events(*this, kMaxEventCount);
 }
 
@@ -159,6 +160,7 @@ void JournaledJob::release_graph() {
   totals.clear_task_digests();
   totals.clear_log_digests();
   totals.clear_result_hashes();
+  totals.clear_equivalent_result_hashes();
   totals = pb::JobTotals(totals);  // Frees their capacity.
   environment.clear();
   environment.shrink_to_fit();
