@@ -15,7 +15,7 @@ def test_start_succeeds_while_a_worker_waits_for_a_long_lease(tmp_path):
         start_cluster(directory, *options)
         run_handoff("submit", write_job(tmp_path, f"touch {tmp_path}/started; sleep 600"), *access)
         wait_until((tmp_path / "started").exists)
-        wait_until((directory / "worker-0/identity").exists)
+        wait_until(lambda: "cluster_id=0\n" not in (directory / "worker-0/identity").read_text())
         run_handoff("cluster", "stop", *access)
         lock = directory / "worker-0/lock"
         shutil.copy(lock.rename(tmp_path / "earlier-lock"), lock)  # Another inode, as after a restore.

@@ -81,6 +81,23 @@ def test_failed_check_is_not_approved_by_a_run_of_the_check_alone(cluster, resul
     assert read_tree(results) == {"call/x": "3.1\n"}
 
 
+def test_only_warns_about_outdated_results_that_have_appeared_since_its_submit(cluster, results, gate):
+    job = cluster.write_job(
+        [make_split(is_result=False), make_copy("train"), make_copy("test", prefix=make_wait_command(gate))]
+    )
+    resume(cluster, job, results, "--only", "train")
+    with move_results_away(results, ["train"]):
+        client = cluster.spawn("run", "run", job, "--results", results, "--resume", "--only", "test")
+        wait_until(lambda: len(cluster.get_json("jobs")) == 2)
+    gate.touch()
+    assert client.wait(TIMEOUT_SECONDS) == 0
+    assert "warning: results of train are outdated, because" in cluster.read_log("run")
+    assert "run --resume without --only" in cluster.read_log("run")
+    resume(cluster, job, results)
+    assert read_tree(results) == {"train/x": "3.1\n", "test/x": "3.1\n"}
+    assert "warning" not in resume(cluster, job, results, "--only", "test")
+
+
 def test_check_of_rolled_back_bytes_is_not_recorded(start_cluster, results, gate):
     cluster = start_cluster(worker_count=1, cpus=4, scheduler_arguments=SHORT_LEASE)
     job = cluster.write_job(

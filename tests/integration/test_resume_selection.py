@@ -158,6 +158,21 @@ def test_only_does_not_mix_runs_of_a_random_ancestor(pipeline, options):
     assert len(set(read_tree(pipeline.results).values())) == 1
 
 
+@pytest.mark.parametrize(("rerun", "expects_warning"), [("consistent", True), ("equivalent", False)])
+def test_submit_with_only_warns_about_results_of_an_ancestor_that_runs_again(cluster, pipeline, rerun, expects_warning):
+    def submit_job(array, exit_code=0):
+        process = cluster.run("submit", *pipeline.arguments, "--resume", "--only", array)
+        cluster.run("collect", process.stdout.strip(), "--results", pipeline.results, exit_code=exit_code)
+        return process.stderr
+
+    pipeline.write_job(make_split_job("date +%s%N", rerun))
+    assert "warning" not in submit_job("train")
+    messages = submit_job("test", exit_code=int(rerun == "consistent"))
+    assert ("warning: results of train are outdated if" in messages) == expects_warning
+    (pipeline.results / "train/o").unlink()
+    assert "warning" not in submit_job("test")
+
+
 def test_detached_job_with_only_does_not_mix_runs_of_a_random_ancestor(cluster, pipeline):
     pipeline.write_job(make_split_job("date +%s%N", "consistent"))
     cluster.run("run", *pipeline.arguments, "--only=train")
