@@ -66,7 +66,8 @@ void Worker::dispatch_event(const Connected& event) {
     resource->set_name(name);
     resource->set_count(count);
   }
-  hello->set_disk_limit_bytes(get_usable_disk_bytes());
+  // The scheduler takes this as the size of the disk. The first heartbeat reports a temporary reduction.
+  hello->set_disk_limit_bytes(std::max(get_usable_disk_bytes(), peak_usable_disk_bytes_));
   hello->set_sent_at_us(hello_sent_at_us_);
   replicas_.list_inventory(hello);
   attempts_.list_attempts(hello);
@@ -106,7 +107,8 @@ void Worker::handle_welcome(const pb::Welcome& welcome, const pb::SchedulerFrame
   lease_deadline_us_ = hello_sent_at_us_ + lease_us_;
   session_deadline_us_ = lease_deadline_us_;
   heartbeat_interval_us_ = std::max(static_cast<TimeUs>(welcome.heartbeat_interval_us()), kMillisecond);
-  next_heartbeat_us_ = hello_sent_at_us_ + heartbeat_interval_us_;
+  const bool has_reduced_disk = get_usable_disk_bytes() < peak_usable_disk_bytes_;
+  next_heartbeat_us_ = hello_sent_at_us_ + (has_reduced_disk ? 0 : heartbeat_interval_us_);
   context_.effects.emplace_back(Log{"connected to the scheduler"});
 
   is_cleaning_ = true;
@@ -206,6 +208,7 @@ void Worker::send_frame() {
 void Worker::dispatch_event(const StatisticsUpdated& event) {
   statistics_ = event;
   file_system_capacity_bytes_ = std::min(event.file_system_free_bytes, UINT64_MAX / 2) + context_.disk.stored_bytes;
+  peak_usable_disk_bytes_ = std::max(peak_usable_disk_bytes_, get_usable_disk_bytes());
 }
 
 uint64_t Worker::get_usable_disk_bytes() const {

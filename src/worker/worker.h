@@ -109,6 +109,7 @@ class Worker {
   StatisticsUpdated statistics_;
   TimeUs disk_probe_start_us_ = kNever;  // Of the probe that has not returned.
   uint64_t file_system_capacity_bytes_ = UINT64_MAX;
+  uint64_t peak_usable_disk_bytes_ = 0;
   uint64_t orphan_count_ = 0;
 
   RunState run_state_ = RunState::kRunning;

@@ -78,7 +78,8 @@ struct JobHistory {
   std::set<ObjectIndex> absent_objects;
   std::set<ObjectIndex> thinned_objects;  // The scheduler has at some time chosen to keep fewer than two copies.
   bool awaits_larger_disks = false;
-  bool risks_never_outputs = false;                 // A disks_full event has said so.
+  bool risks_never_outputs = false;  // A disks_full event has said so.
+  bool may_mirror = false;
   bool has_dropped_copies = false;                  // It has had the event disks_full.
   std::set<ObjectIndex> unneeded_unsynced_objects;  // Nothing needed them when their task was saved.
   std::optional<TimeUs> hold_time;

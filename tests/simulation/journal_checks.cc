@@ -82,10 +82,11 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
     SIMULATION_EXPECT(get_attempt(id).journaled_puts.try_emplace(object, content).first->second == content,
                       "promise 2: {} has two different puts of object={}", id, object);
   } else if (record.has_event() && record.event().event().kind() == "disks_full") {
-    get_job(record.event().job()).has_dropped_copies = true;
+    get_job(record.event().job()).has_dropped_copies = get_job(record.event().job()).may_mirror = true;
     get_job(record.event().job()).risks_never_outputs |= record.event().event().message().ends_with("rerun=never");
     check_space_shortage(get_job(record.event().job()));
   } else if (record.has_event() && record.event().event().kind() == "mirroring") {
+    get_job(record.event().job()).may_mirror = true;
     check_space_shortage(get_job(record.event().job()));
   } else if (record.event().event().message().starts_with("the rerun needs the space")) {
     JobHistory& job = get_job(record.event().job());
@@ -103,9 +104,18 @@ void PromiseChecker::apply_record(const pb::JournalRecord& record) {
 }
 
 void PromiseChecker::check_kept_replicas(uint64_t worker_id) {
+  std::set<std::pair<JobId, TaskIndex>> visited_tasks;
   const auto is_irreplaceable = [&](const ObjectId& id) {
     const JobHistory& job = get_job(id.job);
-    return job.get_rerun_mode(job.graph.get_producer(id.object)) == RerunMode::kNever;
+    // Mirroring replaces an irreplaceable object by those that derive from it.
+    for (std::vector<ObjectIndex> stack = {id.object}; !stack.empty();) {
+      const TaskIndex producer = job.graph.get_producer(stack.back());
+      stack.pop_back();
+      if (job.get_rerun_mode(producer) == RerunMode::kNever) return true;
+      if (job.may_mirror && visited_tasks.insert({id.job, producer}).second)
+        std::ranges::copy(job.graph.get_inputs(producer), std::back_inserter(stack));
+    }
+    return false;
   };
   SIMULATION_EXPECT(replicas_.has_listed_replica(worker_id, is_irreplaceable),
                     "worker_id={} is told to keep its replicas, but each can be recomputed", worker_id);

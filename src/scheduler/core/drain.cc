@@ -26,7 +26,7 @@ DepartureEffect get_departure_effect(const State& state, Key key, const WorkerEn
   const ReplicaState replica_state = worker.get_replica_state(key);
   const uint32_t safe_count = count_safe_copies(state, job, object, worker.index);
   if (safe_count == 0 && replica_state != ReplicaState::kIncoming) return DepartureEffect::kMissingCopy;
-  if (job.can_recompute(object) || safe_count >= get_target_copy_count(state, job, object))
+  if (safe_count >= get_target_copy_count(state, job, object) || !is_irreplaceable(job, object))
     return DepartureEffect::kNone;
   if (replica_state == ReplicaState::kIncoming) {
     return worker.downloads.at(key).source == kNone ? DepartureEffect::kNone : DepartureEffect::kMissingCopy;
@@ -51,7 +51,7 @@ void queue_replicas(State& state, const WorkerEntry& worker) {
   for (const auto& [key, replica] : worker.replicas) {
     const Job& job = state.get_job(key);
     order.emplace_back(count_safe_copies(state, job, get_index(key), worker.index) > 0,
-                       job.can_recompute(get_index(key)), key);
+                       !is_irreplaceable(job, get_index(key)), key);
   }
   std::ranges::sort(order);
   std::ranges::copy(order | std::views::elements<2>, std::back_inserter(state.worklists.underreplicated_objects));

@@ -15,14 +15,15 @@ struct Victim {
 // Requires that can_drop_replica holds.
 EvictionCost get_optional_copy_cost(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
   if (!worker.has_present_replica(job.get_key(object)) || !is_retained(job, object)) return EvictionCost::kNone;
-  if (!job.can_recompute(object) && spans_two_machines(state, job, object) &&
+  const bool is_replaceable = !is_irreplaceable(job, object);
+  if (!is_replaceable && spans_two_machines(state, job, object) &&
       !spans_two_machines(state, job, object, worker.index))
     return EvictionCost::kSpareCopy;
   if (job.objects[object].reference_count > 0) return EvictionCost::kNone;
   const uint32_t safe_count = count_safe_copies(state, job, object, worker.index);
-  if (safe_count >= (job.can_recompute(object) ? 1 : 2)) return EvictionCost::kNone;
+  if (safe_count >= (is_replaceable ? 1 : 2)) return EvictionCost::kNone;
   if (safe_count == 1 || !is_kept_for_takeover(job, object)) return EvictionCost::kSpareCopy;
-  return job.can_recompute(object) ? EvictionCost::kKeptLastCopy : EvictionCost::kKeptIrreplaceableLastCopy;
+  return is_replaceable ? EvictionCost::kKeptLastCopy : EvictionCost::kKeptIrreplaceableLastCopy;
 }
 
 std::optional<EvictionCost> get_required_copy_cost(const State& state, const Job& job, ObjectIndex object,

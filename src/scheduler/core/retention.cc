@@ -103,6 +103,12 @@ bool is_retained_for_mirror(const State& state, const Job& job, ObjectIndex obje
   return false;
 }
 
+// Whether mirroring keeps an output that can no longer be recomputed for the rollback of an open rerun.
+bool is_mirrored_for_rollback(const Job& job, ObjectIndex object) {
+  return job.mirrors_outputs() && job.objects[object].present_count > 0 && may_be_rollback_input(job, object) &&
+         is_irreplaceable(job, object);
+}
+
 // Whether an unreferenced object must keep its durable copies for a rerun.
 bool is_required_for_rerun(const State& state, const Job& job, ObjectIndex object) {
   return job.mirrors_outputs() ? is_retained_for_mirror(state, job, object) : job.has_required_hold(object);
@@ -135,6 +141,10 @@ bool is_pinned_for_rollback(const Job& job, ObjectIndex object) {
          job.tasks[job.graph->get_producer(object)].rollback_count > max_rollback_count;
 }
 
+bool is_irreplaceable(const Job& job, ObjectIndex object) {
+  return !job.can_recompute(object) || (job.mirrors_outputs() && !can_restore_object(job, object));
+}
+
 bool may_be_rollback_input(const Job& job, ObjectIndex object) {
   return std::ranges::any_of(job.graph->get_consumers(object), [&](TaskIndex consumer) {
     return job.can_rerun(consumer) && job.get_row(consumer).state != TaskState::kFailed &&
@@ -161,7 +171,7 @@ bool is_retained(const Job& job, ObjectIndex object) {
   const Object& entry = job.objects[object];
   return !is_replaced_by_rerun(job, object) &&
          (entry.reference_count > 0 || (entry.hold_count > 0 && !job.can_recompute(object)) ||
-          is_kept_for_takeover(job, object));
+          is_kept_for_takeover(job, object) || is_mirrored_for_rollback(job, object));
 }
 
 bool is_replica_in_use(const State& state, const Job& job, ObjectIndex object, const WorkerEntry& worker) {
@@ -233,7 +243,9 @@ bool awaits_second_holder(const State& state, const Job& job, ObjectIndex object
 
 uint32_t get_target_copy_count(const State& state, const Job& job, ObjectIndex object) {
   if (needs_durable_copies(state, job, object)) return get_required_copy_count(job, object);
-  return !job.can_recompute(object) && is_kept_for_takeover(job, object) ? 2 : 1;
+  return (is_kept_for_takeover(job, object) && is_irreplaceable(job, object)) || is_mirrored_for_rollback(job, object)
+             ? 2
+             : 1;
 }
 
 bool spans_two_machines(const State& state, const Job& job, ObjectIndex object, WorkerIndex excluded) {

@@ -10,6 +10,9 @@ namespace handoff {
 // Whether `object` stays even without a reference. Recomputing an output of a nondeterministic task can restart the
 // rollback that needs it, without end.
 bool is_pinned_for_rollback(const Job& job, ObjectIndex object);
+// Whether no rerun could restore `object`: its producer cannot rerun, or mirroring has released an ancestor of that
+// kind.
+bool is_irreplaceable(const Job& job, ObjectIndex object);
 // Whether an open rerun may lead to a rerun that reads `object`. Its rollback reaches the tasks that commit until then
 // too, and recomputes their deleted inputs, so any task of its component may be reopened.
 bool may_be_rollback_input(const Job& job, ObjectIndex object);

@@ -120,6 +120,22 @@ bool fail_unfit_tasks(State& state, Job& job) {
   return has_failed;
 }
 
+// Gives up each upload that would exceed an empty disk, so that only its consumers fail. Returns whether there was one.
+bool fail_unfit_uploads(State& state, Job& job) {
+  const uint64_t largest_bytes = sum_disks(state).largest_bytes;
+  const size_t count = job.uploads.unplaced.size();
+  absl::erase_if(job.uploads.unplaced, [&](const auto& entry) {
+    const ObjectIndex object = entry.second;
+    if (job.get_size(object) <= largest_bytes || !job.objects[object].holders.empty()) return false;
+    job.uploads.unavailable[object] =
+        fmt::format("cannot upload {}: it has {}, and the largest disk limit is {}. Raise --disk-limit",
+                    job.graph->get_object_name(object), format_size(job.get_size(object)), format_size(largest_bytes));
+    state.worklists.lost_objects.push_back(job.get_key(object));
+    return true;
+  });
+  return job.uploads.unplaced.size() < count;
+}
+
 // Deletes the stored outputs of the job's first open task, if that is a rerun which fits without them.
 bool delete_rewritten_outputs(State& state, Job& job) {
   const TaskIndex task = get_front_task(job);
@@ -293,7 +309,8 @@ bool has_other_unfinished_holder(const State& state, const std::vector<Job*>& wa
 
 bool fits_any_worker(const State& state, const Job& job, TaskIndex task) {
   return std::ranges::any_of(state.live_workers, [&](WorkerIndex index) {
-    return state.is_usable(state.get_worker(index)) && state.get_worker(index).can_fit(job.get_demand(task));
+    const WorkerEntry& worker = state.get_worker(index);
+    return (state.is_usable(worker) || state.can_pause_drain(worker)) && worker.can_fit(job.get_demand(task));
   });
 }
 
@@ -402,7 +419,9 @@ bool mirror_waiting_jobs(State& state) {
 bool resolve_shortage(State& state, bool may_fail) {
   const std::vector<Job*> jobs = list_jobs_that_wait_for_space(state);
   if (jobs.empty()) return false;
-  if ((may_fail && apply_step(state, jobs, fail_unfit_tasks)) || mirror_waiting_jobs(state)) return true;
+  if ((may_fail && (apply_step(state, jobs, fail_unfit_tasks) || apply_step(state, jobs, fail_unfit_uploads))) ||
+      mirror_waiting_jobs(state))
+    return true;
   const bool awaits_collector = has_large_results(state);
   if (!awaits_collector && (apply_step(state, jobs, release_early_copies) ||
                             apply_step(state, state.list_live_jobs(), release_early_copies) ||

@@ -7,7 +7,7 @@
 namespace handoff {
 
 inline TaskIndex get_front_task(const Job& job) { return job.plan->task_order[job.booking.front_rank]; }
-// Whether a usable worker has the CPUs, memory and resources for `task`.
+// Whether a usable worker, or one whose drain can pause, has the CPUs, memory and resources for `task`.
 bool fits_any_worker(const State& state, const Job& job, TaskIndex task);
 // Returns the bytes of the task's inputs of which `worker` has no replica.
 uint64_t count_absent_bytes(const Job& job, TaskIndex task, const WorkerEntry& worker);

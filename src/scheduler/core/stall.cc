@@ -40,6 +40,8 @@ bool awaits_copy_retry(State& state) {
   });
 }
 
+bool holds_space_during_delay(const Job* job) { return job->delayed_task_count > 0 && job->booking.held_bytes > 0; }
+
 // What a stall may do, given the events that may still end it.
 struct StallRules {
   bool may_overcommit = false;       // A task may start with less than its estimate.
@@ -53,7 +55,7 @@ struct StallRules {
 StallRules get_stall_rules(const State& state) {
   StallRules rules = {.may_overcommit = true, .may_force = true, .timeout_us = state.options.lease_us / 2};
   // A delayed task may free space, and an absent worker may return with its disk.
-  bool is_stable = state.delayed_tasks.empty();
+  bool is_stable = std::ranges::none_of(state.live_jobs | std::views::values, holds_space_during_delay);
   // Absences may overlap without end. So a stall waits for one absence timeout in all before jobs give up copies, and
   // for two before one fails.
   const TimeUs timeout_us = get_absence_timeout(state.options);
@@ -137,8 +139,7 @@ void list_candidates(State& state, const StallRules& rules) {
   const auto started_count = std::ranges::count_if(jobs, [](const Job* job) { return job->booking.held_bytes > 0; });
   bool ignores_admission = rules.may_force;
   // A job that waits for a retry delay keeps the space that admission has booked for it.
-  ignores_admission &= std::ranges::none_of(
-      jobs, [](const Job* job) { return job->delayed_task_count > 0 && job->booking.held_bytes > 0; });
+  ignores_admission &= std::ranges::none_of(jobs, holds_space_during_delay);
   std::erase_if(jobs, [](const Job* job) { return job->ready_task_count == 0; });
   // A forced task could take the space that such a job is about to gain by giving up its redundancy.
   state.stall.is_forcing =

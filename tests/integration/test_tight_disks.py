@@ -1,0 +1,87 @@
+"""Mirror copies are protected like the outputs that they replace, and a lack of space stops only what it must."""
+
+
+from harness import TIMEOUT_SECONDS, wait_until
+
+MIB = 1 << 20
+SHORT_LEASE = ("--lease", "3s")
+SMALL_DISK = ("--disk-limit", "40MiB")
+
+
+def make_task(name, size_mib, *inputs, **keys):
+    command = f"head -c {size_mib}M /dev/urandom > out/x"
+    hint = f"{size_mib + 1}MiB"
+    return {"name": name, "inputs": list(inputs), "outputs": ["x"], "disk": hint, "command": command, **keys}
+
+
+# `expand` fits only once mirroring has released the output of `acquire`.
+MIRRORING_TASKS = [
+    make_task("acquire", 20, rerun="never"),
+    make_task("reduce", 1, "acquire/x"),
+    make_task("expand", 25, "reduce/x"),
+]
+
+
+def start_mirrored_job(start_cluster):
+    """Returns the cluster and the job, whose last task waits for a worker with 2 CPUs and needs `reduce/x`."""
+    cluster = start_cluster(2, cpus=1, scheduler_arguments=SHORT_LEASE, worker_arguments=SMALL_DISK)
+    last_tasks = [make_task("summarize", 0, "expand/x"), make_task("report", 0, "summarize/x", "reduce/x", cpus=2)]
+    job_id = cluster.submit(MIRRORING_TASKS + last_tasks)
+    cluster.wait_for_task(job_id, "summarize", "finished")
+    for worker in cluster.workers.values():
+        wait_until(lambda worker=worker: worker.list_replicas(MIB) and not worker.list_replicas(20 * MIB))
+    return cluster, job_id
+
+
+def test_signaled_worker_keeps_its_mirror_copy(start_cluster):
+    cluster, job_id = start_mirrored_job(start_cluster)
+    first, second = cluster.workers.values()
+    first.process.terminate()
+    assert first.process.wait(TIMEOUT_SECONDS) == 0
+    assert first.list_replicas(MIB)
+    second.kill()
+    cluster.start_worker(*SMALL_DISK, name=first.name, cpus=2)
+    cluster.run("wait", job_id)
+
+
+def test_drain_verifies_the_remaining_mirror_copy(start_cluster):
+    cluster, job_id = start_mirrored_job(start_cluster)
+    first, second = cluster.workers.values()
+    (path,) = second.list_replicas(MIB)
+    path.chmod(0o600)
+    with path.open("r+b") as replica:
+        replica.write(b"damaged")
+    cluster.run("worker", "drain", first.name, "--wait")
+    cluster.start_worker(*SMALL_DISK, cpus=2)
+    cluster.run("wait", job_id)
+
+
+def test_retry_delay_of_a_job_without_files_blocks_no_other_job(start_cluster):
+    cluster = start_cluster(2, cpus=1, scheduler_arguments=SHORT_LEASE, worker_arguments=SMALL_DISK)
+    delayed_id = cluster.submit([{"name": "download", "retry_delay": "1h", "command": "false"}])
+    wait_until(lambda: "attempt_failed" in {event["kind"] for event in cluster.get_json("events", delayed_id)})
+    cluster.run("wait", cluster.submit(MIRRORING_TASKS))
+    cluster.run("cancel", delayed_id)
+
+
+def test_draining_worker_runs_the_task_that_only_it_can_run(start_cluster):
+    cluster = start_cluster(0, scheduler_arguments=SHORT_LEASE)
+    worker = cluster.start_worker(*SMALL_DISK, cpus=2)
+    tasks = [make_task("align", 8), make_task("gate", 0, resources={"small": 1})]
+    job_id = cluster.submit([*tasks, make_task("call", 0, "align/x", "gate/x", cpus=2)])
+    cluster.wait_for_task(job_id, "align", "finished")
+    cluster.run("worker", "drain", worker.name)
+    cluster.start_worker("--disk-limit", "4MiB", "--resource", "small=1", cpus=1)
+    cluster.run("wait", job_id)
+    assert worker.process.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_input_file_that_exceeds_every_disk_fails_only_its_consumer(start_cluster, tmp_path):
+    cluster = start_cluster(3, cpus=1, scheduler_arguments=SHORT_LEASE, worker_arguments=("--disk-limit", "8MiB"))
+    (tmp_path / "large").write_bytes(bytes(9 * MIB))
+    (tmp_path / "small").write_bytes(b"y")
+    header = {"files": {name: str(tmp_path / name) for name in ("large", "small")}}
+    tasks = [make_task("oversized", 0, "files/large"), make_task("independent", 0, "files/small", results=["x"])]
+    process = cluster.run("run", cluster.write_job([header, *tasks]), "--results", tmp_path / "out", exit_code=1)
+    assert "cannot upload files/large: it has 9.0 MiB" in process.stdout + process.stderr
+    assert (tmp_path / "out" / "independent" / "x").exists()
