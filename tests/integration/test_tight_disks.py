@@ -1,7 +1,7 @@
 """Mirror copies are protected like the outputs that they replace, and a lack of space stops only what it must."""
 
-
-from harness import TIMEOUT_SECONDS, wait_until
+import pytest
+from harness import TIMEOUT_SECONDS, make_wait_command, wait_until
 
 MIB = 1 << 20
 SHORT_LEASE = ("--lease", "3s")
@@ -85,3 +85,20 @@ def test_input_file_that_exceeds_every_disk_fails_only_its_consumer(start_cluste
     process = cluster.run("run", cluster.write_job([header, *tasks]), "--results", tmp_path / "out", exit_code=1)
     assert "cannot upload files/large: it has 9.0 MiB" in process.stdout + process.stderr
     assert (tmp_path / "out" / "independent" / "x").exists()
+
+
+@pytest.mark.parametrize("is_directory", [True, False])
+def test_tasks_that_run_ahead_leave_space_for_the_copy_of_a_later_output(start_cluster, is_directory):
+    """In its serial order, the job needs 22 MiB."""
+    cluster = start_cluster(1, scheduler_arguments=SHORT_LEASE, worker_arguments=SMALL_DISK)
+    gate = cluster.directory / "gate"
+    write = "mkdir out/x; head -c 10M /dev/zero > out/x/data" if is_directory else "head -c 10M /dev/zero > out/x"
+    tasks = [make_task("index", 20 if is_directory else 10, command=f"{make_wait_command(gate)}; {write}")]
+    tasks += [make_task("align", 0, "index/x", copy_inputs=not is_directory)]
+    for sample in range(8):
+        tasks += [make_task(f"trim{sample}", 4), make_task(f"count{sample}", 0, f"trim{sample}/x", "align/x")]
+    job_id = cluster.submit(tasks)
+    wait_until(lambda: cluster.get_status(job_id)["task_counts"]["finished"] >= 3)
+    wait_until(lambda: cluster.get_status(job_id)["task_counts"]["running"] == 1)
+    gate.touch()
+    cluster.run("wait", job_id)

@@ -1,5 +1,7 @@
 #include "scheduler/core/booking.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cmath>
 #include <numeric>
 
@@ -27,6 +29,27 @@ int64_t get_booked_size(const Job& job, TaskIndex task, ObjectIndex output) {
 
 int64_t get_booked_sandbox_bytes(const Job& job, TaskIndex task, const ObjectRow& input) {
   return static_cast<int64_t>(get_sandbox_bytes(input, job.graph->get_settings(task).copy_inputs));
+}
+
+void add_sandbox_bytes(State& state, Job& job, TaskIndex task, int64_t bytes) {
+  if (bytes == 0) return;
+  book_task(state, job, task, -1);
+  job.tasks[task].sandbox_input_bytes += bytes;
+  book_task(state, job, task, 1);
+}
+
+// Calls `handle_copy` with each consumer that copies outputs of `task`, and the most bytes that the hint allows those.
+// An unpacked directory needs no such booking: its hint covers twice its size, and stays until the last consumer.
+template <typename Handler>
+void visit_hinted_copies(const Job& job, TaskIndex task, Handler handle_copy) {
+  const auto bytes = static_cast<int64_t>(std::min(job.graph->get_settings(task).disk_hint_bytes, kMaxBookedBytes));
+  absl::flat_hash_set<TaskIndex> consumers;
+  for (const ObjectIndex output : job.get_outputs(task)) {
+    for (const TaskIndex consumer : job.graph->get_consumers(output)) {
+      if (job.graph->get_settings(consumer).copy_inputs && consumers.insert(consumer).second)
+        handle_copy(consumer, bytes);
+    }
+  }
 }
 
 void add_allocation(Job& job, TaskIndex task, int64_t bytes) {
@@ -307,6 +330,13 @@ void derive_booking(Job& job) {
     for (const ObjectIndex output : job.get_outputs(task)) sizes.push_back(job.get_size(output));
     add_sample(job, task, sizes, 0);
   }
+  for (TaskIndex task = 0; task < job.tasks.size(); ++task) {
+    job.tasks[task].has_booked_hint =
+        job.graph->get_settings(task).disk_hint_bytes > 0 && job.get_row(task).committed_attempt == 0;
+    if (!job.tasks[task].has_booked_hint) continue;
+    visit_hinted_copies(job, task,
+                        [&](TaskIndex consumer, int64_t bytes) { job.tasks[consumer].sandbox_input_bytes += bytes; });
+  }
   derive_release_ranks(job);
   update_booked_sizes(job);
   build_profile(job);
@@ -339,15 +369,15 @@ void book_object(State& state, Job& job, ObjectIndex object) {
 }
 
 void book_sandbox_inputs(State& state, Job& job, TaskIndex task, std::span<const ObjectRow> outputs) {
+  if (std::exchange(job.tasks[task].has_booked_hint, false))
+    visit_hinted_copies(job, task,
+                        [&](TaskIndex consumer, int64_t bytes) { add_sandbox_bytes(state, job, consumer, -bytes); });
   for (const ObjectIndex output : job.get_outputs(task)) {
     const ObjectRow& row = outputs[output - job.graph->get_first_output(task)];
     for (const TaskIndex consumer : job.graph->get_consumers(output)) {
       const int64_t added_bytes = get_booked_sandbox_bytes(job, consumer, row) -
                                   get_booked_sandbox_bytes(job, consumer, job.get_object_row(output));
-      if (added_bytes == 0) continue;
-      book_task(state, job, consumer, -1);
-      job.tasks[consumer].sandbox_input_bytes += added_bytes;
-      book_task(state, job, consumer, 1);
+      add_sandbox_bytes(state, job, consumer, added_bytes);
     }
   }
 }

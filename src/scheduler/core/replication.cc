@@ -45,7 +45,7 @@ void delete_abandoned_downloads(State& state, Job& job, ObjectIndex result) {
 // Returns a worker that drains for a restart and can take the second copy of an irreplaceable object, if no other
 // worker could. It keeps that copy when it exits.
 WorkerEntry* find_restarting_target(const State& state, const Job& job, ObjectIndex object) {
-  if (job.can_recompute(object) || !has_required_copies(state, job, object)) return nullptr;
+  if (!is_irreplaceable(job, object) || !has_required_copies(state, job, object)) return nullptr;
   WorkerEntry* target = nullptr;
   for (const WorkerIndex index : state.live_workers) {
     WorkerEntry& worker = state.get_worker(index);
@@ -78,8 +78,8 @@ bool copy_to_target(State& state, Job& job, ObjectIndex object, WorkerEntry& tar
 // Gives an irreplaceable object whose two copies share a machine a third on another. Admission has not booked it,
 // so it leaves half of that disk free.
 void copy_to_second_machine(State& state, Job& job, ObjectIndex object) {
-  if (job.can_recompute(object) || count_safe_copies(state, job, object) < 2 ||
-      spans_two_machines(state, job, object) || has_one_machine(state))
+  if (!job.needs_two_copies(object) || count_safe_copies(state, job, object) < 2 ||
+      spans_two_machines(state, job, object) || has_one_machine(state) || !is_irreplaceable(job, object))
     return;
   const Key key = job.get_key(object);
   state.worklists.copy_retries.insert(key);

@@ -29,6 +29,18 @@ TEST_F(SessionTest, RunningTaskContinuesDuringCleanupWithinThePreviousLease) {
   EXPECT_EQ(last_lease_, (SetLease{deadline_us + kSecond, deadline_us + kSecond}));
 }
 
+TEST_F(SessionTest, ReconnectOnAFullFileSystemReportsTheSizeOfTheDiskAndThenItsReduction) {
+  start_session();
+  post_event(StatisticsUpdated{.file_system_free_bytes = 5000});
+  post_event(StatisticsUpdated{.file_system_free_bytes = 300});
+  post_event(Disconnected{});
+  advance_time(kSecond);
+  post_event(Connected{});
+  EXPECT_EQ(last_frame_.messages(0).hello().disk_limit_bytes(), 1000);
+  EXPECT_EQ(send_welcome(), (Lines{"SetLease", "heartbeat", "ready"}));
+  EXPECT_EQ(last_frame_.messages(0).heartbeat().disk_limit_bytes(), 300);
+}
+
 TEST_F(SessionTest, SavesClusterIdBeforeFirstLease) {
   directory_.identity.cluster_id = 0;
   start_worker();
