@@ -262,13 +262,6 @@ bool spans_two_machines(const State& state, const Job& job, ObjectIndex object, 
   return false;
 }
 
-bool has_responsive_holder(const State& state, const Job& job, ObjectIndex object) {
-  return std::ranges::any_of(job.objects[object].holders, [&](WorkerIndex index) {
-    const WorkerEntry& holder = state.get_worker(index);
-    return state.is_responsive(holder) && holder.has_present_replica(job.get_key(object));
-  });
-}
-
 void collect_garbage(State& state, Job& job, ObjectIndex object) {
   constexpr size_t kHeldCopyCount = 2;
   const Object& entry = job.objects[object];

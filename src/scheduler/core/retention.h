@@ -48,8 +48,6 @@ uint32_t count_durable_copies(const State& state, const Job& job, ObjectIndex ob
 uint32_t count_safe_copies(const State& state, const Job& job, ObjectIndex object, WorkerIndex excluded = kNone);
 // Whether the safe copies other than that on `excluded` lie on at least two machines.
 bool spans_two_machines(const State& state, const Job& job, ObjectIndex object, WorkerIndex excluded = kNone);
-// Whether a responsive worker has a complete replica of `object`.
-bool has_responsive_holder(const State& state, const Job& job, ObjectIndex object);
 
 // Deletes the replicas of `object` if nothing needs it, and all but two if only reruns may.
 void collect_garbage(State& state, Job& job, ObjectIndex object);
