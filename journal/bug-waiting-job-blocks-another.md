@@ -6,7 +6,10 @@
 - **Cause:** Only jobs that waited for space gave up copies. An oversized task failed only with 99% of a disk.
 - **Fix:** For a job that fits, the other job mirrors, and then yields the second copies whose originals the user has. An
   oversized task waits for the share of the absence timeout that it lacks of the disk, since that is its chance of fitting.
-- **Tests:** `BlockedJobTest`.
+- **First attempt:** It let any job that was not waiting for space yield, and any copy that stored objects could restore. Those
+  may have one copy too, so seed 930001154 lost a mirrored output. Now the job must wait for a worker or a client, and with a
+  `rerun = "never"` task it yields only input files.
+- **Tests:** `BlockedJobTest`, `JobYieldsNoMirrorCopyOfANeverOutput`.
 - **Cost:** The waiting job has one copy of some input files until there is room. A task without a hint that needs over half of
   a disk can fail although it would fit once the other job has ended.
 - **What cannot be fixed:** If the other job's needed last copies leave too little space, one of two promises must give way:

@@ -202,13 +202,13 @@ bool can_drop_replica(const State& state, const Job& job, ObjectIndex object, co
 
 bool can_release_copy(const State& state, const Job& job, ObjectIndex object) {
   if (!job.is_short_of_space) return false;
-  return job.risks_never_outputs || state.admission.copy_count == 1 || has_original(job, object);
+  if (job.risks_never_outputs || !job.booking.has_never_task || state.admission.copy_count == 1) return true;
+  // An output that derives from a deleted one may be irreplaceable too.
+  return job.can_recompute(object) ? can_restore_object(job, object) : !job.is_never_output(object);
 }
 
 bool has_original(const Job& job, ObjectIndex object) {
-  if (!job.booking.has_never_task) return true;
-  // An output that derives from a deleted one may be irreplaceable too.
-  return job.can_recompute(object) ? can_restore_object(job, object) : !job.is_never_output(object);
+  return !job.booking.has_never_task || job.is_upload(job.graph->get_producer(object));
 }
 
 bool needs_durable_copies(const State& state, const Job& job, ObjectIndex object) {

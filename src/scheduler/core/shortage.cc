@@ -262,9 +262,18 @@ bool fits_one_disk(const State& state, const Job& job) {
   return std::cmp_less_equal(peak_bytes, sum_disks(state).largest_bytes);
 }
 
+// Whether the job can go on only with a larger worker or a client.
+bool awaits_worker_or_client(const State& state, const Job& job) {
+  if (job.counts.open_task_count == 0 || job.is_stopped) return !job.collectable_results.empty();
+  const TaskIndex task = get_front_task(job);
+  if (job.is_skipped(task)) return state.now - job.uploads.last_request_at > state.options.lease_us;
+  return job.tasks[task].is_ready && !fits_any_worker(state, job, task);
+}
+
 // Has a job that waits for a worker or a client free what it can without the loss of any work.
 bool yield_space(State& state, Job& job) {
-  if (state.admission.copy_count == 1 || !job.booking.has_irreplaceable_output || job.is_held()) return false;
+  if (state.admission.copy_count == 1 || !job.booking.has_irreplaceable_output || !awaits_worker_or_client(state, job))
+    return false;
   uint64_t single_copy_bytes = 0;
   bool has_spare_copy = false;
   for (ObjectIndex object = 0; object < job.objects.size(); ++object) {
@@ -276,8 +285,8 @@ bool yield_space(State& state, Job& job) {
   if (single_copy_bytes < count_bytes_held_for_reruns(job) && start_mirroring(state, job)) return true;
   if (!has_spare_copy || std::exchange(job.space_wait.yields_second_copies, true)) return false;
   add_job_event(state, job, "disks_full", kNone,
-                "the disks are full, so while this job waits, the second copies of its input files and of outputs that "
-                "can be recomputed yield to another job. They are restored when there is room");
+                "the disks are full, so while this job waits, the second copies of its input files and of what derives "
+                "only from them yield to another job. They are restored when there is room");
   return true;
 }
 

@@ -41,5 +41,9 @@ TEST(PinnedScenarioTest, TakeoverOnMinimalDisksKeepsIrreplaceableInputs) {
   for (const uint64_t seed : {800002585, 800005296}) expect_no_violation(seed, Focus::kRedundancy, true);
 }
 
+TEST(PinnedScenarioTest, JobYieldsNoMirrorCopyOfANeverOutput) {
+  expect_no_violation(930001154, Focus::kRedundancy, true);
+}
+
 }  // namespace
 }  // namespace handoff::simulation
