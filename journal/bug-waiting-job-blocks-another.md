@@ -8,7 +8,8 @@
   oversized task waits for the share of the absence timeout that it lacks of the disk, since that is its chance of fitting.
 - **First attempt:** It let any job that was not waiting for space yield, and any copy that stored objects could restore. Those
   may have one copy too, so seed 930001154 lost a mirrored output. Now the job must wait for a worker or a client, and with a
-  `rerun = "never"` task it yields only input files.
+  `rerun = "never"` task it yields only input files. Seed 317 then showed a needless yield to a job that only admission refused, so
+  a search must have failed first.
 - **Tests:** `BlockedJobTest`, `JobYieldsNoMirrorCopyOfANeverOutput`.
 - **Cost:** The waiting job has one copy of some input files until there is room. A task without a hint that needs over half of
   a disk can fail although it would fit once the other job has ended.
