@@ -8,7 +8,9 @@
 it. The same holds for the count of workers that a signal has stopped. With `--max-worker-losses 1` no loss comes before the last, so
 every task on the worker still fails.
 
-**Cost.** Such a task waits for an empty worker, and leaves its other CPUs idle. Isolating tasks after two losses was rejected: at 2%
+**Cost.** One worker starts nothing until it is empty, and its other CPUs then idle. At first every worker did so, which a tester
+(a model) found. Isolating tasks after two losses was rejected: at 2%
 of workers lost per hour, about 80 of 200,000 one-hour tasks meet two losses by chance.
 
-**Test.** `WorkerKillerTest.FailsAlone`, with and without restarts of the scheduler. The count of signals has no test of its own.
+**Test.** `WorkerKillerTest.FailsAlone`, with and without restarts of the scheduler, and
+`AssignmentTest.TaskThatMustRunAloneReservesOneWorker`. The count of signals has no test of its own.

@@ -19,4 +19,5 @@ only the machine that ran it, which may be gone at the resume.
 choice.
 
 **What failed.** The first version compared 10,000 entries, and left out mounts and every results directory. It kept a stale result
-after a change in any of those, which a tester (a model) showed with a directory that an earlier job had delivered to.
+after a change in any of those, which a tester (a model) showed with a directory that an earlier job had delivered to. The next version
+counted the job's own results below a symbolic link. Those of a dropped array still count, because another job may have made them.

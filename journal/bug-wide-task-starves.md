@@ -6,10 +6,14 @@ at a time. A task with `gpu = 4` and a higher priority was overtaken by hundreds
 **Cause.** Once the worker was empty, both jobs had no CPUs, and the lower id won the tie. And a task that lacked units was skipped, so
 later ones took each unit that became free.
 
-**Fix.** A job for which a worker has kept slots or units free wins ties until its next attempt. A task that waits for units keeps them
-from later candidates, as the worker's own queue does. Breaking every tie by the time of the last start was rejected, because many
+**Fix.** A job for which a worker has kept slots or units free goes first with tasks of that kind, until one is assigned. A task that
+waits for units keeps them from later candidates, unless one attempt of its job will free them all. Breaking every tie by the time of the last start was rejected, because many
 small jobs would then all begin before any ends.
+
+**What failed.** A tester (a model) broke the first version twice. It only won ties, so the task still starved while its job ran
+anything else. And tasks with 3 of 4 GPUs kept the fourth idle.
 
 **Cost.** Units idle while they are collected, on every worker that could run the task.
 
-**Test.** `FairnessTest.WideTaskDoesNotStarveBehindOlderJobOnOnlyWorker` and `FairnessTest.TaskWithSeveralGpusDoesNotStarve`.
+**Test.** `FairnessTest.WideTaskDoesNotStarveBehindOlderJobOnOnlyWorker`, `TaskWithSeveralGpusDoesNotStarve`,
+`WideTaskDoesNotStarveWhileItsJobRunsAnotherTask` and `SpareGpuRunsTaskOfLowerPriority`.

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <deque>
 #include <filesystem>
+#include <mutex>
 #include <set>
 
 #include "base/checksum.h"
@@ -32,17 +33,29 @@ int64_t hash_state(std::string_view text) { return static_cast<int64_t>(hash_byt
 
 using PathSet = absl::flat_hash_set<std::string>;
 
-// Returns the absolute paths of the job's results.
+using Locations = absl::flat_hash_map<std::string, fs::path>;
+
+// Like weakly_canonical, with one call to the file system per directory. `locations` has an ancestor of `directory`.
+fs::path resolve_directory(const fs::path& directory, Locations* locations) {
+  if (const auto entry = locations->find(directory.native()); entry != locations->end()) return entry->second;
+  fs::path location = resolve_directory(directory.parent_path(), locations) / directory.filename();
+  if (std::error_code error; fs::is_symlink(location, error)) location = fs::canonical(location, error);
+  return (*locations)[directory.native()] = location;
+}
+
+// Returns the absolute paths of the job's results, without symbolic links in their directories.
 PathSet locate_results(const std::string& results_directory, const GraphData& data) {
   std::error_code error;
   const fs::path directory = fs::canonical(results_directory, error);
   PathSet paths;
+  Locations locations = {{directory.native(), directory}};
   for (TaskIndex task = 0; task < data.tasks.size() && !error; ++task) {
     for (const OutputRecord& output : data.get_outputs(task)) {
       if (output.is_result == 0) continue;
       std::string path = directory / "";
       data.append_object_path(task, kAllAxes, output, &path);
-      paths.insert(std::move(path));
+      const fs::path parent = fs::path(path).parent_path();
+      paths.insert(resolve_directory(parent, &locations) / fs::path(path).filename());
     }
   }
   return paths;
@@ -87,10 +100,11 @@ void read_directory_state(const fs::path& directory, const PathSet& result_paths
   if (!listing.empty()) file->modified_at_ns = hash_state(listing);
 }
 
-void read_file_state(const std::string& path, const PathSet& result_paths, ExternalFileRecord* file) {
+void read_file_state(const std::string& path, absl::FunctionRef<const PathSet&()> get_result_paths,
+                     ExternalFileRecord* file) {
   struct stat status;
   if (stat(path.c_str(), &status) != 0) return;
-  if (S_ISDIR(status.st_mode)) read_directory_state(path, result_paths, file);
+  if (S_ISDIR(status.st_mode)) read_directory_state(path, get_result_paths(), file);
   if (!S_ISREG(status.st_mode)) return;
   file->size_bytes = status.st_size;
   file->modified_at_ns = get_modification_time(status);
@@ -120,13 +134,18 @@ std::vector<ExternalFileRecord> read_path_states(const std::string& results_dire
     });
   }
   if (known_paths.empty()) return files;
-  const PathSet result_paths = locate_results(results_directory, *data);
+  std::once_flag has_result_paths;
+  PathSet result_paths;
+  const auto get_result_paths = [&]() -> const PathSet& {
+    std::call_once(has_result_paths, [&] { result_paths = locate_results(results_directory, *data); });
+    return result_paths;
+  };
   const size_t value_count = files.size();
   files.resize(value_count + environment_paths.size());
   run_in_parallel(files.size(), kStatThreadCount, [&](size_t index) {
     read_file_state(
         index < value_count ? std::string(data->get_string(files[index].path)) : environment_paths[index - value_count],
-        result_paths, &files[index]);
+        get_result_paths, &files[index]);
   });
   for (size_t index = value_count; index < files.size(); ++index) {
     if (files[index].modified_at_ns != 0)
@@ -172,8 +191,14 @@ void add_external_inputs(const std::string& results_directory, GraphData* data) 
 }
 
 void append_source_path(const std::string& path, GraphData* data) {
-  if (std::error_code error; fs::exists(path, error))
-    data->source_paths.append(fs::absolute(path, error).native()).push_back('\0');
+  std::error_code error;
+  if (!fs::exists(path, error)) return;
+  // The directories through which `path` leads may be gone later. A link itself is a source too.
+  const fs::path location =
+      fs::is_symlink(path, error)
+          ? fs::canonical(fs::absolute(path, error).parent_path(), error) / fs::path(path).filename()
+          : fs::canonical(path, error);
+  data->source_paths.append(location.native()).push_back('\0');
 }
 
 void add_content_digests(const std::map<ObjectIndex, std::string>& upload_paths, GraphData* data) {

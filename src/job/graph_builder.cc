@@ -335,7 +335,6 @@ void GraphBuilder::add_uploads(std::span<const File* const> files, JobGraph* gra
     graph->data_.uploads.push_back(
         {content->size_bytes, content->checksum, file->object, content->is_directory, content->modified_at_ns});
     job->upload_paths.emplace(file->object, file->path);
-    append_source_path(file->path, &graph->data_);
   }
 }
 
@@ -348,6 +347,7 @@ CompiledJob GraphBuilder::finish_graph(const std::function<std::string(TaskIndex
   data_.input_offsets.resize(data_.tasks.size() + 1, data_.input_objects.size());
   if (!data_.is_input_optional.empty()) data_.is_input_optional.resize(data_.input_objects.size());
   if (!is_plain_array_) add_source_path(job_path_);
+  for (const File& file : files_) add_source_path(file.path);
   if (options_.hash_files) add_external_inputs(options_.results_directory, &data_);
   const std::shared_ptr<JobGraph> graph(new JobGraph(std::move(data_)));
   if (const std::vector<TaskIndex> cycle = graph->sort_topologically(); !cycle.empty()) {

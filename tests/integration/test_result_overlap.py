@@ -96,6 +96,19 @@ def test_file_that_the_job_reads_is_never_overwritten(cluster, results, source, 
     assert path.read_text() == text
 
 
+@pytest.mark.parametrize("inputs", ['["files/input"]', "[]"])
+def test_collect_keeps_a_source_after_the_submit_directory_is_gone(cluster, results, inputs):
+    for name in ("t", "scratch"):
+        (results / name).mkdir(parents=True)
+    (results / "t/x").write_text("source")
+    (results / "job.toml").write_text('files.input = "t/x"' + RESULT_TASK % f"inputs = {inputs}")
+    cluster.run("submit", "../job.toml", cwd=results / "scratch")
+    (results / "scratch").rmdir()
+    assert "which the job reads" in cluster.run("collect", 1, "--results", results, "--overwrite", exit_code=2).stderr
+    cluster.run("cancel", 1)
+    assert (results / "t/x").read_text() == "source"
+
+
 def make_gated_job(gate):
     return [
         {"files": {"input": "input"}},

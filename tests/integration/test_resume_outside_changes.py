@@ -310,3 +310,14 @@ def test_change_anywhere_in_a_directory_is_noticed(project, kind):
     assert project.read_call() == "newer"
     project.resume_locally("--ignore-env=DATA")
     assert " 0 remain" in project.resume_locally().stderr
+
+
+def test_own_results_below_a_link_do_not_change_the_directory(project, tmp_path):
+    (project.directory / "z/z").mkdir(parents=True)
+    (project.directory / "z/z/reads").write_text("old")
+    (tmp_path / "other-disk").mkdir()
+    project.results.mkdir()
+    (project.results / "call").symlink_to(tmp_path / "other-disk")
+    write_directory_reader(project, project.directory)
+    project.resume_locally()
+    assert " 0 remain" in project.resume_locally().stderr

@@ -215,7 +215,7 @@ struct Job {
   Demand get_demand(TaskIndex task) const {
     const TaskSettings& settings = graph->get_settings(task);
     return {settings.cpus, settings.get_memory_bytes(get_row(task).next_memory_step), settings.resources,
-            tasks[task].is_exclusive};
+            is_live() && tasks[task].is_exclusive};
   }
   bool is_deferred_rerun(TaskIndex task) const {
     return defers_reruns && get_row(task).has_committed() && !get_row(task).is_stale;

@@ -21,23 +21,36 @@ using Candidates = absl::InlinedVector<Candidate, 8>;
 
 Candidate make_candidate(JobState& job, Priority priority, WorkerQueue* queue) {
   const TaskIndex task = job.model.get_task(priority);
-  return {job.get_order(), job.job.graph->get_settings(task).resources.empty(), priority, &job, task, queue};
+  JobOrder order = job.get_order();
+  if (job.tasks[task].kind != job.reserved_kind) std::get<1>(order) = kNoReservation;
+  return {order, job.job.graph->get_settings(task).resources.empty(), priority, &job, task, queue};
 }
 
 // Returns the heads of the worker's own queues and of the shared ones, the most urgent first. Heads that may wait for a
 // resource or for another worker are limited per kind, so that they hide no head that could start.
 Candidates list_candidates(PolicyState& state, WorkerIndex index, bool includes_shared) {
   constexpr size_t kMaxQueueCount = 16;
+  const WorkerEntry& worker = state.core.get_worker(index);
   const auto needs_only_slots = [&](const Candidate& head) {
-    return head.is_unconstrained && state.core.get_worker(index).can_fit(head.job->job.get_demand(head.task));
+    const Job& job = head.job->job;
+    return head.is_unconstrained && worker.can_fit(job.get_demand(head.task)) &&
+           job.graph->get_settings(head.task).disk_hint_bytes <= worker.get_free_bytes() &&
+           head.job->model.get_run_seconds(head.task) <= state.get_lifetime_seconds(index);
   };
   Candidates candidates;
   absl::flat_hash_map<DemandKind, size_t> kind_counts;
+  const auto exceeds_kind_limit = [&](const Candidate& head) {
+    if (needs_only_slots(head) || ++kind_counts[head.job->tasks[head.task].kind] <= kMaxQueueCount) return false;
+    state.commands.count_lookups(1);
+    return true;
+  };
   size_t startable_count = 0;
   for (auto& [key, queue] : state.workers[index].queues) {
-    if (queue.runnable.empty() || ++kind_counts[std::get<2>(key)] > kMaxQueueCount) continue;
-    candidates.push_back(make_candidate(*state.find_job(std::get<1>(key)), *queue.runnable.begin(), &queue));
-    if (needs_only_slots(candidates.back()) && ++startable_count == kMaxQueueCount) break;
+    if (queue.runnable.empty()) continue;
+    const Candidate head = make_candidate(*state.find_job(std::get<1>(key)), *queue.runnable.begin(), &queue);
+    if (exceeds_kind_limit(head)) continue;
+    candidates.push_back(head);
+    if (needs_only_slots(head) && ++startable_count == kMaxQueueCount) break;
   }
   const size_t own_count = candidates.size();
   kind_counts.clear();
@@ -47,12 +60,9 @@ Candidates list_candidates(PolicyState& state, WorkerIndex index, bool includes_
     const auto& groups = job->job.plan->task_groups;
     bool is_startable = false;
     for (const auto& [kind, queue] : job->shared_queues) {
-      if (++kind_counts[kind] > kMaxQueueCount) {
-        state.commands.count_lookups(1);
-        continue;
-      }
       const std::optional<Priority> zone_head = find_zone_head(state, *job, queue, index);
       Candidate head = make_candidate(*job, zone_head.value_or(*queue.begin()), nullptr);
+      if (exceeds_kind_limit(head)) continue;
       // Parts of its own group or of another zone are for other workers.
       for (const Candidate& own : std::span(candidates).first(own_count)) {
         if (own.job == job && (!zone_head || groups[own.task] == groups[head.task]))
@@ -156,7 +166,7 @@ class Dispatcher {
         if (candidate.queue != nullptr) return move_task(state_, job, task, kNone), true;
         continue;
       }
-      if (!claim_units(job, demand)) {
+      if (!claim_units(candidate, demand)) {
         is_blocked_ |= candidate.queue != nullptr;
         continue;
       }
@@ -167,9 +177,11 @@ class Dispatcher {
       if (worker_.used_slots + slot_count > (may_queue ? max_slots : worker_.cpus)) {
         if (is_ahead) return false;
         if (max_run_seconds) continue;
-        if (candidates.back().job != &job) {
+        // With a home, it keeps the slots of only one worker free.
+        if (demand.is_exclusive && candidate.queue == nullptr) return move_task(state_, job, task, worker_.index), true;
+        if (std::any_of(&candidate, candidates.end(), [&](const Candidate& other) { return other.job != &job; })) {
           max_run_seconds = 0;
-          mark_reserved(state_, job);
+          mark_reserved(state_, job, task);
         } else if (candidate.queue != nullptr) {
           is_blocked_ = true;
           max_run_seconds = estimate_slot_wait(state_, worker_, slot_count);
@@ -189,15 +201,31 @@ class Dispatcher {
   }
 
  private:
-  // Returns whether the units of `demand` are free. If not, later candidates must leave them to this one.
-  bool claim_units(JobState& job, const Demand& demand) {
+  // Whether the end of one attempt of `job` on this worker frees all units of `demand`.
+  bool has_covering_attempt(const Job& job, const Demand& demand) const {
+    return std::ranges::any_of(worker_.attempts | std::views::keys, [&](Key key) {
+      if (get_job_id(key) != job.get_id()) return false;
+      const std::span<const ResourceCount> held = job.get_demand(get_index(key)).resources;
+      return std::ranges::all_of(demand.resources, [&](const ResourceCount& resource) {
+        const auto entry = std::ranges::find(held, resource.name, &ResourceCount::name);
+        return entry != held.end() && entry->count >= resource.count;
+      });
+    });
+  }
+
+  // Returns whether the units of `demand` are free. If it must collect them, later candidates must leave them to it.
+  bool claim_units(const Candidate& candidate, const Demand& demand) {
     if (demand.resources.empty()) return true;
-    if (worker_.has_resources(demand, waiting_job_ == nullptr ? worker_.used_resources : claimed_counts_)) return true;
-    if (waiting_job_ == nullptr) {
-      waiting_job_ = &job;
+    if (worker_.has_resources(demand, first_waiting_ == nullptr ? worker_.used_resources : claimed_counts_))
+      return true;
+    if (first_waiting_ != nullptr && first_waiting_->job != candidate.job &&
+        worker_.has_resources(demand, worker_.used_resources)) {
+      mark_reserved(state_, *first_waiting_->job, first_waiting_->task);
+    }
+    if (has_covering_attempt(candidate.job->job, demand)) return false;
+    if (first_waiting_ == nullptr) {
+      first_waiting_ = &candidate;
       claimed_counts_ = worker_.used_resources;
-    } else if (waiting_job_ != &job && worker_.has_resources(demand, worker_.used_resources)) {
-      mark_reserved(state_, *waiting_job_);
     }
     for (const auto& [name, count] : demand.resources) claimed_counts_[name] += count;
     return false;
@@ -334,8 +362,8 @@ class Dispatcher {
   WorkerState& entry_;
   bool is_blocked_ = false;  // One of its own tasks must not start.
   bool lacks_space_ = false;
-  JobState* waiting_job_ = nullptr;  // That of the first candidate that waits for units.
-  ResourceCounts claimed_counts_;    // With `waiting_job_`: the units that are used or that candidates wait for.
+  const Candidate* first_waiting_ = nullptr;  // The first candidate of this step that collects units.
+  ResourceCounts claimed_counts_;             // The units that are used or that candidates wait for.
 };
 
 // Lists the worker as idle or blocked.

@@ -59,6 +59,8 @@ std::string describe_placement(const PolicyState& state, const JobState& job, Ta
 
 std::string explain_placement(const PolicyState& state, const JobState& job, TaskIndex task) {
   std::string text = describe_placement(state, job, task);
+  if (job.job.tasks[task].is_exclusive && !text.empty())
+    text += ". It needs a worker to itself, because one more lost worker would fail it";
   const Forecast& forecast = job.forecast;
   if (forecast.task_seconds.empty() || !job.model.has_sample(task) ||
       job.job.get_row(task).state > TaskState::kAssigned)

@@ -15,8 +15,9 @@ void enqueue_task(PolicyState& state, JobState& job, TaskIndex task);
 void defer_task(PolicyState& state, JobState& job, TaskIndex task, Stage stage);
 // For a task that the core lists as assigned.
 void mark_assigned(PolicyState& state, JobState& job, TaskIndex task);
-// For a job for which a worker keeps slots or units free. Until its next attempt, it goes before its equals.
-void mark_reserved(PolicyState& state, JobState& job);
+// For a task for which a worker keeps slots or units free. Until one of them is assigned, the job's tasks of its kind
+// go before all others of the same priority.
+void mark_reserved(PolicyState& state, JobState& job, TaskIndex task);
 // Call after a refresh of the job's model.
 // Returns whether the task was queued again.
 bool refresh_task(PolicyState& state, JobState& job, TaskIndex task);

@@ -84,9 +84,9 @@ struct Forecast {
   bool is_lower_bound = false;  // Some class of tasks has no sample, and counts as taking no time.
 };
 
-// Lower goes first: the negated priority, the assigned CPUs, JobState::reserved_at and the id. So a small job never
+// Lower goes first: the negated priority, JobState::reserved_at, the assigned CPUs and the id. So a small job never
 // waits behind a large one.
-using JobOrder = std::tuple<int64_t, uint64_t, TimeUs, JobId>;
+using JobOrder = std::tuple<int64_t, TimeUs, uint64_t, JobId>;
 inline constexpr TimeUs kNoReservation = std::numeric_limits<TimeUs>::max();
 
 struct JobState {
@@ -125,7 +125,8 @@ struct JobState {
   Forecast forecast;
   TimeUs next_forecast_at = 0;
   TimeUs started_at = 0;
-  TimeUs reserved_at = kNoReservation;  // When a worker first kept slots or units free for it, since its last attempt.
+  TimeUs reserved_at = kNoReservation;  // Since then, slots or units are kept free for a task of `reserved_kind`.
+  DemandKind reserved_kind = 0;
   TimeUs planned_at = 0;
   TimeUs improved_at = 0;          // The start of the last plan that saved more than noise.
   double unclaimed_seconds = 0;    // In the last problem.
@@ -143,7 +144,7 @@ struct JobState {
   bool may_follow(TaskIndex task, TaskIndex producer) const {
     return tasks[producer].has_left_part && tasks[task].part != kNone && tasks[producer].part == tasks[task].part;
   }
-  JobOrder get_order() const { return {negated_priority, job.assigned_cpus, reserved_at, job.get_id()}; }
+  JobOrder get_order() const { return {negated_priority, reserved_at, job.assigned_cpus, job.get_id()}; }
 };
 
 // Added to the priority of a download whose consumer is not ready.

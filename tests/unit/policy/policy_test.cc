@@ -24,6 +24,7 @@ struct TaskLine {
   std::string rerun = "consistent";
   bool needs_gpu = false;
   int gpu_count = 1;  // With `needs_gpu`.
+  uint64_t disk_hint_bytes = 0;
 };
 using TaskLines = std::vector<TaskLine>;
 
@@ -37,10 +38,11 @@ JobScenario compile_job(const TaskLines& tasks, TimeUs submit_time = 50 * kMilli
       command.push_back(fmt::format("{}:{}", outputs.back(), size_bytes));
     }
     const std::string memory = task.memory_bytes == 0 ? "" : fmt::format(R"("memory":{},)", task.memory_bytes);
+    const std::string disk = task.disk_hint_bytes == 0 ? "" : fmt::format(R"("disk":{},)", task.disk_hint_bytes);
     const std::string resources = task.needs_gpu ? fmt::format(R"("resources":{{"gpu":{}}},)", task.gpu_count) : "";
     text += fmt::format(R"({{"name":"{}","command":{},"inputs":{},"outputs":{},"cpus":{},{}{}"rerun":"{}"}})"
                         "\n",
-                        task.name, command, task.inputs, outputs, task.cpus, memory, resources, task.rerun);
+                        task.name, command, task.inputs, outputs, task.cpus, memory + disk, resources, task.rerun);
   }
   return {.graph = compile_json_lines(text).value().graph, .source = text, .submit_time = submit_time};
 }
@@ -430,6 +432,31 @@ TEST(FairnessTest, TaskWithSeveralGpusDoesNotStarve) {
   }
 }
 
+TEST(FairnessTest, WideTaskDoesNotStarveWhileItsJobRunsAnotherTask) {
+  for (const bool needs_gpu : {false, true}) {
+    SCOPED_TRACE(needs_gpu);
+    Scenario scenario = make_scenario(2, make_staggered_tasks(200, true));
+    scenario.workers[0].cpus = needs_gpu ? 8 : 4;
+    scenario.workers[0].resource_counts = {{"gpu", 4}};
+    scenario.jobs.push_back(compile_job(
+        {{.name = "long", .sleep_ms = 20'000},
+         {.name = "wide", .sleep_ms = 100, .cpus = needs_gpu ? 1 : 4, .needs_gpu = needs_gpu, .gpu_count = 4},
+         {.name = "after", .inputs = {"wide/o0"}, .sleep_ms = 15'000, .needs_gpu = true}},
+        5 * kSecond));
+    EXPECT_LT(run_to_success(scenario).job_statuses.at(1).elapsed_seconds(), 25);
+  }
+}
+
+TEST(FairnessTest, SpareGpuRunsTaskOfLowerPriority) {
+  TaskLines tasks = make_independent_tasks(4, 10'000);
+  for (TaskLine& task : tasks) std::tie(task.needs_gpu, task.gpu_count) = std::pair(true, 3);
+  Scenario scenario = make_scenario(1, tasks);
+  scenario.workers[0].cpus = 8;
+  scenario.workers[0].resource_counts = {{"gpu", 4}};
+  scenario.jobs.push_back(compile_job({{.name = "narrow", .sleep_ms = 100, .needs_gpu = true}}, kSecond, -1));
+  EXPECT_LT(run_to_success(scenario).job_statuses.at(1).elapsed_seconds(), 1);
+}
+
 TEST(FairnessTest, JobsThatWaitForOneWorkerDoNotBlockLaterJob) {
   for (const TaskLine& task : {TaskLine{.name = "gpu", .sleep_ms = 10'000, .needs_gpu = true},
                                TaskLine{.name = "wide", .sleep_ms = 10'000, .cpus = 4}}) {
@@ -441,6 +468,16 @@ TEST(FairnessTest, JobsThatWaitForOneWorkerDoNotBlockLaterJob) {
     scenario.jobs.push_back(compile_job(make_independent_tasks(4, 100), 2 * kSecond));
     EXPECT_LT(run_to_success(scenario).job_statuses.back().elapsed_seconds(), 1);
   }
+}
+
+TEST(FairnessTest, JobsThatWaitForTheLargerDiskDoNotBlockLaterJob) {
+  const TaskLine task = {.name = "large", .sleep_ms = 10'000, .disk_hint_bytes = 200 * kMegabyte};
+  Scenario scenario = make_scenario(2, {task});
+  scenario.workers[0].disk_limit_bytes = 100'000 * kMegabyte;
+  scenario.workers[1].disk_limit_bytes = 100 * kMegabyte;
+  for (int index = 0; index < 40; ++index) scenario.jobs.push_back(compile_job({task}, kSecond));
+  scenario.jobs.push_back(compile_job({{.name = "small", .disk_hint_bytes = kMegabyte}}, 2 * kSecond));
+  EXPECT_LT(run_to_success(scenario).job_statuses.back().elapsed_seconds(), 1);
 }
 
 TEST(StragglerTest, SlowWorkerDoesNotSetTail) {

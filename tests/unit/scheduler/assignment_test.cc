@@ -56,6 +56,31 @@ TEST_P(WorkerKillerTest, FailsAlone) {
 
 INSTANTIATE_TEST_SUITE_P(Restarts, WorkerKillerTest, testing::Bool());
 
+TEST_F(AssignmentTest, TaskThatMustRunAloneReservesOneWorker) {
+  options_.max_worker_losses = 2;
+  restart_scheduler();
+  responsive_worker_ids_ = {1, 2, 3};
+  const auto submit_hinted_task = [&] {
+    submit_job(compile_json_lines(R"({"name":"a","command":"true","disk":"1kB"})").value().graph);
+  };
+  connect_worker(1);
+  submit_hinted_task();
+  ASSERT_EQ(start_attempts(1).size(), 1);
+  for (const uint64_t worker_id : {2, 3}) {
+    connect_worker(worker_id, 4);
+    submit_job(compile_json_lines(R"({"name":"a","command":"true","disk":"1kB","cpus":3})").value().graph);
+    ASSERT_EQ(start_attempts(worker_id).size(), 1);
+  }
+  responsive_worker_ids_.erase(1);
+  advance_time(2 * options_.lease_us);
+  submit_hinted_task();
+  advance_time(kSecond);
+  std::vector<pb::AttemptId> ids = assigned_attempts_[2];
+  std::ranges::copy(assigned_attempts_[3], std::back_inserter(ids));
+  ASSERT_EQ(ids.size(), 1);
+  EXPECT_EQ(ids[0].job(), 4);
+}
+
 TEST_F(AssignmentTest, LargeAssignmentsWaitForStartOfEarlierOnes) {
   constexpr int kTaskCount = 16;
   const std::vector<std::string> command(15, std::string(100'000, 'x'));
