@@ -25,7 +25,9 @@ def test_container_without_proc_waits_for_a_writer_that_has_closed_its_descripto
 
 def test_put_waits_for_a_writer_in_a_container_with_the_proc_of_the_machine(start_cluster, tmp_path, results):
     (tmp_path / "write.py").write_text("import time\nopen('started', 'w')\ntime.sleep(2)\nprint('a b')\n")
-    commands = {"t": f"{sys.executable} {tmp_path}/write.py > table & {STARTED}; handoff put x table"}
+    # LeakSanitizer aborts in a process that /proc lists under another id.
+    put = 'ASAN_OPTIONS="${ASAN_OPTIONS:-}:detect_leaks=0" handoff put x table'
+    commands = {"t": f"{sys.executable} {tmp_path}/write.py > table & {STARTED}; {put}"}
     wrapper = CONTAINER.replace(" --proc /proc", "")
     run_tasks(start_cluster(worker_count=1), results, make_tasks(commands, wrapper=wrapper))
 
