@@ -81,6 +81,7 @@ A model that wrote none of the changes read those after `f01f393`, and also `a16
 | File or test | Change | Verdict |
 |---|---|---|
 | The tests of the two warnings of `--only` | Removed, although both warnings remain | Weaker. Restored, and they pass: `test_submit_with_only_warns_...` and `test_only_warns_about_outdated_results_...` |
+| `check_kept_replicas` | After any shortage, every descendant of an input file or a `never` output could be kept | Weaker than the documented rule. Narrowed to ancestors without two copies; CI's seeds pass |
 | The other tests of `--only` | They move results away or add the named arrays, and check the same lineage | Follows a documented change |
 | `6ba1f1b`, `c95bb63`, `may_lack_peers` | Fewer excuses and skips. The expected failure of `c95bb63` is a regular test now | Stricter |
 | `test_two_recoveries_...`, `test_damage_to_the_last_...`, `test_file_that_the_job_reads_...`, the mock `squeue`, `unreachable_worker_seeds` | Further cases | Stricter |
@@ -89,13 +90,15 @@ A model that wrote none of the changes read those after `f01f393`, and also `a16
 | `test_cut_record_...`, `test_journals.py` | They omit `synced-position`, so that a worker still shows the loss. New tests cover that file | Equal |
 | `fill_file_system`, `list_replicas`, `crash_worker`, the tests of `SIGCHLD` and etcd's sockets, shards, the third run of a known bug | Setup only | Equal |
 | `attempt_test.cc`, `job_graph_test.cc`, `member_test.cc`, `input_linker_test.cc`, `disk_meter_test.cc` | A new effect, version or interface | Equal |
+| Planted bug `reassign_within_lease` | Follows its line to another file | Equal |
 | `container_ends_before_writer` | Narrowed to the open case. `test_container_of_a_shell_list_...` has the other | Equal |
 | `lone_silent_worker_is_never_lost` | Replaced by a test that expects `disconnected`, not `lost` | Weaker, and not restored: it contradicts `test_only_worker_is_lost_only_once_another_is_heard` |
 
 Every other removed script has a regression test that asserts the right result. For slow catch-ups, hung members and blocked disks, these
 are unit tests of the cause, and no longer real processes.
 
-`docs/guarantees.md` promises more: a waiting job gives up spare copies. `docs/scheduler-core.md` allows three failures where a job used to
-wait without end: for space after two absence timeouts or during a drain past `--kill-after`, and for an input that no absent worker
+`docs/guarantees.md` promises more: a waiting job gives up spare copies, and directory inputs are no exception to the peak.
+`docs/scheduler-core.md` allows three failures where a job used to wait without end:
+for space after two absence timeouts or during a drain past `--kill-after`, and for an input that no absent worker
 can have. None affects a job whose peak fits the largest disk and whose inputs exist. It also now states that a stall may evict a last copy
 that only a possible rollback would read, which happened before too.

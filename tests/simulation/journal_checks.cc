@@ -107,13 +107,15 @@ void PromiseChecker::check_kept_replicas(uint64_t worker_id) {
   std::set<std::pair<JobId, TaskIndex>> visited_tasks;
   const auto is_irreplaceable = [&](const ObjectId& id) {
     const JobHistory& job = get_job(id.job);
-    // Mirroring replaces an irreplaceable object by those that derive from it.
+    // Mirroring replaces an irreplaceable object by those that derive from it, unless an input has kept two copies.
     for (std::vector<ObjectIndex> stack = {id.object}; !stack.empty();) {
       const TaskIndex producer = job.graph.get_producer(stack.back());
       stack.pop_back();
       if (job.get_rerun_mode(producer) == RerunMode::kNever) return true;
-      if (job.may_mirror && visited_tasks.insert({id.job, producer}).second)
-        std::ranges::copy(job.graph.get_inputs(producer), std::back_inserter(stack));
+      if (!job.may_mirror || !visited_tasks.insert({id.job, producer}).second) continue;
+      std::ranges::copy_if(job.graph.get_inputs(producer), std::back_inserter(stack), [&](ObjectIndex input) {
+        return replicas_.count_durable_copies(id.job, input, job.get_content(input)) < 2;
+      });
     }
     return false;
   };
