@@ -14,3 +14,10 @@ argument: a short journal has its header and its records in one block.
 
 **Cost:** One more file, and still two syncs per group commit. A copy that was taken while the scheduler ran can be refused until
 that file is removed. If both files are set back together, the directory is an outdated copy, which only a worker detects.
+
+**What failed:** A tester, which is a model, restored a member from such a copy, and it exited instead of fetching the journal. A
+member now opens that journal without changing it, and reports the error only if it would be the base of a generation. Dropping the
+check for members was rejected by argument: a single survivor, or a single scheduler that joins a group, would lose records silently.
+Tests: `test_member_returns_from_a_backup_that_was_copied_while_it_ran` and
+`JournalThatEndsBeforeItsSyncedPositionOpensButIsNeverTheBase`. A copy is still refused if it lacks a segment, has a gap inside
+one, or began before the member's first record and so has no generation.

@@ -34,7 +34,7 @@ void CopyWriter::run(const std::stop_token& stop) {
       std::this_thread::sleep_for(std::chrono::microseconds(fsync_delay_us_));
     }
     CopyState state = copy_->get_state();
-    state.free_bytes = copy_->measure_free_bytes();
+    state.space = copy_->measure_space();
     on_progress_(std::move(state), command_count);
   }
 }

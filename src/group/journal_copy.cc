@@ -91,7 +91,14 @@ absl::StatusOr<std::unique_ptr<JournalCopy>> JournalCopy::open(const fs::path& s
   HANDOFF_RETURN_IF_ERROR(check_graphs_have_journal(copy->directory_, copy->graphs_));
   HANDOFF_ASSIGN_OR_RETURN(state.version, load_journal_generations(copy->directory_));
   HANDOFF_ASSIGN_OR_RETURN(state.reserved_generation, load_reserved_generation(state_directory));
-  HANDOFF_ASSIGN_OR_RETURN(copy->segment_, recover_journal(copy->directory_, {read_batch, read_batch}));
+  RecoveryHandlers handlers{read_batch, read_batch};
+  if (state.version.generation() != 0) {  // No other member has the records of a single scheduler's journal.
+    handlers.defer_incomplete_error = [&copy](const absl::Status& error) {
+      log_warning("{} ends before its synced position; it counts as an old backup", copy->directory_.string());
+      copy->completeness_ = error;
+    };
+  }
+  HANDOFF_ASSIGN_OR_RETURN(copy->segment_, recover_journal(copy->directory_, handlers));
   HANDOFF_RETURN_IF_ERROR(copy->graphs_.reset_references({}));
   HANDOFF_RETURN_IF_ERROR(remove_recursively(copy->replacement_directory_));
   HANDOFF_RETURN_IF_ERROR(copy->remove_previous_journal());
@@ -118,13 +125,8 @@ absl::Status JournalCopy::apply_commands(std::vector<CopyCommand> commands, std:
   return absl::OkStatus();
 }
 
-std::optional<uint64_t> JournalCopy::measure_free_bytes() const {
-  std::error_code error;
-  const fs::space_info space = fs::space(state_directory_, error);
-  return error || space.capacity == 0 ? std::nullopt : std::optional(space.available);
-}
-
 absl::Status JournalCopy::apply_command(const JoinGeneration& command) {
+  if (command.is_base) HANDOFF_RETURN_IF_ERROR(add_context(completeness_, "no member has a newer journal"));
   HANDOFF_RETURN_IF_ERROR(apply_command(SkipEntries{}));
   generation_version_ = make_generation_version(command);
   is_current_ = command.is_base;
@@ -261,6 +263,7 @@ absl::Status JournalCopy::install_replacement(const std::string& snapshot) {
   HANDOFF_RETURN_IF_ERROR(rename_durably(replacement_directory_, directory_));
   Replacement replacement = std::exchange(replacement_, std::nullopt).value();
   segment_ = std::move(replacement.segment);
+  completeness_ = absl::OkStatus();
   is_current_ = true;
   checkpoint_position_.reset();
   state_.version = generation_version_;

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "group/consensus.h"
+#include "group/free_space.h"
 #include "journal/graph_store.h"
 #include "journal/segment.h"
 #include "protocol/group.pb.h"
@@ -45,12 +46,12 @@ using CopyCommand = std::variant<JoinGeneration, SkipEntries, ApplyEntry, Repair
 // Everything in it is durable.
 struct CopyState {
   pb::JournalVersion version;
-  uint64_t cluster_id = 0;             // 0: the journal is empty.
-  Revision revision = 0;               // Of the last applied entry. 0: the journal is not current.
-  uint64_t reserved_generation = 0;    // The highest number of a generation that this member has joined.
-  bool lacks_graphs = false;           // A graph awaits its repair.
-  uint64_t graph_damage_count = 0;     // Cumulative.
-  std::optional<uint64_t> free_bytes;  // Of the file system. CopyWriter sets it.
+  uint64_t cluster_id = 0;           // 0: the journal is empty.
+  Revision revision = 0;             // Of the last applied entry. 0: the journal is not current.
+  uint64_t reserved_generation = 0;  // The highest number of a generation that this member has joined.
+  bool lacks_graphs = false;         // A graph awaits its repair.
+  uint64_t graph_damage_count = 0;   // Cumulative.
+  MemberSpace space;                 // CopyWriter sets it.
 };
 
 // Applies only committed entries, so the journals of one generation are prefixes of each other and none is ever cut
@@ -65,8 +66,7 @@ class JournalCopy {
   // The records of all `commands` share one sync. `on_step` runs after each step, which has at most a few syncs.
   absl::Status apply_commands(
       std::vector<CopyCommand> commands, std::function<void()> on_step = [] {});
-  // Returns nothing if the file system does not tell.
-  std::optional<uint64_t> measure_free_bytes() const;
+  MemberSpace measure_space() const { return measure_member_space(state_directory_); }
   const CopyState& get_state() const { return state_; }
 
  private:
@@ -109,6 +109,8 @@ class JournalCopy {
   pb::JournalVersion generation_version_;  // Of a journal that is current in the joined generation, without a position.
   bool is_current_ = false;
   std::optional<Segment> segment_;
+  // Not OK: the journal ends before its synced position, so it may be replaced but not continued.
+  absl::Status completeness_;
   std::optional<Replacement> replacement_;
   std::vector<std::string> unsynced_records_;
   std::string record_bytes_;  // The parts of the unfinished record.

@@ -83,7 +83,8 @@ pb::MemberStatus Member::get_status() const {
   *status.mutable_journal() = copy_.version;
   status.set_cluster_id(copy_.cluster_id);
   status.set_reserved_generation(copy_.reserved_generation);
-  if (copy_.free_bytes) status.set_free_bytes(*copy_.free_bytes);
+  if (copy_.space.free_bytes) status.set_free_bytes(*copy_.space.free_bytes);
+  status.set_file_system_id(copy_.space.file_system_id);
   status.set_worker_count(worker_count_);
   status.set_etcd_release(etcd_release_);
   status.set_protocol_version(kProtocolVersion);
@@ -192,9 +193,11 @@ void Member::update_free_space() {
   FreeSpace free_space;
   for (size_t index = 0; index < kGroupSize; ++index) {
     const pb::MemberStatus* peer = find_peer(index);
-    if (is_in_generation(peer) && peer->has_free_bytes()) free_space[index] = peer->free_bytes();
+    if (!is_in_generation(peer)) continue;
+    free_space[index].file_system_id = peer->file_system_id();
+    if (peer->is_current() && peer->has_free_bytes()) free_space[index].free_bytes = peer->free_bytes();
   }
-  free_space[index_] = copy_.free_bytes;
+  free_space[index_] = copy_.space;
   log_->set_free_space(free_space);
 }
 

@@ -102,8 +102,8 @@ absl::Status check_synced_position(const std::filesystem::path& directory, const
   return make_corruption_error(
       last_segment.get_path(), last_segment.get_end_offset(),
       fmt::format("the record with position={} was synced and is invalid or missing; the journal had reached "
-                  "position={}. Restore the journal. To continue without these records, remove {}; a worker that has "
-                  "seen them then needs --reset",
+                  "position={}. It is damaged, or was copied while the scheduler ran. Restore the journal. To continue "
+                  "without these records, remove {}; a worker that has seen them then needs --reset",
                   last_segment.get_next_position(), position, (directory / kSyncedPositionFileName).string()));
 }
 
@@ -152,7 +152,11 @@ absl::StatusOr<Segment> recover_journal(const std::filesystem::path& directory, 
     return create_segment(directory, 1);
   }
   HANDOFF_ASSIGN_OR_RETURN(Segment segment, read_files(directory, names, handlers));
-  HANDOFF_RETURN_IF_ERROR(check_synced_position(directory, segment));
+  if (const absl::Status status = check_synced_position(directory, segment); !status.ok()) {
+    if (!absl::IsDataLoss(status) || !handlers.defer_incomplete_error) return status;
+    handlers.defer_incomplete_error(status);
+    return segment;
+  }
   HANDOFF_RETURN_IF_ERROR(verify_state(handlers, segment.get_next_position() - 1));
   HANDOFF_RETURN_IF_ERROR(remove_temporary_files(directory));
   HANDOFF_RETURN_IF_ERROR(remove_obsolete_files(directory, find_snapshot_position(names)));

@@ -16,6 +16,9 @@ struct RecoveryHandlers {
   // Optional, and only for recover_journal. Checks what else the journal depends on, after its last record, at
   // `position`.
   std::function<absl::Status(uint64_t position)> verify_state;
+  // Optional, and only for recover_journal. Receives the kDataLoss error of the check against the synced position.
+  // The recovery then succeeds and modifies nothing, and its segment must not be appended to.
+  std::function<void(const absl::Status& error)> defer_incomplete_error;
 };
 
 // Passes the latest snapshot and every later record to `handlers`, and returns the segment to append to. An empty or

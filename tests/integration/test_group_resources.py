@@ -3,8 +3,10 @@
 import fcntl
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
+import pytest
 from group_harness import MEMBERS, Group
 from harness import TIMEOUT_SECONDS, wait_until
 
@@ -16,6 +18,15 @@ def count_blocked_readers(path):
     rows = [line.split() for line in Path("/proc/locks").read_text().splitlines()]
     numbers = {row[0] for row in rows if any(field.endswith(f":{path.stat().st_ino}") for field in row)}
     return sum(row[0] in numbers and row[1] == "->" for row in rows)
+
+
+def wait_for_journals(cluster):
+    """Waits until all reachable members have synced the same position."""
+
+    def get_positions():
+        return {row["journal_position"] for row in cluster.get_json("schedulers") if row["state"] != "unreachable"}
+
+    wait_until(lambda: len(get_positions()) == 1, "the members have the same journal_position")
 
 
 def test_blocked_access_file_stops_no_member(stopped_cluster):
@@ -54,6 +65,73 @@ def test_graph_that_does_not_fit_fails_only_its_submit(stopped_cluster):
     assert "has free_bytes=" in cluster.run("submit", cluster.write_job(tasks), exit_code=None).stderr
     assert cluster.submit(JOB) == 1
     group.wait_for_all_members()
+
+
+def test_graph_that_does_not_fit_three_times_on_a_shared_file_system_fails_only_its_submit(stopped_cluster):
+    cluster = stopped_cluster
+    group = Group(cluster)
+    disk = cluster.directory / "disk"
+    disk.mkdir()
+    group.directories = [disk / f"state-{index}" for index in MEMBERS]
+    # etcd takes 384 MB. The rest suffices for one member's copies of the graph of 60 MB.
+    script = f"mount -t tmpfs -o size=660m none {disk}; echo; exec cat"
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        assert holder.stdout.readline() == b"\n"
+        for index in MEMBERS:
+            options = [f"--target={holder.pid}", "--user", "--mount", "--preserve-credentials"]
+            cluster.launchers[f"member-{index}"] = ["nsenter", *options]
+        group.start_members()
+        group.wait_for_all_members()
+    assert cluster.submit(JOB) == 1
+    tasks = [{"name": f"task{index}", "command": f"true # {index} " + "x" * 100_000} for index in range(600)]
+    assert "member_count=" in cluster.run("submit", cluster.write_job(tasks), exit_code=None).stderr
+    assert cluster.submit(JOB) == 2
+    group.wait_for_all_members()
+
+
+def test_one_member_with_a_full_disk_refuses_no_submit(stopped_cluster):
+    cluster = stopped_cluster
+    group = Group(cluster)
+    directory = group.directories[2]
+    directory.mkdir(exist_ok=True)
+    script = f'mount -t tmpfs -o size=200m none {directory}; exec "$@"'
+    cluster.launchers["member-2"] = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script, "sh"]
+    group.start_members()
+    group.wait_for_all_members()
+    assert cluster.submit(JOB) == 1
+    wait_for_journals(cluster)
+    group.wait_for_all_members()
+    filler = Path(f"/proc/{group.processes[2].pid}/root{directory}/filler")
+    with pytest.raises(OSError, match="No space left"):
+        filler.write_bytes(bytes(200 << 20))
+    # These records make the member report its free bytes. It exits if one of them needs a new block.
+    cluster.run("cancel", "1")
+    wait_for_journals(cluster)
+    # The leader refuses the graph while the status of a healthy member is late.
+    wait_until(lambda: cluster.run("submit", cluster.write_job(JOB), exit_code=None).returncode == 0)
+    assert len(cluster.get_json("jobs")) == 2
+    group.kill_members(2)
+
+
+def test_member_returns_from_a_backup_that_was_copied_while_it_ran(group):
+    cluster = group.cluster
+    _, follower, _ = group.wait_for_all_members()
+    assert cluster.submit(JOB) == 1
+    wait_for_journals(cluster)  # The first record gives a journal its generation.
+    group.kill_members(follower)
+    backup = group.save_directory(follower)
+    group.start_members(follower)
+    group.wait_for_all_members()
+    assert cluster.submit(JOB) == 2
+    wait_for_journals(cluster)
+    group.kill_members(follower)
+    shutil.copy(group.directories[follower] / "journal/synced-position", backup / "journal")
+    group.replace_directory(follower, backup)
+    group.start_members(follower)
+    group.wait_for_all_members()
+    assert "ends before its synced position" in cluster.read_log(f"member-{follower}")
+    assert cluster.submit(JOB) == 3
 
 
 def test_single_scheduler_is_reachable_with_the_access_file_of_its_future_group(stopped_cluster):

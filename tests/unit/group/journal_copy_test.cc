@@ -39,5 +39,28 @@ TEST(JournalCopyTest, RestoresThePreviousJournalAfterACrashBetweenTheTwoRenames)
   ASSERT_TRUE(remove_recursively(directory).ok());
 }
 
+TEST(JournalCopyTest, JournalThatEndsBeforeItsSyncedPositionOpensButIsNeverTheBase) {
+  const std::filesystem::path directory = testing::TempDir() + "copy-test-" + generate_random_hex(8);
+  const std::filesystem::path segment_path = directory / "journal/segment-00000000000000000001";
+  ApplyEntry command{kEmptyLogRevision + 1};
+  pb::LogOperation::Record& record = *command.entry.add_operations()->mutable_record();
+  record.set_position(1);
+  record.set_payload("record");
+  std::unique_ptr<JournalCopy> copy = JournalCopy::open(directory).value();
+  ASSERT_TRUE(copy->apply_commands({JoinGeneration{7, true}, command}).ok());
+  const std::string backup = read_file(segment_path).value();
+  record.set_position(2);
+  ASSERT_TRUE(copy->apply_commands({command}).ok());
+  ASSERT_TRUE(write_file(segment_path, backup).ok());
+
+  copy = JournalCopy::open(directory).value();
+  EXPECT_EQ(copy->get_state().version.position(), 1);
+  EXPECT_TRUE(copy->apply_commands({JoinGeneration{8, false}}).ok());
+  EXPECT_TRUE(absl::IsDataLoss(JournalCopy::open(directory).value()->apply_commands({JoinGeneration{9, true}})));
+  std::filesystem::remove(directory / "journal/generation");
+  EXPECT_TRUE(absl::IsDataLoss(JournalCopy::open(directory).status()));
+  ASSERT_TRUE(remove_recursively(directory).ok());
+}
+
 }  // namespace
 }  // namespace handoff
