@@ -20,6 +20,18 @@ the command's exit, and missed `(...) > out/x &` in the first run of its test: t
 **Cost.** That file in each sandbox with a wrapper and outputs, and two more processes in such a container. An error there now fails the
 task, as it does outside. The system calls are written for x86-64 and AArch64, and only the first is tested. The second compiles, and passes on an exit code under QEMU.
 
+### Gaps in the first fix
+
+A tester, which is a model, found these.
+
+| Showed as | Cause | Fix |
+|---|---|---|
+| Beside `grep` or `kill`, a writer that created its output late and failed was saved | The exceptions relied on samples of the open files | They end if a ctime in `out/` is later than the command's exit. That for `kill` is [gone](bug-harmless-exit-codes.md) |
+| After `exec > >(tee log)`, a failed writer was saved in up to 38 of 200 tasks | At the command's exit `tee` did not have its stdin yet, so the writer passed for a `<(...)` | Each inspection looks for a reader again, outside containers too |
+| Every task failed if the wrapper ignored SIGCHLD | `wait4` returned ECHILD | The reaper resets the action for itself |
+
+**Cost.** In a container, `2> >(grep ...)` without a match fails the task if another process writes an output after the command's exit.
+
 ## The command was a list
 
 **Cause.** The shell that waits was inserted only before a `command` string.

@@ -24,7 +24,6 @@ constexpr TimeUs kMaxSampleIntervalUs = 50 * kMillisecond;
 constexpr TimeUs kFirstInspectionUs = 250 * kMillisecond;
 constexpr TimeUs kInspectionIntervalUs = kSecond;
 constexpr size_t kMaxProcessListBytes = 1000;
-constexpr auto kKillPrograms = std::to_array<std::string_view>({"kill", "killall", "pkill"});
 constexpr auto kGrepPrograms = std::to_array<std::string_view>({"egrep", "fgrep", "grep"});
 
 // A signal that the process handles does not count: its exit code must not depend on when it takes that signal.
@@ -58,8 +57,6 @@ std::string read_background_processes(const Sandbox& sandbox) {
   return read_log(sandbox.get_background_list_path(), 0, kMaxProcessListBytes);
 }
 
-bool names_kill(const pb::TaskSpec& spec) { return names_program(spec, kKillPrograms); }
-
 bool names_grep(const pb::TaskSpec& spec) { return names_program(spec, kGrepPrograms); }
 
 OrphanExit decode_wait_status(int wait_status) {
@@ -77,7 +74,8 @@ TaskError make_failed_orphan_error(const std::string& output, const std::string&
   const bool is_signal = exit.signal_number != 0;
   return {.message = fmt::format(
               "{} may be incomplete: the command exited with code 0 and left {} running, and process {} then {} {}. "
-              "If that is harmless, as for `>(grep ...)` without a match, append `|| true` to its command",
+              "If that is harmless, as for `>(grep ...)` without a match, append `|| true` to its command. "
+              "After `kill $!`, add `wait $! || true`",
               output, processes, process, is_signal ? "was killed by signal" : "exited with code",
               is_signal ? exit.signal_number : exit.exit_code)};
 }
@@ -158,10 +156,6 @@ BackgroundWaiter::Exemption BackgroundWaiter::choose_exemption(pid_t orphan,
       (!reads_pipe || is_broken_pipe(orphan, STDOUT_FILENO))) {
     exemption.any_status_until_us = INT64_MAX;
   }
-  // It may be handling the command's `kill`. A program may remove its handler just before it exits, as Python does.
-  if (!reads_pipe && names_kill(sandbox_.get_spec())) {
-    exemption.exit_code_until_us = has_signal_handler(orphan, SIGTERM) ? INT64_MAX : kFirstInspectionUs;
-  }
   // For grep, code 1 means that no line has matched. Its subshell may be just before its start or after its exit.
   ProcessSet programs = list_process_trees({orphan});
   std::erase_if(programs, is_fork_without_exec);
@@ -175,9 +169,17 @@ BackgroundWaiter::Exemption BackgroundWaiter::choose_exemption(pid_t orphan,
   return exemption;
 }
 
-void BackgroundWaiter::exempt_processes(const ProcessSet& processes) {
+std::set<std::string> BackgroundWaiter::list_read_pipes(const ProcessSet& processes) const {
   std::set<std::string> read_pipes = log_pipes_;
-  for (pid_t process : processes) read_pipes.insert(read_descriptor_target(process, STDIN_FILENO));
+  for (pid_t process : processes) {
+    std::string target = read_descriptor_target(process, STDIN_FILENO);
+    if (target.starts_with("pipe:")) read_pipes.insert(std::move(target));
+  }
+  return read_pipes;
+}
+
+void BackgroundWaiter::exempt_processes(const ProcessSet& processes) {
+  const std::set<std::string> read_pipes = list_read_pipes(processes);
   for (pid_t process : processes) {
     if (!processes.contains(read_parent(process))) exemptions_[process] = choose_exemption(process, read_pipes);
   }
@@ -197,6 +199,11 @@ void BackgroundWaiter::inspect_processes(const ProcessSet& processes) {
   std::optional<int> unfinished_output = update_outputs();
   bool has_pending_reader = false;
   std::erase_if(exemptions_, [&](const auto& entry) { return can_tree_write_output(entry.first, *outputs_); });
+  // At the command's exit, a `>(...)` may not have had its pipe as stdin yet.
+  const std::set<std::string> read_pipes = list_read_pipes(processes);
+  for (auto& [orphan, exemption] : exemptions_) {
+    if (read_pipes.contains(read_descriptor_target(orphan, STDOUT_FILENO))) exemption.any_status_until_us = -1;
+  }
   for (pid_t process : processes) {
     has_pending_reader |= !outputs_->digests.empty() && is_broken_pipe(process, STDIN_FILENO);
     const std::optional<int> output_index = find_writable_output(process, *outputs_, /*includes_stderr=*/true);
@@ -219,7 +226,6 @@ std::optional<TaskError> BackgroundWaiter::find_failed_writer() {
     const Exemption exemption = exemptions_[process];
     exemptions_.erase(process);
     const bool is_ignored = ended_processes_.erase(process) > 0 || waited_us_ <= exemption.any_status_until_us ||
-                            (!is_signal && waited_us_ <= exemption.exit_code_until_us) ||
                             (exit_code == 1 && waited_us_ <= exemption.code_1_until_us);
     if (is_ignored || sandbox_.get_declared_output_count() == 0) continue;
     // The command's own `kill` may have caused this, with a delay if the process handles the signal.

@@ -28,8 +28,7 @@ struct TaskError {
   std::string message;
 };
 
-// Whether the command may end a helper with a signal, and whether it may filter a stream with grep.
-bool names_kill(const pb::TaskSpec& spec);
+// Whether the command may filter a stream with grep.
 bool names_grep(const pb::TaskSpec& spec);
 
 // How a process that has outlived its command has ended.
@@ -76,7 +75,6 @@ class BackgroundWaiter {
     bool operator==(const Exemption&) const = default;
 
     TimeUs any_status_until_us = -1;
-    TimeUs exit_code_until_us = -1;  // Without the codes that stand for a signal.
     TimeUs code_1_until_us = -1;
   };
 
@@ -89,7 +87,8 @@ class BackgroundWaiter {
   std::optional<int> find_writable_output(pid_t process, const Outputs& outputs, bool includes_stderr) const;
   // Excludes stderr, which a `<(...)` inherits after `> out/x 2>&1`.
   bool can_tree_write_output(pid_t root, const Outputs& outputs) const;
-  // `read_pipes` are those that the attempt's processes have as stdin, and `log_pipes_`.
+  // Returns the pipes that the processes have as stdin, and `log_pipes_`.
+  std::set<std::string> list_read_pipes(const ProcessSet& processes) const;
   Exemption choose_exemption(pid_t orphan, const std::set<std::string>& read_pipes) const;
   // Fills `exemptions_` and `ended_processes_`. To be called at the command's exit.
   void exempt_processes(const ProcessSet& processes);

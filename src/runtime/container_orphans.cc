@@ -1,8 +1,12 @@
 #include "runtime/container_orphans.h"
 
 #include <fmt/format.h>
+#include <fts.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <cstring>
+#include <memory>
 
 #include "base/file.h"
 #include "runtime/container_reaper/orphan_record.h"
@@ -32,15 +36,31 @@ std::string get_records_path(const Sandbox& sandbox) {
   return sandbox.get_working_directory() + "/" + kOrphanRecordsPath;
 }
 
-bool is_harmless(const OrphanRecord& record, const pb::TaskSpec& spec) {
+// Returns the latest ctime below out/, which unlike the mtime covers `mv` and `cp -p`.
+int64_t read_last_output_change_ns(const Sandbox& sandbox) {
+  std::string path = sandbox.get_working_directory() + "/out";
+  char* const roots[] = {path.data(), nullptr};
+  const std::unique_ptr<FTS, int (*)(FTS*)> walk(::fts_open(roots, FTS_LOGICAL, nullptr), ::fts_close);
+  int64_t last_change_ns = 0;
+  while (const FTSENT* entry = walk ? ::fts_read(walk.get()) : nullptr) {
+    if (entry->fts_info == FTS_NS || entry->fts_info == FTS_ERR) continue;
+    const timespec& time = entry->fts_statp->st_ctim;
+    last_change_ns = std::max(last_change_ns, time.tv_sec * int64_t{1'000'000'000} + time.tv_nsec);
+  }
+  return last_change_ns;
+}
+
+bool is_harmless(const OrphanRecord& record, const pb::TaskSpec& spec, int64_t last_output_change_ns) {
+  // The reaper's samples miss a file that is open only briefly.
+  const bool may_be_writer = record.writes_output || last_output_change_ns > record.command_exit_ns;
   const OrphanExit exit = decode_wait_status(record.wait_status);
-  if (record.feeds_unread_pipe && !record.writes_output) return true;
+  if (record.feeds_unread_pipe && !may_be_writer) return true;
   if (exit.signal_number != 0) {
     return !is_crash_signal(exit.signal_number) && (!record.writes_output || record.delay_ms < kMinUnintendedSignalMs);
   }
   if (!record.is_known) return true;
   const bool may_be_grep = names_grep(spec) && (record.reads_pipe || record.delay_ms < kMinStartedFilterMs);
-  return !record.writes_output && ((may_be_grep && exit.exit_code == 1) || (names_kill(spec) && !record.reads_pipe));
+  return !may_be_writer && may_be_grep && exit.exit_code == 1;
 }
 
 }  // namespace
@@ -58,10 +78,12 @@ absl::Status install_container_reaper(const Sandbox& sandbox, const DiskClaim& c
 std::optional<TaskError> find_failed_container_orphan(const Sandbox& sandbox) {
   if (!needs_reaper(sandbox)) return std::nullopt;
   const std::string bytes = read_log(get_records_path(sandbox), 0, kMaxRecordCount * sizeof(OrphanRecord));
+  if (bytes.empty()) return std::nullopt;
+  const int64_t last_output_change_ns = read_last_output_change_ns(sandbox);
   for (size_t offset = 0; offset + sizeof(OrphanRecord) <= bytes.size(); offset += sizeof(OrphanRecord)) {
     OrphanRecord record;
     std::memcpy(&record, &bytes[offset], sizeof(record));
-    if (is_harmless(record, sandbox.get_spec())) continue;
+    if (is_harmless(record, sandbox.get_spec(), last_output_change_ns)) continue;
     return make_failed_orphan_error("an output", "processes in its container", record.process,
                                     decode_wait_status(record.wait_status));
   }

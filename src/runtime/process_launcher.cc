@@ -258,10 +258,13 @@ void ProcessLauncher::reap_leader(const ProcessHandle& handle) {
   const std::lock_guard lock(mutex_);
   Run& run = get_run(handle);
   const auto member = std::ranges::find(members, handle.leader_.load(), ::getsid);
-  if (run.session_holder != 0 || member == members.end()) return;
+  if ((run.session_holder != 0 && !run.has_holder_exited) || member == members.end()) return;
+  const pid_t zombie = run.session_holder != 0 ? run.session_holder : handle.leader_.load();
+  if (*member == zombie) return;  // Another thread has seen its exit since the scan.
   run.session_holder = *member;
+  run.has_holder_exited = false;
   rusage usage{};
-  ::wait4(handle.leader_, nullptr, 0, &usage);
+  ::wait4(zombie, nullptr, 0, &usage);
   add_usage(usage, run.exit);
 }
 

@@ -91,8 +91,8 @@ class ProcessLauncher {
   ProcessSet list_processes(const ProcessHandle& handle);
   bool has_orphans(const ProcessHandle& handle) { return !collect_orphans_of(&handle).members.empty(); }
 
-  // Reaps the first process, which has exited, so that a helper such as `tail --pid $$` ends. Does nothing unless an
-  // orphan can reserve the session's id in its place. Only during `wait_for_background`.
+  // Reaps the zombie that reserves the session's id, at first the leader, so that a helper such as `tail --pid $$`
+  // ends. Does nothing unless an orphan can reserve that id instead. Only during `wait_for_background`.
   void reap_leader(const ProcessHandle& handle);
 
   // Returns the nonzero wait statuses of the run's orphans since the last call. Only during run_command.
@@ -111,7 +111,7 @@ class ProcessLauncher {
     TimeUs started_at_us = 0;
     ProcessExit exit;  // Accumulates the usage of the reaped orphans.
     std::map<pid_t, int> orphan_statuses;
-    pid_t session_holder = 0;  // Stays a zombie until the end, which reserves the id of the session. 0: the leader.
+    pid_t session_holder = 0;  // Reserves the id of the session, as a zombie if necessary. 0: the leader.
     bool has_holder_exited = false;
   };
   struct Orphans {

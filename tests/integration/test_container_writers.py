@@ -4,7 +4,7 @@ import pytest
 from harness import read_tree
 from test_background_processes import CONTAINER, SURVIVING_CONTAINER, get_exit, make_tasks
 from test_exit_codes import AFTER_EXIT
-from test_harmless_exit_codes import HELPER, STARTED
+from test_harmless_exit_codes import HELPER, LATE_READER, STARTED, WAITED_HELPER
 
 
 @pytest.mark.parametrize("wrapper", [CONTAINER, SURVIVING_CONTAINER], ids=["killing", "surviving"])
@@ -15,6 +15,10 @@ def test_failed_writer_fails_the_attempt(start_cluster, results, wrapper):
         "closed-output": f"echo a > out/x; ({AFTER_EXIT}; false; echo b >> out/x) &",
         "substituted": f"echo a > >(cat > out/x; {AFTER_EXIT}; exit 3)",
         "killed-writer": f"{HELPER} > out/x & {STARTED}; kill $!",
+        "beside-kill": f"echo a > out/x; sleep 600 & id=$!; ({AFTER_EXIT}; exit 3) & kill $id",
+        "beside-grep": f"echo a | grep a > >(cat; {AFTER_EXIT}; echo a > out/x; exit 1)",
+        "unread-pipe": f"head -1 <(echo 1; {AFTER_EXIT}; echo a > out/x; exit 3)",
+        "late-reader": f"echo a > out/x; {LATE_READER}",
     }
     cluster = start_cluster(worker_count=1, cpus=len(commands))
     cluster.run("run", cluster.write_job(make_tasks(commands, wrapper=wrapper)), "--results", results, exit_code=1)
@@ -25,7 +29,7 @@ def test_failed_writer_fails_the_attempt(start_cluster, results, wrapper):
 
 def test_harmless_errors_fail_no_task(start_cluster, results):
     commands = {
-        "killed-helper": f"{HELPER} & {STARTED}; kill $!",
+        "killed-helper": f"{WAITED_HELPER} & {STARTED}; kill $!; wait $! || true",
         "killed": f"(touch started; exec sleep 600) & {STARTED}; kill $!",
         "producer": f"head -1 <(echo 1; {AFTER_EXIT}; exit 3)",
         "grep": f"exec 2> >(touch started; grep ERROR >&2); {STARTED}; ({AFTER_EXIT}) &",
@@ -34,6 +38,15 @@ def test_harmless_errors_fail_no_task(start_cluster, results):
     cluster = start_cluster(worker_count=1, cpus=len(commands))
     cluster.run("run", cluster.write_job(make_tasks(commands, wrapper=CONTAINER)), "--results", results)
     assert read_tree(results) == {f"{name}/x": "a\n" for name in commands}
+
+
+def test_wrapper_may_ignore_sigchld(start_cluster, results):
+    commands = {"good": "echo a > out/x", "bad": f"(echo a; {AFTER_EXIT}; exit 3) > out/x &"}
+    tasks = make_tasks(commands, wrapper=f"{CONTAINER} env --ignore-signal=CHLD")
+    cluster = start_cluster(worker_count=1, cpus=len(tasks))
+    cluster.run("run", cluster.write_job(tasks), "--results", results, exit_code=1)
+    assert read_tree(results) == {"good/x": "a\n"}
+    assert "exited with code 3" in get_exit(cluster, "bad")["message"]
 
 
 def test_container_of_a_shell_list_waits_for_its_writer(start_cluster, results):

@@ -45,6 +45,7 @@ def test_helper_that_waits_for_the_exit_of_its_shell_ends(start_cluster, results
     commands = {
         "tail": "echo a b > out/x; tail --pid $$ -f /dev/null &",
         "loop": f"echo a > out/x; ({wait}; echo b >> out/x) &",
+        "sibling": f"({AFTER_EXIT}; echo a b > out/x) & tail --pid $! -f /dev/null & tail --pid $! -f /dev/null &",
         "chain": f"echo a > out/x; ({wait}; ({AFTER_EXIT}; sleep 1; echo b >> out/x) &) &",
     }
     cluster = start_cluster(worker_count=1, cpus=len(commands))

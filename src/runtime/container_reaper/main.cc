@@ -154,13 +154,17 @@ class OrphanTable {
     }
   }
 
-  void inspect_outputs() {
+  void inspect_open_files() {
     if (!has_proc_) return;
     Text directory;
     directory.set_size(make_call(SYS_getcwd, +directory.bytes, sizeof(directory.bytes)) - 1);
     directory.append_text("/out/");
-    visit_children(make_call(SYS_getpid),
-                   [&](long child) { find_entry(child).record.writes_output |= has_open_output(child, directory, 0); });
+    visit_children(make_call(SYS_getpid), [&](long child) {
+      find_entry(child).record.writes_output |= has_open_output(child, directory, 0);
+      // At the command's exit, a `>(...)` may not have had its pipe as stdin yet.
+      const long stdin_pipe = read_pipe_inode(child, 0);
+      for (Entry& entry : entries_) entry.record.feeds_unread_pipe &= entry.stdout_pipe != stdin_pipe;
+    });
   }
 
   OrphanRecord take_record(long process) {
@@ -192,13 +196,15 @@ class OrphanTable {
   bool has_proc_ = false;
 };
 
-long read_time_ms() {
+long read_time_ns(clockid_t clock) {
   timespec time{};
-  make_call(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
-  return time.tv_sec * 1000 + time.tv_nsec / 1'000'000;
+  make_call(SYS_clock_gettime, clock, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
-void record_failed_orphans() {
+long read_time_ms() { return read_time_ns(CLOCK_MONOTONIC) / 1'000'000; }
+
+void record_failed_orphans(long command_exit_ns) {
   const uint64_t child_signal = 1 << (SIGCHLD - 1);
   make_call(SYS_rt_sigprocmask, SIG_BLOCK, &child_signal, nullptr, sizeof(child_signal));
   // Those that are zombies already have ended before the command.
@@ -206,19 +212,20 @@ void record_failed_orphans() {
   }
   static OrphanTable orphans;
   orphans.inspect_pipes();
-  orphans.inspect_outputs();
+  orphans.inspect_open_files();
   const long start_ms = read_time_ms();
   int status = 0;
   for (long process; (process = make_call(SYS_wait4, -1, &status, WNOHANG)) >= 0;) {
     if (process == 0) {
       make_call(SYS_rt_sigtimedwait, &child_signal, nullptr, &kInspectionInterval, sizeof(child_signal));
-      orphans.inspect_outputs();
+      orphans.inspect_open_files();
       continue;
     }
     OrphanRecord record = orphans.take_record(process);
     if (status == 0) continue;
     record.wait_status = status;
     record.delay_ms = read_time_ms() - start_ms;
+    record.command_exit_ns = command_exit_ns;
     const long file = make_call(SYS_openat, AT_FDCWD, +kOrphanRecordsPath, O_WRONLY | O_APPEND);
     make_call(SYS_write, file, &record, sizeof(record));
     make_call(SYS_close, file);
@@ -228,8 +235,13 @@ void record_failed_orphans() {
 // Writes the command's exit code, as a shell would report it, to `result_descriptor`.
 [[noreturn]] void reap_processes(char** arguments, char** environment, int result_descriptor) {
   make_call(SYS_prctl, PR_SET_CHILD_SUBREAPER, 1);
+  // While SIGCHLD is ignored, the kernel discards exit statuses. In the kernel's sigaction, zeros mean SIG_DFL.
+  const long default_action[4] = {};
+  long inherited_action[4] = {};
+  make_call(SYS_rt_sigaction, SIGCHLD, +default_action, +inherited_action, sizeof(uint64_t));
   const long command = make_call(SYS_clone, SIGCHLD);
   if (command == 0) {
+    make_call(SYS_rt_sigaction, SIGCHLD, +inherited_action, nullptr, sizeof(uint64_t));
     make_call(SYS_execve, arguments[0], arguments + 1, environment);
     exit_process(127);
   }
@@ -238,9 +250,10 @@ void record_failed_orphans() {
     process = make_call(SYS_wait4, -1, &status);
     if (command < 0 || process < 0) exit_process(1);
   }
+  const long command_exit_ns = read_time_ns(CLOCK_REALTIME);
   const unsigned char exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
   make_call(SYS_write, result_descriptor, &exit_code, 1);
-  if (exit_code == 0) record_failed_orphans();
+  if (exit_code == 0) record_failed_orphans(command_exit_ns);
   exit_process(0);
 }
 
