@@ -92,6 +92,9 @@ A model that wrote none of the changes read those after `f01f393`, and also `a16
 | `attempt_test.cc`, `job_graph_test.cc`, `member_test.cc`, `input_linker_test.cc`, `disk_meter_test.cc` | A new effect, version or interface | Equal |
 | Planted bug `reassign_within_lease` | Follows its line to another file | Equal |
 | `container_ends_before_writer` | Narrowed to the open case. `test_container_of_a_shell_list_...` has the other | Equal |
+| The two cases `killed-helper` | The command now waits for its helper | Weaker, and not restored: that fix was undone, and `killed_helper_fails_task` is an expected failure again |
+| `free_space_test.cc` | One full disk refuses no graph while two members have room | Follows a changed rule |
+| The put in a container with the machine's `/proc` | No leak check for that process, in which it aborts | Equal, except for that check |
 | `lone_silent_worker_is_never_lost` | Replaced by a test that expects `disconnected`, not `lost` | Weaker, and not restored: it contradicts `test_only_worker_is_lost_only_once_another_is_heard` |
 
 Every other removed script has a regression test that asserts the right result. For slow catch-ups, hung members and blocked disks, these
@@ -102,3 +105,7 @@ are unit tests of the cause, and no longer real processes.
 for space after two absence timeouts or during a drain past `--kill-after`, and for an input that no absent worker
 can have. None affects a job whose peak fits the largest disk and whose inputs exist. It also now states that a stall may evict a last copy
 that only a possible rollback would read, which happened before too.
+
+`docs/guarantees.md` also gained four exceptions, so its own text is weaker: two attempts can overlap if the worker cannot pause one, a
+task without `disk` can fail at half of a disk, some outputs stay during a rollback, and tasks that share an overwritten input run again.
+These describe what the product already did.
