@@ -8,12 +8,18 @@ Found by a tester, which is a model: 1 of 1,001 lines was delivered, with exit c
 |---|---|
 | `chattr +a`, a sealed memfd or a socket | By reasoning: each makes that `open` fail, and the first needs root |
 | A named pipe | By reasoning: an overlay gives it another inode, so the worker would read a different pipe |
-| **Anonymous pipes that a thread of the worker copies to the files** | Chosen, for `keep_logs`: `runtime/log_relay.cc` |
+| Anonymous pipes for every task with `keep_logs`, which a thread of the worker copies to the files | The first fix. A tester, which is a model, found that Node.js loses the end of its output at `process.exit`, that `O_NONBLOCK` and `fsync` fail other writers, and that a pause repeats a blocked writer |
+| Pipes if the command names `/dev/stderr` | By reasoning: a script hides it |
+| **Files, and one more attempt with pipes if a successful command has reopened one for writing** | Chosen: `runtime/log_watcher.cc` and `runtime/log_relay.cc` |
+
+The worker keeps the command's open file descriptions, so `IN_CLOSE_WRITE` can come only from another one. Without a free inotify
+instance or watch, the first attempt gets pipes.
 
 The thread stops reading while the tasks are paused, so a blocked writer stays blocked and [gets no signal](bug-tasks-observe-the-pause.md).
 A failed write to a log is an error of the worker. A process whose stdout is that pipe does not count as a `<(...)`.
 
 **Test.** `tests/integration/test_kept_logs.py`.
 
-**Cost.** A thread, five descriptors and a copy of the logs per attempt, and a task blocks on its log while the worker is stopped.
-Other tasks keep the files, because their logs are no results.
+**Cost.** A task with `keep_logs` that reopens a log for writing runs twice, without using a retry, even with `>>`: no event tells a
+truncation from a write. Its second attempt has a thread, a copy of the logs and the drawbacks of pipes, which
+`log_pipe_breaks_writers` and `pause_repeats_task_with_kept_logs` show. Other tasks keep the files, because their logs are no results.

@@ -6,11 +6,14 @@ Found by a tester, which is a model: `exec 3> f; tool >&3 & handoff put x f`.
 
 **Cause.** A file that the calling shell had open was exempt altogether, because every child inherits that descriptor.
 
-**Fix.** A process that has it as its stdout counts, unless it reads the put's own output and so waits for it.
+**Fix.** A process that has it as its stdout counts, unless it reads the put's own output and so waits for it. A tester, which is
+a model, found that two concurrent puts of that file then waited for each other. Such puts, their ancestors and their readers are exempt too.
 
 **Test.** `tests/integration/test_put_inherited_file.py`.
 
-**Cost.** After `exec > f`, a put of `f` waits for every background process of that shell, up to `background_timeout`.
+**Cost.** After `exec > f`, a put of `f` waits for every background process of that shell, up to `background_timeout`. That includes a
+helper that never writes (`put_waits_for_silent_helper`), which looks like a writer that has not written yet. The rule stays, because an
+error is better than an incomplete output.
 
 ## A program that opens the file later: no fix is possible
 

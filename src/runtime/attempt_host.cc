@@ -25,12 +25,12 @@ constexpr TimeUs kStartTimeoutUs = 10 * kMillisecond;
 constexpr const char* kInvalidationMessage = "a process or a disk error may have changed a linked input";
 
 // No system call shows that a tool has disliked a link count, or the change time that another link has set. The next
-// attempt gets copies, so a false match costs one attempt.
+// attempt has Assign.follows_failure, so it gets copies if there is room, and a false match costs one attempt.
 bool may_have_refused_link(const Sandbox& sandbox, const pb::AttemptExit& exit) {
   // Of gzip and bzip2, of xz, and of tar.
   constexpr std::string_view kMessages[] = {" other link", "more than one hard link", "file changed as we read it"};
-  return sandbox.staged.method == StagingMethod::kLinks && !sandbox.links.sizes_by_inode.empty() &&
-         std::ranges::any_of(kMessages, [&](std::string_view message) {
+  return !sandbox.assign->follows_failure() && sandbox.staged.method == StagingMethod::kLinks &&
+         !sandbox.links.sizes_by_inode.empty() && std::ranges::any_of(kMessages, [&](std::string_view message) {
            return exit.stderr_tail().find(message) != std::string::npos ||
                   exit.stdout_tail().find(message) != std::string::npos;
          });
@@ -186,7 +186,7 @@ AttemptExited AttemptHost::run_attempt(Sandbox& sandbox, const TaskRunner::Envir
     exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
     exit.set_message("the command failed after a linked input was opened for writing");
   } else if (exit.outcome() == pb::OUTCOME_FAILED && may_have_refused_link(sandbox, exit)) {
-    exit.set_outcome(pb::OUTCOME_INPUT_WRITTEN);
+    exit.set_outcome(pb::OUTCOME_LINK_REFUSED);
     exit.set_message("the command failed with a message about a hard link, as which the worker had given it an input");
   }
   return event;

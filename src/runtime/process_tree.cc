@@ -215,15 +215,21 @@ bool shares_memory_with_parent(pid_t process) {
 
 uint64_t measure_distinct_memory(const ProcessSet& processes) {
   uint64_t total_bytes = 0;
+  uint64_t max_unreadable_bytes = 0;
   for (pid_t process : processes) {
     // After vfork(2), a child reports the whole address space of its parent as its own.
     const pid_t thread = find_live_thread(process).value_or(process);
     if (shares_memory_with_parent(thread)) continue;
     // Only root can read that of a process that is not dumpable, such as a set-group-ID program.
     const absl::StatusOr<std::string> text = read_file(fmt::format("/proc/{}/smaps_rollup", thread));
-    total_bytes += text.ok() ? parse_memory_bytes(*text, "\nPss_") : measure_memory({process}).total_bytes;
+    if (text.ok()) {
+      total_bytes += parse_memory_bytes(*text, "\nPss_");
+    } else {
+      max_unreadable_bytes = std::max(max_unreadable_bytes, measure_memory({process}).total_bytes);
+    }
   }
-  return total_bytes;
+  // Both are lower bounds. Their sum is none, because any of the processes may share pages.
+  return std::max(total_bytes, max_unreadable_bytes);
 }
 
 uint64_t read_own_peak_resident_bytes() {

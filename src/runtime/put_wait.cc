@@ -26,12 +26,35 @@ bool is_within(const OpenFile& file, const std::string& root) {
   return file.target == root || file.target.starts_with(root + "/");
 }
 
-// Returns `callers` and the processes that read their output through pipes, and so wait for them.
-ProcessSet list_waiting_processes(const std::vector<pid_t>& callers, const std::vector<pid_t>& processes) {
+// Returns `process` and its ancestors in the attempt.
+std::vector<pid_t> list_callers(pid_t process) {
+  std::vector<pid_t> callers = {process};
+  for (pid_t parent; (parent = read_parent(callers.back())) != 0 && is_in_own_attempt(parent);)
+    callers.push_back(parent);
+  return callers;
+}
+
+bool is_put_of(pid_t process, const std::string& root) {
+  const std::vector<std::string> arguments = read_arguments(process);
+  if (arguments.size() < 4 || arguments[1] != "put") return false;
+  const std::filesystem::path directory = read_working_directory(process);
+  return std::any_of(arguments.begin() + 3, arguments.end(), [&](const std::string& argument) {
+    std::error_code error;
+    return std::filesystem::equivalent(directory / argument, root, error);
+  });
+}
+
+// Returns the processes that wait for a put of `root`: `callers`, those of concurrent puts, and the processes that read
+// their output through pipes.
+ProcessSet list_waiting_processes(std::vector<pid_t> callers, const std::vector<pid_t>& processes,
+                                  const std::string& root) {
+  for (pid_t process : processes) {
+    if (is_put_of(process, root)) std::ranges::copy(list_callers(process), std::back_inserter(callers));
+  }
   std::multimap<std::string, pid_t> readers;
   for (pid_t process : processes) readers.emplace(read_descriptor_target(process, STDIN_FILENO), process);
   ProcessSet waiting;
-  for (std::vector<pid_t> pending = callers; !pending.empty();) {
+  for (std::vector<pid_t> pending = std::move(callers); !pending.empty();) {
     const pid_t process = pending.back();
     pending.pop_back();
     if (!waiting.insert(process).second) continue;
@@ -92,9 +115,7 @@ absl::Status wait_for_writers(const std::filesystem::path& path, uint64_t backgr
   const std::string root = std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
   // Opening the file reports the error, and the writer of a pipe waits for its reader.
   if (error || std::filesystem::is_other(path, error)) return absl::OkStatus();
-  std::vector<pid_t> callers = {read_own_process_id()};
-  for (pid_t parent; (parent = read_parent(callers.back())) != 0 && is_in_own_attempt(parent);)
-    callers.push_back(parent);
+  const std::vector<pid_t> callers = list_callers(read_own_process_id());
   const WrittenFiles inherited_files = find_written_files(callers, root);
   const TimeUs now_us = get_time_us();
   const TimeUs timeout_us =
@@ -106,7 +127,7 @@ absl::Status wait_for_writers(const std::filesystem::path& path, uint64_t backgr
     std::erase_if(processes, [&](pid_t process) { return process == callers.front() || !is_in_own_attempt(process); });
     const WrittenFiles files =
         find_written_files(processes, root, inherited_files,
-                           inherited_files.empty() ? ProcessSet() : list_waiting_processes(callers, processes));
+                           inherited_files.empty() ? ProcessSet() : list_waiting_processes(callers, processes, root));
     std::erase_if(processes, [&](pid_t process) { return std::ranges::count(callers, process) > 0; });
     const auto opener = std::ranges::find_if(processes, [&](pid_t process) { return may_open_later(process, root); });
     if (files.empty() && opener == processes.end()) return shortage.get_status();

@@ -112,7 +112,9 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
   command.environment.push_back(nullptr);
 
   absl::StatusOr<std::unique_ptr<LogRelay>> started_relay = nullptr;
-  if (spec.keep_logs()) started_relay = LogRelay::start(launcher_.get_supervisor(), command);
+  std::unique_ptr<LogWatcher::Watch> log_watch;
+  if (spec.keep_logs() && !sandbox.assign->uses_log_pipes()) log_watch = log_watcher_.watch_logs(command);
+  if (spec.keep_logs() && !log_watch) started_relay = LogRelay::start(launcher_.get_supervisor(), command);
   if (!started_relay.ok()) return {.sandbox = sandbox.id, .exit = make_error_exit(started_relay.status())};
   LogRelay* const relay = started_relay->get();
 
@@ -149,6 +151,12 @@ AttemptExited TaskRunner::run_task(Sandbox& sandbox, const Environment& unit_var
       is_termination_signal(get_fatal_signal(process_exit.exit_code, process_exit.signal_number)) ||
       std::ranges::any_of(waiter.get_fatal_signals(), is_termination_signal);
   disturbance_check_.check_exit(sandbox, has_terminated_process, event.exit);
+  if (log_watch && log_watch->remove_watches() && event.exit.outcome() == pb::OUTCOME_SUCCEEDED) {
+    event.exit.set_outcome(pb::OUTCOME_LOG_REOPENED);
+    event.exit.set_message(
+        "the command reopened a log, which may have truncated it; with keep_logs, `>&2` instead of `> /dev/stderr` "
+        "avoids a second attempt");
+  }
   const bool succeeded = event.exit.outcome() == pb::OUTCOME_SUCCEEDED;
   sandbox.may_reuse_directory = succeeded && !process_exit.may_have_left_processes &&
                                 get_time_us() - sandbox.started_at_us < kMaxRunTimeForReuseUs;

@@ -9,6 +9,7 @@
 
 #include "runtime/background_waiter.h"
 #include "runtime/disturbance_check.h"
+#include "runtime/log_watcher.h"
 #include "runtime/process_launcher.h"
 #include "runtime/sandbox.h"
 
@@ -39,6 +40,7 @@ class TaskRunner {
   ProcessLauncher& launcher_;
   const DisturbanceCheck& disturbance_check_;
   const uint64_t incarnation_;
+  LogWatcher log_watcher_;
   std::string inherited_search_path_;
   std::string inherited_java_options_;
   std::vector<std::pair<std::string, std::string>> inherited_assignments_;  // NAME and NAME=VALUE.

@@ -46,3 +46,16 @@ def test_growth_of_a_linked_input_counts_towards_the_disk_limit(start_cluster, r
     update = make_task("update", command, ["create/d", "check/x"], wrapper=WITHOUT_OVERLAY)
     cluster.run("run", cluster.write_job([create, check, update]), "--results", results, exit_code=1)
     assert cluster.get_json("logs", 1, "update")["last_report"]["exit"]["outcome"] == "disk_full"
+
+
+def test_message_about_a_link_keeps_the_retries_without_room_for_copies(start_cluster, results):
+    cluster = start_cluster(worker_count=1, worker_arguments=["--disk-limit", 40 * MEGABYTE])
+    producer = {"name": "p", "command": f"head -c {24 * MEGABYTE} /dev/urandom > out/x", "outputs": ["x"]}
+    message = "echo 'tar: run.log: file changed as we read it' >&2"
+    commands = {"transient": f"{message}; [ $HANDOFF_ATTEMPT = 3 ]; echo a > out/x", "failed": f"{message}; exit 1"}
+    tasks = [
+        make_task(name, text, ["p/x"], wrapper=WITHOUT_OVERLAY) | {"retries": 1} for name, text in commands.items()
+    ]
+    cluster.run("run", cluster.write_job([producer, *tasks]), "--results", results, exit_code=1)
+    assert read_tree(results) == {"transient/x": "a\n"}
+    assert cluster.get_tasks(1)["failed"]["attempt_count"] == 3

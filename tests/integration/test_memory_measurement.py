@@ -53,3 +53,14 @@ def test_memory_of_an_undumpable_process_counts(start_cluster, results):
     task = {"name": "t", "command": f'{sys.executable} -c "{program}"; true', "memory": "200M", "retries": 0}
     cluster.run("run", cluster.write_job([task]), "--results", results, exit_code=1)
     assert get_exit(cluster, "t")["outcome"] == "out_of_memory"
+
+
+def test_memory_that_undumpable_forks_share_counts_once(start_cluster, results):
+    cluster = start_cluster(worker_count=0)
+    cluster.launchers["worker-0"] = AS_USER
+    cluster.start_worker()
+    program = "import ctypes, os, time; ctypes.CDLL(None).prctl(4, 0); data = b'x' * (80 << 20)"
+    command = f'{sys.executable} -c "{program}; os.fork(); os.fork(); time.sleep(1)"; true'
+    task = {"name": "t", "command": command, "memory": "200M", "retries": 0}
+    cluster.run("run", cluster.write_job([task]), "--results", results)
+    assert cluster.get_tasks(1)["t"]["attempt_count"] == 1

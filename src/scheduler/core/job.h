@@ -33,6 +33,8 @@ struct Task {
   bool has_new_omission = false;    // Job::reduced_inputs is out of date.
   bool has_stale_ancestor = false;  // Set only for a committed task.
   bool needs_input_copies = false;
+  bool has_refused_link = false;  // An attempt has ended with OUTCOME_LINK_REFUSED.
+  bool needs_log_pipes = false;
   bool has_booked_hint = false;  // Its consumers with copy_inputs have booked its hint, as its outputs are unknown.
 };
 

@@ -1,0 +1,33 @@
+"""A task with keep_logs that reopens a log gets pipes: fsync fails, and after O_NONBLOCK a write fails or is lost.
+
+With --control, the tasks have no keep_logs.
+"""
+
+import sys
+
+from scenario import IS_CONTROL, make_task, run_job, run_scenario
+
+
+def show_bug(cluster):
+    cluster.start_scheduler()
+    cluster.start_worker()
+    # Node.js, ssh and asyncio set O_NONBLOCK on a pipe, for all processes that share it.
+    nonblocking = f"{sys.executable} -c 'import os; os.set_blocking(1, False)'"
+    commands = {
+        "fsync": f"{sys.executable} -c 'import os; os.fsync(1)'",
+        "error": f"{nonblocking}; seq 3000000",
+        "truncated": f'{nonblocking}; {sys.executable} -u -c \'print(1000000 * "a", end="")\'',
+    }
+    tasks = [
+        make_task(name, f"{text}; tee /dev/stderr <<< a > out/x", keep_logs=not IS_CONTROL)
+        for name, text in commands.items()
+    ]
+    results = run_job(cluster, tasks, exit_code=None)
+    bugs = [f"task {name} failed" for name in commands if f"{name}/x" not in results]
+    for path, text in results.items():
+        if "truncated" in path and "stdout" in path and len(text) != 1000000:
+            bugs.append(f"{path} has {len(text)} of 1000000 bytes")
+    return "; ".join(bugs)
+
+
+run_scenario(show_bug)
