@@ -38,6 +38,11 @@ A tester, which is a model, found these.
 
 **Fix.** It also precedes `bash ... -c SCRIPT` and `sh ... -c SCRIPT`.
 
+The first version looked only at the end of the arguments. A tester, which is a model, had the script inserted into
+`["tool", "--shell", "bash", "-c", "4"]` and `["xargs", "-I@", "sh", "-c", ...]`. Now the shell must be the first word after a `wrapper` string.
+The worker does not know where a `wrapper` list ends, so there the fix is undone (`wrapper_list_ends_before_writer`), and any list that
+ends with `bash -euo pipefail -c X` still passes for a string. Storing the wrapper's length in the graph and the TaskSpec would fix both.
+
 **What stays open.** Any other list may be the arguments of an image's entry point or of a wrapper such as `python3`, and an inserted word
 would break those. From outside, the kernel's kill of the namespace looks the same with and without a writer. For the same reason nothing
 marks the start of such a list, so a tester, which is a model, had a task without outputs succeed under `wrapper = "source setup.sh"`.

@@ -1,6 +1,7 @@
 #include "runtime/container_shell.h"
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <string_view>
 
@@ -93,16 +94,25 @@ handoff_command=("${@:7}")
 // Precedes the Bash scripts for a command of sh, whose image need not have Bash. $0 is their text.
 constexpr char kBashSearchScript[] = R"sh(command -v bash > /dev/null && exec bash -c "$0" "$@"; shift 7; exec "$@")sh";
 
-// Returns the index of the shell if `arguments` end like `bash -euo pipefail -c SCRIPT` or `sh -c SCRIPT`. Nothing is
-// inserted before any other list, because that may be the arguments of an image's entry point.
+// Returns the index of the shell of a `command` string, or of a list such as `sh -c SCRIPT` after a `wrapper` string.
+// Nothing is inserted into any other list, because that may be the arguments of a tool or of an image's entry point.
 std::optional<size_t> find_shell_index(const std::vector<const char*>& arguments) {
-  if (arguments.size() < 4) return std::nullopt;
+  // These precede each string, as in job_keys.cc. That of a wrapper is followed by "wrapper".
+  constexpr auto kShellWords = std::to_array<std::string_view>({"bash", "-euo", "pipefail", "-c"});
+  constexpr size_t kWrapperLength = kShellWords.size() + 2;
+  if (arguments.size() < kWrapperLength) return std::nullopt;
+  if (!std::equal(kShellWords.begin(), kShellWords.end(), arguments.begin()) ||
+      std::string_view(arguments[kWrapperLength - 1]) != "wrapper") {
+    // The end of a `wrapper` list is unknown.
+    const size_t start = arguments.size() - kShellWords.size() - 1;
+    return std::equal(kShellWords.begin(), kShellWords.end(), &arguments[start]) ? std::optional(start) : std::nullopt;
+  }
   size_t index = arguments.size() - 2;
   const auto is_option = [&](std::string_view word) { return word.starts_with('-') || word == "pipefail"; };
   if (const std::string_view last = arguments[index]; !is_option(last) || !last.ends_with('c')) return std::nullopt;
   while (index > 1 && is_option(arguments[index])) --index;
   const std::filesystem::path program = std::filesystem::path(arguments[index]).filename();
-  return program == "bash" || program == "sh" ? std::optional(index) : std::nullopt;
+  return index == kWrapperLength && (program == "bash" || program == "sh") ? std::optional(index) : std::nullopt;
 }
 
 }  // namespace

@@ -57,3 +57,22 @@ def test_container_of_a_shell_list_waits_for_its_writer(start_cluster, results):
     cluster = start_cluster(worker_count=1, cpus=len(tasks))
     cluster.run("run", cluster.write_job(tasks), "--results", results)
     assert read_tree(results) == {"bash/x": "a\nb\n", "sh/x": "a\nb\n", "without-bash/x": "/bin/sh\n"}
+
+
+@pytest.mark.parametrize("wrapper", ["nice", ["nice", "-n", "1"]], ids=["string", "list"])
+def test_shell_among_the_arguments_of_a_tool_is_passed_unchanged(start_cluster, tmp_path, results, wrapper):
+    (tmp_path / "names").write_text("a\n")
+    commands = {
+        "tool": ["sh", "-c", 'echo "$@" > out/x', "tool", "--shell", "bash", "-c", "4"],
+        "xargs": ["xargs", "-a", str(tmp_path / "names"), "-I@", "sh", "-c", "echo @ > out/x"],
+    }
+    cluster = start_cluster(worker_count=1)
+    cluster.run("run", cluster.write_job(make_tasks(commands, wrapper=wrapper)), "--results", results)
+    assert read_tree(results) == {"tool/x": "--shell bash -c 4\n", "xargs/x": "a\n"}
+
+
+def test_container_waits_for_its_writer_if_the_wrapper_is_a_list(start_cluster, results):
+    tasks = make_tasks({"t": f"echo a > out/x; ({AFTER_EXIT}; echo b >> out/x) &"}, wrapper=CONTAINER.split())
+    cluster = start_cluster(worker_count=1)
+    cluster.run("run", cluster.write_job(tasks), "--results", results)
+    assert read_tree(results) == {"t/x": "a\nb\n"}
